@@ -1,0 +1,73 @@
+// Package schedulerpb holds the scheduler's gRPC services and the conversions
+// between their messages and the domain types.
+package schedulerpb
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const valuesPerWindow = 3
+
+// EncodeTitleRef converts title to its message.
+func EncodeTitleRef(title segment.TitleRef) *TitleRef {
+	return &TitleRef{
+		TitleHash: title.TitleHash, Version: uint64(title.Version),
+		Id: title.ID, Revision: title.Revision, Generation: title.Generation,
+	}
+}
+
+// Decode reverses EncodeTitleRef.
+func (x *TitleRef) Decode() segment.TitleRef {
+	return segment.TitleRef{
+		TitleVersion: segment.TitleVersion{TitleHash: x.GetTitleHash(), Version: segment.Version(x.GetVersion())},
+		ID:           x.GetId(), Revision: x.GetRevision(), Generation: x.GetGeneration(),
+	}
+}
+
+// EncodeDemand converts stated to its message.
+func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
+	message := &Demand{
+		Id: uint64(id), Title: EncodeTitleRef(stated.Title), Rate: stated.Rate,
+		PositionUs: stated.Position.Microseconds(), AgeUs: stated.Age.Microseconds(),
+		SinceSeekUs: stated.SinceSeek.Microseconds(), SeekIntervalUs: stated.SeekInterval.Microseconds(),
+		Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
+	}
+	for _, track := range stated.Tracks {
+		message.Tracks = append(message.Tracks, uint32(track))
+	}
+	for _, window := range stated.Windows {
+		message.Windows = append(message.Windows, uint32(window.Tier), window.Start, window.End)
+	}
+	return message
+}
+
+// Decode reverses EncodeDemand.
+func (x *Demand) Decode() (demand.Demand, error) {
+	stated := demand.Demand{
+		Title: x.GetTitle().Decode(), Rate: x.GetRate(),
+		Position: DecodeDuration(x.GetPositionUs()), Age: DecodeDuration(x.GetAgeUs()),
+		SinceSeek: DecodeDuration(x.GetSinceSeekUs()), SeekInterval: DecodeDuration(x.GetSeekIntervalUs()),
+		Windows: make([]demand.Window, 0, len(x.GetWindows())/valuesPerWindow),
+	}
+	for _, track := range x.GetTracks() {
+		stated.Tracks = append(stated.Tracks, segment.Track(track))
+	}
+	for values := range slices.Chunk(x.GetWindows(), valuesPerWindow) {
+		if len(values) != valuesPerWindow || values[0] >= demand.TierCount {
+			return stated, fmt.Errorf("demand %d has window %v, expected tier, start and end", x.GetId(), values)
+		}
+		stated.Windows = append(stated.Windows,
+			demand.Window{Tier: demand.Tier(values[0]), Range: segment.Range{Start: values[1], End: values[2]}})
+	}
+	return stated, nil
+}
+
+// DecodeDuration converts a field in microseconds.
+func DecodeDuration(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
+}

@@ -1,0 +1,16 @@
+// Command playhead runs the nodes of a cluster and the operator commands.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/cli"
+)
+
+func main() {
+	root := &cobra.Command{Use: "playhead", Short: "Encode video segments on demand, in deadline order"}
+	root.AddCommand()
+	os.Exit(cli.Execute(root))
+}

@@ -1,0 +1,78 @@
+// Package demand defines what a viewer needs: tiered windows of segments around
+// a playhead. Gateways build demand and schedulers merge it.
+package demand
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Tier is the urgency class of a window. Lower values are more urgent.
+type Tier uint8
+
+// The tiers, most urgent first.
+const (
+	Must Tier = iota
+	Soon
+	Background
+	TierCount = 3
+)
+
+var tierNames = [TierCount]string{"must", "soon", "background"}
+
+func (t Tier) String() string { return tierNames[t] }
+
+// ParseTier reverses Tier.String.
+func ParseTier(name string) (Tier, error) {
+	offset := slices.Index(tierNames[:], name)
+	if offset < 0 {
+		return 0, fmt.Errorf("tier %.40q is not must, soon or background", name)
+	}
+	return Tier(offset), nil
+}
+
+// Window is a range of segments needed at one tier.
+type Window struct {
+	Tier Tier
+	segment.Range
+}
+
+// ID identifies one Demand among those of a gateway. A new Demand with the same
+// ID replaces the previous one.
+type ID uint64
+
+// Demand is the state of one playhead. A session has one. A held request outside
+// any session is a Demand with a one-segment must window, and a probe is the
+// same for index 0 of segment.TrackManifest. Its slices are immutable once it
+// has been handed to another component.
+type Demand struct {
+	Title segment.TitleRef
+	// Tracks lists the tracks that every window applies to.
+	Tracks []segment.Track
+	// Position is the media time of the playhead when the demand was stated.
+	Position time.Duration
+	// Rate is the playback rate. Zero is a pause.
+	Rate float64
+	// Windows lie within the title and within the caps of their tiers. Where
+	// they overlap, the most urgent tier applies.
+	Windows []Window
+	// Age is the time since the demand was stated. It is nonzero when demand is
+	// restated to another scheduler, so that a failover keeps the deadlines.
+	Age time.Duration
+	// SinceSeek is the time from the last play or seek to the statement.
+	SinceSeek time.Duration
+	// SeekInterval is a moving average of the time between this viewer's seeks,
+	// or zero before the first seek.
+	SeekInterval time.Duration
+}
+
+// Admission reports which tiers a scheduler currently refuses. The zero value admits all.
+type Admission struct {
+	// IsBusy is indexed by Tier.
+	IsBusy [TierCount]bool
+	// RetryAfter is the suggested delay before restating a refused window.
+	RetryAfter time.Duration
+}

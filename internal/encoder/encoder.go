@@ -1,0 +1,46 @@
+// Package encoder defines the interface between a worker and the code that
+// turns a source into segments. The subpackages fake and ffmpeg implement it.
+package encoder
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// Encoder probes titles and encodes their segments. It is safe for concurrent
+// use. Both calls return promptly once ctx is done, and errors that a viewer
+// should see carry a problem.Code.
+type Encoder interface {
+	// Probe describes a title. The result is deterministic, because the store
+	// can keep the pages of one probe and the manifest of another.
+	Probe(ctx context.Context, title segment.TitleRef, file source.File) (Probe, error)
+	// Encode calls emit once for each segment of the job, in order, as soon as
+	// that segment is complete and its timing is validated. emit owns data.
+	Encode(ctx context.Context, job Job, emit func(index uint32, data []byte) error) error
+	// Close releases the encoder's processes and sockets.
+	Close() error
+}
+
+// Probe is the result of Encoder.Probe.
+type Probe struct {
+	Manifest *segment.Manifest
+	// IndexPages are published under segment.TrackSourceIndex before the manifest.
+	IndexPages [][]byte
+}
+
+// Job is a run of consecutive segments of one track.
+type Job struct {
+	Title    segment.TitleRef
+	Manifest *segment.Manifest
+	File     source.File
+	// LoadIndexPage returns an element of Probe.IndexPages. The result is read-only.
+	LoadIndexPage func(ctx context.Context, page uint32) ([]byte, error)
+	Track         segment.Track
+	Segments      segment.Range
+	// Threads is the number of cores that the job may use, at least 1.
+	Threads int
+	// Suspension stops the job's use of CPU while more urgent work has its slot.
+	Suspension *Suspension
+}

@@ -1,0 +1,100 @@
+package fake
+
+import (
+	"context"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	// TitleCount is the number of synthetic titles.
+	TitleCount = 3_000_000
+	// Revision is the source revision of every synthetic title.
+	Revision = "synthetic"
+
+	titlePrefix = "synthetic-"
+)
+
+// FormatTitleID returns the ID, which is also the name, of synthetic title number.
+func FormatTitleID(number int) string { return titlePrefix + strconv.Itoa(number) }
+
+// ParseTitleID reverses FormatTitleID.
+func ParseTitleID(id string) (int, error) {
+	number, err := strconv.Atoi(strings.TrimPrefix(id, titlePrefix))
+	if err != nil || number < 0 || number >= TitleCount || FormatTitleID(number) != id {
+		return 0, problem.Errorf(problem.TitleNotFound,
+			"title %.80q does not exist: titles are synthetic-0 to synthetic-%d", id, TitleCount-1)
+	}
+	return number, nil
+}
+
+// ComputeTitleDuration returns the length of synthetic title number.
+func ComputeTitleDuration(number int) time.Duration {
+	return time.Duration(1200+int64(number)*7919%9601) * time.Second
+}
+
+// Catalog is the source.Catalog of the synthetic titles.
+type Catalog struct{}
+
+// List implements source.Catalog. The cursor is the name of the last title returned.
+func (Catalog) List(_ context.Context, cursor string, limit int) (names []string, nextCursor string, err error) {
+	previous := -1
+	if cursor != "" {
+		if previous, err = ParseTitleID(cursor); err != nil {
+			return nil, "", err
+		}
+	}
+	end := min(previous+1+limit, TitleCount)
+	for number := previous + 1; number < end; number++ {
+		names = append(names, FormatTitleID(number))
+	}
+	if end < TitleCount {
+		nextCursor = FormatTitleID(end - 1)
+	}
+	return names, nextCursor, nil
+}
+
+// GetRevision implements source.Catalog.
+func (Catalog) GetRevision(_ context.Context, name string) (string, error) {
+	_, err := ParseTitleID(name)
+	return Revision, err
+}
+
+// Open implements source.Catalog. A synthetic title has no bytes.
+func (Catalog) Open(_ context.Context, name, _ string) (source.File, error) {
+	_, err := ParseTitleID(name)
+	return emptyFile{}, err
+}
+
+// Describe implements source.Describer.
+func (Catalog) Describe(name string) (*segment.Manifest, error) {
+	number, err := ParseTitleID(name)
+	if err != nil {
+		return nil, err
+	}
+	return &segment.Manifest{Duration: ComputeTitleDuration(number), Tracks: syntheticTracks}, nil
+}
+
+var syntheticTracks = func() (tracks []segment.TrackInfo) {
+	for _, rendition := range segment.Renditions {
+		tracks = append(tracks, segment.TrackInfo{
+			Track: rendition.Track, Width: rendition.Width, Height: rendition.Height,
+			BitsPerSecond: rendition.BitsPerSecond, FrameRate: segment.FrameRate{Frames: 30, Seconds: 1},
+		})
+	}
+	return tracks
+}()
+
+type emptyFile struct{}
+
+func (emptyFile) ReadAt(context.Context, []byte, int64) (int, error)     { return 0, io.EOF }
+func (emptyFile) Size() int64                                            { return 0 }
+func (emptyFile) IsEncrypted() bool                                      { return false }
+func (emptyFile) ReadSidecars(context.Context) ([]source.Sidecar, error) { return nil, nil }
+func (emptyFile) Close() error                                           { return nil }

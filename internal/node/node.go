@@ -1,0 +1,98 @@
+// Package node holds what the processes of all roles have in common: a name,
+// structured logs, the RPC transport, and the metrics and health endpoints.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/rpc"
+)
+
+// Config holds the flags that every role accepts.
+type Config struct {
+	// Name identifies the node in logs and status. It defaults to ROLE-HOST-PID.
+	Name string
+	// MetricsListen is the address of /metrics, /healthz, /readyz and /debug/pprof.
+	MetricsListen string
+	LogLevel      string
+}
+
+// AddFlags registers the configuration on flags.
+func (c *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Name, "name", "", "node name in logs and status (default ROLE-HOST-PID)")
+	flags.StringVar(&c.MetricsListen, "metrics-listen", "127.0.0.1:0", "address of /metrics, /healthz and /readyz")
+	flags.StringVar(&c.LogLevel, "log-level", "info", "lowest level logged: debug, info, warn or error")
+}
+
+// Node is the environment in which a role runs.
+type Node struct {
+	Name      string
+	Logger    *slog.Logger
+	Metrics   *prometheus.Registry
+	Transport rpc.Transport
+
+	checkReadiness atomic.Pointer[func() error]
+}
+
+// New returns a node with an empty metrics registry and a plaintext transport.
+func New(name string, logger *slog.Logger) *Node {
+	return &Node{Name: name, Logger: logger.With("node", name), Metrics: prometheus.NewRegistry()}
+}
+
+// SetReadinessCheck installs the function behind /readyz. It returns nil when
+// the role can do its job, and otherwise what the role is waiting for.
+func (n *Node) SetReadinessCheck(check func() error) { n.checkReadiness.Store(&check) }
+
+// Listen opens a TCP listener on address.
+func (n *Node) Listen(ctx context.Context, address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+}
+
+// Run serves the metrics endpoint and calls runRole, which blocks until its
+// context is done. Cancellation of ctx is a clean shutdown.
+func Run(ctx context.Context, role string, config Config, runRole func(context.Context, *Node) error) error {
+	node, err := newFromConfig(role, config)
+	if err != nil {
+		return err
+	}
+	listener, err := node.Listen(ctx, config.MetricsListen)
+	if err != nil {
+		return fmt.Errorf("--metrics-listen: %w", err)
+	}
+	node.Logger.Info("node started", "role", role, "metrics_address", listener.Addr().String())
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return ServeHTTP(groupContext, node.newAdminHandler(), listener) })
+	group.Go(func() error { return runRole(groupContext, node) })
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func newFromConfig(role string, config Config) (*Node, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(config.LogLevel)); err != nil {
+		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", config.LogLevel)
+	}
+	if config.Name == "" {
+		host, err := os.Hostname()
+		if err != nil {
+			return nil, fmt.Errorf("derive the default --name: %w", err)
+		}
+		config.Name = fmt.Sprintf("%s-%s-%d", role, host, os.Getpid())
+	}
+	node := New(config.Name, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	node.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return node, nil
+}

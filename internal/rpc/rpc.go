@@ -1,0 +1,84 @@
+// Package rpc creates the gRPC servers and connections between nodes, with one
+// set of transport settings.
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// MaxMessageBytes bounds one message in either direction.
+	MaxMessageBytes = 64 << 20
+	// windowBytes is fixed, which also turns off gRPC's bandwidth-probing pings.
+	windowBytes = 8 << 20
+	// keepaliveInterval is the minimum that gRPC allows. It only reclaims dead
+	// connections: roles detect failure sooner with their own heartbeats.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+)
+
+// Transport holds a node's connection settings. The zero value is plaintext.
+type Transport struct {
+	// Credentials secures both accepted and dialed connections.
+	Credentials credentials.TransportCredentials
+}
+
+func (t Transport) getCredentials() credentials.TransportCredentials {
+	if t.Credentials == nil {
+		return insecure.NewCredentials()
+	}
+	return t.Credentials
+}
+
+// NewServer returns a server without services.
+func (t Transport) NewServer() *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(t.getCredentials()),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}),
+	)
+}
+
+// Dial returns a connection to address that connects on first use and
+// reconnects within 300 ms of the peer's return.
+func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, fmt.Errorf("node address %q is not HOST:PORT: %w", address, err)
+	}
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(t.getCredentials()),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff: backoff.Config{
+				BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond,
+			},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	)
+}
+
+// Serve runs server on listener until ctx is done, then closes its streams.
+func Serve(ctx context.Context, server *grpc.Server, listener net.Listener) error {
+	defer context.AfterFunc(ctx, server.Stop)()
+	if err := server.Serve(listener); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("serve gRPC on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}

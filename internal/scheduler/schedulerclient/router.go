@@ -1,0 +1,145 @@
+// Package schedulerclient sends a gateway's demand to the scheduler shards.
+package schedulerclient
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Config configures a Router.
+type Config struct {
+	GatewayName string
+	// Addresses lists every scheduler, in any order.
+	Addresses []string
+	Transport rpc.Transport
+	Logger    *slog.Logger
+	// OnFailure receives each failed segment or probe, with an error that
+	// carries a problem.Code. It is called without any lock held.
+	OnFailure func(key segment.Key, err error)
+}
+
+// Router keeps each demand stated on the live shard that owns its title, and
+// restates it elsewhere when that shard fails. No method waits for the network.
+type Router struct {
+	config Config
+	shards []*shard
+
+	mutex   sync.Mutex
+	demands map[demand.ID]*routedDemand
+}
+
+type routedDemand struct {
+	demand.Demand
+	statedAt time.Time
+	// owner is nil while no shard accepts demand.
+	owner *shard
+}
+
+// NewRouter returns a router that sends nothing until Run is called.
+func NewRouter(config Config) (*Router, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("--schedulers lists no address")
+	}
+	router := &Router{config: config, demands: map[demand.ID]*routedDemand{}}
+	for _, address := range config.Addresses {
+		connection, err := config.Transport.Dial(address)
+		if err != nil {
+			return nil, err
+		}
+		router.shards = append(router.shards, &shard{
+			router: router, address: address, connection: connection,
+			changedIDs: map[demand.ID]struct{}{}, hasChanges: make(chan struct{}, 1),
+		})
+	}
+	return router, nil
+}
+
+// Run maintains a stream to every shard until ctx is done.
+func (r *Router) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, shard := range r.shards {
+		group.Go(func() { shard.run(ctx) })
+	}
+	group.Wait()
+}
+
+// SetDemand states or replaces the demand with the given id.
+func (r *Router) SetDemand(id demand.ID, stated demand.Demand) {
+	now := time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	routed := r.demands[id]
+	if routed == nil {
+		routed = &routedDemand{}
+		r.demands[id] = routed
+	}
+	routed.Demand, routed.statedAt = stated, now.Add(-stated.Age)
+	routed.owner.markChangedLocked(id)
+	r.assignOwnerLocked(id, routed)
+}
+
+// WithdrawDemand removes the demand with the given id, if there is one.
+func (r *Router) WithdrawDemand(id demand.ID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if routed := r.demands[id]; routed != nil {
+		routed.owner.markChangedLocked(id)
+		delete(r.demands, id)
+	}
+}
+
+// GetAdmission returns the latest admission state of the shard that owns the
+// title. Every tier is busy while no shard accepts demand.
+func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if owner := r.findOwnerLocked(titleHash); owner != nil {
+		return owner.admission
+	}
+	return demand.Admission{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
+}
+
+// HasAcceptingShard reports whether any shard accepts demand.
+func (r *Router) HasAcceptingShard() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.findOwnerLocked(0) != nil
+}
+
+func (r *Router) findOwnerLocked(titleHash uint64) *shard {
+	var owner *shard
+	var highestWeight uint64
+	for _, shard := range r.shards {
+		if weight := ComputeShardWeight(shard.nameHash, titleHash); shard.isAccepting && weight >= highestWeight {
+			owner, highestWeight = shard, weight
+		}
+	}
+	return owner
+}
+
+func (r *Router) assignOwnerLocked(id demand.ID, routed *routedDemand) {
+	if owner := r.findOwnerLocked(routed.Title.TitleHash); owner != routed.owner {
+		routed.owner.markChangedLocked(id)
+		owner.markChangedLocked(id)
+		routed.owner = owner
+	}
+}
+
+// setAcceptingLocked records whether changed accepts demand, and moves the demand that this affects.
+func (r *Router) setAcceptingLocked(changed *shard, isAccepting bool) {
+	if changed.isAccepting == isAccepting {
+		return
+	}
+	changed.isAccepting = isAccepting
+	r.config.Logger.Info("scheduler state changed", "address", changed.address, "is_accepting", isAccepting)
+	for id, routed := range r.demands {
+		r.assignOwnerLocked(id, routed)
+	}
+}

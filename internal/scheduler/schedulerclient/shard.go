@@ -1,0 +1,173 @@
+package schedulerclient
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// maxMissedHeartbeats is counted in ticks, not in elapsed time, so that a
+	// gateway that was itself paused does not declare every shard dead.
+	maxMissedHeartbeats = 6
+	reconnectDelay      = 50 * time.Millisecond
+	maxBatchChanges     = 2000
+)
+
+type demandStream = schedulerpb.DemandService_StreamDemandClient
+
+// shard is the router's link to one scheduler.
+type shard struct {
+	router     *Router
+	address    string
+	connection *grpc.ClientConn
+	hasChanges chan struct{}
+
+	missedHeartbeats atomic.Int32
+	isHeartbeatDue   atomic.Bool
+
+	// The router's mutex guards the remaining fields.
+	nameHash    uint64
+	isAccepting bool
+	admission   demand.Admission
+	changedIDs  map[demand.ID]struct{}
+}
+
+// markChangedLocked queues the state of demand id for sending. A nil shard ignores it.
+func (s *shard) markChangedLocked(id demand.ID) {
+	if s != nil {
+		s.changedIDs[id] = struct{}{}
+		s.wakeSender()
+	}
+}
+
+func (s *shard) wakeSender() {
+	select {
+	case s.hasChanges <- struct{}{}:
+	default:
+	}
+}
+
+func (s *shard) run(ctx context.Context) {
+	defer s.connection.Close()
+	for ctx.Err() == nil {
+		err := s.runStream(ctx)
+		s.router.config.Logger.Debug("demand stream ended", "address", s.address, "error", err)
+		s.router.mutex.Lock()
+		s.router.setAcceptingLocked(s, false)
+		// The end of the stream has withdrawn everything that was stated on it.
+		clear(s.changedIDs)
+		s.router.mutex.Unlock()
+		select {
+		case <-time.After(reconnectDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *shard) runStream(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	stream, err := schedulerpb.NewDemandServiceClient(s.connection).StreamDemand(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	s.missedHeartbeats.Store(0)
+	group.Go(func() error { return s.sendBatches(ctx, stream) })
+	group.Go(func() error { return s.receiveReplies(stream) })
+	group.Go(func() error { return s.monitorHeartbeats(ctx) })
+	return group.Wait()
+}
+
+func (s *shard) monitorHeartbeats(ctx context.Context) error {
+	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= maxMissedHeartbeats; {
+		s.isHeartbeatDue.Store(true)
+		s.wakeSender()
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return fmt.Errorf("scheduler missed %d heartbeats", maxMissedHeartbeats)
+}
+
+func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
+	for batch := (&schedulerpb.DemandBatch{GatewayName: s.router.config.GatewayName}); ; batch = s.takeBatch() {
+		if err := stream.Send(batch); err != nil {
+			return err
+		}
+		select {
+		case <-s.hasChanges:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *shard) takeBatch() *schedulerpb.DemandBatch {
+	batch := &schedulerpb.DemandBatch{IsHeartbeat: s.isHeartbeatDue.Swap(false)}
+	s.router.mutex.Lock()
+	defer s.router.mutex.Unlock()
+	now := time.Now()
+	for id := range s.changedIDs {
+		if len(batch.Stated)+len(batch.WithdrawnIds) == maxBatchChanges {
+			s.wakeSender()
+			break
+		}
+		delete(s.changedIDs, id)
+		if routed := s.router.demands[id]; routed != nil && routed.owner == s {
+			routed.Age = now.Sub(routed.statedAt)
+			batch.Stated = append(batch.Stated, schedulerpb.EncodeDemand(id, routed.Demand))
+		} else {
+			batch.WithdrawnIds = append(batch.WithdrawnIds, uint64(id))
+		}
+	}
+	if len(s.changedIDs) == 0 {
+		// Iterating a map takes time in proportion to its largest past size.
+		s.changedIDs = map[demand.ID]struct{}{}
+	}
+	return batch
+}
+
+func (s *shard) receiveReplies(stream demandStream) error {
+	for {
+		reply, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if reply.GetState() != nil {
+			s.applyState(reply.GetState())
+		}
+		for _, failure := range reply.GetFailures() {
+			key, err := segment.DecodeKey(failure.GetKey())
+			if err != nil {
+				return err
+			}
+			s.router.config.OnFailure(key, problem.Errorf(problem.Code(failure.GetCode()), "%s", failure.GetMessage()))
+		}
+	}
+}
+
+func (s *shard) applyState(state *schedulerpb.ShardState) {
+	s.missedHeartbeats.Store(0)
+	admission := demand.Admission{RetryAfter: schedulerpb.DecodeDuration(state.GetRetryAfterUs())}
+	for _, tier := range state.GetBusyTiers() {
+		admission.IsBusy[min(tier, demand.TierCount-1)] = true
+	}
+	s.router.mutex.Lock()
+	defer s.router.mutex.Unlock()
+	s.nameHash, s.admission = segment.HashTitle(state.GetName()), admission
+	s.router.setAcceptingLocked(s, !state.GetIsRefusing())
+}

@@ -1,0 +1,88 @@
+package segment
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// manifestFormat is the version of the stored manifest encoding.
+const manifestFormat = 1
+
+// Manifest is the result of probing a title version. It is published once,
+// under TrackManifest, and is enough to write every playlist.
+type Manifest struct {
+	// Duration is the media time of the title. Every track has
+	// CountSegments(Duration) segments, none of them empty.
+	Duration time.Duration `json:"duration_ns"`
+	// Tracks lists video renditions, lowest first, then audio, then subtitles.
+	Tracks []TrackInfo `json:"tracks"`
+	// EncoderData is private to the encoder that probed the title.
+	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
+}
+
+// TrackInfo describes one output track.
+type TrackInfo struct {
+	Track Track `json:"track"`
+	// Codec is the RFC 6381 codec string. It is empty for subtitles.
+	Codec string `json:"codec,omitempty"`
+	// BitsPerSecond is the peak bitrate.
+	BitsPerSecond int `json:"bits_per_second,omitempty"`
+	Width         int `json:"width,omitempty"`
+	Height        int `json:"height,omitempty"`
+	// FrameRate counts video frames or audio packets. It is zero for subtitles.
+	FrameRate FrameRate `json:"frame_rate,omitzero"`
+	Language  string    `json:"language,omitempty"`
+	// Label is text from the source file, and is untrusted.
+	Label     string `json:"label,omitempty"`
+	IsDefault bool   `json:"is_default,omitempty"`
+	// InitSegment is the fMP4 initialization segment, if the track has one.
+	InitSegment []byte `json:"init_segment,omitempty"`
+}
+
+// FrameRate is the rational rate Frames/Seconds.
+type FrameRate struct {
+	Frames  int64 `json:"frames"`
+	Seconds int64 `json:"seconds"`
+}
+
+// FirstFrame returns the number of the first frame of the segment at index:
+// the first frame that starts at or after StartOf(index).
+func (r FrameRate) FirstFrame(index uint32) int64 {
+	return (int64(StartOf(index)/time.Second)*r.Frames + r.Seconds - 1) / r.Seconds
+}
+
+// SegmentCount returns the number of segments in each track.
+func (m *Manifest) SegmentCount() uint32 { return CountSegments(m.Duration) }
+
+// FindTrack returns the description of track, or nil if the title lacks it.
+func (m *Manifest) FindTrack(track Track) *TrackInfo {
+	for offset := range m.Tracks {
+		if m.Tracks[offset].Track == track {
+			return &m.Tracks[offset]
+		}
+	}
+	return nil
+}
+
+type storedManifest struct {
+	Format int `json:"format"`
+	Manifest
+}
+
+// EncodeManifest returns the stored form of manifest.
+func EncodeManifest(manifest *Manifest) ([]byte, error) {
+	return json.Marshal(storedManifest{Format: manifestFormat, Manifest: *manifest})
+}
+
+// DecodeManifest reverses EncodeManifest.
+func DecodeManifest(encoded []byte) (*Manifest, error) {
+	var stored storedManifest
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return nil, fmt.Errorf("decode title manifest: %w", err)
+	}
+	if stored.Format != manifestFormat {
+		return nil, fmt.Errorf("title manifest has format %d, expected %d", stored.Format, manifestFormat)
+	}
+	return &stored.Manifest, nil
+}

@@ -1,0 +1,90 @@
+package segment
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// TrackKind classifies a Track.
+type TrackKind uint8
+
+// The values are part of the store's key format.
+const (
+	KindMetadata TrackKind = iota
+	KindVideo
+	KindAudio
+	KindSubtitles
+)
+
+// Track identifies one sequence of objects within a title version. The high
+// byte is the TrackKind and the low byte is the ordinal within that kind.
+type Track uint16
+
+// The values are part of the store's key format.
+const (
+	// TrackManifest holds the Manifest at index 0. Demand for it is a probe.
+	TrackManifest Track = 0x000
+	// TrackSourceIndex holds the pages of the encoder's index of the source.
+	TrackSourceIndex Track = 0x001
+
+	Track360p  Track = 0x100
+	Track720p  Track = 0x101
+	Track1080p Track = 0x102
+)
+
+// Rendition describes one step of the video bitrate ladder.
+type Rendition struct {
+	Track         Track
+	Name          string
+	Width, Height int
+	BitsPerSecond int
+}
+
+// Renditions is the ladder, lowest first, indexed by Track.Ordinal.
+var Renditions = [...]Rendition{
+	{Track360p, "360p", 640, 360, 800_000},
+	{Track720p, "720p", 1280, 720, 3_000_000},
+	{Track1080p, "1080p", 1920, 1080, 5_000_000},
+}
+
+var kindNames = [...]string{"metadata", "video", "audio", "subtitles"}
+
+// NewTrack returns the track of the given kind and ordinal.
+func NewTrack(kind TrackKind, ordinal uint8) Track { return Track(kind)<<8 | Track(ordinal) }
+
+// Kind returns the class of the track.
+func (t Track) Kind() TrackKind { return TrackKind(t >> 8) }
+
+// Ordinal returns the zero-based number of the track within its kind.
+func (t Track) Ordinal() int { return int(t & 0xff) }
+
+// String returns the name used in URLs, such as "720p", "audio-0" or "subtitles-1".
+func (t Track) String() string {
+	switch {
+	case t.Kind() == KindVideo && t.Ordinal() < len(Renditions):
+		return Renditions[t.Ordinal()].Name
+	case int(t.Kind()) < len(kindNames):
+		return kindNames[t.Kind()] + "-" + strconv.Itoa(t.Ordinal())
+	default:
+		return "track-" + strconv.Itoa(int(t))
+	}
+}
+
+// ParseTrack reverses Track.String for video, audio and subtitle tracks.
+func ParseTrack(name string) (Track, error) {
+	for _, rendition := range Renditions {
+		if rendition.Name == name {
+			return rendition.Track, nil
+		}
+	}
+	_, suffix, _ := strings.Cut(name, "-")
+	if ordinal, err := strconv.ParseUint(suffix, 10, 8); err == nil {
+		for _, kind := range []TrackKind{KindAudio, KindSubtitles} {
+			if track := NewTrack(kind, uint8(ordinal)); track.String() == name {
+				return track, nil
+			}
+		}
+	}
+	return 0, fmt.Errorf("track %.40q is not 360p, 720p, 1080p, audio-N or subtitles-N", name)
+}

@@ -1,0 +1,50 @@
+// Package source reads the archive: it lists titles and opens them as
+// random-access plaintext, decrypting in memory.
+package source
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Catalog is a set of titles, addressed by slash-separated relative paths. It is
+// safe for concurrent use. Errors carry a problem.Code. Only List may take time
+// or memory that depends on the number of titles.
+type Catalog interface {
+	// List returns up to limit title names that follow cursor, which is empty
+	// for the first page, and the next cursor, which is empty after the last.
+	List(ctx context.Context, cursor string, limit int) (names []string, nextCursor string, err error)
+	// GetRevision returns a token that changes whenever the title's content
+	// does. It needs no decryption key.
+	GetRevision(ctx context.Context, name string) (string, error)
+	// Open opens exactly that revision, or fails with problem.VersionGone.
+	Open(ctx context.Context, name, revision string) (File, error)
+}
+
+// Describer is a Catalog that computes manifests itself, so its titles are never probed.
+type Describer interface {
+	// Describe returns the read-only manifest of a title.
+	Describe(name string) (*segment.Manifest, error)
+}
+
+// File is the plaintext of one revision of a title. It is safe for concurrent use.
+type File interface {
+	// ReadAt follows io.ReaderAt. It never returns bytes of another revision or
+	// bytes that failed authentication.
+	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
+	// Size returns the plaintext length in bytes.
+	Size() int64
+	// IsEncrypted reports whether everything derived from the file must be sealed before it is stored.
+	IsEncrypted() bool
+	// ReadSidecars returns the subtitle files stored beside the title, sorted by name.
+	ReadSidecars(ctx context.Context) ([]Sidecar, error)
+	Close() error
+}
+
+// Sidecar is a subtitle file stored beside a title.
+type Sidecar struct {
+	// Suffix is the file name after the title's stem, such as ".it.srt".
+	Suffix string
+	Data   []byte
+}
