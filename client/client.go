@@ -1,0 +1,122 @@
+// Package client is the Go client of a playhead gateway, and defines the JSON
+// documents of its API.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// Client calls one gateway. It is safe for concurrent use, and never retries.
+type Client struct {
+	// BaseURL is the scheme and authority of the gateway, such as "http://127.0.0.1:8080".
+	BaseURL string
+	// Token, if set, is sent as a bearer token.
+	Token string
+	// HTTPClient defaults to http.DefaultClient.
+	HTTPClient *http.Client
+}
+
+// ListOptions selects a page of titles. The zero value selects the first page.
+type ListOptions struct {
+	Limit  int
+	Cursor string
+	// Name looks up the one title at this path within the source.
+	Name string
+}
+
+// ListTitles returns one page of titles.
+func (c *Client) ListTitles(ctx context.Context, options ListOptions) (*TitleList, error) {
+	query := url.Values{"cursor": {options.Cursor}, "name": {options.Name}}
+	if options.Limit != 0 {
+		query.Set("limit", strconv.Itoa(options.Limit))
+	}
+	return fetchJSON[TitleList](ctx, c, http.MethodGet, "/v1/titles?"+query.Encode(), nil)
+}
+
+// GetTitle describes the current version of a title, and waits for its probe if necessary.
+func (c *Client) GetTitle(ctx context.Context, id string) (*Title, error) {
+	return fetchJSON[Title](ctx, c, http.MethodGet, "/v1/titles/"+url.PathEscape(id), nil)
+}
+
+// GetTimeline returns which segments of a title are ready, being encoded and demanded.
+func (c *Client) GetTimeline(ctx context.Context, id string) (*Timeline, error) {
+	return fetchJSON[Timeline](ctx, c, http.MethodGet, "/v1/titles/"+url.PathEscape(id)+"/timeline", nil)
+}
+
+// PutDemand replaces the demand of a session.
+func (c *Client) PutDemand(ctx context.Context, sessionID string, demand Demand) (*DemandResult, error) {
+	body, err := json.Marshal(demand)
+	if err != nil {
+		return nil, fmt.Errorf("encode demand: %w", err)
+	}
+	return fetchJSON[DemandResult](ctx, c, http.MethodPut, "/v1/sessions/"+url.PathEscape(sessionID)+"/demand", body)
+}
+
+// DeleteSession withdraws the demand of a session.
+func (c *Client) DeleteSession(ctx context.Context, sessionID string) error {
+	response, err := c.sendRequest(ctx, http.MethodDelete, "/v1/sessions/"+url.PathEscape(sessionID), nil)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// GetStatus returns the state of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return fetchJSON[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// ExplainPosition returns the scheduling state of each track's segment at one position of a title.
+func (c *Client) ExplainPosition(ctx context.Context, id string, positionSeconds float64) (*Explanation, error) {
+	query := url.Values{"title": {id}, "position_s": {strconv.FormatFloat(positionSeconds, 'f', -1, 64)}}
+	return fetchJSON[Explanation](ctx, c, http.MethodGet, "/v1/explain?"+query.Encode(), nil)
+}
+
+// sendRequest returns a successful response, whose body the caller closes.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.BaseURL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	response, err := cmp.Or(c.HTTPClient, http.DefaultClient).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		defer response.Body.Close()
+		return nil, readProblem(response)
+	}
+	return response, nil
+}
+
+func fetchJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (*Document, error) {
+	response, err := c.sendRequest(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	document := new(Document)
+	encoded, err := io.ReadAll(response.Body)
+	if err == nil {
+		err = json.Unmarshal(encoded, document)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the response to %s %s: %w", method, path, err)
+	}
+	return document, nil
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// ErrDigestMismatch means that the SHA-256 of a segment's body differs from its ETag.
+var ErrDigestMismatch = errors.New("segment digest mismatch")
+
+// maxPreallocatedBytes bounds the allocation that a Content-Length header alone can cause.
+const maxPreallocatedBytes = 64 << 20
+
+// SegmentRequest selects a segment.
+type SegmentRequest struct {
+	// URL is a result of Track.FormatSegmentURL, or Track.InitURL.
+	URL string
+	// SessionID is empty for a request outside any session, which is must demand.
+	SessionID string
+	// CMCD, if set, is a CTA-5004 key list such as "bl=12000,su".
+	CMCD string
+	// Buffer is optional memory for Segment.Data to reuse.
+	Buffer []byte
+}
+
+// Segment is a verified segment.
+type Segment struct {
+	Data   []byte
+	Digest [sha256.Size]byte
+	// WasCold reports whether the request waited for an encode, and EncodeWait for how long.
+	WasCold    bool
+	EncodeWait time.Duration
+}
+
+// GetSegment downloads a segment and verifies its digest. The gateway holds the
+// request until the segment is ready, or fails it with code "busy" within 8 s.
+func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segment, error) {
+	query := url.Values{}
+	if request.SessionID != "" {
+		query.Set("session", request.SessionID)
+	}
+	if request.CMCD != "" {
+		query.Set("CMCD", request.CMCD)
+	}
+	response, err := c.sendRequest(ctx, http.MethodGet, strings.TrimSuffix(request.URL+"?"+query.Encode(), "?"), nil)
+	if err != nil {
+		return Segment{}, err
+	}
+	defer response.Body.Close()
+	body := bytes.NewBuffer(request.Buffer[:0])
+	body.Grow(int(min(response.ContentLength, maxPreallocatedBytes)) + bytes.MinRead)
+	if _, err := body.ReadFrom(response.Body); err != nil {
+		return Segment{}, fmt.Errorf("read segment %s: %w", request.URL, err)
+	}
+	segment := Segment{Data: body.Bytes(), Digest: sha256.Sum256(body.Bytes())}
+	if tag, digest := response.Header.Get("ETag"), hex.EncodeToString(segment.Digest[:]); strings.Trim(tag, `"`) != digest {
+		return Segment{}, fmt.Errorf("%w: %s has SHA-256 %s and ETag %s", ErrDigestMismatch, request.URL, digest, tag)
+	}
+	if milliseconds, isCold := strings.CutPrefix(response.Header.Get("Server-Timing"), "encode-wait;dur="); isCold {
+		segment.WasCold = true
+		segment.EncodeWait, _ = time.ParseDuration(milliseconds + "ms")
+	}
+	return segment, nil
+}

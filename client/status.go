@@ -1,0 +1,156 @@
+package client
+
+// Status is the state of a cluster. A part that the gateway could not reach is
+// zero, and Errors says why.
+type Status struct {
+	Nodes []Node `json:"nodes"`
+	// WorkerSlots is the number of concurrent encodes that the connected workers offer.
+	WorkerSlots int             `json:"worker_slots"`
+	BusySlots   int             `json:"busy_slots"`
+	Encoder     EncoderSettings `json:"encoder"`
+	// EncodeTime is cumulative since the schedulers started.
+	EncodeTime EncodeTime `json:"encode_time_s"`
+	// MustLoad is recent must work over worker capacity, as the schedulers estimate it.
+	MustLoad float64 `json:"must_load"`
+	// MustWait is the recent time from must demand for a missing segment until it was ready.
+	MustWait Distribution `json:"must_wait_s"`
+	// QueueDepth counts the segments that are demanded and not claimed.
+	QueueDepth ByTier[int64] `json:"queue_depth"`
+	// BusyTiers lists the tiers that a scheduler or the store currently refuses.
+	BusyTiers []string `json:"busy_tiers"`
+	// HotTitles lists the titles with the most viewers, highest count first.
+	HotTitles []HotTitle    `json:"hot_titles"`
+	Gateway   GatewayStatus `json:"gateway"`
+	Store     StoreStatus   `json:"store"`
+	Errors    []string      `json:"errors"`
+}
+
+// Node is one process of the cluster.
+type Node struct {
+	Name string `json:"name"`
+	// Role is "gateway", "scheduler", "worker" or "store".
+	Role      string `json:"role"`
+	Address   string `json:"address,omitempty"`
+	IsHealthy bool   `json:"healthy"`
+	// Detail says why the node is not healthy.
+	Detail string `json:"detail,omitempty"`
+	// Slots and BusySlots are set for workers.
+	Slots     int `json:"slots,omitempty"`
+	BusySlots int `json:"busy_slots,omitempty"`
+}
+
+// EncoderSettings holds the encoder flags of the workers.
+type EncoderSettings struct {
+	Name              string  `json:"name"`
+	FakeCostSeconds   float64 `json:"fake_cost_s"`
+	FakeSegmentBytes  int     `json:"fake_segment_bytes"`
+	FakeSlowRatio     float64 `json:"fake_slow_ratio"`
+	FakeDeterministic bool    `json:"fake_deterministic"`
+}
+
+// EncodeTime is slot time spent on encodes, in seconds.
+type EncodeTime struct {
+	ByTier[float64]
+	// Total is the sum over the tiers.
+	Total float64 `json:"total"`
+	// Wasted is the part of Total spent on cancelled, failed and duplicate encodes.
+	Wasted float64 `json:"wasted"`
+}
+
+// Distribution summarizes durations, in seconds.
+type Distribution struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+}
+
+// HotTitle is a title and the number of playheads that demand it.
+type HotTitle struct {
+	TitleSummary
+	ViewerCount int `json:"viewer_count"`
+}
+
+// GatewayStatus describes the gateway that answered. Totals count from its start.
+type GatewayStatus struct {
+	Name             string `json:"name"`
+	SessionCount     int64  `json:"session_count"`
+	HeldRequestCount int64  `json:"held_request_count"`
+	CacheBytes       int64  `json:"cache_bytes"`
+	// SegmentsServedTotal counts successful segment responses, and StoreReadsTotal the store reads behind them.
+	SegmentsServedTotal int64 `json:"segments_served_total"`
+	StoreReadsTotal     int64 `json:"store_reads_total"`
+	// BusyResponsesTotal counts responses with code "busy".
+	BusyResponsesTotal int64 `json:"busy_responses_total"`
+	// BusyWindowsTotal counts demand windows that were answered with StatusBusy.
+	BusyWindowsTotal ByTier[int64] `json:"busy_windows_total"`
+}
+
+// StoreStatus describes the segment store.
+type StoreStatus struct {
+	// IsWritable reports whether publishes can commit.
+	IsWritable bool `json:"writable"`
+	// WaitingFor says what the store waits for, and which command resolves it.
+	WaitingFor   string `json:"waiting_for,omitempty"`
+	SegmentCount int64  `json:"segment_count"`
+	// FaultTolerance is the number of members whose loss destroys no ready segment.
+	FaultTolerance int           `json:"fault_tolerance"`
+	Members        []StoreMember `json:"members"`
+}
+
+// StoreMember describes one store node.
+type StoreMember struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	// State is "healthy", "repairing", "recovering" or "unreachable".
+	State          string `json:"state"`
+	IsLeader       bool   `json:"leader"`
+	StoredBytes    int64  `json:"stored_bytes"`
+	DiskUsedBytes  int64  `json:"disk_used_bytes"`
+	DiskTotalBytes int64  `json:"disk_total_bytes"`
+	// RepairProgress is the completed share of the member's repair, from 0 to 1.
+	RepairProgress float64 `json:"repair_progress"`
+}
+
+// Values of SegmentExplanation.State.
+const (
+	StateReady      = "ready"
+	StateEncoding   = "encoding"
+	StateQueued     = "queued"
+	StateFailed     = "failed"
+	StateUndemanded = "undemanded"
+)
+
+// Explanation says why the segments at one position of a title are or are not ready.
+type Explanation struct {
+	Title   string `json:"title"`
+	Version string `json:"version"`
+	Index   uint32 `json:"index"`
+	// Segments has one element for each track.
+	Segments []SegmentExplanation `json:"segments"`
+}
+
+// SegmentExplanation is the scheduling state of one segment.
+type SegmentExplanation struct {
+	Track string `json:"track"`
+	State string `json:"state"`
+	// Scheduler names the shard that owns the title.
+	Scheduler string `json:"scheduler,omitempty"`
+	// Tier is the most urgent tier at which the segment is demanded.
+	Tier        string `json:"tier,omitempty"`
+	ViewerCount int    `json:"viewer_count"`
+	// DeadlineSeconds is the time until the deadline. It is negative when the segment is overdue.
+	DeadlineSeconds float64 `json:"deadline_s"`
+	// Rank is the number of queued segments that the shard would hand out first.
+	Rank   int     `json:"rank"`
+	Claims []Claim `json:"claims"`
+	// Failure is the cause of the last failed attempt.
+	Failure string `json:"failure,omitempty"`
+}
+
+// Claim is a worker's lease on a segment.
+type Claim struct {
+	Worker     string  `json:"worker"`
+	AgeSeconds float64 `json:"age_s"`
+}
