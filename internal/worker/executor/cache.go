@@ -1,0 +1,55 @@
+package executor
+
+import (
+	"context"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	maxCachedManifests  = 1024
+	indexPageCacheBytes = 32 << 20
+	sharedReadTimeout   = 3 * time.Second
+)
+
+func newManifestCache() *otter.Cache[segment.TitleVersion, *segment.Manifest] {
+	return otter.Must(&otter.Options[segment.TitleVersion, *segment.Manifest]{MaximumSize: maxCachedManifests})
+}
+
+func newIndexPageCache() *otter.Cache[segment.Key, []byte] {
+	return otter.Must(&otter.Options[segment.Key, []byte]{
+		MaximumWeight: indexPageCacheBytes,
+		Weigher:       func(_ segment.Key, page []byte) uint32 { return uint32(segment.KeySize + len(page)) },
+	})
+}
+
+func (e *Executor) loadManifest(ctx context.Context, title segment.TitleVersion, name string) (*segment.Manifest, error) {
+	if describer, ok := e.config.Catalog.(source.Describer); ok {
+		return describer.Describe(name)
+	}
+	load := func(ctx context.Context, title segment.TitleVersion) (*segment.Manifest, error) {
+		encoded, err := e.readSharedObject(ctx, title.Key(segment.TrackManifest, 0))
+		if err != nil {
+			return nil, err
+		}
+		return segment.DecodeManifest(encoded)
+	}
+	return e.manifests.Get(ctx, title, otter.LoaderFunc[segment.TitleVersion, *segment.Manifest](load))
+}
+
+func (e *Executor) loadIndexPage(ctx context.Context, key segment.Key) ([]byte, error) {
+	return e.indexPages.Get(ctx, key, otter.LoaderFunc[segment.Key, []byte](e.readSharedObject))
+}
+
+// readSharedObject reads for all tasks that wait on one cache entry, so the
+// cancellation of the first task must not end it.
+func (e *Executor) readSharedObject(ctx context.Context, key segment.Key) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sharedReadTimeout)
+	defer cancel()
+	object, err := e.config.Store.Get(ctx, key)
+	return object.Data, err
+}

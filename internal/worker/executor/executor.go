@@ -1,0 +1,195 @@
+// Package executor carries out a worker's claims: it opens the source, runs the
+// encoder and publishes the result. It makes no scheduling decision.
+package executor
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	// publishQueueBytes bounds the finished segments held in memory. When the
+	// queue is full, encodes wait, which slows claims down to the store's pace.
+	publishQueueBytes = 64 << 20
+	// minPublishWeight bounds the queue to 256 small segments.
+	minPublishWeight = publishQueueBytes / 256
+	publishTimeout   = time.Minute
+	// pagePublishLimit is the number of index pages of one probe published at a time.
+	pagePublishLimit = 32
+)
+
+// Store is the part of storeclient.Client that the executor uses.
+type Store interface {
+	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (storeclient.Entry, bool, error)
+	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
+}
+
+// Config holds the executor's collaborators.
+type Config struct {
+	Catalog source.Catalog
+	Encoder encoder.Encoder
+	// Profile is encoder.Settings.Profile of Encoder.
+	Profile string
+	Store   Store
+}
+
+// Task is one claim: a run of segments, or a probe if Track is segment.TrackManifest.
+type Task struct {
+	Title    segment.TitleRef
+	Track    segment.Track
+	Segments segment.Range
+	// Threads and Suspension are passed on to encoder.Job.
+	Threads    int
+	Suspension *encoder.Suspension
+	// OnEncoded is called, before Execute returns, when a segment's encode ends.
+	OnEncoded func(index uint32)
+	// OnPublished is called once for each OnEncoded, from another goroutine and
+	// possibly after Execute has returned. A nil err means that the segment is
+	// ready, whichever worker's version won.
+	OnPublished func(index uint32, err error)
+}
+
+// Executor runs tasks concurrently.
+type Executor struct {
+	config     Config
+	manifests  *otter.Cache[segment.TitleVersion, *segment.Manifest]
+	indexPages *otter.Cache[segment.Key, []byte]
+
+	publishQueue    *semaphore.Weighted
+	publishes       sync.WaitGroup
+	publishContext  context.Context
+	cancelPublishes context.CancelFunc
+}
+
+// New returns an executor. The caller must Close it.
+func New(config Config) *Executor {
+	publishContext, cancel := context.WithCancel(context.Background())
+	return &Executor{
+		config: config, manifests: newManifestCache(), indexPages: newIndexPageCache(),
+		publishQueue: semaphore.NewWeighted(publishQueueBytes), publishContext: publishContext, cancelPublishes: cancel,
+	}
+}
+
+// Close cancels the pending publishes and waits for them to end.
+func (e *Executor) Close() {
+	e.cancelPublishes()
+	e.publishes.Wait()
+}
+
+// Execute returns when the task's last encode ends, which frees the slot.
+// Cancelling ctx stops the encode, but finished segments are still published.
+func (e *Executor) Execute(ctx context.Context, task Task) error {
+	title := task.Title
+	if segment.NewTitleRef(title.ID, title.Revision, e.config.Profile, title.Generation) != title {
+		return fmt.Errorf("version %s of title %s is not for profile %s: gateways and workers need the same --encoder",
+			title.Version, title.ID, e.config.Profile)
+	}
+	name, err := segment.DecodeTitleID(title.ID)
+	if err != nil {
+		return problem.Errorf(problem.TitleNotFound, "%w", err)
+	}
+	file, err := e.config.Catalog.Open(ctx, name, title.Revision)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if task.Track == segment.TrackManifest {
+		return e.probeTitle(ctx, task, file)
+	}
+	return e.encodeSegments(ctx, task, name, file)
+}
+
+func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, file source.File) error {
+	manifest, err := e.loadManifest(ctx, task.Title.TitleVersion, name)
+	if err != nil {
+		return fmt.Errorf("load the manifest of title %s: %w", task.Title.ID, err)
+	}
+	if manifest.FindTrack(task.Track) == nil || task.Segments.End > manifest.SegmentCount() {
+		return fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
+	}
+	job := encoder.Job{
+		Title: task.Title, Manifest: manifest, File: file, Track: task.Track, Segments: task.Segments,
+		Threads: max(task.Threads, 1), Suspension: task.Suspension,
+		LoadIndexPage: func(ctx context.Context, page uint32) ([]byte, error) {
+			return e.loadIndexPage(ctx, task.Title.Key(segment.TrackSourceIndex, page))
+		},
+	}
+	isSealed := file.IsEncrypted()
+	return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
+		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
+			return e.publishObject(ctx, task.Title.Key(task.Track, index), data, isSealed)
+		})
+	})
+}
+
+func (e *Executor) probeTitle(ctx context.Context, task Task, file source.File) error {
+	probe, err := e.config.Encoder.Probe(ctx, task.Title, file)
+	if err != nil {
+		return err
+	}
+	encodedManifest, err := segment.EncodeManifest(probe.Manifest)
+	if err != nil {
+		return err
+	}
+	size := len(encodedManifest)
+	for page, data := range probe.IndexPages {
+		e.indexPages.Set(task.Title.Key(segment.TrackSourceIndex, uint32(page)), data)
+		size += len(data)
+	}
+	isSealed := file.IsEncrypted()
+	return e.enqueuePublish(ctx, task, 0, size, func(ctx context.Context) error {
+		// The pages go first, so that a ready manifest implies that all of them are ready.
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(pagePublishLimit)
+		for page, data := range probe.IndexPages {
+			group.Go(func() error {
+				return e.publishObject(groupContext, task.Title.Key(segment.TrackSourceIndex, uint32(page)), data, isSealed)
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		return e.publishObject(ctx, task.Title.Key(segment.TrackManifest, 0), encodedManifest, isSealed)
+	})
+}
+
+// enqueuePublish waits for room in the queue, then runs publish in the background.
+func (e *Executor) enqueuePublish(
+	ctx context.Context, task Task, index uint32, size int, publish func(context.Context) error,
+) error {
+	weight := int64(min(max(size, minPublishWeight), publishQueueBytes))
+	// TryAcquire succeeds even if ctx is done, so a finished encode is not discarded.
+	if !e.publishQueue.TryAcquire(weight) {
+		if err := e.publishQueue.Acquire(ctx, weight); err != nil {
+			return err
+		}
+	}
+	task.OnEncoded(index)
+	e.publishes.Go(func() {
+		ctx, cancel := context.WithTimeout(e.publishContext, publishTimeout)
+		defer cancel()
+		err := publish(ctx)
+		e.publishQueue.Release(weight)
+		task.OnPublished(index, err)
+	})
+	return nil
+}
+
+func (e *Executor) publishObject(ctx context.Context, key segment.Key, data []byte, isSealed bool) error {
+	if _, _, err := e.config.Store.Publish(ctx, key, data, isSealed); err != nil {
+		return fmt.Errorf("publish %s: %w", key, err)
+	}
+	return nil
+}
