@@ -11,6 +11,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "playhead", Short: "Encode video segments on demand, in deadline order"}
+	cli.AddSettingSources(root)
 	root.AddCommand()
 	os.Exit(cli.Execute(root))
 }

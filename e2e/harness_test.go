@@ -1,0 +1,115 @@
+// Package e2e tests the built programs from the outside, on real clusters.
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/localcluster"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	logTailBytes = 1500
+)
+
+// Paths of the programs under test.
+var playheadPath, benchPath string
+
+func TestMain(m *testing.M) {
+	os.Exit(buildAndRun(m))
+}
+
+func buildAndRun(m *testing.M) int {
+	directory, err := os.MkdirTemp("", "playhead-e2e")
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(directory)
+	if output, err := exec.Command("go", "build", "-o", directory, "../cmd/...").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "go build: %v\n%s", err, output)
+		return 1
+	}
+	playheadPath, benchPath = filepath.Join(directory, "playhead"), filepath.Join(directory, "playhead-bench")
+	return m.Run()
+}
+
+// startCluster runs "playhead up" in a new data directory until the test ends.
+func startCluster(t *testing.T, arguments ...string) *localcluster.Cluster {
+	t.Helper()
+	return startClusterIn(t, t.TempDir(), arguments...)
+}
+
+func startClusterIn(t *testing.T, dataDirectory string, arguments ...string) *localcluster.Cluster {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, playheadPath, dataDirectory, arguments...)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			printLogTails(t, dataDirectory)
+		}
+		require.NoError(t, cluster.Stop())
+	})
+	return cluster
+}
+
+func printLogTails(t *testing.T, dataDirectory string) {
+	paths, _ := filepath.Glob(filepath.Join(dataDirectory, "logs", "*.log"))
+	for _, path := range paths {
+		log, _ := os.ReadFile(path)
+		t.Logf("%s:\n%s", filepath.Base(path), log[max(len(log)-logTailBytes, 0):])
+	}
+}
+
+// runProgram returns the standard output of a program that must succeed.
+func runProgram(t *testing.T, program string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), program, arguments...)
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	require.NoError(t, err, "%s %v: %s", program, arguments, output)
+	return string(output)
+}
+
+type httpResult struct {
+	Status int
+	Header http.Header
+	Body   []byte
+}
+
+// sendRequest sends a request with headers given as name and value pairs.
+func sendRequest(t *testing.T, method, url string, body io.Reader, headers ...string) httpResult {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, body)
+	require.NoError(t, err)
+	for offset := 0; offset < len(headers); offset += 2 {
+		request.Header.Set(headers[offset], headers[offset+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	responseBody, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return httpResult{Status: response.StatusCode, Header: response.Header, Body: responseBody}
+}
+
+// writeSampleVideo writes a 640x360 H.264 and AAC test pattern.
+func writeSampleVideo(t *testing.T, path string, duration time.Duration) {
+	t.Helper()
+	runProgram(t, "ffmpeg", "-nostdin", "-y", "-v", "error",
+		"-f", "lavfi", "-i", "testsrc2=s=640x360:r=25", "-f", "lavfi", "-i", "sine=f=440:r=48000",
+		"-t", fmt.Sprint(duration.Seconds()), "-c:v", "libx264", "-preset", "ultrafast", "-g", "50", "-threads", "2",
+		"-c:a", "aac", path)
+}

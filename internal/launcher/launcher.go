@@ -1,0 +1,196 @@
+// Package launcher starts and supervises a whole cluster on one machine, with
+// one child process for each node.
+package launcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	minRestartDelay = 50 * time.Millisecond
+	maxRestartDelay = 5 * time.Second
+	// progressInterval is the time between reports of what start-up waits for.
+	progressInterval = 10 * time.Second
+)
+
+// Config describes the cluster to run.
+type Config struct {
+	// Executable and DataDirectory are absolute paths.
+	Executable    string
+	DataDirectory string
+	// Listen is the address of the first gateway.
+	Listen string
+	// NodeCounts holds the number of nodes of each role. Zero store nodes means
+	// as many as DataDirectory already has.
+	NodeCounts map[string]int
+	// RoleArguments holds extra arguments for the nodes of each role.
+	RoleArguments map[string][]string
+	Environment   []string
+	// ShouldRestart starts a node again whenever it exits.
+	ShouldRestart bool
+	// Output receives messages for the operator.
+	Output io.Writer
+}
+
+type launcher struct {
+	config Config
+	// failStartUp ends Run with the given cause.
+	failStartUp context.CancelCauseFunc
+
+	mutex   sync.Mutex
+	cluster *ClusterFile
+	// isServing is true while the cluster file exists.
+	isServing bool
+}
+
+// Run starts the cluster, and stops it once ctx is done. It fails if a node
+// exits before the cluster can serve.
+func Run(ctx context.Context, config Config) error {
+	lock, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	config.NodeCounts = maps.Clone(config.NodeCounts)
+	if config.NodeCounts[RoleStore], err = resolveStoreCount(config.DataDirectory, config.NodeCounts[RoleStore]); err != nil {
+		return err
+	}
+	var ports portAllocator
+	defer ports.close()
+	cluster, err := planCluster(config, &ports)
+	if err != nil {
+		return err
+	}
+	runContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err = (&launcher{config: config, cluster: cluster, failStartUp: cancel}).runNodes(runContext)
+	if ctx.Err() != nil {
+		return err
+	}
+	return errors.Join(context.Cause(runContext), err)
+}
+
+func (l *launcher) runNodes(ctx context.Context) error {
+	// A launcher that was killed has left its cluster file.
+	if err := l.setServing(false); err != nil {
+		return err
+	}
+	nodes := slices.Clone(l.cluster.Nodes)
+	for _, role := range startOrder {
+		defer l.startRole(role, nodes)()
+	}
+	for _, node := range nodes {
+		if !l.waitForNode(ctx, node) {
+			return nil
+		}
+	}
+	if err := l.setServing(true); err != nil {
+		return err
+	}
+	l.printf("playhead is ready at %s/ (%d nodes, logs in %s)",
+		l.cluster.Gateways[0], len(nodes), filepath.Dir(nodes[0].LogFile))
+	<-ctx.Done()
+	return l.setServing(false)
+}
+
+// startRole supervises the nodes of role, and returns the function that stops them.
+func (l *launcher) startRole(role string, nodes []Node) (stopRole func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	for offset, node := range nodes {
+		if node.Role == role {
+			group.Go(func() { l.superviseNode(ctx, offset, node) })
+		}
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (l *launcher) superviseNode(ctx context.Context, offset int, node Node) {
+	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+		startedAt := time.Now()
+		err := os.MkdirAll(node.DataDir, 0o700)
+		if err == nil {
+			err = runProcess(ctx, node, l.config.Environment, func(pid int) { l.recordPID(offset, pid) })
+		}
+		if ctx.Err() != nil || !l.reportExit(err) {
+			return
+		}
+		if time.Since(startedAt) > maxRestartDelay {
+			delay = minRestartDelay
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reportExit reports why a node ended, and returns whether to restart it.
+func (l *launcher) reportExit(cause error) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isServing {
+		l.failStartUp(cause)
+		return false
+	}
+	l.printf("%v", cause)
+	return l.config.ShouldRestart
+}
+
+// waitForNode reports whether node became ready before ctx was done.
+func (l *launcher) waitForNode(ctx context.Context, node Node) bool {
+	for {
+		waitContext, cancel := context.WithTimeout(ctx, progressInterval)
+		err := node.WaitUntilReady(waitContext)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err() == nil
+		}
+		l.printf("waiting: %v", err)
+	}
+}
+
+func (l *launcher) recordPID(offset, pid int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.cluster.Nodes[offset].PID = pid
+	if err := l.syncClusterFileLocked(); err != nil {
+		l.printf("update %s: %v", ClusterFileName, err)
+	}
+}
+
+func (l *launcher) setServing(isServing bool) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isServing = isServing
+	return l.syncClusterFileLocked()
+}
+
+func (l *launcher) syncClusterFileLocked() error {
+	path := filepath.Join(l.config.DataDirectory, ClusterFileName)
+	if l.isServing {
+		return writeJSON(path, l.cluster)
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (l *launcher) printf(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(l.config.Output, format+"\n", arguments...)
+}
