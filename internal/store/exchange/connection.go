@@ -1,0 +1,141 @@
+// Package exchange carries requests to store nodes over one batched stream for
+// each node, tracks which nodes are responsive, and hedges requests across them.
+// Clients and store nodes both use it.
+package exchange
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+)
+
+const (
+	// A node that answers an overdue call is avoided for penaltyFactor times that
+	// call's latency, up to maxPenalty. So a node that stays slow delays only a
+	// small share of requests, and one short stall costs little.
+	penaltyFactor = 4
+	maxPenalty    = 2 * time.Second
+)
+
+// Connection is the link to one store node.
+type Connection struct {
+	// Address is the node's HOST:PORT.
+	Address string
+
+	// local is set if the node is this process.
+	local Handler
+	// state is nil while there is no stream.
+	state atomic.Pointer[storepb.NodeState]
+	// isSilent is set while a heartbeat is overdue.
+	isSilent atomic.Bool
+	// stop ends the goroutine that maintains the stream.
+	stop func()
+
+	mutex sync.Mutex
+	// requests is nil while there is no stream.
+	requests     *sendQueue[*storepb.Request]
+	calls        map[uint64]*call
+	lastID       uint64
+	overdueCount int
+	penaltyEnd   time.Time
+}
+
+// call is one request in flight. Its connection's mutex guards isOverdue.
+type call struct {
+	id        uint64
+	offset    int
+	startTime time.Time
+	isOverdue bool
+	response  *storepb.Response
+	// completed has room for this call.
+	completed chan<- *call
+}
+
+// GetState returns the node's last reported state, or nil if it is unreachable.
+func (c *Connection) GetState() *storepb.NodeState {
+	if c.local != nil {
+		return c.local.GetState()
+	}
+	return c.state.Load()
+}
+
+// IsResponsive reports whether the node is connected and has recently answered as quickly as others.
+func (c *Connection) IsResponsive() bool {
+	if !c.IsReachable() {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.penaltyEnd.IsZero() && time.Until(c.penaltyEnd) <= 0 {
+		c.penaltyEnd = time.Time{}
+	}
+	return c.overdueCount == 0 && c.penaltyEnd.IsZero()
+}
+
+// IsReachable reports whether the node answers heartbeats.
+func (c *Connection) IsReachable() bool { return c.GetState() != nil && !c.isSilent.Load() }
+
+// startCall sends request, which it takes ownership of. The call is delivered
+// to completed exactly once, with code UNAVAILABLE if the stream fails.
+func (c *Connection) startCall(request *storepb.Request, offset int, completed chan<- *call) *call {
+	started := &call{offset: offset, startTime: time.Now(), completed: completed}
+	c.mutex.Lock()
+	c.lastID++
+	started.id, request.Id = c.lastID, c.lastID
+	c.calls[started.id] = started
+	requests := c.requests
+	c.mutex.Unlock()
+	switch {
+	case c.local != nil:
+		c.local.HandleRequest(request, func(response *storepb.Response) { c.completeCall(started.id, response) })
+	case requests != nil:
+		requests.push(request)
+	default:
+		c.completeCall(started.id, c.newUnreachableFailure())
+	}
+	return started
+}
+
+func (c *Connection) newUnreachableFailure() *storepb.Response {
+	return storepb.NewFailure(storepb.Code_UNAVAILABLE, "store node at %s is unreachable", c.Address)
+}
+
+func (c *Connection) completeCall(id uint64, response *storepb.Response) {
+	c.mutex.Lock()
+	completed, ok := c.calls[id]
+	delete(c.calls, id)
+	if ok && completed.isOverdue {
+		c.overdueCount--
+		c.penaltyEnd = time.Now().Add(min(penaltyFactor*time.Since(completed.startTime), maxPenalty))
+	}
+	c.mutex.Unlock()
+	if ok {
+		completed.response = response
+		completed.completed <- completed
+	}
+}
+
+// markOverdue makes the node unresponsive until it has answered overdue.
+func (c *Connection) markOverdue(overdue *call) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, ok := c.calls[overdue.id]; ok && !overdue.isOverdue {
+		overdue.isOverdue = true
+		c.overdueCount++
+	}
+}
+
+// setRequestQueue directs new calls to requests, and fails the calls of the previous stream.
+func (c *Connection) setRequestQueue(requests *sendQueue[*storepb.Request]) {
+	c.mutex.Lock()
+	c.requests = requests
+	ids := slices.Collect(maps.Keys(c.calls))
+	c.mutex.Unlock()
+	for _, id := range ids {
+		c.completeCall(id, c.newUnreachableFailure())
+	}
+}

@@ -1,0 +1,145 @@
+package exchange
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+)
+
+const (
+	minHedgeDelay = 25 * time.Millisecond
+	maxHedgeDelay = time.Second
+	// transferTimePerByte allows for a link of 50 MB/s.
+	transferTimePerByte = 20 * time.Nanosecond
+	// minStragglerTimeout is above the hedge delay because giving up on a
+	// straggler costs a second round of writes now and a recode later.
+	minStragglerTimeout = 75 * time.Millisecond
+)
+
+// LatencyEstimator derives a hedge delay from the latencies of one kind of
+// request, as TCP derives its retransmission timeout. When all nodes slow down
+// the delay grows, so hedging does not amplify overload. The zero value is ready.
+type LatencyEstimator struct {
+	mutex           sync.Mutex
+	mean, deviation time.Duration
+}
+
+func (e *LatencyEstimator) recordLatency(latency time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.deviation += ((latency - e.mean).Abs() - e.deviation) / 16
+	e.mean += (latency - e.mean) / 16
+}
+
+func (e *LatencyEstimator) getHedgeDelay(byteCount int) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return min(minHedgeDelay+2*e.mean+4*e.deviation, maxHedgeDelay) + time.Duration(byteCount)*transferTimePerByte
+}
+
+// Fanout describes one request to each of several members.
+type Fanout struct {
+	// Members lists the candidates, most preferred first.
+	Members []Member
+	// RequiredCount is the number of accepted responses that the caller needs.
+	RequiredCount int
+	// NewRequest returns a new request for Members[offset].
+	NewRequest func(offset int) *storepb.Request
+	// AcceptResponse reports whether the response of Members[offset] counts
+	// toward RequiredCount. It runs on the calling goroutine.
+	AcceptResponse func(offset int, response *storepb.Response) bool
+}
+
+// orderByResponsiveness returns the offsets of the members, responsive ones first.
+func (f *Fanout) orderByResponsiveness() []int {
+	offsets := make([]int, 0, len(f.Members))
+	var unresponsive []int
+	for offset, member := range f.Members {
+		if member.IsResponsive() {
+			offsets = append(offsets, offset)
+		} else {
+			unresponsive = append(unresponsive, offset)
+		}
+	}
+	return append(offsets, unresponsive...)
+}
+
+// SendHedged calls RequiredCount members, one more after each rejected
+// response, and as many as are still required after each hedge delay. byteCount
+// is the payload of one call. It reports whether RequiredCount responses were
+// accepted before the members were exhausted or ctx ended.
+func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byteCount int) bool {
+	offsets := f.orderByResponsiveness()
+	completed := make(chan *call, len(offsets))
+	calls := make([]*call, 0, len(offsets))
+	startCalls := func(count int) {
+		for _, offset := range offsets[len(calls):min(len(calls)+count, len(offsets))] {
+			calls = append(calls, f.Members[offset].startCall(f.NewRequest(offset), offset, completed))
+		}
+	}
+	hedgeDelay := latency.getHedgeDelay(byteCount)
+	hedgeTimer := time.NewTimer(hedgeDelay)
+	defer hedgeTimer.Stop()
+	startCalls(f.RequiredCount)
+	for acceptedCount, rejectedCount := 0, 0; len(offsets)-rejectedCount >= f.RequiredCount; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-hedgeTimer.C:
+			startCalls(f.RequiredCount - acceptedCount)
+			hedgeTimer.Reset(hedgeDelay)
+		case answered := <-completed:
+			if !f.AcceptResponse(answered.offset, answered.response) {
+				rejectedCount++
+				startCalls(1)
+				continue
+			}
+			if acceptedCount++; acceptedCount == f.RequiredCount {
+				latency.recordLatency(time.Since(answered.startTime))
+				f.markOverdueCalls(calls, answered.startTime.Add(-hedgeDelay/2))
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// SendToAll calls every member and waits for all responses. Once RequiredCount
+// are accepted, it waits for the stragglers only for a multiple of the time so far.
+func (f *Fanout) SendToAll(ctx context.Context) {
+	startTime := time.Now()
+	completed := make(chan *call, len(f.Members))
+	calls := make([]*call, len(f.Members))
+	for offset, member := range f.Members {
+		calls[offset] = member.startCall(f.NewRequest(offset), offset, completed)
+	}
+	var stragglerTimeout <-chan time.Time
+	acceptedCount := 0
+	for range calls {
+		select {
+		case <-ctx.Done():
+			return
+		case <-stragglerTimeout:
+			f.markOverdueCalls(calls, time.Now())
+			return
+		case answered := <-completed:
+			if !f.AcceptResponse(answered.offset, answered.response) {
+				continue
+			}
+			if acceptedCount++; acceptedCount == f.RequiredCount {
+				stragglerTimeout = time.After(minStragglerTimeout + 2*time.Since(startTime))
+			}
+		}
+	}
+}
+
+// markOverdueCalls marks the unanswered calls that started before cutoff.
+func (f *Fanout) markOverdueCalls(calls []*call, cutoff time.Time) {
+	for _, started := range calls {
+		if started.startTime.Before(cutoff) {
+			f.Members[started.offset].markOverdue(started)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package exchange
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Config configures a Pool.
+type Config struct {
+	// Addresses lists some of the store nodes. The pool learns the others from them.
+	Addresses []string
+	Transport rpc.Transport
+	Logger    *slog.Logger
+	// Local is set on a store node. It receives the node's requests to itself.
+	Local Handler
+}
+
+// Member is a store node with its connection.
+type Member struct {
+	ID     uint64
+	IsLost bool
+	*Connection
+}
+
+// Pool holds a connection to every member of the store.
+type Pool struct {
+	config                Config
+	ctx                   context.Context
+	cancel                context.CancelFunc
+	goroutines            sync.WaitGroup
+	hasFrequentHeartbeats atomic.Bool
+	members               atomic.Pointer[[]Member]
+	readLatency           LatencyEstimator
+
+	mutex sync.Mutex
+	// connections is keyed by address. The local connection has localAddress.
+	connections map[string]*Connection
+}
+
+const localAddress = "local"
+
+// NewPool starts to connect in the background.
+func NewPool(config Config) *Pool {
+	pool := &Pool{config: config, connections: map[string]*Connection{}}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	pool.members.Store(new([]Member))
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if config.Local != nil {
+		pool.connections[localAddress] = &Connection{Address: localAddress, local: config.Local, calls: map[uint64]*call{}}
+	}
+	for _, address := range config.Addresses {
+		pool.connectLocked(address)
+	}
+	return pool
+}
+
+// Close fails the calls in flight and closes the connections.
+func (p *Pool) Close() {
+	p.cancel()
+	p.goroutines.Wait()
+}
+
+// EnableFrequentHeartbeats refreshes node states every 100 ms instead of every
+// second. Workers do without, because hundreds of them would load the nodes.
+func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) }
+
+// GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.
+func (p *Pool) GetMembers() []Member { return *p.members.Load() }
+
+// GetMembersFor returns a new slice of the members, rotated by a hash of key.
+// Every process derives the same order, so a read starts at the node that
+// coordinated the publish.
+func (p *Pool) GetMembersFor(key segment.Key) []Member {
+	members := p.GetMembers()
+	if len(members) == 0 {
+		return nil
+	}
+	first := (key.Title.TitleHash + uint64(key.Track) + uint64(key.Index)) % uint64(len(members))
+	return slices.Concat(members[first:], members[:first])
+}
+
+// UpdateMembers adopts the membership of the reachable node with the highest applied index.
+func (p *Pool) UpdateMembers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var newest *storepb.NodeState
+	connectionByID := map[uint64]*Connection{}
+	for _, connection := range p.connections {
+		state := connection.GetState()
+		if state == nil {
+			continue
+		}
+		if connectionByID[state.Id] == nil || p.isConfigured(connection) {
+			connectionByID[state.Id] = connection
+		}
+		if len(state.Members) > 0 && (newest == nil || state.AppliedIndex > newest.AppliedIndex) {
+			newest = state
+		}
+	}
+	if newest == nil {
+		return
+	}
+	members := make([]Member, len(newest.Members))
+	for offset, member := range newest.Members {
+		connection := connectionByID[member.Id]
+		if connection == nil {
+			connection = p.connectLocked(member.Address)
+		}
+		members[offset] = Member{ID: member.Id, IsLost: member.IsLost, Connection: connection}
+	}
+	p.members.Store(&members)
+	p.closeUnusedLocked(members)
+}
+
+func (p *Pool) isConfigured(connection *Connection) bool {
+	return connection.local != nil || slices.Contains(p.config.Addresses, connection.Address)
+}
+
+func (p *Pool) closeUnusedLocked(members []Member) {
+	for address, connection := range p.connections {
+		isMember := slices.ContainsFunc(members, func(member Member) bool { return member.Connection == connection })
+		if !isMember && !p.isConfigured(connection) {
+			connection.stop()
+			delete(p.connections, address)
+		}
+	}
+}
+
+func (p *Pool) connectLocked(address string) *Connection {
+	if connection, ok := p.connections[address]; ok {
+		return connection
+	}
+	ctx, cancel := context.WithCancel(p.ctx)
+	connection := &Connection{Address: address, stop: cancel, calls: map[uint64]*call{}}
+	p.connections[address] = connection
+	p.goroutines.Go(func() { p.maintainStream(ctx, connection) })
+	return connection
+}

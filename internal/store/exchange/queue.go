@@ -1,0 +1,59 @@
+package exchange
+
+import (
+	"slices"
+	"sync"
+)
+
+const (
+	// maxBatchBytes bounds the time for which one batch delays a heartbeat.
+	maxBatchBytes = 512 << 10
+	// messageOverheadBytes estimates the encoded size of a message without its data.
+	messageOverheadBytes = 128
+)
+
+// Signal wakes one goroutine. Notifications that arrive before it wakes are merged.
+type Signal chan struct{}
+
+// NewSignal returns a Signal with no pending notification.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// Notify makes the next receive succeed. It never blocks.
+func (s Signal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// sendQueue collects the messages that accumulate while the previous batch is
+// sent, so batches grow with load and an idle stream adds no delay.
+type sendQueue[Message interface{ GetData() []byte }] struct {
+	nonEmpty Signal
+
+	mutex    sync.Mutex
+	messages []Message
+}
+
+func (q *sendQueue[Message]) push(message Message) {
+	q.mutex.Lock()
+	q.messages = append(q.messages, message)
+	q.mutex.Unlock()
+	q.nonEmpty.Notify()
+}
+
+// popBatch removes the oldest messages, up to the first that passes maxBatchBytes.
+func (q *sendQueue[Message]) popBatch() []Message {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for byteCount := 0; count < len(q.messages) && byteCount < maxBatchBytes; count++ {
+		byteCount += len(q.messages[count].GetData()) + messageOverheadBytes
+	}
+	batch := slices.Clone(q.messages[:count])
+	q.messages = slices.Delete(q.messages, 0, count)
+	if len(q.messages) > 0 {
+		q.nonEmpty.Notify()
+	}
+	return batch
+}
