@@ -1,0 +1,121 @@
+// Package trace reads and writes traces: JSON Lines of viewer actions, sorted by time.
+package trace
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Values of Line.End.
+const (
+	// EndClose withdraws the viewer's demand.
+	EndClose = "close"
+	// EndVanish stops the viewer without telling the service.
+	EndVanish = "vanish"
+)
+
+// Line is one line of a trace file. Omitted fields keep their previous values.
+type Line struct {
+	AtSeconds       *float64 `json:"at_s"`
+	Viewer          *int64   `json:"viewer"`
+	Title           string   `json:"title,omitempty"`
+	Rendition       string   `json:"rendition,omitempty"`
+	PositionSeconds *float64 `json:"position_s,omitempty"`
+	SkipSeconds     *float64 `json:"skip_s,omitempty"`
+	Rate            *float64 `json:"rate,omitempty"`
+	End             string   `json:"end,omitempty"`
+}
+
+// Title is a title that a trace plays.
+type Title struct {
+	ID string
+	// Index is the offset of the title in Trace.Titles.
+	Index int32
+	// IsSynthetic reports whether the title belongs to the fake encoder, and Number is then its number.
+	IsSynthetic bool
+	Number      int
+	// Duration is set for synthetic titles. For others, the caller sets it before a replay.
+	Duration time.Duration
+}
+
+// Stream identifies one rendition of one title within a trace.
+type Stream struct {
+	TitleIndex int32
+	Track      segment.Track
+}
+
+// SegmentID identifies one segment within a trace.
+type SegmentID struct {
+	Stream
+	Index uint32
+}
+
+// SegmentSet is a set of the segments of a trace.
+type SegmentSet map[Stream]segment.IndexSet
+
+// Contains reports whether id is in the set.
+func (s SegmentSet) Contains(id SegmentID) bool { return s[id.Stream].Contains(id.Index) }
+
+// Add inserts id.
+func (s SegmentSet) Add(id SegmentID) {
+	s.AddRange(id.Stream, segment.Range{Start: id.Index, End: id.Index + 1})
+}
+
+// AddRange inserts the given indexes of stream.
+func (s SegmentSet) AddRange(stream Stream, indexes segment.Range) {
+	set := s[stream]
+	set.AddRange(indexes)
+	s[stream] = set
+}
+
+// Event is a validated Line.
+type Event struct {
+	At time.Duration
+	// ViewerIndex is the offset of the viewer in Trace.ViewerIDs.
+	ViewerIndex int
+	// Title is nil and Track is zero if they do not change.
+	Title *Title
+	Track segment.Track
+	// Position is the target of a seek if HasPosition, and an offset from the playhead if HasSkip.
+	Position             time.Duration
+	HasPosition, HasSkip bool
+	HasRate              bool
+	Rate                 float64
+	End                  string
+}
+
+// Trace is a validated trace.
+type Trace struct {
+	Events []Event
+	// Titles and ViewerIDs are in order of first appearance.
+	Titles    []*Title
+	ViewerIDs []int64
+	// Duration is the time of the last event, at which a replay ends.
+	Duration time.Duration
+}
+
+// ScoreStart returns the end of the first 10% of the trace, which is not scored.
+func (t *Trace) ScoreStart() time.Duration { return t.Duration / 10 }
+
+// Write writes lines as JSON Lines.
+func Write(output io.Writer, lines []Line) error {
+	buffered := bufio.NewWriter(output)
+	encoder := json.NewEncoder(buffered)
+	for _, line := range lines {
+		if err := encoder.Encode(line); err != nil {
+			return fmt.Errorf("write trace: %w", err)
+		}
+	}
+	return buffered.Flush()
+}
+
+// ConvertSeconds returns seconds as a duration, rounded to the nearest nanosecond.
+func ConvertSeconds(seconds float64) time.Duration {
+	return time.Duration(math.Round(seconds * float64(time.Second)))
+}

@@ -1,0 +1,168 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// bufferEntry is the state of one segment at or ahead of the playhead.
+type bufferEntry struct {
+	segment trace.SegmentID
+	// playableSegment differs from segment after a change of rendition: as in
+	// real players, the old rendition plays until the new one has arrived.
+	playableSegment        trace.SegmentID
+	isReceived, isPlayable bool
+	isInMustWindow         bool
+	isSeekTarget           bool
+	enteredAt              time.Duration
+	// fetch is the outstanding request, if any.
+	fetch *Fetch
+}
+
+// ComputeBufferLength returns the media time that the viewer can play without another segment.
+func (v *Viewer) ComputeBufferLength() time.Duration {
+	end := v.Position
+	for offset := 0; offset < len(v.buffer) && v.buffer[offset].isPlayable; offset++ {
+		end = segment.StartOf(v.buffer[offset].segment.Index + 1)
+	}
+	return min(end, v.Title.Duration) - v.Position
+}
+
+// alignBuffer makes the buffer start at the playhead, and moves the must window over it.
+func (v *Viewer) alignBuffer() {
+	if v.Position >= v.Title.Duration {
+		v.clearBuffer()
+		return
+	}
+	segmentCount := segment.CountSegments(v.Title.Duration)
+	mustWindow := demand.ComputeCaps(v.Position, v.Rate, segmentCount)[demand.Must]
+	extent := mustWindow
+	if v.population.config.Mode == ModeStock {
+		extent.End = min(segment.IndexAt(v.Position+StockLookAhead)+1, segmentCount)
+	}
+	v.resizeBuffer(extent)
+	current := &v.buffer[0]
+	current.isSeekTarget = current.isSeekTarget || v.IsSeeking
+	for offset := range v.buffer {
+		if entry := &v.buffer[offset]; offset < mustWindow.Len() {
+			v.enterMustWindow(entry)
+		} else {
+			v.leaveMustWindow(entry)
+		}
+	}
+	v.IsSeeking = v.IsSeeking && !current.isPlayable
+}
+
+// resizeBuffer makes the buffer cover extent, and keeps the entries that lie within it.
+func (v *Viewer) resizeBuffer(extent segment.Range) {
+	if len(v.buffer) == extent.Len() && v.buffer[0].segment.Index == extent.Start {
+		return
+	}
+	resized := v.population.spareBuffer[:0]
+	stream := trace.Stream{TitleIndex: v.Title.Index, Track: v.Track}
+	for index := extent.Start; index < extent.End; index++ {
+		resized = append(resized, bufferEntry{segment: trace.SegmentID{Stream: stream, Index: index}})
+	}
+	for offset := range v.buffer {
+		if entry := &v.buffer[offset]; extent.Contains(entry.segment.Index) {
+			resized[entry.segment.Index-extent.Start] = *entry
+		} else {
+			v.abandon(entry)
+		}
+	}
+	v.buffer, v.population.spareBuffer = resized, v.buffer
+}
+
+func (v *Viewer) clearBuffer() {
+	for offset := range v.buffer {
+		v.abandon(&v.buffer[offset])
+	}
+	v.buffer = nil
+}
+
+func (v *Viewer) switchTrack(track segment.Track) {
+	v.Track = track
+	for offset := range v.buffer {
+		entry := &v.buffer[offset]
+		v.abandon(entry)
+		entry.segment.Track, entry.isReceived, entry.isSeekTarget = track, false, false
+	}
+}
+
+func (v *Viewer) abandon(entry *bufferEntry) {
+	v.leaveMustWindow(entry)
+	v.cancelFetch(entry)
+}
+
+func (v *Viewer) enterMustWindow(entry *bufferEntry) {
+	if entry.isInMustWindow {
+		return
+	}
+	entry.isInMustWindow, entry.enteredAt = true, v.population.now
+	if v.population.config.Mode == ModeIdeal {
+		entry.markReceived()
+	}
+	if entry.isReceived {
+		v.recordWait(entry, false)
+	}
+}
+
+func (v *Viewer) leaveMustWindow(entry *bufferEntry) {
+	if entry.isInMustWindow && !entry.isReceived {
+		v.recordWait(entry, true)
+	}
+	entry.isInMustWindow = false
+}
+
+func (v *Viewer) recordWait(entry *bufferEntry, isCold bool) {
+	v.population.config.Recorder.RecordWait(Wait{
+		Segment: entry.segment, EnteredAt: entry.enteredAt, Duration: v.population.now - entry.enteredAt,
+		IsCold: isCold, IsSeek: entry.isSeekTarget, IsAbandoned: !entry.isReceived,
+	})
+}
+
+// startFetches requests every missing segment of the buffer, or only the first for a stock player.
+func (v *Viewer) startFetches() {
+	config, isAllowed := &v.population.config, true
+	for offset := range v.buffer {
+		entry := &v.buffer[offset]
+		switch {
+		case entry.isReceived:
+			continue
+		case !isAllowed:
+			v.cancelFetch(entry)
+		case entry.fetch == nil:
+			entry.fetch = &Fetch{Viewer: v, Segment: entry.segment}
+			config.Service.StartFetch(entry.fetch)
+		}
+		isAllowed = config.Mode != ModeStock
+	}
+}
+
+func (v *Viewer) cancelFetch(entry *bufferEntry) {
+	if entry.fetch != nil {
+		v.population.config.Service.CancelFetch(entry.fetch)
+		entry.fetch = nil
+	}
+}
+
+func (v *Viewer) receive(fetch *Fetch, isCold bool) {
+	for offset := range v.buffer {
+		if entry := &v.buffer[offset]; entry.fetch == fetch {
+			v.movePlayhead()
+			entry.markReceived()
+			if entry.isInMustWindow {
+				v.recordWait(entry, isCold)
+			}
+			v.update()
+			return
+		}
+	}
+}
+
+func (e *bufferEntry) markReceived() {
+	e.isReceived, e.isPlayable, e.playableSegment, e.fetch = true, true, e.segment, nil
+}

@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// The popular stretches of the archive workload are the first PopularDuration of
+// synthetic titles 0 to PopularTitleCount-1, in every rendition and for every
+// seed. At a cost of 1 s, 800 workers encode them in 88 s.
+const (
+	PopularTitleCount = 48
+	PopularDuration   = 900 * time.Second
+)
+
+const (
+	popularZipfExponent = 0.8
+	coldTitleCount      = fake.TitleCount - PopularTitleCount
+	// rankStride is coprime to coldTitleCount, so ranks map to distinct titles.
+	rankStride = 1_000_003
+	// catalogStream is the random stream of a seed that no slot uses.
+	catalogStream = math.MaxUint64
+	// stormMarginSeconds is the least media time that follows the target of a storm.
+	stormMarginSeconds = 600
+)
+
+// catalog maps popularity ranks to titles. The mapping depends on the seed, so a
+// new seed finds cold titles on a cluster that has served other seeds.
+type catalog struct {
+	rankOffset int
+	// The storm title has the last rank, which drawColdTitle never returns.
+	stormTitle           int
+	stormPositionSeconds float64
+}
+
+func newCatalog(seed uint64) catalog {
+	random := rand.New(rand.NewPCG(seed, catalogStream))
+	result := catalog{rankOffset: random.IntN(coldTitleCount)}
+	result.stormTitle = result.findTitle(coldTitleCount - 1)
+	result.stormPositionSeconds = random.Float64() * (fake.ComputeTitleDuration(result.stormTitle).Seconds() - stormMarginSeconds)
+	return result
+}
+
+func (c catalog) findTitle(rank int) int {
+	return PopularTitleCount + int((int64(c.rankOffset)+int64(rank)*rankStride)%coldTitleCount)
+}
+
+func (c catalog) drawColdTitle(random *rand.Rand, zipfExponent float64) int {
+	return c.findTitle(drawZipfRank(random, coldTitleCount-1, zipfExponent))
+}
+
+// drawZipfRank returns a rank in [0, count) from a power law. rand.Zipf needs an exponent above 1.
+func drawZipfRank(random *rand.Rand, count int, exponent float64) int {
+	power := 1 - exponent
+	rank := math.Pow(1+random.Float64()*(math.Pow(float64(count+1), power)-1), 1/power)
+	return min(int(rank), count) - 1
+}
+
+// GetStormTitleID returns the title that viewers jump to in a storm with the given seed.
+func GetStormTitleID(seed uint64) string { return fake.FormatTitleID(newCatalog(seed).stormTitle) }
+
+// ListPopularSegments returns the segments of the popular stretches among the titles of replayed.
+func ListPopularSegments(replayed *trace.Trace) trace.SegmentSet {
+	segments := trace.SegmentSet{}
+	for _, title := range replayed.Titles {
+		if !title.IsSynthetic || title.Number >= PopularTitleCount {
+			continue
+		}
+		for _, rendition := range segment.Renditions {
+			stream := trace.Stream{TitleIndex: title.Index, Track: rendition.Track}
+			segments.AddRange(stream, segment.Range{End: segment.CountSegments(PopularDuration)})
+		}
+	}
+	return segments
+}

@@ -1,0 +1,245 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Behaviour that all workloads share. Times in this file are seconds.
+const (
+	// arrivalSeconds is the mean of the exponential arrival time. A play starts with as
+	// much must work as 5 s of playback, so load is constant while viewers arrive.
+	arrivalSeconds = 5
+
+	// Watch time is log-normal: mean 185 s, 99th percentile 24 minutes.
+	medianWatchSeconds, watchSigma = 90, 1.2
+	medianPauseSeconds, pauseSigma = 8, 0.8
+	pauseIntervalSeconds           = 150
+	// A switch changes the rate or the rendition for switchSeconds on average.
+	switchIntervalSeconds, switchSeconds = 300, 20
+
+	// skipShare is the share of seeks that are relative.
+	skipShare = 0.4
+	// After a play a viewer closes, vanishes, or else plays another title.
+	closeShare, vanishShare = 0.4, 0.1
+
+	stormShare, stormSeconds = 0.3, 2
+	// Surge viewers arrive and leave within these fractions of the trace.
+	surgeArrivalStart, surgeArrivalEnd     = 0.25, 0.35
+	surgeDepartureStart, surgeDepartureEnd = 0.6, 0.65
+
+	// endMarginSeconds keeps a must window at the highest rate inside its stretch.
+	endMarginSeconds = 10
+)
+
+// Mixes, in which every element is equally likely.
+var (
+	// renditionMix holds ordinals: 25% 360p, 60% 720p and 15% 1080p, which cost 1.0 on average.
+	renditionMix = []int{0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2}
+	rateMix      = []float64{0.75, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1.25, 1.5, 2}
+	switchRates  = []float64{0.5, 1.25, 1.5, 2}
+	skipMix      = []float64{-30, -10, -10, 10, 10, 10, 30, 30}
+)
+
+// slot generates the consecutive viewers of one member of the population.
+type slot struct {
+	config  Config
+	profile profile
+	catalog catalog
+	random  *rand.Rand
+	lines   []trace.Line
+
+	isPopular      bool
+	usualRendition int
+	usualRate      float64
+	// stormAt is infinite if the slot has no storm ahead.
+	stormAt, endAt float64
+
+	viewerID int64
+	now      float64
+	playback
+}
+
+// playback is the state of one play of one title.
+type playback struct {
+	position, maxPosition float64
+	rendition             int
+	rate                  float64
+	isPaused              bool
+}
+
+func newSlot(config Config, profile profile, catalog catalog, index int) *slot {
+	// Attributes follow low-discrepancy sequences, so that every population size has the stated mix.
+	computeQuantile := func(prime float64) float64 { return math.Mod(0.5+float64(index)*math.Sqrt(prime), 1) }
+	duration := config.Duration.Seconds()
+	s := &slot{
+		config: config, profile: profile, catalog: catalog,
+		random:         rand.New(rand.NewPCG(config.Seed, uint64(index))),
+		usualRendition: renditionMix[int(computeQuantile(2)*float64(len(renditionMix)))],
+		usualRate:      rateMix[int(computeQuantile(3)*float64(len(rateMix)))],
+		isPopular:      computeQuantile(5) < profile.popularShare,
+		stormAt:        math.Inf(1), endAt: duration, viewerID: int64(index),
+	}
+	s.now = math.Mod(s.drawExponential(arrivalSeconds), duration/2)
+	if profile.hasSurge && index%2 == 1 {
+		s.now = duration * s.drawUniform(surgeArrivalStart, surgeArrivalEnd)
+		s.endAt = duration * s.drawUniform(surgeDepartureStart, surgeDepartureEnd)
+	}
+	if config.StormAt > 0 && index%10 < stormShare*10 {
+		s.stormAt = config.StormAt.Seconds() + stormSeconds*computeQuantile(7)
+		s.now = min(s.now, s.stormAt)
+	}
+	return s
+}
+
+func (s *slot) generateLines() []trace.Line {
+	for {
+		s.generatePlay()
+		if s.now >= s.endAt {
+			s.emit(trace.Line{End: trace.EndClose})
+			return s.lines
+		}
+		if draw := s.random.Float64(); draw < closeShare+vanishShare && s.now < s.stormAt {
+			end := trace.EndClose
+			if draw < vanishShare {
+				end = trace.EndVanish
+			}
+			s.emit(trace.Line{End: end})
+			s.viewerID += int64(s.config.ViewerCount)
+		}
+	}
+}
+
+// generatePlay emits the lines of one play and advances s.now to its end.
+func (s *slot) generatePlay() {
+	seekAt := s.now + s.drawExponential(s.profile.seekIntervalSeconds)
+	if s.now >= s.stormAt {
+		// These viewers came for one moment, and watch on from it without seeking.
+		s.stormAt, seekAt = math.Inf(1), math.Inf(1)
+		s.startPlay(s.catalog.stormTitle, func() float64 { return s.catalog.stormPositionSeconds })
+	} else {
+		s.startPlay(s.drawTitle(), s.drawStartPosition)
+	}
+	stopAt := min(s.now+s.drawLogNormal(medianWatchSeconds, watchSigma), s.stormAt, s.endAt)
+	pauseAt := s.now + s.drawExponential(pauseIntervalSeconds)
+	switchAt := s.now + s.drawExponential(switchIntervalSeconds)
+	for {
+		s.advanceTo(min(stopAt, seekAt, pauseAt, switchAt))
+		switch s.now {
+		case seekAt:
+			s.emitSeek()
+			seekAt += s.drawExponential(s.profile.seekIntervalSeconds)
+		case pauseAt:
+			pauseAt += s.togglePause()
+		case switchAt:
+			switchAt += s.toggleSwitch()
+		default:
+			return
+		}
+	}
+}
+
+// advanceTo plays until the given time, or until the playhead reaches maxPosition.
+func (s *slot) advanceTo(at float64) {
+	if !s.isPaused {
+		at = min(at, s.now+max(s.maxPosition-s.position, 0)/s.rate)
+		s.position += (at - s.now) * s.rate
+	}
+	s.now = at
+}
+
+func (s *slot) startPlay(title int, choosePosition func() float64) {
+	length := fake.ComputeTitleDuration(title)
+	if title < PopularTitleCount {
+		length = PopularDuration
+	}
+	s.playback = playback{maxPosition: length.Seconds() - endMarginSeconds, rendition: s.usualRendition, rate: s.usualRate}
+	s.position = roundToMillisecond(choosePosition())
+	s.emit(trace.Line{
+		Title: fake.FormatTitleID(title), Rendition: segment.Renditions[s.rendition].Name,
+		PositionSeconds: new(s.position), Rate: new(s.rate),
+	})
+}
+
+func (s *slot) drawTitle() int {
+	if s.isPopular {
+		return drawZipfRank(s.random, PopularTitleCount, popularZipfExponent)
+	}
+	return s.catalog.drawColdTitle(s.random, s.profile.zipfExponent)
+}
+
+func (s *slot) drawStartPosition() float64 {
+	if s.random.Float64() < s.profile.openingShare {
+		return 0
+	}
+	return s.drawUniform(0, s.maxPosition)
+}
+
+func (s *slot) emitSeek() {
+	skip := skipMix[s.random.IntN(len(skipMix))]
+	if s.random.Float64() < skipShare && s.position+skip < s.maxPosition {
+		s.position = max(s.position+skip, 0)
+		s.emit(trace.Line{SkipSeconds: &skip})
+		return
+	}
+	s.position = roundToMillisecond(s.drawUniform(0, s.maxPosition))
+	s.emit(trace.Line{PositionSeconds: new(s.position)})
+}
+
+// togglePause pauses or resumes, and returns the time until the next toggle.
+func (s *slot) togglePause() float64 {
+	if s.isPaused = !s.isPaused; s.isPaused {
+		s.emit(trace.Line{Rate: new(0.0)})
+		return s.drawLogNormal(medianPauseSeconds, pauseSigma)
+	}
+	s.emit(trace.Line{Rate: new(s.rate)})
+	return s.drawExponential(pauseIntervalSeconds)
+}
+
+// toggleSwitch leaves or restores the usual rate and rendition, and returns the time until the next toggle.
+func (s *slot) toggleSwitch() float64 {
+	switch {
+	case s.rendition != s.usualRendition || s.rate != s.usualRate:
+		s.setRendition(s.usualRendition)
+		s.setRate(s.usualRate)
+		return s.drawExponential(switchIntervalSeconds)
+	case s.random.IntN(2) == 0:
+		s.setRendition((s.rendition + 1 + s.random.IntN(2)) % len(segment.Renditions))
+	default:
+		s.setRate(switchRates[s.random.IntN(len(switchRates))])
+	}
+	return s.drawExponential(switchSeconds)
+}
+
+func (s *slot) setRendition(ordinal int) {
+	if ordinal != s.rendition {
+		s.emit(trace.Line{Rendition: segment.Renditions[ordinal].Name})
+	}
+	s.rendition = ordinal
+}
+
+func (s *slot) setRate(rate float64) {
+	if rate != s.rate && !s.isPaused {
+		s.emit(trace.Line{Rate: &rate})
+	}
+	s.rate = rate
+}
+
+func (s *slot) emit(line trace.Line) {
+	line.AtSeconds, line.Viewer = new(roundToMillisecond(s.now)), new(s.viewerID)
+	s.lines = append(s.lines, line)
+}
+
+func (s *slot) drawUniform(low, high float64) float64 { return low + (high-low)*s.random.Float64() }
+
+func (s *slot) drawExponential(mean float64) float64 { return mean * s.random.ExpFloat64() }
+
+func (s *slot) drawLogNormal(median, sigma float64) float64 {
+	return median * math.Exp(sigma*s.random.NormFloat64())
+}
+
+func roundToMillisecond(seconds float64) float64 { return math.Round(seconds*1000) / 1000 }

@@ -1,0 +1,114 @@
+// Package workload generates the benchmark traces.
+//
+// A workload is a closed population: each of ViewerCount slots always holds one
+// viewer, and a viewer who leaves is replaced at once. Every slot has its own
+// random stream, so adding a viewer leaves the others unchanged and load rises
+// monotonically with ViewerCount.
+//
+// The parameters in this package are frozen, because results of different
+// versions are compared on these traces. See journal/workloads.md.
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+)
+
+// Limits of a Config. Their product bounds the memory of Generate.
+const (
+	MaxViewerCount   = 1_000_000
+	maxViewerSeconds = 500_000_000
+)
+
+// Config selects one trace. Equal configurations give equal traces.
+type Config struct {
+	Name string
+	// ViewerCount is the number of concurrent viewers; for overload, at the peak.
+	ViewerCount int
+	Duration    time.Duration
+	Seed        uint64
+	// StormAt adds a seek storm to any workload. If it is zero, only the storm
+	// workload has one, at half of Duration.
+	StormAt time.Duration
+}
+
+// profile holds what differs between workloads.
+type profile struct {
+	name string
+	// seekIntervalSeconds is the mean time between the seeks of a viewer.
+	seekIntervalSeconds float64
+	// zipfExponent is the skew of title popularity over the whole catalog.
+	zipfExponent float64
+	// openingShare is the share of plays that start at position 0. The others start anywhere.
+	openingShare float64
+	// popularShare is the share of viewers who stay within the popular stretches.
+	popularShare float64
+	hasStorm     bool
+	// hasSurge makes half of the viewers present only in the middle of the trace.
+	hasSurge bool
+}
+
+var profiles = []profile{
+	{name: "browse", seekIntervalSeconds: 25, zipfExponent: 0.8, openingShare: 0.5},
+	{name: "scatter", seekIntervalSeconds: 60, zipfExponent: 0.6},
+	{name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.974},
+	{name: "storm", seekIntervalSeconds: 60, zipfExponent: 0.6, hasStorm: true},
+	{name: "overload", seekIntervalSeconds: 60, zipfExponent: 0.8, openingShare: 0.5, hasSurge: true},
+}
+
+// ListNames returns the names of the workloads.
+func ListNames() (names []string) {
+	for _, profile := range profiles {
+		names = append(names, profile.name)
+	}
+	return names
+}
+
+// Generate returns the lines of a trace, sorted by time. Every viewer has ended by config.Duration.
+func Generate(config Config) ([]trace.Line, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	profile := profiles[slices.Index(ListNames(), config.Name)]
+	if profile.hasStorm && config.StormAt == 0 {
+		config.StormAt = config.Duration / 2
+	}
+	var lines []trace.Line
+	catalog := newCatalog(config.Seed)
+	for slotIndex := range config.ViewerCount {
+		lines = append(lines, newSlot(config, profile, catalog, slotIndex).generateLines()...)
+	}
+	slices.SortStableFunc(lines, func(a, b trace.Line) int { return cmp.Compare(*a.AtSeconds, *b.AtSeconds) })
+	return lines, nil
+}
+
+// BuildTrace returns the result of Generate as a validated trace.
+func BuildTrace(config Config) (*trace.Trace, error) {
+	lines, err := Generate(config)
+	if err != nil {
+		return nil, err
+	}
+	return trace.Build(lines)
+}
+
+func (c Config) validate() error {
+	seconds := c.Duration.Seconds()
+	switch {
+	case !slices.Contains(ListNames(), c.Name):
+		return fmt.Errorf("workload is %q, expected one of %s", c.Name, strings.Join(ListNames(), ", "))
+	case c.ViewerCount < 1 || c.ViewerCount > MaxViewerCount:
+		return fmt.Errorf("--viewers is %d, expected 1 to %d", c.ViewerCount, MaxViewerCount)
+	case seconds < 1 || seconds > trace.MaxSeconds:
+		return fmt.Errorf("--seconds is %g, expected 1 to %d", seconds, trace.MaxSeconds)
+	case seconds*float64(c.ViewerCount) > maxViewerSeconds:
+		return fmt.Errorf("--viewers times --seconds is %.0f, expected at most %d", seconds*float64(c.ViewerCount), maxViewerSeconds)
+	case c.StormAt < 0 || c.StormAt >= c.Duration:
+		return fmt.Errorf("--storm-at is %s, expected a time within the trace of %s", c.StormAt, c.Duration)
+	}
+	return nil
+}
