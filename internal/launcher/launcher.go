@@ -86,7 +86,7 @@ func (l *launcher) runNodes(ctx context.Context) error {
 		return err
 	}
 	nodes := slices.Clone(l.cluster.Nodes)
-	for _, role := range startOrder {
+	for _, role := range Roles {
 		defer l.startRole(role, nodes)()
 	}
 	for _, node := range nodes {

@@ -14,13 +14,13 @@ const (
 	logDirectoryName = "logs"
 )
 
-// startOrder lists each role after those that it depends on. Nodes stop in reverse.
-var startOrder = []string{RoleStore, RoleScheduler, RoleWorker, RoleGateway}
+// Roles lists each role after those that it depends on. Nodes stop in reverse.
+var Roles = []string{RoleStore, RoleScheduler, RoleWorker, RoleGateway}
 
 // planCluster assigns every node its addresses, directories and command line.
 func planCluster(config Config, ports *portAllocator) (*ClusterFile, error) {
 	cluster := &ClusterFile{Format: clusterFileFormat}
-	for _, role := range startOrder {
+	for _, role := range Roles {
 		for ordinal := range config.NodeCounts[role] {
 			node, err := planNode(config, ports, role, ordinal)
 			if err != nil {

@@ -1,0 +1,102 @@
+package executor
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const testProfile = "fake-1"
+
+var testTitle = segment.NewTitleRef("synthetic-1", fake.Revision, testProfile, 0)
+
+// blockingStore records publishes, each of which waits until unblocked is closed.
+type blockingStore struct {
+	Store
+	unblocked chan struct{}
+	mutex     sync.Mutex
+	keys      []segment.Key
+}
+
+func (s *blockingStore) Publish(ctx context.Context, key segment.Key, _ []byte, _ bool) (storeclient.Entry, bool, error) {
+	select {
+	case <-s.unblocked:
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keys = append(s.keys, key)
+	return storeclient.Entry{}, true, ctx.Err()
+}
+
+type indexingEncoder struct{ fake.Encoder }
+
+func (e indexingEncoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+	probe, err := e.Encoder.Probe(ctx, title, file)
+	probe.IndexPages = make([][]byte, 100)
+	return probe, err
+}
+
+func newTestExecutor(t *testing.T) (*Executor, *blockingStore) {
+	store := &blockingStore{unblocked: make(chan struct{})}
+	executor := New(Config{
+		Catalog: fake.Catalog{}, Profile: testProfile, Store: store,
+		Encoder: indexingEncoder{fake.Encoder{Settings: encoder.Settings{FakeSegmentBytes: 256}}},
+	})
+	t.Cleanup(executor.Close)
+	return executor, store
+}
+
+func newTestTask(track segment.Track, segmentCount uint32) (Task, *atomic.Int32, chan error) {
+	var encodedCount atomic.Int32
+	published := make(chan error, segmentCount)
+	return Task{
+		Title: testTitle, Track: track, Segments: segment.Range{End: segmentCount},
+		OnEncoded:   func(uint32) { encodedCount.Add(1) },
+		OnPublished: func(_ uint32, err error) { published <- err },
+	}, &encodedCount, published
+}
+
+func TestQueueIsBoundedAndSurvivesCancellation(t *testing.T) {
+	const queueLength = publishQueueBytes / minPublishWeight
+	executor, store := newTestExecutor(t)
+	task, encodedCount, published := newTestTask(segment.Track720p, 2*queueLength)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- executor.Execute(ctx, task) }()
+	require.Eventually(t, func() bool { return encodedCount.Load() == queueLength }, time.Minute, time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.EqualValues(t, queueLength, encodedCount.Load())
+	close(store.unblocked)
+	for range queueLength {
+		require.NoError(t, <-published)
+	}
+}
+
+func TestProbePublishesTheManifestLast(t *testing.T) {
+	executor, store := newTestExecutor(t)
+	task, _, published := newTestTask(segment.TrackManifest, 1)
+	require.NoError(t, executor.Execute(t.Context(), task))
+	close(store.unblocked)
+	require.NoError(t, <-published)
+	require.Len(t, store.keys, 101)
+	require.Equal(t, testTitle.Key(segment.TrackManifest, 0), store.keys[100])
+}
+
+func TestTaskOfAnotherProfileIsRefused(t *testing.T) {
+	executor, _ := newTestExecutor(t)
+	task, _, _ := newTestTask(segment.Track720p, 1)
+	task.Title = segment.NewTitleRef(testTitle.ID, testTitle.Revision, "ffmpeg-1", 0)
+	require.ErrorContains(t, executor.Execute(t.Context(), task), "same --encoder")
+}
