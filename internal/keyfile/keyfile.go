@@ -1,0 +1,82 @@
+// Package keyfile reads and writes text files that hold one secret per line.
+package keyfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	maxFileBytes = 1 << 20
+	fileMode     = 0o600
+)
+
+// Parse returns the result of parseLine for each line of the file that is not
+// blank or a "#" comment, and fails if there is none. The errors of parseLine
+// must not quote the line.
+func Parse[Key any](path string, parseLine func(line string) (Key, error)) ([]Key, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoded := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
+	text, err := io.ReadAll(io.LimitReader(decoded, maxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxFileBytes {
+		return nil, fmt.Errorf("key file %s is larger than %d bytes", path, maxFileBytes)
+	}
+	var keys []Key
+	for index, line := range strings.Split(string(text), "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		key, err := parseLine(line)
+		if err != nil {
+			return nil, fmt.Errorf("key file %s, line %d: %w", path, index+1, err)
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("key file %s holds no key", path)
+	}
+	return keys, nil
+}
+
+// Create atomically and durably writes lines to a file that only its owner can
+// read. It fails with fs.ErrExist instead of replacing a file.
+func Create(path string, lines ...string) error { return writeLines(path, lines, os.Link) }
+
+// Replace is like Create, but replaces an existing file.
+func Replace(path string, lines ...string) error { return writeLines(path, lines, os.Rename) }
+
+func writeLines(path string, lines []string, install func(temporaryPath, path string) error) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(fileMode))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	_, err = file.WriteString(strings.Join(lines, "\n") + "\n")
+	if err := errors.Join(err, file.Sync()); err != nil {
+		return err
+	}
+	if err := install(file.Name(), path); err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
+	}
+	return directory.Sync()
+}

@@ -1,0 +1,66 @@
+package keyring
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/dimora/playhead/internal/keyfile"
+)
+
+const (
+	// keyPrefix ends with the version of the line format.
+	keyPrefix  = "PLAYHEAD-SEGMENT-KEY-1-"
+	lostPrefix = "lost "
+)
+
+type masterKey struct {
+	id     KeyID
+	secret []byte
+}
+
+// GenerateKey returns a new master key as a line of a key file.
+func GenerateKey() string {
+	secret := make([]byte, secretBytes)
+	_, _ = rand.Read(secret)
+	return keyPrefix + hex.EncodeToString(secret)
+}
+
+// Create writes a key file with one new key. It fails with fs.ErrExist if path exists.
+func Create(path string) error { return keyfile.Create(path, GenerateKey()) }
+
+// Load reads a key file. Its first key is the active one.
+func Load(path string) (*Keyring, error) {
+	keys, err := keyfile.Parse(path, parseKey)
+	if err != nil {
+		return nil, err
+	}
+	keyring := &Keyring{activeID: keys[0].id, secrets: map[KeyID][]byte{}}
+	for _, key := range keys {
+		keyring.secrets[key.id] = key.secret
+	}
+	if keyring.secrets[keyring.activeID] == nil {
+		return nil, fmt.Errorf("key file %s declares its first key %s lost, but the first key seals", path, keyring.activeID)
+	}
+	return keyring, nil
+}
+
+func parseKey(line string) (masterKey, error) {
+	if id, ok := decodeHexAfter(line, lostPrefix, keyIDBytes); ok {
+		return masterKey{id: KeyID(id)}, nil
+	}
+	secret, ok := decodeHexAfter(line, keyPrefix, secretBytes)
+	if !ok {
+		return masterKey{}, fmt.Errorf("expected a segment key: %s and %d hexadecimal digits", keyPrefix, 2*secretBytes)
+	}
+	digest := sha256.Sum256(append([]byte("playhead key ID"), secret...))
+	return masterKey{id: KeyID(digest[:keyIDBytes]), secret: secret}, nil
+}
+
+func decodeHexAfter(line, prefix string, byteCount int) ([]byte, bool) {
+	digits, hasPrefix := strings.CutPrefix(line, prefix)
+	decoded, err := hex.DecodeString(digits)
+	return decoded, hasPrefix && err == nil && len(decoded) == byteCount
+}

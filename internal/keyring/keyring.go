@@ -1,0 +1,105 @@
+// Package keyring seals the stored objects of encrypted titles. Gateways and
+// workers hold the keys; store nodes do not.
+//
+// A sealed object is
+//
+//	version (1 byte) | key ID (8) | salt (24) | AES-256-GCM ciphertext | tag (16)
+//
+// Each object is encrypted under its own key, derived with HKDF-SHA-256 from the
+// master key and the random salt, so GCM's limit of 2^32 random nonces per key
+// does not apply. The header and the segment key are authenticated.
+package keyring
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	formatVersion = 1
+	secretBytes   = 32
+	keyIDBytes    = 8
+	saltBytes     = 24
+	saltOffset    = 1 + keyIDBytes
+	headerBytes   = saltOffset + saltBytes
+	tagBytes      = 16
+)
+
+// zeroNonce is safe because a derived key encrypts one object.
+var zeroNonce [12]byte
+
+// KeyID is the public fingerprint of a master key.
+type KeyID [keyIDBytes]byte
+
+func (id KeyID) String() string { return hex.EncodeToString(id[:]) }
+
+// Keyring seals with its active key and opens with any of its keys. It is immutable.
+type Keyring struct {
+	activeID KeyID
+	// secrets holds nil for a key that the operator declared lost.
+	secrets map[KeyID][]byte
+}
+
+// GetActiveID returns the ID of the key that Seal uses.
+func (k *Keyring) GetActiveID() KeyID { return k.activeID }
+
+// IsListed reports whether the key file holds the key id or declares it lost.
+func (k *Keyring) IsListed(id KeyID) bool {
+	_, isListed := k.secrets[id]
+	return isListed
+}
+
+// Seal implements storeclient.Sealer.
+func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
+	header := make([]byte, headerBytes, headerBytes+len(plaintext)+tagBytes)
+	header[0] = formatVersion
+	copy(header[1:], k.activeID[:])
+	_, _ = rand.Read(header[saltOffset:])
+	aead, err := deriveCipher(k.secrets[k.activeID], header)
+	if err != nil {
+		return nil, err
+	}
+	return aead.Seal(header, zeroNonce[:], plaintext, key.AppendTo(nil)), nil
+}
+
+// Open implements storeclient.Sealer. It fails with problem.WrongKey if the
+// keyring lacks the key that sealed ciphertext.
+func (k *Keyring) Open(key segment.Key, ciphertext []byte) ([]byte, error) {
+	if len(ciphertext) < headerBytes+tagBytes || ciphertext[0] != formatVersion {
+		return nil, fmt.Errorf("object %s is not in sealed format version %d", key, formatVersion)
+	}
+	id := KeyID(ciphertext[1:saltOffset])
+	secret := k.secrets[id]
+	if secret == nil {
+		return nil, problem.Errorf(problem.WrongKey, "object %s is sealed with segment key %s, which --segment-keys lacks", key, id)
+	}
+	aead, err := deriveCipher(secret, ciphertext[:headerBytes])
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := aead.Open(nil, zeroNonce[:], ciphertext[headerBytes:], key.AppendTo(nil))
+	if err != nil {
+		return nil, fmt.Errorf("unseal object %s: %w", key, err)
+	}
+	return plaintext, nil
+}
+
+func deriveCipher(secret, header []byte) (cipher.AEAD, error) {
+	objectKey, err := hkdf.Expand(sha256.New, secret, "playhead object key"+string(header), secretBytes)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(objectKey)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
