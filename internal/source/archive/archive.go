@@ -1,0 +1,160 @@
+// Package archive is the source.Catalog of real titles: plain files, age files and
+// chunked titles, in a directory or an S3 bucket.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// journal/source-range-reads.md has the measurements behind the block and read-ahead sizes.
+const (
+	defaultCacheBytes    = sealed.MaxGCMChunkBytes + 16<<20
+	localBlockBytes      = 4 * sealed.AgeUnitBytes
+	remoteBlockBytes     = 16 * sealed.AgeUnitBytes
+	remoteReadAheadBytes = 6 * remoteBlockBytes
+	// fileCacheBytes bounds the keys and manifests of recently opened titles.
+	fileCacheBytes = 2 * sealed.MaxManifestBytes
+)
+
+// Config selects an archive.
+type Config struct {
+	// Location is a directory or s3://BUCKET[/PREFIX].
+	Location string
+	// IdentityFiles hold age identities. Only Catalog.Open needs them.
+	IdentityFiles []string
+	// CacheBytes bounds the plaintext held in memory. The default is 80 MiB.
+	CacheBytes int64
+	// Metrics optionally receives the playhead_source_* metrics.
+	Metrics prometheus.Registerer
+}
+
+// IdentityUse is a title that an identity has decrypted.
+type IdentityUse struct {
+	IdentityID string
+	TitleName  string
+}
+
+// Catalog implements source.Catalog.
+type Catalog struct {
+	store      objectstore.Store
+	identities []sealed.Identity
+	blockBytes int64
+	blocks     *blockcache.Cache
+	files      *otter.Cache[objectstore.Object, *file]
+
+	usedIdentityIDs sync.Map
+	identityUses    chan IdentityUse
+}
+
+// Open returns the catalog of an archive. It reads no title.
+func Open(config Config) (*Catalog, error) {
+	store, err := objectstore.Open(config.Location)
+	if err != nil {
+		return nil, fmt.Errorf("open the source: %w", err)
+	}
+	return New(store, config)
+}
+
+// New returns the catalog of store. It ignores config.Location.
+func New(store objectstore.Store, config Config) (*Catalog, error) {
+	identities, err := sealed.LoadIdentities(config.IdentityFiles)
+	if err != nil {
+		return nil, fmt.Errorf("--identity: %w", err)
+	}
+	// The kernel reads ahead in local files.
+	var blockBytes, readAheadBytes int64 = localBlockBytes, 0
+	if store.IsRemote() {
+		blockBytes, readAheadBytes = remoteBlockBytes, remoteReadAheadBytes
+	}
+	blocks := blockcache.New(cmp.Or(config.CacheBytes, defaultCacheBytes), readAheadBytes)
+	metrics := promauto.With(config.Metrics)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source plaintext cached in memory."},
+		func() float64 { return float64(blocks.GetUsedBytes()) })
+	readBytes := metrics.NewCounter(prometheus.CounterOpts{
+		Name: "playhead_source_read_bytes_total", Help: "Bytes read from the source, read-ahead included.",
+	})
+	return &Catalog{
+		store: countingStore{store, readBytes}, identities: identities, blockBytes: blockBytes, blocks: blocks,
+		files: otter.Must(&otter.Options[objectstore.Object, *file]{
+			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
+		}),
+		identityUses: make(chan IdentityUse, len(identities)),
+	}, nil
+}
+
+// GetRevision implements source.Catalog.
+func (c *Catalog) GetRevision(ctx context.Context, name string) (string, error) {
+	if err := checkTitleName(name); err != nil {
+		return "", err
+	}
+	object, err := c.store.Stat(ctx, name)
+	return object.Revision, err
+}
+
+// Open implements source.Catalog. Reopening a recent title costs one Stat.
+func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File, error) {
+	if err := checkTitleName(name); err != nil {
+		return nil, err
+	}
+	object, err := objectstore.StatRevision(ctx, c.store, objectstore.Object{Name: name, Revision: revision})
+	if err != nil {
+		return nil, err
+	}
+	if cached, ok := c.files.GetIfPresent(object); ok {
+		return cached, nil
+	}
+	opened, err := c.openFile(ctx, object)
+	if err != nil {
+		return nil, err
+	}
+	c.files.Set(object, opened)
+	if _, wasUsed := c.usedIdentityIDs.LoadOrStore(opened.identityID, nil); opened.IsEncrypted() && !wasUsed {
+		c.identityUses <- IdentityUse{IdentityID: opened.identityID, TitleName: name}
+	}
+	return opened, nil
+}
+
+// GetIdentityUses returns a channel that receives the first title that each identity decrypts.
+func (c *Catalog) GetIdentityUses() <-chan IdentityUse { return c.identityUses }
+
+// isVisiblePath reports whether name is a relative path without hidden, empty, "." or ".." elements.
+func isVisiblePath(name string) bool {
+	padded := "/" + name + "/"
+	return len(name) <= segment.MaxTitleNameBytes && !strings.Contains(padded, "/.") && !strings.Contains(padded, "//") &&
+		!strings.ContainsRune(name, 0)
+}
+
+func checkTitleName(name string) error {
+	if !isVisiblePath(name) || sidecarNamePattern.MatchString(name) {
+		return problem.Errorf(problem.TitleNotFound, "%.200q is not a title: it is a hidden file, a subtitle file or not a path", name)
+	}
+	return nil
+}
+
+type countingStore struct {
+	objectstore.Store
+	readBytes prometheus.Counter
+}
+
+func (s countingStore) ReadRange(ctx context.Context, object objectstore.Object, buffer []byte, offset int64) error {
+	err := s.Store.ReadRange(ctx, object, buffer, offset)
+	if err == nil {
+		s.readBytes.Add(float64(len(buffer)))
+	}
+	return err
+}

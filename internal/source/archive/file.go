@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// fileOverheadBytes estimates the memory of a file without a manifest.
+const fileOverheadBytes = 4 << 10
+
+// file implements source.File. It is immutable and holds no descriptor, so all openers share one.
+type file struct {
+	blockcache.Content
+	catalog   *Catalog
+	name      string
+	contentID string
+	// identityID is empty for a plain file.
+	identityID  string
+	memoryBytes uint32
+}
+
+// OpenObject opens the current revision of any object, even one that is not a title.
+func (c *Catalog) OpenObject(ctx context.Context, name string) (source.File, error) {
+	object, err := c.store.Stat(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := c.openFile(ctx, object)
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*file, error) {
+	opened := &file{catalog: c, name: object.Name, contentID: object.Name + "\x00" + object.Revision, memoryBytes: fileOverheadBytes}
+	ageFile, err := sealed.OpenAgeFile(ctx, c.store, object, c.identities, c.blockBytes)
+	if errors.Is(err, sealed.ErrNotEncrypted) {
+		opened.Content = plainContent{store: c.store, object: object, blockBytes: c.blockBytes}
+		return opened, nil
+	} else if err != nil {
+		return nil, err
+	}
+	opened.Content, opened.identityID = ageFile, ageFile.Identity.GetID()
+	if sealed.IsManifestName(object.Name) {
+		opened.Content, err = sealed.OpenChunkedTitle(ctx, ageFile)
+		opened.memoryBytes += uint32(ageFile.Size())
+	}
+	return opened, err
+}
+
+func (f *file) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	return f.catalog.blocks.ReadAt(ctx, f.contentID, f.Content, buffer, offset)
+}
+
+func (f *file) IsEncrypted() bool { return f.identityID != "" }
+
+func (*file) Close() error { return nil }
+
+// plainContent is the blockcache.Content of an unencrypted object.
+type plainContent struct {
+	store      objectstore.Store
+	object     objectstore.Object
+	blockBytes int64
+}
+
+func (p plainContent) Size() int64 { return p.object.Size }
+
+func (p plainContent) LocateBlock(offset int64) blockcache.Block {
+	return blockcache.Block{End: p.Size()}.LocateSubblock(offset, p.blockBytes)
+}
+
+func (p plainContent) LoadBlock(ctx context.Context, block blockcache.Block) ([]byte, error) {
+	return objectstore.ReadBytes(ctx, p.store, p.object, block.Start, block.Length())
+}

@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// A page ends early, with a cursor, once it has passed this many entries that are not titles.
+const (
+	maxSkippedFiles      = 20_000
+	maxLocalDirectories  = 5_000
+	maxRemoteDirectories = 100
+)
+
+var errPageFull = errors.New("the page is full")
+
+// pageWalk is the part of a depth-first walk that fills one page.
+type pageWalk struct {
+	store objectstore.Store
+	limit int
+	names []string
+	// lastPath leads from the root to the last entry visited. It becomes the cursor.
+	lastPath                             []objectstore.Entry
+	remainingFiles, remainingDirectories int
+}
+
+// List implements source.Catalog. Its cost follows limit, not the number of
+// titles. A page before the last can have fewer than limit names.
+func (c *Catalog) List(ctx context.Context, cursor string, limit int) (names []string, nextCursor string, err error) {
+	resumePath, ok := decodeCursor(cursor)
+	if !ok {
+		return nil, "", problem.Errorf(problem.TitleNotFound, "cursor %.80q is malformed", cursor)
+	}
+	walk := pageWalk{
+		store: c.store, limit: max(limit, 1), remainingFiles: maxSkippedFiles, remainingDirectories: maxLocalDirectories,
+	}
+	if c.store.IsRemote() {
+		walk.remainingDirectories = maxRemoteDirectories
+	}
+	if err = walk.visitDirectory(ctx, "", nil, resumePath); errors.Is(err, errPageFull) {
+		return walk.names, encodeCursor(walk.lastPath), nil
+	}
+	return walk.names, "", err
+}
+
+// visitDirectory visits what follows resumePath within directory, which parents lead to.
+func (w *pageWalk) visitDirectory(ctx context.Context, directory string, parents, resumePath []objectstore.Entry) error {
+	parents = slices.Clip(parents) // Each append copies.
+	var after objectstore.Entry
+	if len(resumePath) > 0 {
+		after = resumePath[0]
+	}
+	if after.IsDirectory() {
+		if err := w.visitSubdirectory(ctx, joinEntryName(directory, after), append(parents, after), resumePath[1:]); err != nil {
+			return err
+		}
+	}
+	for entry, err := range w.store.ListDirectory(ctx, directory, after) {
+		if err != nil {
+			return err
+		}
+		if err := w.visitEntry(ctx, directory, append(parents, entry)); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// visitEntry visits the last element of entryPath, which is in directory.
+func (w *pageWalk) visitEntry(ctx context.Context, directory string, entryPath []objectstore.Entry) error {
+	entry := entryPath[len(entryPath)-1]
+	name := joinEntryName(directory, entry)
+	isTitle := !entry.IsDirectory() && checkTitleName(name) == nil
+	if (isTitle && len(w.names) == w.limit) || w.remainingFiles == 0 || w.remainingDirectories == 0 {
+		return errPageFull
+	}
+	w.lastPath = entryPath
+	switch {
+	case isTitle:
+		w.names = append(w.names, name)
+	case entry.IsDirectory() && !slices.Contains(w.names, name+sealed.ManifestExtension):
+		w.remainingDirectories--
+		return w.visitSubdirectory(ctx, name, entryPath, nil)
+	default:
+		w.remainingFiles--
+	}
+	return nil
+}
+
+// visitSubdirectory is visitDirectory, unless directory is hidden or holds the chunks of a title.
+func (w *pageWalk) visitSubdirectory(ctx context.Context, directory string, parents, resumePath []objectstore.Entry) error {
+	if !isVisiblePath(directory) {
+		return nil
+	}
+	if _, err := w.store.Stat(ctx, directory+sealed.ManifestExtension); problem.GetCode(err) != problem.TitleNotFound {
+		return err
+	}
+	return w.visitDirectory(ctx, directory, parents, resumePath)
+}
+
+// joinEntryName does not clean the path, so that isVisiblePath sees elements such as "..".
+func joinEntryName(directory string, entry objectstore.Entry) string {
+	return strings.TrimPrefix(directory+"/"+strings.TrimSuffix(entry.Name, "/"), "/")
+}
+
+// encodeCursor returns "POSITION:NAME" for each entry, in URL-safe base64. The
+// "/" that ends the name of each directory separates the entries.
+func encodeCursor(entryPath []objectstore.Entry) string {
+	var text []byte
+	for _, entry := range entryPath {
+		text = fmt.Appendf(text, "%d:%s", entry.Position, entry.Name)
+	}
+	return base64.RawURLEncoding.EncodeToString(text)
+}
+
+func decodeCursor(cursor string) (entryPath []objectstore.Entry, ok bool) {
+	text, err := base64.RawURLEncoding.DecodeString(cursor)
+	for element := range strings.SplitAfterSeq(string(text), "/") {
+		if element == "" {
+			break
+		}
+		digits, name, _ := strings.Cut(element, ":")
+		position, err := strconv.ParseInt(digits, 10, 64)
+		if err != nil || position < 0 || name == "" {
+			return nil, false
+		}
+		entryPath = append(entryPath, objectstore.Entry{Name: name, Position: position})
+	}
+	return entryPath, err == nil
+}

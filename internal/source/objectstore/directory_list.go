@@ -1,0 +1,125 @@
+package objectstore
+
+import (
+	"context"
+	"io"
+	"iter"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	// maxSortedEntries is the size of the largest directory that is listed by
+	// name. Sorting reads the whole directory for every page, so larger ones are
+	// listed in file system order, resuming from a directory offset.
+	maxSortedEntries = 10_000
+	direntBatchBytes = 8 << 10
+)
+
+// nameBatch is the result of one read of a directory at the offset position.
+type nameBatch struct {
+	position int64
+	names    []string
+}
+
+func (s directoryStore) ListDirectory(_ context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for batch, err := range s.readNamesAfter(directory, after) {
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, name := range batch.names {
+				// Lstat keeps the walk out of symbolic links to directories, which can form cycles.
+				if info, err := s.root.Lstat(path.Join(directory, name)); err == nil && info.IsDir() {
+					name += "/"
+				} else if s.checkRegularFile(path.Join(directory, name)) != nil {
+					continue
+				}
+				if !yield(Entry{Name: name, Position: batch.position}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s directoryStore) FindSuffixes(_ context.Context, stem string, candidates []string) ([]string, error) {
+	directory, baseName := path.Split(stem)
+	names, isComplete, err := s.readSortedNames(directory)
+	if isComplete {
+		candidates = nil
+		for _, name := range names {
+			if strings.HasPrefix(name, baseName+".") {
+				candidates = append(candidates, name[len(baseName):])
+			}
+		}
+	}
+	isAbsent := func(suffix string) bool { return s.checkRegularFile(stem+suffix) != nil }
+	return slices.DeleteFunc(slices.Clone(candidates), isAbsent), err
+}
+
+func (s directoryStore) readNamesAfter(directory string, after Entry) iter.Seq2[nameBatch, error] {
+	afterName := strings.TrimSuffix(after.Name, "/")
+	return func(yield func(nameBatch, error) bool) {
+		if after.Position == 0 {
+			if names, isComplete, err := s.readSortedNames(directory); isComplete || err != nil {
+				yield(nameBatch{names: slices.DeleteFunc(names, func(name string) bool { return name <= afterName })}, err)
+				return
+			}
+		}
+		for batch, err := range s.readBatches(directory, after.Position) {
+			batch.names = batch.names[slices.Index(batch.names, afterName)+1:]
+			if !yield(batch, err) {
+				return
+			}
+		}
+	}
+}
+
+// readSortedNames returns all names in directory, unless it has more than maxSortedEntries.
+func (s directoryStore) readSortedNames(directory string) (names []string, isComplete bool, err error) {
+	for batch, err := range s.readBatches(directory, 0) {
+		if names = append(names, batch.names...); err != nil || len(names) > maxSortedEntries {
+			return nil, false, err
+		}
+	}
+	slices.Sort(names)
+	return names, true, nil
+}
+
+// readBatches uses the system call because os.File buffers entries and so hides
+// the offset. A directory that is missing or not permitted, such as lost+found, is empty.
+func (s directoryStore) readBatches(directory string, position int64) iter.Seq2[nameBatch, error] {
+	readUntilStopped := func(yield func(nameBatch, error) bool) error {
+		file, err := s.root.OpenFile(path.Clean(directory), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		buffer := make([]byte, direntBatchBytes)
+		offset, err := file.Seek(position, io.SeekStart)
+		for ; err == nil; offset, err = file.Seek(0, io.SeekCurrent) {
+			count, err := syscall.ReadDirent(int(file.Fd()), buffer)
+			if count <= 0 {
+				return err
+			}
+			if _, _, names := syscall.ParseDirent(buffer[:count], -1, nil); !yield(nameBatch{offset, names}, nil) {
+				return nil
+			}
+		}
+		return err
+	}
+	return func(yield func(nameBatch, error) bool) {
+		cause := readUntilStopped(yield)
+		err := convertFileError(Object{Name: directory}, cause)
+		if problem.GetCode(err) == problem.SourceUnavailable && !os.IsPermission(cause) {
+			yield(nameBatch{}, err)
+		}
+	}
+}

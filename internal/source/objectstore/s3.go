@@ -1,0 +1,193 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/minio/minio-go/v7"
+
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	maxAttempts = 4
+	// firstAttemptTimeout lets a stalled request be repeated within the wait of a
+	// held viewer request. It doubles with each attempt, and grows with the
+	// response size at minBytesPerSecond.
+	firstAttemptTimeout = time.Second
+	minBytesPerSecond   = 2 << 20
+	firstRetryDelay     = 40 * time.Millisecond
+	listPageKeys        = 1000
+	// uploadPartBytes limits an object of unknown size to 10,000 parts, 320 GiB.
+	uploadPartBytes = 32 << 20
+)
+
+// s3Store is a Store in an S3 bucket. The revision of an object is its ETag.
+type s3Store struct {
+	reader, writer *minio.Client
+	bucket         string
+	// prefix is empty or ends with "/".
+	prefix string
+}
+
+func (*s3Store) IsRemote() bool { return true }
+
+func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
+	return retryRequest(ctx, Object{Name: name}, 0, func(ctx context.Context) (Object, error) {
+		info, err := s.reader.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+		if err == nil && info.ETag == "" {
+			err = newMissingError(Object{Name: name}) // Some servers answer for a directory.
+		}
+		return Object{Name: name, Size: info.Size, Revision: info.ETag}, err
+	})
+}
+
+// ReadRange checks the response headers too, because some servers ignore If-Match or Range.
+func (s *s3Store) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(buffer))-1)
+	var options minio.GetObjectOptions
+	options.Set("Range", "bytes="+byteRange)
+	if object.Revision != "" {
+		options.Set("If-Match", `"`+object.Revision+`"`)
+	}
+	_, err := retryRequest(ctx, object, len(buffer), func(ctx context.Context) (int, error) {
+		body, info, header, err := minio.Core{Client: s.reader}.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
+		if err != nil {
+			return 0, err
+		}
+		defer body.Close()
+		if object.Revision != "" && info.ETag != object.Revision {
+			return 0, newGoneError(object.Name)
+		}
+		if received := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(received, "bytes "+byteRange+"/") {
+			return 0, problem.Errorf(problem.SourceUnavailable,
+				"read %q: Content-Range is %.80q, expected bytes %s", object.Name, received, byteRange)
+		}
+		return io.ReadFull(body, buffer)
+	})
+	return err
+}
+
+func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
+	if directory != "" {
+		directory += "/"
+	}
+	return func(yield func(Entry, error) bool) {
+		for page, isFirst := (listPage{}), true; isFirst || page.nextToken != ""; isFirst = false {
+			var err error
+			if page, err = s.fetchListPage(ctx, directory, after.Name, page.nextToken); err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, name := range page.suffixes {
+				// A subdirectory reappears after itself, because its keys sort after its name.
+				if name != after.Name && name != "" && !yield(Entry{Name: name}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *s3Store) FindSuffixes(ctx context.Context, stem string, _ []string) (suffixes []string, err error) {
+	page, err := s.fetchListPage(ctx, stem+".", "", "")
+	for _, suffix := range page.suffixes {
+		if !strings.HasSuffix(suffix, "/") {
+			suffixes = append(suffixes, "."+suffix)
+		}
+	}
+	return suffixes, err
+}
+
+type listPage struct {
+	// suffixes holds the sorted keys and common prefixes, without the listed prefix.
+	suffixes  []string
+	nextToken string
+}
+
+func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, afterSuffix, token string) (listPage, error) {
+	prefix, startAfter := s.prefix+namePrefix, ""
+	if afterSuffix != "" && token == "" {
+		startAfter = prefix + afterSuffix
+	}
+	return retryRequest(ctx, Object{Name: namePrefix}, 0, func(ctx context.Context) (page listPage, err error) {
+		// The call that exposes page boundaries takes no context. The transport's timeouts end an abandoned one.
+		var result minio.ListBucketV2Result
+		done := make(chan error, 1)
+		go func() {
+			var err error
+			result, err = minio.Core{Client: s.reader}.ListObjectsV2(s.bucket, prefix, startAfter, token, "/", listPageKeys)
+			done <- err
+		}()
+		select {
+		case err = <-done:
+		case <-ctx.Done():
+			return page, ctx.Err()
+		}
+		for _, object := range result.Contents {
+			page.suffixes = append(page.suffixes, strings.TrimPrefix(object.Key, prefix))
+		}
+		for _, common := range result.CommonPrefixes {
+			page.suffixes = append(page.suffixes, strings.TrimPrefix(common.Prefix, prefix))
+		}
+		slices.Sort(page.suffixes)
+		if result.IsTruncated {
+			page.nextToken = result.NextContinuationToken
+		}
+		return page, err
+	})
+}
+
+func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
+	options := minio.PutObjectOptions{PartSize: uploadPartBytes}
+	if _, err := s.writer.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
+		return fmt.Errorf("upload %q: %w", name, err)
+	}
+	return nil
+}
+
+// retryRequest repeats request after timeouts, connection failures, throttling and
+// server errors. responseBytes is the expected size of the response body.
+func retryRequest[Result any](
+	ctx context.Context, object Object, responseBytes int, request func(context.Context) (Result, error),
+) (Result, error) {
+	delays := backoff.NewExponentialBackOff()
+	delays.InitialInterval, delays.Multiplier = firstRetryDelay, 3
+	timeout := firstAttemptTimeout + time.Duration(responseBytes)*time.Second/minBytesPerSecond
+	return backoff.Retry(ctx, func() (Result, error) {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		timeout *= 2
+		result, err := request(attemptContext)
+		return result, convertS3Error(object, err)
+	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttempts))
+}
+
+// convertS3Error attaches a problem code, and marks errors that a retry would repeat.
+func convertS3Error(object Object, err error) error {
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		err = urlError.Err
+	}
+	response := minio.ToErrorResponse(err)
+	switch status := response.StatusCode; {
+	case err == nil, problem.GetCode(err) != problem.Internal:
+		return backoff.Permanent(err)
+	case status == http.StatusPreconditionFailed, status == http.StatusNotFound && response.Code != minio.NoSuchBucket,
+		status == http.StatusRequestedRangeNotSatisfiable && object.Revision != "":
+		return backoff.Permanent(newMissingError(object))
+	case status == 0, status >= http.StatusInternalServerError,
+		status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
+		return problem.Errorf(problem.SourceUnavailable, "read %q from S3: %w", object.Name, err)
+	default:
+		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable, "read %q from S3: %s: %w", object.Name, response.Code, err))
+	}
+}

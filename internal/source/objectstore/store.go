@@ -1,0 +1,101 @@
+// Package objectstore reads and writes the stored bytes of an archive, in a
+// directory or an S3 bucket.
+package objectstore
+
+import (
+	"context"
+	"io"
+	"iter"
+	"strings"
+
+	"github.com/dimora/playhead/internal/problem"
+)
+
+// Store is a tree of objects with slash-separated names. It is safe for
+// concurrent use. Read errors carry a problem.Code and no absolute path, and
+// transient failures have already been retried.
+type Store interface {
+	// Stat returns the current revision of an object, or problem.TitleNotFound.
+	Stat(ctx context.Context, name string) (Object, error)
+	// ReadRange fills buffer with the bytes at offset. If object.Revision is set
+	// and is no longer current, it fails with problem.VersionGone.
+	ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error
+	// ListDirectory yields the entries of directory ("" for the root) that follow
+	// after, which is zero or an entry yielded earlier. Its cost follows the
+	// number of entries consumed. A missing directory is empty.
+	ListDirectory(ctx context.Context, directory string, after Entry) iter.Seq2[Entry, error]
+	// FindSuffixes returns the suffixes that complete stem to the name of an
+	// object in the same directory and start with ".". Where that would take a
+	// scan of a large directory, it tests only candidates.
+	FindSuffixes(ctx context.Context, stem string, candidates []string) ([]string, error)
+	// Put atomically and durably creates or replaces an object. size is -1 if unknown.
+	Put(ctx context.Context, name string, content io.Reader, size int64) error
+	// IsRemote reports whether each call costs a network round trip.
+	IsRemote() bool
+}
+
+// Object identifies one revision of an object.
+type Object struct {
+	Name     string
+	Size     int64
+	Revision string
+}
+
+// Entry is an object or a subdirectory.
+type Entry struct {
+	// Name is relative to the listed directory. A subdirectory's ends with "/".
+	Name string
+	// Position is where the store resumes a listing that is not sorted by name.
+	Position int64
+}
+
+// IsDirectory reports whether the entry is a subdirectory.
+func (e Entry) IsDirectory() bool { return strings.HasSuffix(e.Name, "/") }
+
+// Open returns the store at location, a directory or s3://BUCKET[/PREFIX].
+func Open(location string) (Store, error) {
+	if bucketPath, isS3 := strings.CutPrefix(location, s3Scheme); isS3 {
+		return openS3(bucketPath)
+	}
+	return openDirectory(location)
+}
+
+// OpenParent returns the store that holds the object at location, and the object's name in it.
+func OpenParent(location string) (Store, string, error) {
+	nameOffset := strings.LastIndexByte(location, '/') + 1
+	parent := location[:nameOffset]
+	if parent == "" {
+		parent = "."
+	}
+	store, err := Open(parent)
+	return store, location[nameOffset:], err
+}
+
+// ReadBytes returns length bytes of object at offset.
+func ReadBytes(ctx context.Context, store Store, object Object, offset, length int64) ([]byte, error) {
+	if length == 0 {
+		return nil, nil
+	}
+	buffer := make([]byte, length)
+	return buffer, store.ReadRange(ctx, object, buffer, offset)
+}
+
+// StatRevision is Store.Stat for one revision: it fails with problem.VersionGone unless expected.Revision is current.
+func StatRevision(ctx context.Context, store Store, expected Object) (Object, error) {
+	current, err := store.Stat(ctx, expected.Name)
+	if problem.GetCode(err) == problem.TitleNotFound || (err == nil && current.Revision != expected.Revision) {
+		return Object{}, newGoneError(expected.Name)
+	}
+	return current, err
+}
+
+func newGoneError(name string) error {
+	return problem.Errorf(problem.VersionGone, "%q was replaced, modified or deleted", name)
+}
+
+func newMissingError(object Object) error {
+	if object.Revision != "" {
+		return newGoneError(object.Name)
+	}
+	return problem.Errorf(problem.TitleNotFound, "%q does not exist in the source", object.Name)
+}

@@ -1,0 +1,105 @@
+package sealed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+
+	"filippo.io/age"
+	"filippo.io/age/armor"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+const (
+	// AgeExtension is the conventional suffix of an age file. Files are recognized by content.
+	AgeExtension = ".age"
+
+	ageMagic = "age-encryption.org/"
+	// maxHeaderBytes holds about 650 X25519 or 40 post-quantum recipients.
+	maxHeaderBytes = 64 << 10
+)
+
+// ErrNotEncrypted means that an object is not an age file and is not named like one.
+var ErrNotEncrypted = errors.New("it is not an age file")
+
+// AgeFile is the blockcache.Content of a single age file.
+type AgeFile struct {
+	// Identity is the key that opened the file.
+	Identity Identity
+
+	store      objectstore.Store
+	object     objectstore.Object
+	chunk      Chunk
+	blockBytes int64
+}
+
+// OpenAgeFile authenticates the header and the length of object. blockBytes is a multiple of AgeUnitBytes.
+func OpenAgeFile(
+	ctx context.Context, store objectstore.Store, object objectstore.Object, identities []Identity, blockBytes int64,
+) (*AgeFile, error) {
+	header, nonce, err := readAgeHeader(ctx, store, object)
+	if err != nil {
+		return nil, err
+	}
+	fileKey, identity, err := unwrapFileKey(object.Name, header, identities)
+	if err != nil {
+		return nil, err
+	}
+	headerBytes := int64(len(header) + ageNonceBytes)
+	payloadBytes := object.Size - headerBytes
+	unitCount := (payloadBytes + AgeUnitBytes + tagBytes - 1) / (AgeUnitBytes + tagBytes)
+	file := &AgeFile{Identity: identity, store: store, object: object, blockBytes: blockBytes, chunk: Chunk{
+		Name: object.Name, Cipher: CipherAge, Size: payloadBytes - unitCount*tagBytes, StoredSize: object.Size,
+		Key: fileKey, Nonce: nonce,
+	}}
+	err = errAuthentication
+	if file.Size() >= 0 && file.chunk.computeHeaderBytes() == headerBytes {
+		_, err = file.LoadBlock(ctx, blockcache.Block{Start: (unitCount - 1) * AgeUnitBytes, End: file.Size()})
+	}
+	if errors.Is(err, errAuthentication) {
+		return nil, problem.Errorf(problem.SourceDamaged, "%q is truncated, or its last chunk is damaged", object.Name)
+	}
+	return file, err
+}
+
+func readAgeHeader(ctx context.Context, store objectstore.Store, object objectstore.Object) (header, nonce []byte, err error) {
+	head, err := objectstore.ReadBytes(ctx, store, object, 0, min(object.Size, maxHeaderBytes))
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case bytes.HasPrefix(head, []byte(armor.Header)):
+		return nil, nil, problem.Errorf(problem.UnsupportedMedia,
+			"%q is an ASCII-armored age file, which cannot be read by range: encrypt it without --armor", object.Name)
+	case !bytes.HasPrefix(head, []byte(ageMagic)) && !strings.HasSuffix(object.Name, AgeExtension) && !IsManifestName(object.Name):
+		return nil, nil, ErrNotEncrypted
+	}
+	// The library's error is omitted because it quotes the file's content.
+	header, err = age.ExtractHeader(bytes.NewReader(head))
+	if err != nil || len(head) < len(header)+ageNonceBytes {
+		return nil, nil, problem.Errorf(problem.SourceDamaged,
+			"%q has no valid age header in its first %d bytes", object.Name, len(head))
+	}
+	return header, bytes.Clone(head[len(header):][:ageNonceBytes]), nil
+}
+
+// Size implements blockcache.Content.
+func (f *AgeFile) Size() int64 { return f.chunk.Size }
+
+// LocateBlock implements blockcache.Content.
+func (f *AgeFile) LocateBlock(offset int64) blockcache.Block {
+	return blockcache.Block{End: f.Size()}.LocateSubblock(offset, f.blockBytes)
+}
+
+// LoadBlock implements blockcache.Content.
+func (f *AgeFile) LoadBlock(ctx context.Context, block blockcache.Block) ([]byte, error) {
+	plaintext, err := f.chunk.decryptBlock(ctx, f.store, f.object, block)
+	if errors.Is(err, errAuthentication) {
+		return nil, problem.Errorf(problem.SourceDamaged,
+			"%q has a damaged chunk in plaintext bytes %d to %d: %w", f.object.Name, block.Start, block.End, err)
+	}
+	return plaintext, err
+}

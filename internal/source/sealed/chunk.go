@@ -1,0 +1,142 @@
+package sealed
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+// Cipher is the encryption format of a chunk.
+type Cipher string
+
+// The supported ciphers.
+const (
+	CipherAge Cipher = "age"
+	CipherGCM Cipher = "aes-256-gcm"
+)
+
+const (
+	// AgeUnitBytes is the plaintext length of each authenticated unit of an age payload.
+	AgeUnitBytes = 64 << 10
+	// MaxGCMChunkBytes bounds an AES-256-GCM chunk, which is authenticated whole, in memory.
+	MaxGCMChunkBytes = 64 << 20
+	// GCMKeyBytes is the length of an AES-256-GCM key.
+	GCMKeyBytes = 32
+
+	tagBytes      = 16
+	ageKeyBytes   = 16
+	ageNonceBytes = 16
+	gcmNonceBytes = 12
+)
+
+var errAuthentication = errors.New("authentication failed")
+
+// Chunk holds everything that is needed to decrypt any range of one encrypted
+// object with a single read. The ciphertext is at the end of the object, after
+// a header of any length.
+type Chunk struct {
+	// Name is the object's path, relative to the directory of the manifest.
+	Name   string `json:"name"`
+	Cipher Cipher `json:"cipher"`
+	// Size is the plaintext length, and StoredSize is the length of the object.
+	Size       int64 `json:"size"`
+	StoredSize int64 `json:"stored_size"`
+	// Key is the age file key or the AES key, and Nonce is the age payload nonce or the GCM nonce.
+	Key   []byte `json:"key"`
+	Nonce []byte `json:"nonce"`
+	// AssociatedData is the additional authenticated data of a GCM chunk.
+	AssociatedData []byte `json:"associated_data,omitempty"`
+	// Tag is the last 16 bytes of the object.
+	Tag []byte `json:"tag"`
+}
+
+func countAgeUnits(plaintextBytes int64) int64 {
+	return max((plaintextBytes+AgeUnitBytes-1)/AgeUnitBytes, 1)
+}
+
+// computeHeaderBytes returns the offset of the ciphertext within the object.
+func (c *Chunk) computeHeaderBytes() int64 {
+	if c.Cipher == CipherGCM {
+		return c.StoredSize - c.Size - tagBytes
+	}
+	return c.StoredSize - c.Size - countAgeUnits(c.Size)*tagBytes
+}
+
+// decryptBlock returns a range of the chunk's plaintext, or errAuthentication. The
+// range is the whole of a GCM chunk, or whole units of an age chunk.
+func (c *Chunk) decryptBlock(
+	ctx context.Context, store objectstore.Store, object objectstore.Object, block blockcache.Block,
+) ([]byte, error) {
+	firstUnit, unitCount := block.Start/AgeUnitBytes, countAgeUnits(block.Length())
+	if c.Cipher == CipherGCM {
+		unitCount = 1
+	}
+	offset := c.computeHeaderBytes() + block.Start + firstUnit*tagBytes
+	ciphertext, err := objectstore.ReadBytes(ctx, store, object, offset, block.Length()+unitCount*tagBytes)
+	if err != nil {
+		return nil, err
+	}
+	if c.Cipher == CipherGCM {
+		return c.decryptGCM(ciphertext)
+	}
+	return c.decryptAgeUnits(ciphertext, firstUnit)
+}
+
+// decryptGCM decrypts in place. Chunks may share a key, so the tag is what binds the object to this position.
+func (c *Chunk) decryptGCM(ciphertext []byte) ([]byte, error) {
+	block, err := aes.NewCipher(c.Key)
+	if err != nil {
+		return nil, err
+	}
+	aead, err := cipher.NewGCMWithNonceSize(block, len(c.Nonce))
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasSuffix(ciphertext, c.Tag) {
+		return nil, errAuthentication
+	}
+	plaintext, err := aead.Open(ciphertext[:0], c.Nonce, ciphertext, c.AssociatedData)
+	if err != nil {
+		return nil, errAuthentication
+	}
+	return plaintext, nil
+}
+
+// decryptAgeUnits decrypts consecutive units of an age v1 payload in place.
+// journal/source-range-reads.md explains why age.DecryptReaderAt is not used.
+func (c *Chunk) decryptAgeUnits(ciphertext []byte, unitIndex int64) ([]byte, error) {
+	payloadKey, err := hkdf.Key(sha256.New, c.Key, c.Nonce, "payload", chacha20poly1305.KeySize)
+	if err != nil {
+		return nil, err
+	}
+	aead, err := chacha20poly1305.New(payloadKey)
+	if err != nil {
+		return nil, err
+	}
+	plaintext := ciphertext[:0]
+	// The nonce is an 11-byte big-endian unit index and a flag for the last unit.
+	var nonce [chacha20poly1305.NonceSize]byte
+	for unit := range slices.Chunk(ciphertext, AgeUnitBytes+tagBytes) {
+		binary.BigEndian.PutUint64(nonce[3:], uint64(unitIndex))
+		if unitIndex++; unitIndex == countAgeUnits(c.Size) {
+			nonce[11] = 1
+		}
+		opened, err := aead.Open(unit[:0], nonce[:], unit, nil)
+		if err != nil {
+			return nil, errAuthentication
+		}
+		plaintext = append(plaintext, opened...)
+	}
+	return plaintext, nil
+}

@@ -1,0 +1,133 @@
+package sealed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+// ChunkedTitle is the blockcache.Content of a manifest and its chunks. Reads of
+// chunks need no pinned revision: only the object that the manifest describes
+// passes authentication.
+type ChunkedTitle struct {
+	manifestFile *AgeFile
+	chunks       []Chunk
+	// endOffsets holds the plaintext offset at which each chunk ends.
+	endOffsets []int64
+}
+
+// OpenChunkedTitle reads the manifest in manifestFile. It reads no chunk.
+func OpenChunkedTitle(ctx context.Context, manifestFile *AgeFile) (*ChunkedTitle, error) {
+	name := manifestFile.object.Name
+	if manifestFile.Size() > MaxManifestBytes {
+		return nil, problem.Errorf(problem.SourceDamaged,
+			"manifest %q has %d bytes, expected at most %d", name, manifestFile.Size(), MaxManifestBytes)
+	}
+	text, err := manifestFile.LoadBlock(ctx, blockcache.Block{End: manifestFile.Size()})
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := parseManifest(text)
+	if err != nil {
+		return nil, problem.Errorf(problem.SourceDamaged, "manifest %q is invalid: %w", name, err)
+	}
+	title := &ChunkedTitle{manifestFile: manifestFile, chunks: manifest.Chunks}
+	var endOffset int64
+	for _, chunk := range title.chunks {
+		endOffset += chunk.Size
+		title.endOffsets = append(title.endOffsets, endOffset)
+	}
+	return title, nil
+}
+
+// Size implements blockcache.Content.
+func (t *ChunkedTitle) Size() int64 { return t.endOffsets[len(t.endOffsets)-1] }
+
+// LocateBlock implements blockcache.Content. A block lies within one chunk.
+func (t *ChunkedTitle) LocateBlock(offset int64) blockcache.Block {
+	index, extent := t.locateChunk(offset)
+	if t.chunks[index].Cipher == CipherGCM {
+		return extent
+	}
+	return extent.LocateSubblock(offset, t.manifestFile.blockBytes)
+}
+
+// LoadBlock implements blockcache.Content.
+func (t *ChunkedTitle) LoadBlock(ctx context.Context, block blockcache.Block) ([]byte, error) {
+	index, extent := t.locateChunk(block.Start)
+	withinChunk := blockcache.Block{Start: block.Start - extent.Start, End: block.End - extent.Start}
+	object := objectstore.Object{Name: t.getObjectName(index)}
+	plaintext, err := t.chunks[index].decryptBlock(ctx, t.manifestFile.store, object, withinChunk)
+	if err != nil {
+		return nil, t.explainFailure(ctx, index, err)
+	}
+	return plaintext, nil
+}
+
+func (t *ChunkedTitle) locateChunk(offset int64) (index int, extent blockcache.Block) {
+	index, _ = slices.BinarySearch(t.endOffsets, offset+1)
+	return index, blockcache.Block{Start: t.endOffsets[index] - t.chunks[index].Size, End: t.endOffsets[index]}
+}
+
+func (t *ChunkedTitle) getObjectName(index int) string {
+	return path.Join(path.Dir(t.manifestFile.object.Name), t.chunks[index].Name)
+}
+
+// explainFailure returns the error for a read of chunk index that failed with cause.
+func (t *ChunkedTitle) explainFailure(ctx context.Context, index int, cause error) error {
+	if _, err := objectstore.StatRevision(ctx, t.manifestFile.store, t.manifestFile.object); err != nil {
+		return err
+	}
+	defect, err := t.findDefect(ctx, index, cause)
+	if err != nil {
+		return err
+	}
+	return problem.Errorf(problem.SourceDamaged, "chunk %d (%q) %s", index, t.getObjectName(index), defect)
+}
+
+// findDefect describes how the stored chunk index differs from the manifest. It returns cause if it finds no difference.
+func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (string, error) {
+	store, expected := t.manifestFile.store, t.chunks[index]
+	object, err := store.Stat(ctx, t.getObjectName(index))
+	if problem.GetCode(err) == problem.TitleNotFound {
+		return "is missing", nil
+	} else if err != nil {
+		return "", err
+	}
+	tag, err := readTag(ctx, store, object)
+	if err != nil {
+		return "", err
+	}
+	// In the usual layouts the nonce is in the header, where it survives truncation.
+	head, err := objectstore.ReadBytes(ctx, store, object, 0, min(object.Size, maxHeaderBytes))
+	if err != nil {
+		return "", err
+	}
+	headerBytes := expected.computeHeaderBytes()
+	hasForeignHeader := headerBytes > 0 && object.Size >= headerBytes && !bytes.Contains(head, expected.Nonce)
+	hasExpectedTag := bytes.Equal(tag, expected.Tag)
+	actualIndex := slices.IndexFunc(t.chunks, func(chunk Chunk) bool { return bytes.Equal(chunk.Tag, tag) })
+	switch {
+	case !hasExpectedTag && actualIndex >= 0:
+		return fmt.Sprintf("is swapped: it holds chunk %d (%q)", actualIndex, t.getObjectName(actualIndex)), nil
+	case !hasExpectedTag && hasForeignHeader:
+		return "is foreign: it is not a chunk of this title", nil
+	case object.Size < expected.StoredSize:
+		return fmt.Sprintf("is truncated: it has %d bytes, expected %d", object.Size, expected.StoredSize), nil
+	case errors.Is(cause, errAuthentication):
+		return "is damaged: " + cause.Error(), nil
+	}
+	return "", cause
+}
+
+func readTag(ctx context.Context, store objectstore.Store, object objectstore.Object) ([]byte, error) {
+	length := min(object.Size, tagBytes)
+	return objectstore.ReadBytes(ctx, store, object, object.Size-length, length)
+}

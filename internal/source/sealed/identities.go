@@ -1,0 +1,87 @@
+// Package sealed reads and writes encrypted titles: single age files, and titles
+// of independently sealed chunks with a manifest. docs/sources.md specifies both.
+package sealed
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"filippo.io/age"
+
+	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+// Identity is an age secret key.
+type Identity struct {
+	secret age.Identity
+	// Recipient is the public key.
+	Recipient age.Recipient
+}
+
+// GetID returns a public fingerprint of the identity.
+func (i Identity) GetID() string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, i.Recipient)))
+}
+
+// GenerateIdentity returns a new X25519 identity as a line of an identity file.
+func GenerateIdentity() (string, error) {
+	identity, err := age.GenerateX25519Identity()
+	if err != nil {
+		return "", err
+	}
+	return identity.String(), nil
+}
+
+// LoadIdentities reads identity files in the format of age-keygen.
+func LoadIdentities(paths []string) ([]Identity, error) {
+	var identities []Identity
+	for _, path := range paths {
+		parsed, err := keyfile.Parse(path, ParseIdentity)
+		if err != nil {
+			return nil, err
+		}
+		identities = append(identities, parsed...)
+	}
+	return identities, nil
+}
+
+// ParseIdentity parses one line of an identity file.
+func ParseIdentity(line string) (Identity, error) {
+	if identity, err := age.ParseX25519Identity(line); err == nil {
+		return Identity{secret: identity, Recipient: identity.Recipient()}, nil
+	}
+	if identity, err := age.ParseHybridIdentity(line); err == nil {
+		return Identity{secret: identity, Recipient: identity.Recipient()}, nil
+	}
+	return Identity{}, errors.New("expected an age identity: AGE-SECRET-KEY-1... with a valid checksum")
+}
+
+// ParseRecipient parses an age public key. The error does not quote text, which may be a secret key by mistake.
+func ParseRecipient(text string) (age.Recipient, error) {
+	text = strings.TrimSpace(text)
+	if recipient, err := age.ParseX25519Recipient(text); err == nil {
+		return recipient, nil
+	}
+	if recipient, err := age.ParseHybridRecipient(text); err == nil {
+		return recipient, nil
+	}
+	return nil, errors.New("expected an age public key: age1... with a valid checksum")
+}
+
+// unwrapFileKey returns the file key in the age header of the object name, and the identity that unwrapped it.
+func unwrapFileKey(name string, header []byte, identities []Identity) ([]byte, Identity, error) {
+	for _, identity := range identities {
+		fileKey, err := age.DecryptHeader(header, identity.secret)
+		if err == nil {
+			return fileKey, identity, nil
+		}
+		if !errors.Is(err, age.ErrIncorrectIdentity) {
+			return nil, Identity{}, problem.Errorf(problem.SourceDamaged, "the age header of %q is damaged: %w", name, err)
+		}
+	}
+	return nil, Identity{}, problem.Errorf(problem.WrongKey,
+		"wrong key: %q is not encrypted to any of the %d keys given with --identity", name, len(identities))
+}
