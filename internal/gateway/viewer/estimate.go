@@ -1,0 +1,95 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// maxEstimatedLead is the longest playback time by which a request counts as
+	// early. It is below the soon horizon, so that the soon window also covers the
+	// next requests of a player that downloads faster than real time.
+	maxEstimatedLead = 48 * time.Second
+	// maxHeldAtSeek is the most requests of one track kind that a player has open when it seeks.
+	maxHeldAtSeek = 2
+)
+
+// estimate follows the playhead of a player that states no demand, from its
+// requests for one kind of track.
+type estimate struct {
+	playhead
+	// latestKey is the segment requested last, and requestedAt the time of the first attempt.
+	latestKey   segment.Key
+	requestedAt time.Duration
+	// The estimate is demand for demandTitle until expiresAt. Only a request for a missing segment starts that.
+	demandTitle Title
+	expiresAt   time.Duration
+}
+
+// ObserveRequest updates the estimated playhead. It is called for every segment
+// request, whether or not the segment is ready, and before HoldRequest.
+func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
+	e := v.getEstimate(key.Track)
+	isSequential := key.Title == e.latestKey.Title && (key.Index == e.latestKey.Index || key.Index == e.latestKey.Index+1)
+	position, rate := segment.StartOf(key.Index), 1.0
+	if hint.HasRate {
+		rate = hint.Rate
+	}
+	if hint.HasBufferLength {
+		position = max(position-hint.BufferLength, 0)
+	} else if isSequential {
+		position = min(position, v.estimatePosition(now, e))
+	}
+	e.moveTo(now, key.Title, position, rate, !e.isReachable(now, key.Title, position))
+	if !isSequential && v.countHeldRequests(key.Track.Kind()) > maxHeldAtSeek {
+		e.bucketLevel = bucketCapacity + seekCost
+	}
+	if isSequential && now < e.expiresAt {
+		e.expiresAt = now + TTL
+	} else {
+		e.expiresAt = 0
+	}
+	if !isSequential || key.Index != e.latestKey.Index {
+		e.requestedAt = now
+	}
+	e.latestKey = key
+}
+
+func (v *Viewer) getEstimate(track segment.Track) *estimate {
+	return &v.estimates[track.Kind()-segment.KindVideo]
+}
+
+// estimatePosition assumes that playback continues up to the end of what was delivered.
+func (v *Viewer) estimatePosition(now time.Duration, e *estimate) time.Duration {
+	deliveredEnd := e.latestKey.Index
+	if v.findHeldRequest(e.latestKey) == nil {
+		deliveredEnd++
+	}
+	return min(e.extrapolatePosition(now), segment.StartOf(deliveredEnd))
+}
+
+// buildEstimatedDemand returns the must and soon windows of the estimated
+// playhead, without the segments that the player already has.
+func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Demand {
+	if now >= e.expiresAt {
+		return demand.Demand{}
+	}
+	maxLead := maxEstimatedLead
+	if v.findHeldRequest(e.latestKey) != nil {
+		// Players stop for good after a number of failed attempts, however full their buffer is.
+		maxLead = max(maxLead-(now-e.requestedAt), 0)
+	}
+	position := max(v.estimatePosition(now, e), segment.StartOf(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
+	limits := computeIndexCaps(position, e.rate, e.demandTitle, e.isThrottled(now))
+	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: e.latestKey.Index, End: limits.soonEnd}}
+	ahead.Start = max(ahead.Start, limits.start)
+	return e.buildDemand(now, e.demandTitle, []segment.Track{e.latestKey.Track}, position, appendCappedWindows(nil, limits, ahead))
+}
+
+func (v *Viewer) expireEstimates() {
+	for offset := range v.estimates {
+		v.estimates[offset].expiresAt = 0
+	}
+}

@@ -1,0 +1,149 @@
+package viewer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// MaxHeldSegments is the most distinct segments that the requests of one viewer can wait for.
+const MaxHeldSegments = IDCount - firstHeldSlot
+
+const (
+	// maxExtraMustCount limits must demand for requests outside the tracks and windows of the playhead.
+	maxExtraMustCount = 2
+	// extrapolationTolerance allows for a statement that was delayed more than a later request.
+	extrapolationTolerance = 500 * time.Millisecond
+)
+
+// heldRequest stands for the requests that wait for one segment. An element with no requests is free.
+type heldRequest struct {
+	title        segment.TitleRef
+	key          segment.Key
+	requestCount int
+	requestedAt  time.Duration
+}
+
+// HoldRequest makes a request for a missing segment or manifest demand until
+// ReleaseRequest. It returns false, and holds nothing, beyond MaxHeldSegments.
+func (v *Viewer) HoldRequest(now time.Duration, title Title, key segment.Key) bool {
+	held := v.findHeldRequest(key)
+	if held == nil {
+		offset := slices.IndexFunc(v.held, func(held heldRequest) bool { return held.requestCount == 0 })
+		if offset < 0 {
+			if offset = len(v.held); offset == MaxHeldSegments {
+				return false
+			}
+			v.held, v.sent = append(v.held, heldRequest{}), append(v.sent, nil)
+		}
+		held = &v.held[offset]
+		*held = heldRequest{title: title.TitleRef, key: key, requestedAt: now}
+	}
+	held.requestCount++
+	if e := v.findEstimateAt(key); e != nil {
+		held.requestedAt = e.requestedAt
+		if !v.hasStatement(now) {
+			e.demandTitle, e.expiresAt = title, now+TTL
+		}
+	}
+	v.UpdateDemand(now)
+	return true
+}
+
+// ReleaseRequest ends one successful HoldRequest.
+func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key) {
+	if e := v.findEstimateAt(key); e != nil {
+		// Playback resumes now if it had stalled on this segment.
+		e.moveTo(now, e.title, v.estimatePosition(now, e), e.rate, false)
+	}
+	v.findHeldRequest(key).requestCount--
+	v.UpdateDemand(now)
+}
+
+// findEstimateAt returns the estimate whose latest request is key, or nil.
+func (v *Viewer) findEstimateAt(key segment.Key) *estimate {
+	if key.Track != segment.TrackManifest && v.getEstimate(key.Track).latestKey == key {
+		return v.getEstimate(key.Track)
+	}
+	return nil
+}
+
+func (v *Viewer) findHeldRequest(key segment.Key) *heldRequest {
+	for offset := range v.held {
+		if held := &v.held[offset]; held.requestCount > 0 && held.key == key {
+			return held
+		}
+	}
+	return nil
+}
+
+func (v *Viewer) countHeldRequests(kind segment.TrackKind) (count int) {
+	for offset := range v.held {
+		if held := &v.held[offset]; held.requestCount > 0 && held.key.Track.Kind() == kind {
+			count++
+		}
+	}
+	return count
+}
+
+// updateHeldDemand gives each held request that the playhead's windows do not cover a demand of its own.
+func (v *Viewer) updateHeldDemand(now time.Duration) {
+	extraMustCount := 0
+	for offset := range v.held {
+		var own demand.Demand
+		if held := &v.held[offset]; held.requestCount > 0 && !v.isCovered(held.key, demand.Must) {
+			lead, isStatedTrack := v.computeLead(now, held.key)
+			// A request that keeps failing becomes urgent before the player stops retrying.
+			lead = max(min(lead, demand.SoonHorizon-(now-held.requestedAt)), 0)
+			isUrgent := lead <= demand.MustHorizon+extrapolationTolerance
+			if isUrgent && !isStatedTrack {
+				extraMustCount++
+				isUrgent = extraMustCount <= maxExtraMustCount
+			}
+			if isUrgent {
+				own = BuildRequestDemand(held.title, held.key, demand.Must, min(lead, demand.MustHorizon))
+			} else if !v.isCovered(held.key, demand.Soon) {
+				own = BuildRequestDemand(held.title, held.key, demand.Soon, max(lead, demand.MustHorizon))
+			}
+		}
+		v.sendIfChanged(firstHeldSlot+offset, own)
+	}
+}
+
+// computeLead returns the playback time until the viewer needs key, and whether
+// key is ahead of a stated playhead in one of the stated tracks.
+func (v *Viewer) computeLead(now time.Duration, key segment.Key) (lead time.Duration, isStatedTrack bool) {
+	if key.Track == segment.TrackManifest {
+		return 0, false
+	}
+	if v.hasStatement(now) {
+		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index < segment.IndexAt(v.stated.position) {
+			return demand.SoonHorizon, false
+		}
+		distance := segment.StartOf(key.Index) - v.stated.extrapolatePosition(now)
+		return scaleDuration(distance, 1/v.stated.getWindowRate()), slices.Contains(v.statement.Tracks, key.Track)
+	}
+	e := v.getEstimate(key.Track)
+	if e.isThrottled(now) || key.Title != e.title {
+		return demand.SoonHorizon, false
+	}
+	return scaleDuration(segment.StartOf(key.Index)-v.estimatePosition(now, e), 1/e.getWindowRate()), false
+}
+
+// isCovered reports whether the stated or estimated demand has key at tier or a more urgent one.
+func (v *Viewer) isCovered(key segment.Key, tier demand.Tier) bool {
+	return slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool {
+		return sent != nil && sent.Title.TitleVersion == key.Title && slices.Contains(sent.Tracks, key.Track) &&
+			slices.ContainsFunc(sent.Windows, func(window demand.Window) bool { return window.Tier <= tier && window.Contains(key.Index) })
+	})
+}
+
+// BuildRequestDemand returns demand for the one object at key, which a playhead reaches after lead.
+func BuildRequestDemand(title segment.TitleRef, key segment.Key, tier demand.Tier, lead time.Duration) demand.Demand {
+	return demand.Demand{
+		Title: title, Tracks: []segment.Track{key.Track}, Position: max(segment.StartOf(key.Index)-lead, 0), Rate: 1,
+		Windows: []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + 1}}},
+	}
+}

@@ -1,0 +1,123 @@
+// Package viewer turns everything that one session does into demand, and limits
+// it to one viewer's share. A session either states its playhead through the
+// demand API, or is a stock player whose playhead is estimated from its requests.
+//
+// The package has no I/O, goroutines or clock, so the gateway and the simulator
+// run the same code. Each now is a monotonic time from any non-negative origin.
+package viewer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// TTL is the lifetime of demand that is not restated.
+	TTL = 10 * time.Second
+	// UpdateInterval is the period at which the owner of a Viewer calls UpdateDemand.
+	UpdateInterval = 250 * time.Millisecond
+	// IDCount is the number of consecutive demand IDs that one Viewer uses.
+	IDCount = 64
+)
+
+// A slot is the offset of a demand's ID from the viewer's first ID.
+const (
+	statementSlot     = 0
+	firstEstimateSlot = 1
+	estimateCount     = 3 // Video, audio and subtitles.
+	firstHeldSlot     = firstEstimateSlot + estimateCount
+)
+
+// Sink receives changes of demand.
+type Sink interface {
+	SetDemand(id demand.ID, stated demand.Demand)
+	WithdrawDemand(id demand.ID)
+}
+
+// Title is a title version and its length.
+type Title struct {
+	segment.TitleRef
+	Duration time.Duration
+}
+
+// Viewer is the state of one session. It is not safe for concurrent use.
+type Viewer struct {
+	sink    Sink
+	firstID demand.ID
+	// sent holds the demand in force for each slot, or nil.
+	sent []*demand.Demand
+
+	statement          Statement
+	statementExpiresAt time.Duration
+	stated             playhead
+	// wasThrottled is the state of stated when its demand was last built.
+	wasThrottled bool
+
+	estimates [estimateCount]estimate
+	held      []heldRequest
+}
+
+// New returns a viewer without demand, which uses the IDs [firstID, firstID+IDCount).
+func New(sink Sink, firstID demand.ID) *Viewer {
+	return &Viewer{sink: sink, firstID: firstID, sent: make([]*demand.Demand, firstHeldSlot)}
+}
+
+// UpdateDemand expires demand and promotes held requests as time passes.
+func (v *Viewer) UpdateDemand(now time.Duration) {
+	if !v.hasStatement(now) {
+		v.sendDemand(statementSlot, demand.Demand{})
+	} else if v.wasThrottled {
+		v.sendIfChanged(statementSlot, v.buildStatedDemand(now))
+	}
+	for offset := range v.estimates {
+		v.sendIfChanged(firstEstimateSlot+offset, v.buildEstimatedDemand(now, &v.estimates[offset]))
+	}
+	v.updateHeldDemand(now)
+}
+
+// RestateDemand sends the playhead's demand again, so that the scheduler repeats the failures within it.
+func (v *Viewer) RestateDemand(now time.Duration) {
+	if v.hasStatement(now) {
+		v.sendDemand(statementSlot, v.buildStatedDemand(now))
+	}
+	for offset := range v.estimates {
+		v.sendDemand(firstEstimateSlot+offset, v.buildEstimatedDemand(now, &v.estimates[offset]))
+	}
+}
+
+// WithdrawDemand ends the stated and estimated demand. Held requests remain demand until their release.
+func (v *Viewer) WithdrawDemand(now time.Duration) {
+	v.statementExpiresAt = 0
+	v.expireEstimates()
+	v.UpdateDemand(now)
+}
+
+// HasHeldRequests reports whether any HoldRequest awaits its ReleaseRequest.
+func (v *Viewer) HasHeldRequests() bool {
+	return slices.ContainsFunc(v.held, func(held heldRequest) bool { return held.requestCount > 0 })
+}
+
+func (v *Viewer) sendIfChanged(slot int, next demand.Demand) {
+	sent := v.sent[slot]
+	if sent == nil || sent.Title.TitleVersion != next.Title.TitleVersion || sent.Rate != next.Rate ||
+		!slices.Equal(sent.Windows, next.Windows) || !slices.Equal(sent.Tracks, next.Tracks) {
+		v.sendDemand(slot, next)
+	}
+}
+
+// sendDemand replaces the demand of slot. Demand without windows is a withdrawal.
+func (v *Viewer) sendDemand(slot int, next demand.Demand) {
+	if len(next.Windows) > 0 {
+		if v.sent[slot] == nil {
+			v.sent[slot] = new(demand.Demand)
+		}
+		*v.sent[slot] = next
+		v.sink.SetDemand(v.firstID+demand.ID(slot), next)
+	} else if v.sent[slot] != nil {
+		v.sent[slot] = nil
+		v.sink.WithdrawDemand(v.firstID + demand.ID(slot))
+	}
+}
