@@ -1,0 +1,25 @@
+/** An error response of a gateway. `code` is the member of its problem document, or "" if a proxy answered. */
+export class ProblemError extends Error {
+  /**
+   * @param {number} status
+   * @param {{code?: string, detail?: string}} problem
+   */
+  constructor(status, problem) {
+    super(problem.detail ?? `the server answered with HTTP status ${status}`);
+    this.status = status;
+    this.code = problem.code ?? "";
+  }
+}
+
+/**
+ * Sends a request to a gateway. Rejects with a ProblemError unless the status is 2xx.
+ * @param {string | URL} url
+ * @param {RequestInit & {token?: string}} options
+ */
+export async function sendRequest(url, { token, ...options } = {}) {
+  const headers = new Headers(options.body ? { "Content-Type": "application/json" } : {});
+  if (token) headers.set("Authorization", `Bearer ${token}`);
+  const response = await fetch(url, { ...options, headers });
+  if (!response.ok) throw new ProblemError(response.status, await response.json().catch(() => ({})));
+  return response;
+}

@@ -1,0 +1,20 @@
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
+
+/** Returns M:SS, or H:MM:SS from one hour on. @param {number} seconds */
+export function formatClock(seconds) {
+  const fields = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor).slice(seconds < 3600 ? 1 : 0);
+  return fields.map((field, index) => String(field).padStart(index === 0 ? 1 : 2, "0")).join(":");
+}
+
+/** @param {number} seconds */
+export const formatSeconds = (seconds) => `${Number(seconds.toFixed(2))} s`;
+
+export const formatPercent = new Intl.NumberFormat("en", { style: "percent" }).format;
+
+export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+
+/** @param {number} bytes */
+export function formatBytes(bytes) {
+  const exponent = Math.floor(Math.log10(Math.max(bytes, 1)) / 3);
+  return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${BYTE_UNITS[exponent]}`;
+}

@@ -1,0 +1,123 @@
+/** @import {DemandResult, PlaybackEngine, Timeline, Title, Track, TrackSelection} from "./types.js" */
+import { DemandReporter } from "./demand-reporter.js";
+import { createElement, getElement, setTexts } from "./dom.js";
+import { createEngine } from "./engines.js";
+import { formatClock, formatSeconds } from "./format.js";
+import { fetchDocument, pollDocument, showError, token } from "./page.js";
+import { drawTimeline } from "./timeline.js";
+
+const TIMELINE_INTERVAL_MS = 400;
+
+const video = /** @type {HTMLVideoElement} */ (getElement("video"));
+
+/**
+ * Plays a title until signal aborts.
+ * @param {string} titleId
+ * @param {AbortSignal} signal
+ */
+export async function playTitle(titleId, signal) {
+  for (const element of document.querySelectorAll("[data-per-title]")) element.replaceChildren();
+  const onFatalError = (/** @type {unknown} */ error) => {
+    if (!signal.aborted) showError(getElement("playback-error"), error);
+  };
+  const path = `/v1/titles/${encodeURIComponent(titleId)}`;
+  measureWaits(signal);
+  try {
+    /** @type {Title} */
+    const title = await fetchDocument(path, signal);
+    document.title = `${title.name} · playhead`;
+    setTexts({ "title-name": title.name });
+    const engine = startEngine(title, onFatalError, signal);
+    showTrackMenus(title, engine);
+    await pollDocument(`${path}/timeline`, {
+      intervalMs: TIMELINE_INTERVAL_MS,
+      signal,
+      onResult(/** @type {Timeline} */ timeline) {
+        getElement("timeline-error").replaceChildren();
+        drawTimeline(video, timeline, Object.values(engine.getTracks() ?? {}));
+      },
+      onError: (error) => showError(getElement("timeline-error"), error),
+    });
+  } catch (error) {
+    onFatalError(error);
+  }
+}
+
+/**
+ * @param {Title} title
+ * @param {(error: Error) => void} onFatalError
+ * @param {AbortSignal} signal
+ */
+function startEngine(title, onFatalError, signal) {
+  /** @type {PlaybackEngine | undefined} */
+  let engine = undefined;
+  const reporter = new DemandReporter(video, {
+    titleId: title.id, token, getTracks: () => engine?.getTracks(), onResult: showDemandResult,
+  });
+  signal.addEventListener("abort", () => {
+    reporter.close();
+    engine?.close();
+  });
+  engine = createEngine(video, {
+    title,
+    playlistUrl: reporter.buildPlaylistUrl(title.playlist_url),
+    onTrackChange: () => reporter.reportDemand(),
+    onFatalError(error) {
+      reporter.close();
+      onFatalError(error);
+    },
+  });
+  // If the browser refuses autoplay, the viewer starts playback with the controls.
+  video.play().catch(() => {});
+  return engine;
+}
+
+/** @param {DemandResult} result */
+function showDemandResult({ ready_until_s: readyUntil, windows }) {
+  const busyTiers = windows.filter(({ status }) => status === "busy").map(({ tier }) => tier);
+  setTexts({
+    "ready-ahead": formatClock(Math.max(readyUntil - video.currentTime, 0)),
+    "busy-tiers": busyTiers.length > 0 ? `Busy: ${busyTiers.join(" and ")} deferred` : "",
+  });
+}
+
+/**
+ * Shows the time from a play or seek to its first frame, and counts the stalls between seeks.
+ * @param {AbortSignal} signal
+ */
+function measureWaits(signal) {
+  /** @type {number | undefined} */
+  let waitStartMs = performance.now();
+  let stallCount = 0;
+  setTexts({ "stall-count": "0" });
+  video.addEventListener("seeking", () => (waitStartMs = performance.now()), { signal });
+  video.addEventListener("canplay", () => {
+    if (waitStartMs !== undefined) setTexts({ "seek-wait": formatSeconds((performance.now() - waitStartMs) / 1000) });
+    waitStartMs = undefined;
+  }, { signal });
+  video.addEventListener("waiting", () => {
+    if (waitStartMs === undefined && !video.seeking) setTexts({ "stall-count": String(++stallCount) });
+  }, { signal });
+}
+
+/**
+ * @param {Title} title
+ * @param {PlaybackEngine} engine
+ */
+function showTrackMenus(title, { selectTrack }) {
+  if (!selectTrack) return;
+  /** @type {[keyof TrackSelection, string, Track[]][]} */
+  const menus = [
+    ["rendition", "Quality", [{ name: "", label: "Auto" }, ...title.renditions]],
+    ["audio", "Audio", title.audio_tracks],
+    ["subtitles", "Subtitles", [{ name: "", label: "Off" }, ...title.subtitle_tracks]],
+  ];
+  for (const [kind, label, tracks] of menus) {
+    if (tracks.length < 2) continue;
+    const options = tracks.map((track) => new Option(track.label || track.language || track.name, track.name));
+    const select = Object.assign(createElement("select", "", ...options), { name: kind });
+    if (kind === "audio") select.selectedIndex = Math.max(tracks.findIndex((track) => track.default), 0);
+    select.onchange = () => selectTrack(kind, select.value);
+    getElement("track-menus").append(createElement("label", "", label, select));
+  }
+}

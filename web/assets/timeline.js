@@ -1,0 +1,82 @@
+/** @import {IndexRange, Timeline, TrackTimeline} from "./types.js" */
+import { createElement, getElement, setTexts } from "./dom.js";
+import { formatClock, formatPercent } from "./format.js";
+
+const SEGMENT_SECONDS = 2;
+const DETAIL_SEGMENT_PIXELS = 18;
+const TICK_PIXELS = 130;
+
+/**
+ * Draws the whole title for the first of activeNames, and every track around the playhead.
+ * @param {HTMLVideoElement} video
+ * @param {Timeline} timeline
+ * @param {(string | undefined)[]} activeNames The tracks that the player loads.
+ */
+export function drawTimeline(video, { tracks, segment_count: segmentCount }, activeNames) {
+  const mainTrack = tracks.find(({ name }) => activeNames.includes(name)) ?? tracks[0];
+  const readyCount = mainTrack.ready.reduce((sum, { start, end }) => sum + end - start, 0);
+  setTexts({ "encoded-share": formatPercent(readyCount / segmentCount) });
+
+  const visibleCount = Math.min(Math.floor(getElement("detail").clientWidth / DETAIL_SEGMENT_PIXELS), segmentCount);
+  // The view advances in steps, so that the segments do not move under the pointer at every update.
+  const step = Math.ceil(visibleCount / 8);
+  const steppedIndex = (Math.floor(video.currentTime / SEGMENT_SECONDS / step) - 1) * step;
+  const firstIndex = Math.max(Math.min(steppedIndex, segmentCount - visibleCount), 0);
+
+  /** @type {[string, TrackTimeline[], IndexRange][]} */
+  const views = [
+    ["overview", [mainTrack], { start: 0, end: segmentCount }],
+    ["detail", tracks, { start: firstIndex, end: firstIndex + visibleCount }],
+  ];
+  for (const [id, viewTracks, view] of views) {
+    const container = getElement(id);
+    container.style.setProperty("--segment-count", String(view.end - view.start));
+    container.style.setProperty("--playhead", formatOffset(video.currentTime / SEGMENT_SECONDS, view));
+    const rows = viewTracks.flatMap((track) => [
+      createElement("span", activeNames.includes(track.name) ? "track-name active" : "track-name", track.name),
+      createLane(video, track, view),
+    ]);
+    container.replaceChildren(...rows, createAxis(view, Math.ceil(container.clientWidth / TICK_PIXELS)));
+  }
+}
+
+/**
+ * @param {HTMLVideoElement} video
+ * @param {TrackTimeline} track
+ * @param {IndexRange} view
+ */
+function createLane(video, { name, ready, encoding, demanded: { background, soon, must } }, view) {
+  const lane = createElement("div", "lane");
+  lane.dataset.track = name;
+  // Later states are painted over earlier ones.
+  for (const [state, ranges] of Object.entries({ background, soon, must, encoding, ready })) {
+    for (const { start, end } of ranges.filter((range) => range.end > view.start && range.start < view.end)) {
+      const bar = lane.appendChild(createElement("i", state));
+      bar.style.left = formatOffset(start, view);
+      bar.style.right = `calc(100% - ${formatOffset(end, view)})`;
+    }
+  }
+  lane.onpointerup = ({ clientX }) => {
+    const { left, width } = lane.getBoundingClientRect();
+    video.currentTime = Math.floor(view.start + ((clientX - left) / width) * (view.end - view.start)) * SEGMENT_SECONDS;
+  };
+  return lane;
+}
+
+/**
+ * @param {IndexRange} view
+ * @param {number} tickCount
+ */
+function createAxis({ start, end }, tickCount) {
+  const indexes = Array.from({ length: tickCount }, (_, tick) => start + ((end - start) * tick) / (tickCount - 1));
+  return createElement("div", "axis", ...indexes.map((index) => createElement("span", "", formatClock(index * SEGMENT_SECONDS))));
+}
+
+/**
+ * Returns the offset of index within view as a CSS percentage from 0 to 100.
+ * @param {number} index
+ * @param {IndexRange} view
+ */
+function formatOffset(index, { start, end }) {
+  return `${100 * Math.min(Math.max((index - start) / (end - start), 0), 1)}%`;
+}

@@ -1,0 +1,112 @@
+// The members of the documents in api/openapi.yaml that the browser code reads.
+
+export type Tier = "must" | "soon" | "background";
+
+export interface TitleSummary {
+  id: string;
+  name: string;
+}
+
+export interface TitleList {
+  titles: TitleSummary[];
+  next_cursor: string;
+}
+
+export interface Title extends TitleSummary {
+  duration_s: number;
+  playlist_url: string;
+  renditions: Track[];
+  audio_tracks: Track[];
+  subtitle_tracks: Track[];
+}
+
+export interface Track {
+  name: string;
+  height?: number;
+  language?: string;
+  label?: string;
+  default?: boolean;
+}
+
+/** The names of the tracks that a player loads, such as "720p", "audio-1" and "subtitles-0". */
+export interface TrackSelection {
+  /** Omitted only for an audio-only title. */
+  rendition?: string;
+  /** Omitted for the default track. */
+  audio?: string;
+  subtitles?: string;
+}
+
+export interface DemandResult {
+  ttl_s: number;
+  ready_until_s: number;
+  windows: { tier: Tier; start_s: number; end_s: number; status: "accepted" | "busy"; retry_after_s?: number }[];
+}
+
+/** The half-open interval of segment indexes [start, end). */
+export interface IndexRange {
+  start: number;
+  end: number;
+}
+
+export interface Timeline {
+  segment_count: number;
+  tracks: TrackTimeline[];
+}
+
+export interface TrackTimeline {
+  name: string;
+  ready: IndexRange[];
+  encoding: IndexRange[];
+  demanded: Record<Tier, IndexRange[]>;
+}
+
+export interface Status {
+  nodes: ClusterNode[];
+  worker_slots: number;
+  busy_slots: number;
+  encode_time_s: Record<Tier | "total" | "wasted", number>;
+  must_load: number;
+  must_wait_s: { count: number; p50: number; p99: number; max: number };
+  queue_depth: Record<Tier, number>;
+  busy_tiers: Tier[];
+  hot_titles: (TitleSummary & { viewer_count: number })[];
+  gateway: { name: string; session_count: number; busy_responses_total: number; busy_windows_total: Record<Tier, number> };
+  store: { writable: boolean; waiting_for?: string; segment_count: number; fault_tolerance: number; members: StoreMember[] };
+  errors: string[];
+}
+
+export interface ClusterNode {
+  name: string;
+  role: string;
+  healthy: boolean;
+  detail?: string;
+  busy_slots?: number;
+}
+
+export interface StoreMember {
+  id: number;
+  address: string;
+  state: string;
+  leader: boolean;
+  stored_bytes: number;
+  disk_used_bytes: number;
+  disk_total_bytes: number;
+  repair_progress: number;
+}
+
+/** An HLS implementation that is attached to a video element. */
+export interface PlaybackEngine {
+  /** Returns undefined until the engine has chosen a rendition. */
+  getTracks(): TrackSelection | undefined;
+  /** An empty name selects the automatic rendition, or no subtitles. Absent if the browser selects the tracks. */
+  selectTrack?(kind: keyof TrackSelection, name: string): void;
+  close(): void;
+}
+
+export interface PlaybackOptions {
+  title: Title;
+  playlistUrl: string;
+  onTrackChange(): void;
+  onFatalError(error: Error): void;
+}
