@@ -1,0 +1,161 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+func (c Commit) apply(tx *transaction) Result {
+	if winner, isFound := tx.getEntry(c.Key); isFound {
+		if winner.Placement.Upload == c.Upload.ID && winner.Digest == c.Digest {
+			return Result{Outcome: Applied, Entry: winner}
+		}
+		return Result{Outcome: Conflict, Entry: winner}
+	}
+	if tx.isRetired(c.Key.Title) {
+		return Result{Outcome: Retired}
+	}
+	placement, _ := tx.mergeReceipts(nil, c.Upload)
+	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
+		return Result{Outcome: NotDurable}
+	}
+	entry := Entry{Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Placement: placement}
+	tx.putEntry(entry)
+	tx.changes.Committed = append(tx.changes.Committed, entry)
+	return Result{Outcome: Applied, Entry: entry}
+}
+
+// mergeReceipts returns the placement of holders and the current receipts of
+// upload, sorted by shard. A receipt overrides a holder with its node or shard.
+func (tx *transaction) mergeReceipts(holders []Holder, upload Upload) (placement Placement, staleCount int) {
+	holders = append(make([]Holder, 0, len(tx.state.Members)), holders...)
+	for _, receipt := range upload.Receipts {
+		if !tx.state.isCurrent(receipt) {
+			staleCount++
+			continue
+		}
+		holders = slices.DeleteFunc(holders, func(holder Holder) bool {
+			return holder.Node == receipt.Node || holder.Shard == receipt.Shard
+		})
+		holders = append(holders, receipt.Holder)
+	}
+	slices.SortFunc(holders, func(left, right Holder) int { return cmp.Compare(left.Shard, right.Shard) })
+	return Placement{Upload: upload.ID, DataShardCount: upload.DataShardCount, Holders: holders}, staleCount
+}
+
+func (c ReplacePlacement) apply(tx *transaction) Result {
+	old, isFound := tx.getEntry(c.Key)
+	if !isFound {
+		if tx.isRetired(c.Key.Title) {
+			return Result{Outcome: Retired}
+		}
+		return Result{Outcome: NotFound}
+	}
+	placement, outcome := c.computePlacement(tx, old)
+	isUnchanged := placement.Upload == old.Placement.Upload && slices.Equal(placement.Holders, old.Placement.Holders)
+	if outcome != Applied || isUnchanged {
+		return Result{Outcome: outcome, Entry: old}
+	}
+	entry := old
+	entry.Placement, entry.Revision = placement, old.Revision+1
+	tx.putEntry(entry)
+	tx.changes.Replaced = append(tx.changes.Replaced, Replacement{Old: old, New: entry})
+	return Result{Outcome: Applied, Entry: entry}
+}
+
+func (c ReplacePlacement) computePlacement(tx *transaction, old Entry) (Placement, Outcome) {
+	isSameUpload := c.Upload.ID == old.Placement.Upload
+	if isSameUpload && c.Upload.DataShardCount == old.Placement.DataShardCount {
+		// After growth a placement may need several merges to become durable, so a
+		// merge only has to keep the number of holders.
+		placement, staleCount := tx.mergeReceipts(old.Placement.Holders, c.Upload)
+		if staleCount > 0 || len(placement.Holders) < len(old.Placement.Holders) {
+			return placement, NotDurable
+		}
+		return placement, Applied
+	}
+	if isSameUpload || c.ExpectedRevision != old.Revision {
+		return Placement{}, Conflict
+	}
+	placement, _ := tx.mergeReceipts(nil, c.Upload)
+	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
+		return placement, NotDurable
+	}
+	return placement, Applied
+}
+
+func (c AbortUploads) apply(tx *transaction) Result {
+	tx.state.AbortIndex = max(tx.state.AbortIndex, min(c.BeforeIndex, tx.state.AppliedIndex))
+	return Result{Outcome: Applied}
+}
+
+func (c RetireTitle) apply(tx *transaction) Result {
+	if tx.isRetired(c.Title) {
+		return Result{Outcome: Applied}
+	}
+	tx.recordError(useIterator(tx.batch, getTitleBounds(c.Title), func(iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			entry, err := decodeCurrentEntry(iterator)
+			if err != nil {
+				return err
+			}
+			tx.changes.Removed = append(tx.changes.Removed, entry)
+			tx.recordError(tx.batch.Delete(encodeEntryKey(entry.Key), nil))
+		}
+		return nil
+	}))
+	tx.recordError(tx.batch.Delete(encodeTitleKey(prefixWatched, c.Title), nil))
+	tx.put(encodeTitleKey(prefixRetired, c.Title), nil)
+	tx.changes.Retired = append(tx.changes.Retired, c.Title)
+	return Result{Outcome: Applied}
+}
+
+func (c TouchTitle) apply(tx *transaction) Result {
+	if tx.isRetired(c.Title) {
+		return Result{Outcome: Retired}
+	}
+	title, err := getTitle(tx.batch, c.Title)
+	tx.recordError(err)
+	if c.WatchedAt.After(title.WatchedAt) {
+		title.WatchedAt = c.WatchedAt
+	}
+	tx.put(encodeTitleKey(prefixWatched, c.Title), appendTime(appendString(nil, cmp.Or(c.TitleID, title.ID)), title.WatchedAt))
+	return Result{Outcome: Applied}
+}
+
+func (c MarkRepaired) apply(tx *transaction) Result {
+	member, isFound := tx.state.FindMember(c.Node)
+	if !isFound {
+		return Result{Outcome: NotFound}
+	}
+	member.RepairedIndex = max(member.RepairedIndex, c.ScanIndex)
+	tx.state.putMember(member)
+	return Result{Outcome: Applied}
+}
+
+func (c StartIncarnation) apply(tx *transaction) Result {
+	member, isFound := tx.state.FindMember(c.Node)
+	switch {
+	case !isFound:
+		return Result{Outcome: NotFound}
+	case member.Nonce == c.Nonce:
+		return Result{Outcome: Applied}
+	case member.Incarnation != c.PreviousIncarnation:
+		return Result{Outcome: Conflict}
+	}
+	member.Incarnation, member.Nonce, member.Address = tx.state.AppliedIndex, c.Nonce, c.Address
+	tx.state.putMember(member)
+	tx.state.ClusterID = cmp.Or(tx.state.ClusterID, c.Nonce)
+	return Result{Outcome: Applied}
+}
+
+func (c AddMember) apply(tx *transaction) Result {
+	if _, isFound := tx.state.FindMember(c.Node); isFound {
+		return Result{Outcome: Applied}
+	}
+	tx.state.putMember(Member{ID: c.Node, Address: c.Address})
+	tx.state.GrowthIndex = tx.state.AppliedIndex
+	return StartIncarnation{Process: c.Process}.apply(tx)
+}

@@ -1,0 +1,108 @@
+// Package database opens the pebble databases of the index and the Raft log,
+// with one policy for logging, damaged files and a full disk.
+package database
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDamaged means that the files of a database are corrupt or incomplete.
+var ErrDamaged = errors.New("database is damaged")
+
+// Config locates a database.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// OnDamage is called, from any goroutine, when a read or a compaction finds
+	// corruption. It must not block.
+	OnDamage func(error)
+}
+
+// Join returns the configuration for the subdirectory name.
+func (c Config) Join(name string) Config {
+	c.Directory = c.FS.PathJoin(c.Directory, name)
+	return c
+}
+
+// Open opens or creates the database. An error wraps ErrDamaged unless the
+// operating system caused it.
+func (c Config) Open(options *pebble.Options) (*pebble.DB, error) {
+	options.FS = c.FS
+	options.FormatMajorVersion = pebble.FormatTableFormatV6 // Checksums cover table footers from this version on.
+	options.Logger = logAdapter{c.Logger}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { c.OnDamage(c.DescribeDamage(info.Details)) },
+	}
+	// Keys and digests are random, so compression saves little.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(c.Directory, options)
+	if err == nil {
+		return db, nil
+	}
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && errno != syscall.ENOENT {
+		return nil, fmt.Errorf("open %s: %w", c.Directory, err)
+	}
+	return nil, c.DescribeDamage(err)
+}
+
+// DescribeDamage wraps cause in ErrDamaged.
+func (c Config) DescribeDamage(cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, c.Directory, cause)
+}
+
+// Quarantine renames the closed database to DIRECTORY.damaged, replacing an earlier one.
+func (c Config) Quarantine(cause error) error {
+	destination := c.Directory + ".damaged"
+	c.Logger.Error("quarantining a damaged database", "destination", destination, "error", cause)
+	return c.MoveTo(destination)
+}
+
+// MoveTo durably renames the closed database to a sibling directory, which it deletes first.
+func (c Config) MoveTo(destination string) error {
+	if err := c.FS.RemoveAll(destination); err != nil {
+		return err
+	}
+	if err := c.FS.Rename(c.Directory, destination); err != nil {
+		return err
+	}
+	return c.SyncParent()
+}
+
+// SyncParent makes the creation or the renaming of the directory durable.
+func (c Config) SyncParent() error {
+	parent, err := c.FS.OpenDir(c.FS.PathDir(c.Directory))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Get decodes the value of key. decode must not retain its argument.
+func Get[T any](reader pebble.Reader, key []byte, decode func([]byte) (T, error)) (value T, isFound bool, err error) {
+	encoded, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return value, false, nil
+	} else if err != nil {
+		return value, false, err
+	}
+	defer closer.Close()
+	value, err = decode(encoded)
+	return value, err == nil, err
+}
+
+type logAdapter struct{ logger *slog.Logger }
+
+func (logAdapter) Infof(string, ...any) {}
+
+func (a logAdapter) Errorf(format string, arguments ...any) {
+	a.logger.Error("pebble reported an error", "error", fmt.Sprintf(format, arguments...))
+}
+
+func (logAdapter) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -1,0 +1,108 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+// MaxNodeCount is the largest cluster, and the largest NodeID.
+const MaxNodeCount = 15
+
+// NodeID identifies a store node. Valid values are 1 to MaxNodeCount; 0 means none.
+type NodeID uint8
+
+// Member is the replicated record of one store node.
+type Member struct {
+	ID      NodeID
+	Address string
+	// Incarnation is the log index of the node's latest StartIncarnation, or 0.
+	Incarnation uint64
+	// Nonce identifies the process that started Incarnation.
+	Nonce uint64
+	// RepairedIndex is the ScanIndex of the node's latest MarkRepaired.
+	RepairedIndex uint64
+}
+
+// State is the small part of the state machine that is held in memory. A
+// published State is immutable.
+type State struct {
+	// AppliedIndex and AppliedTerm identify the last applied log entry.
+	AppliedIndex, AppliedTerm uint64
+	// ClusterID is random, and 0 until the first StartIncarnation is applied.
+	ClusterID uint64
+	// Members is sorted by ID. Every member votes, and none is ever removed.
+	Members []Member
+	// GrowthIndex is the log index at which the latest member was added.
+	GrowthIndex uint64
+	// AbortIndex is the BeforeIndex of the latest AbortUploads.
+	AbortIndex uint64
+}
+
+// FindMember returns the member with the given id.
+func (s *State) FindMember(id NodeID) (Member, bool) {
+	if offset, isFound := s.searchMember(id); isFound {
+		return s.Members[offset], true
+	}
+	return Member{}, false
+}
+
+// GetFaultTolerance returns f, the size of the largest minority of the members.
+func (s *State) GetFaultTolerance() int { return (len(s.Members) - 1) / 2 }
+
+// IsRepaired reports whether the node has completed a repair scan that began
+// after both its latest start and the latest growth of the cluster.
+func (s *State) IsRepaired(id NodeID) bool {
+	member, _ := s.FindMember(id)
+	return member.Incarnation > 0 && member.RepairedIndex >= max(member.Incarnation, s.GrowthIndex)
+}
+
+// isCurrent reports whether the shard behind receipt is certain to be either on
+// its node's disk or found missing by that node's next repair scan.
+func (s *State) isCurrent(receipt Receipt) bool {
+	member, _ := s.FindMember(receipt.Node)
+	return member.Incarnation > 0 && receipt.WriteIndex >= max(member.Incarnation, s.AbortIndex)
+}
+
+func (s *State) searchMember(id NodeID) (offset int, isFound bool) {
+	return slices.BinarySearchFunc(s.Members, id, func(member Member, id NodeID) int { return cmp.Compare(member.ID, id) })
+}
+
+// putMember copies Members, which earlier published states share.
+func (s *State) putMember(member Member) {
+	offset, isFound := s.searchMember(member.ID)
+	s.Members = slices.Clone(s.Members)
+	if isFound {
+		s.Members[offset] = member
+	} else {
+		s.Members = slices.Insert(s.Members, offset, member)
+	}
+}
+
+func (s *State) appendTo(buffer []byte) []byte {
+	for _, field := range []uint64{s.AppliedIndex, s.AppliedTerm, s.ClusterID, s.GrowthIndex, s.AbortIndex} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	for _, member := range s.Members {
+		buffer = appendString(append(buffer, byte(member.ID)), member.Address)
+		for _, field := range []uint64{member.Incarnation, member.Nonce, member.RepairedIndex} {
+			buffer = binary.AppendUvarint(buffer, field)
+		}
+	}
+	return buffer
+}
+
+func decodeState(encoded []byte) (*State, error) {
+	input := decoder{remaining: encoded}
+	state := &State{
+		AppliedIndex: input.readUvarint(), AppliedTerm: input.readUvarint(), ClusterID: input.readUvarint(),
+		GrowthIndex: input.readUvarint(), AbortIndex: input.readUvarint(),
+	}
+	for len(input.remaining) > 0 {
+		state.Members = append(state.Members, Member{
+			ID: NodeID(input.readByte()), Address: input.readString(),
+			Incarnation: input.readUvarint(), Nonce: input.readUvarint(), RepairedIndex: input.readUvarint(),
+		})
+	}
+	return state, input.finish("index state")
+}
