@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/dimora/playhead/internal/rpc"
 )
 
 const (
@@ -48,12 +50,14 @@ func (n *Node) RegisterHealthRoutes(mux *http.ServeMux) {
 	})
 }
 
-func (n *Node) newAdminHandler() http.Handler {
+func (n *Node) newAdminHandler(address net.Addr) http.Handler {
 	mux := http.NewServeMux()
 	n.RegisterHealthRoutes(mux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	if rpc.IsLoopback(address.String()) {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
 	return mux
 }

@@ -23,9 +23,10 @@ import (
 type Config struct {
 	// Name identifies the node in logs and status. It defaults to ROLE-HOST-PID.
 	Name string
-	// MetricsListen is the address of /metrics, /healthz, /readyz and /debug/pprof.
+	// MetricsListen is the address of /metrics, /healthz, /readyz and, on loopback only, /debug/pprof.
 	MetricsListen string
 	LogLevel      string
+	Security      rpc.Security
 }
 
 // AddFlags registers the configuration on flags.
@@ -33,6 +34,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Name, "name", "", "node name in logs and status (default ROLE-HOST-PID)")
 	flags.StringVar(&c.MetricsListen, "metrics-listen", "127.0.0.1:0", "address of /metrics, /healthz and /readyz")
 	flags.StringVar(&c.LogLevel, "log-level", "info", "lowest level logged: debug, info, warn or error")
+	c.Security.AddFlags(flags)
 }
 
 // Node is the environment in which a role runs.
@@ -41,6 +43,8 @@ type Node struct {
 	Logger    *slog.Logger
 	Metrics   *prometheus.Registry
 	Transport rpc.Transport
+	// IsInsecure is the operator's opt-out of mutual TLS and tokens off loopback.
+	IsInsecure bool
 
 	checkReadiness atomic.Pointer[func() error]
 }
@@ -72,7 +76,7 @@ func Run(ctx context.Context, role string, config Config, runRole func(context.C
 	}
 	node.Logger.Info("node started", "role", role, "metrics_address", listener.Addr().String())
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return ServeHTTP(groupContext, node.newAdminHandler(), listener) })
+	group.Go(func() error { return ServeHTTP(groupContext, node.newAdminHandler(listener.Addr()), listener) })
 	group.Go(func() error { return runRole(groupContext, node) })
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
@@ -92,7 +96,12 @@ func newFromConfig(role string, config Config) (*Node, error) {
 		}
 		config.Name = fmt.Sprintf("%s-%s-%d", role, host, os.Getpid())
 	}
+	transport, err := config.Security.NewTransport()
+	if err != nil {
+		return nil, err
+	}
 	node := New(config.Name, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	node.Transport, node.IsInsecure = transport, config.Security.IsInsecure
 	node.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return node, nil
 }

@@ -26,10 +26,13 @@ const (
 	keepaliveTimeout  = 5 * time.Second
 )
 
-// Transport holds a node's connection settings. The zero value is plaintext.
+// Transport holds a node's connection settings. The zero value is plaintext,
+// and is confined to loopback addresses.
 type Transport struct {
 	// Credentials secures both accepted and dialed connections.
 	Credentials credentials.TransportCredentials
+	// IsInsecure allows plaintext on any address.
+	IsInsecure bool
 }
 
 func (t Transport) getCredentials() credentials.TransportCredentials {
@@ -57,6 +60,9 @@ func (t Transport) NewServer() *grpc.Server {
 func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("node address %q is not HOST:PORT: %w", address, err)
+	}
+	if err := t.CheckAddress(address); err != nil {
+		return nil, err
 	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(t.getCredentials()),
