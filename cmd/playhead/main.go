@@ -12,6 +12,6 @@ import (
 func main() {
 	root := &cobra.Command{Use: "playhead", Short: "Encode video segments on demand, in deadline order"}
 	cli.AddSettingSources(root)
-	root.AddCommand()
+	root.AddCommand(newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
 	os.Exit(cli.Execute(root))
 }

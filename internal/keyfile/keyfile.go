@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -23,21 +24,12 @@ const (
 // blank or a "#" comment, and fails if there is none. The errors of parseLine
 // must not quote the line.
 func Parse[Key any](path string, parseLine func(line string) (Key, error)) ([]Key, error) {
-	file, err := os.Open(path)
+	lines, err := readLines(path)
 	if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	decoded := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
-	text, err := io.ReadAll(io.LimitReader(decoded, maxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("key file %s is larger than %d bytes", path, maxFileBytes)
 	}
 	var keys []Key
-	for index, line := range strings.Split(string(text), "\n") {
+	for index, line := range lines {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
@@ -53,12 +45,55 @@ func Parse[Key any](path string, parseLine func(line string) (Key, error)) ([]Ke
 	return keys, nil
 }
 
+func readLines(path string) ([]string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoded := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
+	text, err := io.ReadAll(io.LimitReader(decoded, maxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxFileBytes {
+		return nil, fmt.Errorf("key file %s is larger than %d bytes", path, maxFileBytes)
+	}
+	return strings.Split(strings.TrimRight(string(text), "\r\n"), "\n"), nil
+}
+
 // Create atomically and durably writes lines to a file that only its owner can
 // read. It fails with fs.ErrExist instead of replacing a file.
 func Create(path string, lines ...string) error { return writeLines(path, lines, os.Link) }
 
-// Replace is like Create, but replaces an existing file.
-func Replace(path string, lines ...string) error { return writeLines(path, lines, os.Rename) }
+// Append atomically adds lines to the end of an existing file.
+func Append(path string, lines ...string) error {
+	existing, err := readLines(path)
+	if err != nil {
+		return err
+	}
+	return writeLines(path, append(existing, lines...), os.Rename)
+}
+
+// PromoteLast atomically moves the last line that starts with keyPrefix, and the
+// comments directly above it, to the top of the file.
+func PromoteLast(path, keyPrefix string) error {
+	lines, err := readLines(path)
+	if err != nil {
+		return err
+	}
+	for keyIndex, line := range slices.Backward(lines) {
+		if !strings.HasPrefix(strings.TrimSpace(line), keyPrefix) {
+			continue
+		}
+		start := keyIndex
+		for start > 0 && strings.HasPrefix(lines[start-1], "#") {
+			start--
+		}
+		return writeLines(path, slices.Concat(lines[start:keyIndex+1], lines[:start], lines[keyIndex+1:]), os.Rename)
+	}
+	return fmt.Errorf("key file %s has no line that starts with %s", path, keyPrefix)
+}
 
 func writeLines(path string, lines []string, install func(temporaryPath, path string) error) error {
 	directory, err := os.Open(filepath.Dir(path))
@@ -66,7 +101,8 @@ func writeLines(path string, lines []string, install func(temporaryPath, path st
 		return err
 	}
 	defer directory.Close()
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(fileMode))
+	file, err := renameio.NewPendingFile(path,
+		renameio.WithTempDir(directory.Name()), renameio.WithPermissions(fileMode), renameio.WithExistingPermissions())
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// keyPrefix ends with the version of the line format.
-	keyPrefix  = "PLAYHEAD-SEGMENT-KEY-1-"
+	// KeyPrefix starts each key, and ends with the version of its format.
+	KeyPrefix  = "PLAYHEAD-SEGMENT-KEY-1-"
 	lostPrefix = "lost "
 )
 
@@ -25,7 +25,7 @@ type masterKey struct {
 func GenerateKey() string {
 	secret := make([]byte, secretBytes)
 	_, _ = rand.Read(secret)
-	return keyPrefix + hex.EncodeToString(secret)
+	return KeyPrefix + hex.EncodeToString(secret)
 }
 
 // Create writes a key file with one new key. It fails with fs.ErrExist if path exists.
@@ -51,9 +51,9 @@ func parseKey(line string) (masterKey, error) {
 	if id, ok := decodeHexAfter(line, lostPrefix, keyIDBytes); ok {
 		return masterKey{id: KeyID(id)}, nil
 	}
-	secret, ok := decodeHexAfter(line, keyPrefix, secretBytes)
+	secret, ok := decodeHexAfter(line, KeyPrefix, secretBytes)
 	if !ok {
-		return masterKey{}, fmt.Errorf("expected a segment key: %s and %d hexadecimal digits", keyPrefix, 2*secretBytes)
+		return masterKey{}, fmt.Errorf("expected a segment key: %s and %d hexadecimal digits", KeyPrefix, 2*secretBytes)
 	}
 	digest := sha256.Sum256(append([]byte("playhead key ID"), secret...))
 	return masterKey{id: KeyID(digest[:keyIDBytes]), secret: secret}, nil

@@ -16,6 +16,8 @@ import (
 const (
 	// MaxBytes is the length of the longest token that Verify parses.
 	MaxBytes = 8 << 10
+	// KeyPrefix starts each generated secret, and is part of it.
+	KeyPrefix = "PLAYHEAD-TOKEN-KEY-1-"
 
 	audience       = "playhead"
 	operatorScope  = "operator"
@@ -60,7 +62,7 @@ type Keys struct {
 }
 
 // GenerateKey returns a new secret as a line of a key file.
-func GenerateKey() string { return "PLAYHEAD-TOKEN-KEY-1-" + rand.Text() + rand.Text() }
+func GenerateKey() string { return KeyPrefix + rand.Text() + rand.Text() }
 
 // Create writes a key file with one new secret. It fails with fs.ErrExist if path exists.
 func Create(path string) error { return keyfile.Create(path, GenerateKey()) }

@@ -3,9 +3,13 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"iter"
+	"path"
+	"path/filepath"
 	"strings"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -62,13 +66,15 @@ func Open(location string) (Store, error) {
 
 // OpenParent returns the store that holds the object at location, and the object's name in it.
 func OpenParent(location string) (Store, string, error) {
-	nameOffset := strings.LastIndexByte(location, '/') + 1
-	parent := location[:nameOffset]
-	if parent == "" {
-		parent = "."
+	if target, err := filepath.EvalSymlinks(location); err == nil {
+		location = target // A store follows no link out of its root.
 	}
-	store, err := Open(parent)
-	return store, location[nameOffset:], err
+	parent, name := path.Split(location)
+	if name == "" {
+		return nil, "", fmt.Errorf("%q does not name a file", location)
+	}
+	store, err := Open(cmp.Or(parent, "."))
+	return store, name, err
 }
 
 // ReadBytes returns length bytes of object at offset.

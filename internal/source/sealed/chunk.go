@@ -31,12 +31,11 @@ const (
 	AgeUnitBytes = 64 << 10
 	// MaxGCMChunkBytes bounds an AES-256-GCM chunk, which is authenticated whole, in memory.
 	MaxGCMChunkBytes = 64 << 20
-	// GCMKeyBytes is the length of an AES-256-GCM key.
-	GCMKeyBytes = 32
 
 	tagBytes      = 16
 	ageKeyBytes   = 16
 	ageNonceBytes = 16
+	gcmKeyBytes   = 32
 	gcmNonceBytes = 12
 )
 

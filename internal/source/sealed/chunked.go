@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -18,7 +17,7 @@ import (
 // passes authentication.
 type ChunkedTitle struct {
 	manifestFile *AgeFile
-	chunks       []Chunk
+	chunks       []*Chunk
 	// endOffsets holds the plaintext offset at which each chunk ends.
 	endOffsets []int64
 }
@@ -77,7 +76,7 @@ func (t *ChunkedTitle) locateChunk(offset int64) (index int, extent blockcache.B
 }
 
 func (t *ChunkedTitle) getObjectName(index int) string {
-	return path.Join(path.Dir(t.manifestFile.object.Name), t.chunks[index].Name)
+	return resolveChunkName(t.manifestFile.object.Name, t.chunks[index].Name)
 }
 
 // explainFailure returns the error for a read of chunk index that failed with cause.
@@ -113,7 +112,7 @@ func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (
 	headerBytes := expected.computeHeaderBytes()
 	hasForeignHeader := headerBytes > 0 && object.Size >= headerBytes && !bytes.Contains(head, expected.Nonce)
 	hasExpectedTag := bytes.Equal(tag, expected.Tag)
-	actualIndex := slices.IndexFunc(t.chunks, func(chunk Chunk) bool { return bytes.Equal(chunk.Tag, tag) })
+	actualIndex := slices.IndexFunc(t.chunks, func(chunk *Chunk) bool { return bytes.Equal(chunk.Tag, tag) })
 	switch {
 	case !hasExpectedTag && actualIndex >= 0:
 		return fmt.Sprintf("is swapped: it holds chunk %d (%q)", actualIndex, t.getObjectName(actualIndex)), nil

@@ -26,20 +26,27 @@ func (i Identity) GetID() string {
 	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, i.Recipient)))
 }
 
-// GenerateIdentity returns a new X25519 identity as a line of an identity file.
-func GenerateIdentity() (string, error) {
-	identity, err := age.GenerateX25519Identity()
-	if err != nil {
-		return "", err
+// GenerateIdentity returns a new secret key and its public key. age 1.2 and
+// older cannot use a post-quantum key.
+func GenerateIdentity(isPostQuantum bool) (secretKey, publicKey string, err error) {
+	var generated fmt.Stringer
+	if isPostQuantum {
+		generated, err = age.GenerateHybridIdentity()
+	} else {
+		generated, err = age.GenerateX25519Identity() //nolint:staticcheck // Every age implementation accepts X25519.
 	}
-	return identity.String(), nil
+	if err != nil {
+		return "", "", err
+	}
+	identity, err := parseIdentity(generated.String())
+	return generated.String(), fmt.Sprint(identity.Recipient), err
 }
 
 // LoadIdentities reads identity files in the format of age-keygen.
 func LoadIdentities(paths []string) ([]Identity, error) {
 	var identities []Identity
 	for _, path := range paths {
-		parsed, err := keyfile.Parse(path, ParseIdentity)
+		parsed, err := keyfile.Parse(path, parseIdentity)
 		if err != nil {
 			return nil, err
 		}
@@ -48,8 +55,7 @@ func LoadIdentities(paths []string) ([]Identity, error) {
 	return identities, nil
 }
 
-// ParseIdentity parses one line of an identity file.
-func ParseIdentity(line string) (Identity, error) {
+func parseIdentity(line string) (Identity, error) {
 	if identity, err := age.ParseX25519Identity(line); err == nil {
 		return Identity{secret: identity, Recipient: identity.Recipient()}, nil
 	}
@@ -62,7 +68,7 @@ func ParseIdentity(line string) (Identity, error) {
 // ParseRecipient parses an age public key. The error does not quote text, which may be a secret key by mistake.
 func ParseRecipient(text string) (age.Recipient, error) {
 	text = strings.TrimSpace(text)
-	if recipient, err := age.ParseX25519Recipient(text); err == nil {
+	if recipient, err := age.ParseX25519Recipient(text); err == nil { //nolint:staticcheck // Existing archives use X25519.
 		return recipient, nil
 	}
 	if recipient, err := age.ParseHybridRecipient(text); err == nil {

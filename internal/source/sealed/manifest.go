@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"strings"
 )
 
@@ -13,7 +14,9 @@ const (
 	// ManifestExtension marks the manifest of a chunked title. The directory with
 	// the same name but without the extension holds chunks, and is not listed.
 	ManifestExtension = ".playhead"
-	// MaxManifestBytes holds about 80,000 chunks.
+	// MaxChunkCount allows a 40 GB title in chunks of 1 MiB.
+	MaxChunkCount = 65_536
+	// MaxManifestBytes bounds the JSON text of a manifest.
 	MaxManifestBytes = 16 << 20
 
 	manifestVersion = 1
@@ -21,32 +24,44 @@ const (
 	maxChunkBytes = 5 << 40
 )
 
-// Manifest lists the chunks whose plaintexts, in order, form a title. It is
+// manifest lists the chunks whose plaintexts, in order, form a title. It is
 // stored as JSON inside an age file, which authenticates it and protects its keys.
-type Manifest struct {
-	Version int     `json:"version"`
-	Chunks  []Chunk `json:"chunks"`
+type manifest struct {
+	Version int      `json:"version"`
+	Chunks  []*Chunk `json:"chunks"`
 }
 
 // IsManifestName reports whether the object name is the manifest of a chunked title.
 func IsManifestName(name string) bool { return strings.HasSuffix(name, ManifestExtension) }
 
-func parseManifest(text []byte) (*Manifest, error) {
-	var manifest Manifest
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &manifest); err != nil {
-		return nil, err
-	}
-	return &manifest, manifest.validate()
+// getChunkDirectory returns the directory that is reserved for the chunks of a manifest.
+func getChunkDirectory(manifestName string) string {
+	return strings.TrimSuffix(manifestName, ManifestExtension)
 }
 
-func (m *Manifest) validate() error {
+func resolveChunkName(manifestName, chunkName string) string {
+	return path.Join(path.Dir(manifestName), chunkName)
+}
+
+func parseManifest(text []byte) (*manifest, error) {
+	var parsed manifest
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &parsed); err != nil {
+		return nil, err
+	}
+	return &parsed, parsed.validate()
+}
+
+func (m *manifest) validate() error {
 	if m.Version != manifestVersion {
 		return fmt.Errorf("version is %d, expected %d", m.Version, manifestVersion)
 	}
-	if len(m.Chunks) == 0 {
-		return errors.New("the title has no chunks")
+	if len(m.Chunks) == 0 || len(m.Chunks) > MaxChunkCount {
+		return fmt.Errorf("the title has %d chunks, expected 1 to %d", len(m.Chunks), MaxChunkCount)
 	}
 	for index, chunk := range m.Chunks {
+		if chunk == nil {
+			return fmt.Errorf("chunk %d is null", index)
+		}
 		if err := chunk.validate(); err != nil {
 			return fmt.Errorf("chunk %d (%.200q): %w", index, chunk.Name, err)
 		}
@@ -57,7 +72,7 @@ func (m *Manifest) validate() error {
 func (c *Chunk) validate() error {
 	keyBytes, minNonceBytes, maxBytes := ageKeyBytes, ageNonceBytes, int64(maxChunkBytes)
 	if c.Cipher == CipherGCM {
-		keyBytes, minNonceBytes, maxBytes = GCMKeyBytes, gcmNonceBytes, MaxGCMChunkBytes
+		keyBytes, minNonceBytes, maxBytes = gcmKeyBytes, gcmNonceBytes, MaxGCMChunkBytes
 	}
 	switch {
 	case c.Cipher != CipherAge && c.Cipher != CipherGCM:

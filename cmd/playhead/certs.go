@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/pki"
+)
+
+func newCertsCommand() *cobra.Command {
+	var lifetimeDays uint16
+	command := &cobra.Command{
+		Use:   "certs DIR [NAME...]",
+		Short: "Set up or renew mutual TLS between nodes",
+		Long: `Create a certificate authority in DIR, unless it has one, and issue a certificate
+in DIR/NAME for each NAME (default "node"). Copy DIR/NAME to any number of
+machines and pass it as --tls-dir. Keep DIR/ca.key off those machines.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, names := arguments[0], arguments[1:]
+			if len(names) == 0 {
+				names = []string{"node"}
+			}
+			lifetime := time.Duration(lifetimeDays) * 24 * time.Hour
+			for _, name := range names {
+				if err := pki.Issue(directory, name, lifetime); err != nil {
+					return err
+				}
+				_, _ = fmt.Fprintf(command.OutOrStdout(), "--tls-dir %s is valid until %s\n",
+					filepath.Join(directory, name), time.Now().Add(lifetime).Format(time.DateOnly))
+			}
+			return nil
+		},
+	}
+	command.Flags().Uint16Var(&lifetimeDays, "days", 1825, "lifetime of the node certificates")
+	return command
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/token"
+)
+
+var keyPrefixByKind = map[string]string{"source": "AGE-SECRET-KEY-", "segment": keyring.KeyPrefix, "token": token.KeyPrefix}
+
+type keygenOptions struct {
+	kind                                    string
+	isPostQuantum, shouldAdd, shouldPromote bool
+}
+
+func newKeygenCommand() *cobra.Command {
+	var options keygenOptions
+	command := &cobra.Command{
+		Use:   "keygen FILE",
+		Short: "Create or rotate a key file",
+		Long: `Create or rotate a key file. For a source key, print the public key.
+
+The first key of a file seals or signs, and every key opens or verifies. To
+rotate, run --add and restart the nodes that use the file, then run --promote
+and restart them again.`,
+		Example: "  playhead keygen archive.key\n  playhead keygen --kind segment --add segment.keys",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.updateKeyFile(arguments[0], command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.kind, "kind", "source", "source (for --identity), segment (--segment-keys) or token (--token-keys)")
+	flags.BoolVar(&options.isPostQuantum, "post-quantum", false, "make a post-quantum source key, which needs age 1.3 or newer")
+	flags.BoolVar(&options.shouldAdd, "add", false, "append a new key to FILE")
+	flags.BoolVar(&options.shouldPromote, "promote", false, "move the last key of FILE to the top")
+	command.MarkFlagsMutuallyExclusive("add", "promote")
+	return command
+}
+
+func (o keygenOptions) updateKeyFile(path string, output io.Writer) error {
+	keyPrefix, isKnown := keyPrefixByKind[o.kind]
+	if !isKnown {
+		return fmt.Errorf("--kind is %q, expected source, segment or token", o.kind)
+	}
+	if o.shouldPromote {
+		return keyfile.PromoteLast(path, keyPrefix)
+	}
+	lines, publicKey, err := o.generateKey()
+	if err != nil {
+		return err
+	}
+	if o.shouldAdd {
+		err = o.appendKey(path, lines)
+	} else if err = keyfile.Create(path, lines...); errors.Is(err, fs.ErrExist) {
+		err = fmt.Errorf("%w: pass --add to append a key to it", err)
+	}
+	if err == nil && publicKey != "" {
+		_, err = fmt.Fprintln(output, publicKey)
+	}
+	return err
+}
+
+func (o keygenOptions) generateKey() (lines []string, publicKey string, err error) {
+	switch o.kind {
+	case "segment":
+		return []string{keyring.GenerateKey()}, "", nil
+	case "token":
+		return []string{token.GenerateKey()}, "", nil
+	}
+	secretKey, publicKey, err := sealed.GenerateIdentity(o.isPostQuantum)
+	return []string{"# public key: " + publicKey, secretKey}, publicKey, err
+}
+
+// appendKey refuses a file of another kind, which no node could load afterwards.
+func (o keygenOptions) appendKey(path string, lines []string) error {
+	_, err := keyfile.Parse(path, func(line string) (string, error) {
+		for kind, prefix := range keyPrefixByKind {
+			if kind != o.kind && strings.HasPrefix(line, prefix) {
+				return "", fmt.Errorf("found a %s key, but --kind is %s", kind, o.kind)
+			}
+		}
+		return line, nil
+	})
+	if err != nil {
+		return err
+	}
+	return keyfile.Append(path, lines...)
+}

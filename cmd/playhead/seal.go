@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+const minSealChunkBytes, maxSealChunkBytes = 1 << 10, 256 << 20
+
+func newSealCommand() *cobra.Command {
+	var output sealOutputOptions
+	var chunkSize string
+	command := &cobra.Command{
+		Use:   "seal INPUT OUTPUT",
+		Short: "Encrypt a title as one age file or as chunks with a manifest",
+		Long: `Encrypt a title as one age file or, if OUTPUT ends with .playhead, as chunks
+with a manifest. The chunks of NAME.playhead go to the directory NAME.
+
+INPUT and OUTPUT are paths or s3:// URLs, and INPUT may be - for standard input.
+An INPUT file that is already sealed is decrypted in memory with --identity, so
+that it is sealed to the new recipients alone.`,
+		Example: `  playhead seal --identity archive.key film.mp4 archive/film.mp4.age
+  playhead seal --recipient age1... film.mp4 s3://archive/film.playhead`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			chunkBytes, err := humanize.ParseBytes(chunkSize)
+			if err != nil || chunkBytes < minSealChunkBytes || chunkBytes > maxSealChunkBytes {
+				return fmt.Errorf("--chunk-size is %q, expected 1KiB to 256MiB", chunkSize)
+			}
+			if command.Flags().Changed("chunk-size") && !sealed.IsManifestName(arguments[1]) {
+				return errors.New("--chunk-size needs an OUTPUT that ends with " + sealed.ManifestExtension)
+			}
+			return sealTitle(command.Context(), arguments[0], arguments[1], output, int64(chunkBytes))
+		},
+	}
+	output.addFlags(command)
+	command.Flags().StringVar(&chunkSize, "chunk-size", "16MiB", "plaintext size of each chunk")
+	return command
+}
+
+func sealTitle(ctx context.Context, inputLocation, outputLocation string, output sealOutputOptions, chunkBytes int64) error {
+	input, size, err := openSealInput(ctx, inputLocation, output.identityFiles)
+	if err != nil {
+		return fmt.Errorf("INPUT: %w", err)
+	}
+	writer, name, err := output.openWriter(ctx, outputLocation)
+	if err != nil {
+		return err
+	}
+	bar := newSealProgressBar(size, "sealing "+name, progressbar.OptionShowBytes(true))
+	input = io.TeeReader(input, bar)
+	if sealed.IsManifestName(name) {
+		return closeSealProgressBar(bar, writer.WriteChunkedTitle(ctx, name, input, chunkBytes))
+	}
+	return closeSealProgressBar(bar, writer.WriteAgeFile(ctx, name, input))
+}
+
+// openSealInput returns the plaintext at location and its size, which is -1 if unknown. Reads fail once ctx is done.
+func openSealInput(ctx context.Context, location string, identityFiles []string) (io.Reader, int64, error) {
+	if location == "-" {
+		reader, writer := io.Pipe()
+		context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+		go func() {
+			_, err := io.Copy(writer, os.Stdin)
+			writer.CloseWithError(err)
+		}()
+		return reader, -1, nil
+	}
+	store, name, err := objectstore.OpenParent(location)
+	if err != nil {
+		return nil, 0, err
+	}
+	catalog, err := archive.New(store, archive.Config{IdentityFiles: identityFiles})
+	if err != nil {
+		return nil, 0, err
+	}
+	file, err := catalog.OpenObject(ctx, name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return source.NewReader(ctx, file), file.Size(), nil
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+type manifestOptions struct {
+	sealOutputOptions
+	aesKeyFile string
+}
+
+func newManifestCommand() *cobra.Command {
+	var options manifestOptions
+	command := &cobra.Command{
+		Use:   "manifest NAME.playhead [CHUNK...]",
+		Short: "Make a title of existing age or AES-256-GCM chunks, without rewriting them",
+		Long: `Verify existing encrypted chunks and write the manifest that makes them one title.
+
+Without CHUNK arguments, the chunks are the files in the directory NAME, in
+natural order. Otherwise they are the given paths or s3:// URLs, in that order.
+A chunk is an age file, or a 12-byte nonce, AES-256-GCM ciphertext and its tag.`,
+		Example: "  playhead manifest --identity archive.key --aes-keys film.keys s3://archive/film.playhead",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.writeManifest(command.Context(), arguments[0], arguments[1:])
+		},
+	}
+	options.addFlags(command)
+	command.Flags().StringVar(&options.aesKeyFile, "aes-keys", "", "file of AES-256 keys in hexadecimal or base64, one per line")
+	return command
+}
+
+func (o manifestOptions) writeManifest(ctx context.Context, location string, chunkLocations []string) error {
+	if !sealed.IsManifestName(location) {
+		return fmt.Errorf("manifest name %q does not end with %s", location, sealed.ManifestExtension)
+	}
+	writer, manifestName, err := o.openWriter(ctx, location)
+	if err != nil {
+		return err
+	}
+	inspector := sealed.Inspector{Store: writer.Store}
+	if inspector.Identities, err = sealed.LoadIdentities(o.identityFiles); err != nil {
+		return err
+	}
+	if o.aesKeyFile != "" {
+		if inspector.GCMKeys, err = keyfile.Parse(o.aesKeyFile, sealed.ParseGCMKey); err != nil {
+			return fmt.Errorf("--aes-keys: %w", err)
+		}
+	}
+	names, err := makeChunkNames(location, chunkLocations)
+	if len(chunkLocations) == 0 {
+		names, err = sealed.ListChunkNames(ctx, writer.Store, manifestName)
+	}
+	if err != nil {
+		return err
+	}
+	bar := newSealProgressBar(int64(len(names)), "verifying", progressbar.OptionSetItsString("chunks"))
+	inspector.OnChunkVerified = func() { _ = bar.Add(1) }
+	chunks, err := inspector.DescribeChunks(ctx, manifestName, names)
+	if closeSealProgressBar(bar, err) != nil {
+		return err
+	}
+	return writer.WriteManifest(ctx, manifestName, chunks)
+}
+
+// makeChunkNames returns chunkLocations relative to the directory of the manifest.
+func makeChunkNames(manifestLocation string, chunkLocations []string) ([]string, error) {
+	var names []string
+	for _, location := range chunkLocations {
+		name, err := filepath.Rel(filepath.Dir(manifestLocation), location)
+		if err != nil || !filepath.IsLocal(name) {
+			return nil, fmt.Errorf("chunk path %q does not start with the directory of %q", location, manifestLocation)
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// sealOutputOptions holds the flags that "seal" and "manifest" share.
+type sealOutputOptions struct {
+	recipients, identityFiles []string
+	shouldReplace             bool
+}
+
+func (o *sealOutputOptions) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringSliceVarP(&o.recipients, "recipient", "r", nil,
+		"age public key to encrypt to; repeatable (default: that of the first key of --identity)")
+	flags.StringSliceVarP(&o.identityFiles, "identity", "i", nil, "age key file; repeatable")
+	flags.BoolVar(&o.shouldReplace, "force", false, "replace OUTPUT if it exists")
+}
+
+// openWriter returns a writer for the store that holds location, and the object's name in that store.
+func (o sealOutputOptions) openWriter(ctx context.Context, location string) (writer sealed.Writer, name string, err error) {
+	for _, text := range o.recipients {
+		recipient, err := sealed.ParseRecipient(text)
+		if err != nil {
+			return writer, "", fmt.Errorf("--recipient: %w", err)
+		}
+		writer.Recipients = append(writer.Recipients, recipient)
+	}
+	identities, err := sealed.LoadIdentities(o.identityFiles)
+	switch {
+	case err != nil:
+		return writer, "", fmt.Errorf("--identity: %w", err)
+	case len(writer.Recipients)+len(identities) == 0:
+		return writer, "", errors.New(`--recipient or --identity is required: "playhead keygen FILE" creates both`)
+	case len(writer.Recipients) == 0:
+		writer.Recipients = append(writer.Recipients, identities[0].Recipient)
+	}
+	if writer.Store, name, err = objectstore.OpenParent(location); err != nil {
+		return writer, "", fmt.Errorf("OUTPUT: %w", err)
+	}
+	if o.shouldReplace {
+		return writer, name, nil
+	}
+	if _, err = writer.Store.Stat(ctx, name); err == nil {
+		err = fmt.Errorf("%s exists: pass --force to replace it", location)
+	} else if problem.GetCode(err) == problem.TitleNotFound {
+		err = nil
+	}
+	return writer, name, err
+}
+
+func newSealProgressBar(total int64, description string, unit progressbar.Option) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(total, unit, progressbar.OptionSetDescription(description),
+		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionThrottle(250*time.Millisecond),
+		progressbar.OptionSetWidth(20), progressbar.OptionShowCount())
+}
+
+// closeSealProgressBar completes bar only if the operation's result is nil, and returns that result.
+func closeSealProgressBar(bar *progressbar.ProgressBar, result error) error {
+	if result == nil {
+		_ = bar.Finish()
+	}
+	_ = bar.Exit()
+	fmt.Fprintln(os.Stderr)
+	return result
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/token"
+)
+
+func newTokenCommand() *cobra.Command {
+	var grant token.Grant
+	var keyFile string
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use:   "token {TITLE | --operator}",
+		Short: "Print a playback token for one title, or an operator token",
+		Long:  "Print a playback token for one title, given by its ID or its path within the source, or an operator token.",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if grant.IsOperator == (len(arguments) == 1 && arguments[0] != "") {
+				return errors.New("expected either TITLE or --operator")
+			}
+			if lifetime <= 0 {
+				return fmt.Errorf("--ttl is %s, expected a positive duration", lifetime)
+			}
+			if !grant.IsOperator {
+				grant.TitleID = arguments[0]
+				if _, err := segment.DecodeTitleID(grant.TitleID); err != nil {
+					grant.TitleID = segment.EncodeTitleID(grant.TitleID)
+				}
+			}
+			keys, err := token.Load(keyFile)
+			if err != nil {
+				return fmt.Errorf("--token-keys: %w", err)
+			}
+			grant.ExpiresAt = time.Now().Add(lifetime)
+			text, err := keys.Mint(grant)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), text)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&keyFile, "token-keys", "", `key file from "playhead keygen --kind token"`)
+	flags.BoolVar(&grant.IsOperator, "operator", false, "grant every title, the title list and the operator endpoints")
+	flags.StringVar(&grant.Subject, "subject", "", "viewer or operator to name in the token")
+	flags.DurationVar(&lifetime, "ttl", 12*time.Hour, "lifetime; it must cover the whole title, with pauses")
+	_ = command.MarkFlagRequired("token-keys")
+	return command
+}

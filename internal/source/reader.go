@@ -1,0 +1,21 @@
+package source
+
+import (
+	"context"
+	"io"
+)
+
+// NewReader adapts file to the standard reader interfaces. Reads fail once ctx is done.
+func NewReader(ctx context.Context, file File) *io.SectionReader {
+	readAt := func(buffer []byte, offset int64) (int, error) {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		}
+		return file.ReadAt(ctx, buffer, offset)
+	}
+	return io.NewSectionReader(readerAtFunc(readAt), 0, file.Size())
+}
+
+type readerAtFunc func(buffer []byte, offset int64) (int, error)
+
+func (f readerAtFunc) ReadAt(buffer []byte, offset int64) (int, error) { return f(buffer, offset) }

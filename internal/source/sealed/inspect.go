@@ -1,0 +1,132 @@
+package sealed
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+// verifyBlockBytes is the read size with which an existing age chunk is verified.
+const verifyBlockBytes = 128 * AgeUnitBytes
+
+var digitsPattern = regexp.MustCompile(`\d+`)
+
+// Inspector describes chunks that an archive already has, without changing them.
+// A chunk is an age file, or a 12-byte nonce, AES-256-GCM ciphertext and its tag.
+type Inspector struct {
+	Store      objectstore.Store
+	Identities []Identity
+	// GCMKeys holds one key for all chunks, one for each chunk, or any other set.
+	GCMKeys [][]byte
+	// OnChunkVerified is called concurrently, once for each chunk.
+	OnChunkVerified func()
+}
+
+// ParseGCMKey parses an AES-256 key in hexadecimal or base64.
+func ParseGCMKey(line string) ([]byte, error) {
+	for _, decode := range []func(string) ([]byte, error){hex.DecodeString, base64.StdEncoding.DecodeString} {
+		if key, err := decode(line); err == nil && len(key) == gcmKeyBytes {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("expected a key of %d bytes in hexadecimal or base64", gcmKeyBytes)
+}
+
+// ListChunkNames returns the visible files in the chunk directory of a manifest,
+// relative to the manifest and in natural order: "part-2" precedes "part-10".
+func ListChunkNames(ctx context.Context, store objectstore.Store, manifestName string) ([]string, error) {
+	directory := getChunkDirectory(manifestName)
+	var names []string
+	sortKeys := map[string]string{}
+	for entry, err := range store.ListDirectory(ctx, directory, objectstore.Entry{}) {
+		if err != nil {
+			return nil, err
+		}
+		if !entry.IsDirectory() && !strings.HasPrefix(entry.Name, ".") {
+			name := path.Join(path.Base(directory), entry.Name)
+			names = append(names, name)
+			sortKeys[name] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+		}
+		if len(names) > MaxChunkCount {
+			return nil, fmt.Errorf("directory %q has more than %d chunks", directory, MaxChunkCount)
+		}
+	}
+	if len(names) == 0 {
+		return nil, fmt.Errorf("directory %q has no chunks", directory)
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
+	return names, nil
+}
+
+// DescribeChunks reads and authenticates every byte of the chunks, whose names are relative to the manifest.
+func (i Inspector) DescribeChunks(ctx context.Context, manifestName string, names []string) ([]*Chunk, error) {
+	chunks := make([]*Chunk, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelChunks)
+	for index, name := range names {
+		group.Go(func() error {
+			chunk, err := i.describeChunk(ctx, resolveChunkName(manifestName, name), index)
+			if err != nil {
+				return fmt.Errorf("chunk %d: %w", index, err)
+			}
+			chunk.Name, chunks[index] = name, chunk
+			i.OnChunkVerified()
+			return nil
+		})
+	}
+	return chunks, group.Wait()
+}
+
+func (i Inspector) describeChunk(ctx context.Context, name string, index int) (*Chunk, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	object, err := i.Store.Stat(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	file, err := OpenAgeFile(ctx, i.Store, object, i.Identities, verifyBlockBytes)
+	if errors.Is(err, ErrNotEncrypted) {
+		return i.describeGCMChunk(ctx, object, index)
+	}
+	for offset := int64(0); err == nil && offset < file.Size(); offset += verifyBlockBytes {
+		_, err = file.LoadBlock(ctx, file.LocateBlock(offset))
+	}
+	if err != nil {
+		return nil, err
+	}
+	file.chunk.Tag, err = readTag(ctx, i.Store, object)
+	return &file.chunk, err
+}
+
+func (i Inspector) describeGCMChunk(ctx context.Context, object objectstore.Object, index int) (*Chunk, error) {
+	chunk := &Chunk{Cipher: CipherGCM, Size: object.Size - gcmNonceBytes - tagBytes, StoredSize: object.Size}
+	if chunk.Size < 1 || chunk.Size > MaxGCMChunkBytes {
+		return nil, fmt.Errorf("%q is not an age file, and its %d bytes are not an AES-256-GCM chunk of 1 to %d plaintext bytes",
+			object.Name, object.Size, MaxGCMChunkBytes)
+	}
+	stored, err := objectstore.ReadBytes(ctx, i.Store, object, 0, object.Size)
+	if err != nil {
+		return nil, err
+	}
+	chunk.Nonce, chunk.Tag = slices.Clone(stored[:gcmNonceBytes]), slices.Clone(stored[len(stored)-tagBytes:])
+	for attempt := range i.GCMKeys {
+		chunk.Key = i.GCMKeys[(index+attempt)%len(i.GCMKeys)]
+		if _, err := chunk.decryptGCM(slices.Clone(stored[gcmNonceBytes:])); err == nil {
+			return chunk, nil
+		}
+	}
+	return nil, fmt.Errorf("%q is not an age file, and none of the %d keys given with --aes-keys authenticates it",
+		object.Name, len(i.GCMKeys))
+}

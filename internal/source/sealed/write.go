@@ -1,0 +1,115 @@
+package sealed
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+// parallelChunks is the number of chunks that are sealed or verified at once.
+const parallelChunks = 4
+
+// Writer writes encrypted titles. A title appears atomically, once it is complete.
+type Writer struct {
+	Store objectstore.Store
+	// Recipients is not empty.
+	Recipients []age.Recipient
+}
+
+// WriteAgeFile stores plaintext as the single age file name.
+func (w Writer) WriteAgeFile(ctx context.Context, name string, plaintext io.Reader) error {
+	ciphertext, err := age.EncryptReader(plaintext, w.Recipients...)
+	if err != nil {
+		return err
+	}
+	return w.Store.Put(ctx, name, ciphertext, -1)
+}
+
+// WriteChunkedTitle stores plaintext as age files of chunkBytes each, and then the manifest.
+func (w Writer) WriteChunkedTitle(ctx context.Context, manifestName string, plaintext io.Reader, chunkBytes int64) error {
+	// The random prefix keeps the chunks of an earlier manifest of this name intact.
+	namePrefix := path.Base(getChunkDirectory(manifestName)) + "/" + strings.ToLower(rand.Text()[:8])
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelChunks)
+	var chunks []*Chunk
+	var readErr error
+	for groupContext.Err() == nil {
+		var content bytes.Buffer
+		content.Grow(int(chunkBytes) + bytes.MinRead)
+		if _, readErr = content.ReadFrom(io.LimitReader(plaintext, chunkBytes)); readErr != nil || content.Len() == 0 {
+			break
+		}
+		if len(chunks) == MaxChunkCount {
+			readErr = fmt.Errorf("the input needs more than %d chunks of %d bytes", MaxChunkCount, chunkBytes)
+			break
+		}
+		chunk := &Chunk{Name: fmt.Sprintf("%s-%05d%s", namePrefix, len(chunks), AgeExtension)}
+		chunks = append(chunks, chunk)
+		group.Go(func() error { return w.writeChunk(groupContext, manifestName, chunk, content.Bytes()) })
+	}
+	if err := errors.Join(readErr, group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	return w.WriteManifest(ctx, manifestName, chunks)
+}
+
+// writeChunk stores plaintext under chunk.Name, and sets the other fields of chunk.
+func (w Writer) writeChunk(ctx context.Context, manifestName string, chunk *Chunk, plaintext []byte) error {
+	recorder := &fileKeyRecorder{Recipient: w.Recipients[0]}
+	reader, err := age.EncryptReader(bytes.NewReader(plaintext), append([]age.Recipient{recorder}, w.Recipients[1:]...)...)
+	if err != nil {
+		return err
+	}
+	stored, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	chunk.Cipher, chunk.Key = CipherAge, recorder.fileKey
+	chunk.Size, chunk.StoredSize = int64(len(plaintext)), int64(len(stored))
+	chunk.Nonce = slices.Clone(stored[chunk.computeHeaderBytes()-ageNonceBytes:][:ageNonceBytes])
+	chunk.Tag = slices.Clone(stored[len(stored)-tagBytes:])
+	return w.Store.Put(ctx, resolveChunkName(manifestName, chunk.Name), bytes.NewReader(stored), chunk.StoredSize)
+}
+
+// WriteManifest stores the manifest of chunks that are already stored.
+func (w Writer) WriteManifest(ctx context.Context, name string, chunks []*Chunk) error {
+	document := manifest{Version: manifestVersion, Chunks: chunks}
+	if err := document.validate(); err != nil {
+		return err
+	}
+	text, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	if len(text) > MaxManifestBytes {
+		return fmt.Errorf("the manifest of %d chunks has %d bytes, expected at most %d", len(chunks), len(text), MaxManifestBytes)
+	}
+	return w.WriteAgeFile(ctx, name, bytes.NewReader(text))
+}
+
+// fileKeyRecorder is a recipient that keeps the file key that age generates.
+type fileKeyRecorder struct {
+	age.Recipient
+	fileKey []byte
+}
+
+func (r *fileKeyRecorder) WrapWithLabels(fileKey []byte) ([]*age.Stanza, []string, error) {
+	r.fileKey = slices.Clone(fileKey)
+	if labelled, ok := r.Recipient.(age.RecipientWithLabels); ok {
+		return labelled.WrapWithLabels(fileKey)
+	}
+	stanzas, err := r.Wrap(fileKey)
+	return stanzas, nil, err
+}
