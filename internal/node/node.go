@@ -58,8 +58,16 @@ func New(name string, logger *slog.Logger) *Node {
 // the role can do its job, and otherwise what the role is waiting for.
 func (n *Node) SetReadinessCheck(check func() error) { n.checkReadiness.Store(&check) }
 
-// Listen opens a TCP listener on address.
+// Listen opens a listener for other nodes, if the transport allows address.
 func (n *Node) Listen(ctx context.Context, address string) (net.Listener, error) {
+	if err := n.Transport.CheckAddress(address); err != nil {
+		return nil, err
+	}
+	return n.ListenHTTP(ctx, address)
+}
+
+// ListenHTTP opens a listener for clients that are not nodes. Access control is up to the caller.
+func (n *Node) ListenHTTP(ctx context.Context, address string) (net.Listener, error) {
 	return new(net.ListenConfig).Listen(ctx, "tcp", address)
 }
 
@@ -70,7 +78,7 @@ func Run(ctx context.Context, role string, config Config, runRole func(context.C
 	if err != nil {
 		return err
 	}
-	listener, err := node.Listen(ctx, config.MetricsListen)
+	listener, err := node.ListenHTTP(ctx, config.MetricsListen)
 	if err != nil {
 		return fmt.Errorf("--metrics-listen: %w", err)
 	}
