@@ -4,10 +4,16 @@ package storepb
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
+
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // MaxObjectBytes is the size limit of one stored object.
 const MaxObjectBytes = 32 << 20
+
+// TypicalEntryBytes is a buffer capacity that fits the encoding of most index entries.
+const TypicalEntryBytes = 144
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -17,4 +23,38 @@ func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 // NewFailure returns a response with code and a formatted message.
 func NewFailure(code Code, format string, arguments ...any) *Response {
 	return &Response{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// CheckObjectSize returns an error unless the store accepts an object of size bytes.
+func CheckObjectSize(size int) error {
+	if size < 1 || size > MaxObjectBytes {
+		return fmt.Errorf("size is %d bytes, expected 1 to %d", size, MaxObjectBytes)
+	}
+	return nil
+}
+
+// NewTitleSnapshot encodes the ready indexes of each track of title.
+func NewTitleSnapshot(title segment.TitleVersion, ready map[segment.Track]segment.IndexSet) *TitleSnapshot {
+	snapshot := &TitleSnapshot{Title: title.AppendTo(nil)}
+	for track, indexes := range ready {
+		for _, readyRange := range indexes {
+			snapshot.Ranges = append(snapshot.Ranges, uint32(track), readyRange.Start, readyRange.End)
+		}
+	}
+	return snapshot
+}
+
+// DecodeReadySets reverses NewTitleSnapshot.
+func (s *TitleSnapshot) DecodeReadySets() (map[segment.Track]segment.IndexSet, error) {
+	if len(s.Ranges)%3 != 0 {
+		return nil, fmt.Errorf("snapshot has %d range values, expected a multiple of 3", len(s.Ranges))
+	}
+	ready := map[segment.Track]segment.IndexSet{}
+	for values := range slices.Chunk(s.Ranges, 3) {
+		track := segment.Track(values[0])
+		indexes := ready[track]
+		indexes.AddRange(segment.Range{Start: values[1], End: values[2]})
+		ready[track] = indexes
+	}
+	return ready, nil
 }

@@ -33,9 +33,9 @@ const (
 	Operation_GET Operation = 3
 	// Return the entry of key after a read barrier, so that its placement is current.
 	Operation_REFRESH Operation = 4
-	// Append data to the shard log. Returns incarnation and address once it is durable.
+	// Append data to the shard log. Returns a receipt once it is durable.
 	Operation_WRITE_SHARD Operation = 5
-	// Return the size bytes of the shard of key at incarnation and address.
+	// Return the size bytes of the shard at address, if it matches key, upload and shard.
 	Operation_READ_SHARD Operation = 6
 )
 
@@ -321,7 +321,7 @@ type Request struct {
 	IsSealed bool   `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// A random number that all retries of one publish share.
 	Upload        uint64 `protobuf:"fixed64,7,opt,name=upload,proto3" json:"upload,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Shard         uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
 	Address       uint64 `protobuf:"varint,9,opt,name=address,proto3" json:"address,omitempty"`
 	Size          uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -407,9 +407,9 @@ func (x *Request) GetUpload() uint64 {
 	return 0
 }
 
-func (x *Request) GetIncarnation() uint64 {
+func (x *Request) GetShard() uint32 {
 	if x != nil {
-		return x.Incarnation
+		return x.Shard
 	}
 	return 0
 }
@@ -433,13 +433,13 @@ type Response struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Code  Code                   `protobuf:"varint,2,opt,name=code,proto3,enum=playhead.store.v1.Code" json:"code,omitempty"`
 	// The cause, unless code is OK.
-	Message     string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Entry       []byte `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
-	Data        []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Address     uint64 `protobuf:"varint,7,opt,name=address,proto3" json:"address,omitempty"`
-	// The node that wrote the shard.
-	NodeId        uint64 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Entry   []byte `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	Data    []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// The fields of an index.Receipt.
+	WriteIndex    uint64 `protobuf:"varint,6,opt,name=write_index,json=writeIndex,proto3" json:"write_index,omitempty"`
+	Address       uint64 `protobuf:"varint,7,opt,name=address,proto3" json:"address,omitempty"`
+	NodeId        uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,9 +509,9 @@ func (x *Response) GetData() []byte {
 	return nil
 }
 
-func (x *Response) GetIncarnation() uint64 {
+func (x *Response) GetWriteIndex() uint64 {
 	if x != nil {
-		return x.Incarnation
+		return x.WriteIndex
 	}
 	return 0
 }
@@ -523,16 +523,17 @@ func (x *Response) GetAddress() uint64 {
 	return 0
 }
 
-func (x *Response) GetNodeId() uint64 {
+func (x *Response) GetNodeId() uint32 {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
+// Member is a voting store node.
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	IsLost        bool                   `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -569,7 +570,7 @@ func (*Member) Descriptor() ([]byte, []int) {
 	return file_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Member) GetId() uint64 {
+func (x *Member) GetId() uint32 {
 	if x != nil {
 		return x.Id
 	}
@@ -592,17 +593,18 @@ func (x *Member) GetIsLost() bool {
 
 type NodeState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id           uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Members      []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	LeaderId     uint64                 `protobuf:"varint,3,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	LeaderId     uint32                 `protobuf:"varint,3,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Why the node cannot coordinate a publish. Empty if it can.
-	WaitingFor    string       `protobuf:"bytes,5,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	AcceptsShards bool         `protobuf:"varint,6,opt,name=accepts_shards,json=acceptsShards,proto3" json:"accepts_shards,omitempty"`
-	DiskLevel     DiskLevel    `protobuf:"varint,7,opt,name=disk_level,json=diskLevel,proto3,enum=playhead.store.v1.DiskLevel" json:"disk_level,omitempty"`
-	UsedBytes     int64        `protobuf:"varint,8,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	WaitingFor    string    `protobuf:"bytes,5,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	AcceptsShards bool      `protobuf:"varint,6,opt,name=accepts_shards,json=acceptsShards,proto3" json:"accepts_shards,omitempty"`
+	DiskLevel     DiskLevel `protobuf:"varint,7,opt,name=disk_level,json=diskLevel,proto3,enum=playhead.store.v1.DiskLevel" json:"disk_level,omitempty"`
+	ShardBytes    int64     `protobuf:"varint,8,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	// The value of shard_bytes at which no space would be left for shards.
 	CapacityBytes int64        `protobuf:"varint,9,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	ShardBytes    int64        `protobuf:"varint,10,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	EntryCount    uint64       `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	Repair        *RepairState `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -638,7 +640,7 @@ func (*NodeState) Descriptor() ([]byte, []int) {
 	return file_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *NodeState) GetId() uint64 {
+func (x *NodeState) GetId() uint32 {
 	if x != nil {
 		return x.Id
 	}
@@ -652,7 +654,7 @@ func (x *NodeState) GetMembers() []*Member {
 	return nil
 }
 
-func (x *NodeState) GetLeaderId() uint64 {
+func (x *NodeState) GetLeaderId() uint32 {
 	if x != nil {
 		return x.LeaderId
 	}
@@ -687,9 +689,9 @@ func (x *NodeState) GetDiskLevel() DiskLevel {
 	return DiskLevel_DISK_NORMAL
 }
 
-func (x *NodeState) GetUsedBytes() int64 {
+func (x *NodeState) GetShardBytes() int64 {
 	if x != nil {
-		return x.UsedBytes
+		return x.ShardBytes
 	}
 	return 0
 }
@@ -701,9 +703,9 @@ func (x *NodeState) GetCapacityBytes() int64 {
 	return 0
 }
 
-func (x *NodeState) GetShardBytes() int64 {
+func (x *NodeState) GetEntryCount() uint64 {
 	if x != nil {
-		return x.ShardBytes
+		return x.EntryCount
 	}
 	return 0
 }
@@ -720,14 +722,8 @@ type RepairState struct {
 	// Every shard that the index assigns to this node is present, and every
 	// entry that the node is responsible for tolerates the loss of any minority.
 	IsComplete bool `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The number of members that is_complete refers to.
-	MemberCount uint32 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// The share of the key space that the current pass has covered.
-	ScannedRatio float64 `protobuf:"fixed64,3,opt,name=scanned_ratio,json=scannedRatio,proto3" json:"scanned_ratio,omitempty"`
-	// Entries repaired or recoded since the node started.
-	RepairedCount uint64 `protobuf:"varint,4,opt,name=repaired_count,json=repairedCount,proto3" json:"repaired_count,omitempty"`
-	// Entries that the last pass could not repair.
-	FailedCount   uint64 `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	ScannedRatio  float64 `protobuf:"fixed64,2,opt,name=scanned_ratio,json=scannedRatio,proto3" json:"scanned_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,13 +765,6 @@ func (x *RepairState) GetIsComplete() bool {
 	return false
 }
 
-func (x *RepairState) GetMemberCount() uint32 {
-	if x != nil {
-		return x.MemberCount
-	}
-	return 0
-}
-
 func (x *RepairState) GetScannedRatio() float64 {
 	if x != nil {
 		return x.ScannedRatio
@@ -783,32 +772,71 @@ func (x *RepairState) GetScannedRatio() float64 {
 	return 0
 }
 
-func (x *RepairState) GetRepairedCount() uint64 {
-	if x != nil {
-		return x.RepairedCount
-	}
-	return 0
+type Subscription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Title []byte                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
+	// Optional. The store records it, so that operator commands can name the title.
+	TitleId       string `protobuf:"bytes,2,opt,name=title_id,json=titleId,proto3" json:"title_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RepairState) GetFailedCount() uint64 {
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_storepb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_store_proto_msgTypes[7]
 	if x != nil {
-		return x.FailedCount
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return 0
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Subscription) GetTitle() []byte {
+	if x != nil {
+		return x.Title
+	}
+	return nil
+}
+
+func (x *Subscription) GetTitleId() string {
+	if x != nil {
+		return x.TitleId
+	}
+	return ""
 }
 
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is answered with a snapshot, even if it is already subscribed.
-	SubscribedTitles   [][]byte `protobuf:"bytes,1,rep,name=subscribed_titles,json=subscribedTitles,proto3" json:"subscribed_titles,omitempty"`
-	UnsubscribedTitles [][]byte `protobuf:"bytes,2,rep,name=unsubscribed_titles,json=unsubscribedTitles,proto3" json:"unsubscribed_titles,omitempty"`
+	Subscriptions      []*Subscription `protobuf:"bytes,1,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	UnsubscribedTitles [][]byte        `protobuf:"bytes,2,rep,name=unsubscribed_titles,json=unsubscribedTitles,proto3" json:"unsubscribed_titles,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +848,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,12 +861,12 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *WatchRequest) GetSubscribedTitles() [][]byte {
+func (x *WatchRequest) GetSubscriptions() []*Subscription {
 	if x != nil {
-		return x.SubscribedTitles
+		return x.Subscriptions
 	}
 	return nil
 }
@@ -856,14 +884,13 @@ type WatchResponse struct {
 	Snapshots     []*TitleSnapshot       `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	ReadyEntries  [][]byte               `protobuf:"bytes,2,rep,name=ready_entries,json=readyEntries,proto3" json:"ready_entries,omitempty"`
 	RetiredTitles [][]byte               `protobuf:"bytes,3,rep,name=retired_titles,json=retiredTitles,proto3" json:"retired_titles,omitempty"`
-	AppliedIndex  uint64                 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +902,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +915,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchResponse) GetSnapshots() []*TitleSnapshot {
@@ -912,13 +939,6 @@ func (x *WatchResponse) GetRetiredTitles() [][]byte {
 	return nil
 }
 
-func (x *WatchResponse) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
 type TitleSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title []byte                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
@@ -930,7 +950,7 @@ type TitleSnapshot struct {
 
 func (x *TitleSnapshot) Reset() {
 	*x = TitleSnapshot{}
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +962,7 @@ func (x *TitleSnapshot) String() string {
 func (*TitleSnapshot) ProtoMessage() {}
 
 func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +975,7 @@ func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSnapshot.ProtoReflect.Descriptor instead.
 func (*TitleSnapshot) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TitleSnapshot) GetTitle() []byte {
@@ -982,7 +1002,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"~\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\x9c\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\x90\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -990,56 +1010,56 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tis_sealed\x18\x06 \x01(\bR\bisSealed\x12\x16\n" +
-	"\x06upload\x18\a \x01(\x06R\x06upload\x12 \n" +
-	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12\x18\n" +
+	"\x06upload\x18\a \x01(\x06R\x06upload\x12\x14\n" +
+	"\x05shard\x18\b \x01(\rR\x05shard\x12\x18\n" +
 	"\aaddress\x18\t \x01(\x04R\aaddress\x12\x12\n" +
 	"\x04size\x18\n" +
-	" \x01(\rR\x04size\"\xe0\x01\n" +
+	" \x01(\rR\x04size\"\xdf\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x14\n" +
 	"\x05entry\x18\x04 \x01(\fR\x05entry\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\x12 \n" +
-	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1f\n" +
+	"\vwrite_index\x18\x06 \x01(\x04R\n" +
+	"writeIndex\x12\x18\n" +
 	"\aaddress\x18\a \x01(\x04R\aaddress\x12\x17\n" +
-	"\anode_id\x18\b \x01(\x04R\x06nodeId\"K\n" +
+	"\anode_id\x18\b \x01(\rR\x06nodeId\"K\n" +
 	"\x06Member\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xb6\x03\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xb8\x03\n" +
 	"\tNodeState\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
-	"\tleader_id\x18\x03 \x01(\x04R\bleaderId\x12#\n" +
+	"\tleader_id\x18\x03 \x01(\rR\bleaderId\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x01(\tR\n" +
 	"waitingFor\x12%\n" +
 	"\x0eaccepts_shards\x18\x06 \x01(\bR\racceptsShards\x12;\n" +
 	"\n" +
-	"disk_level\x18\a \x01(\x0e2\x1c.playhead.store.v1.DiskLevelR\tdiskLevel\x12\x1d\n" +
-	"\n" +
-	"used_bytes\x18\b \x01(\x03R\tusedBytes\x12%\n" +
+	"disk_level\x18\a \x01(\x0e2\x1c.playhead.store.v1.DiskLevelR\tdiskLevel\x12\x1f\n" +
+	"\vshard_bytes\x18\b \x01(\x03R\n" +
+	"shardBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\t \x01(\x03R\rcapacityBytes\x12\x1f\n" +
-	"\vshard_bytes\x18\n" +
-	" \x01(\x03R\n" +
-	"shardBytes\x126\n" +
-	"\x06repair\x18\v \x01(\v2\x1e.playhead.store.v1.RepairStateR\x06repair\"\xc0\x01\n" +
+	"\ventry_count\x18\n" +
+	" \x01(\x04R\n" +
+	"entryCount\x126\n" +
+	"\x06repair\x18\v \x01(\v2\x1e.playhead.store.v1.RepairStateR\x06repair\"S\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isComplete\x12!\n" +
-	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12#\n" +
-	"\rscanned_ratio\x18\x03 \x01(\x01R\fscannedRatio\x12%\n" +
-	"\x0erepaired_count\x18\x04 \x01(\x04R\rrepairedCount\x12!\n" +
-	"\ffailed_count\x18\x05 \x01(\x04R\vfailedCount\"l\n" +
-	"\fWatchRequest\x12+\n" +
-	"\x11subscribed_titles\x18\x01 \x03(\fR\x10subscribedTitles\x12/\n" +
-	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\"\xc0\x01\n" +
+	"isComplete\x12#\n" +
+	"\rscanned_ratio\x18\x02 \x01(\x01R\fscannedRatio\"?\n" +
+	"\fSubscription\x12\x14\n" +
+	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
+	"\btitle_id\x18\x02 \x01(\tR\atitleId\"\x86\x01\n" +
+	"\fWatchRequest\x12E\n" +
+	"\rsubscriptions\x18\x01 \x03(\v2\x1f.playhead.store.v1.SubscriptionR\rsubscriptions\x12/\n" +
+	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\"\x9b\x01\n" +
 	"\rWatchResponse\x12>\n" +
 	"\tsnapshots\x18\x01 \x03(\v2 .playhead.store.v1.TitleSnapshotR\tsnapshots\x12#\n" +
 	"\rready_entries\x18\x02 \x03(\fR\freadyEntries\x12%\n" +
-	"\x0eretired_titles\x18\x03 \x03(\fR\rretiredTitles\x12#\n" +
-	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\"=\n" +
+	"\x0eretired_titles\x18\x03 \x03(\fR\rretiredTitles\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges*v\n" +
@@ -1082,7 +1102,7 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_storepb_store_proto_goTypes = []any{
 	(Operation)(0),        // 0: playhead.store.v1.Operation
 	(Code)(0),             // 1: playhead.store.v1.Code
@@ -1094,9 +1114,10 @@ var file_storepb_store_proto_goTypes = []any{
 	(*Member)(nil),        // 7: playhead.store.v1.Member
 	(*NodeState)(nil),     // 8: playhead.store.v1.NodeState
 	(*RepairState)(nil),   // 9: playhead.store.v1.RepairState
-	(*WatchRequest)(nil),  // 10: playhead.store.v1.WatchRequest
-	(*WatchResponse)(nil), // 11: playhead.store.v1.WatchResponse
-	(*TitleSnapshot)(nil), // 12: playhead.store.v1.TitleSnapshot
+	(*Subscription)(nil),  // 10: playhead.store.v1.Subscription
+	(*WatchRequest)(nil),  // 11: playhead.store.v1.WatchRequest
+	(*WatchResponse)(nil), // 12: playhead.store.v1.WatchResponse
+	(*TitleSnapshot)(nil), // 13: playhead.store.v1.TitleSnapshot
 }
 var file_storepb_store_proto_depIdxs = []int32{
 	5,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
@@ -1107,16 +1128,17 @@ var file_storepb_store_proto_depIdxs = []int32{
 	7,  // 5: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
 	2,  // 6: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
 	9,  // 7: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
-	12, // 8: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
-	3,  // 9: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
-	10, // 10: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
-	4,  // 11: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
-	11, // 12: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 8: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
+	13, // 9: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
+	3,  // 10: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
+	11, // 11: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
+	4,  // 12: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
+	12, // 13: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -1130,7 +1152,7 @@ func file_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,17 +16,18 @@ type codeShape struct{ dataShardCount, shardCount int }
 // encoders maps a codeShape to its reedsolomon.Encoder. The member limit bounds its size.
 var encoders sync.Map
 
-func getEncoder(dataShardCount, shardCount int) (reedsolomon.Encoder, error) {
+// getEncoder panics unless 1 <= dataShardCount <= shardCount <= 256.
+func getEncoder(dataShardCount, shardCount int) reedsolomon.Encoder {
 	shape := codeShape{dataShardCount, shardCount}
 	if encoder, ok := encoders.Load(shape); ok {
-		return encoder.(reedsolomon.Encoder), nil
+		return encoder.(reedsolomon.Encoder)
 	}
 	encoder, err := reedsolomon.New(dataShardCount, shardCount-dataShardCount, reedsolomon.WithMaxGoroutines(1))
 	if err != nil {
-		return nil, fmt.Errorf("create a code with %d data shards of %d: %w", dataShardCount, shardCount, err)
+		panic(fmt.Sprintf("create a code with %d data shards of %d: %v", dataShardCount, shardCount, err))
 	}
 	encoders.Store(shape, encoder)
-	return encoder, nil
+	return encoder
 }
 
 // GetShardSize returns the size of each shard of an object of objectSize bytes.
@@ -36,20 +37,20 @@ func GetShardSize(objectSize, dataShardCount int) int {
 
 // Encode returns shardCount shards, any dataShardCount of which determine data.
 // data must not be empty. It is not modified, and the shards may alias it.
-func Encode(data []byte, dataShardCount, shardCount int) ([][]byte, error) {
+func Encode(data []byte, dataShardCount, shardCount int) [][]byte {
 	if dataShardCount == 1 {
-		return slices.Repeat([][]byte{data}, shardCount), nil
+		return slices.Repeat([][]byte{data}, shardCount)
 	}
-	encoder, err := getEncoder(dataShardCount, shardCount)
-	if err != nil {
-		return nil, err
-	}
+	encoder := getEncoder(dataShardCount, shardCount)
 	// Split would write padding and parity into spare capacity.
 	shards, err := encoder.Split(slices.Clip(data))
-	if err != nil {
-		return nil, fmt.Errorf("split %d bytes into %d shards: %w", len(data), dataShardCount, err)
+	if err == nil {
+		err = encoder.Encode(shards)
 	}
-	return shards, encoder.Encode(shards)
+	if err != nil {
+		panic(fmt.Sprintf("encode %d bytes as %d data shards of %d: %v", len(data), dataShardCount, shardCount, err))
+	}
+	return shards
 }
 
 // Decode reverses Encode. Missing shards are nil, and Decode may fill them in.
@@ -60,11 +61,7 @@ func Decode(shards [][]byte, dataShardCount, objectSize int) ([]byte, error) {
 		}
 		return nil, reedsolomon.ErrTooFewShards
 	}
-	encoder, err := getEncoder(dataShardCount, len(shards))
-	if err != nil {
-		return nil, err
-	}
-	if err := encoder.ReconstructData(shards); err != nil {
+	if err := getEncoder(dataShardCount, len(shards)).ReconstructData(shards); err != nil {
 		return nil, fmt.Errorf("reconstruct %d data shards: %w", dataShardCount, err)
 	}
 	return bytes.Join(shards[:dataShardCount], nil)[:objectSize], nil

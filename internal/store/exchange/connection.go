@@ -55,7 +55,7 @@ type call struct {
 	completed chan<- *call
 }
 
-// GetState returns the node's last reported state, or nil if it is unreachable.
+// GetState returns the node's last reported state, or nil if it is disconnected.
 func (c *Connection) GetState() *storepb.NodeState {
 	if c.local != nil {
 		return c.local.GetState()
@@ -65,7 +65,7 @@ func (c *Connection) GetState() *storepb.NodeState {
 
 // IsResponsive reports whether the node is connected and has recently answered as quickly as others.
 func (c *Connection) IsResponsive() bool {
-	if !c.IsReachable() {
+	if c.GetReachableState() == nil {
 		return false
 	}
 	c.mutex.Lock()
@@ -76,8 +76,13 @@ func (c *Connection) IsResponsive() bool {
 	return c.overdueCount == 0 && c.penaltyEnd.IsZero()
 }
 
-// IsReachable reports whether the node answers heartbeats.
-func (c *Connection) IsReachable() bool { return c.GetState() != nil && !c.isSilent.Load() }
+// GetReachableState is GetState, but also returns nil while a heartbeat is overdue.
+func (c *Connection) GetReachableState() *storepb.NodeState {
+	if c.isSilent.Load() {
+		return nil
+	}
+	return c.GetState()
+}
 
 // startCall sends request, which it takes ownership of. The call is delivered
 // to completed exactly once, with code UNAVAILABLE if the stream fails.

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/index"
 )
 
 // Config configures a Pool.
@@ -24,7 +25,7 @@ type Config struct {
 
 // Member is a store node with its connection.
 type Member struct {
-	ID     uint64
+	ID     index.NodeID
 	IsLost bool
 	*Connection
 }
@@ -75,11 +76,21 @@ func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) 
 // GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.
 func (p *Pool) GetMembers() []Member { return *p.members.Load() }
 
-// GetMembersFor returns a new slice of the members, rotated by a hash of key.
-// Every process derives the same order, so a read starts at the node that
-// coordinated the publish.
-func (p *Pool) GetMembersFor(key segment.Key) []Member {
+// FindMember returns the member with the given id.
+func (p *Pool) FindMember(id index.NodeID) (Member, bool) {
 	members := p.GetMembers()
+	if offset := slices.IndexFunc(members, func(member Member) bool { return member.ID == id }); offset >= 0 {
+		return members[offset], true
+	}
+	return Member{}, false
+}
+
+// GetFaultTolerance returns f, the size of the largest minority of members.
+func GetFaultTolerance(members []Member) int { return (len(members) - 1) / 2 }
+
+// RotateByKey returns a copy of members, rotated by a hash of key. Every process
+// derives the same order, so a read starts at the node that coordinated the publish.
+func RotateByKey[Element any](members []Element, key segment.Key) []Element {
 	if len(members) == 0 {
 		return nil
 	}
@@ -92,7 +103,7 @@ func (p *Pool) UpdateMembers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var newest *storepb.NodeState
-	connectionByID := map[uint64]*Connection{}
+	connectionByID := map[uint32]*Connection{}
 	for _, connection := range p.connections {
 		state := connection.GetState()
 		if state == nil {
@@ -114,7 +125,7 @@ func (p *Pool) UpdateMembers() {
 		if connection == nil {
 			connection = p.connectLocked(member.Address)
 		}
-		members[offset] = Member{ID: member.Id, IsLost: member.IsLost, Connection: connection}
+		members[offset] = Member{ID: index.NodeID(member.Id), IsLost: member.IsLost, Connection: connection}
 	}
 	p.members.Store(&members)
 	p.closeUnusedLocked(members)

@@ -8,9 +8,19 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 )
 
-// maxUnsentResponses bounds the requests of one stream whose responses are not
-// sent yet. At the limit, flow control blocks the client.
-const maxUnsentResponses = 4096
+const (
+	// maxPendingBytes bounds the memory of the requests of one stream whose responses
+	// are not sent yet. At the limit, flow control blocks the client.
+	maxPendingBytes = 4 * storepb.MaxObjectBytes
+	// requestOverheadBytes allows for the goroutine and the messages of one request.
+	requestOverheadBytes = 16 << 10
+)
+
+// pendingResponse holds the share of maxPendingBytes that its request acquired.
+type pendingResponse struct {
+	*storepb.Response
+	reservedBytes int64
+}
 
 // Handler is the serving side of a store node.
 type Handler interface {
@@ -23,14 +33,14 @@ type Handler interface {
 type serverStream struct {
 	stream         storepb.StoreService_ExchangeServer
 	handler        Handler
-	responses      sendQueue[*storepb.Response]
-	unsent         *semaphore.Weighted
+	responses      sendQueue[pendingResponse]
+	pendingBytes   *semaphore.Weighted
 	isHeartbeatDue atomic.Bool
 }
 
 // Serve passes the requests of stream to handler until the stream ends.
 func Serve(stream storepb.StoreService_ExchangeServer, handler Handler) error {
-	server := &serverStream{stream: stream, handler: handler, unsent: semaphore.NewWeighted(maxUnsentResponses)}
+	server := &serverStream{stream: stream, handler: handler, pendingBytes: semaphore.NewWeighted(maxPendingBytes)}
 	server.responses.nonEmpty = NewSignal()
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- server.receiveRequests() }()
@@ -47,13 +57,19 @@ func Serve(stream storepb.StoreService_ExchangeServer, handler Handler) error {
 }
 
 func (s *serverStream) sendBatch() error {
-	batch := &storepb.ResponseBatch{Responses: s.responses.popBatch()}
+	responses := s.responses.popBatch()
+	batch := &storepb.ResponseBatch{Responses: make([]*storepb.Response, len(responses))}
+	var reservedBytes int64
+	for offset, response := range responses {
+		batch.Responses[offset] = response.Response
+		reservedBytes += response.reservedBytes
+	}
 	if s.isHeartbeatDue.Swap(false) {
 		batch.State = s.handler.GetState()
 	} else if len(batch.Responses) == 0 {
 		return nil
 	}
-	defer s.unsent.Release(int64(len(batch.Responses)))
+	defer s.pendingBytes.Release(reservedBytes)
 	return s.stream.Send(batch)
 }
 
@@ -68,13 +84,14 @@ func (s *serverStream) receiveRequests() error {
 			s.responses.nonEmpty.Notify()
 		}
 		for _, request := range batch.Requests {
-			if err := s.unsent.Acquire(s.stream.Context(), 1); err != nil {
+			reservedBytes := requestOverheadBytes + min(int64(len(request.Data))+int64(request.Size), storepb.MaxObjectBytes)
+			if err := s.pendingBytes.Acquire(s.stream.Context(), reservedBytes); err != nil {
 				return err
 			}
 			id := request.Id
 			s.handler.HandleRequest(request, func(response *storepb.Response) {
 				response.Id = id
-				s.responses.push(response)
+				s.responses.push(pendingResponse{response, reservedBytes})
 			})
 		}
 	}

@@ -1,22 +1,28 @@
 // Package storeclient is how the other roles publish, read and watch segments.
 package storeclient
 
-import "github.com/dimora/playhead/internal/segment"
+import (
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/index"
+)
 
 // Entry is the committed index record of a ready object.
-type Entry struct {
-	Key segment.Key
-	// Digest and Size describe the stored bytes, which are ciphertext if IsSealed.
-	Digest   segment.Digest
-	Size     int
-	IsSealed bool
-}
+type Entry = index.Entry
+
+var (
+	// ErrNotFound means that the key has no entry.
+	ErrNotFound = index.ErrNotFound
+	// ErrRetired means that the title version was purged.
+	ErrRetired = index.ErrRetired
+)
 
 // Object is the verified plaintext of a ready object.
 type Object struct {
 	Data []byte
 	// Digest is the SHA-256 of Data.
 	Digest segment.Digest
+	// IsSealed reports that the store holds the object as ciphertext.
+	IsSealed bool
 }
 
 // Sealer encrypts objects of encrypted titles before they leave the process.

@@ -1,0 +1,197 @@
+package storeclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/exchange"
+	"github.com/dimora/playhead/internal/store/index"
+)
+
+const (
+	// readTimeout bounds the retries of Lookup, Read and Get.
+	readTimeout   = 8 * time.Second
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+)
+
+// Config configures a Client.
+type Config struct {
+	// Addresses lists one or more store nodes. The client learns the others from them.
+	Addresses []string
+	Transport rpc.Transport
+	// Sealer is required only to publish or read sealed objects.
+	Sealer Sealer
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Client is a connection to the store. It is safe for concurrent use.
+type Client struct {
+	config       Config
+	pool         *exchange.Pool
+	creationTime time.Time
+
+	publishLatency, lookupLatency exchange.LatencyEstimator
+}
+
+// New returns a client that connects in the background.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("no store address is configured")
+	}
+	for _, address := range config.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("store address %q is not HOST:PORT: %w", address, err)
+		}
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	pool := exchange.NewPool(exchange.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})
+	return &Client{config: config, pool: pool, creationTime: time.Now()}, nil
+}
+
+// Close closes the connections. Watchers are closed separately.
+func (c *Client) Close() { c.pool.Close() }
+
+// Publish makes data the object of key unless the key already has one, and
+// returns the entry that holds the key. It retries until ctx ends, except after
+// problem.StoreFull and ErrRetired. The caller must not modify data afterwards,
+// because a hedged request may still be queued.
+func (c *Client) Publish(
+	ctx context.Context, key segment.Key, data []byte, isSealed bool,
+) (winner Entry, isWinner bool, err error) {
+	if isSealed {
+		if c.config.Sealer == nil {
+			return Entry{}, false, fmt.Errorf("no segment key is configured to seal %s", key)
+		}
+		if data, err = c.config.Sealer.Seal(key, data); err != nil {
+			return Entry{}, false, fmt.Errorf("seal %s: %w", key, err)
+		}
+	}
+	if err := storepb.CheckObjectSize(len(data)); err != nil {
+		return Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
+	}
+	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
+	winner, _, err = c.requestEntry(ctx, key, &c.publishLatency, &storepb.Request{
+		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: isSealed, Upload: upload,
+	})
+	return winner, err == nil && winner.Placement.Upload == index.UploadID(upload), err
+}
+
+// Lookup returns the entry of key from one node. ErrNotFound is only a hint, since that node may lag.
+func (c *Client) Lookup(ctx context.Context, key segment.Key) (Entry, error) {
+	entry, _, err := c.lookupEntry(ctx, key, storepb.Operation_LOOKUP)
+	return entry, err
+}
+
+// Get returns the object of key. It finds every object that was reported ready before the call.
+func (c *Client) Get(ctx context.Context, key segment.Key) (Object, error) {
+	entry, data, err := c.lookupEntry(ctx, key, storepb.Operation_GET)
+	if err != nil {
+		return Object{}, err
+	}
+	if len(data) > 0 && segment.ComputeDigest(data) == entry.Digest {
+		return c.openObject(entry, data)
+	}
+	return c.Read(ctx, entry)
+}
+
+// Read returns the object of entry, even if its shards have moved since entry was obtained.
+func (c *Client) Read(ctx context.Context, entry Entry) (Object, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for delay := time.Duration(0); ; delay = increaseDelay(delay) {
+		data, err := c.pool.ReadObject(ctx, entry)
+		if err == nil {
+			return c.openObject(entry, data)
+		}
+		if exchange.Sleep(ctx, delay) != nil {
+			return Object{}, fmt.Errorf("%w: %w", err, ctx.Err())
+		}
+		var refreshError error
+		if entry, _, refreshError = c.lookupEntry(ctx, entry.Key, storepb.Operation_REFRESH); refreshError != nil {
+			return Object{}, fmt.Errorf("%w: %w", err, refreshError)
+		}
+	}
+}
+
+func increaseDelay(delay time.Duration) time.Duration {
+	return min(max(2*delay, minRetryDelay), maxRetryDelay)
+}
+
+func (c *Client) openObject(entry Entry, stored []byte) (Object, error) {
+	if !entry.IsSealed {
+		return Object{Data: stored, Digest: entry.Digest}, nil
+	}
+	if c.config.Sealer == nil {
+		return Object{}, problem.Errorf(problem.WrongKey, "%s is sealed and no segment key is configured", entry.Key)
+	}
+	plaintext, err := c.config.Sealer.Open(entry.Key, stored)
+	if err != nil {
+		return Object{}, fmt.Errorf("unseal %s: %w", entry.Key, err)
+	}
+	return Object{Data: plaintext, Digest: segment.ComputeDigest(plaintext), IsSealed: true}, nil
+}
+
+func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (Entry, []byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return c.requestEntry(ctx, key, &c.lookupLatency, &storepb.Request{Operation: operation})
+}
+
+// requestEntry sends copies of template for key until a node gives a definite
+// response or ctx ends. It returns the entry and the data of that response.
+func (c *Client) requestEntry(
+	ctx context.Context, key segment.Key, latency *exchange.LatencyEstimator, template *storepb.Request,
+) (Entry, []byte, error) {
+	encodedKey := key.AppendTo(make([]byte, 0, segment.KeySize))
+	var last *storepb.Response
+	fanout := exchange.Fanout{
+		RequiredCount: 1,
+		NewRequest: func(int) *storepb.Request {
+			return &storepb.Request{
+				Operation: template.Operation, Key: encodedKey,
+				Data: template.Data, Checksum: template.Checksum, IsSealed: template.IsSealed, Upload: template.Upload,
+			}
+		},
+		AcceptResponse: func(_ int, response *storepb.Response) bool {
+			last = response
+			return response.Code != storepb.Code_UNAVAILABLE
+		},
+	}
+	for delay := minRetryDelay; ; delay = increaseDelay(delay) {
+		fanout.Members = exchange.RotateByKey(c.pool.GetMembers(), key)
+		if fanout.SendHedged(ctx, latency, len(template.Data)) {
+			entry, err := decodeResponse(key, last)
+			return entry, last.Data, err
+		}
+		if err := exchange.Sleep(ctx, delay); err != nil {
+			return Entry{}, nil, fmt.Errorf("the store is unavailable: %s: %w", cmp.Or(last.GetMessage(), "no node responds"), err)
+		}
+	}
+}
+
+func decodeResponse(key segment.Key, response *storepb.Response) (Entry, error) {
+	switch response.Code {
+	case storepb.Code_OK:
+		return index.DecodeEntry(response.Entry)
+	case storepb.Code_NOT_FOUND:
+		return Entry{}, ErrNotFound
+	case storepb.Code_RETIRED:
+		return Entry{}, problem.Errorf(problem.VersionGone, "%w", ErrRetired)
+	case storepb.Code_FULL:
+		return Entry{}, problem.Errorf(problem.StoreFull, "%s", response.Message)
+	default:
+		return Entry{}, fmt.Errorf("the store rejected the request for %s: %s", key, response.Message)
+	}
+}

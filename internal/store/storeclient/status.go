@@ -1,0 +1,124 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/store/exchange"
+)
+
+const (
+	admissionRetryAfter = 10 * time.Second
+	// connectTimeout is the time that a new client allows for its first heartbeats.
+	connectTimeout = time.Second
+)
+
+var errNoNode = errors.New("no store node is reachable")
+
+// Status describes the store as this client sees it.
+type Status = client.StoreStatus
+
+// Values of client.StoreMember.State.
+const (
+	StateHealthy     = "healthy"
+	StateRepairing   = "repairing"
+	StateRecovering  = "recovering"
+	StateUnreachable = "unreachable"
+	StateLost        = "lost"
+)
+
+// CheckReadiness returns nil if publishes can commit, and otherwise what the store waits for. It does not block.
+func (c *Client) CheckReadiness() error {
+	err := errNoNode
+	for _, member := range c.pool.GetMembers() {
+		state := member.GetReachableState()
+		if state == nil {
+			continue
+		}
+		if state.WaitingFor == "" {
+			return nil
+		}
+		err = fmt.Errorf("store node %d: %s", member.ID, state.WaitingFor)
+	}
+	return err
+}
+
+// GetAdmission returns the tiers that the store refuses. It does not block.
+//
+// The fullest node stops background work, and a majority of full nodes stops soon
+// work. Background work also stops while so few nodes accept shards that k is
+// at most half of its normal value, since each of them then takes twice the bytes.
+func (c *Client) GetAdmission() demand.Admission {
+	members := c.pool.GetMembers()
+	var levels []storepb.DiskLevel
+	for _, member := range members {
+		if state := member.GetReachableState(); state != nil {
+			levels = append(levels, state.DiskLevel)
+		}
+	}
+	var admission demand.Admission
+	if len(levels) == 0 {
+		return admission
+	}
+	slices.Sort(levels)
+	faultTolerance := exchange.GetFaultTolerance(members)
+	hasFewDataShards := 2*(len(levels)-faultTolerance) <= len(members)-faultTolerance
+	admission.IsBusy[demand.Background] = hasFewDataShards || slices.Max(levels) >= storepb.DiskLevel_DISK_REFUSES_BACKGROUND
+	admission.IsBusy[demand.Soon] = levels[min(faultTolerance, len(levels)-1)] >= storepb.DiskLevel_DISK_REFUSES_SOON
+	if admission.IsBusy[demand.Background] {
+		admission.RetryAfter = admissionRetryAfter
+	}
+	return admission
+}
+
+// GetStatus returns the state that each node reported in its last heartbeat.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	c.pool.EnableFrequentHeartbeats()
+	members := c.pool.GetMembers()
+	isUnreachable := func(member exchange.Member) bool { return member.GetReachableState() == nil }
+	for time.Since(c.creationTime) < connectTimeout && (len(members) == 0 || slices.ContainsFunc(members, isUnreachable)) {
+		if err := exchange.Sleep(ctx, minRetryDelay); err != nil {
+			return Status{}, err
+		}
+		members = c.pool.GetMembers()
+	}
+	if len(members) == 0 {
+		return Status{}, fmt.Errorf("%w at %v", errNoNode, c.config.Addresses)
+	}
+	status := Status{IsWritable: true, FaultTolerance: exchange.GetFaultTolerance(members)}
+	if err := c.CheckReadiness(); err != nil {
+		status.IsWritable, status.WaitingFor = false, err.Error()
+	}
+	for _, member := range members {
+		state := member.GetReachableState()
+		status.SegmentCount = max(status.SegmentCount, int64(state.GetEntryCount()))
+		status.Members = append(status.Members, client.StoreMember{
+			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, len(members)),
+			IsLeader:    state.GetLeaderId() == uint32(member.ID),
+			StoredBytes: state.GetShardBytes(), DiskUsedBytes: state.GetShardBytes(), DiskTotalBytes: state.GetCapacityBytes(),
+			RepairProgress: state.GetRepair().GetScannedRatio(),
+		})
+	}
+	return status, nil
+}
+
+func describeHealth(member exchange.Member, state *storepb.NodeState, memberCount int) string {
+	switch {
+	case state == nil && member.IsLost:
+		return StateLost
+	case state == nil:
+		return StateUnreachable
+	case state.WaitingFor != "":
+		return StateRecovering
+	case !state.Repair.GetIsComplete() || len(state.Members) != memberCount:
+		return StateRepairing
+	default:
+		return StateHealthy
+	}
+}

@@ -1,0 +1,147 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/exchange"
+	"github.com/dimora/playhead/internal/store/index"
+)
+
+// Watcher reports the readiness of the subscribed title versions. It follows one
+// node at a time, and moves to another when that node fails, falls silent or lags.
+type Watcher struct {
+	client     *Client
+	onEvent    func(Event)
+	cancel     context.CancelFunc
+	goroutine  sync.WaitGroup
+	hasChanges exchange.Signal
+
+	mutex sync.Mutex
+	// hasSnapshot has an element for each subscription.
+	hasSnapshot map[segment.TitleVersion]bool
+	// unsent holds the titles whose subscription changed since the last request, with their title IDs where known.
+	unsent map[segment.TitleVersion]string
+}
+
+// NewWatcher returns a watcher without subscriptions. onEvent is called from one
+// goroutine with no lock held. It may call any method except Close.
+func (c *Client) NewWatcher(onEvent func(Event)) *Watcher {
+	c.pool.EnableFrequentHeartbeats()
+	ctx, cancel := context.WithCancel(context.Background())
+	watcher := &Watcher{
+		client: c, onEvent: onEvent, cancel: cancel, hasChanges: exchange.NewSignal(),
+		hasSnapshot: map[segment.TitleVersion]bool{}, unsent: map[segment.TitleVersion]string{},
+	}
+	watcher.goroutine.Go(func() { watcher.followNodes(ctx) })
+	return watcher
+}
+
+// Close returns after the last call of onEvent.
+func (w *Watcher) Close() {
+	w.cancel()
+	w.goroutine.Wait()
+}
+
+// Subscribe starts the events of title, the first of which is EventSnapshot or
+// EventRetired. It does not block. Subscriptions are not counted: a repeated
+// call only causes another snapshot.
+func (w *Watcher) Subscribe(title segment.TitleVersion) {
+	w.SubscribeRef(segment.TitleRef{TitleVersion: title})
+}
+
+// SubscribeRef is Subscribe, and also tells the store the title's ID for operator commands to display.
+func (w *Watcher) SubscribeRef(ref segment.TitleRef) {
+	title := ref.TitleVersion
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if _, isSubscribed := w.hasSnapshot[title]; !isSubscribed {
+		w.hasSnapshot[title] = false
+	}
+	w.unsent[title] = ref.ID
+	w.hasChanges.Notify()
+}
+
+// Unsubscribe stops the events of title, except one that is being delivered. It does not block.
+func (w *Watcher) Unsubscribe(title segment.TitleVersion) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	delete(w.hasSnapshot, title)
+	w.unsent[title] = ""
+	w.hasChanges.Notify()
+}
+
+// resendSubscriptions prepares for a stream that starts without subscriptions.
+func (w *Watcher) resendSubscriptions() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	maps.DeleteFunc(w.unsent, func(_ segment.TitleVersion, id string) bool { return id == "" })
+	for title := range w.hasSnapshot {
+		if _, ok := w.unsent[title]; !ok {
+			w.unsent[title] = ""
+		}
+	}
+	w.hasChanges.Notify()
+}
+
+func (w *Watcher) takeRequest() *storepb.WatchRequest {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	request := &storepb.WatchRequest{}
+	for title, id := range w.unsent {
+		if _, isSubscribed := w.hasSnapshot[title]; isSubscribed {
+			request.Subscriptions = append(request.Subscriptions, &storepb.Subscription{Title: title.AppendTo(nil), TitleId: id})
+		} else {
+			request.UnsubscribedTitles = append(request.UnsubscribedTitles, title.AppendTo(nil))
+		}
+	}
+	// Iterating over a cleared map would cost as much as its largest size.
+	w.unsent = map[segment.TitleVersion]string{}
+	return request
+}
+
+func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
+	for _, snapshot := range response.Snapshots {
+		title, err := segment.DecodeTitleVersion(snapshot.Title)
+		ready, rangeError := snapshot.DecodeReadySets()
+		if err := errors.Join(err, rangeError); err != nil {
+			return err
+		}
+		w.deliverEvent(Event{Kind: EventSnapshot, Title: title, Ready: ready})
+	}
+	for _, encoded := range response.ReadyEntries {
+		entry, err := index.DecodeEntry(encoded)
+		if err != nil {
+			return err
+		}
+		w.deliverEvent(Event{Kind: EventReady, Title: entry.Key.Title, Entry: entry})
+	}
+	for _, encoded := range response.RetiredTitles {
+		title, err := segment.DecodeTitleVersion(encoded)
+		if err != nil {
+			return err
+		}
+		w.deliverEvent(Event{Kind: EventRetired, Title: title})
+	}
+	return nil
+}
+
+// deliverEvent drops events that belong to an earlier subscription of the title.
+// The snapshot of the current one includes them.
+func (w *Watcher) deliverEvent(event Event) {
+	w.mutex.Lock()
+	hasSnapshot, isSubscribed := w.hasSnapshot[event.Title]
+	if isSubscribed && event.Kind == EventSnapshot {
+		w.hasSnapshot[event.Title] = true
+	} else if event.Kind == EventRetired {
+		delete(w.hasSnapshot, event.Title)
+	}
+	w.mutex.Unlock()
+	if isSubscribed && (hasSnapshot || event.Kind != EventReady) {
+		w.onEvent(event)
+	}
+}

@@ -1,0 +1,130 @@
+package storeclient
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/exchange"
+)
+
+const (
+	// The watcher leaves a node that is behind what another node had
+	// applied lagCheckCount checks ago. That one rule covers a node that is
+	// paused, partitioned from this client, partitioned from the leader, or slow.
+	lagCheckInterval = 50 * time.Millisecond
+	lagCheckCount    = 6
+	// silentCheckCount ends a silent stream when no commits reveal its lag.
+	silentCheckCount = 10
+	failoverDelay    = 10 * time.Millisecond
+)
+
+func (w *Watcher) followNodes(ctx context.Context) {
+	previousAddress := ""
+	for delay := time.Duration(0); exchange.Sleep(ctx, delay) == nil; {
+		w.resendSubscriptions()
+		member, ok := w.selectNode(previousAddress)
+		if !ok {
+			delay = increaseDelay(delay)
+			continue
+		}
+		if err := w.followNode(ctx, member); ctx.Err() == nil {
+			w.client.config.Logger.Warn("the watch moves to another store node", "address", member.Address, "error", err)
+		}
+		previousAddress, delay = member.Address, failoverDelay
+	}
+}
+
+// selectNode returns a random one of the best reachable nodes.
+func (w *Watcher) selectNode(previousAddress string) (selected exchange.Member, ok bool) {
+	bestScore := 0.0
+	for _, member := range w.client.pool.GetMembers() {
+		state := member.GetReachableState()
+		if state == nil {
+			continue
+		}
+		score := 1.0
+		for _, isPreferred := range []bool{state.WaitingFor == "", member.Address != previousAddress, member.IsResponsive()} {
+			score *= 2
+			if isPreferred {
+				score++
+			}
+		}
+		if score += rand.Float64(); score > bestScore {
+			selected, bestScore = member, score
+		}
+	}
+	return selected, bestScore > 0
+}
+
+func (w *Watcher) followNode(ctx context.Context, member exchange.Member) error {
+	// A connection of its own keeps events from queueing behind shard reads.
+	channel, err := w.client.config.Transport.Dial(member.Address)
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	var idleCheckCount atomic.Int32
+	group.Go(func() error { return w.monitorNode(ctx, member, &idleCheckCount) })
+	group.Go(func() error {
+		stream, err := storepb.NewStoreServiceClient(channel).Watch(ctx)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return w.sendRequests(ctx, stream) })
+		for {
+			idleCheckCount.Store(0)
+			response, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			// Time spent in onEvent is not silence of the node.
+			idleCheckCount.Store(math.MinInt32)
+			if err := w.deliverResponse(response); err != nil {
+				return err
+			}
+		}
+	})
+	return group.Wait()
+}
+
+func (w *Watcher) sendRequests(ctx context.Context, stream storepb.StoreService_WatchClient) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-w.hasChanges:
+		}
+		if err := stream.Send(w.takeRequest()); err != nil {
+			return err
+		}
+	}
+}
+
+// monitorNode returns an error once member lags or its stream is silent.
+func (w *Watcher) monitorNode(ctx context.Context, member exchange.Member, idleCheckCount *atomic.Int32) error {
+	var highestIndexes [lagCheckCount]uint64
+	for check := 0; ; check++ {
+		if err := exchange.Sleep(ctx, lagCheckInterval); err != nil {
+			return err
+		}
+		if idleCheckCount.Add(1) > silentCheckCount {
+			return fmt.Errorf("no response for %v", silentCheckCount*lagCheckInterval)
+		}
+		highestIndex := &highestIndexes[check%lagCheckCount]
+		if appliedIndex := member.GetState().GetAppliedIndex(); appliedIndex < *highestIndex {
+			return fmt.Errorf("applied index is %d, and another node was at %d %v ago",
+				appliedIndex, *highestIndex, lagCheckCount*lagCheckInterval)
+		}
+		for _, other := range w.client.pool.GetMembers() {
+			*highestIndex = max(*highestIndex, other.GetReachableState().GetAppliedIndex())
+		}
+	}
+}
