@@ -1,0 +1,163 @@
+// Package shardlog stores shards in append-only files with group commit.
+//
+// A record never moves, and the replicated index holds its address, so the log
+// has no index of its own and nothing to replay. Each process writes new files,
+// so a torn tail is only unreferenced space. Space is reclaimed by punching holes.
+package shardlog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dimora/playhead/api/storepb"
+)
+
+// fileNameFormat ends with the version of the record format.
+const fileNameFormat = "%016x.v1"
+
+// ErrCorrupt means that a record is missing or fails its checksums.
+var ErrCorrupt = errors.New("the shard is missing or corrupt")
+
+type fileState struct {
+	// size is the end of the last synced record.
+	size           int64
+	allocatedBytes int64
+	// isOpen is set while a writer may append to the file.
+	isOpen bool
+}
+
+// Log is the shard storage of one node. It is safe for concurrent use.
+type Log struct {
+	directory      string
+	onFileClosed   func(FileID)
+	allocatedBytes atomic.Int64
+	queuedBytes    atomic.Int64
+	// Small shards have their own queue, so that they never wait for a large write.
+	smallAppends, largeAppends chan pendingAppend
+	writers                    sync.WaitGroup
+
+	mutex sync.Mutex
+	files map[FileID]fileState
+}
+
+// Open opens or creates the log in directory. onFileClosed is called, and must
+// not block, when a file receives no more appends.
+func Open(directory string, onFileClosed func(FileID)) (*Log, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(filepath.Dir(directory)); err != nil {
+		return nil, err
+	}
+	log := &Log{
+		directory: directory, onFileClosed: onFileClosed, files: map[FileID]fileState{},
+		smallAppends: make(chan pendingAppend, maxQueuedAppends), largeAppends: make(chan pendingAppend, maxQueuedAppends),
+	}
+	if err := log.loadFileStates(); err != nil {
+		return nil, err
+	}
+	log.writers.Go(func() { log.runWriter(log.smallAppends) })
+	for range largeWriterCount {
+		log.writers.Go(func() { log.runWriter(log.largeAppends) })
+	}
+	return log, nil
+}
+
+func (l *Log) loadFileStates() error {
+	entries, err := os.ReadDir(l.directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		var id FileID
+		path := filepath.Join(l.directory, entry.Name())
+		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &id); err != nil || path != l.getPath(id) {
+			return fmt.Errorf("%s is not a shard file of format version 1", path)
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		l.updateFile(id, func(state *fileState) { state.size, state.allocatedBytes = info.Size(), getAllocatedBytes(info) })
+	}
+	return nil
+}
+
+// Close completes the queued appends. Append must not be called during or after Close.
+func (l *Log) Close() {
+	close(l.smallAppends)
+	close(l.largeAppends)
+	l.writers.Wait()
+}
+
+// GetAllocatedBytes returns the disk space that the log occupies.
+func (l *Log) GetAllocatedBytes() int64 { return l.allocatedBytes.Load() }
+
+// Contains reports, without I/O, whether record lies within a file of the log.
+// File IDs are random, so this detects every shard that an empty or rolled-back
+// disk lacks, even after new shards were written to it.
+func (l *Log) Contains(record Record) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return record.getEndOffset() <= l.files[record.Address.GetFile()].size
+}
+
+// Read returns the verified shard of record.
+func (l *Log) Read(record Record) ([]byte, error) {
+	if !l.Contains(record) {
+		return nil, ErrCorrupt
+	}
+	// Opening for each read needs no descriptor cache, and notices a deleted file.
+	// os.Open would add system calls that try to register the file with the poller.
+	descriptor, err := unix.Open(l.getPath(record.Address.GetFile()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	defer unix.Close(descriptor)
+	buffer := make([]byte, headerSize+record.Size)
+	if _, err := unix.Pread(descriptor, buffer, record.Address.getOffset()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	stored, checksum, ok := decodeHeader(buffer, record.Address)
+	if !ok || stored != record || checksum != storepb.ComputeChecksum(buffer[headerSize:]) {
+		return nil, ErrCorrupt
+	}
+	return buffer[headerSize:], nil
+}
+
+func (l *Log) getPath(id FileID) string {
+	return filepath.Join(l.directory, fmt.Sprintf(fileNameFormat, id))
+}
+
+// updateFile applies update to the state of a file, and forgets a file whose state becomes zero.
+func (l *Log) updateFile(id FileID, update func(*fileState)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.files[id]
+	update(&state)
+	l.allocatedBytes.Add(state.allocatedBytes - l.files[id].allocatedBytes)
+	l.files[id] = state
+	if state == (fileState{}) {
+		delete(l.files, id)
+	}
+}
+
+func getAllocatedBytes(info fs.FileInfo) int64 {
+	return info.Sys().(*syscall.Stat_t).Blocks * unix.S_BLKSIZE
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

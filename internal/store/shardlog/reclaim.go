@@ -1,0 +1,151 @@
+package shardlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	blockBytes = 4096
+	// searchBytes is the read size of a search for the next header.
+	searchBytes = 16 << 10
+)
+
+// Extent is the part of a file that was synced at one moment.
+type Extent struct {
+	File FileID
+	size int64
+	// isWholeFile means that the file cannot grow.
+	isWholeFile bool
+}
+
+// ListFiles returns the files of the log in no particular order.
+func (l *Log) ListFiles() []FileID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.files))
+}
+
+// GetExtent returns the records of a file that are synced now.
+func (l *Log) GetExtent(id FileID) Extent {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return Extent{File: id, size: l.files[id].size, isWholeFile: !l.files[id].isOpen}
+}
+
+// Reclaim frees every block of extent that overlaps no record for which isLive
+// returns true, and deletes a closed file without such a record. A record that
+// isLive rejects must never be referenced later. Calls must not overlap.
+func (l *Log) Reclaim(extent Extent, isLive func(Record) (bool, error)) error {
+	file, err := os.OpenFile(l.getPath(extent.File), os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		l.forgetFile(extent.File)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	scanner := &extentScanner{log: l, file: file, extent: extent, buffer: make([]byte, searchBytes)}
+	liveEnd, err := scanner.punchGaps(isLive)
+	if err != nil {
+		return fmt.Errorf("reclaim %s: %w", file.Name(), err)
+	}
+	if liveEnd > 0 || !extent.isWholeFile {
+		return scanner.punchHole(liveEnd, extent.size)
+	}
+	l.forgetFile(extent.File)
+	return os.Remove(file.Name())
+}
+
+func (l *Log) forgetFile(id FileID) {
+	l.updateFile(id, func(state *fileState) { *state = fileState{} })
+}
+
+type extentScanner struct {
+	log    *Log
+	file   *os.File
+	extent Extent
+	buffer []byte
+}
+
+// punchGaps frees the space before each live record, and returns the end of the last one.
+func (s *extentScanner) punchGaps(isLive func(Record) (bool, error)) (liveEnd int64, err error) {
+	for offset := int64(0); ; {
+		record, err := s.findRecord(offset)
+		if errors.Is(err, io.EOF) {
+			return liveEnd, nil
+		} else if err != nil {
+			return 0, err
+		}
+		offset = record.getEndOffset()
+		isReferenced, err := isLive(record)
+		if err == nil && isReferenced {
+			err = s.punchHole(liveEnd, record.Address.getOffset())
+			liveEnd = offset
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// findRecord returns the first record at or after offset, skipping holes and
+// corrupt bytes, or io.EOF.
+func (s *extentScanner) findRecord(offset int64) (Record, error) {
+	for readSize := headerSize; offset < s.extent.size; readSize = searchBytes {
+		count, err := s.file.ReadAt(s.buffer[:min(int64(readSize), s.extent.size-offset)], offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return Record{}, err
+		}
+		if count < headerSize {
+			break
+		}
+		for start := range count - headerSize + 1 {
+			address := Address(s.extent.File) + Address(offset) + Address(start)
+			if record, _, ok := decodeHeader(s.buffer[start:count], address); ok {
+				return record, nil
+			}
+		}
+		if offset, err = s.seek(offset+int64(count-headerSize+1), unix.SEEK_DATA); err != nil {
+			return Record{}, err
+		}
+	}
+	return Record{}, io.EOF
+}
+
+// seek returns the first offset of data or of a hole at or after offset, or the end of the extent.
+func (s *extentScanner) seek(offset int64, whence int) (int64, error) {
+	found, err := s.file.Seek(offset, whence)
+	if errors.Is(err, unix.ENXIO) {
+		return s.extent.size, nil
+	}
+	return found, err
+}
+
+// punchHole frees the whole blocks between start and end that are still allocated.
+func (s *extentScanner) punchHole(start, end int64) (err error) {
+	start, end = (start+blockBytes-1)/blockBytes*blockBytes, end/blockBytes*blockBytes
+	for start < end {
+		if start, err = s.seek(start, unix.SEEK_DATA); err != nil || start >= end {
+			return err
+		}
+		dataEnd, err := s.seek(start, unix.SEEK_HOLE)
+		if err != nil {
+			return err
+		}
+		length := min(dataEnd, end) - start
+		if err := unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, length); err != nil {
+			return fmt.Errorf("punch a hole of %d bytes at offset %d: %w", length, start, err)
+		}
+		s.log.updateFile(s.extent.File, func(state *fileState) { state.allocatedBytes = max(state.allocatedBytes-length, 0) })
+		start += length
+	}
+	return nil
+}

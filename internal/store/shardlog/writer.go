@@ -1,0 +1,152 @@
+package shardlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxSmallShardBytes = 64 << 10
+	// largeWriterCount lets one file be written while others sync.
+	largeWriterCount = 4
+	maxQueuedAppends = 16 << 10
+	maxQueuedBytes   = 128 << 20
+	// maxBatchAppends keeps a batch within IOV_MAX, at two buffers for each append.
+	maxBatchAppends = 512
+	maxBatchBytes   = 4 << 20
+)
+
+// ErrQueueFull means that appends arrive faster than the disk completes them.
+var ErrQueueFull = errors.New("the shard write queue is full")
+
+type pendingAppend struct {
+	record     Record
+	data       []byte
+	checksum   uint32
+	onComplete func(Address, error)
+}
+
+// Append stores data, whose CRC-32C is checksum. It does not block. onComplete
+// is called once, after the record is synced or has failed, and must not block.
+func (l *Log) Append(id ShardID, data []byte, checksum uint32, onComplete func(Address, error)) {
+	queue := l.smallAppends
+	if len(data) > maxSmallShardBytes {
+		queue = l.largeAppends
+	}
+	if l.queuedBytes.Add(int64(len(data))) <= maxQueuedBytes {
+		select {
+		case queue <- pendingAppend{Record{ShardID: id, Size: len(data)}, data, checksum, onComplete}:
+			return
+		default:
+		}
+	}
+	l.queuedBytes.Add(-int64(len(data)))
+	onComplete(0, ErrQueueFull)
+}
+
+// writer appends to one file at a time.
+type writer struct {
+	log *Log
+	// file is nil until the next append.
+	file *os.File
+	id   FileID
+	size int64
+	// headers and buffers are reused between batches.
+	headers []byte
+	buffers [][]byte
+}
+
+// runWriter commits whatever has queued up during the previous sync as one batch.
+func (l *Log) runWriter(queue <-chan pendingAppend) {
+	w := &writer{log: l, headers: make([]byte, 0, maxBatchAppends*headerSize)}
+	defer w.closeFile()
+	var batch []pendingAppend
+	for first := range queue {
+		var byteCount int
+		batch, byteCount = fillBatch(append(batch[:0], first), queue)
+		err := w.writeBatch(batch, int64(byteCount+len(batch)*headerSize))
+		if err != nil {
+			// After a failed sync the kernel may have dropped pages, so a later success would mean nothing.
+			w.closeFile()
+		}
+		l.queuedBytes.Add(-int64(byteCount))
+		for _, pending := range batch {
+			pending.onComplete(pending.record.Address, err)
+		}
+		clear(batch)
+	}
+}
+
+func fillBatch(batch []pendingAppend, queue <-chan pendingAppend) (filled []pendingAppend, byteCount int) {
+	for byteCount = len(batch[0].data); len(batch) < maxBatchAppends && byteCount < maxBatchBytes; {
+		select {
+		case pending, ok := <-queue:
+			if !ok {
+				return batch, byteCount
+			}
+			batch, byteCount = append(batch, pending), byteCount+len(pending.data)
+		default:
+			return batch, byteCount
+		}
+	}
+	return batch, byteCount
+}
+
+// writeBatch assigns the addresses of batch, whose records total byteCount, and syncs them.
+func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
+	if w.file == nil || w.size+byteCount > maxFileBytes {
+		if err := w.createFile(); err != nil {
+			return err
+		}
+	}
+	headers, buffers, offset := w.headers, w.buffers[:0], w.size
+	for index := range batch {
+		pending := &batch[index]
+		pending.record.Address = Address(w.id) + Address(offset)
+		headers = appendHeader(headers, pending.record, pending.checksum)
+		buffers = append(buffers, headers[index*headerSize:], pending.data)
+		offset = pending.record.getEndOffset()
+	}
+	w.buffers = buffers
+	defer clear(buffers)
+	descriptor := int(w.file.Fd())
+	writtenCount, err := unix.Pwritev(descriptor, buffers, w.size)
+	if err == nil && int64(writtenCount) < byteCount {
+		err = io.ErrShortWrite
+	}
+	if err == nil {
+		err = unix.Fdatasync(descriptor)
+	}
+	if err != nil {
+		return fmt.Errorf("append %d bytes to the shard log: %w", byteCount, err)
+	}
+	w.size = offset
+	w.log.updateFile(w.id, func(state *fileState) { state.size, state.allocatedBytes = offset, state.allocatedBytes+byteCount })
+	return nil
+}
+
+func (w *writer) createFile() (err error) {
+	w.closeFile()
+	w.id, w.size = Address(rand.Uint64()).GetFile(), 0
+	if w.file, err = os.OpenFile(w.log.getPath(w.id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	w.log.updateFile(w.id, func(state *fileState) { state.isOpen = true })
+	return syncDirectory(w.log.directory)
+}
+
+func (w *writer) closeFile() {
+	if w.file == nil {
+		return
+	}
+	// Every acknowledged record is already synced, so an error of Close loses nothing.
+	_ = w.file.Close()
+	w.file = nil
+	w.log.updateFile(w.id, func(state *fileState) { state.isOpen = false })
+	w.log.onFileClosed(w.id)
+}
