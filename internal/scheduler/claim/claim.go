@@ -1,0 +1,120 @@
+// Package claim defines the messages between scheduler shards and workers, and
+// the preemption rule that both sides apply.
+//
+// Urgency is expressed as slack: the time for which an encode can be delayed and
+// still end before its segment enters a must window. A cold must segment starts
+// with a slack of minus one encode time. Slack is a duration, so it is comparable
+// across shards without synchronized clocks.
+package claim
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// TickInterval is the period at which the cores of shards and workers expect Tick.
+// Both count silence in ticks, so a node that was itself paused suspects no peer.
+const TickInterval = 50 * time.Millisecond
+
+// ID identifies a claim across shards and their restarts.
+type ID uint64
+
+// Claim is a lease on consecutive segments of one track, or on a probe.
+type Claim struct {
+	ID       ID
+	Title    segment.TitleRef
+	Track    segment.Track
+	Segments segment.Range
+	Tier     demand.Tier
+	Slack    time.Duration
+	// Cost is the estimated encode time of one segment.
+	Cost time.Duration
+	// IsBlocking means that a playhead is stopped at the first segment.
+	IsBlocking bool
+}
+
+// Promotion makes a claim more urgent.
+type Promotion struct {
+	ID ID
+	// DueIn is the time until the claim's current segment should be encoded.
+	DueIn time.Duration
+}
+
+// Truncation cancels the segments of a claim from index End on.
+type Truncation struct {
+	ID  ID
+	End uint32
+}
+
+// Assignment is a message from a shard to a worker.
+type Assignment struct {
+	// IsAnswer marks the answer to the oldest unanswered Report that NeedsAnswer.
+	// The claims of an answer were requested. All other claims are pushed.
+	IsAnswer    bool
+	Claims      []Claim
+	Promotions  []Promotion
+	Truncations []Truncation
+	// QueueSlack is the slack of the shard's most urgent unclaimed segment, or IdleSlack.
+	QueueSlack time.Duration
+	// HasBackground reports whether the shard has unclaimed background work.
+	HasBackground bool
+}
+
+// Registration describes a worker. The first Report on a connection carries it.
+type Registration struct {
+	Name      string
+	SlotCount int
+	Settings  encoder.Settings
+	// Claims restates the unfinished claims of the previous connection.
+	Claims []Claim
+}
+
+// Report is a message from a worker to a shard. Every report renews the worker's leases.
+type Report struct {
+	Registration *Registration
+	Outcomes     []Outcome
+	// Slots covers the claims of all shards. It is empty while the worker takes no claims.
+	Slots Slots
+	// PushCount is the number of pushed claims received since the previous report.
+	PushCount int
+	// RequestCount is the number of claims that the worker requests.
+	RequestCount int
+	IsHeartbeat  bool
+	// BackgroundShardCount is the number of shards that have background work.
+	// They divide the background share and byte budget among them.
+	BackgroundShardCount int
+}
+
+// NeedsAnswer reports whether the shard answers the report.
+func (r *Report) NeedsAnswer() bool { return r.IsHeartbeat || r.RequestCount > 0 }
+
+// OutcomeKind says what happened to a segment of a claim.
+type OutcomeKind uint8
+
+const (
+	// Encoded means that the segment is encoded and its publish has started.
+	Encoded OutcomeKind = iota
+	// Published means that the segment is ready.
+	Published
+	// Released means that the worker encodes neither the segment nor the rest of the claim.
+	Released
+	// Failed means that the encode or the publish failed, which ends the claim.
+	Failed
+)
+
+// Outcome reports the progress of a claim.
+type Outcome struct {
+	ID   ID
+	Kind OutcomeKind
+	Key  segment.Key
+	Tier demand.Tier
+	// BusyTime is the slot time spent on the segment.
+	BusyTime time.Duration
+	// IsCostSample means that BusyTime is that of one whole single-threaded encode.
+	IsCostSample bool
+	// Err is the cause of a Failed outcome, with its problem.Code.
+	Err error
+}

@@ -1,0 +1,107 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	// maxAttempts is the number of failures after which a transient error reaches viewers.
+	maxAttempts = 3
+	// attemptDelay precedes the last attempt. The second one follows the first at once.
+	attemptDelay = 250 * time.Millisecond
+	// A segment that has failed for good is tried once more after mustRetryDelay if it
+	// is in a must window, and after farRetryDelay otherwise.
+	mustRetryDelay = 5 * time.Second
+	farRetryDelay  = 5 * time.Minute
+	// Consecutive failures suspend a track's look-ahead work for minTrackBackoff, doubled up to maxBackoffDoublings times.
+	minTrackBackoff     = 50 * time.Millisecond
+	maxBackoffDoublings = 10
+)
+
+// failure records the failed attempts at one segment.
+type failure struct {
+	err          error
+	failedAt     time.Duration
+	attemptCount int
+	// isFinal means that err is reported to viewers.
+	isFinal bool
+}
+
+// getRetryTime returns the time from which demand at tier may claim the segment. A nil failure has no delay.
+func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
+	switch {
+	case f == nil:
+		return distantPast
+	case !f.isFinal:
+		return f.failedAt + time.Duration(f.attemptCount-1)*attemptDelay
+	case tier == demand.Must:
+		return f.failedAt + mustRetryDelay
+	default:
+		return f.failedAt + farRetryDelay
+	}
+}
+
+func (d *Dispatcher) recordFailure(held *lease, index uint32, err error) {
+	failedTrack := held.track
+	if failedTrack.ready.Contains(index) {
+		return
+	}
+	d.statistics.FailureCount++
+	failedTrack.resumesAt = d.now + minTrackBackoff<<min(failedTrack.failureCount, maxBackoffDoublings)
+	failedTrack.failureCount++
+	pending := failedTrack.ensurePending(index)
+	if pending.failure == nil {
+		pending.failure = &failure{}
+	}
+	failed := pending.failure
+	failed.err, failed.failedAt = err, d.now
+	failed.attemptCount++
+	// A run reads ahead, so its error can belong to a later segment. The retry is a single segment.
+	failed.isFinal = failed.attemptCount >= maxAttempts || problem.GetCode(err).IsPermanent() && held.Segments.Len() == 1
+	if !failed.isFinal {
+		return
+	}
+	failedTrack.title.hasFailure = true
+	var notified []GatewayID
+	for _, current := range failedTrack.title.viewers {
+		if current.findTier(index) <= demand.Soon && !slices.Contains(notified, current.gateway) {
+			notified = append(notified, current.gateway)
+			d.effects.SendFailure(current.gateway, held.Title.Key(held.Track, index), err)
+		}
+	}
+}
+
+// sendKnownFailures reports the failed segments that a request of the viewer can
+// be waiting for: those in its must windows, and the first missing one of each soon window.
+func (d *Dispatcher) sendKnownFailures(current *viewer) {
+	if !current.title.hasFailure && !current.title.isRetired {
+		return
+	}
+	for demanded, index := range current.iterateMustSegments(current.Windows) {
+		d.sendKnownFailure(current, demanded, index)
+	}
+	for _, window := range current.Windows {
+		for _, queued := range current.cursors {
+			if index := queued.track.ready.NextMissing(window.Start); window.Tier == demand.Soon && index < window.End {
+				d.sendKnownFailure(current, queued.track, index)
+			}
+		}
+	}
+}
+
+func (d *Dispatcher) sendKnownFailure(current *viewer, demanded *track, index uint32) {
+	key := current.Title.Key(demanded.id, index)
+	if current.title.isRetired {
+		d.effects.SendFailure(current.gateway, key,
+			problem.Errorf(problem.VersionGone, "version %s of title %s was purged", key.Title.Version, current.Title.ID))
+		return
+	}
+	pending := demanded.pending[index]
+	if pending != nil && pending.failure.getRetryTime(current.findTier(index)) > d.now && pending.failure.isFinal {
+		d.effects.SendFailure(current.gateway, key, pending.failure.err)
+	}
+}

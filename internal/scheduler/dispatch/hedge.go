@@ -1,0 +1,112 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// urgentLeaseTicks is the silence after which a worker loses its urgent claims and receives no new ones.
+	urgentLeaseTicks = int(400 * time.Millisecond / claim.TickInterval)
+	// leaseTicks is the silence after which a worker loses all claims. It also applies to a worker without claims.
+	leaseTicks = int(1200 * time.Millisecond / claim.TickInterval)
+	// urgentSlack is the slack of a replacement encode below which a claim is urgent.
+	urgentSlack = time.Second
+
+	// An encode is overdue after overdueCostRatio times its estimate plus overdueMargin, and a publish after overdueMargin.
+	overdueCostRatio = 1.5
+	overdueMargin    = 400 * time.Millisecond
+	// slotsPerHedge bounds concurrent hedges, which would double the load when the store or the source is slow for all.
+	slotsPerHedge = 20
+)
+
+// checkWorkers expires the leases of silent workers and hedges the overdue claims of the others.
+func (d *Dispatcher) checkWorkers() {
+	var silentWorkers []*worker
+	var overdueLeases []*lease
+	hedgeCount := 0
+	d.slotCount = 0
+	for _, node := range d.targets {
+		checked := node.value
+		if checked.silentTicks++; checked.isSilent() {
+			silentWorkers = append(silentWorkers, checked)
+			continue
+		}
+		d.slotCount += len(checked.slots)
+		for _, held := range checked.leases {
+			if held.isHedge {
+				hedgeCount++
+			} else if d.isOverdue(held) && d.isUrgent(held) {
+				overdueLeases = append(overdueLeases, held)
+			}
+		}
+	}
+	for _, silent := range silentWorkers {
+		d.expireLeases(silent)
+	}
+	for _, held := range overdueLeases {
+		if hedgeCount <= d.slotCount/slotsPerHedge && d.hedgeLease(held) {
+			hedgeCount++
+		}
+	}
+}
+
+func (w *worker) isSilent() bool {
+	return w.silentTicks > leaseTicks || w.silentTicks > urgentLeaseTicks && len(w.leases) > 0
+}
+
+// expireLeases requeues the claims of a silent worker. If the worker resumes, it
+// finishes their current segments, and the store keeps whichever version is first.
+func (d *Dispatcher) expireLeases(silent *worker) {
+	silent.slots = nil
+	d.rankWorker(silent)
+	for _, held := range slices.Backward(silent.leases) {
+		if silent.silentTicks > leaseTicks || d.isUrgent(held) {
+			d.revokeLease(held, held.nextIndex+1)
+			d.statistics.ExpiredLeaseCount++
+		}
+	}
+}
+
+func (d *Dispatcher) isUrgent(held *lease) bool { return held.dueAt-held.Cost-d.now < urgentSlack }
+
+func (d *Dispatcher) isOverdue(held *lease) bool {
+	overrun := d.now - held.progressedAt - overdueMargin
+	if overrun <= 0 {
+		return false
+	}
+	isPublishing := held.track.ready.NextMissing(held.Segments.Start) < held.nextIndex
+	// Without a sample of the title, an expensive source is more likely than a slow worker.
+	return isPublishing || held.track.hasCostSample() && float64(overrun) > overdueCostRatio*float64(d.costs.estimateCost(held.track))
+}
+
+// hedgeLease pushes the first missing segment of held to a second worker, and reports whether one could take it.
+func (d *Dispatcher) hedgeLease(held *lease) bool {
+	index := held.track.ready.NextMissing(held.Segments.Start)
+	pending := held.track.pending[index]
+	if pending == nil || pending.isHedged {
+		return false
+	}
+	// The best worker other than the holder is the root of the heap or one of its children.
+	var target *worker
+	for _, node := range d.targets[:min(len(d.targets), 3)] {
+		if node.value != held.holder && (target == nil || node.key < target.node.key) {
+			target = node.value
+		}
+	}
+	hedge := held.Claim
+	hedge.Segments, hedge.Cost = segment.Range{Start: index, End: index + 1}, d.costs.estimateCost(held.track)
+	// A hedge is never more urgent than a new must segment, so it displaces no must work.
+	hedge.Slack = -hedge.Cost
+	if target == nil || !claim.CanPreempt(hedge.Slack, hedge.Cost, target.slots.GetMaxSlack()) {
+		return false
+	}
+	pending.isHedged = true
+	d.sendClaim(target, held.track, held.sponsor, hedge).isHedge = true
+	d.recordPush(target, hedge.Slack)
+	d.statistics.HedgeCount++
+	return true
+}

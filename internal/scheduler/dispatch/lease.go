@@ -1,0 +1,184 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+)
+
+// minPromotion is the smallest change of a deadline that is worth a message.
+const minPromotion = 250 * time.Millisecond
+
+// lease is the shard's record of a claim. It lasts until all its segments are ready.
+type lease struct {
+	claim.Claim
+	holder *worker
+	track  *track
+	// sponsor is a viewer who needs the claim. It is nil for a restated claim until a cursor passes it.
+	sponsor *viewer
+	// nextIndex is the segment being encoded, since progressedAt. Those before it are being published.
+	nextIndex    uint32
+	progressedAt time.Duration
+	// dueAt is the time by which the segment at nextIndex should be encoded.
+	dueAt   time.Duration
+	isHedge bool
+}
+
+func deleteLease(leases []*lease, deleted *lease) []*lease {
+	return slices.DeleteFunc(leases, func(held *lease) bool { return held == deleted })
+}
+
+func (l *lease) setSponsor(sponsor *viewer) {
+	if l.sponsor != nil {
+		l.sponsor.leases = deleteLease(l.sponsor.leases, l)
+	}
+	if l.sponsor = sponsor; sponsor != nil {
+		sponsor.leases = append(sponsor.leases, l)
+	}
+}
+
+// uncoverSegments detaches the lease from its segments at and after start.
+func (d *Dispatcher) uncoverSegments(held *lease, start uint32) {
+	for index := start; index < held.Segments.End; index++ {
+		if pending := held.track.pending[index]; pending != nil {
+			pending.leases = deleteLease(pending.leases, held)
+			held.track.deleteIfUnused(index, pending)
+			d.scheduleRescan(held.track.title, d.now)
+		}
+	}
+}
+
+func (d *Dispatcher) addLease(holder *worker, claimed *track, sponsor *viewer, granted claim.Claim) *lease {
+	added := &lease{
+		Claim: granted, holder: holder, track: claimed,
+		nextIndex: granted.Segments.Start, progressedAt: d.now, dueAt: d.now + granted.Slack + granted.Cost,
+	}
+	if len(holder.leases) == 0 {
+		// A worker without claims sends heartbeats less often.
+		holder.silentTicks = 0
+	}
+	holder.leases = append(holder.leases, added)
+	added.setSponsor(sponsor)
+	for index := granted.Segments.Start; index < granted.Segments.End; index++ {
+		if !claimed.ready.Contains(index) {
+			pending := claimed.ensurePending(index)
+			pending.leases = append(pending.leases, added)
+		}
+	}
+	return added
+}
+
+func (d *Dispatcher) removeLease(held *lease) {
+	d.uncoverSegments(held, held.Segments.Start)
+	held.setSponsor(nil)
+	held.holder.leases = deleteLease(held.holder.leases, held)
+}
+
+func (d *Dispatcher) removeIfComplete(held *lease) {
+	if held.track.ready.NextMissing(held.Segments.Start) >= held.Segments.End {
+		d.removeLease(held)
+	}
+}
+
+// shortenLease requeues the unencoded segments of held from end on.
+func (d *Dispatcher) shortenLease(held *lease, end uint32) {
+	end = min(max(end, held.nextIndex), held.Segments.End)
+	d.uncoverSegments(held, end)
+	held.Segments.End = end
+	d.removeIfComplete(held)
+}
+
+// truncateLease tells the holder to stop at end, and requeues the rest.
+func (d *Dispatcher) truncateLease(held *lease, end uint32) {
+	if end < held.Segments.End {
+		assignment := d.editAssignment(held.holder)
+		assignment.Truncations = append(assignment.Truncations, claim.Truncation{ID: held.ID, End: end})
+		d.shortenLease(held, end)
+	}
+}
+
+// revokeLease tells the holder to stop at end, and requeues every missing segment of held.
+func (d *Dispatcher) revokeLease(held *lease, end uint32) {
+	d.truncateLease(held, end)
+	d.removeLease(held)
+}
+
+func (d *Dispatcher) applyOutcome(sender *worker, outcome claim.Outcome) {
+	offset := slices.IndexFunc(sender.leases, func(held *lease) bool { return held.ID == outcome.ID })
+	d.statistics.recordEncodeTime(outcome)
+	if outcome.IsCostSample {
+		d.costs.recordCost(d.titles[outcome.Key.Title], outcome.Key.Track, outcome.BusyTime)
+	}
+	if offset < 0 {
+		return
+	}
+	switch held, index := sender.leases[offset], outcome.Key.Index; outcome.Kind {
+	case claim.Encoded:
+		held.nextIndex, held.progressedAt = index+1, d.now
+		if held.nextIndex < held.Segments.End {
+			held.dueAt += outcome.BusyTime
+		}
+	case claim.Published:
+		d.markReady(held.track, index)
+	case claim.Released:
+		d.shortenLease(held, index)
+	case claim.Failed:
+		d.removeLease(held)
+		d.recordFailure(held, index, outcome.Err)
+	}
+}
+
+// expediteLease makes held meet the deadline that its segment at index has for the
+// viewer of urgent. It splits a run that would reach the segment too late.
+func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
+	entersAt := urgent.computeEntry(index)
+	if index < held.nextIndex {
+		held.dueAt = min(held.dueAt, entersAt)
+		return
+	}
+	cost := d.costs.estimateCost(held.track)
+	dueAt := entersAt - time.Duration(index-held.nextIndex)*cost
+	if index > held.nextIndex && dueAt < d.now {
+		d.truncateLease(held, index)
+		return
+	}
+	if held.sponsor == nil {
+		held.setSponsor(urgent.viewer)
+	}
+	if dueAt < held.dueAt-minPromotion && held.dueAt > d.now {
+		held.dueAt = dueAt
+		assignment := d.editAssignment(held.holder)
+		assignment.Promotions = append(assignment.Promotions, claim.Promotion{ID: held.ID, DueIn: dueAt - d.now})
+	}
+}
+
+// cancelAbandonedLeases finds a new sponsor for each claim that previous no longer needs, or cancels it.
+func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
+	for _, held := range slices.Backward(previous.leases) {
+		if held.isNeededBy(previous) {
+			continue
+		}
+		held.setSponsor(nil)
+		if held.nextIndex >= held.Segments.End {
+			continue
+		}
+		viewers := previous.title.viewers
+		switch offset := slices.IndexFunc(viewers, held.isNeededBy); {
+		case offset >= 0:
+			held.setSponsor(viewers[offset])
+		case previous.isDisconnected:
+			d.truncateLease(held, held.nextIndex+1)
+		default:
+			d.truncateLease(held, held.nextIndex)
+		}
+	}
+}
+
+// isNeededBy reports whether candidate demands the current segment. A background
+// window does not keep a foreground claim, which would run ahead of its rank.
+func (l *lease) isNeededBy(candidate *viewer) bool {
+	return !candidate.isDisconnected && candidate.findTier(l.nextIndex) <= max(l.Tier, demand.Soon) &&
+		slices.Contains(candidate.Tracks, l.Track)
+}

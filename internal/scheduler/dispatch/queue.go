@@ -1,0 +1,148 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// orderStep separates the keys of segments that enter a must window together, so
+// that they are claimed in playback order, audio before video.
+const orderStep = 10 * time.Microsecond
+
+// cursor points at the most urgent unclaimed segment in the must and soon windows
+// of one track of one viewer. The queues hold cursors instead of segments, so their
+// size follows the number of viewers. Demand merges lazily: the earliest cursor
+// claims a segment, and the others skip it when they reach the head of their queue.
+type cursor struct {
+	viewer *viewer
+	track  *track
+	index  uint32
+	// entersAt is the time at which the segment enters, or entered, the must window.
+	entersAt time.Duration
+	node     heapNode[*cursor]
+}
+
+func (c *cursor) isBlocking() bool {
+	return c.index == segment.IndexAt(c.viewer.Position) && c.viewer.findTier(c.index) == demand.Must
+}
+
+// updateCursor recomputes the cursor's segment, class and key.
+func (d *Dispatcher) updateCursor(current *cursor) {
+	d.delayStoppedPlayhead(current)
+	isFound := false
+	for _, window := range current.viewer.Windows {
+		if window.Tier == demand.Background || !current.track.title.isSchedulable() {
+			continue
+		}
+		index := d.findClaimable(current.track, window, current)
+		if index >= window.End {
+			continue
+		}
+		if entersAt := current.computeEntry(index); !isFound || entersAt < current.entersAt {
+			current.index, current.entersAt, isFound = index, entersAt, true
+		}
+	}
+	if !isFound {
+		current.node.remove()
+		return
+	}
+	key := current.entersAt - d.computeLeadTime(current)
+	class := d.classifyCursor(current)
+	if class == classStarting {
+		key -= computeAudienceCredit(current)
+	}
+	d.queues[class].set(&current.node, key)
+}
+
+// delayStoppedPlayhead accounts for the wait of a playhead whose own segment is missing.
+func (d *Dispatcher) delayStoppedPlayhead(current *cursor) {
+	if pending := current.track.pending[segment.IndexAt(current.viewer.Position)]; pending != nil {
+		encodeStart := d.now
+		if len(pending.leases) > 0 {
+			encodeStart = pending.leases[0].progressedAt
+		}
+		current.viewer.playsAt = max(current.viewer.playsAt, encodeStart+d.costs.estimateCost(current.track))
+	}
+}
+
+// computeEntry returns the time at which the missing segment at index enters the viewer's must window.
+func (c *cursor) computeEntry(index uint32) time.Duration {
+	if c.viewer.findTier(index) == demand.Must {
+		return max(c.track.pending[index].enteredAt, c.viewer.startedAt)
+	}
+	return c.viewer.playsAt + max(c.viewer.computeEntryDelay(index), 0)
+}
+
+// computeLeadTime returns the time by which the cursor's encode precedes its entry.
+// A viewer needs all tracks together, so each has the lead time of the most expensive.
+func (d *Dispatcher) computeLeadTime(current *cursor) time.Duration {
+	var leadTime time.Duration
+	for _, sibling := range current.viewer.cursors {
+		leadTime = max(leadTime, d.costs.estimateCost(sibling.track))
+	}
+	if current.track.id.Kind() != segment.KindVideo {
+		leadTime += orderStep / 2
+	}
+	return leadTime - orderStep*(time.Duration(current.index)-time.Duration(segment.IndexAt(current.viewer.Position)))
+}
+
+// findClaimable returns the first index in window that is not ready, claimed or
+// failed, or at least window.End. If urgent is not nil, the claims that it passes
+// are promoted or split to meet that cursor's deadlines.
+func (d *Dispatcher) findClaimable(current *track, window demand.Window, urgent *cursor) uint32 {
+	if window.Tier != demand.Must && current.resumesAt > d.now {
+		d.scheduleRescan(current.title, current.resumesAt)
+		return window.End
+	}
+	index := current.ready.NextMissing(window.Start)
+	for ; index < window.End; index = current.ready.NextMissing(index + 1) {
+		pending := current.pending[index]
+		if pending == nil {
+			break
+		}
+		if len(pending.leases) > 0 && urgent != nil {
+			d.expediteLease(pending.leases[0], urgent, index)
+		}
+		if len(pending.leases) > 0 {
+			continue
+		}
+		retryAt := pending.failure.getRetryTime(window.Tier)
+		if retryAt <= d.now {
+			break
+		}
+		d.scheduleRescan(current.title, retryAt)
+	}
+	return index
+}
+
+// findHead returns the most urgent cursor and its slack, or nil and claim.IdleSlack.
+func (d *Dispatcher) findHead() (*cursor, time.Duration) {
+	var head *cursor
+	headSlack := claim.IdleSlack
+	for class := range classCount {
+		if first := d.findClassHead(class); first != nil {
+			if slack := limitUrgency(class, first.node.key-d.now); slack < headSlack {
+				head, headSlack = first, slack
+			}
+		}
+	}
+	if headSlack > 0 && d.storeAdmission.IsBusy[demand.Soon] {
+		return nil, claim.IdleSlack
+	}
+	return head, headSlack
+}
+
+// findClassHead returns the first cursor of a queue, after updating those whose segment is no longer claimable.
+func (d *Dispatcher) findClassHead(class queueClass) *cursor {
+	for queue := &d.queues[class]; len(*queue) > 0; {
+		first := (*queue)[0].value
+		d.updateCursor(first)
+		if len(*queue) > 0 && (*queue)[0].value == first {
+			return first
+		}
+	}
+	return nil
+}

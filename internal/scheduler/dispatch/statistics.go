@@ -1,0 +1,106 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+)
+
+const (
+	// Recent figures cover bucketCount buckets of bucketDuration.
+	bucketCount    = 30
+	bucketDuration = time.Second
+	// maxWaitUnits bounds the mantissa of a recorded wait, which keeps it within 1% and the histogram small.
+	maxWaitUnits = 256
+)
+
+// Counters holds a shard's totals since its start.
+type Counters struct {
+	// EncodeTime is slot time by tier. WastedTime is the part spent on cancelled, failed and duplicate encodes.
+	EncodeTime [demand.TierCount]time.Duration
+	WastedTime time.Duration
+
+	ClaimCount        int64
+	HedgeCount        int64
+	ExpiredLeaseCount int64
+	FailureCount      int64
+	// ColdMustCount counts segments that became ready inside a must window, and LateMustCount those that took too long.
+	ColdMustCount int64
+	LateMustCount int64
+}
+
+type statistics struct {
+	Counters
+	buckets [bucketCount]bucket
+	// rotationCount selects the current bucket, which began at rotatedAt.
+	rotationCount int
+	rotatedAt     time.Duration
+}
+
+type bucket struct {
+	mustWork   time.Duration
+	waitCounts map[time.Duration]int64
+}
+
+func (s *statistics) getCurrentBucket() *bucket { return &s.buckets[s.rotationCount%bucketCount] }
+
+func (s *statistics) rotateBuckets(now time.Duration) {
+	for ; now-s.rotatedAt >= bucketDuration; s.rotatedAt += bucketDuration {
+		s.rotationCount++
+		*s.getCurrentBucket() = bucket{}
+	}
+}
+
+func (s *statistics) recordMustWork(cost time.Duration) { s.getCurrentBucket().mustWork += cost }
+
+func (s *statistics) recordMustWait(wait time.Duration) {
+	s.ColdMustCount++
+	if wait > demand.MustDeadline {
+		s.LateMustCount++
+	}
+	unit := time.Millisecond
+	for wait > maxWaitUnits*unit {
+		unit *= 2
+	}
+	current := s.getCurrentBucket()
+	if current.waitCounts == nil {
+		current.waitCounts = map[time.Duration]int64{}
+	}
+	current.waitCounts[wait.Round(unit)]++
+}
+
+func (s *statistics) recordEncodeTime(outcome claim.Outcome) {
+	s.EncodeTime[outcome.Tier] += outcome.BusyTime
+	if outcome.Kind != claim.Encoded {
+		s.WastedTime += outcome.BusyTime
+	}
+}
+
+// GetCounters returns the shard's totals.
+func (d *Dispatcher) GetCounters() Counters {
+	counters := d.statistics.Counters
+	counters.ClaimCount = int64(d.nextClaimID - d.config.FirstClaimID)
+	return counters
+}
+
+// ComputeMustLoad returns the shard's recent must work over the capacity of all workers.
+func (d *Dispatcher) ComputeMustLoad() float64 {
+	var work time.Duration
+	for _, recent := range d.statistics.buckets {
+		work += recent.mustWork
+	}
+	period := time.Duration(min(d.statistics.rotationCount, bucketCount-1))*bucketDuration + d.now - d.statistics.rotatedAt
+	return float64(work) / float64(max(period, bucketDuration)) / float64(max(d.slotCount, 1))
+}
+
+// CountMustWaits returns the number of recent cold must waits of each rounded duration.
+func (d *Dispatcher) CountMustWaits() map[time.Duration]int64 {
+	counts := map[time.Duration]int64{}
+	for _, recent := range d.statistics.buckets {
+		for wait, count := range recent.waitCounts {
+			counts[wait] += count
+		}
+	}
+	return counts
+}

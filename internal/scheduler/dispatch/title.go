@@ -1,0 +1,202 @@
+package dispatch
+
+import (
+	"container/list"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// titleRetention is the time for which a title without viewers keeps its
+// subscription, its learned costs and its failures.
+const titleRetention = 10 * time.Second
+
+// title is the state of one title version.
+type title struct {
+	segment.TitleRef
+	viewers []*viewer
+	tracks  []*track
+	// hasSnapshot is set once the store has said what is ready. Nothing is claimed before.
+	hasSnapshot bool
+	isRetired   bool
+	hasFailure  bool
+	// costFactors holds, by segment.TrackKind, the title's encode time relative to the average title.
+	costFactors [kindCount]movingAverage
+	// lastWorker received the latest claim, so it has the source and its index cached.
+	lastWorker *worker
+
+	// rotationElement is the title's entry in the background rotation, or nil.
+	rotationElement *list.Element
+	// backgroundOffset selects the viewer whose background window is served next.
+	backgroundOffset int
+
+	rescanNode, expiryNode heapNode[*title]
+}
+
+// track is the state of one track of a title.
+type track struct {
+	title *title
+	id    segment.Track
+	ready segment.IndexSet
+	// counted holds the segments that were ready at first or have been counted as must load.
+	counted segment.IndexSet
+	// pending holds the missing segments that are in a must window, claimed or failed.
+	pending map[uint32]*pendingSegment
+	// failureCount counts consecutive failures, which suspend work outside must windows until resumesAt.
+	failureCount int
+	resumesAt    time.Duration
+}
+
+type pendingSegment struct {
+	// viewerCount is the number of must windows that hold the segment, the first of them since enteredAt.
+	viewerCount int
+	enteredAt   time.Duration
+	leases      []*lease
+	isHedged    bool
+	failure     *failure
+}
+
+func (t *title) isSchedulable() bool { return t.hasSnapshot && !t.isRetired }
+
+func (t *title) ensureTrack(id segment.Track) *track {
+	found := t.findTrack(id)
+	if found == nil {
+		found = &track{title: t, id: id, pending: map[uint32]*pendingSegment{}}
+		t.tracks = append(t.tracks, found)
+	}
+	return found
+}
+
+func (t *title) findTrack(id segment.Track) *track {
+	for _, candidate := range t.tracks {
+		if candidate.id == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (t *track) ensurePending(index uint32) *pendingSegment {
+	pending := t.pending[index]
+	if pending == nil {
+		pending = &pendingSegment{}
+		t.pending[index] = pending
+	}
+	return pending
+}
+
+func (t *track) deleteIfUnused(index uint32, pending *pendingSegment) {
+	if pending.viewerCount == 0 && len(pending.leases) == 0 && pending.failure == nil {
+		delete(t.pending, index)
+	}
+}
+
+func (d *Dispatcher) ensureTitle(ref segment.TitleRef) *title {
+	found := d.titles[ref.TitleVersion]
+	if found == nil {
+		found = &title{TitleRef: ref}
+		found.rescanNode.value, found.expiryNode.value = found, found
+		d.titles[ref.TitleVersion] = found
+		d.expiries.set(&found.expiryNode, d.now+titleRetention)
+		d.effects.Subscribe(ref.TitleVersion)
+	}
+	return found
+}
+
+func (d *Dispatcher) expireTitles() {
+	for expired, isDue := d.expiries.popDue(d.now); isDue; expired, isDue = d.expiries.popDue(d.now) {
+		d.cancelTitleLeases(expired)
+		d.background.removeTitle(expired)
+		expired.rescanNode.remove()
+		delete(d.titles, expired.TitleVersion)
+		d.effects.Unsubscribe(expired.TitleVersion)
+	}
+}
+
+func (d *Dispatcher) cancelTitleLeases(cancelled *title) {
+	for _, current := range cancelled.tracks {
+		for _, index := range slices.Sorted(maps.Keys(current.pending)) {
+			for pending := current.pending[index]; pending != nil && len(pending.leases) > 0; {
+				d.revokeLease(pending.leases[0], 0)
+			}
+		}
+	}
+}
+
+// scheduleRescan recomputes the title's cursors at dueAt or earlier. Cursors only
+// advance by themselves, so every event that makes a segment claimable again needs it.
+func (d *Dispatcher) scheduleRescan(changed *title, dueAt time.Duration) {
+	if node := &changed.rescanNode; node.owner == nil || dueAt < node.key {
+		d.rescans.set(node, dueAt)
+	}
+}
+
+func (d *Dispatcher) rescanTitles() {
+	for changed, isDue := d.rescans.popDue(d.now); isDue; changed, isDue = d.rescans.popDue(d.now) {
+		for _, current := range changed.viewers {
+			d.enqueueViewer(current)
+		}
+	}
+}
+
+// ApplyStoreEvent records what the store reports about a subscribed title.
+func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event storeclient.Event) {
+	d.now = now
+	changed := d.titles[event.Title]
+	if changed == nil {
+		return
+	}
+	switch event.Kind {
+	case storeclient.EventSnapshot:
+		d.applySnapshot(changed, event.Ready)
+	case storeclient.EventReady:
+		key := event.Entry.Key
+		d.costs.recordSize(key.Track, event.Entry.Size)
+		d.markReady(changed.ensureTrack(key.Track), key.Index)
+	case storeclient.EventRetired:
+		changed.isRetired = true
+		d.cancelTitleLeases(changed)
+		for _, current := range changed.viewers {
+			d.sendKnownFailures(current)
+		}
+	}
+}
+
+func (d *Dispatcher) applySnapshot(changed *title, ready map[segment.Track]segment.IndexSet) {
+	for _, id := range slices.Sorted(maps.Keys(ready)) {
+		current := changed.ensureTrack(id)
+		for _, indexes := range ready[id] {
+			current.ready.AddRange(indexes)
+			current.counted.AddRange(indexes)
+		}
+		for _, index := range slices.Sorted(maps.Keys(current.pending)) {
+			if current.ready.Contains(index) {
+				d.markReady(current, index)
+			}
+		}
+	}
+	changed.hasSnapshot = true
+	d.scheduleRescan(changed, d.now)
+}
+
+func (d *Dispatcher) markReady(current *track, index uint32) {
+	current.ready.Add(index)
+	pending := current.pending[index]
+	if pending == nil {
+		return
+	}
+	delete(current.pending, index)
+	current.failureCount = 0
+	if pending.viewerCount > 0 && current.title.hasSnapshot {
+		d.statistics.recordMustWait(d.now - pending.enteredAt)
+	}
+	for _, held := range pending.leases {
+		if len(pending.leases) > 1 && held.nextIndex <= index {
+			d.truncateLease(held, index)
+		}
+		d.removeIfComplete(held)
+	}
+}

@@ -1,0 +1,187 @@
+package dispatch
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// distantPast precedes every time, and leaves room for arithmetic.
+	distantPast = time.Duration(math.MinInt64 / 4)
+	// expectedPause is the time after which a paused viewer is assumed to resume.
+	expectedPause = 10 * time.Second
+)
+
+// viewer is the state of one demand.
+type viewer struct {
+	demand.Demand
+	gateway GatewayID
+	// isDisconnected means that the viewer's gateway is being removed.
+	isDisconnected bool
+	title          *title
+	// titleOffset is the viewer's index in title.viewers.
+	titleOffset int
+	// cursors has one element for each of Tracks.
+	cursors []*cursor
+	// leases lists the claims that exist on behalf of this viewer.
+	leases []*lease
+
+	statedAt time.Duration
+	// startedAt is the time of the last play or seek. No wait of this viewer begins earlier.
+	startedAt time.Duration
+	// playsAt is the time at which the playhead is expected to leave Position.
+	playsAt time.Duration
+	// isAdmitted means that a claim was made for the segment at which the playhead is stopped.
+	isAdmitted bool
+	// quotaSpentUntil is the virtual clock of the viewer's rate limit. It is in the future while the limit is exceeded.
+	quotaSpentUntil time.Duration
+}
+
+func newViewer(gateway GatewayID) *viewer {
+	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast, quotaSpentUntil: distantPast}
+}
+
+// findTier returns the most urgent tier whose window holds index, or demand.TierCount.
+func (v *viewer) findTier(index uint32) demand.Tier {
+	tier := demand.Tier(demand.TierCount)
+	for _, window := range v.Windows {
+		if window.Contains(index) {
+			tier = min(tier, window.Tier)
+		}
+	}
+	return tier
+}
+
+// computePlayTime returns the time in which the viewer plays mediaTime.
+func (v *viewer) computePlayTime(mediaTime time.Duration) time.Duration {
+	if v.Rate > 0 {
+		return time.Duration(float64(mediaTime) / v.Rate)
+	}
+	return mediaTime
+}
+
+// computeEntryDelay returns the playback time from Position until index enters
+// the must window. It is negative for a segment that is already inside.
+func (v *viewer) computeEntryDelay(index uint32) time.Duration {
+	if index < segment.IndexAt(v.Position) {
+		return demand.SoonHorizon
+	}
+	return v.computePlayTime(max(segment.StartOf(index)-v.Position, 0)) - demand.MustHorizon
+}
+
+// iterateMustSegments yields each track and index in the must windows among windows.
+func (v *viewer) iterateMustSegments(windows []demand.Window) iter.Seq2[*track, uint32] {
+	return func(yield func(*track, uint32) bool) {
+		for _, window := range windows {
+			for index := window.Start; window.Tier == demand.Must && index < window.End; index++ {
+				for _, current := range v.cursors {
+					if !yield(current.track, index) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
+	statedAt := d.now - stated.Age
+	isSameStream := current.Title.TitleVersion == stated.Title.TitleVersion && slices.Equal(current.Tracks, stated.Tracks)
+	// A segment that is new in the must window entered it after the previous statement.
+	earliestEntry := current.statedAt
+	if current.title != nil && (!isSameStream || current.Rate != stated.Rate) {
+		earliestEntry = statedAt
+	}
+	if current.title != nil && !isSameStream {
+		d.detachViewer(current)
+	}
+	previousWindows := current.Windows
+	current.isAdmitted = current.isAdmitted && isSameStream && current.Position == stated.Position
+	current.Demand, current.statedAt, current.playsAt = stated, statedAt, statedAt
+	current.startedAt = max(current.startedAt, statedAt-stated.SinceSeek)
+	if stated.Rate == 0 {
+		current.playsAt += expectedPause
+	}
+	if current.title == nil {
+		d.attachViewer(current)
+	}
+	current.addMustReferences(max(earliestEntry, current.startedAt))
+	current.removeMustReferences(previousWindows)
+	d.cancelAbandonedLeases(current)
+	d.sendKnownFailures(current)
+	d.enqueueViewer(current)
+}
+
+func (d *Dispatcher) attachViewer(current *viewer) {
+	attached := d.ensureTitle(current.Title)
+	attached.expiryNode.remove()
+	current.title, current.titleOffset = attached, len(attached.viewers)
+	attached.viewers = append(attached.viewers, current)
+	for _, id := range current.Tracks {
+		added := &cursor{viewer: current, track: attached.ensureTrack(id)}
+		added.node.value = added
+		current.cursors = append(current.cursors, added)
+	}
+}
+
+func (d *Dispatcher) detachViewer(current *viewer) {
+	current.removeMustReferences(current.Windows)
+	current.Windows = nil
+	d.cancelAbandonedLeases(current)
+	for _, removed := range current.cursors {
+		removed.node.remove()
+	}
+	detached, last := current.title, len(current.title.viewers)-1
+	moved := detached.viewers[last]
+	detached.viewers[current.titleOffset], moved.titleOffset = moved, current.titleOffset
+	detached.viewers = slices.Delete(detached.viewers, last, last+1)
+	if last == 0 {
+		d.background.removeTitle(detached)
+		d.expiries.set(&detached.expiryNode, d.now+titleRetention)
+	}
+	current.title, current.cursors = nil, nil
+}
+
+func (v *viewer) addMustReferences(earliestEntry time.Duration) {
+	for current, index := range v.iterateMustSegments(v.Windows) {
+		if current.ready.Contains(index) {
+			continue
+		}
+		pending := current.ensurePending(index)
+		if pending.viewerCount == 0 {
+			pending.enteredAt = max(earliestEntry, v.statedAt+min(v.computeEntryDelay(index), 0))
+		}
+		pending.viewerCount++
+	}
+}
+
+func (v *viewer) removeMustReferences(windows []demand.Window) {
+	for current, index := range v.iterateMustSegments(windows) {
+		if pending := current.pending[index]; pending != nil {
+			pending.viewerCount--
+			current.deleteIfUnused(index, pending)
+		}
+	}
+}
+
+// enqueueViewer queues the viewer's next segment of each track, and its background work.
+func (d *Dispatcher) enqueueViewer(current *viewer) {
+	if !current.title.isSchedulable() {
+		return
+	}
+	for demanded, index := range current.iterateMustSegments(current.Windows) {
+		if !demanded.counted.Contains(index) {
+			demanded.counted.Add(index)
+			d.statistics.recordMustWork(d.costs.estimateCost(demanded))
+		}
+	}
+	for _, queued := range current.cursors {
+		d.updateCursor(queued)
+	}
+	d.background.addViewer(current)
+}

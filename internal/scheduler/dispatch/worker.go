@@ -1,0 +1,120 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+)
+
+// worker is the state of one worker connection.
+type worker struct {
+	claim.Registration
+	id     WorkerID
+	leases []*lease
+	// slots is the worker's last reported state, with unreportedPushes applied. It is empty while the worker is silent.
+	slots claim.Slots
+	// unreportedPushes holds the slack of each pushed claim that no report reflects yet.
+	unreportedPushes []time.Duration
+	silentTicks      int
+
+	assignment          claim.Assignment
+	hasUnsentAssignment bool
+	node                heapNode[*worker]
+}
+
+// ApplyReport handles a message from a worker. The first one on a connection must carry a registration.
+func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Report) {
+	d.now = now
+	sender := d.workers[id]
+	if sender == nil {
+		if report.Registration == nil {
+			return
+		}
+		sender = d.registerWorker(id, *report.Registration)
+	}
+	sender.silentTicks, sender.slots = 0, report.Slots
+	sender.unreportedPushes = slices.Delete(sender.unreportedPushes, 0, min(report.PushCount, len(sender.unreportedPushes)))
+	for _, slack := range sender.unreportedPushes {
+		sender.slots.Occupy(slack)
+	}
+	d.rankWorker(sender)
+	d.background.shardCount = max(report.BackgroundShardCount, 1)
+	for _, outcome := range report.Outcomes {
+		d.applyOutcome(sender, outcome)
+	}
+	if report.NeedsAnswer() {
+		if len(sender.assignment.Claims) > 0 {
+			d.sendAssignment(sender)
+		}
+		d.rescanTitles()
+		d.answerRequests(sender, report.RequestCount)
+		sender.assignment.IsAnswer = true
+		d.sendAssignment(sender)
+	}
+}
+
+func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration) *worker {
+	added := &worker{Registration: registration, id: id}
+	added.node.value, added.Claims = added, nil
+	d.workers[id] = added
+	for _, restated := range registration.Claims {
+		d.removeIfComplete(d.addLease(added, d.ensureTitle(restated.Title).ensureTrack(restated.Track), nil, restated))
+	}
+	return added
+}
+
+// RemoveWorker ends a worker's connection and requeues its claims. Each counts as
+// a failed attempt, so a source that crashes workers does not do so without end.
+func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
+	d.now = now
+	removed := d.workers[id]
+	if removed == nil {
+		return
+	}
+	for len(removed.leases) > 0 {
+		held := removed.leases[0]
+		d.removeLease(held)
+		if held.nextIndex < held.Segments.End {
+			d.recordFailure(held, held.nextIndex, problem.Errorf(problem.Busy, "worker %s disconnected", removed.Name))
+		}
+	}
+	removed.slots, removed.hasUnsentAssignment = nil, false
+	removed.node.remove()
+	delete(d.workers, id)
+}
+
+// rankWorker orders workers by the slack of their least urgent slot. Among those
+// with a free slot, the one with the most comes first, and then the one whose
+// state is the most recent, which another shard is the least likely to have filled.
+func (d *Dispatcher) rankWorker(ranked *worker) {
+	const maxRankedIdleSlots = 1024
+	score := ranked.slots.GetMaxSlack()
+	if score == claim.IdleSlack {
+		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + d.now
+	}
+	d.targets.set(&ranked.node, -score)
+}
+
+func (d *Dispatcher) recordPush(target *worker, slack time.Duration) {
+	target.unreportedPushes = append(target.unreportedPushes, slack)
+	target.slots.Occupy(slack)
+	d.rankWorker(target)
+}
+
+// editAssignment returns the message that the next Flush sends to receiver.
+func (d *Dispatcher) editAssignment(receiver *worker) *claim.Assignment {
+	if !receiver.hasUnsentAssignment {
+		receiver.hasUnsentAssignment = true
+		d.unflushed = append(d.unflushed, receiver)
+	}
+	return &receiver.assignment
+}
+
+func (d *Dispatcher) sendAssignment(receiver *worker) {
+	receiver.assignment.QueueSlack = d.computeQueueSlack()
+	receiver.assignment.HasBackground = d.background.rotation.Len() > 0
+	d.effects.SendAssignment(receiver.id, receiver.assignment)
+	receiver.assignment, receiver.hasUnsentAssignment = claim.Assignment{}, false
+}

@@ -1,0 +1,77 @@
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// minExclusiveThreads is the thread count from which other jobs yield their cores to a blocking encode.
+	minExclusiveThreads = 3
+	// minYieldSlack is the slack from which a job of another title yields its core.
+	// A loaded cluster has no such jobs, so it loses no throughput to idle cores.
+	minYieldSlack = 10 * time.Second
+)
+
+// applyJobStates starts, suspends and resumes jobs to match the slot assignment.
+func (m *Manager) applyJobStates() {
+	for _, held := range m.waiting {
+		m.setSuspended(held, true)
+	}
+	var exclusiveJobs []*job
+	for _, held := range m.running {
+		if held.isBlockingNow() {
+			m.setSuspended(held, false)
+			if held.threadCount >= minExclusiveThreads {
+				exclusiveJobs = append(exclusiveJobs, held)
+			}
+		}
+	}
+	for _, held := range m.running {
+		m.setSuspended(held, slices.ContainsFunc(exclusiveJobs, held.yieldsCoreTo))
+	}
+}
+
+func (j *job) isBlockingNow() bool { return j.IsBlocking && j.nextIndex == j.Segments.Start }
+
+func (j *job) isMustVideo() bool { return j.Tier == demand.Must && j.Track.Kind() == segment.KindVideo }
+
+func (j *job) yieldsCoreTo(exclusive *job) bool {
+	return !j.isBlockingNow() && (j.Slack >= minYieldSlack || j.Title == exclusive.Title && !j.isStarted())
+}
+
+// setSuspended starts a job when it first stops being suspended.
+func (m *Manager) setSuspended(held *job, isSuspended bool) {
+	switch {
+	case !held.isStarted() && !isSuspended:
+		held.threadCount, held.startedEnd = m.computeThreadCount(held), held.Segments.End
+		m.effects.StartJob(held.Claim, held.threadCount)
+	case held.isStarted() && held.isSuspended != isSuspended:
+		m.effects.SetJobSuspended(held.ID, isSuspended)
+	}
+	held.isSuspended = isSuspended
+}
+
+// computeThreadCount gives a blocking video segment every core that other must
+// work does not use. The other must segments divide the cores among them.
+func (m *Manager) computeThreadCount(started *job) int {
+	if m.config.CoreCount < 2 || !started.isMustVideo() {
+		return 1
+	}
+	mustCount, startedCount := 0, 0
+	for _, held := range m.running {
+		if held.isMustVideo() {
+			mustCount++
+			if held.isStarted() {
+				startedCount++
+			}
+		}
+	}
+	if started.IsBlocking {
+		return max(m.config.CoreCount-startedCount, 1)
+	}
+	return max(m.config.CoreCount/mustCount, 1)
+}

@@ -1,0 +1,136 @@
+package slots
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// shortCost separates two regimes. Behind a shorter encode the next claim is
+// prefetched, because a round trip would idle the slot for a significant share of
+// the time. A longer encode binds its successor late and is announced to all shards.
+const shortCost = 150 * time.Millisecond
+
+// job is a claim that the worker holds. Its Slack is kept current.
+type job struct {
+	claim.Claim
+	link        *link
+	receivedAt  time.Duration
+	isRequested bool
+	// nextIndex is the segment being encoded, and busyTime the slot time spent on it.
+	nextIndex uint32
+	busyTime  time.Duration
+	// threadCount is zero until the job starts.
+	threadCount int
+	// startedEnd is Segments.End as it was passed to Effects.StartJob.
+	startedEnd  uint32
+	isSuspended bool
+}
+
+func (j *job) isStarted() bool { return j.threadCount > 0 }
+
+func (j *job) isShort() bool { return j.Cost <= shortCost && j.busyTime <= shortCost }
+
+// getRemainingCost estimates the time left for the current segment. Past the
+// estimated cost, it grows with the overrun.
+func (j *job) getRemainingCost() time.Duration { return max(j.Cost-j.busyTime, j.busyTime/8) }
+
+func (j *job) getKey(index uint32) segment.Key { return j.Title.Key(j.Track, index) }
+
+func (j *job) buildOutcome(kind claim.OutcomeKind) claim.Outcome {
+	return claim.Outcome{ID: j.ID, Kind: kind, Key: j.getKey(j.nextIndex), Tier: j.Tier, BusyTime: j.busyTime}
+}
+
+func compareSlack(left, right *job) int { return cmp.Compare(left.Slack, right.Slack) }
+
+func deleteJob(jobs []*job, deleted *job) []*job {
+	return slices.DeleteFunc(jobs, func(held *job) bool { return held == deleted })
+}
+
+func (m *Manager) listJobs() []*job { return slices.Concat(m.running, m.waiting) }
+
+func (m *Manager) findJob(id claim.ID) *job {
+	for _, jobs := range [...][]*job{m.running, m.waiting} {
+		for _, held := range jobs {
+			if held.ID == id {
+				return held
+			}
+		}
+	}
+	return nil
+}
+
+// assignSlots moves waiting jobs, least slack first, into free slots and into the slots of jobs that they preempt.
+func (m *Manager) assignSlots() {
+	for len(m.waiting) > 0 {
+		next := slices.MinFunc(m.waiting, compareSlack)
+		if len(m.running) == m.config.SlotCount {
+			victim := slices.MaxFunc(m.running, compareSlack)
+			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.Slack) {
+				return
+			}
+			m.running, m.waiting = deleteJob(m.running, victim), append(m.waiting, victim)
+		}
+		m.running, m.waiting = append(m.running, next), deleteJob(m.waiting, next)
+		m.announceSlotChange(next)
+	}
+}
+
+// releaseWaitingJobs returns to their shards the jobs that another worker would
+// finish sooner, and bounds the rest, because a suspended encoder keeps its memory.
+func (m *Manager) releaseWaitingJobs() {
+	slotWait := claim.IdleSlack
+	for _, held := range m.running {
+		slotWait = min(slotWait, held.getRemainingCost()+time.Duration(held.Segments.End-held.nextIndex-1)*held.Cost)
+	}
+	for _, held := range slices.Backward(m.waiting) {
+		if !m.isTakingClaims() || !m.canWait(held, slotWait) {
+			m.releaseJob(held)
+		}
+	}
+	for len(m.waiting) > m.config.SlotCount+1 {
+		m.releaseJob(slices.MaxFunc(m.waiting, compareSlack))
+	}
+}
+
+// canWait reports whether held should stay although no slot is free for slotWait.
+func (m *Manager) canWait(held *job, slotWait time.Duration) bool {
+	if held.isStarted() {
+		return held.Slack >= 0 || slotWait <= held.busyTime || held.Slack-slotWait >= -held.Cost
+	}
+	return slotWait <= shortCost && m.now-held.receivedAt <= 2*shortCost && (held.isRequested || held.Slack >= slotWait)
+}
+
+func (m *Manager) truncateJob(held *job, end uint32) {
+	if end <= held.nextIndex {
+		m.releaseJob(held)
+	} else {
+		held.Segments.End = min(held.Segments.End, end)
+	}
+}
+
+func (m *Manager) releaseJob(held *job) {
+	held.link.addOutcome(held.buildOutcome(claim.Released))
+	m.removeJob(held)
+}
+
+func (m *Manager) failJob(held *job, err error) {
+	outcome := held.buildOutcome(claim.Failed)
+	outcome.Err = err
+	held.link.addOutcome(outcome)
+	m.removeJob(held)
+}
+
+func (m *Manager) removeJob(held *job) {
+	if held.nextIndex < held.startedEnd {
+		m.effects.CancelJob(held.ID)
+	}
+	held.Segments.End = held.nextIndex
+	if !held.isShort() && len(m.waiting) == 0 {
+		m.pollShards()
+	}
+	m.running, m.waiting = deleteJob(m.running, held), deleteJob(m.waiting, held)
+}

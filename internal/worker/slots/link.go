@@ -1,0 +1,201 @@
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/scheduler/claim"
+)
+
+const (
+	// leaseHeartbeatTicks is the heartbeat period towards a shard whose claims the
+	// worker holds, and idleHeartbeatTicks the period towards the others.
+	leaseHeartbeatTicks = 2
+	idleHeartbeatTicks  = 10
+	// answerTimeoutTicks is the time for which a silent shard can keep a slot idle.
+	answerTimeoutTicks = 2
+	// maxUnansweredReports stops heartbeats from accumulating behind a paused shard.
+	maxUnansweredReports = 32
+)
+
+// link is the worker's state for one shard.
+type link struct {
+	shard       int
+	isConnected bool
+	hasAnswered bool
+
+	// queueStartAt is the time at which the shard's most urgent work runs out of slack.
+	queueStartAt  time.Duration
+	hasWork       bool
+	hasBackground bool
+
+	// report accumulates the next report. It is sent once it needs an answer or isReportDue is set.
+	report      claim.Report
+	isReportDue bool
+	// reportedSlots is the state of the slots as the shard knows it.
+	reportedSlots claim.Slots
+	// unanswered holds the RequestCount of each report that awaits its answer.
+	unanswered []int
+	// isPolled defers requests to all shards until this one has answered.
+	isPolled bool
+
+	ticksSinceReport int
+	silentTicks      int
+}
+
+func (l *link) isResponsive() bool { return l.isConnected && l.silentTicks < answerTimeoutTicks }
+
+// addOutcome queues outcome. Only an outcome that returns work to the shard is sent at once.
+func (l *link) addOutcome(outcome claim.Outcome) {
+	if l.isConnected {
+		l.report.Outcomes = append(l.report.Outcomes, outcome)
+		l.isReportDue = l.isReportDue || outcome.Kind == claim.Released || outcome.Kind == claim.Failed
+	}
+}
+
+func (l *link) recordAssignment(now time.Duration, assignment claim.Assignment) {
+	l.hasAnswered, l.isPolled, l.silentTicks = true, false, 0
+	l.queueStartAt, l.hasWork = now+assignment.QueueSlack, assignment.QueueSlack != claim.IdleSlack
+	l.hasBackground = assignment.HasBackground
+	if assignment.IsAnswer {
+		l.unanswered = slices.Delete(l.unanswered, 0, min(len(l.unanswered), 1))
+		return
+	}
+	l.report.PushCount += len(assignment.Claims)
+	for _, pushed := range assignment.Claims {
+		l.reportedSlots.Occupy(pushed.Slack)
+	}
+}
+
+func (l *link) tick(hasClaims bool) {
+	l.ticksSinceReport++
+	if len(l.unanswered) > 0 {
+		l.silentTicks++
+	}
+	period := idleHeartbeatTicks
+	if hasClaims || len(l.report.Outcomes) > 0 {
+		period = leaseHeartbeatTicks
+	}
+	l.report.IsHeartbeat = l.ticksSinceReport >= period && len(l.unanswered) < maxUnansweredReports
+}
+
+// announceSlotChange tells every shard about the slot of held, unless the report would be stale on arrival.
+func (m *Manager) announceSlotChange(held *job) {
+	if held.isShort() {
+		return
+	}
+	for _, shardLink := range m.links {
+		shardLink.isReportDue = shardLink.isReportDue || shardLink.isResponsive()
+	}
+}
+
+// pollShards asks every shard for its queue slack, so that a free slot goes to the most urgent one.
+func (m *Manager) pollShards() {
+	if len(m.links) == 1 {
+		return
+	}
+	for _, shardLink := range m.links {
+		if shardLink.isResponsive() && shardLink.isPolled {
+			return
+		}
+	}
+	for _, shardLink := range m.links {
+		if shardLink.isResponsive() {
+			shardLink.isPolled, shardLink.report.IsHeartbeat = true, true
+		}
+	}
+}
+
+// requestClaims asks the most urgent shard for a claim for each slot that is free or about to be.
+func (m *Manager) requestClaims() {
+	count := m.config.SlotCount - len(m.waiting)
+	for _, held := range m.running {
+		if !held.isShort() || held.nextIndex+1 < held.Segments.End {
+			count--
+		}
+	}
+	var mostUrgent *link
+	for _, shardLink := range m.links {
+		if !shardLink.isResponsive() {
+			continue
+		}
+		if shardLink.isPolled {
+			return
+		}
+		count -= shardLink.countRequests()
+		if shardLink.hasWork && (mostUrgent == nil || shardLink.queueStartAt < mostUrgent.queueStartAt) {
+			mostUrgent = shardLink
+		}
+	}
+	if count > 0 && mostUrgent != nil && m.isTakingClaims() {
+		mostUrgent.report.RequestCount += count
+	}
+}
+
+func (l *link) countRequests() int {
+	count := l.report.RequestCount
+	for _, requestCount := range l.unanswered {
+		count += requestCount
+	}
+	return count
+}
+
+// computeSlots returns the slack in each slot. A free slot for which a claim is
+// requested has the slack expected of that claim. The result is valid until the next call.
+func (m *Manager) computeSlots() claim.Slots {
+	if !m.isTakingClaims() {
+		return nil
+	}
+	slots, freeSlack := m.slotBuffer[:0], claim.IdleSlack
+	for _, held := range m.running {
+		slots = append(slots, held.Slack)
+	}
+	for _, shardLink := range m.links {
+		if !shardLink.isResponsive() {
+			continue
+		}
+		if shardLink.isPolled {
+			freeSlack = claim.ReservedSlack
+		}
+		for range shardLink.countRequests() {
+			slots = append(slots, shardLink.queueStartAt-m.now)
+		}
+	}
+	for len(slots) < m.config.SlotCount {
+		slots = append(slots, freeSlack)
+	}
+	m.slotBuffer = slots
+	return slots[:m.config.SlotCount]
+}
+
+// sendReports sends the reports that are due. A shard that underestimates the
+// worker is corrected at once. One that overestimates it learns from a released claim.
+func (m *Manager) sendReports() {
+	slots := m.computeSlots()
+	idleCount, preemptibleCount := slots.CountAtLeast(claim.IdleSlack), slots.CountAtLeast(0)
+	for _, shardLink := range m.links {
+		known, report := shardLink.reportedSlots, &shardLink.report
+		isUnderestimated := shardLink.isResponsive() &&
+			(idleCount > known.CountAtLeast(claim.IdleSlack) || preemptibleCount > known.CountAtLeast(0))
+		if isDue := shardLink.isReportDue || report.NeedsAnswer() || isUnderestimated; !isDue || !shardLink.isConnected {
+			continue
+		}
+		if report.NeedsAnswer() {
+			shardLink.unanswered = append(shardLink.unanswered, report.RequestCount)
+		}
+		report.Slots, report.BackgroundShardCount = slices.Clone(slots), m.countBackgroundShards()
+		m.effects.SendReport(shardLink.shard, *report)
+		shardLink.reportedSlots = append(shardLink.reportedSlots[:0], slots...)
+		shardLink.report, shardLink.isReportDue, shardLink.ticksSinceReport = claim.Report{}, false, 0
+	}
+}
+
+func (m *Manager) countBackgroundShards() int {
+	count := 0
+	for _, shardLink := range m.links {
+		if shardLink.isResponsive() && shardLink.hasBackground {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,267 @@
+// Package slots decides what runs in each slot of a worker. It merges the claims
+// of all scheduler shards by slack, which makes the shards behave as one queue.
+//
+// Manager is a deterministic state machine with no I/O, goroutines or clock. Each
+// now parameter is the time since an arbitrary origin, and never decreases.
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+)
+
+const (
+	// encodeTimeout bounds the slot time of one segment or probe.
+	encodeTimeout = 5 * time.Minute
+	// maxPublishTicks is the age of an unfinished publish at which the worker stops
+	// taking claims. It is longer than an election in the store.
+	maxPublishTicks = int(2500 * time.Millisecond / claim.TickInterval)
+)
+
+// Config describes a worker.
+type Config struct {
+	Name string
+	// SlotCount is the number of concurrent encodes, at least 1.
+	SlotCount int
+	// CoreCount bounds the threads of an urgent encode. Below 2, every encode has one thread.
+	CoreCount int
+	// ShardCount is the number of schedulers. Shards are numbered from 0.
+	ShardCount int
+	Settings   encoder.Settings
+}
+
+// Effects receives a Manager's decisions. Its methods must not call the Manager.
+type Effects interface {
+	// SendReport sends report, which the callee owns. Reports to one shard stay in order.
+	SendReport(shard int, report claim.Report)
+	// StartJob starts encoding the claim's segments in order.
+	StartJob(started claim.Claim, threadCount int)
+	// SetJobSuspended suspends or resumes a started job.
+	SetJobSuspended(id claim.ID, isSuspended bool)
+	// CancelJob stops a started job. Its encoded segments are still published.
+	CancelJob(id claim.ID)
+}
+
+// Manager is the core of a worker. It is not safe for concurrent use.
+type Manager struct {
+	config  Config
+	effects Effects
+	now     time.Duration
+	links   []*link
+	// running holds the jobs that have a slot, and waiting those that are queued or preempted.
+	running, waiting []*job
+	// publishes lists the unfinished publishes, oldest first.
+	publishes  []publish
+	tickCount  int
+	isDraining bool
+	// slotBuffer is reused by computeSlots.
+	slotBuffer claim.Slots
+}
+
+type publish struct {
+	job       *job
+	index     uint32
+	startTick int
+}
+
+// NewManager returns a manager that is connected to no shard.
+func NewManager(config Config, effects Effects) *Manager {
+	manager := &Manager{config: config, effects: effects}
+	for shard := range config.ShardCount {
+		manager.links = append(manager.links, &link{shard: shard})
+	}
+	return manager
+}
+
+// Connect starts a new connection to shard, and restates that shard's claims.
+func (m *Manager) Connect(now time.Duration, shard int) {
+	m.advanceTime(now)
+	connected := m.links[shard]
+	registration := &claim.Registration{Name: m.config.Name, SlotCount: m.config.SlotCount, Settings: m.config.Settings}
+	*connected = link{shard: shard, isConnected: true, report: claim.Report{Registration: registration, IsHeartbeat: true}}
+	jobs := m.listJobs()
+	for _, pending := range m.publishes {
+		if !slices.Contains(jobs, pending.job) {
+			jobs = append(jobs, pending.job)
+		}
+	}
+	for _, held := range jobs {
+		if held.link != connected {
+			continue
+		}
+		registration.Claims = append(registration.Claims, held.Claim)
+		if held.nextIndex > held.Segments.Start {
+			connected.addOutcome(claim.Outcome{ID: held.ID, Kind: claim.Encoded, Key: held.getKey(held.nextIndex - 1)})
+		}
+	}
+	m.reconcile()
+}
+
+// Disconnect ends the connection to shard. Its jobs end after their current
+// segment, because no shard can cancel them any more.
+func (m *Manager) Disconnect(now time.Duration, shard int) {
+	m.advanceTime(now)
+	*m.links[shard] = link{shard: shard}
+	for _, held := range m.listJobs() {
+		if held.link.shard == shard {
+			m.truncateJob(held, held.nextIndex+1)
+		}
+	}
+	m.reconcile()
+}
+
+// ApplyAssignment handles a message from shard.
+func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim.Assignment) {
+	m.advanceTime(now)
+	sender := m.links[shard]
+	sender.recordAssignment(now, assignment)
+	for _, received := range assignment.Claims {
+		m.waiting = append(m.waiting, &job{
+			Claim: received, link: sender, nextIndex: received.Segments.Start, receivedAt: now, isRequested: assignment.IsAnswer,
+		})
+	}
+	for _, promotion := range assignment.Promotions {
+		if held := m.findJob(promotion.ID); held != nil {
+			held.Slack = min(held.Slack, promotion.DueIn-held.getRemainingCost())
+			m.announceSlotChange(held)
+		}
+	}
+	for _, truncation := range assignment.Truncations {
+		if held := m.findJob(truncation.ID); held != nil {
+			m.truncateJob(held, truncation.End)
+		}
+	}
+	m.reconcile()
+}
+
+// HandleEncoded records that a job has encoded its current segment. The last
+// segment frees the slot. It reports whether the job continues with another segment.
+func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment bool) {
+	m.advanceTime(now)
+	held := m.findJob(id)
+	if held == nil {
+		return false
+	}
+	outcome := held.buildOutcome(claim.Encoded)
+	outcome.IsCostSample = held.threadCount == 1
+	held.link.addOutcome(outcome)
+	m.publishes = append(m.publishes, publish{job: held, index: held.nextIndex, startTick: m.tickCount})
+	held.nextIndex++
+	held.busyTime = 0
+	hasNextSegment = held.nextIndex < held.Segments.End
+	if !hasNextSegment {
+		m.removeJob(held)
+	}
+	m.reconcile()
+	return hasNextSegment
+}
+
+// HandlePublished records the end of a publish. It follows each HandleEncoded once.
+func (m *Manager) HandlePublished(now time.Duration, id claim.ID, index uint32, err error) {
+	offset := slices.IndexFunc(m.publishes, func(pending publish) bool { return pending.job.ID == id && pending.index == index })
+	if offset < 0 {
+		return
+	}
+	owner := m.publishes[offset].job
+	m.publishes = slices.Delete(m.publishes, offset, offset+1)
+	if err == nil {
+		owner.link.addOutcome(claim.Outcome{ID: id, Kind: claim.Published, Key: owner.getKey(index)})
+		return
+	}
+	m.advanceTime(now)
+	owner.link.addOutcome(claim.Outcome{ID: id, Kind: claim.Failed, Key: owner.getKey(index), Err: err})
+	if m.findJob(id) != nil {
+		m.releaseJob(owner)
+	}
+	m.reconcile()
+}
+
+// HandleFailed records that a job has ended with err.
+func (m *Manager) HandleFailed(now time.Duration, id claim.ID, err error) {
+	m.advanceTime(now)
+	if held := m.findJob(id); held != nil {
+		m.failJob(held, err)
+		m.reconcile()
+	}
+}
+
+// Tick must be called every claim.TickInterval.
+func (m *Manager) Tick(now time.Duration) {
+	m.advanceTime(now)
+	m.tickCount++
+	for _, shardLink := range m.links {
+		shardLink.tick(m.hasClaimsOf(shardLink))
+	}
+	for _, held := range slices.Backward(m.running) {
+		if held.busyTime > encodeTimeout {
+			m.failJob(held, problem.Errorf(problem.Internal, "encode of segment %d exceeded %s", held.nextIndex, encodeTimeout))
+		}
+	}
+	m.reconcile()
+}
+
+// Drain stops taking claims. Running jobs end after their current segment, and all others are released.
+func (m *Manager) Drain(now time.Duration) {
+	m.advanceTime(now)
+	m.isDraining = true
+	for _, held := range m.running {
+		if end := held.nextIndex + 1; end < held.Segments.End {
+			held.Segments.End = end
+			held.link.addOutcome(claim.Outcome{ID: held.ID, Kind: claim.Released, Key: held.getKey(end)})
+		}
+	}
+	m.reconcile()
+}
+
+// IsIdle reports whether the worker has no job and no unfinished publish.
+func (m *Manager) IsIdle() bool { return len(m.running)+len(m.waiting)+len(m.publishes) == 0 }
+
+// CountBusySlots returns the number of slots that hold a job.
+func (m *Manager) CountBusySlots() int { return len(m.running) }
+
+// IsRegistered reports whether a connected shard has answered the worker.
+func (m *Manager) IsRegistered() bool {
+	return slices.ContainsFunc(m.links, func(shardLink *link) bool { return shardLink.hasAnswered })
+}
+
+// advanceTime charges the time since the last event to each job's busy time or slack.
+func (m *Manager) advanceTime(now time.Duration) {
+	elapsed := now - m.now
+	m.now = now
+	for _, held := range m.running {
+		if held.isSuspended {
+			held.Slack -= elapsed
+		} else {
+			// A longer gap between ticks means that the process was paused.
+			held.busyTime += min(elapsed, 10*claim.TickInterval)
+		}
+	}
+	for _, held := range m.waiting {
+		held.Slack -= elapsed
+	}
+}
+
+// reconcile restores the invariants after an event and emits the resulting effects.
+func (m *Manager) reconcile() {
+	if m.isTakingClaims() {
+		m.assignSlots()
+	}
+	m.releaseWaitingJobs()
+	m.applyJobStates()
+	m.requestClaims()
+	m.sendReports()
+}
+
+func (m *Manager) isTakingClaims() bool {
+	return !m.isDraining && (len(m.publishes) == 0 || m.tickCount-m.publishes[0].startTick < maxPublishTicks)
+}
+
+func (m *Manager) hasClaimsOf(shardLink *link) bool {
+	isOwned := func(held *job) bool { return held.link == shardLink }
+	return slices.ContainsFunc(m.running, isOwned) || slices.ContainsFunc(m.waiting, isOwned) ||
+		slices.ContainsFunc(m.publishes, func(pending publish) bool { return isOwned(pending.job) })
+}
