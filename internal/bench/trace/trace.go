@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -74,6 +75,15 @@ func (s SegmentSet) AddRange(stream Stream, indexes segment.Range) {
 	s[stream] = set
 }
 
+// AddAll inserts every segment of other.
+func (s SegmentSet) AddAll(other SegmentSet) {
+	for stream, ranges := range other {
+		for _, indexes := range ranges {
+			s.AddRange(stream, indexes)
+		}
+	}
+}
+
 // Event is a validated Line.
 type Event struct {
 	At time.Duration
@@ -102,6 +112,16 @@ type Trace struct {
 
 // ScoreStart returns the end of the first 10% of the trace, which is not scored.
 func (t *Trace) ScoreStart() time.Duration { return t.Duration / 10 }
+
+// CheckSynthetic returns an error that names the first title that is not synthetic.
+func (t *Trace) CheckSynthetic() error {
+	for _, title := range t.Titles {
+		if !title.IsSynthetic {
+			return fmt.Errorf("title %.80q has no known encode cost, expected synthetic-0 to synthetic-%d", title.ID, fake.TitleCount-1)
+		}
+	}
+	return nil
+}
 
 // Write writes lines as JSON Lines.
 func Write(output io.Writer, lines []Line) error {

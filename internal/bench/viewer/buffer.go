@@ -22,15 +22,6 @@ type bufferEntry struct {
 	fetch *Fetch
 }
 
-// ComputeBufferLength returns the media time that the viewer can play without another segment.
-func (v *Viewer) ComputeBufferLength() time.Duration {
-	end := v.Position
-	for offset := 0; offset < len(v.buffer) && v.buffer[offset].isPlayable; offset++ {
-		end = segment.StartOf(v.buffer[offset].segment.Index + 1)
-	}
-	return min(end, v.Title.Duration) - v.Position
-}
-
 // alignBuffer makes the buffer start at the playhead, and moves the must window over it.
 func (v *Viewer) alignBuffer() {
 	if v.Position >= v.Title.Duration {

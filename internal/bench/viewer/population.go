@@ -74,8 +74,7 @@ type Config struct {
 	Mode     Mode
 	Service  Service
 	Recorder Recorder
-	// IsIncluded selects viewers by index. Nil selects all.
-	IsIncluded func(viewerIndex int) bool
+	Shard    trace.Shard
 }
 
 // Population is the set of viewers of one trace. Times are offsets from the start
@@ -95,6 +94,9 @@ type Population struct {
 func NewPopulation(config Config) *Population {
 	return &Population{config: config, events: config.Trace.Events, viewers: make([]*Viewer, len(config.Trace.ViewerIDs))}
 }
+
+// Now returns the time of the action in progress, or else that of the last AdvanceTo.
+func (p *Population) Now() time.Duration { return p.now }
 
 // NextTime returns the next time at which a viewer acts, or eventqueue.Never.
 func (p *Population) NextTime() time.Duration {
@@ -134,7 +136,7 @@ func (p *Population) Finish() {
 }
 
 func (p *Population) applyEvent(event *trace.Event) {
-	if p.config.IsIncluded != nil && !p.config.IsIncluded(event.ViewerIndex) {
+	if !p.config.Shard.Contains(event.ViewerIndex) {
 		return
 	}
 	if p.viewers[event.ViewerIndex] == nil {

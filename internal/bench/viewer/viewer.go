@@ -10,6 +10,9 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// DefaultTrack is the rendition of a viewer whose trace names none.
+const DefaultTrack = segment.Track720p
+
 // Viewer is one playhead. A Service reads the exported fields during its calls, and never writes them.
 type Viewer struct {
 	// Index is the offset of the viewer in Trace.ViewerIDs.
@@ -32,7 +35,7 @@ type Viewer struct {
 }
 
 func newViewer(population *Population, index int) *Viewer {
-	return &Viewer{Index: index, Track: segment.Track720p, Rate: 1, population: population, wakeAt: eventqueue.Never}
+	return &Viewer{Index: index, Track: DefaultTrack, Rate: 1, population: population, wakeAt: eventqueue.Never}
 }
 
 func (v *Viewer) applyEvent(event *trace.Event) {

@@ -17,10 +17,12 @@ const (
 
 	// Watch time is log-normal: mean 185 s, 99th percentile 24 minutes.
 	medianWatchSeconds, watchSigma = 90, 1.2
-	medianPauseSeconds, pauseSigma = 8, 0.8
-	pauseIntervalSeconds           = 150
+	// In the archive workload, viewers leave cold titles sooner than popular ones.
+	medianLongTailWatchSeconds     = 50
+	medianPauseSeconds, pauseSigma = 4, 0.7
+	pauseIntervalSeconds           = 120
 	// A switch changes the rate or the rendition for switchSeconds on average.
-	switchIntervalSeconds, switchSeconds = 300, 20
+	switchIntervalSeconds, switchSeconds = 300, 10
 
 	// skipShare is the share of seeks that are relative.
 	skipShare = 0.4
@@ -42,7 +44,9 @@ var (
 	renditionMix = []int{0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2}
 	rateMix      = []float64{0.75, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1.25, 1.5, 2}
 	switchRates  = []float64{0.5, 1.25, 1.5, 2}
-	skipMix      = []float64{-30, -10, -10, 10, 10, 10, 30, 30}
+	// seekRateMix scales how often a viewer seeks, by 1.0 on average.
+	seekRateMix = []float64{0.5, 0.5, 0.5, 1, 2.5}
+	skipMix     = []float64{-30, -10, -10, 10, 10, 10, 30, 30}
 )
 
 // slot generates the consecutive viewers of one member of the population.
@@ -53,14 +57,17 @@ type slot struct {
 	random  *rand.Rand
 	lines   []trace.Line
 
-	isPopular      bool
-	usualRendition int
-	usualRate      float64
+	isPopular                     bool
+	usualRendition                int
+	usualRate                     float64
+	seekInterval, medianWatchTime float64
 	// stormAt is infinite if the slot has no storm ahead.
 	stormAt, endAt float64
 
 	viewerID int64
 	now      float64
+	// timeToSeek carries the time until the next seek from one play to the next.
+	timeToSeek float64
 	playback
 }
 
@@ -78,12 +85,18 @@ func newSlot(config Config, profile profile, catalog catalog, index int) *slot {
 	duration := config.Duration.Seconds()
 	s := &slot{
 		config: config, profile: profile, catalog: catalog,
-		random:         rand.New(rand.NewPCG(config.Seed, uint64(index))),
-		usualRendition: renditionMix[int(computeQuantile(2)*float64(len(renditionMix)))],
-		usualRate:      rateMix[int(computeQuantile(3)*float64(len(rateMix)))],
-		isPopular:      computeQuantile(5) < profile.popularShare,
-		stormAt:        math.Inf(1), endAt: duration, viewerID: int64(index),
+		random:          rand.New(rand.NewPCG(config.Seed, uint64(index))),
+		usualRendition:  renditionMix[int(computeQuantile(2)*float64(len(renditionMix)))],
+		usualRate:       rateMix[int(computeQuantile(3)*float64(len(rateMix)))],
+		isPopular:       computeQuantile(5) < profile.popularShare,
+		seekInterval:    profile.seekIntervalSeconds / seekRateMix[int(computeQuantile(11)*float64(len(seekRateMix)))],
+		medianWatchTime: medianWatchSeconds,
+		stormAt:         math.Inf(1), endAt: duration, viewerID: int64(index),
 	}
+	if profile.popularShare > 0 && !s.isPopular {
+		s.medianWatchTime = medianLongTailWatchSeconds
+	}
+	s.timeToSeek = min(s.drawSeekInterval(), s.drawSeekInterval())
 	s.now = math.Mod(s.drawExponential(arrivalSeconds), duration/2)
 	if profile.hasSurge && index%2 == 1 {
 		s.now = duration * s.drawUniform(surgeArrivalStart, surgeArrivalEnd)
@@ -116,7 +129,7 @@ func (s *slot) generateLines() []trace.Line {
 
 // generatePlay emits the lines of one play and advances s.now to its end.
 func (s *slot) generatePlay() {
-	seekAt := s.now + s.drawExponential(s.profile.seekIntervalSeconds)
+	seekAt := s.now + s.timeToSeek
 	if s.now >= s.stormAt {
 		// These viewers came for one moment, and watch on from it without seeking.
 		s.stormAt, seekAt = math.Inf(1), math.Inf(1)
@@ -124,7 +137,7 @@ func (s *slot) generatePlay() {
 	} else {
 		s.startPlay(s.drawTitle(), s.drawStartPosition)
 	}
-	stopAt := min(s.now+s.drawLogNormal(medianWatchSeconds, watchSigma), s.stormAt, s.endAt)
+	stopAt := min(s.now+s.drawLogNormal(s.medianWatchTime, watchSigma), s.stormAt, s.endAt)
 	pauseAt := s.now + s.drawExponential(pauseIntervalSeconds)
 	switchAt := s.now + s.drawExponential(switchIntervalSeconds)
 	for {
@@ -132,12 +145,14 @@ func (s *slot) generatePlay() {
 		switch s.now {
 		case seekAt:
 			s.emitSeek()
-			seekAt += s.drawExponential(s.profile.seekIntervalSeconds)
+			s.timeToSeek = s.drawSeekInterval()
+			seekAt += s.timeToSeek
 		case pauseAt:
 			pauseAt += s.togglePause()
 		case switchAt:
 			switchAt += s.toggleSwitch()
 		default:
+			s.timeToSeek = min(s.timeToSeek, seekAt-s.now)
 			return
 		}
 	}
@@ -178,6 +193,11 @@ func (s *slot) drawStartPosition() float64 {
 	}
 	return s.drawUniform(0, s.maxPosition)
 }
+
+// drawSeekInterval is uniform. Many viewers together still seek as a Poisson process
+// over a few seconds, but the 30 s load varies less than with exponential intervals.
+// The lower of two draws is the remaining time of an interval in steady state.
+func (s *slot) drawSeekInterval() float64 { return s.drawUniform(0, 2*s.seekInterval) }
 
 func (s *slot) emitSeek() {
 	skip := skipMix[s.random.IntN(len(skipMix))]

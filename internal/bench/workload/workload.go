@@ -56,7 +56,7 @@ type profile struct {
 var profiles = []profile{
 	{name: "browse", seekIntervalSeconds: 25, zipfExponent: 0.8, openingShare: 0.5},
 	{name: "scatter", seekIntervalSeconds: 60, zipfExponent: 0.6},
-	{name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.974},
+	{name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.9764},
 	{name: "storm", seekIntervalSeconds: 60, zipfExponent: 0.6, hasStorm: true},
 	{name: "overload", seekIntervalSeconds: 60, zipfExponent: 0.8, openingShare: 0.5, hasSurge: true},
 }

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/bench/workload"
+	"github.com/dimora/playhead/internal/encoder"
+)
+
+const (
+	maxWorkerCount = 100_000
+	maxFakeCost    = time.Hour
+)
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+func addTraceFlag(command *cobra.Command) *string {
+	path := command.Flags().String("trace", "", "trace file in JSON Lines, or - for standard input")
+	requireFlags(command, "trace")
+	return path
+}
+
+func addReportFlag(command *cobra.Command) *string {
+	return command.Flags().String("report", standardStream, "file for the JSON report, or - for standard output")
+}
+
+func newLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+}
+
+// clusterFlags describes a cluster that is not running.
+type clusterFlags struct {
+	report.Cluster
+	isWarm bool
+}
+
+func addClusterFlags(command *cobra.Command) *clusterFlags {
+	cluster := &clusterFlags{Cluster: report.Cluster{Encoder: encoder.Settings{Name: encoder.NameFake}}}
+	flags := command.Flags()
+	flags.IntVar(&cluster.WorkerSlots, "workers", 100, "number of workers, with one slot each")
+	flags.DurationVar(&cluster.Encoder.FakeCost, "fake-cost", time.Second, "CPU time of one fake 720p segment")
+	flags.Float64Var(&cluster.Encoder.FakeSlowRatio, "fake-slow-ratio", 0, "share of titles that cost 2.5 times as much")
+	return cluster
+}
+
+func (c *clusterFlags) addWarmFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&c.isWarm, "warm", false, "start with the popular stretches of the archive workload ready")
+}
+
+func (c *clusterFlags) validate() error {
+	if c.WorkerSlots < 1 || c.WorkerSlots > maxWorkerCount {
+		return fmt.Errorf("--workers is %d, expected 1 to %d", c.WorkerSlots, maxWorkerCount)
+	}
+	if c.Encoder.FakeCost <= 0 || c.Encoder.FakeCost > maxFakeCost {
+		return fmt.Errorf("--fake-cost is %s, expected more than 0 and at most %s", c.Encoder.FakeCost, maxFakeCost)
+	}
+	return c.Encoder.Validate()
+}
+
+// readTrace validates the flags, reads a trace of synthetic titles and sets the segments that are ready at its start.
+func (c *clusterFlags) readTrace(command *cobra.Command, path string) (*trace.Trace, error) {
+	if err := c.validate(); err != nil {
+		return nil, err
+	}
+	replayed, err := readFile(command, path, trace.Read)
+	if err != nil {
+		return nil, err
+	}
+	if c.isWarm {
+		c.ReadyAtStart = workload.ListPopularSegments(replayed)
+	}
+	return replayed, replayed.CheckSynthetic()
+}
+
+// viewerFlags selects how viewers behave and which of them count.
+type viewerFlags struct {
+	viewer.Player
+	excludedTitleIDs []string
+}
+
+func addViewerFlags(command *cobra.Command) *viewerFlags {
+	viewers, flags := &viewerFlags{}, command.Flags()
+	flags.BoolVar(&viewers.IsStock, "stock", false, "act as stock players: no demand API, fetch in order up to 160 s ahead")
+	flags.BoolVar(&viewers.HasCMCD, "cmcd", false, "send CMCD with each segment request")
+	flags.StringSliceVar(&viewers.excludedTitleIDs, "exclude-titles", nil, "IDs of titles whose waits and playback are not counted")
+	return viewers
+}
+
+func (v *viewerFlags) isExcluded(title *trace.Title) bool {
+	return slices.Contains(v.excludedTitleIDs, title.ID)
+}
+
+// gatewayFlags locates a running cluster.
+type gatewayFlags struct {
+	baseURLs  []string
+	tokenPath string
+}
+
+func addGatewayFlags(command *cobra.Command) *gatewayFlags {
+	gateways := &gatewayFlags{}
+	command.Flags().StringSliceVar(&gateways.baseURLs, "gateway", nil, "gateway URLs, separated by commas")
+	command.Flags().StringVar(&gateways.tokenPath, "token-file", "", "file that holds an operator token")
+	requireFlags(command, "gateway")
+	return gateways
+}
+
+func (g *gatewayFlags) openGateways() (*load.Gateways, error) {
+	if g.tokenPath == "" {
+		return load.NewGateways(g.baseURLs, "")
+	}
+	token, err := os.ReadFile(g.tokenPath)
+	if err != nil {
+		return nil, fmt.Errorf("--token-file: %w", err)
+	}
+	return load.NewGateways(g.baseURLs, strings.Trim(string(token), "\ufeff \t\r\n"))
+}

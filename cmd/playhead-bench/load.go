@@ -1,0 +1,97 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
+)
+
+func newLoadCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "load",
+		Short: "Replay a trace against a running cluster, and verify every response",
+		Args:  cobra.NoArgs,
+	}
+	gateways, viewers := addGatewayFlags(command), addViewerFlags(command)
+	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
+	var config load.Config
+	flags := command.Flags()
+	flags.Var(&config.Shard, "shard", "play only this part of the viewers")
+	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
+	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath)); err != nil {
+			return err
+		}
+		if config.Gateways, err = gateways.openGateways(); err != nil {
+			return err
+		}
+		defer config.Gateways.Close()
+		if config.Trace, err = readFile(command, *tracePath, trace.Read); err != nil {
+			return err
+		}
+		if *startSeconds != 0 {
+			config.StartAt = time.Unix(*startSeconds, 0)
+		}
+		config.Player, config.IsExcluded, config.Logger = viewers.Player, viewers.isExcluded, newLogger(command)
+		measured, err := load.Run(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		if *measurementsPath != "" {
+			err = writeFile(command, *measurementsPath, measured.Write)
+		}
+		return errors.Join(err, writeReport(command, *reportPath, report.Build(config.Trace, measured)))
+	}
+	return command
+}
+
+func newMergeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "merge MEASUREMENTS...",
+		Short: "Combine the measurements of every shard of a load run into one report",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		replayed, err := readFile(command, *tracePath, trace.Read)
+		if err != nil {
+			return err
+		}
+		parts := make([]*report.Measurements, len(paths))
+		for index, path := range paths {
+			if parts[index], err = readFile(command, path, report.ReadMeasurements); err != nil {
+				return err
+			}
+		}
+		merged, err := report.Merge(replayed, parts)
+		if err != nil {
+			return err
+		}
+		return writeReport(command, *reportPath, report.Build(replayed, merged))
+	}
+	return command
+}
+
+func newWarmCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "warm",
+		Short: "Encode the popular stretches of the archive workload on a running cluster",
+		Args:  cobra.NoArgs,
+	}
+	flags := addGatewayFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		gateways, err := flags.openGateways()
+		if err != nil {
+			return err
+		}
+		defer gateways.Close()
+		return load.WarmPopularStretches(command.Context(), gateways, newLogger(command))
+	}
+	return command
+}

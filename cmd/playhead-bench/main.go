@@ -1,0 +1,22 @@
+// Command playhead-bench generates traces, replays them against a cluster or a simulation, and reports the waits.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(newRootCommand())) }
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "playhead-bench", Short: "Load tests and simulations of a playhead cluster"}
+	root.AddCommand(newTraceCommand())
+	root.AddCommand(newInspectCommand())
+	root.AddCommand(newWarmCommand())
+	root.AddCommand(newLoadCommand())
+	root.AddCommand(newMergeCommand())
+	return root
+}

@@ -1,0 +1,95 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	// heldRequestTimeout exceeds the 8 s for which a gateway holds a request.
+	heldRequestTimeout = 12 * time.Second
+	dialTimeout        = 2 * time.Second
+	maxIdleConnections = 1 << 14
+	// statusLeadTime is how long before a fixed start time the status is read.
+	statusLeadTime = 200 * time.Millisecond
+)
+
+// Gateways is the set of gateways of one cluster.
+type Gateways struct {
+	clients []*client.Client
+}
+
+// NewGateways validates baseURLs. token is empty for a cluster without access control.
+func NewGateways(baseURLs []string, token string) (*Gateways, error) {
+	if len(baseURLs) == 0 {
+		return nil, errors.New("--gateway lists no URL")
+	}
+	gateways := &Gateways{}
+	for _, baseURL := range baseURLs {
+		if parsed, err := url.Parse(baseURL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("--gateway is %q, expected a URL such as http://127.0.0.1:8080", baseURL)
+		}
+		transport := &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true,
+		}
+		gateways.clients = append(gateways.clients,
+			&client.Client{BaseURL: baseURL, Token: token, HTTPClient: &http.Client{Transport: transport}})
+	}
+	return gateways, nil
+}
+
+// Close closes the idle connections.
+func (g *Gateways) Close() {
+	for _, gateway := range g.clients {
+		gateway.HTTPClient.CloseIdleConnections()
+	}
+}
+
+// GetStatus returns the status from the first gateway that answers.
+func (g *Gateways) GetStatus(ctx context.Context) (status *client.Status, err error) {
+	err = g.callAny(ctx, 0, func(ctx context.Context, gateway *client.Client) (err error) {
+		status, err = gateway.GetStatus(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("get the cluster status: %w", err)
+	}
+	return status, nil
+}
+
+// callAny tries each gateway once, from the one that firstIndex selects, until call succeeds.
+func (g *Gateways) callAny(ctx context.Context, firstIndex int, call func(context.Context, *client.Client) error) (err error) {
+	for attempt := range g.clients {
+		attemptCtx, cancel := context.WithTimeout(ctx, heldRequestTimeout)
+		err = call(attemptCtx, g.getClient(firstIndex+attempt))
+		cancel()
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (g *Gateways) getClient(index int) *client.Client { return g.clients[index%len(g.clients)] }
+
+func isBusy(err error) bool {
+	response, isResponse := errors.AsType[*client.Problem](err)
+	return isResponse && response.Code == string(problem.Busy)
+}
+
+func convertSettings(settings client.EncoderSettings) encoder.Settings {
+	return encoder.Settings{
+		Name: settings.Name, FakeCost: trace.ConvertSeconds(settings.FakeCostSeconds), FakeSlowRatio: settings.FakeSlowRatio,
+	}
+}

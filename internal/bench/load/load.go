@@ -1,0 +1,187 @@
+// Package load replays a trace against real gateways on the wall clock, and verifies every response.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
+)
+
+const (
+	resultQueueLength = 1 << 14
+	runIDLength       = 8
+	// maxConcurrentCloses keeps the end of a trace, at which every session closes, from opening one connection each.
+	maxConcurrentCloses = 256
+	// closeTimeout bounds the time that those final requests can take in all.
+	closeTimeout = 5 * time.Second
+)
+
+// Config configures a replay.
+type Config struct {
+	Gateways *Gateways
+	Trace    *trace.Trace
+	Shard    trace.Shard
+	Player   viewer.Player
+	// StartAt is the wall-clock time of trace time 0. Zero starts as soon as the titles are resolved.
+	StartAt time.Time
+	// IsExcluded, if set, selects titles whose waits and playback are not counted.
+	IsExcluded func(*trace.Title) bool
+	// OnStart, if set, is called at trace time 0 and must not block.
+	OnStart func(start time.Time)
+	// Observer, if set, receives every request of the replay with its outcome. It is called concurrently.
+	Observer func(Exchange)
+	Logger   *slog.Logger
+}
+
+// Exchange is one request and its outcome.
+type Exchange struct {
+	// Method is GET for a segment, PUT for demand and DELETE for the close of a session.
+	Method     string
+	GatewayURL string
+	SessionID  string
+	Start, End time.Time
+	// Err is a *client.Problem, a verification error, a transport error, or
+	// context.Canceled for a request that the viewer abandoned.
+	Err error
+
+	// Demand is set for PUT, and DemandResult too if Err is nil.
+	Demand       *client.Demand
+	DemandResult *client.DemandResult
+
+	// Title and SegmentID are set for GET, and Segment too if the digest was right.
+	// Segment.Data is valid only until the observer returns.
+	Title     *client.Title
+	SegmentID trace.SegmentID
+	Segment   client.Segment
+}
+
+// replay is the viewer.Service of a real cluster. One goroutine owns the
+// population and the recorder. Each request runs in a goroutine of its own and
+// sends its result back as a function.
+type replay struct {
+	Config
+	ctx        context.Context
+	runID      string
+	start      time.Time
+	titles     []*client.Title
+	recorder   *report.Recorder
+	population *viewer.Population
+	// sessions is indexed by viewer index.
+	sessions []*session
+
+	requests       sync.WaitGroup
+	results        chan func()
+	closeSemaphore chan struct{}
+}
+
+// Run replays config.Trace to its end. Failed requests are retried and measured:
+// Run fails only if the replay cannot start or ctx ends. It sets the duration of
+// the trace's titles.
+func Run(ctx context.Context, config Config) (*report.Measurements, error) {
+	requestCtx, cancelRequests := context.WithCancel(ctx)
+	defer cancelRequests()
+	r := &replay{
+		Config: config, ctx: requestCtx, runID: rand.Text()[:runIDLength],
+		recorder: report.NewRecorder(config.Trace, config.Shard, config.IsExcluded),
+		sessions: make([]*session, len(config.Trace.ViewerIDs)),
+		results:  make(chan func(), resultQueueLength), closeSemaphore: make(chan struct{}, maxConcurrentCloses),
+	}
+	r.population = viewer.NewPopulation(viewer.Config{
+		Trace: config.Trace, Shard: config.Shard, Mode: config.Player.GetMode(), Service: r, Recorder: r.recorder,
+	})
+	if err := r.resolveTitles(ctx); err != nil {
+		return nil, err
+	}
+	initialEncodeTime, err := r.waitForStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.playTrace()
+	defer time.AfterFunc(closeTimeout, cancelRequests).Stop()
+	go func() {
+		r.requests.Wait()
+		close(r.results)
+	}()
+	if status, err := config.Gateways.GetStatus(ctx); err == nil {
+		r.recorder.Cluster.EncodeTime = trace.ConvertSeconds(status.EncodeTime.Total) - initialEncodeTime
+	} else if ctx.Err() == nil {
+		config.Logger.Warn("played_encode_ratio is unknown", "error", err)
+	}
+	for applyResult := range r.results {
+		applyResult()
+	}
+	return r.recorder.Measurements, ctx.Err()
+}
+
+// waitForStart describes the cluster at trace time 0, and returns its cumulative encode time.
+func (r *replay) waitForStart(ctx context.Context) (time.Duration, error) {
+	if delay := time.Until(r.StartAt); !r.StartAt.IsZero() {
+		if delay < 0 {
+			return 0, fmt.Errorf("--start-at passed %s before the titles were resolved", -delay.Round(time.Millisecond))
+		}
+		sleepFor(ctx, delay-statusLeadTime)
+	}
+	status, err := r.Gateways.GetStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	r.recorder.Cluster.WorkerSlots, r.recorder.Cluster.Encoder = status.WorkerSlots, convertSettings(status.Encoder)
+	// Deriving the start from time.Now keeps its monotonic clock reading.
+	if r.start = time.Now(); !r.StartAt.IsZero() {
+		r.start = r.start.Add(r.StartAt.Sub(r.start))
+	}
+	sleepFor(ctx, time.Until(r.start))
+	r.Logger.Info("replay started", "duration", r.Trace.Duration, "shard", r.Shard, "worker_slots", status.WorkerSlots)
+	if r.OnStart != nil {
+		r.OnStart(r.start)
+	}
+	return trace.ConvertSeconds(status.EncodeTime.Total), ctx.Err()
+}
+
+// playTrace returns at the end of the trace, or when r.ctx is done.
+func (r *replay) playTrace() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		applyResult := func() {}
+		select {
+		case applyResult = <-r.results:
+		case <-timer.C:
+		case <-r.ctx.Done():
+			return
+		}
+		now := min(time.Since(r.start), r.Trace.Duration)
+		r.population.AdvanceTo(now)
+		applyResult()
+		if now == r.Trace.Duration {
+			r.population.Finish()
+			return
+		}
+		timer.Reset(min(r.population.NextTime(), r.Trace.Duration) - time.Since(r.start))
+	}
+}
+
+// startRequest runs send in a new goroutine, and records how long after its due time that began.
+func (r *replay) startRequest(send func()) {
+	dueAt := r.population.Now()
+	r.requests.Go(func() {
+		lag := time.Since(r.start) - dueAt
+		send()
+		r.results <- func() { r.recorder.GeneratorLag.Add(lag) }
+	})
+}
+
+func sleepFor(ctx context.Context, delay time.Duration) {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,61 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/dimora/playhead/internal/bench/viewer"
+)
+
+// session is one viewer's session. All its requests go to one gateway until that gateway fails.
+type session struct {
+	id     string
+	number int
+	// The goroutine that owns the population owns sequence and fetchCancels.
+	sequence     uint64
+	fetchCancels map[*viewer.Fetch]context.CancelFunc
+
+	mutex sync.Mutex
+	route *route
+}
+
+// route is a session's choice of gateway.
+type route struct {
+	gatewayIndex int
+	// ctx is cancelled at a failover, which ends the requests that a silent gateway still holds.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newRoute(gatewayIndex int) *route {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &route{gatewayIndex: gatewayIndex, ctx: ctx, cancel: cancel}
+}
+
+func (r *replay) getSession(owner *viewer.Viewer) *session {
+	if current := r.sessions[owner.Index]; current == nil || current.number != owner.SessionNumber {
+		r.sessions[owner.Index] = &session{
+			id:     fmt.Sprintf("%s-%d-%d", r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
+			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
+			route: newRoute(owner.Index/max(r.Shard.Count, 1) + r.Shard.Index),
+		}
+	}
+	return r.sessions[owner.Index]
+}
+
+func (s *session) getRoute() *route {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.route
+}
+
+// failOver moves the session to the next gateway, unless another request has already left failed.
+func (s *session) failOver(failed *route) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.route == failed {
+		s.route = newRoute(failed.gatewayIndex + 1)
+		failed.cancel()
+	}
+}

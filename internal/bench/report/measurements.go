@@ -1,0 +1,159 @@
+package report
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"maps"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/encoder"
+)
+
+const (
+	// measurementsFormat is the version of the file that Measurements.Write produces.
+	measurementsFormat   = 1
+	maxViolationMessages = 20
+)
+
+// Cluster describes the system under test.
+type Cluster struct {
+	WorkerSlots int
+	Encoder     encoder.Settings
+	// EncodeTime is the slot time spent during the run, cancelled and duplicate work included.
+	EncodeTime   time.Duration
+	ReadyAtStart trace.SegmentSet
+}
+
+// Measurements is the raw result of a replay. Those of all shards merge without loss.
+type Measurements struct {
+	Format           int
+	TraceFingerprint uint64
+	Shard            trace.Shard
+	Cluster          Cluster
+
+	Scored Counters
+	// Intervals covers the whole trace, the unscored part included.
+	Intervals         []Counters
+	StallTimeByViewer map[int]time.Duration
+	Played            trace.SegmentSet
+
+	// Versions holds a prefix of the first digest that was received for each segment.
+	Versions       map[trace.SegmentID]uint32
+	ViolationCount int64
+	// Violations describes the first violations.
+	Violations []string
+	// ErrorCounts counts failed requests by cause.
+	ErrorCounts map[string]int64
+	// BusyWindowCount counts the demand windows that were answered as busy.
+	BusyWindowCount int64
+	// GeneratorLag is the time from when a request was due until it was sent.
+	GeneratorLag Histogram
+}
+
+func newMeasurements(replayed *trace.Trace, shard trace.Shard) *Measurements {
+	fingerprint := fnv.New64a()
+	fmt.Fprintln(fingerprint, len(replayed.Events), len(replayed.ViewerIDs), replayed.Duration)
+	for _, title := range replayed.Titles {
+		fmt.Fprintln(fingerprint, title.ID)
+	}
+	return &Measurements{
+		Format: measurementsFormat, TraceFingerprint: fingerprint.Sum64(), Shard: shard,
+		Cluster:           Cluster{ReadyAtStart: trace.SegmentSet{}},
+		Intervals:         make([]Counters, replayed.Duration/IntervalLength+1),
+		StallTimeByViewer: map[int]time.Duration{}, Played: trace.SegmentSet{},
+		Versions: map[trace.SegmentID]uint32{}, ErrorCounts: map[string]int64{},
+	}
+}
+
+// AddViolation counts a wrong response.
+func (m *Measurements) AddViolation(message string) {
+	m.ViolationCount++
+	if len(m.Violations) < maxViolationMessages {
+		m.Violations = append(m.Violations, message)
+	}
+}
+
+// AddVersion counts a violation if segment id was received with another digest before.
+func (m *Measurements) AddVersion(replayed *trace.Trace, id trace.SegmentID, digestPrefix uint32) {
+	if first, isKnown := m.Versions[id]; !isKnown {
+		m.Versions[id] = digestPrefix
+	} else if first != digestPrefix {
+		m.AddViolation(fmt.Sprintf("second version: segment %s/%s/%d has digests %08x... and %08x...",
+			replayed.Titles[id.TitleIndex].ID, id.Track, id.Index, first, digestPrefix))
+	}
+}
+
+// Merge combines the measurements of every shard of one run of replayed.
+func Merge(replayed *trace.Trace, parts []*Measurements) (*Measurements, error) {
+	merged := newMeasurements(replayed, trace.Shard{})
+	isMerged := map[int]bool{}
+	for _, part := range parts {
+		switch {
+		case part.TraceFingerprint != merged.TraceFingerprint:
+			return nil, fmt.Errorf("shard %s replayed a different trace", part.Shard)
+		case max(part.Shard.Count, 1) != len(parts):
+			return nil, fmt.Errorf("got %d files with shard %s, expected one file for each shard", len(parts), part.Shard)
+		case isMerged[part.Shard.Index]:
+			return nil, fmt.Errorf("shard %s appears twice", part.Shard)
+		}
+		isMerged[part.Shard.Index] = true
+		merged.addShard(replayed, part)
+	}
+	return merged, nil
+}
+
+func (m *Measurements) addShard(replayed *trace.Trace, part *Measurements) {
+	if part.Cluster.WorkerSlots > m.Cluster.WorkerSlots {
+		m.Cluster.WorkerSlots, m.Cluster.Encoder = part.Cluster.WorkerSlots, part.Cluster.Encoder
+	}
+	// Every shard observes the encode time of the whole cluster.
+	m.Cluster.EncodeTime = max(m.Cluster.EncodeTime, part.Cluster.EncodeTime)
+	m.Cluster.ReadyAtStart.AddAll(part.Cluster.ReadyAtStart)
+	m.Scored.Merge(part.Scored)
+	for index, interval := range part.Intervals {
+		m.Intervals[index].Merge(interval)
+	}
+	maps.Copy(m.StallTimeByViewer, part.StallTimeByViewer)
+	m.Played.AddAll(part.Played)
+	m.ViolationCount += part.ViolationCount - int64(len(part.Violations))
+	for _, message := range part.Violations {
+		m.AddViolation(message)
+	}
+	for id, digestPrefix := range part.Versions {
+		m.AddVersion(replayed, id, digestPrefix)
+	}
+	for cause, count := range part.ErrorCounts {
+		m.ErrorCounts[cause] += count
+	}
+	m.BusyWindowCount += part.BusyWindowCount
+	m.GeneratorLag.Merge(part.GeneratorLag)
+}
+
+// Write writes the measurements in compressed binary form.
+func (m *Measurements) Write(output io.Writer) error {
+	compressor := gzip.NewWriter(output)
+	if err := gob.NewEncoder(compressor).Encode(m); err != nil {
+		return fmt.Errorf("encode measurements: %w", err)
+	}
+	return compressor.Close()
+}
+
+// ReadMeasurements reverses Measurements.Write.
+func ReadMeasurements(input io.Reader) (*Measurements, error) {
+	var measurements Measurements
+	decompressor, err := gzip.NewReader(input)
+	if err == nil {
+		err = gob.NewDecoder(decompressor).Decode(&measurements)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("not a file written by load --measurements: %w", err)
+	}
+	if measurements.Format != measurementsFormat {
+		return nil, fmt.Errorf("measurements have format %d, expected %d", measurements.Format, measurementsFormat)
+	}
+	return &measurements, nil
+}

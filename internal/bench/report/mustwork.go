@@ -1,0 +1,108 @@
+package report
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder/fake"
+)
+
+const (
+	peakWindow = 30 * time.Second
+	// promisedLoad is the load below which no must segment may be late.
+	promisedLoad = 0.9
+	// workResolution is the time resolution of MustWork.
+	workResolution = 20 * time.Millisecond
+)
+
+// MustWork is the encode cost of each distinct segment that was not ready at
+// the start, at the time when it first enters a must window if nobody stalls.
+// It depends on the trace alone, not on the policy.
+type MustWork struct {
+	// EncodeTime is the distribution of those costs in the scored period.
+	EncodeTime Histogram
+
+	trace         *trace.Trace
+	cluster       Cluster
+	counted       trace.SegmentSet
+	longestEncode time.Duration
+	// cumulative[step] is the work that entered before step*workResolution.
+	cumulative []time.Duration
+}
+
+// ComputeMustWork replays one shard of a trace whose titles are all synthetic.
+func ComputeMustWork(replayed *trace.Trace, shard trace.Shard, cluster Cluster) *MustWork {
+	work := &MustWork{
+		trace: replayed, cluster: cluster, counted: trace.SegmentSet{},
+		cumulative: make([]time.Duration, replayed.Duration/workResolution+2),
+	}
+	work.counted.AddAll(cluster.ReadyAtStart)
+	viewer.NewPopulation(viewer.Config{Trace: replayed, Shard: shard, Mode: viewer.ModeIdeal, Recorder: workRecorder{work}}).Finish()
+	for step := 1; step < len(work.cumulative); step++ {
+		work.cumulative[step] += work.cumulative[step-1]
+	}
+	return work
+}
+
+// ComputeLoad returns the must work of [start, end) over the capacity of the workers.
+func (w *MustWork) ComputeLoad(start, end time.Duration) float64 {
+	startStep, endStep := start/workResolution, min(end, w.trace.Duration)/workResolution
+	work := w.cumulative[endStep] - w.cumulative[startStep]
+	return computeRatio(work, (endStep-startStep)*workResolution) / float64(w.cluster.WorkerSlots)
+}
+
+// ComputeMeanLoad returns the load of the scored period.
+func (w *MustWork) ComputeMeanLoad() float64 {
+	return w.ComputeLoad(w.trace.ScoreStart(), w.trace.Duration)
+}
+
+// ComputePeakLoad returns the highest load of any 30 s of the scored period, or the mean if that period is shorter.
+func (w *MustWork) ComputePeakLoad() (peak float64) {
+	lastStart := max(w.trace.Duration-peakWindow, w.trace.ScoreStart())
+	for start := w.trace.ScoreStart(); start <= lastStart; start += workResolution {
+		peak = max(peak, w.ComputeLoad(start, start+peakWindow))
+	}
+	return peak
+}
+
+// ComputeBurstOverload returns the scored time during which the work of the
+// last t seconds exceeds slots * (0.9*t + 3 s - longest encode) for some t. The
+// highest excess over 0.9*t*slots is the backlog of a queue that drains at that rate.
+func (w *MustWork) ComputeBurstOverload() (overload time.Duration) {
+	slots := time.Duration(w.cluster.WorkerSlots)
+	drainPerStep := time.Duration(promisedLoad * float64(slots*workResolution))
+	var backlog time.Duration
+	for step := range w.trace.Duration / workResolution {
+		backlog = max(backlog-drainPerStep, 0) + w.cumulative[step+1] - w.cumulative[step]
+		if backlog > slots*(demand.MustDeadline-w.longestEncode) && step*workResolution >= w.trace.ScoreStart() {
+			overload += workResolution
+		}
+	}
+	return overload
+}
+
+type workRecorder struct{ *MustWork }
+
+func (r workRecorder) RecordWait(wait viewer.Wait) {
+	if r.counted.Contains(wait.Segment) {
+		return
+	}
+	r.counted.Add(wait.Segment)
+	cost := r.cluster.ComputeCost(r.trace, wait.Segment)
+	r.cumulative[wait.EnteredAt/workResolution+1] += cost
+	r.longestEncode = max(r.longestEncode, cost)
+	if wait.EnteredAt >= r.trace.ScoreStart() {
+		r.EncodeTime.Add(cost)
+	}
+}
+
+func (workRecorder) RecordPlay(trace.SegmentID, time.Duration, time.Duration) {}
+
+func (workRecorder) RecordStall(int, trace.SegmentID, time.Duration, time.Duration) {}
+
+// ComputeCost returns the encode time of a segment of a synthetic title of replayed.
+func (c *Cluster) ComputeCost(replayed *trace.Trace, id trace.SegmentID) time.Duration {
+	return fake.ComputeCost(c.Encoder, replayed.Titles[id.TitleIndex].Number, id.Track, id.Index)
+}

@@ -1,0 +1,110 @@
+package report
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/demand"
+)
+
+// IntervalLength is the length of each element of Measurements.Intervals.
+const IntervalLength = 5 * time.Second
+
+// Counters accumulates the waits that began, and the playback that happened, in one period.
+type Counters struct {
+	MustWait, ColdMustWait, ColdSeekWait Histogram
+	LateCount, AbandonedCount            int64
+	PlayTime, StallTime                  time.Duration
+}
+
+func (c *Counters) addWait(wait viewer.Wait) {
+	isLate := wait.Duration > demand.MustDeadline
+	if wait.IsAbandoned && !isLate {
+		c.AbandonedCount++
+		return
+	}
+	c.MustWait.Add(wait.Duration)
+	if isLate {
+		c.LateCount++
+	}
+	if wait.IsCold {
+		c.ColdMustWait.Add(wait.Duration)
+	}
+	if wait.IsCold && wait.IsSeek {
+		c.ColdSeekWait.Add(wait.Duration)
+	}
+}
+
+// Merge adds the counts of other.
+func (c *Counters) Merge(other Counters) {
+	c.MustWait.Merge(other.MustWait)
+	c.ColdMustWait.Merge(other.ColdMustWait)
+	c.ColdSeekWait.Merge(other.ColdSeekWait)
+	c.LateCount += other.LateCount
+	c.AbandonedCount += other.AbandonedCount
+	c.PlayTime += other.PlayTime
+	c.StallTime += other.StallTime
+}
+
+// Recorder is the viewer.Recorder that fills Measurements. It is not safe for concurrent use.
+type Recorder struct {
+	*Measurements
+	trace *trace.Trace
+	// isExcluded is indexed by trace.Title.Index.
+	isExcluded []bool
+}
+
+// NewRecorder returns a recorder for one replay. If isExcluded is not nil, waits
+// and playback of the titles that it selects are not counted.
+func NewRecorder(replayed *trace.Trace, shard trace.Shard, isExcluded func(*trace.Title) bool) *Recorder {
+	recorder := &Recorder{Measurements: newMeasurements(replayed, shard), trace: replayed}
+	for _, title := range replayed.Titles {
+		recorder.isExcluded = append(recorder.isExcluded, isExcluded != nil && isExcluded(title))
+	}
+	return recorder
+}
+
+// RecordWait implements viewer.Recorder.
+func (r *Recorder) RecordWait(wait viewer.Wait) {
+	if r.isExcluded[wait.Segment.TitleIndex] {
+		return
+	}
+	r.Intervals[wait.EnteredAt/IntervalLength].addWait(wait)
+	if wait.EnteredAt >= r.trace.ScoreStart() {
+		r.Scored.addWait(wait)
+	}
+}
+
+// RecordPlay implements viewer.Recorder.
+func (r *Recorder) RecordPlay(id trace.SegmentID, start, end time.Duration) {
+	r.Played.Add(id)
+	if !r.isExcluded[id.TitleIndex] {
+		r.distributeTime(start, end, func(counters *Counters, part time.Duration) { counters.PlayTime += part })
+	}
+}
+
+// RecordStall implements viewer.Recorder.
+func (r *Recorder) RecordStall(viewerIndex int, id trace.SegmentID, start, end time.Duration) {
+	if r.isExcluded[id.TitleIndex] {
+		return
+	}
+	r.distributeTime(start, end, func(counters *Counters, part time.Duration) { counters.StallTime += part })
+	if scored := r.clipToScored(start, end); scored > 0 {
+		r.StallTimeByViewer[viewerIndex] += scored
+	}
+}
+
+// distributeTime calls add with the part of [start, end) that falls in each period.
+func (r *Recorder) distributeTime(start, end time.Duration, add func(counters *Counters, part time.Duration)) {
+	add(&r.Scored, r.clipToScored(start, end))
+	for start < end {
+		partEnd := min(end, start.Truncate(IntervalLength)+IntervalLength)
+		add(&r.Intervals[start/IntervalLength], partEnd-start)
+		start = partEnd
+	}
+}
+
+func (r *Recorder) clipToScored(start, end time.Duration) time.Duration {
+	return max(end-max(start, r.trace.ScoreStart()), 0)
+}

@@ -1,0 +1,124 @@
+// Package report turns what viewers experienced into the report of a real or simulated run.
+package report
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/encoder"
+)
+
+// Report is the result of a run. docs/benchmarks.md defines each field.
+type Report struct {
+	Experience
+	// Work is nil if the encode costs are unknown, as they are for real video.
+	*Work
+	// PlayedEncodeRatio is nil if Work is, or if the cluster reported no encode time.
+	PlayedEncodeRatio *float64 `json:"played_encode_ratio"`
+
+	ViewerCount        int `json:"viewer_count"`
+	StalledViewerCount int `json:"stalled_viewer_count"`
+	WorkerSlots        int `json:"worker_slots"`
+
+	ViolationCount  int64               `json:"violation_count"`
+	Violations      []string            `json:"violations,omitempty"`
+	ErrorCounts     map[string]int64    `json:"error_counts,omitempty"`
+	BusyWindowCount int64               `json:"busy_window_count"`
+	GeneratorLag    client.Distribution `json:"generator_lag_s,omitzero"`
+
+	Intervals []Interval `json:"intervals"`
+}
+
+// Experience summarizes Counters.
+type Experience struct {
+	MustWait       client.Distribution `json:"must_wait_s"`
+	ColdMustWait   client.Distribution `json:"cold_must_wait_s"`
+	ColdSeekWait   client.Distribution `json:"cold_seek_wait_s"`
+	MustLateCount  int64               `json:"must_late_count"`
+	AbandonedCount int64               `json:"abandoned_count"`
+	RebufferRatio  float64             `json:"rebuffer_ratio"`
+}
+
+// Work summarizes MustWork.
+type Work struct {
+	Load                 float64             `json:"load"`
+	PeakLoad             float64             `json:"peak_load"`
+	BurstOverloadSeconds float64             `json:"burst_overload_s"`
+	EncodeTime           client.Distribution `json:"encode_time_s"`
+}
+
+// Interval describes IntervalLength of the run.
+type Interval struct {
+	StartSeconds float64 `json:"start_s"`
+	Load         float64 `json:"load"`
+	Experience
+}
+
+// Summarize returns the report fields of the counters.
+func (c *Counters) Summarize() Experience {
+	return Experience{
+		MustWait: c.MustWait.Summarize(), ColdMustWait: c.ColdMustWait.Summarize(), ColdSeekWait: c.ColdSeekWait.Summarize(),
+		MustLateCount: c.LateCount, AbandonedCount: c.AbandonedCount,
+		RebufferRatio: computeRatio(c.StallTime, c.StallTime+c.PlayTime),
+	}
+}
+
+// Summarize returns the report fields of the must work.
+func (w *MustWork) Summarize() *Work {
+	return &Work{
+		Load: w.ComputeMeanLoad(), PeakLoad: w.ComputePeakLoad(),
+		BurstOverloadSeconds: w.ComputeBurstOverload().Seconds(), EncodeTime: w.EncodeTime.Summarize(),
+	}
+}
+
+// Build returns the report of one replay of replayed.
+func Build(replayed *trace.Trace, measured *Measurements) *Report {
+	report := &Report{
+		Experience:  measured.Scored.Summarize(),
+		ViewerCount: len(replayed.ViewerIDs), StalledViewerCount: len(measured.StallTimeByViewer),
+		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
+		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
+	}
+	var work *MustWork
+	if measured.Cluster.Encoder.Name == encoder.NameFake && measured.Cluster.WorkerSlots > 0 && replayed.CheckSynthetic() == nil {
+		work = ComputeMustWork(replayed, measured.Shard, measured.Cluster)
+		report.Work = work.Summarize()
+		if measured.Cluster.EncodeTime > 0 {
+			report.PlayedEncodeRatio = new(computeRatio(measured.ComputePlayedCost(replayed), measured.Cluster.EncodeTime))
+		}
+	}
+	for index, counters := range measured.Intervals {
+		start := time.Duration(index) * IntervalLength
+		if start == replayed.Duration {
+			break
+		}
+		interval := Interval{StartSeconds: start.Seconds(), Experience: counters.Summarize()}
+		if work != nil {
+			interval.Load = work.ComputeLoad(start, start+IntervalLength)
+		}
+		report.Intervals = append(report.Intervals, interval)
+	}
+	return report
+}
+
+// ComputePlayedCost returns the cost of one encode of each segment that was played and not ready at the start.
+func (m *Measurements) ComputePlayedCost(replayed *trace.Trace) (cost time.Duration) {
+	for stream, ranges := range m.Played {
+		for _, indexes := range ranges {
+			for index := indexes.Start; index < indexes.End; index++ {
+				if id := (trace.SegmentID{Stream: stream, Index: index}); !m.Cluster.ReadyAtStart.Contains(id) {
+					cost += m.Cluster.ComputeCost(replayed, id)
+				}
+			}
+		}
+	}
+	return cost
+}
+
+func computeRatio(part, whole time.Duration) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}

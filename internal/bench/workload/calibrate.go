@@ -1,0 +1,45 @@
+package workload
+
+import (
+	"fmt"
+
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
+)
+
+const (
+	initialViewerCount = 64
+	// loadTolerance is the relative distance below the target at which the search stops.
+	loadTolerance = 0.003
+)
+
+// FindViewerCount returns a viewer count at which the peak load of a workload on
+// cluster is just at or below peakLoad, with the popular stretches ready. It
+// ignores config.ViewerCount.
+func FindViewerCount(config Config, cluster report.Cluster, peakLoad float64) (int, error) {
+	// The peak is at most peakLoad with low viewers, and above it with high viewers.
+	low, high := 0, MaxViewerCount+1
+	for config.ViewerCount = initialViewerCount; low+1 < high; {
+		generated, err := BuildTrace(config)
+		if err != nil {
+			return 0, fmt.Errorf("search for a peak load of %g: %w", peakLoad, err)
+		}
+		cluster.ReadyAtStart = ListPopularSegments(generated)
+		ratio := report.ComputeMustWork(generated, trace.Shard{}, cluster).ComputePeakLoad() / peakLoad
+		switch {
+		case ratio > 1:
+			high = config.ViewerCount
+		case ratio >= 1-loadTolerance:
+			return config.ViewerCount, nil
+		default:
+			low = config.ViewerCount
+		}
+		// Load is nearly proportional to the viewer count, but a small sample can have none.
+		estimate := float64(config.ViewerCount) * (1 - loadTolerance/2) / max(ratio, 1.0/initialViewerCount)
+		config.ViewerCount = min(max(int(estimate), low+1), high-1)
+	}
+	if low == 0 {
+		return 0, fmt.Errorf("one viewer already exceeds a peak load of %g", peakLoad)
+	}
+	return low, nil
+}
