@@ -13,5 +13,6 @@ func main() {
 	root := &cobra.Command{Use: "playhead", Short: "Encode video segments on demand, in deadline order"}
 	cli.AddSettingSources(root)
 	root.AddCommand(newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
+	root.AddCommand(newUpCommand(root))
 	os.Exit(cli.Execute(root))
 }

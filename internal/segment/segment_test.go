@@ -50,7 +50,7 @@ func TestKeyEncodingRoundTripsAndSortsByIndex(t *testing.T) {
 // Stored keys are derived from these values, so a change would orphan every stored segment.
 func TestTitleVersionIsStable(t *testing.T) {
 	title := NewTitleRef("film.mp4", "revision", "ffmpeg-1", 0)
-	require.Equal(t, "795c08678c3eacc2/9a50c341d41da5e1", title.TitleVersion.String())
+	require.Equal(t, "795c08678c3eacc2/9a50c341d41da5e1", title.String())
 	require.NotEqual(t, title.Version, NewTitleRef("film.mp4", "revision", "ffmpeg-1", 1).Version)
 	require.NotEqual(t, title.Version, NewTitleRef("film.mp4", "replaced", "ffmpeg-1", 0).Version)
 }

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// contentFlags holds the flags of the two roles that handle titles: gateway and worker.
+type contentFlags struct {
+	node            node.Config
+	encoder         encoder.Settings
+	location        string
+	segmentKeysFile string
+	schedulers      []string
+	stores          []string
+}
+
+func (f *contentFlags) addFlags(flags *pflag.FlagSet) {
+	f.node.AddFlags(flags)
+	f.encoder.AddFlags(flags)
+	flags.StringVar(&f.location, "source", "", "directory or s3:// URL of the titles")
+	flags.StringSliceVar(&f.schedulers, "schedulers", nil, "addresses of all schedulers")
+	flags.StringSliceVar(&f.stores, "stores", nil, "addresses of the store nodes")
+	flags.StringVar(&f.segmentKeysFile, "segment-keys", "", "file of the keys that seal the segments of encrypted titles")
+	cobra.CheckErr(cobra.MarkFlagFilename(flags, "segment-keys"))
+}
+
+func (f *contentFlags) validate() error {
+	switch {
+	case len(f.schedulers) == 0:
+		return errors.New("--schedulers lists no address")
+	case len(f.stores) == 0:
+		return errors.New("--stores lists no address")
+	}
+	if err := f.encoder.Validate(); err != nil {
+		return err
+	}
+	return validateSource(f.encoder.Name, f.location, "--source")
+}
+
+// validateSource checks that location, given as parameter, suits the encoder.
+func validateSource(encoderName, location, parameter string) error {
+	switch {
+	case encoderName == encoder.NameFake && location != "":
+		return fmt.Errorf("%s is %q, but --encoder fake serves only synthetic titles", parameter, location)
+	case encoderName == encoder.NameFFmpeg && location == "":
+		return fmt.Errorf("%s is missing: give a directory or an s3:// URL, or use --encoder fake", parameter)
+	}
+	return nil
+}
+
+func (f *contentFlags) openCatalog(self *node.Node, identityFiles []string) (source.Catalog, error) {
+	if f.encoder.Name == encoder.NameFake {
+		return fake.Catalog{}, nil
+	}
+	return archive.Open(archive.Config{Location: f.location, IdentityFiles: identityFiles, Metrics: self.Metrics})
+}
+
+func (f *contentFlags) openStore(self *node.Node) (*storeclient.Client, error) {
+	config := storeclient.Config{Addresses: f.stores, Transport: self.Transport, Logger: self.Logger}
+	if f.segmentKeysFile != "" {
+		keys, err := keyring.Load(f.segmentKeysFile)
+		if err != nil {
+			return nil, fmt.Errorf("--segment-keys: %w", err)
+		}
+		config.Sealer = keys
+	}
+	return storeclient.New(config)
+}

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/dimora/playhead/internal/cli"
+	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+const (
+	defaultDataDirectory = "playhead-data"
+	segmentKeysFileName  = "segment.keys"
+	maxLocalNodes        = 1000
+)
+
+// perNodeFlags are the role flags that differ between nodes, so up sets them itself.
+var perNodeFlags = []string{
+	"name", "listen", "metrics-listen", "data-dir", "id", "peers", "stores", "schedulers", "slots", "source",
+}
+
+type upOptions struct {
+	config                                       launcher.Config
+	gateways, schedulers, stores, workers, slots int
+	// roleFlags holds, by role, the flags that up accepts and passes on.
+	roleFlags map[string][]*pflag.Flag
+}
+
+// newUpCommand returns the command that runs the role commands of root.
+func newUpCommand(root *cobra.Command) *cobra.Command {
+	options := upOptions{roleFlags: map[string][]*pflag.Flag{}}
+	command := &cobra.Command{
+		Use:   "up [SOURCE]",
+		Short: "Start and supervise a cluster on this machine",
+		Long:  "Start a cluster that serves the videos of SOURCE, a directory or an s3:// URL. Each node is a child process.",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := options.completeConfig(command.Flags(), strings.Join(arguments, "")); err != nil {
+				return err
+			}
+			options.config.Output = command.OutOrStdout()
+			return launcher.Run(command.Context(), options.config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.config.DataDirectory, "data-dir", defaultDataDirectory, "directory of the store, keys and logs")
+	flags.StringVar(&options.config.Listen, "listen", "127.0.0.1:8080", "address of the first gateway; port 0 picks free ports")
+	flags.BoolVar(&options.config.ShouldRestart, "restart", true, "start a node again when it exits")
+	flags.IntVar(&options.gateways, "gateways", 1, "number of gateways")
+	flags.IntVar(&options.schedulers, "schedulers", 2, "number of schedulers")
+	flags.IntVar(&options.stores, "stores", launcher.DefaultStoreCount, "number of store nodes in a new data directory")
+	flags.IntVar(&options.workers, "workers", 2, "number of workers")
+	flags.IntVar(&options.slots, "worker-slots", 0, "concurrent encodes on each worker (default: cores / workers)")
+	for _, role := range root.Commands() {
+		if slices.Contains(launcher.Roles, role.Name()) {
+			options.adoptRoleFlags(flags, role)
+		}
+	}
+	return command
+}
+
+func (o *upOptions) adoptRoleFlags(flags *pflag.FlagSet, role *cobra.Command) {
+	role.Flags().VisitAll(func(flag *pflag.Flag) {
+		if slices.Contains(perNodeFlags, flag.Name) {
+			return
+		}
+		if flags.Lookup(flag.Name) == nil {
+			flags.AddFlag(flag)
+		}
+		o.roleFlags[role.Name()] = append(o.roleFlags[role.Name()], flags.Lookup(flag.Name))
+	})
+}
+
+func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err error) {
+	config := &o.config
+	if config.Executable, err = os.Executable(); err != nil {
+		return err
+	}
+	if config.NodeCounts, err = o.buildNodeCounts(flags); err != nil {
+		return err
+	}
+	workingDirectory, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	config.DataDirectory = resolvePath(workingDirectory, config.DataDirectory)
+	// Every setting reaches a node through its argv, so that the argv alone restarts it.
+	config.Environment = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, cli.EnvironmentPrefix)
+	})
+	if err := validateSource(flags.Lookup("encoder").Value.String(), location, "SOURCE"); err != nil {
+		return err
+	}
+	if err := provideSegmentKeys(flags, config.DataDirectory); err != nil {
+		return err
+	}
+	sourceArgument := "--source=" + resolvePath(workingDirectory, location)
+	config.RoleArguments = map[string][]string{
+		launcher.RoleGateway: {sourceArgument},
+		launcher.RoleWorker:  {sourceArgument, "--slots=" + strconv.Itoa(o.slots)},
+	}
+	for role, roleFlags := range o.roleFlags {
+		for _, flag := range roleFlags {
+			config.RoleArguments[role] = append(config.RoleArguments[role], formatArguments(flag, workingDirectory)...)
+		}
+	}
+	return nil
+}
+
+func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error) {
+	counts := map[string]int{
+		launcher.RoleGateway: o.gateways, launcher.RoleScheduler: o.schedulers,
+		launcher.RoleStore: o.stores, launcher.RoleWorker: o.workers,
+	}
+	for role, count := range counts {
+		if count < 1 || count > maxLocalNodes {
+			return nil, fmt.Errorf("--%ss is %d, expected 1 to %d", role, count, maxLocalNodes)
+		}
+	}
+	if !flags.Changed("stores") {
+		counts[launcher.RoleStore] = 0
+	}
+	if !flags.Changed("worker-slots") {
+		o.slots = max(runtime.GOMAXPROCS(0)/o.workers, 1)
+	}
+	if o.slots < 1 {
+		return nil, fmt.Errorf("--worker-slots is %d, expected at least 1", o.slots)
+	}
+	return counts, nil
+}
+
+// provideSegmentKeys defaults --segment-keys to a file in dataDirectory, created on first use.
+func provideSegmentKeys(flags *pflag.FlagSet, dataDirectory string) error {
+	if flags.Changed("segment-keys") {
+		return nil
+	}
+	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	path := filepath.Join(dataDirectory, segmentKeysFileName)
+	if err := keyring.Create(path); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return flags.Set("segment-keys", path)
+}
+
+// formatArguments returns the arguments that give a child process the value of flag.
+func formatArguments(flag *pflag.Flag, workingDirectory string) (arguments []string) {
+	if !flag.Changed {
+		return nil
+	}
+	values := []string{flag.Value.String()}
+	if list, isList := flag.Value.(pflag.SliceValue); isList {
+		values = list.GetSlice()
+	}
+	_, isFile := flag.Annotations[cobra.BashCompFilenameExt]
+	_, isDirectory := flag.Annotations[cobra.BashCompSubdirsInDir]
+	for _, value := range values {
+		if isFile || isDirectory {
+			value = resolvePath(workingDirectory, value)
+		}
+		arguments = append(arguments, "--"+flag.Name+"="+value)
+	}
+	return arguments
+}
+
+// resolvePath makes a relative path absolute. It leaves an empty path or a URL unchanged.
+func resolvePath(workingDirectory, path string) string {
+	if path == "" || filepath.IsAbs(path) || strings.Contains(path, "://") {
+		return path
+	}
+	return filepath.Join(workingDirectory, path)
+}
