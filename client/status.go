@@ -101,9 +101,11 @@ type StoreStatus struct {
 
 // StoreMember describes one store node.
 type StoreMember struct {
-	ID      uint64 `json:"id"`
+	ID uint64 `json:"id"`
+	// Name is empty if the member has not been reached.
+	Name    string `json:"name,omitempty"`
 	Address string `json:"address"`
-	// State is "healthy", "repairing", "recovering" or "unreachable".
+	// State is "healthy", "repairing", "recovering", "unreachable" or "lost".
 	State          string `json:"state"`
 	IsLeader       bool   `json:"leader"`
 	StoredBytes    int64  `json:"stored_bytes"`

@@ -1,0 +1,101 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/token"
+)
+
+const (
+	requestTimeout = 8 * time.Second
+	// retryGracePeriod is the time for which a request that timed out remains
+	// demand. Without it, an encode longer than requestTimeout would be cancelled
+	// before each retry and never finish.
+	retryGracePeriod    = 10 * time.Second
+	maxSessionNameBytes = 128
+)
+
+var errRequestTimeout = problem.Errorf(problem.Busy, "the request could not be served within %s", requestTimeout)
+
+// Header values that all responses share.
+var (
+	contentTypeJSON = []string{"application/json"}
+	cacheNever      = []string{"no-store"}
+)
+
+// call is one authenticated request.
+type call struct {
+	writer  http.ResponseWriter
+	request *http.Request
+	query   url.Values
+	grant   token.Grant
+	titleID string
+	session sessions.ID
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// releaseDemand ends the demand of a held request.
+	releaseDemand func()
+}
+
+// getContext starts the request timeout on first use: a cached segment needs no timer.
+func (c *call) getContext() context.Context {
+	if c.ctx == nil {
+		c.ctx, c.cancel = context.WithTimeoutCause(c.request.Context(), requestTimeout, errRequestTimeout)
+	}
+	return c.ctx
+}
+
+func (c *call) releaseResources() {
+	if c.ctx == nil {
+		return
+	}
+	c.cancel()
+	if c.releaseDemand != nil && errors.Is(context.Cause(c.ctx), errRequestTimeout) {
+		time.AfterFunc(retryGracePeriod, c.releaseDemand)
+	} else if c.releaseDemand != nil {
+		c.releaseDemand()
+	}
+}
+
+// selectTitle sets titleID if the grant allows it.
+func (c *call) selectTitle(id string) error {
+	if !c.grant.AllowsTitle(id) {
+		return problem.Errorf(codeForbidden, "the token does not cover title %.200q", id)
+	}
+	c.titleID = id
+	return nil
+}
+
+// selectSession sets session if name is valid. An empty name selects no session.
+func (c *call) selectSession(name string) error {
+	if len(name) > maxSessionNameBytes || strings.ContainsFunc(name, func(char rune) bool { return char < ' ' }) {
+		return problem.Errorf(codeInvalidRequest,
+			"session ID %.40q has more than %d bytes or a control character", name, maxSessionNameBytes)
+	}
+	c.session = sessions.ID{Scope: c.grant.TitleID, Name: name}
+	return nil
+}
+
+func (c *call) writeJSON(document any) error {
+	header := c.writer.Header()
+	header["Content-Type"], header["Cache-Control"] = contentTypeJSON, cacheNever
+	return json.NewEncoder(c.writer).Encode(document)
+}
+
+// convertToSeconds returns exactly the number that convertFromSeconds was given, up to nanosecond precision.
+func convertToSeconds(duration time.Duration) float64 { return float64(duration) / float64(time.Second) }
+
+// convertFromSeconds returns the lesser of seconds, which is not negative, and limit.
+func convertFromSeconds(seconds float64, limit time.Duration) time.Duration {
+	return time.Duration(math.Round(min(seconds*float64(time.Second), float64(limit))))
+}

@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"time"
+
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Header values that all segment responses share.
+var (
+	cachePublicly  = []string{"public, max-age=31536000, immutable"}
+	cachePrivately = []string{"private, max-age=31536000, immutable"}
+	acceptRanges   = []string{"bytes"}
+	contentTypes   = [...][]string{
+		segment.KindVideo: {"video/mp4"}, segment.KindAudio: {"audio/mp4"}, segment.KindSubtitles: {"text/vtt; charset=utf-8"},
+	}
+)
+
+// writeObject sends a verified object, with the range and conditional behaviour of RFC 9110.
+func (s *server) writeObject(c *call, track segment.Track, object *storeview.Object) error {
+	// A response to a slow client keeps its object in memory after the cache has evicted it.
+	size := int64(len(object.Data))
+	isOverLimit := object.ResponseCount.Add(1) == 1 && s.responseBytes.Add(size) > s.MaxResponseBytes
+	defer func() {
+		if object.ResponseCount.Add(-1) == 0 {
+			s.responseBytes.Add(-size)
+		}
+	}()
+	if isOverLimit {
+		return problem.Errorf(problem.Busy, "the gateway is already sending its limit of %d bytes", s.MaxResponseBytes)
+	}
+
+	header := c.writer.Header()
+	header["Content-Type"], header["Accept-Ranges"] = contentTypes[track.Kind()], acceptRanges
+	header["Etag"], header["Repr-Digest"] = object.ETag, object.ReprDigest
+	header["Cache-Control"] = cachePublicly
+	if object.IsSealed || s.TokenKeys != nil {
+		header["Cache-Control"] = cachePrivately
+	}
+	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {
+		// http.ServeContent would copy the body through a 32 KB buffer, with one system call for each part.
+		header["Content-Length"] = object.ContentLength
+		_, _ = c.writer.Write(object.Data)
+	} else if err := serveConditionally(c, object); err != nil {
+		return err
+	}
+	s.counters.segmentsServed.Add(1)
+	return nil
+}
+
+func serveConditionally(c *call, object *storeview.Object) error {
+	interceptor := &errorInterceptor{ResponseWriter: c.writer}
+	http.ServeContent(interceptor, c.request, "", time.Time{}, bytes.NewReader(object.Data))
+	if interceptor.errorStatus == 0 {
+		return nil
+	}
+	c.writer.Header().Del("Repr-Digest")
+	if interceptor.errorStatus == http.StatusPreconditionFailed {
+		return problem.Errorf(codePreconditionFailed, "If-Match does not list the ETag %s", object.ETag[0])
+	}
+	return problem.Errorf(codeRangeNotSatisfiable,
+		"Range %.80q selects no part of %d bytes", c.request.Header.Get("Range"), len(object.Data))
+}
+
+// errorInterceptor discards an error response, so that a problem document can replace it.
+type errorInterceptor struct {
+	http.ResponseWriter
+	errorStatus int
+}
+
+func (w *errorInterceptor) WriteHeader(status int) {
+	if status >= http.StatusBadRequest {
+		w.errorStatus = status
+		return
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *errorInterceptor) Write(data []byte) (int, error) {
+	if w.errorStatus != 0 {
+		return len(data), nil
+	}
+	return w.ResponseWriter.Write(data)
+}

@@ -1,0 +1,178 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	maxDemandBytes = 16 << 10
+	maxWindowCount = 32
+	// maxStatedRate is the highest playback rate that browsers allow.
+	maxStatedRate = 16
+)
+
+func (s *server) putDemand(c *call) error {
+	document, err := readDemand(c)
+	if err := cmp.Or(err, c.selectTitle(document.Title), c.selectSession(c.request.PathValue("session_id"))); err != nil {
+		return err
+	}
+	title, manifest, err := s.resolveCurrentVersion(c)
+	if err != nil {
+		return err
+	}
+	statement, err := buildStatement(&document, title, manifest.Manifest)
+	if err != nil {
+		return err
+	}
+	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: title.Version.String()}
+	var intervals []viewer.Interval
+	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
+		intervals, result.IsStale = v.StateDemand(now, statement)
+	})
+	result.Windows = s.reportWindows(title.TitleHash, intervals)
+	result.ReadyUntilSeconds = max(document.PositionSeconds, convertToSeconds(s.findReadyEnd(&statement)))
+	s.counters.demandStatements.Add(1)
+	return c.writeJSON(&result)
+}
+
+func (s *server) deleteSession(c *call) error {
+	if err := c.selectSession(c.request.PathValue("session_id")); err != nil {
+		return err
+	}
+	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) { v.WithdrawDemand(now) })
+	c.writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// readDemand decodes the request body, and checks everything that does not depend on the title.
+func readDemand(c *call) (client.Demand, error) {
+	document := client.Demand{PositionSeconds: math.NaN(), Rate: 1}
+	body, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxDemandBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return document, problem.Errorf(codeRequestTooLarge, "the demand has more than %d bytes", maxDemandBytes)
+	}
+	if err = cmp.Or(err, json.Unmarshal(body, &document)); err != nil {
+		if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch {
+			return document, problem.Errorf(codeInvalidDemand, "%s cannot be a JSON %.80s", cmp.Or(mismatch.Field, "the demand"), mismatch.Value)
+		}
+		return document, problem.Errorf(codeInvalidDemand, "the demand is not valid JSON: %w", err)
+	}
+	return document, validateDemand(&document)
+}
+
+func validateDemand(document *client.Demand) error {
+	switch {
+	case document.Title == "":
+		return problem.Errorf(codeInvalidDemand, "title is missing")
+	case math.IsNaN(document.PositionSeconds):
+		return problem.Errorf(codeInvalidDemand, "position_s is missing")
+	case document.Rate < 0 || document.Rate > maxStatedRate:
+		return problem.Errorf(codeInvalidDemand, "rate is %g, expected 0 to %d", document.Rate, maxStatedRate)
+	case len(document.Windows) > maxWindowCount:
+		return problem.Errorf(codeInvalidDemand, "windows has %d elements, expected at most %d", len(document.Windows), maxWindowCount)
+	}
+	return nil
+}
+
+func buildStatement(document *client.Demand, title segment.TitleRef, manifest *segment.Manifest) (viewer.Statement, error) {
+	statement := viewer.Statement{
+		Title: viewer.Title{TitleRef: title, Duration: manifest.Duration}, Rate: document.Rate, Sequence: document.Sequence,
+	}
+	// A player's clock can pass the end of the title by the length of the last frame.
+	if document.PositionSeconds < 0 || document.PositionSeconds > convertToSeconds(manifest.Duration+segment.Duration) {
+		return statement, problem.Errorf(codeInvalidDemand,
+			"position_s is %g, expected 0 to %g", document.PositionSeconds, convertToSeconds(manifest.Duration))
+	}
+	statement.Position = convertFromSeconds(document.PositionSeconds, manifest.Duration)
+	var trackErr, windowErr error
+	statement.Tracks, trackErr = selectTracks(document, manifest)
+	statement.Intervals, windowErr = convertWindows(document.Windows, manifest.Duration)
+	return statement, cmp.Or(trackErr, windowErr)
+}
+
+// convertWindows preserves the difference between nil and empty windows.
+func convertWindows(windows []client.Window, titleDuration time.Duration) ([]viewer.Interval, error) {
+	if windows == nil {
+		return nil, nil
+	}
+	intervals := make([]viewer.Interval, len(windows))
+	for offset, window := range windows {
+		tier, err := demand.ParseTier(window.Tier)
+		if err != nil {
+			return nil, problem.Errorf(codeInvalidDemand, "windows[%d]: %w", offset, err)
+		}
+		if window.StartSeconds < 0 || window.EndSeconds < window.StartSeconds {
+			return nil, problem.Errorf(codeInvalidDemand,
+				"windows[%d] has start_s %g and end_s %g, expected 0 <= start_s <= end_s", offset, window.StartSeconds, window.EndSeconds)
+		}
+		intervals[offset] = viewer.Interval{
+			Tier: tier, Start: convertFromSeconds(window.StartSeconds, titleDuration), End: convertFromSeconds(window.EndSeconds, titleDuration),
+		}
+	}
+	return intervals, nil
+}
+
+// selectTracks returns at least one track.
+func selectTracks(document *client.Demand, manifest *segment.Manifest) ([]segment.Track, error) {
+	if document.Rendition == "" && manifest.Tracks[0].Track.Kind() == segment.KindVideo {
+		return nil, problem.Errorf(codeInvalidDemand, "rendition is missing")
+	}
+	var tracks []segment.Track
+	for _, selection := range [...]struct {
+		kind        segment.TrackKind
+		field, name string
+	}{
+		{segment.KindVideo, "rendition", document.Rendition},
+		{segment.KindAudio, "audio", document.Audio},
+		{segment.KindSubtitles, "subtitles", document.Subtitles},
+	} {
+		if selection.name == "" {
+			if audio := playlist.FindDefaultAudio(manifest); audio != nil && selection.kind == segment.KindAudio {
+				tracks = append(tracks, audio.Track)
+			}
+			continue
+		}
+		track, err := segment.ParseTrack(selection.name)
+		if err != nil || track.Kind() != selection.kind || manifest.FindTrack(track) == nil {
+			return nil, problem.Errorf(codeInvalidDemand, "title %q has no %s %.40q", document.Title, selection.field, selection.name)
+		}
+		tracks = append(tracks, track)
+	}
+	return tracks, nil
+}
+
+// findReadyEnd returns the start of the first segment from the position on that is missing in one of the tracks.
+func (s *server) findReadyEnd(statement *viewer.Statement) time.Duration {
+	title := s.View.AcquireTitle(statement.Title.ID, statement.Title.TitleVersion)
+	defer title.Release()
+	index := title.FindNextMissing(statement.Tracks, segment.IndexAt(statement.Position))
+	return min(segment.StartOf(index), statement.Title.Duration)
+}
+
+func (s *server) reportWindows(titleHash uint64, intervals []viewer.Interval) []client.WindowStatus {
+	scheduler, store := s.Schedulers.GetAdmission(titleHash), s.Store.GetAdmission()
+	windows := make([]client.WindowStatus, len(intervals))
+	for offset, interval := range intervals {
+		window := &windows[offset]
+		window.Tier, window.Status = interval.Tier.String(), client.StatusAccepted
+		window.StartSeconds, window.EndSeconds = convertToSeconds(interval.Start), convertToSeconds(interval.End)
+		if scheduler.IsBusy[interval.Tier] || store.IsBusy[interval.Tier] {
+			window.Status, window.RetryAfterSeconds = client.StatusBusy, max(scheduler.RetryAfter, store.RetryAfter, time.Second).Seconds()
+			s.counters.busyWindows[interval.Tier].Add(1)
+		}
+	}
+	return windows
+}

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const metricPrefix = "playhead_gateway_"
+
+// counters holds the totals that both /metrics and /v1/status report.
+type counters struct {
+	segmentsServed   atomic.Int64
+	demandStatements atomic.Int64
+	busyWindows      [demand.TierCount]atomic.Int64
+	problems         map[problem.Code]*atomic.Int64
+	encodeWait       prometheus.Histogram
+}
+
+func (s *server) registerMetrics() {
+	factory := promauto.With(s.Metrics)
+	addCounter := func(name, help string, labels prometheus.Labels, load func() int64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels},
+			func() float64 { return float64(load()) })
+	}
+	addGauge := func(name, help string, load func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(load()) })
+	}
+	addCounter("segments_served_total", "Successful segment responses.", nil, s.counters.segmentsServed.Load)
+	addCounter("store_reads_total", "Segments and manifests read from the store.", nil, s.View.CountReads)
+	addCounter("demand_statements_total", "Valid demand statements.", nil, s.counters.demandStatements.Load)
+	for tier := range demand.Tier(demand.TierCount) {
+		addCounter("busy_windows_total", "Demand windows answered as busy.",
+			prometheus.Labels{"tier": tier.String()}, s.counters.busyWindows[tier].Load)
+	}
+	s.counters.problems = map[problem.Code]*atomic.Int64{}
+	for code := range statusByCode {
+		s.counters.problems[code] = new(atomic.Int64)
+		addCounter("problems_total", "Error responses.", prometheus.Labels{"code": string(code)}, s.counters.problems[code].Load)
+	}
+	addGauge("sessions", "Sessions in memory.", s.Sessions.CountSessions)
+	addGauge("held_requests", "Requests that are demand for a missing segment.", s.Sessions.CountHeldRequests)
+	addGauge("subscribed_titles", "Title versions whose readiness is watched.", s.View.CountTitles)
+	addGauge("cache_bytes", "Size of the segment cache.", s.View.CountCacheBytes)
+	s.counters.encodeWait = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "encode_wait_seconds", Help: "Wait of served requests for missing segments, prefetches included.",
+		Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 1, 1.5, 2, 3, 5, 8},
+	})
+}

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net/url"
+	"strings"
+
+	"github.com/dimora/playhead/internal/gateway/playlist"
+)
+
+func (s *server) getMultivariantPlaylist(c *call) error {
+	if err := c.selectSession(cmp.Or(c.query.Get("session"), rand.Text())); err != nil {
+		return err
+	}
+	title, manifest, err := s.resolveCurrentVersion(c)
+	if err != nil {
+		return err
+	}
+	setPlaylistHeaders(c)
+	return playlist.WriteMultivariant(c.writer, manifest.Manifest, title.Version, formatChildQuery(c))
+}
+
+func (s *server) getMediaPlaylist(c *call) error {
+	key, err := parseTrackPath(c)
+	if err := cmp.Or(err, c.selectSession(c.query.Get("session"))); err != nil {
+		return err
+	}
+	manifest, track, err := s.findTrack(c, key)
+	if err != nil {
+		return err
+	}
+	setPlaylistHeaders(c)
+	return playlist.WriteMedia(c.writer, manifest.Manifest, track, formatChildQuery(c))
+}
+
+// setPlaylistHeaders forbids caching, because a playlist contains one viewer's session and token.
+func setPlaylistHeaders(c *call) {
+	c.writer.Header().Set("Content-Type", "application/vnd.apple.mpegurl")
+	c.writer.Header()["Cache-Control"] = cacheNever
+}
+
+// formatChildQuery returns the query for the URLs in a playlist. A token that
+// arrived in a header stays out of URLs.
+func formatChildQuery(c *call) string {
+	query := url.Values{}
+	if c.session.Name != "" {
+		query.Set("session", c.session.Name)
+	}
+	if text := c.query.Get("token"); text != "" {
+		query.Set("token", text)
+	}
+	return strings.TrimSuffix("?"+query.Encode(), "?")
+}

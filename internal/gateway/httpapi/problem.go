@@ -1,0 +1,76 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+// Codes that originate in the gateway.
+const (
+	codeInvalidRequest      problem.Code = "invalid_request"
+	codeInvalidDemand       problem.Code = "invalid_demand"
+	codeUnauthorized        problem.Code = "unauthorized"
+	codeTokenExpired        problem.Code = "token_expired"
+	codeForbidden           problem.Code = "forbidden"
+	codeNotFound            problem.Code = "not_found"
+	codeTrackNotFound       problem.Code = "track_not_found"
+	codeSegmentNotFound     problem.Code = "segment_not_found"
+	codeMethodNotAllowed    problem.Code = "method_not_allowed"
+	codePreconditionFailed  problem.Code = "precondition_failed"
+	codeRequestTooLarge     problem.Code = "request_too_large"
+	codeRangeNotSatisfiable problem.Code = "range_not_satisfiable"
+)
+
+// statusByCode gives a 5xx status exactly to the codes that are worth a retry, because players retry only those.
+var statusByCode = map[problem.Code]int{
+	codeInvalidRequest:        http.StatusBadRequest,
+	codeInvalidDemand:         http.StatusBadRequest,
+	codeUnauthorized:          http.StatusUnauthorized,
+	codeTokenExpired:          http.StatusUnauthorized,
+	codeForbidden:             http.StatusForbidden,
+	codeNotFound:              http.StatusNotFound,
+	problem.TitleNotFound:     http.StatusNotFound,
+	codeTrackNotFound:         http.StatusNotFound,
+	codeSegmentNotFound:       http.StatusNotFound,
+	codeMethodNotAllowed:      http.StatusMethodNotAllowed,
+	problem.VersionGone:       http.StatusGone,
+	codePreconditionFailed:    http.StatusPreconditionFailed,
+	codeRequestTooLarge:       http.StatusRequestEntityTooLarge,
+	codeRangeNotSatisfiable:   http.StatusRequestedRangeNotSatisfiable,
+	problem.WrongKey:          http.StatusUnprocessableEntity,
+	problem.SourceDamaged:     http.StatusUnprocessableEntity,
+	problem.UnsupportedMedia:  http.StatusUnprocessableEntity,
+	problem.Internal:          http.StatusInternalServerError,
+	problem.SourceUnavailable: http.StatusBadGateway,
+	problem.Busy:              http.StatusServiceUnavailable,
+	problem.StoreFull:         http.StatusInsufficientStorage,
+}
+
+func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request, err error) {
+	if errors.Is(context.Cause(request.Context()), context.Canceled) {
+		// The client has closed its side. An empty 200 response would read as a valid segment.
+		panic(http.ErrAbortHandler)
+	}
+	code, detail := problem.GetCode(err), err.Error()
+	if _, isPublic := errors.AsType[*problem.Error](err); !isPublic || statusByCode[code] == 0 {
+		s.Logger.Error("request failed", "path", request.URL.Path, "error", err)
+		code, detail = problem.Internal, "internal error: the gateway's log has the cause"
+	}
+	s.counters.problems[code].Add(1)
+	status, header := statusByCode[code], writer.Header()
+	header.Set("Content-Type", "application/problem+json")
+	header["Cache-Control"] = cacheNever
+	if status >= http.StatusInternalServerError {
+		header.Set("Retry-After", "1")
+	} else if status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", "Bearer")
+	}
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(
+		client.Problem{Title: http.StatusText(status), Status: status, Code: string(code), Detail: detail})
+}

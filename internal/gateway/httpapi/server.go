@@ -1,0 +1,136 @@
+// Package httpapi implements the HTTP API that api/openapi.yaml describes.
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titles"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/token"
+)
+
+// Schedulers reports the state of the scheduler shards, as schedulerclient.Router does.
+type Schedulers interface {
+	GetAdmission(titleHash uint64) demand.Admission
+	GetStatus(ctx context.Context) (client.Status, error)
+	GetTimeline(ctx context.Context, title segment.TitleVersion) (map[segment.Track]client.TrackTimeline, error)
+	Explain(ctx context.Context, key segment.Key) (client.SegmentExplanation, error)
+}
+
+// Store reports the state of the store, as storeclient.Client does.
+type Store interface {
+	GetAdmission() demand.Admission
+	GetStatus(ctx context.Context) (client.StoreStatus, error)
+}
+
+// Config holds the components behind the API.
+type Config struct {
+	GatewayName string
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+	Catalog     source.Catalog
+	Titles      *titles.Resolver
+	View        *storeview.View
+	Sessions    *sessions.Table
+	Schedulers  Schedulers
+	Store       Store
+	// TokenKeys is nil if every request is allowed.
+	TokenKeys *token.Keys
+	// MaxResponseBytes bounds the total size of the distinct segments that are being sent.
+	MaxResponseBytes int64
+}
+
+type server struct {
+	Config
+	authenticator *authenticator
+	counters      counters
+	responseBytes atomic.Int64
+}
+
+// access is the token that a route requires.
+type access uint8
+
+const (
+	// accessAnyToken leaves the check of the title to the handler.
+	accessAnyToken access = iota
+	accessTitle
+	accessOperator
+)
+
+type route struct {
+	method, path string
+	access       access
+	handle       func(*server, *call) error
+	isCompressed bool
+}
+
+const trackPath = "/v1/titles/{id}/{version}/{track}/"
+
+var routes = []route{
+	{http.MethodGet, "/v1/titles", accessOperator, (*server).listTitles, false},
+	{http.MethodGet, "/v1/titles/{id}", accessTitle, (*server).getTitle, false},
+	{http.MethodGet, "/v1/titles/{id}/timeline", accessTitle, (*server).getTimeline, false},
+	{http.MethodGet, "/v1/titles/{id}/" + playlist.FileName, accessTitle, (*server).getMultivariantPlaylist, false},
+	{http.MethodGet, trackPath + playlist.FileName, accessTitle, (*server).getMediaPlaylist, true},
+	{http.MethodGet, trackPath + playlist.InitFileName, accessTitle, (*server).getInitSegment, false},
+	{http.MethodGet, trackPath + "{file}", accessTitle, (*server).getSegment, false},
+	{http.MethodPut, "/v1/sessions/{session_id}/demand", accessAnyToken, (*server).putDemand, false},
+	{http.MethodDelete, "/v1/sessions/{session_id}", accessAnyToken, (*server).deleteSession, false},
+	{http.MethodGet, "/v1/status", accessOperator, (*server).getStatus, true},
+	{http.MethodGet, "/v1/explain", accessOperator, (*server).explainPosition, false},
+}
+
+// RegisterRoutes adds every path under /v1/ to mux, and the API's metrics to config.Metrics.
+func RegisterRoutes(mux *http.ServeMux, config Config) {
+	s := &server{Config: config, authenticator: newAuthenticator(config.TokenKeys)}
+	s.registerMetrics()
+	for _, route := range routes {
+		var handler http.HandlerFunc = func(writer http.ResponseWriter, request *http.Request) {
+			if err := s.serveRoute(&route, writer, request); err != nil {
+				s.writeProblem(writer, request, err)
+			}
+		}
+		if route.isCompressed {
+			handler = gzhttp.GzipHandler(handler)
+		}
+		mux.Handle(route.path, handler)
+	}
+	mux.HandleFunc("/v1/", func(writer http.ResponseWriter, request *http.Request) {
+		s.writeProblem(writer, request, problem.Errorf(codeNotFound, "the API has no path %.200q", request.URL.Path))
+	})
+}
+
+func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *http.Request) error {
+	if request.Method != route.method && (request.Method != http.MethodHead || route.method != http.MethodGet) {
+		writer.Header().Set("Allow", route.method)
+		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, route.method)
+	}
+	c := &call{writer: writer, request: request, query: request.URL.Query()}
+	var err error
+	if c.grant, err = s.authenticator.authenticateCall(c); err != nil {
+		return err
+	}
+	if route.access == accessOperator && !c.grant.IsOperator {
+		return problem.Errorf(codeForbidden, "%s requires an operator token", route.path)
+	}
+	if route.access == accessTitle {
+		if err := c.selectTitle(request.PathValue("id")); err != nil {
+			return err
+		}
+	}
+	defer c.releaseResources()
+	return route.handle(s, c)
+}

@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// reportTimeout bounds the wait for another role's report: operators need an answer most when a node is silent.
+const reportTimeout = 2 * time.Second
+
+func (s *server) getStatus(c *call) error {
+	ctx, cancel := context.WithTimeout(c.getContext(), reportTimeout)
+	defer cancel()
+	var store client.StoreStatus
+	var storeErr error
+	var group sync.WaitGroup
+	group.Go(func() { store, storeErr = s.Store.GetStatus(ctx) })
+	status, schedulerErr := s.Schedulers.GetStatus(ctx)
+	group.Wait()
+
+	status.Store, status.Gateway = store, s.describeGateway()
+	for _, err := range []error{schedulerErr, storeErr} {
+		if err != nil {
+			status.Errors = append(status.Errors, err.Error())
+		}
+	}
+	s.addNodes(&status)
+	for tier, isBusy := range s.Store.GetAdmission().IsBusy {
+		if name := demand.Tier(tier).String(); isBusy && !slices.Contains(status.BusyTiers, name) {
+			status.BusyTiers = append(status.BusyTiers, name)
+		}
+	}
+	for offset := range status.HotTitles {
+		status.HotTitles[offset].TitleSummary = summarizeTitle(status.HotTitles[offset].ID)
+	}
+	status.BusyTiers, status.HotTitles = replaceNil(status.BusyTiers), replaceNil(status.HotTitles)
+	status.Errors, status.Store.Members = replaceNil(status.Errors), replaceNil(store.Members)
+	return c.writeJSON(status)
+}
+
+// addNodes adds the nodes that the schedulers do not report.
+func (s *server) addNodes(status *client.Status) {
+	if !slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.Name == s.GatewayName }) {
+		status.Nodes = append(status.Nodes, client.Node{Name: s.GatewayName, Role: "gateway", IsHealthy: true})
+	}
+	for _, member := range status.Store.Members {
+		node := client.Node{
+			Name: cmp.Or(member.Name, member.Address), Role: "store", Address: member.Address, IsHealthy: member.State == "healthy",
+		}
+		if !node.IsHealthy {
+			node.Detail = member.State
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+}
+
+func (s *server) describeGateway() client.GatewayStatus {
+	busyWindows := &s.counters.busyWindows
+	return client.GatewayStatus{
+		Name: s.GatewayName, SessionCount: s.Sessions.CountSessions(), HeldRequestCount: s.Sessions.CountHeldRequests(),
+		CacheBytes: s.View.CountCacheBytes(), StoreReadsTotal: s.View.CountReads(),
+		SegmentsServedTotal: s.counters.segmentsServed.Load(), BusyResponsesTotal: s.counters.problems[problem.Busy].Load(),
+		BusyWindowsTotal: client.ByTier[int64]{
+			Must: busyWindows[demand.Must].Load(), Soon: busyWindows[demand.Soon].Load(),
+			Background: busyWindows[demand.Background].Load(),
+		},
+	}
+}
+
+func (s *server) getTimeline(c *call) error {
+	title, manifest, err := s.resolveCurrentVersion(c)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.getContext(), reportTimeout)
+	defer cancel()
+	// Without a scheduler nothing is demanded or being encoded, and the ready ranges are still right.
+	activity, _ := s.Schedulers.GetTimeline(ctx, title.TitleVersion)
+	readiness := s.View.AcquireTitle(title.ID, title.TitleVersion)
+	defer readiness.Release()
+	timeline := client.Timeline{Version: title.Version.String(), SegmentCount: int(manifest.SegmentCount())}
+	for _, info := range manifest.Tracks {
+		track := activity[info.Track]
+		track.Name = info.Track.String()
+		for _, indexes := range readiness.ListReady(info.Track) {
+			track.Ready = append(track.Ready, client.IndexRange(indexes))
+		}
+		demanded := &track.Demanded
+		for _, ranges := range []*[]client.IndexRange{&track.Ready, &track.Encoding, &demanded.Must, &demanded.Soon, &demanded.Background} {
+			*ranges = replaceNil(*ranges)
+		}
+		timeline.Tracks = append(timeline.Tracks, track)
+	}
+	return c.writeJSON(timeline)
+}
+
+func (s *server) explainPosition(c *call) error {
+	c.titleID = c.query.Get("title")
+	title, manifest, err := s.resolveCurrentVersion(c)
+	if err != nil {
+		return err
+	}
+	seconds, err := strconv.ParseFloat(c.query.Get("position_s"), 64)
+	if duration := convertToSeconds(manifest.Duration); err != nil || !(seconds >= 0 && seconds < duration) {
+		return problem.Errorf(codeInvalidRequest,
+			"position_s is %.40q, expected at least 0 and less than %g", c.query.Get("position_s"), duration)
+	}
+	index := segment.IndexAt(convertFromSeconds(seconds, manifest.Duration))
+	readiness := s.View.AcquireTitle(title.ID, title.TitleVersion)
+	defer readiness.Release()
+	explanation := client.Explanation{Title: title.ID, Version: title.Version.String(), Index: index}
+	for _, info := range manifest.Tracks {
+		state := client.SegmentExplanation{State: client.StateReady}
+		if !readiness.ListReady(info.Track).Contains(index) {
+			if state, err = s.Schedulers.Explain(c.getContext(), title.Key(info.Track, index)); err != nil {
+				return problem.Errorf(problem.Busy, "segment %d of track %s is not ready, and no scheduler answers: %w", index, info.Track, err)
+			}
+		}
+		state.Track, state.Claims = info.Track.String(), replaceNil(state.Claims)
+		explanation.Segments = append(explanation.Segments, state)
+	}
+	return c.writeJSON(explanation)
+}
+
+// replaceNil makes a nil slice encode as an empty JSON array.
+func replaceNil[Element any](elements []Element) []Element {
+	if elements == nil {
+		return []Element{}
+	}
+	return elements
+}

@@ -1,0 +1,154 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/titles"
+	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	defaultPageSize = "100"
+	maxPageSize     = 1000
+)
+
+func (s *server) listTitles(c *call) error {
+	limit, err := strconv.Atoi(cmp.Or(c.query.Get("limit"), defaultPageSize))
+	if err != nil || limit < 1 {
+		return problem.Errorf(codeInvalidRequest, "limit is %.40q, expected a positive integer", c.query.Get("limit"))
+	}
+	list := client.TitleList{Titles: []client.TitleSummary{}}
+	var names []string
+	if name := c.query.Get("name"); name != "" {
+		names, err = s.lookUpName(c, name)
+	} else {
+		names, list.NextCursor, err = s.Catalog.List(c.getContext(), c.query.Get("cursor"), min(limit, maxPageSize))
+	}
+	if problem.GetCode(err) == problem.TitleNotFound {
+		return problem.Errorf(codeInvalidRequest, "cursor %.80q is not the next_cursor of a page", c.query.Get("cursor"))
+	} else if err != nil {
+		return err
+	}
+	for _, name := range names {
+		list.Titles = append(list.Titles, client.TitleSummary{ID: segment.EncodeTitleID(name), Name: name})
+	}
+	return c.writeJSON(list)
+}
+
+// lookUpName returns name if it is a title, and otherwise nothing.
+func (s *server) lookUpName(c *call, name string) ([]string, error) {
+	_, err := s.Titles.FindCurrentVersion(c.getContext(), segment.EncodeTitleID(name))
+	if problem.GetCode(err) == problem.TitleNotFound {
+		return nil, nil
+	}
+	return []string{name}, err
+}
+
+func (s *server) getTitle(c *call) error {
+	title, manifest, err := s.resolveCurrentVersion(c)
+	if err != nil {
+		return err
+	}
+	document := client.Title{
+		TitleSummary: summarizeTitle(title.ID), Version: title.Version.String(),
+		DurationSeconds: convertToSeconds(manifest.Duration), PlaylistURL: "/v1/titles/" + title.ID + "/" + playlist.FileName,
+		Renditions:     describeTracks(title, manifest.Manifest, segment.KindVideo),
+		AudioTracks:    describeTracks(title, manifest.Manifest, segment.KindAudio),
+		SubtitleTracks: describeTracks(title, manifest.Manifest, segment.KindSubtitles),
+	}
+	return c.writeJSON(document)
+}
+
+// summarizeTitle takes the ID of a title that has been resolved, which is therefore valid.
+func summarizeTitle(id string) client.TitleSummary {
+	name, _ := segment.DecodeTitleID(id)
+	return client.TitleSummary{ID: id, Name: name}
+}
+
+func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind segment.TrackKind) []client.Track {
+	tracks := []client.Track{}
+	for offset, info := range manifest.Tracks {
+		if info.Track.Kind() != kind {
+			continue
+		}
+		directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, title.Version, info.Track)
+		track := client.Track{
+			Name: info.Track.String(), SegmentCount: int(manifest.SegmentCount()),
+			SegmentURLTemplate: directory + "{index}" + playlist.GetSegmentExtension(info.Track),
+			Codec:              info.Codec, BitsPerSecond: info.BitsPerSecond, Width: info.Width, Height: info.Height,
+			Language: info.Language, Label: info.Label, IsDefault: &manifest.Tracks[offset] == playlist.FindDefaultAudio(manifest),
+		}
+		if len(info.InitSegment) > 0 {
+			track.InitURL = directory + playlist.InitFileName
+		}
+		tracks = append(tracks, track)
+	}
+	return tracks
+}
+
+// resolveCurrentVersion returns the current version of the call's title, and has it probed if necessary.
+func (s *server) resolveCurrentVersion(c *call) (title segment.TitleRef, manifest titles.Manifest, err error) {
+	// The second attempt follows a probe that found the cached revision replaced.
+	for range 2 {
+		if title, err = s.Titles.FindCurrentVersion(c.getContext(), c.titleID); err != nil {
+			break
+		}
+		if manifest, err = s.getManifest(c, title.TitleVersion); problem.GetCode(err) != problem.VersionGone {
+			break
+		}
+		s.Titles.InvalidateRevision(c.titleID)
+	}
+	return title, manifest, err
+}
+
+// getManifest returns the manifest of one version of the call's title. Only a probe needs the source.
+func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Manifest, error) {
+	return s.Titles.GetManifest(c.getContext(), c.titleID, version, func() error {
+		title, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, version.Version)
+		if err != nil {
+			return err
+		}
+		return s.holdRequest(c, viewer.Title{TitleRef: title}, version.Key(segment.TrackManifest, 0))
+	})
+}
+
+// holdRequest makes the call demand for key, instead of what it waited for before.
+func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key) (err error) {
+	if c.releaseDemand != nil {
+		c.releaseDemand()
+	}
+	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key)
+	return err
+}
+
+// parseTrackPath returns the key of segment 0 of the track that the URL names.
+func parseTrackPath(c *call) (segment.Key, error) {
+	version, err := segment.ParseVersion(c.request.PathValue("version"))
+	if err != nil {
+		return segment.Key{}, problem.Errorf(codeNotFound, "%w", err)
+	}
+	track, err := segment.ParseTrack(c.request.PathValue("track"))
+	if err != nil {
+		return segment.Key{}, problem.Errorf(codeTrackNotFound, "%w", err)
+	}
+	return segment.TitleVersion{TitleHash: segment.HashTitle(c.titleID), Version: version}.Key(track, 0), nil
+}
+
+// findTrack returns the manifest of the version in key, and the description of its track.
+func (s *server) findTrack(c *call, key segment.Key) (titles.Manifest, *segment.TrackInfo, error) {
+	manifest, err := s.getManifest(c, key.Title)
+	if err != nil {
+		return manifest, nil, err
+	}
+	track := manifest.FindTrack(key.Track)
+	if track == nil {
+		return manifest, nil, problem.Errorf(codeTrackNotFound, "title %q has no track %s", c.titleID, key.Track)
+	}
+	return manifest, track, nil
+}

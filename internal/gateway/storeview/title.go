@@ -1,0 +1,149 @@
+package storeview
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// Title is the state of one subscribed title version. Readiness can lag behind
+// the store, but whatever it reports as ready is committed.
+type Title struct {
+	view           *View
+	referenceCount atomic.Int64
+	wasUsed        atomic.Bool
+	hasFailures    atomic.Bool
+	// synchronized is closed by the first event. From then on isLive is false only after a purge.
+	synchronized chan struct{}
+	isLive       atomic.Bool
+
+	mutex          sync.Mutex
+	isSynchronized bool
+	ready          map[segment.Track]segment.IndexSet
+	fetches        map[segment.Key]*sharedFetch
+}
+
+// Release ends the use that View.AcquireTitle began.
+func (t *Title) Release() {
+	if !t.wasUsed.Load() {
+		t.wasUsed.Store(true)
+	}
+	t.referenceCount.Add(-1)
+}
+
+// WaitUntilSynchronized waits for the store's first report on the title. It returns ErrPurged after a purge.
+func (t *Title) WaitUntilSynchronized(ctx context.Context) error {
+	if t.isLive.Load() {
+		return nil
+	}
+	select {
+	case <-t.synchronized:
+	case <-ctx.Done():
+		return problem.Errorf(problem.Busy, "the store did not answer: %w", context.Cause(ctx))
+	}
+	if !t.isLive.Load() {
+		return ErrPurged
+	}
+	return nil
+}
+
+// FindNextMissing returns the lowest index at or after from that is not ready in one of tracks, which is not empty.
+func (t *Title) FindNextMissing(tracks []segment.Track, from uint32) uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := t.ready[tracks[0]].NextMissing(from)
+	for _, track := range tracks[1:] {
+		index = min(index, t.ready[track].NextMissing(from))
+	}
+	return index
+}
+
+// ListReady returns the ready indexes of track.
+func (t *Title) ListReady(track segment.Track) segment.IndexSet {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.ready[track])
+}
+
+// HasFailures reports whether a scheduler has reported a failure in this title.
+func (t *Title) HasFailures() bool { return t.hasFailures.Load() }
+
+// GetCached returns the object at key if it can be served without waiting, or nil.
+func (t *Title) GetCached(key segment.Key) *Object {
+	if !t.isLive.Load() {
+		// The title may have been purged while it was not subscribed.
+		return nil
+	}
+	object, _ := t.view.cache.GetIfPresent(key)
+	return object
+}
+
+func (t *Title) applyEvent(event storeclient.Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch event.Kind {
+	case storeclient.EventReady:
+		t.markReadyLocked(event.Entry.Key)
+		if fetch := t.fetches[event.Entry.Key]; fetch != nil {
+			fetch.sendSignal(fetchSignal{entry: new(event.Entry)})
+		}
+		return
+	case storeclient.EventSnapshot:
+		for track, ranges := range event.Ready {
+			t.addRangesLocked(track, ranges...)
+		}
+		for key, fetch := range t.fetches {
+			if t.ready[key.Track].Contains(key.Index) {
+				fetch.sendSignal(fetchSignal{})
+			}
+		}
+	case storeclient.EventRetired:
+		t.retireLocked(event.Title)
+	}
+	if !t.isSynchronized {
+		t.isSynchronized = true
+		t.isLive.Store(event.Kind == storeclient.EventSnapshot)
+		close(t.synchronized)
+	}
+}
+
+func (t *Title) markReadyLocked(key segment.Key) {
+	t.addRangesLocked(key.Track, segment.Range{Start: key.Index, End: key.Index + 1})
+}
+
+func (t *Title) addRangesLocked(track segment.Track, ranges ...segment.Range) {
+	ready := t.ready[track]
+	for _, indexes := range ranges {
+		ready.AddRange(indexes)
+	}
+	t.ready[track] = ready
+}
+
+func (t *Title) retireLocked(version segment.TitleVersion) {
+	t.isLive.Store(false)
+	for _, fetch := range t.fetches {
+		fetch.sendSignal(fetchSignal{err: ErrPurged})
+	}
+	for track, ranges := range t.ready {
+		for _, indexes := range ranges {
+			for index := indexes.Start; index < indexes.End; index++ {
+				t.view.cache.Invalidate(version.Key(track, index))
+			}
+		}
+	}
+	clear(t.ready)
+}
+
+func (t *Title) failFetch(key segment.Key, err error) {
+	t.hasFailures.Store(true)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if fetch := t.fetches[key]; fetch != nil {
+		fetch.sendSignal(fetchSignal{err: err})
+	}
+}

@@ -1,0 +1,180 @@
+// Package storeview is a gateway's view of the store: which segments of the
+// titles in use are ready, a cache of their verified bytes, and one shared read
+// for all requests that wait for the same segment.
+package storeview
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	shardCount = 256
+	// maxTitlesPerShard is exceeded only by titles that requests are using.
+	maxTitlesPerShard = 512
+	// sweepInterval is the shortest time, and half the longest, for which an unused title stays subscribed.
+	sweepInterval      = 20 * time.Second
+	maxConcurrentReads = 256
+)
+
+// ErrPurged is the error for everything in a title version that was purged.
+var ErrPurged = problem.Errorf(problem.VersionGone, "this version of the title was purged: get the title again for its new URLs")
+
+// Store reads ready objects, as storeclient.Client does.
+type Store interface {
+	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
+	Read(ctx context.Context, entry storeclient.Entry) (storeclient.Object, error)
+}
+
+// Watcher selects the titles whose events are delivered, as storeclient.Watcher does.
+type Watcher interface {
+	SubscribeRef(title segment.TitleRef)
+	Unsubscribe(title segment.TitleVersion)
+	Close()
+}
+
+// Config configures a View.
+type Config struct {
+	Store      Store
+	NewWatcher func(onEvent func(storeclient.Event)) Watcher
+	// CacheBytes bounds the cache of verified objects.
+	CacheBytes uint64
+}
+
+// View is safe for concurrent use.
+type View struct {
+	store     Store
+	watcher   Watcher
+	cache     *otter.Cache[segment.Key, *Object]
+	readSlots *semaphore.Weighted
+	shards    [shardCount]shard
+
+	titleCount atomic.Int64
+	readCount  atomic.Int64
+}
+
+type shard struct {
+	mutex  sync.RWMutex
+	titles map[segment.TitleVersion]*Title
+}
+
+// New returns an empty view. The caller must call Run.
+func New(config Config) *View {
+	view := &View{
+		store: config.Store, readSlots: semaphore.NewWeighted(maxConcurrentReads),
+		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
+	}
+	for offset := range view.shards {
+		view.shards[offset].titles = map[segment.TitleVersion]*Title{}
+	}
+	view.watcher = config.NewWatcher(func(event storeclient.Event) {
+		if title := view.findTitle(event.Title); title != nil {
+			title.applyEvent(event)
+		}
+	})
+	return view
+}
+
+// Run ends the subscriptions of unused titles until ctx is done, then closes the watcher.
+func (v *View) Run(ctx context.Context) {
+	defer v.watcher.Close()
+	for ticks, offset := time.Tick(sweepInterval/shardCount), 0; ; offset = (offset + 1) % shardCount {
+		select {
+		case <-ticks:
+			v.sweepShard(&v.shards[offset])
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// AcquireTitle returns the state of a version of title id, which stays subscribed at least until Title.Release.
+func (v *View) AcquireTitle(id string, version segment.TitleVersion) *Title {
+	owner := v.getShard(version)
+	owner.mutex.RLock()
+	title := owner.titles[version]
+	if title != nil {
+		title.referenceCount.Add(1)
+	}
+	owner.mutex.RUnlock()
+	if title != nil {
+		return title
+	}
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if title = owner.titles[version]; title == nil {
+		v.evictTitlesLocked(owner)
+		title = &Title{view: v, synchronized: make(chan struct{}), ready: map[segment.Track]segment.IndexSet{}}
+		owner.titles[version] = title
+		v.titleCount.Add(1)
+		// The ID is only for display, and can come unchecked from a URL.
+		name, _ := segment.DecodeTitleID(id)
+		v.watcher.SubscribeRef(segment.TitleRef{TitleVersion: version, ID: segment.EncodeTitleID(name)})
+	}
+	title.referenceCount.Add(1)
+	return title
+}
+
+// FailFetch ends every Title.Fetch that waits for key with err.
+func (v *View) FailFetch(key segment.Key, err error) {
+	if title := v.findTitle(key.Title); title != nil {
+		title.failFetch(key, err)
+	}
+}
+
+// CountTitles returns the number of subscribed title versions.
+func (v *View) CountTitles() int64 { return v.titleCount.Load() }
+
+// CountReads returns the number of objects that were read from the store.
+func (v *View) CountReads() int64 { return v.readCount.Load() }
+
+// CountCacheBytes returns the size of the cache.
+func (v *View) CountCacheBytes() int64 { return int64(v.cache.WeightedSize()) }
+
+func (v *View) getShard(version segment.TitleVersion) *shard {
+	return &v.shards[(version.TitleHash^uint64(version.Version))%shardCount]
+}
+
+func (v *View) findTitle(version segment.TitleVersion) *Title {
+	owner := v.getShard(version)
+	owner.mutex.RLock()
+	defer owner.mutex.RUnlock()
+	return owner.titles[version]
+}
+
+func (v *View) sweepShard(owner *shard) {
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	for version, title := range owner.titles {
+		if !title.wasUsed.Swap(false) {
+			v.removeIfUnreferencedLocked(owner, version)
+		}
+	}
+}
+
+// evictTitlesLocked makes room for one title, by removing random ones.
+func (v *View) evictTitlesLocked(owner *shard) {
+	for version := range owner.titles {
+		if len(owner.titles) < maxTitlesPerShard {
+			return
+		}
+		v.removeIfUnreferencedLocked(owner, version)
+	}
+}
+
+func (v *View) removeIfUnreferencedLocked(owner *shard, version segment.TitleVersion) {
+	if owner.titles[version].referenceCount.Load() == 0 {
+		delete(owner.titles, version)
+		v.titleCount.Add(-1)
+		v.watcher.Unsubscribe(version)
+	}
+}
