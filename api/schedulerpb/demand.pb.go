@@ -215,7 +215,9 @@ type DemandBatch struct {
 	// The scheduler answers a heartbeat at once with its state.
 	IsHeartbeat bool `protobuf:"varint,3,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	// Set on the first batch of a stream.
-	GatewayName   string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
+	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
+	// Demand that has moved to another shard. Its running encodes are finished.
+	MovedIds      []uint64 `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *DemandBatch) GetGatewayName() string {
 		return x.GatewayName
 	}
 	return ""
+}
+
+func (x *DemandBatch) GetMovedIds() []uint64 {
+	if x != nil {
+		return x.MovedIds
+	}
+	return nil
 }
 
 type DemandReply struct {
@@ -489,12 +498,13 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\awindows\x18\x06 \x03(\rR\awindows\x12\x15\n" +
 	"\x06age_us\x18\a \x01(\x03R\x05ageUs\x12\"\n" +
 	"\rsince_seek_us\x18\b \x01(\x03R\vsinceSeekUs\x12(\n" +
-	"\x10seek_interval_us\x18\t \x01(\x03R\x0eseekIntervalUs\"\xaf\x01\n" +
+	"\x10seek_interval_us\x18\t \x01(\x03R\x0eseekIntervalUs\"\xcc\x01\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
 	"\fis_heartbeat\x18\x03 \x01(\bR\visHeartbeat\x12!\n" +
-	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\"\x82\x01\n" +
+	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12\x1b\n" +
+	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIds\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
 	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\x86\x01\n" +

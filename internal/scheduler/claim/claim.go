@@ -19,6 +19,9 @@ import (
 // Both count silence in ticks, so a node that was itself paused suspects no peer.
 const TickInterval = 50 * time.Millisecond
 
+// MaxSegmentCount is the length of the longest claim.
+const MaxSegmentCount = 15
+
 // ID identifies a claim across shards and their restarts.
 type ID uint64
 

@@ -9,11 +9,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// Runs end at multiples of runAlignment segments, where sources with a keyframe every 1, 2, 5 or 10 s have one.
-	runAlignment = 5
-	maxRunLength = 15
-)
+// Runs end at multiples of runAlignment segments, where sources with a keyframe every 1, 2, 5 or 10 s have one.
+const runAlignment = 5
 
 // pushClaims hands out work, most urgent first, while a slot is free or can be preempted.
 func (d *Dispatcher) pushClaims() {
@@ -96,7 +93,7 @@ func (d *Dispatcher) grantClaim(holder *worker, first *cursor, slack time.Durati
 // findRunEnd returns the end of the run that starts at the segment of first. A run
 // grows with its slack, and holds only segments that it will finish in time.
 func findRunEnd(first *cursor, slack, cost time.Duration) uint32 {
-	length := uint32(min(runAlignment+max(slack, 0)/segment.Duration, maxRunLength))
+	length := uint32(min(runAlignment+max(slack, 0)/segment.Duration, claim.MaxSegmentCount))
 	limit := (first.index + length) / runAlignment * runAlignment
 	end := first.index + 1
 	for ; end < limit; end++ {

@@ -107,18 +107,20 @@ func (d *Dispatcher) WithdrawDemand(now time.Duration, gateway GatewayID, id dem
 	}
 }
 
-// RemoveGateway withdraws all demand of gateway. Segments that are being encoded
-// are finished, because their viewers are about to return through another gateway.
+// HandOverDemand removes a demand that continues elsewhere. The segments that are being encoded for it are finished.
+func (d *Dispatcher) HandOverDemand(now time.Duration, gateway GatewayID, id demand.ID) {
+	if current := d.viewers[gateway][id]; current != nil {
+		current.isHandedOver = true
+		d.WithdrawDemand(now, gateway, id)
+	}
+}
+
+// RemoveGateway hands over all demand of gateway.
 func (d *Dispatcher) RemoveGateway(now time.Duration, gateway GatewayID) {
-	d.now = now
-	viewers := d.viewers[gateway]
+	for _, id := range slices.Sorted(maps.Keys(d.viewers[gateway])) {
+		d.HandOverDemand(now, gateway, id)
+	}
 	delete(d.viewers, gateway)
-	for _, current := range viewers {
-		current.isDisconnected = true
-	}
-	for _, id := range slices.Sorted(maps.Keys(viewers)) {
-		d.detachViewer(viewers[id])
-	}
 }
 
 // SetStoreAdmission sets the tiers that the store refuses.

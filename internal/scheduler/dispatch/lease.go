@@ -168,7 +168,7 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 		switch offset := slices.IndexFunc(viewers, held.isNeededBy); {
 		case offset >= 0:
 			held.setSponsor(viewers[offset])
-		case previous.isDisconnected:
+		case previous.isHandedOver:
 			d.truncateLease(held, held.nextIndex+1)
 		default:
 			d.truncateLease(held, held.nextIndex)
@@ -179,6 +179,5 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 // isNeededBy reports whether candidate demands the current segment. A background
 // window does not keep a foreground claim, which would run ahead of its rank.
 func (l *lease) isNeededBy(candidate *viewer) bool {
-	return !candidate.isDisconnected && candidate.findTier(l.nextIndex) <= max(l.Tier, demand.Soon) &&
-		slices.Contains(candidate.Tracks, l.Track)
+	return candidate.findTier(l.nextIndex) <= max(l.Tier, demand.Soon) && slices.Contains(candidate.Tracks, l.Track)
 }

@@ -21,9 +21,9 @@ const (
 type viewer struct {
 	demand.Demand
 	gateway GatewayID
-	// isDisconnected means that the viewer's gateway is being removed.
-	isDisconnected bool
-	title          *title
+	// isHandedOver means that the viewer is being removed but continues through another gateway or shard.
+	isHandedOver bool
+	title        *title
 	// titleOffset is the viewer's index in title.viewers.
 	titleOffset int
 	// cursors has one element for each of Tracks.

@@ -38,8 +38,10 @@ type Router struct {
 type routedDemand struct {
 	demand.Demand
 	statedAt time.Time
-	// owner is nil while no shard accepts demand.
+	// owner is nil while no shard is reachable.
 	owner *shard
+	// isRerouted means that the set of available shards has changed since the demand was stated.
+	isRerouted bool
 }
 
 // NewRouter returns a router that sends nothing until Run is called.
@@ -55,7 +57,7 @@ func NewRouter(config Config) (*Router, error) {
 		}
 		router.shards = append(router.shards, &shard{
 			router: router, address: address, connection: connection,
-			changedIDs: map[demand.ID]struct{}{}, hasChanges: make(chan struct{}, 1),
+			changedIDs: map[demand.ID]bool{}, hasChanges: make(chan struct{}, 1),
 		})
 	}
 	return router, nil
@@ -80,7 +82,7 @@ func (r *Router) SetDemand(id demand.ID, stated demand.Demand) {
 		routed = &routedDemand{}
 		r.demands[id] = routed
 	}
-	routed.Demand, routed.statedAt = stated, now.Add(-stated.Age)
+	routed.Demand, routed.statedAt, routed.isRerouted = stated, now.Add(-stated.Age), false
 	routed.owner.markChangedLocked(id)
 	r.assignOwnerLocked(id, routed)
 }
@@ -100,7 +102,7 @@ func (r *Router) WithdrawDemand(id demand.ID) {
 func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if owner := r.findOwnerLocked(titleHash); owner != nil {
+	if owner := r.findOwnerLocked(titleHash); owner != nil && owner.availability == accepting {
 		return owner.admission
 	}
 	return demand.Admission{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
@@ -110,15 +112,18 @@ func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
 func (r *Router) HasAcceptingShard() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.findOwnerLocked(0) != nil
+	owner := r.findOwnerLocked(0)
+	return owner != nil && owner.availability == accepting
 }
 
 func (r *Router) findOwnerLocked(titleHash uint64) *shard {
 	var owner *shard
 	var highestWeight uint64
+	highestAvailability := refusing
 	for _, shard := range r.shards {
-		if weight := ComputeShardWeight(shard.nameHash, titleHash); shard.isAccepting && weight >= highestWeight {
-			owner, highestWeight = shard, weight
+		weight := ComputeShardWeight(shard.nameHash, titleHash)
+		if shard.availability > highestAvailability || shard.availability == highestAvailability && weight >= highestWeight {
+			owner, highestWeight, highestAvailability = shard, weight, shard.availability
 		}
 	}
 	return owner
@@ -132,14 +137,16 @@ func (r *Router) assignOwnerLocked(id demand.ID, routed *routedDemand) {
 	}
 }
 
-// setAcceptingLocked records whether changed accepts demand, and moves the demand that this affects.
-func (r *Router) setAcceptingLocked(changed *shard, isAccepting bool) {
-	if changed.isAccepting == isAccepting {
+// setAvailabilityLocked records the state of changed, and moves the demand that this affects.
+func (r *Router) setAvailabilityLocked(changed *shard, state availability) {
+	if changed.availability == state {
 		return
 	}
-	changed.isAccepting = isAccepting
-	r.config.Logger.Info("scheduler state changed", "address", changed.address, "is_accepting", isAccepting)
+	changed.availability = state
+	r.config.Logger.Info("scheduler state changed",
+		"address", changed.address, "is_reachable", state != unreachable, "is_accepting", state == accepting)
 	for id, routed := range r.demands {
+		routed.isRerouted = true
 		r.assignOwnerLocked(id, routed)
 	}
 }

@@ -21,7 +21,17 @@ const (
 	// gateway that was itself paused does not declare every shard dead.
 	maxMissedHeartbeats = 6
 	reconnectDelay      = 50 * time.Millisecond
-	maxBatchChanges     = 2000
+	maxBatchChanges     = 256
+)
+
+// availability ranks shards for routing. A refusing shard still owns titles when no
+// shard accepts, so that an outage of all workers or of the store loses no queue.
+type availability int
+
+const (
+	unreachable availability = iota
+	refusing
+	accepting
 )
 
 type demandStream = schedulerpb.DemandService_StreamDemandClient
@@ -37,16 +47,19 @@ type shard struct {
 	isHeartbeatDue   atomic.Bool
 
 	// The router's mutex guards the remaining fields.
-	nameHash    uint64
-	isAccepting bool
-	admission   demand.Admission
-	changedIDs  map[demand.ID]struct{}
+	name         string
+	nameHash     uint64
+	availability availability
+	admission    demand.Admission
+	// changeQueue lists the members of changedIDs, oldest first.
+	changeQueue []demand.ID
+	changedIDs  map[demand.ID]bool
 }
 
 // markChangedLocked queues the state of demand id for sending. A nil shard ignores it.
 func (s *shard) markChangedLocked(id demand.ID) {
-	if s != nil {
-		s.changedIDs[id] = struct{}{}
+	if s != nil && !s.changedIDs[id] {
+		s.changedIDs[id], s.changeQueue = true, append(s.changeQueue, id)
 		s.wakeSender()
 	}
 }
@@ -64,9 +77,10 @@ func (s *shard) run(ctx context.Context) {
 		err := s.runStream(ctx)
 		s.router.config.Logger.Debug("demand stream ended", "address", s.address, "error", err)
 		s.router.mutex.Lock()
-		s.router.setAcceptingLocked(s, false)
+		s.router.setAvailabilityLocked(s, unreachable)
 		// The end of the stream has withdrawn everything that was stated on it.
 		clear(s.changedIDs)
+		s.changeQueue = nil
 		s.router.mutex.Unlock()
 		select {
 		case <-time.After(reconnectDelay):
@@ -120,23 +134,21 @@ func (s *shard) takeBatch() *schedulerpb.DemandBatch {
 	batch := &schedulerpb.DemandBatch{IsHeartbeat: s.isHeartbeatDue.Swap(false)}
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	now := time.Now()
-	for id := range s.changedIDs {
-		if len(batch.Stated)+len(batch.WithdrawnIds) == maxBatchChanges {
-			s.wakeSender()
-			break
-		}
+	now, count := time.Now(), min(len(s.changeQueue), maxBatchChanges)
+	for _, id := range s.changeQueue[:count] {
 		delete(s.changedIDs, id)
-		if routed := s.router.demands[id]; routed != nil && routed.owner == s {
+		switch routed := s.router.demands[id]; {
+		case routed != nil && routed.owner == s:
 			routed.Age = now.Sub(routed.statedAt)
 			batch.Stated = append(batch.Stated, schedulerpb.EncodeDemand(id, routed.Demand))
-		} else {
+		case routed != nil && routed.isRerouted:
+			batch.MovedIds = append(batch.MovedIds, uint64(id))
+		default:
 			batch.WithdrawnIds = append(batch.WithdrawnIds, uint64(id))
 		}
 	}
-	if len(s.changedIDs) == 0 {
-		// Iterating a map takes time in proportion to its largest past size.
-		s.changedIDs = map[demand.ID]struct{}{}
+	if s.changeQueue = s.changeQueue[count:]; len(s.changeQueue) > 0 {
+		s.wakeSender()
 	}
 	return batch
 }
@@ -168,6 +180,10 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	}
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	s.nameHash, s.admission = segment.HashTitle(state.GetName()), admission
-	s.router.setAcceptingLocked(s, !state.GetIsRefusing())
+	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
+	if state.GetIsRefusing() {
+		s.router.setAvailabilityLocked(s, refusing)
+	} else {
+		s.router.setAvailabilityLocked(s, accepting)
+	}
 }

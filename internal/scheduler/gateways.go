@@ -1,0 +1,135 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/scheduler/stream"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// gatewayTimeout is the silence after which a gateway's demand is withdrawn.
+	gatewayTimeout = 3 * time.Second
+	// demandsPerUpdate keeps a large batch from delaying workers' requests.
+	demandsPerUpdate = 128
+)
+
+// gateway is the state of one demand stream. The server's mutex guards it.
+type gateway struct {
+	id          dispatch.GatewayID
+	name        string
+	outbox      *stream.Outbox[*schedulerpb.DemandReply]
+	silentTicks int
+}
+
+// StreamDemand implements schedulerpb.DemandServiceServer.
+func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServer) error {
+	time.Sleep(registrationPeriod - time.Since(s.startedAt))
+	sender := &gateway{outbox: stream.NewOutbox[*schedulerpb.DemandReply](demands.Context())}
+	s.update(func(time.Duration) {
+		s.connectionCount++
+		sender.id = dispatch.GatewayID(s.connectionCount)
+		s.gateways[sender.id] = sender
+	})
+	defer s.update(func(now time.Duration) {
+		s.dispatcher.RemoveGateway(now, sender.id)
+		delete(s.gateways, sender.id)
+	})
+	return sender.outbox.Exchange(demands.Send, func() error {
+		batch, err := demands.Recv()
+		if err != nil {
+			return err
+		}
+		return s.applyBatch(sender, batch)
+	})
+}
+
+func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) error {
+	s.update(func(now time.Duration) {
+		sender.silentTicks = 0
+		if batch.GetGatewayName() != "" {
+			sender.name = batch.GetGatewayName()
+		}
+		if batch.GetIsHeartbeat() {
+			s.sendStateLocked(sender)
+		}
+		for _, id := range batch.GetMovedIds() {
+			s.dispatcher.HandOverDemand(now, sender.id, demand.ID(id))
+		}
+	})
+	for messages := range slices.Chunk(batch.GetStated(), demandsPerUpdate) {
+		if err := s.stateDemands(sender, messages); err != nil {
+			return err
+		}
+	}
+	// Withdrawals come last, so that a claim survives if other demand in the batch needs it.
+	for ids := range slices.Chunk(batch.GetWithdrawnIds(), demandsPerUpdate) {
+		s.update(func(now time.Duration) {
+			for _, id := range ids {
+				s.dispatcher.WithdrawDemand(now, sender.id, demand.ID(id))
+			}
+		})
+	}
+	return nil
+}
+
+func (s *server) stateDemands(sender *gateway, messages []*schedulerpb.Demand) (err error) {
+	demands := make([]demand.Demand, len(messages))
+	for offset, message := range messages {
+		if demands[offset], err = message.Decode(); err != nil {
+			return err
+		}
+	}
+	s.update(func(now time.Duration) {
+		if sender.outbox.IsClosed() || s.isDraining {
+			return
+		}
+		for offset, message := range messages {
+			s.dispatcher.SetDemand(now, sender.id, demand.ID(message.GetId()), demands[offset])
+		}
+	})
+	return nil
+}
+
+func (s *server) sendStateLocked(receiver *gateway) {
+	admission := s.dispatcher.GetAdmission()
+	state := &schedulerpb.ShardState{
+		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
+	}
+	for tier, isBusy := range admission.IsBusy {
+		if isBusy {
+			state.BusyTiers = append(state.BusyTiers, uint32(tier))
+		}
+	}
+	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state})
+}
+
+// SendFailure implements dispatch.Effects.
+func (s *server) SendFailure(id dispatch.GatewayID, key segment.Key, err error) {
+	failure := &schedulerpb.Failure{Key: key.AppendTo(nil), Code: string(problem.GetCode(err)), Message: err.Error()}
+	s.gateways[id].outbox.Enqueue(&schedulerpb.DemandReply{Failures: []*schedulerpb.Failure{failure}})
+}
+
+func (s *server) closeSilentGatewaysLocked() {
+	for _, checked := range s.gateways {
+		if checked.silentTicks++; checked.silentTicks > int(gatewayTimeout/claim.TickInterval) {
+			checked.outbox.Close(fmt.Errorf("gateway %s sent no heartbeat for %s", checked.name, gatewayTimeout))
+		}
+	}
+}
+
+// startDrainLocked stops scheduling and tells every gateway to use another shard.
+func (s *server) startDrainLocked(now time.Duration) {
+	s.isDraining = true
+	for id, receiver := range s.gateways {
+		s.dispatcher.RemoveGateway(now, id)
+		s.sendStateLocked(receiver)
+	}
+}

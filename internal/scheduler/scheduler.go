@@ -1,0 +1,148 @@
+// Package scheduler is the role that decides which segment is encoded next. It
+// connects the deterministic core in package dispatch to gateways, workers and the store.
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/scheduler/stream"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	// registrationPeriod delays demand after a start until all workers have
+	// reconnected and restated their claims. It exceeds the backoff of rpc.Transport.Dial.
+	registrationPeriod = 350 * time.Millisecond
+	// drainPeriod is the time in which gateways move their demand off a shard that is stopping.
+	drainPeriod = 300 * time.Millisecond
+	// maxStoreOutageTicks is the time without the store after which the shard refuses demand.
+	maxStoreOutageTicks = int(300 * time.Millisecond / claim.TickInterval)
+)
+
+// Watcher is the part of storeclient.Watcher that the scheduler uses.
+type Watcher interface {
+	Subscribe(title segment.TitleVersion)
+	Unsubscribe(title segment.TitleVersion)
+	Close()
+}
+
+// Store is the part of storeclient.Client that the scheduler polls. No method blocks.
+type Store interface {
+	GetAdmission() demand.Admission
+	CheckReadiness() error
+}
+
+// Config configures a scheduler shard.
+type Config struct {
+	// Listener accepts gateways and workers. Run closes it.
+	Listener net.Listener
+	Store    Store
+	// NewWatcher follows storeclient.Client.NewWatcher.
+	NewWatcher func(onEvent func(storeclient.Event)) Watcher
+	// BackgroundBytesPerSecond is dispatch.Config.BackgroundBytesPerSecond.
+	BackgroundBytesPerSecond int64
+}
+
+// server implements the scheduler's gRPC services and dispatch.Effects.
+type server struct {
+	schedulerpb.UnimplementedDemandServiceServer
+	schedulerpb.UnimplementedClaimServiceServer
+	schedulerpb.UnimplementedInspectionServiceServer
+	Watcher
+	node      *node.Node
+	store     Store
+	startedAt time.Time
+
+	mutex      sync.Mutex
+	dispatcher *dispatch.Dispatcher
+	gateways   map[dispatch.GatewayID]*gateway
+	workers    map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
+	// connectionCount numbers the streams of gateways and workers.
+	connectionCount  uint64
+	isDraining       bool
+	storeErr         error
+	storeOutageTicks int
+}
+
+// Run serves one shard until ctx is done, and then hands its demand over to the others.
+func Run(ctx context.Context, self *node.Node, config Config) error {
+	shard := &server{
+		node: self, store: config.Store, startedAt: time.Now(),
+		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]{},
+	}
+	shard.dispatcher = dispatch.New(
+		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, shard)
+	shard.Watcher = config.NewWatcher(func(event storeclient.Event) {
+		shard.update(func(now time.Duration) { shard.dispatcher.ApplyStoreEvent(now, event) })
+	})
+	defer shard.Close()
+	shard.registerMetrics()
+	self.SetReadinessCheck(func() error { return readLocked(shard, shard.checkAcceptanceLocked) })
+
+	grpcServer := self.Transport.NewServer()
+	schedulerpb.RegisterDemandServiceServer(grpcServer, shard)
+	schedulerpb.RegisterClaimServiceServer(grpcServer, shard)
+	schedulerpb.RegisterInspectionServiceServer(grpcServer, shard)
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	defer context.AfterFunc(ctx, func() {
+		shard.update(shard.startDrainLocked)
+		time.AfterFunc(drainPeriod, stopServing)
+	})()
+	go stream.RunTicker(serveContext, shard.tick)
+	return rpc.Serve(serveContext, grpcServer, config.Listener)
+}
+
+// update applies one batch of inputs under the mutex, and sends the resulting messages.
+func (s *server) update(applyInputs func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Since(s.startedAt)
+	applyInputs(now)
+	s.dispatcher.Flush(now)
+}
+
+func readLocked[Value any](s *server, read func() Value) Value {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return read()
+}
+
+func (s *server) tick() {
+	admission, storeErr := s.store.GetAdmission(), s.store.CheckReadiness()
+	s.update(func(now time.Duration) {
+		s.storeOutageTicks++
+		if s.storeErr = storeErr; storeErr == nil {
+			s.storeOutageTicks = 0
+		}
+		s.closeSilentGatewaysLocked()
+		s.dispatcher.SetStoreAdmission(admission)
+		s.dispatcher.Tick(now)
+	})
+}
+
+// checkAcceptanceLocked returns why gateways should prefer another shard, or nil.
+func (s *server) checkAcceptanceLocked() error {
+	switch {
+	case s.isDraining:
+		return errors.New("the scheduler is shutting down")
+	case s.dispatcher.CountSlots() == 0:
+		return errors.New("no worker takes claims")
+	case s.storeOutageTicks > maxStoreOutageTicks:
+		return fmt.Errorf("the store is not ready: %w", s.storeErr)
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package schedulerclient
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	inspectionTimeout = time.Second
+	hotTitleCount     = 10
+)
+
+type inspectionMethod func(
+	schedulerpb.InspectionServiceClient, context.Context, *schedulerpb.InspectionRequest, ...grpc.CallOption,
+) (*schedulerpb.Document, error)
+
+// Explain returns the scheduling state of one segment.
+func (r *Router) Explain(ctx context.Context, key segment.Key) (explanation client.SegmentExplanation, err error) {
+	err = r.inspectOwner(ctx, schedulerpb.InspectionServiceClient.ExplainSegment, key, &explanation)
+	return explanation, err
+}
+
+// GetTimeline returns the Encoding and Demanded members of each track of title that the scheduler knows.
+func (r *Router) GetTimeline(
+	ctx context.Context, title segment.TitleVersion,
+) (timelines map[segment.Track]client.TrackTimeline, err error) {
+	err = r.inspectOwner(ctx, schedulerpb.InspectionServiceClient.GetTimeline, segment.Key{Title: title}, &timelines)
+	return timelines, err
+}
+
+// GetStatus returns the scheduler, worker and gateway nodes and the scheduling figures, merged
+// over the shards. An unreachable shard is an unhealthy node; the error is set only if all are.
+func (r *Router) GetStatus(ctx context.Context) (client.Status, error) {
+	parts, errs := make([]schedulerpb.ShardStatus, len(r.shards)), make([]error, len(r.shards))
+	var group sync.WaitGroup
+	for offset, shard := range r.shards {
+		group.Go(func() {
+			part := &parts[offset]
+			errs[offset] = shard.inspect(ctx, schedulerpb.InspectionServiceClient.GetStatus, segment.Key{}, part)
+			if errs[offset] != nil {
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				part.Status.Nodes = []client.Node{{Name: cmp.Or(shard.name, shard.address), Role: "scheduler", Detail: "unreachable"}}
+			}
+			part.Status.Nodes[0].Address = shard.address
+		})
+	}
+	group.Wait()
+	if slices.Contains(errs, nil) {
+		errs = nil
+	}
+	return mergeStatus(parts), errors.Join(errs...)
+}
+
+func (r *Router) inspectOwner(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
+	r.mutex.Lock()
+	owner := r.findOwnerLocked(key.Title.TitleHash)
+	r.mutex.Unlock()
+	if owner == nil {
+		return problem.Errorf(problem.Busy, "no scheduler is reachable")
+	}
+	return owner.inspect(ctx, method, key, document)
+}
+
+func (s *shard) inspect(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	request := &schedulerpb.InspectionRequest{Key: key.AppendTo(nil)}
+	reply, err := method(schedulerpb.NewInspectionServiceClient(s.connection), ctx, request)
+	if err != nil {
+		return fmt.Errorf("scheduler %s: %w", s.address, err)
+	}
+	return json.Unmarshal(reply.GetJson(), document)
+}
+
+func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
+	merged := client.Status{BusyTiers: []string{}, HotTitles: []client.HotTitle{}}
+	waitCounts := map[time.Duration]int64{}
+	for _, part := range parts {
+		merged.Nodes = append(merged.Nodes, part.Status.Nodes...)
+		merged.Encoder = cmp.Or(merged.Encoder, part.Status.Encoder)
+		addByTier(&merged.EncodeTime.ByTier, part.Status.EncodeTime.ByTier)
+		merged.EncodeTime.Total += part.Status.EncodeTime.Total
+		merged.EncodeTime.Wasted += part.Status.EncodeTime.Wasted
+		merged.MustLoad += part.Status.MustLoad
+		addByTier(&merged.QueueDepth, part.Status.QueueDepth)
+		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)
+		merged.HotTitles = append(merged.HotTitles, part.Status.HotTitles...)
+		for wait, count := range part.MustWaitCounts {
+			waitCounts[wait] += count
+		}
+	}
+	merged.MustWait = summarizeWaits(waitCounts)
+	slices.Sort(merged.BusyTiers)
+	merged.BusyTiers = slices.Compact(merged.BusyTiers)
+	slices.SortStableFunc(merged.HotTitles, func(left, right client.HotTitle) int { return right.ViewerCount - left.ViewerCount })
+	merged.HotTitles = merged.HotTitles[:min(len(merged.HotTitles), hotTitleCount)]
+	merged.Nodes = mergeNodes(merged.Nodes)
+	for _, listed := range merged.Nodes {
+		if listed.IsHealthy {
+			merged.WorkerSlots += listed.Slots
+			merged.BusySlots += listed.BusySlots
+		}
+	}
+	return merged
+}
+
+// mergeNodes sorts nodes and keeps one entry for each: a healthy one, if any shard reports one.
+func mergeNodes(nodes []client.Node) []client.Node {
+	slices.SortFunc(nodes, func(left, right client.Node) int {
+		return cmp.Or(cmp.Compare(left.Role, right.Role), len(left.Name)-len(right.Name),
+			cmp.Compare(left.Name, right.Name), cmp.Compare(left.Detail, right.Detail))
+	})
+	return slices.CompactFunc(nodes, func(left, right client.Node) bool { return left.Role == right.Role && left.Name == right.Name })
+}
+
+func addByTier[Value int64 | float64](sum *client.ByTier[Value], added client.ByTier[Value]) {
+	sum.Must += added.Must
+	sum.Soon += added.Soon
+	sum.Background += added.Background
+}
+
+func summarizeWaits(waitCounts map[time.Duration]int64) (summary client.Distribution) {
+	for _, count := range waitCounts {
+		summary.Count += count
+	}
+	waits := slices.Sorted(maps.Keys(waitCounts))
+	findQuantile := func(quantile float64) float64 {
+		remaining := int64(math.Ceil(quantile * float64(summary.Count)))
+		for _, wait := range waits {
+			if remaining -= waitCounts[wait]; remaining <= 0 {
+				return wait.Seconds()
+			}
+		}
+		return 0
+	}
+	summary.P50, summary.P99, summary.P999, summary.Max = findQuantile(0.5), findQuantile(0.99), findQuantile(0.999), findQuantile(1)
+	return summary
+}

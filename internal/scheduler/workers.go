@@ -1,0 +1,47 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/scheduler/stream"
+)
+
+// StreamClaims implements schedulerpb.ClaimServiceServer.
+func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServer) error {
+	outbox := stream.NewOutbox[claim.Assignment](reports.Context())
+	var id dispatch.WorkerID
+	s.update(func(time.Duration) {
+		s.connectionCount++
+		id = dispatch.WorkerID(s.connectionCount)
+		s.workers[id] = outbox
+	})
+	defer s.update(func(now time.Duration) {
+		s.dispatcher.RemoveWorker(now, id)
+		delete(s.workers, id)
+	})
+	send := func(assignment claim.Assignment) error { return reports.Send(schedulerpb.EncodeAssignment(assignment)) }
+	return outbox.Exchange(send, func() error {
+		message, err := reports.Recv()
+		if err != nil {
+			return err
+		}
+		report, err := message.Decode()
+		if err != nil {
+			return err
+		}
+		s.update(func(now time.Duration) {
+			if !outbox.IsClosed() {
+				s.dispatcher.ApplyReport(now, id, report)
+			}
+		})
+		return nil
+	})
+}
+
+// SendAssignment implements dispatch.Effects.
+func (s *server) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
+	s.workers[id].Enqueue(assignment)
+}

@@ -1,0 +1,72 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/worker/executor"
+)
+
+var errMissingSegments = errors.New("the encoder returned before its last segment")
+
+// job controls one call of the executor.
+type job struct {
+	cancel     context.CancelFunc
+	suspension encoder.Suspension
+}
+
+// StartJob implements slots.Effects.
+func (w *worker) StartJob(started claim.Claim, threadCount int) {
+	ctx, cancel := context.WithCancel(w.lifetime)
+	control := &job{cancel: cancel}
+	w.jobs[started.ID] = control
+	if started.Track != segment.TrackManifest {
+		w.encodesStarted[started.Tier].Inc()
+	}
+	task := executor.Task{
+		Title: started.Title, Track: started.Track, Segments: started.Segments,
+		Threads: threadCount, Suspension: &control.suspension,
+		OnEncoded: func(uint32) {
+			w.update(func(now time.Duration) {
+				if w.manager.HandleEncoded(now, started.ID) {
+					w.encodesStarted[started.Tier].Inc()
+				}
+			})
+		},
+		OnPublished: func(index uint32, err error) {
+			w.logFailure(w.lifetime, started, err)
+			w.update(func(now time.Duration) { w.manager.HandlePublished(now, started.ID, index, err) })
+		},
+	}
+	w.goroutines.Go(func() {
+		defer cancel()
+		err := w.executor.Execute(ctx, task)
+		w.logFailure(ctx, started, err)
+		w.update(func(now time.Duration) {
+			// The manager ignores this for a job that has finished or was cancelled.
+			w.manager.HandleFailed(now, started.ID, cmp.Or(err, errMissingSegments))
+			delete(w.jobs, started.ID)
+		})
+	})
+}
+
+// logFailure logs err, unless it is nil or the result of cancelling ctx.
+func (w *worker) logFailure(ctx context.Context, failed claim.Claim, err error) {
+	if err != nil && ctx.Err() == nil {
+		w.node.Logger.Warn("claim failed",
+			"title", failed.Title.ID, "track", failed.Track.String(), "start_index", failed.Segments.Start, "error", err)
+	}
+}
+
+// SetJobSuspended implements slots.Effects.
+func (w *worker) SetJobSuspended(id claim.ID, isSuspended bool) {
+	w.jobs[id].suspension.SetSuspended(isSuspended)
+}
+
+// CancelJob implements slots.Effects.
+func (w *worker) CancelJob(id claim.ID) { w.jobs[id].cancel() }

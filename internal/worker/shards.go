@@ -1,0 +1,59 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/stream"
+)
+
+const reconnectDelay = 50 * time.Millisecond
+
+// maintainStream keeps a stream to shard open for the worker's lifetime.
+func (w *worker) maintainStream(shard int, connection *grpc.ClientConn) {
+	defer connection.Close()
+	for {
+		err := w.runStream(shard, connection)
+		if w.lifetime.Err() != nil {
+			return
+		}
+		w.node.Logger.Warn("claim stream ended", "address", connection.Target(), "error", err)
+		time.Sleep(reconnectDelay)
+	}
+}
+
+func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
+	ctx, cancel := context.WithCancel(w.lifetime)
+	defer cancel()
+	assignments, err := schedulerpb.NewClaimServiceClient(connection).StreamClaims(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	outbox := stream.NewOutbox[claim.Report](ctx)
+	w.update(func(now time.Duration) {
+		w.outboxes[shard] = outbox
+		w.manager.Connect(now, shard)
+	})
+	defer w.update(func(now time.Duration) { w.manager.Disconnect(now, shard) })
+	send := func(report claim.Report) error { return assignments.Send(schedulerpb.EncodeReport(report)) }
+	return outbox.Exchange(send, func() error {
+		message, err := assignments.Recv()
+		if err != nil {
+			return err
+		}
+		assignment, err := message.Decode()
+		w.update(func(now time.Duration) {
+			if err == nil && !outbox.IsClosed() {
+				w.manager.ApplyAssignment(now, shard, assignment)
+			}
+		})
+		return err
+	})
+}
+
+// SendReport implements slots.Effects.
+func (w *worker) SendReport(shard int, report claim.Report) { w.outboxes[shard].Enqueue(report) }

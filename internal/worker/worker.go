@@ -1,0 +1,148 @@
+// Package worker is the role that encodes. It connects the deterministic core in
+// package slots to the scheduler shards and to an executor.
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/stream"
+	"github.com/dimora/playhead/internal/worker/executor"
+	"github.com/dimora/playhead/internal/worker/slots"
+)
+
+const (
+	// drainTimeout bounds the time in which a stopping worker finishes its segments.
+	drainTimeout = 4 * time.Second
+	maxSlots     = 1024
+)
+
+// Executor runs claims. It follows executor.Executor.
+type Executor interface {
+	Execute(ctx context.Context, task executor.Task) error
+}
+
+// Config configures a worker.
+type Config struct {
+	// Schedulers lists the address of every shard.
+	Schedulers []string
+	// Slots is the number of concurrent encodes.
+	Slots int
+	// Cores is the number of cores that one urgent encode may use.
+	Cores    int
+	Settings encoder.Settings
+	Executor Executor
+}
+
+// worker implements slots.Effects.
+type worker struct {
+	node           *node.Node
+	executor       Executor
+	startedAt      time.Time
+	encodesStarted [demand.TierCount]prometheus.Counter
+	// lifetime ends after the drain. It bounds everything in goroutines.
+	lifetime   context.Context
+	goroutines sync.WaitGroup
+
+	mutex   sync.Mutex
+	manager *slots.Manager
+	// outboxes holds the outbox of the current stream to each shard.
+	outboxes []*stream.Outbox[claim.Report]
+	jobs     map[claim.ID]*job
+}
+
+// Run encodes claims until ctx is done, and then finishes and publishes the segments in progress.
+func Run(ctx context.Context, self *node.Node, config Config) error {
+	if len(config.Schedulers) == 0 {
+		return errors.New("--schedulers lists no address")
+	}
+	if config.Slots < 1 || config.Slots > maxSlots {
+		return fmt.Errorf("--slots is %d, expected 1 to %d", config.Slots, maxSlots)
+	}
+	if config.Settings.Name == encoder.NameFake {
+		config.Cores = 1
+		// Fake encodes occupy Go's processors. Without a spare one, each message would wait 10 ms for a preemption.
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), config.Slots+1))
+	}
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	running := newWorker(lifetime, self, config)
+	defer running.goroutines.Wait()
+	defer stop()
+	for shard, address := range config.Schedulers {
+		connection, err := self.Transport.Dial(address)
+		if err != nil {
+			return fmt.Errorf("--schedulers: %w", err)
+		}
+		running.goroutines.Go(func() { running.maintainStream(shard, connection) })
+	}
+	running.goroutines.Go(func() { stream.RunTicker(lifetime, func() { running.update(running.manager.Tick) }) })
+	self.SetReadinessCheck(running.checkReadiness)
+	<-ctx.Done()
+	running.drain()
+	return nil
+}
+
+func newWorker(lifetime context.Context, self *node.Node, config Config) *worker {
+	created := &worker{
+		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
+		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
+	}
+	created.manager = slots.NewManager(slots.Config{
+		Name: self.Name, SlotCount: config.Slots, CoreCount: config.Cores,
+		ShardCount: len(config.Schedulers), Settings: config.Settings,
+	}, created)
+	metrics := promauto.With(self.Metrics)
+	encodesStarted := metrics.NewCounterVec(
+		prometheus.CounterOpts{Name: "playhead_encodes_started_total", Help: "Segment encodes started."}, []string{"tier"})
+	for tier := range created.encodesStarted {
+		created.encodesStarted[tier] = encodesStarted.WithLabelValues(demand.Tier(tier).String())
+	}
+	metrics.NewGauge(prometheus.GaugeOpts{Name: "playhead_worker_slots", Help: "Concurrent encodes offered."}).
+		Set(float64(config.Slots))
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_worker_busy_slots", Help: "Slots that hold a claim."},
+		func() (count float64) {
+			created.update(func(time.Duration) { count = float64(created.manager.CountBusySlots()) })
+			return count
+		})
+	return created
+}
+
+// update calls the manager under the mutex.
+func (w *worker) update(callManager func(now time.Duration)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	callManager(time.Since(w.startedAt))
+}
+
+func (w *worker) checkReadiness() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.manager.IsRegistered() {
+		return errors.New("no scheduler is reachable")
+	}
+	return nil
+}
+
+func (w *worker) drain() {
+	w.update(w.manager.Drain)
+	ctx, cancel := context.WithTimeout(w.lifetime, drainTimeout)
+	defer cancel()
+	stream.RunTicker(ctx, func() {
+		w.update(func(time.Duration) {
+			if w.manager.IsIdle() {
+				cancel()
+			}
+		})
+	})
+}
