@@ -13,6 +13,7 @@ func main() {
 	root := &cobra.Command{Use: "playhead", Short: "Encode video segments on demand, in deadline order"}
 	cli.AddSettingSources(root)
 	root.AddCommand(newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
+	root.AddCommand(newSchedulerCommand())
 	root.AddCommand(newUpCommand(root))
 	os.Exit(cli.Execute(root))
 }
