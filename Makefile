@@ -1,0 +1,57 @@
+GOLANGCI_LINT_VERSION := v2.16.0
+
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
+PLATFORMS ?= linux/amd64 linux/arm64
+DIST_DIRECTORY ?= dist
+PREFIX ?= /usr/local
+DEMO_DIRECTORY ?= .demo
+DEMO_LISTEN ?= 127.0.0.1:8080
+TEST_FLAGS ?=
+
+GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+NODE_MODULES := web/node_modules/.package-lock.json
+HLS_MODULE := web/assets/vendor/hls.js
+
+# Debian installs nginx in /usr/sbin, which only root has in its PATH.
+export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
+
+.PHONY: build install demo test lint dist
+
+build: $(HLS_MODULE)
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+install: build
+	install -D -t "$(PREFIX)/bin" bin/playhead bin/playhead-bench
+
+demo: build $(DEMO_DIRECTORY)/archive
+	exec bin/playhead up $(DEMO_DIRECTORY)/archive --identity $(DEMO_DIRECTORY)/identity.key \
+		--data-dir $(DEMO_DIRECTORY)/data --listen $(DEMO_LISTEN)
+
+test: $(HLS_MODULE)
+	scripts/install-programs.sh ffmpeg chromium nginx weed prometheus
+	go test -count=1 -timeout 20m $(TEST_FLAGS) ./...
+
+lint: $(GOLANGCI_LINT) $(NODE_MODULES)
+	scripts/install-programs.sh shellcheck
+	$(GOLANGCI_LINT) run ./...
+	npm --prefix web run lint
+	shellcheck .ci/run $(shell git ls-files '*.sh')
+
+dist: $(HLS_MODULE)
+	scripts/build-archives.sh "$(DIST_DIRECTORY)" "$(VERSION)" $(PLATFORMS)
+
+$(DEMO_DIRECTORY)/archive: | build
+	scripts/install-programs.sh ffmpeg
+	scripts/create-demo-archive.sh bin/playhead $(DEMO_DIRECTORY)
+
+$(HLS_MODULE): $(NODE_MODULES)
+	mkdir -p $(@D)
+	cp web/node_modules/hls.js/LICENSE $(@D)/hls-license.txt
+	cp web/node_modules/hls.js/dist/hls.min.mjs $@
+
+$(NODE_MODULES): web/package-lock.json
+	scripts/install-programs.sh npm
+	npm --prefix web ci --ignore-scripts
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

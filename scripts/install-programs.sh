@@ -1,0 +1,40 @@
+#!/usr/bin/env bash
+# Usage: install-programs.sh PROGRAM...
+# Installs each PROGRAM that is not in PATH: from conda-forge into .tools/conda, or with apt-get.
+set -euo pipefail
+
+apt_packages=()
+conda_packages=()
+for program in "$@"; do
+  command -v "$program" >/dev/null && continue
+  case $program in
+    weed) conda_packages+=(seaweedfs) ;;
+    prometheus) conda_packages+=(prometheus) ;;
+    *) apt_packages+=("$program") ;;
+  esac
+done
+
+# Usage: require_installer INSTALLER PACKAGE...
+require_installer() {
+  if ! command -v "$1" >/dev/null; then
+    echo "Missing: ${*:2}. Install them, or install $1, and run the command again." >&2
+    exit 1
+  fi
+  echo "Installing with $1: ${*:2}"
+}
+
+if ((${#apt_packages[@]} > 0)); then
+  require_installer apt-get "${apt_packages[@]}"
+  apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+  "${apt_get[@]}" update
+  "${apt_get[@]}" install --no-install-recommends "${apt_packages[@]}"
+fi
+
+if ((${#conda_packages[@]} > 0)); then
+  require_installer micromamba "${conda_packages[@]}"
+  prefix=$(cd "$(dirname "$0")/.." && pwd)/.tools/conda
+  subcommand=create
+  [[ -d $prefix/conda-meta ]] && subcommand=install
+  micromamba "$subcommand" --yes --quiet --prefix "$prefix" --channel conda-forge "${conda_packages[@]}"
+fi
