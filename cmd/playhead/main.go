@@ -15,5 +15,6 @@ func main() {
 	root.AddCommand(newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
 	root.AddCommand(newSchedulerCommand())
 	root.AddCommand(newUpCommand(root))
+	root.AddCommand(newStatusCommand(), newExplainCommand(), newWarmCommand())
 	os.Exit(cli.Execute(root))
 }

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/cli"
+	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	tokenVariable = cli.EnvironmentPrefix + "TOKEN"
+	// gatewayRequestTimeout exceeds the 8 s within which a gateway answers or refuses.
+	gatewayRequestTimeout = 15 * time.Second
+)
+
+var clockPattern = regexp.MustCompile(`^\d{1,9}(:[0-5]\d){0,2}(\.\d+)?$`)
+
+// gatewayClientOptions holds the flags of the operator commands that call a gateway.
+type gatewayClientOptions struct {
+	gatewayURL, tokenFile string
+}
+
+func (o *gatewayClientOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.gatewayURL, "gateway", "http://127.0.0.1:8080", "URL of any gateway")
+	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds an operator token (default: the value of "+tokenVariable+")")
+}
+
+func (o *gatewayClientOptions) newClient() (*client.Client, error) {
+	if parsed, err := url.Parse(o.gatewayURL); err != nil || parsed.Host == "" {
+		return nil, fmt.Errorf("--gateway is %q, expected a URL such as http://127.0.0.1:8080", o.gatewayURL)
+	}
+	operatorToken := strings.TrimSpace(os.Getenv(tokenVariable))
+	if o.tokenFile != "" {
+		lines, err := keyfile.Parse(o.tokenFile, func(line string) (string, error) { return line, nil })
+		if err != nil {
+			return nil, fmt.Errorf("--token-file: %w", err)
+		}
+		operatorToken = lines[0]
+	}
+	return &client.Client{BaseURL: o.gatewayURL, Token: operatorToken, HTTPClient: &http.Client{Timeout: gatewayRequestTimeout}}, nil
+}
+
+// parseTitleArgument returns the ID of a title that is given by its ID or by its path within the source.
+func parseTitleArgument(argument string) string {
+	if _, err := segment.DecodeTitleID(argument); err != nil {
+		return segment.EncodeTitleID(argument)
+	}
+	return argument
+}
+
+// parsePosition parses a media time in seconds, as [H:]M:SS, or as a Go duration.
+func parsePosition(text string) (seconds float64, err error) {
+	if duration, err := time.ParseDuration(text); err == nil && duration >= 0 {
+		return duration.Seconds(), nil
+	}
+	if !clockPattern.MatchString(text) {
+		return 0, fmt.Errorf("position %.40q is not a time such as 612.4, 10:12 or 10m12s", text)
+	}
+	for field := range strings.SplitSeq(text, ":") {
+		value, _ := strconv.ParseFloat(field, 64)
+		seconds = 60*seconds + value
+	}
+	return seconds, nil
+}

@@ -1,0 +1,213 @@
+// Package warm encodes ranges of titles ahead of their viewers. It states
+// background demand through the public API, as any client could.
+package warm
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// maxConcurrentProbes is low because a probe is must work, which competes with viewers.
+	maxConcurrentProbes   = 2
+	maxConcurrentSessions = 32
+	restateInterval       = 500 * time.Millisecond
+	// retryTimeout is how long a session retries failing requests. It outlasts the restart of a gateway.
+	retryTimeout = time.Minute
+)
+
+// Values of Progress.State.
+const (
+	StateWarming  = "warming"
+	StateBusy     = "waiting: background work is refused as busy"
+	StateRetrying = "retrying a failed request"
+)
+
+// Request selects the segments to encode.
+type Request struct {
+	TitleIDs []string
+	// Renditions names video tracks that every title must have. Empty selects all.
+	Renditions []string
+	// StartSeconds and EndSeconds are media times. The end is clamped to each title.
+	StartSeconds, EndSeconds float64
+}
+
+// Progress is the result of one demand statement.
+type Progress struct {
+	State           string
+	NewlyReadyCount int
+}
+
+// Plan is a validated Request.
+type Plan struct {
+	// SegmentCount is the sum of Progress.NewlyReadyCount over a complete run. A
+	// video segment and the audio and subtitles of its session count as one.
+	SegmentCount int
+
+	gateway *client.Client
+	demands []client.Demand
+}
+
+// NewPlan looks up every title, so that a wrong argument fails before any segment is encoded.
+func NewPlan(ctx context.Context, gateway *client.Client, request Request) (*Plan, error) {
+	demandsByTitle := make([][]client.Demand, len(request.TitleIDs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentProbes)
+	for index, id := range request.TitleIDs {
+		group.Go(func() error {
+			title, err := gateway.GetTitle(ctx, id)
+			if err == nil {
+				demandsByTitle[index], err = buildDemands(title, request)
+			}
+			return addTitleToError(id, err)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	plan := &Plan{gateway: gateway, demands: slices.Concat(demandsByTitle...)}
+	for _, demand := range plan.demands {
+		plan.SegmentCount += countSegments(demand.PositionSeconds, demand.Windows[0].EndSeconds)
+	}
+	return plan, nil
+}
+
+// buildDemands covers the requested tracks with the fewest sessions. A session holds one track of each kind.
+func buildDemands(title *client.Title, request Request) ([]client.Demand, error) {
+	if request.StartSeconds >= title.DurationSeconds {
+		return nil, fmt.Errorf("the range starts at %gs, but the title lasts %gs", request.StartSeconds, title.DurationSeconds)
+	}
+	renditions, audio, subtitles := listNames(title.Renditions), listNames(title.AudioTracks), listNames(title.SubtitleTracks)
+	for _, name := range request.Renditions {
+		if !slices.Contains(renditions, name) {
+			return nil, fmt.Errorf("rendition %q is not one of %v", name, renditions)
+		}
+	}
+	if len(request.Renditions) > 0 {
+		renditions = request.Renditions
+	}
+	window := client.Window{
+		Tier:         client.TierBackground,
+		StartSeconds: request.StartSeconds - math.Mod(request.StartSeconds, segment.Duration.Seconds()),
+		EndSeconds:   min(request.EndSeconds, title.DurationSeconds),
+	}
+	demands := make([]client.Demand, max(len(renditions), len(audio), len(subtitles)))
+	for index := range demands {
+		demands[index] = client.Demand{
+			Title: title.ID, PositionSeconds: window.StartSeconds, Windows: []client.Window{window},
+			Rendition: selectName(renditions, index), Audio: selectName(audio, index), Subtitles: selectName(subtitles, index),
+		}
+	}
+	return demands, nil
+}
+
+func listNames(tracks []client.Track) (names []string) {
+	for _, track := range tracks {
+		names = append(names, track.Name)
+	}
+	return names
+}
+
+func selectName(names []string, index int) string {
+	if len(names) == 0 {
+		return ""
+	}
+	return names[index%len(names)]
+}
+
+// Run returns when every segment is ready, or on the first permanent failure. It calls onProgress concurrently.
+func (p *Plan) Run(ctx context.Context, onProgress func(Progress)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSessions)
+	for _, demand := range p.demands {
+		group.Go(func() error { return addTitleToError(demand.Title, p.runSession(ctx, demand, onProgress)) })
+	}
+	return group.Wait()
+}
+
+func (p *Plan) runSession(ctx context.Context, demand client.Demand, onProgress func(Progress)) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	sessionID := "warm-" + rand.Text()
+	// If the request fails, the demand expires after its TTL.
+	defer func() { _ = p.gateway.DeleteSession(context.WithoutCancel(ctx), sessionID) }()
+	window := demand.Windows[0]
+	for readyUntil, lastSuccess := window.StartSeconds, time.Now(); ; {
+		progress := Progress{State: StateRetrying}
+		result, err := p.gateway.PutDemand(ctx, sessionID, demand)
+		if err == nil {
+			previous := readyUntil
+			readyUntil, lastSuccess = min(max(result.ReadyUntilSeconds, previous), window.EndSeconds), time.Now()
+			progress = Progress{State: getState(result), NewlyReadyCount: countSegments(previous, readyUntil)}
+		} else if !isRetryable(err) || time.Since(lastSuccess) > retryTimeout {
+			return err
+		}
+		onProgress(progress)
+		if readyUntil == window.EndSeconds {
+			return nil
+		}
+		if progress == (Progress{State: StateWarming}) {
+			if err := p.findFailure(ctx, demand, readyUntil); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-time.After(restateInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// findFailure returns the cause if a demanded segment at positionSeconds has failed its last attempt.
+func (p *Plan) findFailure(ctx context.Context, demand client.Demand, positionSeconds float64) error {
+	explanation, err := p.gateway.ExplainPosition(ctx, demand.Title, positionSeconds)
+	if err != nil {
+		if isRetryable(err) {
+			return nil
+		}
+		return err
+	}
+	tracks := []string{demand.Rendition, demand.Audio, demand.Subtitles}
+	for _, explained := range explanation.Segments {
+		if explained.State == client.StateFailed && slices.Contains(tracks, explained.Track) {
+			return fmt.Errorf("segment %d of %s failed: %s", explanation.Index, explained.Track, explained.Failure)
+		}
+	}
+	return nil
+}
+
+func getState(result *client.DemandResult) string {
+	if slices.ContainsFunc(result.Windows, func(window client.WindowStatus) bool { return window.Status == client.StatusBusy }) {
+		return StateBusy
+	}
+	return StateWarming
+}
+
+func isRetryable(err error) bool {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	return !isProblem || problem.IsRetryable()
+}
+
+// countSegments requires that startSeconds is the start of a segment.
+func countSegments(startSeconds, endSeconds float64) int {
+	return int(math.Ceil((endSeconds - startSeconds) / segment.Duration.Seconds()))
+}
+
+func addTitleToError(id string, err error) error {
+	if err != nil {
+		return fmt.Errorf("title %s: %w", id, err)
+	}
+	return nil
+}
