@@ -52,7 +52,7 @@ type clusterFlags struct {
 func addClusterFlags(command *cobra.Command) *clusterFlags {
 	cluster := &clusterFlags{Cluster: report.Cluster{Encoder: encoder.Settings{Name: encoder.NameFake}}}
 	flags := command.Flags()
-	flags.IntVar(&cluster.WorkerSlots, "workers", 100, "number of workers, with one slot each")
+	flags.IntVar(&cluster.WorkerSlots, "workers", 100, "number of workers")
 	flags.DurationVar(&cluster.Encoder.FakeCost, "fake-cost", time.Second, "CPU time of one fake 720p segment")
 	flags.Float64Var(&cluster.Encoder.FakeSlowRatio, "fake-slow-ratio", 0, "share of titles that cost 2.5 times as much")
 	return cluster

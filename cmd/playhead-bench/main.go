@@ -18,5 +18,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newWarmCommand())
 	root.AddCommand(newLoadCommand())
 	root.AddCommand(newMergeCommand())
+	root.AddCommand(newSimulateCommand())
 	return root
 }

@@ -100,7 +100,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
 	}
-	initialEncodeTime, err := r.waitForStart(ctx)
+	initialStatus, err := r.waitForStart(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		close(r.results)
 	}()
 	if status, err := config.Gateways.GetStatus(ctx); err == nil {
-		r.recorder.Cluster.EncodeTime = trace.ConvertSeconds(status.EncodeTime.Total) - initialEncodeTime
+		r.recorder.Cluster.EncodeTime = subtractEncodeTime(status.EncodeTime, initialStatus.EncodeTime)
 	} else if ctx.Err() == nil {
 		config.Logger.Warn("played_encode_ratio is unknown", "error", err)
 	}
@@ -121,17 +121,17 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	return r.recorder.Measurements, ctx.Err()
 }
 
-// waitForStart describes the cluster at trace time 0, and returns its cumulative encode time.
-func (r *replay) waitForStart(ctx context.Context) (time.Duration, error) {
+// waitForStart describes the cluster at trace time 0, and returns its status.
+func (r *replay) waitForStart(ctx context.Context) (*client.Status, error) {
 	if delay := time.Until(r.StartAt); !r.StartAt.IsZero() {
 		if delay < 0 {
-			return 0, fmt.Errorf("--start-at passed %s before the titles were resolved", -delay.Round(time.Millisecond))
+			return nil, fmt.Errorf("--start-at passed %s before the titles were resolved", -delay.Round(time.Millisecond))
 		}
 		sleepFor(ctx, delay-statusLeadTime)
 	}
 	status, err := r.Gateways.GetStatus(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	r.recorder.Cluster.WorkerSlots, r.recorder.Cluster.Encoder = status.WorkerSlots, convertSettings(status.Encoder)
 	// Deriving the start from time.Now keeps its monotonic clock reading.
@@ -143,7 +143,7 @@ func (r *replay) waitForStart(ctx context.Context) (time.Duration, error) {
 	if r.OnStart != nil {
 		r.OnStart(r.start)
 	}
-	return trace.ConvertSeconds(status.EncodeTime.Total), ctx.Err()
+	return status, ctx.Err()
 }
 
 // playTrace returns at the end of the trace, or when r.ctx is done.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 )
 
@@ -19,12 +20,20 @@ const (
 	maxViolationMessages = 20
 )
 
+// EncodeTime is slot time, indexed by the tier at which the work was claimed.
+type EncodeTime [demand.TierCount]time.Duration
+
+// Sum returns the slot time of all tiers.
+func (t EncodeTime) Sum() time.Duration {
+	return t[demand.Must] + t[demand.Soon] + t[demand.Background]
+}
+
 // Cluster describes the system under test.
 type Cluster struct {
 	WorkerSlots int
 	Encoder     encoder.Settings
 	// EncodeTime is the slot time spent during the run, cancelled and duplicate work included.
-	EncodeTime   time.Duration
+	EncodeTime   EncodeTime
 	ReadyAtStart trace.SegmentSet
 }
 
@@ -111,7 +120,9 @@ func (m *Measurements) addShard(replayed *trace.Trace, part *Measurements) {
 		m.Cluster.WorkerSlots, m.Cluster.Encoder = part.Cluster.WorkerSlots, part.Cluster.Encoder
 	}
 	// Every shard observes the encode time of the whole cluster.
-	m.Cluster.EncodeTime = max(m.Cluster.EncodeTime, part.Cluster.EncodeTime)
+	if part.Cluster.EncodeTime.Sum() > m.Cluster.EncodeTime.Sum() {
+		m.Cluster.EncodeTime = part.Cluster.EncodeTime
+	}
 	m.Cluster.ReadyAtStart.AddAll(part.Cluster.ReadyAtStart)
 	m.Scored.Merge(part.Scored)
 	for index, interval := range part.Intervals {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 )
 
@@ -15,7 +16,8 @@ type Report struct {
 	// Work is nil if the encode costs are unknown, as they are for real video.
 	*Work
 	// PlayedEncodeRatio is nil if Work is, or if the cluster reported no encode time.
-	PlayedEncodeRatio *float64 `json:"played_encode_ratio"`
+	PlayedEncodeRatio *float64               `json:"played_encode_ratio"`
+	SlotSeconds       client.ByTier[float64] `json:"slot_time_s"`
 
 	ViewerCount        int `json:"viewer_count"`
 	StalledViewerCount int `json:"stalled_viewer_count"`
@@ -74,7 +76,12 @@ func (w *MustWork) Summarize() *Work {
 
 // Build returns the report of one replay of replayed.
 func Build(replayed *trace.Trace, measured *Measurements) *Report {
+	encodeTime := measured.Cluster.EncodeTime
 	report := &Report{
+		SlotSeconds: client.ByTier[float64]{
+			Must: encodeTime[demand.Must].Seconds(), Soon: encodeTime[demand.Soon].Seconds(),
+			Background: encodeTime[demand.Background].Seconds(),
+		},
 		Experience:  measured.Scored.Summarize(),
 		ViewerCount: len(replayed.ViewerIDs), StalledViewerCount: len(measured.StallTimeByViewer),
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
@@ -84,8 +91,8 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 	if measured.Cluster.Encoder.Name == encoder.NameFake && measured.Cluster.WorkerSlots > 0 && replayed.CheckSynthetic() == nil {
 		work = ComputeMustWork(replayed, measured.Shard, measured.Cluster)
 		report.Work = work.Summarize()
-		if measured.Cluster.EncodeTime > 0 {
-			report.PlayedEncodeRatio = new(computeRatio(measured.ComputePlayedCost(replayed), measured.Cluster.EncodeTime))
+		if encodeTime.Sum() > 0 {
+			report.PlayedEncodeRatio = new(computeRatio(measured.ComputePlayedCost(replayed), encodeTime.Sum()))
 		}
 	}
 	for index, counters := range measured.Intervals {

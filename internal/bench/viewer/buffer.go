@@ -126,7 +126,7 @@ func (v *Viewer) startFetches() {
 		case !isAllowed:
 			v.cancelFetch(entry)
 		case entry.fetch == nil:
-			entry.fetch = &Fetch{Viewer: v, Segment: entry.segment}
+			entry.fetch = &Fetch{Viewer: v, Segment: entry.segment, IsPending: true}
 			config.Service.StartFetch(entry.fetch)
 		}
 		isAllowed = config.Mode != ModeStock
@@ -136,7 +136,7 @@ func (v *Viewer) startFetches() {
 func (v *Viewer) cancelFetch(entry *bufferEntry) {
 	if entry.fetch != nil {
 		v.population.config.Service.CancelFetch(entry.fetch)
-		entry.fetch = nil
+		entry.fetch.IsPending, entry.fetch = false, nil
 	}
 }
 
@@ -144,6 +144,7 @@ func (v *Viewer) receive(fetch *Fetch, isCold bool) {
 	for offset := range v.buffer {
 		if entry := &v.buffer[offset]; entry.fetch == fetch {
 			v.movePlayhead()
+			fetch.IsPending = false
 			entry.markReceived()
 			if entry.isInMustWindow {
 				v.recordWait(entry, isCold)

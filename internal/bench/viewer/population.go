@@ -44,6 +44,8 @@ type Service interface {
 type Fetch struct {
 	Viewer  *Viewer
 	Segment trace.SegmentID
+	// IsPending holds until the fetch is delivered or cancelled.
+	IsPending bool
 }
 
 // Wait is the time that one segment spent in a viewer's must window without its bytes.

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/bench/policy"
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/simulator"
+)
+
+const (
+	maxShardCount     = 64
+	maxSlotsPerWorker = 1024
+	maxDelay          = time.Second
+	maxLookAhead      = 24 * time.Hour
+)
+
+func newSimulateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "simulate",
+		Short: "Replay a trace in virtual time against the production scheduler or a rival policy",
+		Args:  cobra.NoArgs,
+	}
+	cluster, viewers := addClusterFlags(command), addViewerFlags(command)
+	cluster.addWarmFlag(command)
+	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
+	var config simulator.Config
+	var selected policy.Config
+	flags := command.Flags()
+	flags.StringVar(&selected.Name, "policy", policy.Deadline, strings.Join(policy.ListNames(), ", "))
+	flags.DurationVar(&selected.LookAhead, "look-ahead", 0, "playback time that a rival encodes ahead (default: as shipped)")
+	flags.IntVar(&selected.ShardCount, "schedulers", 2, "number of scheduler shards")
+	flags.IntVar(&config.SlotsPerWorker, "worker-slots", 1, "slots of each worker")
+	flags.DurationVar(&config.RoundTrip, "round-trip", simulator.DefaultRoundTrip, "network delay between any two nodes")
+	flags.DurationVar(&config.PublishDelay, "publish-delay", simulator.DefaultPublishDelay, "time from an encode to its commit")
+	faults := flags.StringSlice("fault", nil, "worker faults as kill|pause:SHARE:AT:DURATION, such as kill:0.3:100s:30s")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		config.Player, config.IsExcluded = viewers.Player, viewers.isExcluded
+		if config.NewPolicy, err = selected.GetConstructor(); err != nil {
+			return err
+		}
+		if err := validateSimulation(config, selected); err != nil {
+			return err
+		}
+		config.Faults = make([]simulator.Fault, len(*faults))
+		for index, text := range *faults {
+			if config.Faults[index], err = simulator.ParseFault(text); err != nil {
+				return err
+			}
+		}
+		if config.Trace, err = cluster.readTrace(command, *tracePath); err != nil {
+			return err
+		}
+		config.Cluster = cluster.Cluster
+		config.Cluster.WorkerSlots *= config.SlotsPerWorker
+		measured, err := simulator.Run(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		return writeReport(command, *reportPath, report.Build(config.Trace, measured))
+	}
+	return command
+}
+
+func validateSimulation(config simulator.Config, selected policy.Config) error {
+	switch {
+	case selected.ShardCount < 1 || selected.ShardCount > maxShardCount:
+		return fmt.Errorf("--schedulers is %d, expected 1 to %d", selected.ShardCount, maxShardCount)
+	case config.SlotsPerWorker < 1 || config.SlotsPerWorker > maxSlotsPerWorker:
+		return fmt.Errorf("--worker-slots is %d, expected 1 to %d", config.SlotsPerWorker, maxSlotsPerWorker)
+	case config.RoundTrip < time.Microsecond || config.RoundTrip > maxDelay:
+		return fmt.Errorf("--round-trip is %s, expected %s to %s", config.RoundTrip, time.Microsecond, maxDelay)
+	case config.PublishDelay < 0 || config.PublishDelay > maxDelay:
+		return fmt.Errorf("--publish-delay is %s, expected 0 to %s", config.PublishDelay, maxDelay)
+	case selected.LookAhead < 0 || selected.LookAhead > maxLookAhead:
+		return fmt.Errorf("--look-ahead is %s, expected 0 to %s", selected.LookAhead, maxLookAhead)
+	case selected.IsProduction() && selected.LookAhead != 0:
+		return fmt.Errorf("--look-ahead applies only to rivals, not to --policy %s", selected.Name)
+	case !selected.IsProduction() && config.Player.IsStock:
+		return fmt.Errorf("--stock needs the gateway's playhead estimator, which --policy %s lacks", selected.Name)
+	}
+	return nil
+}

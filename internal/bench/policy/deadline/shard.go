@@ -1,0 +1,89 @@
+package deadline
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	gatewayID        dispatch.GatewayID = 1
+	claimIDsPerShard                    = 1 << 48
+)
+
+// shard implements dispatch.Effects for one scheduler.
+type shard struct {
+	cluster  *cluster
+	index    int
+	nameHash uint64
+	core     *dispatch.Dispatcher
+}
+
+func newShard(c *cluster, index int) *shard {
+	s := &shard{cluster: c, index: index, nameHash: segment.HashTitle(fmt.Sprintf("scheduler-%d", index))}
+	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(index+1) * claimIDsPerShard}, s)
+	c.simulation.RunEvery(computeTickPhase(index, c.ShardCount), claim.TickInterval, func() bool {
+		s.core.Tick(c.simulation.Now())
+		s.core.Flush(c.simulation.Now())
+		return true
+	})
+	return s
+}
+
+// computeTickPhase spreads the ticks of count nodes evenly.
+func computeTickPhase(index, count int) time.Duration {
+	return claim.TickInterval * time.Duration(index%count) / time.Duration(count)
+}
+
+// sendInput applies input to the core after the network delay.
+func (s *shard) sendInput(input func(now time.Duration)) {
+	s.cluster.simulation.SendMessage(func() { s.applyInput(input) })
+}
+
+func (s *shard) applyInput(input func(now time.Duration)) {
+	input(s.cluster.simulation.Now())
+	s.core.Flush(s.cluster.simulation.Now())
+}
+
+func (s *shard) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
+	receiver, simulation := s.cluster.workers[id], s.cluster.simulation
+	simulation.SendMessage(func() {
+		receiver.machine.Execute(func() { receiver.core.ApplyAssignment(simulation.Now(), s.index, assignment) })
+	})
+}
+
+// SendFailure does nothing: a simulated viewer would repeat the failed request, so it stays held.
+func (*shard) SendFailure(dispatch.GatewayID, segment.Key, error) {}
+
+func (s *shard) Subscribe(version segment.TitleVersion) {
+	subscribed, simulation := s.cluster.titlesByVersion[version], s.cluster.simulation
+	simulation.RunAfter(simulation.RoundTrip, func() {
+		snapshot := storeclient.Event{Kind: storeclient.EventSnapshot, Title: version, Ready: map[segment.Track]segment.IndexSet{}}
+		for _, rendition := range segment.Renditions {
+			if ready := simulation.GetReadyIndexes(trace.Stream{TitleIndex: subscribed.index, Track: rendition.Track}); len(ready) > 0 {
+				snapshot.Ready[rendition.Track] = slices.Clone(ready)
+			}
+		}
+		subscribed.isSubscribed = true
+		s.applyInput(func(now time.Duration) { s.core.ApplyStoreEvent(now, snapshot) })
+	})
+}
+
+func (s *shard) Unsubscribe(version segment.TitleVersion) {
+	s.cluster.titlesByVersion[version].isSubscribed = false
+}
+
+func (c *cluster) HandleReady(id trace.SegmentID) {
+	if changed := c.titles[id.TitleIndex]; changed.isSubscribed {
+		event := storeclient.Event{
+			Kind: storeclient.EventReady, Title: changed.TitleVersion, Entry: storeclient.Entry{Key: changed.Key(id.Track, id.Index)},
+		}
+		changed.shard.applyInput(func(now time.Duration) { changed.shard.core.ApplyStoreEvent(now, event) })
+	}
+}

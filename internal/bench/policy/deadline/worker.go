@@ -1,0 +1,93 @@
+package deadline
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/simulator"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/worker/slots"
+)
+
+// worker implements slots.Effects for one machine.
+type worker struct {
+	cluster *cluster
+	machine *simulator.Machine
+	core    *slots.Manager
+	jobs    map[claim.ID]*job
+}
+
+type job struct {
+	// encode is nil between two segments of a claim.
+	encode      *simulator.Encode
+	isSuspended bool
+}
+
+func (c *cluster) AddWorker(machine *simulator.Machine) {
+	simulation := c.simulation
+	added := &worker{cluster: c, machine: machine, jobs: map[claim.ID]*job{}}
+	added.core = slots.NewManager(slots.Config{
+		Name: fmt.Sprintf("worker-%d", machine.ID), SlotCount: simulation.SlotsPerWorker,
+		ShardCount: c.ShardCount, Settings: simulation.Cluster.Encoder,
+	}, added)
+	c.workers = append(c.workers, added)
+	for index := range c.shards {
+		added.core.Connect(simulation.Now(), index)
+	}
+	phase := computeTickPhase(machine.ID, simulation.Cluster.WorkerSlots/simulation.SlotsPerWorker)
+	simulation.RunEvery(phase, claim.TickInterval, func() bool {
+		if machine.IsRunning() {
+			added.core.Tick(simulation.Now())
+		}
+		return machine.IsAlive()
+	})
+}
+
+func (c *cluster) RemoveWorker(machine *simulator.Machine) {
+	for _, receiver := range c.shards {
+		receiver.sendInput(func(now time.Duration) { receiver.core.RemoveWorker(now, dispatch.WorkerID(machine.ID)) })
+	}
+}
+
+func (w *worker) SendReport(shardIndex int, report claim.Report) {
+	receiver := w.cluster.shards[shardIndex]
+	receiver.sendInput(func(now time.Duration) { receiver.core.ApplyReport(now, dispatch.WorkerID(w.machine.ID), report) })
+}
+
+func (w *worker) StartJob(started claim.Claim, _ int) {
+	stream := trace.Stream{TitleIndex: w.cluster.titlesByVersion[started.Title.TitleVersion].index, Track: started.Track}
+	w.jobs[started.ID] = &job{}
+	w.startEncode(started.ID, trace.SegmentID{Stream: stream, Index: started.Segments.Start}, started.Tier)
+}
+
+func (w *worker) startEncode(claimID claim.ID, id trace.SegmentID, tier demand.Tier) {
+	simulation, running := w.cluster.simulation, w.jobs[claimID]
+	onEncoded := func() {
+		running.encode = nil
+		if w.core.HandleEncoded(simulation.Now(), claimID) && w.jobs[claimID] != nil {
+			w.startEncode(claimID, trace.SegmentID{Stream: id.Stream, Index: id.Index + 1}, tier)
+		} else {
+			delete(w.jobs, claimID)
+		}
+	}
+	onPublished := func() { w.core.HandlePublished(simulation.Now(), claimID, id.Index, nil) }
+	running.encode = w.machine.StartEncode(id, tier, onEncoded, onPublished)
+	running.encode.SetSuspended(running.isSuspended)
+}
+
+func (w *worker) SetJobSuspended(id claim.ID, isSuspended bool) {
+	changed := w.jobs[id]
+	if changed.isSuspended = isSuspended; changed.encode != nil {
+		changed.encode.SetSuspended(isSuspended)
+	}
+}
+
+func (w *worker) CancelJob(id claim.ID) {
+	if encode := w.jobs[id].encode; encode != nil {
+		encode.Stop()
+	}
+	delete(w.jobs, id)
+}

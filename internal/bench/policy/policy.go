@@ -1,0 +1,76 @@
+// Package policy names the scheduling policies that the simulator can run.
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/policy/deadline"
+	"github.com/dimora/playhead/internal/bench/policy/rival"
+	"github.com/dimora/playhead/internal/bench/simulator"
+	"github.com/dimora/playhead/internal/demand"
+)
+
+// Names of the policies that run the production code.
+const (
+	Deadline = "deadline"
+	// MustOnly is Deadline for viewers who state only their must windows.
+	MustOnly = "must-only"
+)
+
+// Rival is a rival policy with its shipped look-ahead.
+type Rival struct {
+	Name string
+	rival.Rules
+}
+
+// Rivals lists the rival policies. Jellyfin and go-vod count their look-ahead
+// from the furthest request, which is the end of the must window.
+var Rivals = []Rival{
+	{"fifo", rival.Rules{LookAhead: 30 * time.Second}},
+	{"fifo-serial", rival.Rules{LookAhead: 30 * time.Second, IsSerial: true}},
+	{"edf", rival.Rules{LookAhead: demand.SoonHorizon, IsDeadlineOrdered: true}},
+	{"jellyfin", rival.Rules{LookAhead: demand.MustHorizon + 180*time.Second, IsSerial: true, RestartGap: 24 * time.Second}},
+	{"go-vod", rival.Rules{
+		LookAhead: demand.MustHorizon + 12*time.Second, IsSerial: true, RestartGap: 9 * time.Second, HasHysteresis: true,
+	}},
+}
+
+// ListNames returns the names of all policies.
+func ListNames() []string {
+	names := []string{Deadline, MustOnly}
+	for _, candidate := range Rivals {
+		names = append(names, candidate.Name)
+	}
+	return names
+}
+
+// Config selects a policy.
+type Config struct {
+	Name string
+	// ShardCount is the number of schedulers of Deadline and MustOnly.
+	ShardCount int
+	// LookAhead replaces the shipped look-ahead of a rival, unless it is zero.
+	LookAhead time.Duration
+}
+
+// IsProduction reports whether the policy runs the production code.
+func (c Config) IsProduction() bool { return c.Name == Deadline || c.Name == MustOnly }
+
+// GetConstructor returns the value of simulator.Config.NewPolicy.
+func (c Config) GetConstructor() (func(*simulator.Simulation) simulator.Policy, error) {
+	if c.IsProduction() {
+		config := deadline.Config{ShardCount: c.ShardCount, IsMustOnly: c.Name == MustOnly}
+		return func(simulation *simulator.Simulation) simulator.Policy { return deadline.New(simulation, config) }, nil
+	}
+	offset := slices.IndexFunc(Rivals, func(candidate Rival) bool { return candidate.Name == c.Name })
+	if offset < 0 {
+		return nil, fmt.Errorf("--policy is %q, expected one of %s", c.Name, strings.Join(ListNames(), ", "))
+	}
+	rules := Rivals[offset].Rules
+	rules.LookAhead = cmp.Or(c.LookAhead, rules.LookAhead)
+	return func(simulation *simulator.Simulation) simulator.Policy { return rival.New(simulation, rules) }, nil
+}

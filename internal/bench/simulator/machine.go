@@ -1,0 +1,137 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/demand"
+)
+
+// Machine is one worker process, from its start until it is killed.
+type Machine struct {
+	// ID is unique within a simulation: a restarted worker is a new Machine.
+	ID int
+
+	simulation *Simulation
+	encodes    []*Encode
+	isDead     bool
+	pauseCount int
+	// deferred holds the actions that became due during a pause.
+	deferred []func()
+}
+
+// Encode is one attempt at one segment.
+type Encode struct {
+	Segment trace.SegmentID
+	Tier    demand.Tier
+	// BusyTime is the slot time spent up to the last suspension, cancellation or completion.
+	BusyTime time.Duration
+
+	machine   *Machine
+	cost      time.Duration
+	onEncoded func()
+	// endsAt is zero unless the encode is running.
+	endsAt      time.Duration
+	isSuspended bool
+}
+
+func (s *Simulation) startMachine(workerIndex int) {
+	s.machines[workerIndex] = &Machine{ID: s.machineCount, simulation: s}
+	s.machineCount++
+	s.policy.AddWorker(s.machines[workerIndex])
+}
+
+// IsAlive reports whether the machine has not been killed.
+func (m *Machine) IsAlive() bool { return !m.isDead }
+
+// IsRunning reports whether the machine is alive and not paused.
+func (m *Machine) IsRunning() bool { return !m.isDead && m.pauseCount == 0 }
+
+// Execute calls action at once, at the end of a pause, or never if the machine is killed.
+func (m *Machine) Execute(action func()) {
+	if m.IsRunning() {
+		action()
+	} else if m.IsAlive() {
+		m.deferred = append(m.deferred, action)
+	}
+}
+
+// StartEncode encodes and publishes a segment. The caller keeps the number of running encodes within the slots.
+func (m *Machine) StartEncode(id trace.SegmentID, tier demand.Tier, onEncoded, onPublished func()) *Encode {
+	s := m.simulation
+	encode := &Encode{Segment: id, Tier: tier, machine: m, cost: s.Cluster.ComputeCost(s.Trace, id)}
+	encode.onEncoded = func() {
+		s.RunAfter(s.PublishDelay, func() {
+			m.Execute(func() {
+				s.commitSegment(id)
+				onPublished()
+			})
+		})
+		onEncoded()
+	}
+	m.encodes = append(m.encodes, encode)
+	encode.updateProgress()
+	return encode
+}
+
+// addPauses changes the number of faults that pause the machine.
+func (m *Machine) addPauses(count int) {
+	m.pauseCount += count
+	for _, encode := range m.encodes {
+		encode.updateProgress()
+	}
+	deferred := m.deferred
+	m.deferred = nil
+	for _, action := range deferred {
+		m.Execute(action)
+	}
+}
+
+func (m *Machine) kill() {
+	m.isDead = true
+	for len(m.encodes) > 0 {
+		m.encodes[0].Stop()
+	}
+}
+
+// IsComplete reports whether the whole segment was encoded.
+func (e *Encode) IsComplete() bool { return e.BusyTime == e.cost }
+
+// SetSuspended stops or resumes the encode, which keeps its progress.
+func (e *Encode) SetSuspended(isSuspended bool) {
+	e.isSuspended = isSuspended
+	e.updateProgress()
+}
+
+// Stop ends the encode for good. The publish of a complete encode continues.
+func (e *Encode) Stop() {
+	m := e.machine
+	offset := slices.Index(m.encodes, e)
+	if offset < 0 {
+		return
+	}
+	e.SetSuspended(true)
+	m.encodes = slices.Delete(m.encodes, offset, offset+1)
+	m.simulation.recorder.Cluster.EncodeTime[e.Tier] += e.BusyTime
+	if m.simulation.OnEncode != nil {
+		m.simulation.OnEncode(m.simulation.now-startupTime, e)
+	}
+}
+
+// updateProgress starts or stops the use of CPU to match the state of the encode and its machine.
+func (e *Encode) updateProgress() {
+	s := e.machine.simulation
+	switch shouldRun := !e.isSuspended && e.machine.IsRunning(); {
+	case shouldRun && e.endsAt == 0:
+		e.endsAt = s.now + e.cost - e.BusyTime
+		s.RunAfter(e.cost-e.BusyTime, func() {
+			if e.endsAt == s.now {
+				e.Stop()
+				e.onEncoded()
+			}
+		})
+	case !shouldRun && e.endsAt != 0:
+		e.BusyTime, e.endsAt = e.cost-(e.endsAt-s.now), 0
+	}
+}
