@@ -23,6 +23,7 @@ func (c Commit) apply(tx *transaction) Result {
 	}
 	entry := Entry{Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Placement: placement}
 	tx.putEntry(entry)
+	tx.state.EntryCount++
 	tx.changes.Committed = append(tx.changes.Committed, entry)
 	return Result{Outcome: Applied, Entry: entry}
 }
@@ -101,6 +102,7 @@ func (c RetireTitle) apply(tx *transaction) Result {
 			if err != nil {
 				return err
 			}
+			tx.state.EntryCount--
 			tx.changes.Removed = append(tx.changes.Removed, entry)
 			tx.recordError(tx.batch.Delete(encodeEntryKey(entry.Key), nil))
 		}
@@ -122,16 +124,6 @@ func (c TouchTitle) apply(tx *transaction) Result {
 		title.WatchedAt = c.WatchedAt
 	}
 	tx.put(encodeTitleKey(prefixWatched, c.Title), appendTime(appendString(nil, cmp.Or(c.TitleID, title.ID)), title.WatchedAt))
-	return Result{Outcome: Applied}
-}
-
-func (c MarkRepaired) apply(tx *transaction) Result {
-	member, isFound := tx.state.FindMember(c.Node)
-	if !isFound {
-		return Result{Outcome: NotFound}
-	}
-	member.RepairedIndex = max(member.RepairedIndex, c.ScanIndex)
-	tx.state.putMember(member)
 	return Result{Outcome: Applied}
 }
 

@@ -78,13 +78,6 @@ type TouchTitle struct {
 	WatchedAt time.Time
 }
 
-// MarkRepaired records that Node has completed a repair scan which began when
-// its State.AppliedIndex was ScanIndex.
-type MarkRepaired struct {
-	Node      NodeID
-	ScanIndex uint64
-}
-
 // Process identifies one run of a node.
 type Process struct {
 	Node    NodeID

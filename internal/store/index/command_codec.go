@@ -12,7 +12,6 @@ const (
 	tagAbortUploads
 	tagRetireTitle
 	tagTouchTitle
-	tagMarkRepaired
 	tagStartIncarnation
 	tagAddMember
 )
@@ -52,8 +51,6 @@ func (d *decoder) readCommand() Command {
 		return RetireTitle{Title: d.readTitle()}
 	case tagTouchTitle:
 		return TouchTitle{Title: d.readTitle(), TitleID: d.readString(), WatchedAt: d.readTime()}
-	case tagMarkRepaired:
-		return MarkRepaired{Node: NodeID(d.readByte()), ScanIndex: d.readUvarint()}
 	case tagStartIncarnation:
 		return StartIncarnation{Process: d.readProcess(), PreviousIncarnation: d.readUvarint()}
 	case tagAddMember:
@@ -108,10 +105,6 @@ func (c RetireTitle) appendTo(buffer []byte) []byte {
 
 func (c TouchTitle) appendTo(buffer []byte) []byte {
 	return appendTime(appendString(c.Title.AppendTo(append(buffer, tagTouchTitle)), c.TitleID), c.WatchedAt)
-}
-
-func (c MarkRepaired) appendTo(buffer []byte) []byte {
-	return binary.AppendUvarint(append(buffer, tagMarkRepaired, byte(c.Node)), c.ScanIndex)
 }
 
 func (c StartIncarnation) appendTo(buffer []byte) []byte {

@@ -20,8 +20,6 @@ type Member struct {
 	Incarnation uint64
 	// Nonce identifies the process that started Incarnation.
 	Nonce uint64
-	// RepairedIndex is the ScanIndex of the node's latest MarkRepaired.
-	RepairedIndex uint64
 }
 
 // State is the small part of the state machine that is held in memory. A
@@ -37,6 +35,8 @@ type State struct {
 	GrowthIndex uint64
 	// AbortIndex is the BeforeIndex of the latest AbortUploads.
 	AbortIndex uint64
+	// EntryCount is the number of ready objects.
+	EntryCount uint64
 }
 
 // FindMember returns the member with the given id.
@@ -48,13 +48,14 @@ func (s *State) FindMember(id NodeID) (Member, bool) {
 }
 
 // GetFaultTolerance returns f, the size of the largest minority of the members.
-func (s *State) GetFaultTolerance() int { return (len(s.Members) - 1) / 2 }
+func (s *State) GetFaultTolerance() int { return s.GetMemberSet().GetFaultTolerance() }
 
-// IsRepaired reports whether the node has completed a repair scan that began
-// after both its latest start and the latest growth of the cluster.
-func (s *State) IsRepaired(id NodeID) bool {
-	member, _ := s.FindMember(id)
-	return member.Incarnation > 0 && member.RepairedIndex >= max(member.Incarnation, s.GrowthIndex)
+// GetMemberSet returns the IDs of Members.
+func (s *State) GetMemberSet() (members NodeSet) {
+	for _, member := range s.Members {
+		members |= NewNodeSet(member.ID)
+	}
+	return members
 }
 
 // isCurrent reports whether the shard behind receipt is certain to be either on
@@ -80,12 +81,12 @@ func (s *State) putMember(member Member) {
 }
 
 func (s *State) appendTo(buffer []byte) []byte {
-	for _, field := range []uint64{s.AppliedIndex, s.AppliedTerm, s.ClusterID, s.GrowthIndex, s.AbortIndex} {
+	for _, field := range []uint64{s.AppliedIndex, s.AppliedTerm, s.ClusterID, s.GrowthIndex, s.AbortIndex, s.EntryCount} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	for _, member := range s.Members {
 		buffer = appendString(append(buffer, byte(member.ID)), member.Address)
-		for _, field := range []uint64{member.Incarnation, member.Nonce, member.RepairedIndex} {
+		for _, field := range []uint64{member.Incarnation, member.Nonce} {
 			buffer = binary.AppendUvarint(buffer, field)
 		}
 	}
@@ -96,12 +97,12 @@ func decodeState(encoded []byte) (*State, error) {
 	input := decoder{remaining: encoded}
 	state := &State{
 		AppliedIndex: input.readUvarint(), AppliedTerm: input.readUvarint(), ClusterID: input.readUvarint(),
-		GrowthIndex: input.readUvarint(), AbortIndex: input.readUvarint(),
+		GrowthIndex: input.readUvarint(), AbortIndex: input.readUvarint(), EntryCount: input.readUvarint(),
 	}
 	for len(input.remaining) > 0 {
 		state.Members = append(state.Members, Member{
 			ID: NodeID(input.readByte()), Address: input.readString(),
-			Incarnation: input.readUvarint(), Nonce: input.readUvarint(), RepairedIndex: input.readUvarint(),
+			Incarnation: input.readUvarint(), Nonce: input.readUvarint(),
 		})
 	}
 	return state, input.finish("index state")
