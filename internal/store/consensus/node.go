@@ -128,6 +128,7 @@ func (n *Node) Run(ctx context.Context) error {
 		// If the process exited, its supervisor would restart it and displace the other one.
 		n.config.Logger.Error("store node is inactive; stop this process", "error", err)
 		<-ctx.Done()
+		return nil
 	}
 	return err
 }
