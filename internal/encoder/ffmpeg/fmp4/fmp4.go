@@ -1,0 +1,106 @@
+// Package fmp4 writes the initialization and media segments of single-track fragmented MP4.
+package fmp4
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/Eyevinn/mp4ff/aac"
+	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/mp4"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	trackID = 1
+	// minVideoTimescale gives players a fine enough unit for their own offsets.
+	minVideoTimescale = 10_000
+)
+
+// Clock is the timing of a track whose samples all have the same duration.
+type Clock struct {
+	Timescale, SampleDuration uint32
+	// ReorderDelay is the number of frames by which composition times run ahead
+	// of decode times. An edit list takes it off again.
+	ReorderDelay int64
+}
+
+// NewVideoClock returns the clock in which every frame time at rate is exact.
+func NewVideoClock(rate segment.FrameRate, reorderDelay int64) Clock {
+	factor := (minVideoTimescale + rate.Frames - 1) / rate.Frames
+	return Clock{Timescale: uint32(rate.Frames * factor), SampleDuration: uint32(rate.Seconds * factor), ReorderDelay: reorderDelay}
+}
+
+// Sample is one encoded frame.
+type Sample struct {
+	Data []byte
+	// FrameNumber is the position in the title's presentation order.
+	FrameNumber int64
+	IsKeyframe  bool
+}
+
+// BuildVideoInit returns the initialization segment and the RFC 6381 codec
+// string for an AVC decoder configuration record.
+func BuildVideoInit(clock Clock, configuration []byte) (data []byte, codec string, err error) {
+	record, err := avc.DecodeAVCDecConfRec(configuration)
+	if err != nil || len(record.SPSnalus) == 0 {
+		return nil, "", errors.Join(errors.New("the AVC configuration record has no SPS"), err)
+	}
+	sps, err := avc.ParseSPSNALUnit(record.SPSnalus[0], false)
+	if err != nil {
+		return nil, "", fmt.Errorf("parse the SPS: %w", err)
+	}
+	init := mp4.CreateEmptyInit()
+	track := init.AddEmptyTrack(clock.Timescale, "video", "und")
+	if err := track.SetAVCDescriptor("avc1", record.SPSnalus, record.PPSnalus, true); err != nil {
+		return nil, "", fmt.Errorf("describe the video track: %w", err)
+	}
+	if clock.ReorderDelay > 0 {
+		edits := &mp4.EdtsBox{}
+		edit := mp4.ElstEntry{MediaTime: clock.ReorderDelay * int64(clock.SampleDuration), MediaRateInteger: 1}
+		edits.AddChild(&mp4.ElstBox{Entries: []mp4.ElstEntry{edit}})
+		track.Children = []mp4.Box{track.Tkhd, edits, track.Mdia}
+	}
+	data, err = encodeBoxes(init)
+	return data, avc.CodecString("avc1", sps), err
+}
+
+// BuildAudioInit returns the initialization segment of stereo AAC-LC whose sample rate is the timescale.
+func BuildAudioInit(clock Clock) ([]byte, error) {
+	init := mp4.CreateEmptyInit()
+	if err := init.AddEmptyTrack(clock.Timescale, "audio", "und").SetAACDescriptor(aac.AAClc, int(clock.Timescale)); err != nil {
+		return nil, fmt.Errorf("describe the audio track: %w", err)
+	}
+	return encodeBoxes(init)
+}
+
+// BuildSegment returns the media segment at index. samples are in decoding order and start with the earliest frame.
+func BuildSegment(clock Clock, index uint32, samples []Sample) ([]byte, error) {
+	fragment, err := mp4.CreateFragment(index+1, trackID)
+	if err != nil {
+		return nil, err
+	}
+	for offset, sample := range samples {
+		flags := mp4.NonSyncSampleFlags
+		if sample.IsKeyframe {
+			flags = mp4.SyncSampleFlags
+		}
+		decodeNumber := samples[0].FrameNumber + int64(offset)
+		compositionOffset := (sample.FrameNumber - decodeNumber + clock.ReorderDelay) * int64(clock.SampleDuration)
+		fragment.AddFullSample(mp4.FullSample{
+			Sample:     mp4.NewSample(flags, clock.SampleDuration, uint32(len(sample.Data)), int32(compositionOffset)),
+			DecodeTime: uint64(decodeNumber) * uint64(clock.SampleDuration),
+			Data:       sample.Data,
+		})
+	}
+	return encodeBoxes(fragment)
+}
+
+func encodeBoxes(boxes interface{ Encode(io.Writer) error }) ([]byte, error) {
+	var buffer bytes.Buffer
+	err := boxes.Encode(&buffer)
+	return buffer.Bytes(), err
+}

@@ -1,0 +1,64 @@
+// Package input describes the ways in which ffmpeg can read a time window of one source stream.
+package input
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Window is the part of a stream that is presented from timestamp Start up to and including End.
+type Window struct {
+	Stream     *probe.Stream
+	Kind       segment.TrackKind
+	Start, End time.Duration
+}
+
+// Input delivers the packets of a Window, and possibly more.
+type Input struct {
+	// Command has the input options, the input and the -map option.
+	Command process.Command
+	// TimestampOffset converts the timestamps of the input to source timestamps.
+	TimestampOffset time.Duration
+	// MayStartLate means that the input relies on a seek that can land after the
+	// start of the window, or between keyframes.
+	MayStartLate bool
+}
+
+// seekMarginFactor is the growth of the seek margin from one input to the next.
+const seekMarginFactor = 4
+
+// ListSeekingInputs returns inputs in which ffmpeg demultiplexes source itself.
+// Each seeks further back than the one before, and the last reads from the start.
+func ListSeekingInputs(source *io.SectionReader, description *probe.Description, window Window) []Input {
+	selector := fmt.Sprint("0:", window.Stream.Index)
+	margin := time.Duration(0)
+	if description.IsMPEG() {
+		// Streams are numbered in the order of discovery, and a seek ignores keyframes.
+		selector, margin = fmt.Sprint("0:i:", window.Stream.ID), 2*time.Second
+	} else if window.Kind == segment.KindAudio {
+		margin = time.Second
+	}
+	analysisDuration := window.Stream.Start - description.Start + time.Second
+	newInput := func(seekArguments ...string) Input {
+		arguments := slices.Concat(
+			[]string{"-f", description.Format, "-probesize", "16M", "-analyzeduration", fmt.Sprint(analysisDuration.Microseconds())},
+			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", selector})
+		return Input{Command: process.Command{Source: source, Arguments: arguments}, MayStartLate: len(seekArguments) > 0}
+	}
+	var inputs []Input
+	target := min(window.Start, window.Stream.End)
+	for ; target-margin > window.Stream.Start+time.Second; margin = max(margin*seekMarginFactor, time.Second) {
+		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", FormatDuration(target-margin)))
+	}
+	return append(inputs, newInput())
+}
+
+// FormatDuration returns duration in ffmpeg's syntax.
+func FormatDuration(duration time.Duration) string { return fmt.Sprint(duration.Microseconds(), "us") }

@@ -1,0 +1,95 @@
+package ffmpeg
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	maxTitleDuration = 7 * 24 * time.Hour
+	// maxAudioOverhang is the longest audio after the last video frame that is not played.
+	maxAudioOverhang = 500 * time.Millisecond
+)
+
+// Probe implements encoder.Encoder.
+func (e *Encoder) Probe(ctx context.Context, _ segment.TitleRef, file source.File) (encoder.Probe, error) {
+	reader := bindFile(ctx, file)
+	description, err := probe.Describe(ctx, e.runner, reader)
+	if isDecodingFailure(err) {
+		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
+	} else if err != nil {
+		return encoder.Probe{}, err
+	}
+	manifest := &segment.Manifest{}
+	if manifest.Tracks, err = listMediaTracks(description); err != nil {
+		return encoder.Probe{}, err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for offset, track := range manifest.Tracks {
+		if track.Track.Kind() == segment.KindVideo {
+			group.Go(func() error { return transcode.SetVideoInit(groupContext, e.runner, &manifest.Tracks[offset]) })
+		}
+	}
+	if description.Format != probe.FormatMP4 {
+		group.Go(func() error { return probe.MeasureEnds(groupContext, e.runner, reader, description) })
+	}
+	if err := group.Wait(); err != nil {
+		return encoder.Probe{}, err
+	}
+	if manifest.Duration, err = computeDuration(description, manifest.Tracks); err != nil {
+		return encoder.Probe{}, err
+	}
+	manifest.EncoderData, err = json.Marshal(titleData{Format: titleDataFormat, Description: description})
+	return encoder.Probe{Manifest: manifest}, err
+}
+
+// listMediaTracks returns the video tracks, without their init segments, and the audio tracks.
+func listMediaTracks(description *probe.Description) (tracks []segment.TrackInfo, err error) {
+	if description.Video != nil {
+		tracks = transcode.ListRenditions(description.Video)
+	}
+	track, err := transcode.DescribeAudioTrack()
+	defaultOrdinal := max(slices.IndexFunc(description.Audio, func(audio *probe.Audio) bool { return audio.IsDefault }), 0)
+	for ordinal, audio := range description.Audio {
+		track.Track = segment.NewTrack(segment.KindAudio, uint8(ordinal))
+		track.Language, track.Label, track.IsDefault = audio.Language, audio.Label, ordinal == defaultOrdinal
+		tracks = append(tracks, track)
+	}
+	return tracks, err
+}
+
+// computeDuration returns the media time of a title, such that the last segment of each track has a frame.
+func computeDuration(description *probe.Description, tracks []segment.TrackInfo) (time.Duration, error) {
+	streams := description.ListMediaStreams()
+	end := streams[0].End
+	for _, stream := range streams {
+		if stream.End > end+maxAudioOverhang {
+			end = stream.End
+		}
+	}
+	duration := end - description.Origin
+	if duration < 0 || duration > maxTitleDuration {
+		return 0, problem.Errorf(problem.UnsupportedMedia, "the source lasts %s, expected 0s to %s", duration, maxTitleDuration)
+	}
+	// A whole number of frames keeps rounded timestamps from adding a segment.
+	rate := tracks[0].FrameRate
+	frameDuration := transcode.ComputeFrameTime(rate, 1)
+	frameCount := max(int64((duration+frameDuration/2)/frameDuration), 1)
+	lastIndex := segment.IndexAt(transcode.ComputeFrameTime(rate, frameCount-1))
+	duration = transcode.ComputeFrameTime(rate, frameCount)
+	for _, track := range tracks {
+		duration = max(duration, transcode.ComputeFrameTime(track.FrameRate, track.FrameRate.FirstFrame(lastIndex)+1))
+	}
+	return min(duration, segment.StartOf(lastIndex+1)), nil
+}

@@ -1,0 +1,40 @@
+package probe
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// minGridFrameCount is the number of frames from which the frame grid is estimated.
+	minGridFrameCount = 8
+	// vorbisFrameStep divides every frame size of the usual Vorbis block sizes.
+	vorbisFrameStep = 64
+)
+
+func describeAudio(report *streamReport) *Audio {
+	audio := &Audio{Stream: describeStream(report), SampleRate: report.SampleRate}
+	if len(report.frames) < minGridFrameCount {
+		return audio
+	}
+	var step, sampleCount int64
+	if report.Codec == "vorbis" {
+		step = vorbisFrameStep
+	}
+	samplesPerTick := report.TimeBase.getValue() * float64(report.SampleRate)
+	var phases []int64
+	// Priming can shorten the first frame, and the end of the stream the last.
+	for _, frame := range report.frames[1 : len(report.frames)-1] {
+		if frame.Timestamp != nil {
+			phases = append(phases, int64(math.Round(float64(*frame.Timestamp)*samplesPerTick))-sampleCount)
+		}
+		sampleCount += frame.SampleCount
+		step = computeGCD(step, frame.SampleCount)
+	}
+	// A timestamp identifies its grid point only if the grid is coarser than the time base.
+	if len(phases) > 0 && float64(step) > samplesPerTick {
+		slices.Sort(phases)
+		audio.FrameStep, audio.FramePhase = step, phases[len(phases)/2]%step
+	}
+	return audio
+}

@@ -1,0 +1,93 @@
+package probe
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Values of Description.Format that need special treatment.
+const (
+	FormatMP4      = "mov"
+	FormatMatroska = "matroska"
+	FormatMPEGTS   = "mpegts"
+	FormatMPEGPS   = "mpeg"
+)
+
+// Description holds what the encodes of a source need to know about it. Its
+// JSON form is stored. Instants are source timestamps as ffmpeg reports them.
+type Description struct {
+	// Format is the name of ffmpeg's demuxer.
+	Format string
+	// Start is the first timestamp of any stream.
+	Start time.Duration
+	// Origin is the timestamp of media time 0.
+	Origin time.Duration
+	// DeclaredDuration is the container's own figure, which can be 0 or an estimate.
+	DeclaredDuration time.Duration `json:"-"`
+	// Video is nil for an audio-only source.
+	Video     *Video
+	Audio     []*Audio
+	Subtitles []*Stream
+}
+
+// Stream holds the properties common to all kinds of stream.
+type Stream struct {
+	// Index is ffmpeg's stream index, and ID is the container's identifier, if it has one.
+	Index int
+	ID    int64
+	Codec string
+	// Start is the timestamp of the first decodable frame. No frame lies after End.
+	Start, End time.Duration
+	// Language is a BCP 47 tag or empty.
+	Language  string `json:"-"`
+	Label     string `json:"-"`
+	IsDefault bool   `json:"-"`
+	// FirstPacketOffset and FirstPacketPTS relate ffmpeg's timestamps to the container's.
+	FirstPacketOffset int64 `json:"-"`
+	FirstPacketPTS    int64 `json:"-"`
+}
+
+// Video describes a video stream.
+type Video struct {
+	Stream
+	// Width and Height are the stored dimensions.
+	Width, Height int
+	// PixelAspectRatio is the width of a stored pixel divided by its height.
+	PixelAspectRatio float64
+	// The displayed picture is the stored one transposed, then flipped, as these fields say.
+	IsTransposed, IsFlippedHorizontally, IsFlippedVertically bool
+	// MayBeInterlaced means that some frames can carry the interlaced flag.
+	MayBeInterlaced bool
+	// FrameRate is the constant output rate.
+	FrameRate segment.FrameRate
+	// Decimation is the number of source frames per output frame.
+	Decimation int64
+	// NALLengthSize is the size of the length prefix of H.264 NAL units, or 0.
+	NALLengthSize int
+	// The colour properties use ffmpeg's names and are empty if unknown.
+	ColorSpace, ColorPrimaries, ColorTransfer string
+}
+
+// Audio describes an audio stream.
+type Audio struct {
+	Stream
+	SampleRate int64
+	// Frames end at sample FramePhase + n*FrameStep, for an integer n. FrameStep is 0 if they follow no such grid.
+	FrameStep, FramePhase int64
+}
+
+// ListMediaStreams returns the video and audio streams.
+func (d *Description) ListMediaStreams() []*Stream {
+	var streams []*Stream
+	if d.Video != nil {
+		streams = append(streams, &d.Video.Stream)
+	}
+	for _, audio := range d.Audio {
+		streams = append(streams, &audio.Stream)
+	}
+	return streams
+}
+
+// IsMPEG reports whether the source is an MPEG transport or program stream.
+func (d *Description) IsMPEG() bool { return d.Format == FormatMPEGTS || d.Format == FormatMPEGPS }

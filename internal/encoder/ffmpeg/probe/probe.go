@@ -1,0 +1,138 @@
+// Package probe describes a source from the packets at its start and its end.
+package probe
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/text/language"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	maxReportBytes = 4 << 20
+	// maxStreamsPerKind is the number of audio streams, and of subtitle streams, that become tracks.
+	maxStreamsPerKind = 64
+	// headPacketCount is the number of packets that one run of ffprobe decodes.
+	headPacketCount = 100
+	// maxDiscardedAudio is the longest audio before the first video frame that is not played.
+	maxDiscardedAudio = 5 * time.Second
+)
+
+var textSubtitleCodecs = []string{"subrip", "ass", "ssa", "webvtt", "mov_text", "text"}
+
+// Describe reads the start of source. It sets Stream.End to the declared value,
+// which is reliable only for MP4: see MeasureEnds.
+func Describe(ctx context.Context, runner *process.Runner, source *io.SectionReader) (*Description, error) {
+	head, err := readHead(ctx, runner, source)
+	if err != nil {
+		return nil, err
+	}
+	description := &Description{Start: time.Duration(head.Format.StartTime), DeclaredDuration: time.Duration(head.Format.Duration)}
+	description.Format, _, _ = strings.Cut(head.Format.Name, ",")
+	for _, stream := range selectStreams(head.Streams) {
+		stream.setEntries(head.Entries)
+		if stream.Type == "video" && len(stream.frames) == 0 || stream.Type == "audio" && len(stream.frames) < minGridFrameCount {
+			streamHead, err := readHead(ctx, runner, source, "-select_streams", strconv.Itoa(stream.Index))
+			if err != nil {
+				return nil, err
+			}
+			stream.setEntries(streamHead.Entries)
+		}
+		switch stream.Type {
+		case "video":
+			description.Video = describeVideo(&stream)
+		case "audio":
+			description.Audio = append(description.Audio, describeAudio(&stream))
+		default:
+			description.Subtitles = append(description.Subtitles, new(describeStream(&stream)))
+		}
+	}
+	streams := description.ListMediaStreams()
+	if len(streams) == 0 {
+		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
+	}
+	description.Origin = streams[0].Start
+	for _, stream := range streams {
+		if stream.Start < description.Origin-maxDiscardedAudio {
+			description.Origin = stream.Start
+		}
+	}
+	return description, nil
+}
+
+func newCommand(source *io.SectionReader, arguments ...string) process.Command {
+	// The limits let ffprobe find an audio stream that starts late in a container without a header.
+	limits := []string{"-analyzeduration", "15M", "-probesize", "16M"}
+	return process.Command{
+		IsProbe: true, Source: source, Arguments: slices.Concat(arguments, limits, sourceproxy.ListInputArguments()),
+	}
+}
+
+func readHead(ctx context.Context, runner *process.Runner, source *io.SectionReader, arguments ...string) (*report, error) {
+	arguments = append(arguments,
+		"-of", "json", "-skip_frame", "nokey", "-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
+		"format=format_name,start_time,duration:stream:packet=stream_index,pts,pos,flags:"+
+			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")
+	output, err := runner.ReadOutput(ctx, newCommand(source, arguments...), maxReportBytes)
+	if err != nil {
+		return nil, err
+	}
+	var head report
+	if err := json.Unmarshal(output, &head); err != nil {
+		return nil, fmt.Errorf("parse the output of ffprobe: %w", err)
+	}
+	return &head, nil
+}
+
+// selectStreams returns the largest video stream other than cover art, the audio streams and the text subtitle streams.
+func selectStreams(streams []streamReport) []streamReport {
+	var video, audio, subtitles []streamReport
+	for _, stream := range streams {
+		switch {
+		case stream.Codec == "":
+		case stream.Type == "video" && stream.Width > 0 && stream.Height > 0 && stream.Disposition["attached_pic"] == 0:
+			video = append(video, stream)
+		case stream.Type == "audio" && stream.SampleRate > 0 && len(audio) < maxStreamsPerKind:
+			audio = append(audio, stream)
+		case slices.Contains(textSubtitleCodecs, stream.Codec) && len(subtitles) < maxStreamsPerKind:
+			subtitles = append(subtitles, stream)
+		}
+	}
+	slices.SortStableFunc(video, func(a, b streamReport) int { return cmp.Compare(b.Width*b.Height, a.Width*a.Height) })
+	return slices.Concat(video[:min(len(video), 1)], audio, subtitles)
+}
+
+func describeStream(report *streamReport) Stream {
+	stream := Stream{
+		Index: report.Index, Codec: report.Codec, IsDefault: report.Disposition["default"] != 0,
+		Language: NormalizeLanguage(report.Tags["language"]),
+		Label:    fmt.Sprintf("%.100s", cmp.Or(report.Tags["title"], report.Tags["name"])),
+	}
+	stream.ID, _ = strconv.ParseInt(report.ID, 0, 64)
+	if len(report.packets) > 0 && report.packets[0].PTS != nil {
+		stream.FirstPacketOffset, stream.FirstPacketPTS = report.packets[0].Position, *report.packets[0].PTS
+	}
+	stream.Start = report.convertTimestamp(*cmp.Or(report.StartPTS, &stream.FirstPacketPTS))
+	stream.End = stream.Start + time.Duration(report.Duration)
+	return stream
+}
+
+// NormalizeLanguage returns the BCP 47 form of an ISO 639 code, or "" if code is invalid or undetermined.
+func NormalizeLanguage(code string) string {
+	tag, err := language.All.Parse(code)
+	if err != nil || tag.IsRoot() {
+		return ""
+	}
+	return tag.String()
+}

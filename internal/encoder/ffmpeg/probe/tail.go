@@ -1,0 +1,87 @@
+package probe
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+// tailLengths are the distances from the declared end at which a scan starts, in the order tried.
+var tailLengths = []time.Duration{3 * time.Second, time.Minute}
+
+// MeasureEnds sets Stream.End of the video and audio streams from the last
+// packets of source. A stream that has none among them ends with the others.
+func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.SectionReader, description *Description) error {
+	var intervals []string
+	for _, length := range tailLengths {
+		if description.DeclaredDuration > length {
+			intervals = append(intervals, fmt.Sprintf("%f%%", (description.Start+description.DeclaredDuration-length).Seconds()))
+		}
+	}
+	streams := description.ListMediaStreams()
+	for _, interval := range append(intervals, "%") {
+		ends, err := scanEnds(ctx, runner, source, interval)
+		if _, hasSeekFailed := errors.AsType[*process.ExitError](err); err != nil && !hasSeekFailed {
+			return err
+		}
+		if err == nil && SetEnds(streams, ends) {
+			return nil
+		}
+	}
+	return problem.Errorf(problem.UnsupportedMedia, "the source has no video or audio packet with a timestamp")
+}
+
+// SetEnds applies ends, which maps stream indexes to measured ends, and reports
+// whether it covers any of streams. The others get the latest end.
+func SetEnds(streams []*Stream, ends map[int]time.Duration) bool {
+	maps.DeleteFunc(ends, func(index int, _ time.Duration) bool {
+		return !slices.ContainsFunc(streams, func(stream *Stream) bool { return stream.Index == index })
+	})
+	if len(ends) == 0 {
+		return false
+	}
+	for _, stream := range streams {
+		var isMeasured bool
+		if stream.End, isMeasured = ends[stream.Index]; !isMeasured {
+			stream.End = slices.Max(slices.Collect(maps.Values(ends)))
+		}
+	}
+	return true
+}
+
+func scanEnds(
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, interval string,
+) (map[int]time.Duration, error) {
+	command := newCommand(source,
+		"-of", "csv=p=0", "-read_intervals", interval, "-show_entries", "packet=stream_index,pts_time,dts_time,duration_time")
+	ends := map[int]time.Duration{}
+	return ends, runner.Run(ctx, command, func(output io.Reader) error {
+		lines := bufio.NewScanner(output)
+		for lines.Scan() {
+			fields := strings.Split(lines.Text(), ",")
+			index, err := strconv.Atoi(fields[0])
+			if err != nil || len(fields) < 4 {
+				continue
+			}
+			var timestamp, duration seconds
+			if timestamp.UnmarshalText([]byte(fields[1])) != nil && timestamp.UnmarshalText([]byte(fields[2])) != nil {
+				continue
+			}
+			_ = duration.UnmarshalText([]byte(fields[3])) // An unknown duration counts as 0.
+			if end, exists := ends[index]; !exists || time.Duration(timestamp+duration) > end {
+				ends[index] = time.Duration(timestamp + duration)
+			}
+		}
+		return lines.Err()
+	})
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package process
+
+import "syscall"
+
+// newProcessAttributes gives the child its own process group. When the worker
+// dies, a running child exits on its closed pipes and a stopped one gets SIGHUP.
+func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

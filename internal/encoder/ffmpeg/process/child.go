@@ -1,0 +1,145 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/dimora/playhead/internal/encoder"
+)
+
+const maxLogBytes = 300
+
+// child is a started process and the parent's ends of its pipes.
+type child struct {
+	process               *os.Process
+	stdin, filter, stdout *os.File
+	// exitErr is valid once exited is closed.
+	exitErr error
+	exited  chan struct{}
+}
+
+func startChild(command Command, environment []string) (*child, error) {
+	stdinReader, stdinWriter, stdinErr := os.Pipe()
+	filterReader, filterWriter, filterErr := os.Pipe()
+	stdoutReader, stdoutWriter, stdoutErr := os.Pipe()
+	defer closeFiles(stdinReader, filterReader, stdoutWriter)
+
+	cmd := exec.Command("ffmpeg", "-nostdin")
+	if command.IsProbe {
+		cmd = exec.Command("ffprobe")
+	}
+	var log logTail
+	cmd.Args = slices.Concat(cmd.Args, []string{"-v", "error"}, command.Arguments)
+	cmd.Env = slices.Concat(listLoaderEnvironment(), environment)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = stdinReader, stdoutWriter, &log, []*os.File{filterReader}
+	cmd.SysProcAttr = newProcessAttributes()
+	err := errors.Join(stdinErr, filterErr, stdoutErr)
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		closeFiles(stdinWriter, filterWriter, stdoutReader)
+		return nil, fmt.Errorf("start %s: %w", cmd.Args[0], err)
+	}
+	c := &child{process: cmd.Process, stdin: stdinWriter, filter: filterWriter, stdout: stdoutReader, exited: make(chan struct{})}
+	go func() {
+		defer close(c.exited)
+		// A process that a signal ended says nothing about the source, so it yields no ExitError.
+		if err := cmd.Wait(); cmd.ProcessState.ExitCode() > 0 && cmd.ProcessState.ExitCode() != exitCodeAfterSignal {
+			c.exitErr = &ExitError{Log: strings.TrimSpace(string(log))}
+		} else if err != nil {
+			c.exitErr = fmt.Errorf("run %s: %w", cmd.Args[0], err)
+		}
+	}()
+	return c, nil
+}
+
+// exitCodeAfterSignal is the status with which ffmpeg exits after SIGINT or SIGTERM.
+const exitCodeAfterSignal = 255
+
+// listLoaderEnvironment returns the variables needed to load the program. The
+// others can hold credentials, select a proxy or make ffmpeg write report files.
+func listLoaderEnvironment() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return name != "PATH" && !strings.HasSuffix(name, "LD_LIBRARY_PATH")
+	})
+}
+
+// writeInputs leaves the standard input open if command.Feed fails.
+func (c *child) writeInputs(command Command) error {
+	_, err := c.filter.WriteString(command.Filter)
+	closeFiles(c.filter)
+	if err == nil && command.Feed != nil {
+		err = command.Feed(stdinWriter{c.stdin})
+		if err != nil && !errors.Is(err, errStdinClosed) {
+			return err
+		}
+	}
+	closeFiles(c.stdin)
+	return nil
+}
+
+// errStdinClosed means that the process needs no more input.
+var errStdinClosed = errors.New("standard input of ffmpeg is closed")
+
+// stdinWriter makes write errors distinguishable from the errors of a source.
+type stdinWriter struct{ pipe io.Writer }
+
+func (w stdinWriter) Write(data []byte) (int, error) {
+	count, err := w.pipe.Write(data)
+	if err != nil {
+		return count, errStdinClosed
+	}
+	return count, nil
+}
+
+// supervise stops and continues the process as suspension changes, and kills it when ctx is done.
+func (c *child) supervise(ctx context.Context, suspension *encoder.Suspension) {
+	defer c.kill()
+	for {
+		isSuspended, changed := suspension.GetState()
+		signal := syscall.SIGCONT
+		if isSuspended {
+			signal = syscall.SIGSTOP
+		}
+		_ = c.process.Signal(signal) // Fails only if the process has exited.
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *child) kill() {
+	_ = c.process.Kill() // Fails only if the process has exited.
+	closeFiles(c.stdin, c.filter, c.stdout)
+}
+
+func (c *child) waitForExit() error {
+	<-c.exited
+	return c.exitErr
+}
+
+func closeFiles(files ...*os.File) {
+	for _, file := range files {
+		file.Close()
+	}
+}
+
+// logTail keeps the last maxLogBytes written to it.
+type logTail []byte
+
+func (l *logTail) Write(data []byte) (int, error) {
+	*l = append(*l, data...)
+	*l = (*l)[max(len(*l)-maxLogBytes, 0):]
+	return len(data), nil
+}

@@ -1,0 +1,153 @@
+// Package process runs ffmpeg and ffprobe as child processes that exchange all
+// media through pipes.
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
+)
+
+// Major versions of libavformat.
+const (
+	libavformatOfFFmpeg5 = 59
+	libavformatOfFFmpeg7 = 61
+)
+
+var libavformatVersion = regexp.MustCompile(`libavformat +(\d+)\.`)
+
+// Command describes one run of ffmpeg or ffprobe.
+type Command struct {
+	// IsProbe selects ffprobe.
+	IsProbe bool
+	// Arguments are visible to other local users, so they hold no secret.
+	Arguments []string
+	// Source is the file that sourceproxy.ListInputArguments refers to.
+	Source *io.SectionReader
+	// Filter is the filter graph that Runner.ListFilterArguments refers to.
+	Filter string
+	// Feed writes the standard input. If it fails, the process is killed before
+	// it can take the failure for the end of the stream.
+	Feed       func(io.Writer) error
+	Suspension *encoder.Suspension
+}
+
+// ExitError reports a process that failed by itself.
+type ExitError struct {
+	// Log is the end of the standard error stream.
+	Log string
+}
+
+func (e *ExitError) Error() string { return fmt.Sprintf("ffmpeg failed: %q", e.Log) }
+
+// Runner starts processes. It is safe for concurrent use.
+type Runner struct {
+	filterOption string
+}
+
+// NewRunner checks that PATH has a usable ffmpeg and ffprobe.
+func NewRunner() (*Runner, error) {
+	const requirement = "the ffmpeg encoder needs ffmpeg and ffprobe 5.1 or later, built with libx264, on PATH"
+	if _, err := exec.LookPath("ffprobe"); err != nil {
+		return nil, fmt.Errorf("%s: %w", requirement, err)
+	}
+	output, err := exec.Command("ffmpeg", "-version").Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", requirement, err)
+	}
+	majorVersion := 0
+	if match := libavformatVersion.FindSubmatch(output); match != nil {
+		majorVersion, _ = strconv.Atoi(string(match[1]))
+	}
+	if majorVersion < libavformatOfFFmpeg5 || !strings.Contains(string(output), "--enable-libx264") {
+		return nil, fmt.Errorf("%s: found %.40q", requirement, output)
+	}
+	runner := &Runner{filterOption: "-filter_script"}
+	if majorVersion >= libavformatOfFFmpeg7 {
+		runner.filterOption = "-/filter"
+	}
+	return runner, nil
+}
+
+// ListFilterArguments returns the output options that apply Command.Filter.
+func (r *Runner) ListFilterArguments() []string { return []string{r.filterOption, "pipe:3"} }
+
+// Run passes the standard output of command to consume. The process is killed
+// when consume returns, so its exit status counts only if consume read up to
+// io.EOF. The cause of ctx and an error of command.Feed take precedence.
+func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reader) error) error {
+	if command.Source == nil {
+		return r.runChild(ctx, command, nil, consume)
+	}
+	return sourceproxy.Serve(ctx, command.Source, func(ctx context.Context, environment []string) error {
+		return r.runChild(ctx, command, environment, consume)
+	})
+}
+
+func (r *Runner) runChild(ctx context.Context, command Command, environment []string, consume func(io.Reader) error) error {
+	child, err := startChild(command, environment)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	fed := make(chan struct{})
+	defer func() {
+		cancel(nil)
+		<-fed
+	}()
+	go child.supervise(ctx, command.Suspension)
+	go func() {
+		defer close(fed)
+		if err := child.writeInputs(command); err != nil {
+			cancel(err)
+		}
+	}()
+	output := &outputReader{ctx: ctx, pipe: child.stdout}
+	err = consume(output)
+	if output.isAtEOF {
+		if exitErr := child.waitForExit(); exitErr != nil {
+			err = exitErr
+		}
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// ReadOutput runs command and returns its standard output, of at most maxBytes.
+func (r *Runner) ReadOutput(ctx context.Context, command Command, maxBytes int) (output []byte, err error) {
+	err = r.Run(ctx, command, func(reader io.Reader) (err error) {
+		output, err = io.ReadAll(io.LimitReader(reader, int64(maxBytes)+1))
+		if len(output) > maxBytes {
+			return &ExitError{Log: fmt.Sprintf("output exceeds %d bytes", maxBytes)}
+		}
+		return err
+	})
+	return output, err
+}
+
+// outputReader discards whatever a process writes after ctx is done, because
+// that output can be the result of a failed source read.
+type outputReader struct {
+	ctx     context.Context
+	pipe    io.Reader
+	isAtEOF bool
+}
+
+func (r *outputReader) Read(buffer []byte) (int, error) {
+	count, err := r.pipe.Read(buffer)
+	if r.ctx.Err() != nil {
+		return 0, context.Cause(r.ctx)
+	}
+	r.isAtEOF = errors.Is(err, io.EOF)
+	return count, err
+}

@@ -1,0 +1,92 @@
+// Package sourceproxy gives ffmpeg random access to the plaintext of one source
+// and to nothing else.
+//
+// The source is served by a loopback HTTP proxy that forwards no request. Its
+// password reaches ffmpeg in the http_proxy variable, which, unlike a URL in
+// the arguments, other local users cannot read.
+package sourceproxy
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// sourceURL has a reserved host name that never resolves.
+	sourceURL = "http://source.invalid:80/"
+	// formatAllowlist holds the demuxers that read a single file. It leaves out
+	// those that open what a file names, such as hls, dash, concat and image2.
+	// The mov demuxer ignores external data references by default.
+	formatAllowlist = "mov,matroska,mpegts,mpeg,avi,flv,live_flv,asf,ogg,mxf,nut,dv,rm,wtv,gxf,nuv,ivf,yuv4mpegpipe," +
+		"mpegvideo,mp3,aac,ac3,eac3,dts,flac,wav,w64,aiff,caf,au,amr,ape,wv,tta"
+	// socketBufferBytes limits how far the proxy reads ahead of ffmpeg, whose ranges are open-ended.
+	socketBufferBytes = 128 << 10
+)
+
+// ListInputArguments returns the options that open the source, ending with -i.
+func ListInputArguments() []string {
+	return []string{
+		"-protocol_whitelist", "http,tcp", "-format_whitelist", formatAllowlist,
+		"-recv_buffer_size", fmt.Sprint(socketBufferBytes), "-i", sourceURL,
+	}
+}
+
+// Serve serves source during the call of run, which gives its context and
+// environment to a process. A failed read cancels that context, with the read
+// error as the cause, before the process can see the response end.
+func Serve(ctx context.Context, source *io.SectionReader, run func(ctx context.Context, environment []string) error) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return fmt.Errorf("listen for ffmpeg's source reads: %w", err)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	credentials := "ffmpeg:" + rand.Text()
+	server := &http.Server{
+		Handler: &handler{
+			source: source, cancel: cancel,
+			authorization: []byte("Basic " + base64.StdEncoding.EncodeToString([]byte(credentials))),
+		},
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				_ = connection.(*net.TCPConn).SetWriteBuffer(socketBufferBytes) // A failure only costs read-ahead.
+			}
+		},
+	}
+	go func() { cancel(server.Serve(listener)) }()
+	defer server.Close()
+	return run(ctx, []string{"http_proxy=http://" + credentials + "@" + listener.Addr().String()})
+}
+
+type handler struct {
+	source        *io.SectionReader
+	authorization []byte
+	cancel        context.CancelCauseFunc
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	switch {
+	case subtle.ConstantTimeCompare([]byte(request.Header.Get("Proxy-Authorization")), h.authorization) != 1:
+		writer.Header().Set("Proxy-Authenticate", `Basic realm="source"`)
+		writer.WriteHeader(http.StatusProxyAuthRequired)
+	case request.RequestURI != sourceURL:
+		writer.WriteHeader(http.StatusForbidden)
+	default:
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(h, 0, h.source.Size()))
+	}
+}
+
+func (h *handler) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := h.source.ReadAt(buffer, offset)
+	if count < len(buffer) {
+		h.cancel(err)
+	}
+	return count, err
+}

@@ -1,0 +1,120 @@
+package transcode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	outputSampleRate   = 48000
+	samplesPerPacket   = 1024
+	audioBitsPerSecond = 128_000
+	// The encoder also gets the audio on both sides of a job, so that the
+	// overlapping transforms of separately encoded segments cancel their aliasing.
+	preRollPacketCount  = 8
+	postRollPacketCount = 2
+	primingPacketCount  = 1
+)
+
+var (
+	audioClock = fmp4.Clock{Timescale: outputSampleRate, SampleDuration: samplesPerPacket}
+	// audioConfiguration is the start of the AudioSpecificConfig of stereo AAC-LC at 48 kHz.
+	audioConfiguration = []byte{0x11, 0x90}
+	aacArguments       = slices.Concat(
+		[]string{"-c:a", "aac", "-b:a", strconv.Itoa(audioBitsPerSecond), "-flags", "+bitexact"}, flvArguments)
+)
+
+// DescribeAudioTrack returns the properties that all audio tracks share.
+func DescribeAudioTrack() (segment.TrackInfo, error) {
+	initSegment, err := fmp4.BuildAudioInit(audioClock)
+	return segment.TrackInfo{
+		Codec: "mp4a.40.2", BitsPerSecond: audioBitsPerSecond, InitSegment: initSegment,
+		FrameRate: segment.FrameRate{Frames: outputSampleRate, Seconds: samplesPerPacket},
+	}, err
+}
+
+// EncodeAudio encodes the segments of an audio track. Time in which the source has no audio is silent.
+func EncodeAudio(ctx context.Context, job *Job, audio *probe.Audio) error {
+	firstPacket, endPacket := job.computeFirstFrame(job.Segments.Start), job.computeFirstFrame(job.Segments.End)
+	span := newAudioSpan(audio, job.Origin, firstPacket-preRollPacketCount, endPacket+postRollPacketCount)
+	expectedCount := int(primingPacketCount + preRollPacketCount + endPacket - firstPacket + postRollPacketCount)
+	var packets [][]byte
+	attempt := func(in input.Input) (err error) {
+		packets, err = job.encodeAudioPackets(ctx, in.Command, span.buildFilter(in))
+		if err == nil && len(packets) > 0 && len(packets) != expectedCount {
+			packets, err = job.encodeAudioPackets(ctx, job.decodeSeparately(ctx, span, in), span.buildResamplingFilter())
+		}
+		if err == nil && len(packets) != expectedCount {
+			return fmt.Errorf("%w: %d audio packets, expected %d", ErrWrongFrames, len(packets), expectedCount)
+		}
+		return err
+	}
+	var err error
+	if window := span.getWindow(); window.End < audio.Start || window.Start > audio.End {
+		err = attempt(input.Input{Command: process.Command{Arguments: []string{"-f", "f32le", "-i", "pipe:0"}}})
+	} else {
+		err = job.TryInputs(ctx, window, attempt)
+	}
+	for err == nil && !job.Segments.IsEmpty() {
+		var samples []fmp4.Sample
+		for number := job.computeFirstFrame(job.Segments.Start); number < job.computeFirstFrame(job.Segments.Start+1); number++ {
+			data := packets[primingPacketCount+preRollPacketCount+number-firstPacket]
+			samples = append(samples, fmp4.Sample{Data: data, FrameNumber: number, IsKeyframe: true})
+		}
+		err = job.emitSegment(audioClock, samples)
+	}
+	return err
+}
+
+func (j *Job) buildAudioCommand(command process.Command, filter string, outputArguments []string) process.Command {
+	command.Arguments = append([]string{"-filter_threads", "1", "-threads", "1"}, command.Arguments...)
+	return j.buildCommand(command, filter, outputArguments)
+}
+
+func (j *Job) encodeAudioPackets(ctx context.Context, command process.Command, filter string) (packets [][]byte, err error) {
+	err = j.Runner.Run(ctx, j.buildAudioCommand(command, filter, aacArguments), func(output io.Reader) error {
+		for reader := flv.NewReader(output); ; {
+			packet, err := reader.ReadPacket()
+			switch {
+			case errors.Is(err, io.EOF):
+				return nil
+			case err != nil:
+				return err
+			case !bytes.HasPrefix(reader.Configuration, audioConfiguration):
+				return fmt.Errorf("AAC configuration is %x, expected %x as in the init segment", reader.Configuration, audioConfiguration)
+			}
+			packets = append(packets, packet.Data)
+		}
+	})
+	return packets, err
+}
+
+// decodeSeparately returns an input of uniform PCM that a second process
+// decodes. It is needed where the channel layout or sample rate changes,
+// because ffmpeg then restarts its filter graph, which loses the sample count.
+func (j *Job) decodeSeparately(ctx context.Context, span audioSpan, in input.Input) process.Command {
+	in.MayStartLate = false // The caller has seen that the input starts in time.
+	filter := fmt.Sprintf("%s,aresample=%d:%s", span.buildTimestampFilter(in), span.audio.SampleRate, downmixOptions)
+	decoder := j.buildAudioCommand(in.Command, filter, []string{"-c:a", "pcm_f32le", "-f", "nut"})
+	return process.Command{
+		Arguments: []string{"-f", "nut", "-i", "pipe:0"},
+		Feed: func(stdin io.Writer) error {
+			return j.Runner.Run(ctx, decoder, func(output io.Reader) error {
+				_, err := io.Copy(stdin, output)
+				return err
+			})
+		},
+	}
+}

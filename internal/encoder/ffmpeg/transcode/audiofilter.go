@@ -1,0 +1,92 @@
+package transcode
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// decoderPreRoll lets decoders with overlap, prediction or a bit reservoir converge.
+	decoderPreRoll = 300 * time.Millisecond
+	// maxTimestampJitter is the largest distance from the frame grid that is an error of the timestamp, not a gap.
+	maxTimestampJitter = 12 * time.Millisecond
+	// minAudioGap is the smallest jump of timestamps for which samples are inserted or dropped.
+	minAudioGap = 15 * time.Millisecond
+	// downmixOptions make aresample mix to stereo without clipping.
+	downmixOptions = "ochl=stereo:osf=fltp:rematrix_maxval=1"
+)
+
+// audioSpan is the audio that one process encodes.
+type audioSpan struct {
+	audio *probe.Audio
+	// sourceStart is the source timestamp, in source samples, at which resampling
+	// starts. It coincides with an output sample, so all spans resample in phase.
+	sourceStart int64
+	// outputStart and outputEnd count output samples from sourceStart.
+	outputStart, outputEnd int64
+}
+
+func newAudioSpan(audio *probe.Audio, origin time.Duration, firstPacket, endPacket int64) audioSpan {
+	period := big.NewRat(audio.SampleRate, outputSampleRate)
+	sourcePeriod, outputPeriod := period.Num().Int64(), period.Denom().Int64()
+	periodCount := int64(math.Floor(float64(firstPacket*samplesPerPacket) / float64(outputPeriod)))
+	span := audioSpan{
+		audio:       audio,
+		outputStart: firstPacket*samplesPerPacket - periodCount*outputPeriod,
+		outputEnd:   endPacket*samplesPerPacket - periodCount*outputPeriod,
+	}
+	span.sourceStart = span.countSamples(origin) + periodCount*sourcePeriod
+	return span
+}
+
+func (s audioSpan) countSamples(duration time.Duration) int64 {
+	return int64(math.Round(duration.Seconds() * float64(s.audio.SampleRate)))
+}
+
+func (s audioSpan) getWindow() input.Window {
+	start := ComputeFrameTime(segment.FrameRate{Frames: s.audio.SampleRate, Seconds: 1}, s.sourceStart)
+	length := time.Duration(s.outputEnd) * time.Second / outputSampleRate
+	return input.Window{
+		Stream: &s.audio.Stream, Kind: segment.KindAudio, Start: start - decoderPreRoll, End: start + length + maxTimestampJitter,
+	}
+}
+
+// buildFilter converts the decoded frames of in to the samples of the span, or to none if in starts late.
+func (s audioSpan) buildFilter(in input.Input) string {
+	filter := s.buildTimestampFilter(in) + "," + s.buildResamplingFilter()
+	if in.MayStartLate {
+		// Padding has a timestamp only if it follows a frame.
+		filter += ",aselect='not(isnan(pts))'"
+	}
+	return filter + ",asetpts=N"
+}
+
+// buildTimestampFilter gives decoded frames exact timestamps, counted from
+// sourceStart, and cuts off what precedes it. It passes nothing if the input starts late.
+func (s audioSpan) buildTimestampFilter(in input.Input) string {
+	shift := s.sourceStart - s.countSamples(in.TimestampOffset)
+	filter := fmt.Sprintf("asettb=1/sr,asetpts='PTS-round(%d*SR/%d)'", shift, s.audio.SampleRate)
+	if step := s.audio.FrameStep; step > 0 {
+		// Containers round timestamps, to a millisecond in Matroska. ld(1) is the distance to the frame grid.
+		filter += fmt.Sprintf(",asetpts='st(0,PTS+NB_SAMPLES+(%d));st(1,round(ld(0)/%d)*%[2]d-ld(0));"+
+			"PTS+ld(1)*lte(abs(ld(1)),%d)*eq(SR,%d)'",
+			(s.sourceStart-s.audio.FramePhase)%step, step, s.countSamples(maxTimestampJitter), s.audio.SampleRate)
+	}
+	if in.MayStartLate {
+		filter += ",aselect='st(0,max(ld(0),lt(pts,0)))'"
+	}
+	return filter + ",atrim=start_pts=0"
+}
+
+// buildResamplingFilter fills gaps with silence and converts exactly the samples of the span to the output format.
+func (s audioSpan) buildResamplingFilter() string {
+	return fmt.Sprintf("aresample=%d:async=1:min_comp=0:min_hard_comp=%g:first_pts=0:%s,aresample=%d,"+
+		"apad,atrim=start_pts=%d:end_pts=%d",
+		s.audio.SampleRate, minAudioGap.Seconds(), downmixOptions, outputSampleRate, s.outputStart, s.outputEnd)
+}

@@ -1,0 +1,61 @@
+package transcode
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// sizeTolerance lets a slightly cropped source, such as 1916x1076, have a rendition at its own size.
+const sizeTolerance = 1.02
+
+// ListRenditions returns the video tracks of a source, without codec and init
+// segment. Each fits the displayed picture, without enlarging it, into the box
+// of a ladder step, which is turned for a portrait picture.
+func ListRenditions(video *probe.Video) []segment.TrackInfo {
+	width, height := float64(video.Width)*video.PixelAspectRatio, float64(video.Height)
+	if video.IsTransposed {
+		width, height = height, width
+	}
+	var tracks []segment.TrackInfo
+	for _, rendition := range segment.Renditions {
+		scale := min(float64(rendition.Width)/max(width, height), float64(rendition.Height)/min(width, height))
+		if scale > sizeTolerance && len(tracks) > 0 {
+			break
+		}
+		tracks = append(tracks, segment.TrackInfo{
+			Track: rendition.Track, BitsPerSecond: rendition.BitsPerSecond, FrameRate: video.FrameRate,
+			Width: scaleDimension(width, scale), Height: scaleDimension(height, scale),
+		})
+	}
+	return tracks
+}
+
+// scaleDimension returns the even number nearest to length*scale that does not exceed length.
+func scaleDimension(length, scale float64) int {
+	return 2 * max(min(int(math.Round(length*scale/2)), int(math.Round(length))/2), 1)
+}
+
+// SetVideoInit sets the codec and init segment of a rendition from the encode of one black frame.
+func SetVideoInit(ctx context.Context, runner *process.Runner, track *segment.TrackInfo) error {
+	rate := track.FrameRate
+	picture := fmt.Sprintf("color=size=%dx%d:rate=%d/%d", track.Width, track.Height, rate.Frames, rate.Seconds)
+	command := (&Job{Runner: runner}).buildCommand(
+		process.Command{Arguments: []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"}},
+		outputFormatFilter, listX264Arguments(track.Track, "1"))
+	return runner.Run(ctx, command, func(output io.Reader) (err error) {
+		packets := flv.NewReader(output)
+		if _, err := packets.ReadPacket(); err != nil {
+			return err
+		}
+		track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(fmp4.NewVideoClock(rate, reorderDelay), packets.Configuration)
+		return err
+	})
+}

@@ -1,0 +1,109 @@
+package transcode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// maxThreads is the most threads that ffmpeg's decoders accept without a warning.
+	maxThreads = 16
+	// reorderDelay is the reordering depth of x264's pyramid of B-frames.
+	reorderDelay = 2
+)
+
+// EncodeVideo encodes the segments of a video rendition in one process, so that each source frame is decoded once.
+func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
+	window := input.Window{
+		Stream: &video.Stream, Kind: segment.KindVideo,
+		Start: job.Origin + computeSamplingTime(video, job.computeFirstFrame(job.Segments.Start)),
+		End:   job.Origin + computeSamplingTime(video, job.computeFirstFrame(job.Segments.End)-1),
+	}
+	threads := strconv.Itoa(min(job.Threads, maxThreads))
+	return job.TryInputs(ctx, window, func(in input.Input) error {
+		firstFrame := job.computeFirstFrame(job.Segments.Start)
+		filter := buildTimingFilter(video, in, job.Origin, firstFrame, job.computeFirstFrame(job.Segments.End)) +
+			"," + buildPictureFilter(video, job.getTrackInfo())
+		// The filter graph is kept when the resolution changes, because it counts frames.
+		decoderArguments := []string{"-filter_threads", threads, "-threads", threads, "-noautorotate", "-reinit_filter", "0"}
+		in.Command.Arguments = append(decoderArguments, in.Command.Arguments...)
+		command := job.buildCommand(in.Command, filter, append(listX264Arguments(job.Track, threads), job.listKeyframeArguments()...))
+		return job.Runner.Run(ctx, command, func(output io.Reader) error {
+			return job.emitVideoSegments(flv.NewReader(output), firstFrame)
+		})
+	})
+}
+
+// listX264Arguments returns the output options of a rendition. With
+// stitchable=1 and chromaloc=0, the SPS and PPS do not depend on the source.
+func listX264Arguments(track segment.Track, threads string) []string {
+	bitsPerSecond := segment.Renditions[track.Ordinal()].BitsPerSecond
+	return append([]string{
+		"-fps_mode", "passthrough", "-c:v", "libx264", "-threads", threads, "-preset", "veryfast", "-crf", "23",
+		"-maxrate", strconv.Itoa(bitsPerSecond), "-bufsize", strconv.Itoa(2 * bitsPerSecond),
+		"-x264-params", "keyint=infinite:scenecut=0:stitchable=1:chromaloc=0",
+		"-bsf:v", "filter_units=remove_types=6",
+	}, flvArguments...)
+}
+
+// listKeyframeArguments starts every segment after the first with an IDR frame.
+func (j *Job) listKeyframeArguments() []string {
+	var terms []string
+	for index := j.Segments.Start + 1; index < j.Segments.End; index++ {
+		terms = append(terms, fmt.Sprintf("eq(n,%d)", j.computeFirstFrame(index)-j.computeFirstFrame(j.Segments.Start)))
+	}
+	if len(terms) == 0 {
+		return nil
+	}
+	return []string{"-forced-idr", "1", "-force_key_frames", "expr:" + strings.Join(terms, "+")}
+}
+
+// emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.
+func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64) error {
+	track := j.getTrackInfo()
+	clock := fmp4.NewVideoClock(track.FrameRate, reorderDelay)
+	framesPerSecond := float64(track.FrameRate.Frames) / float64(track.FrameRate.Seconds)
+	for !j.Segments.IsEmpty() {
+		start, end := j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(j.Segments.Start+1)
+		var samples []fmp4.Sample
+		for range end - start {
+			packet, err := packets.ReadPacket()
+			if errors.Is(err, io.EOF) {
+				return fmt.Errorf("%w: %d video frames, expected %d", ErrWrongFrames, len(samples), end-start)
+			} else if err != nil {
+				return err
+			}
+			number := firstFrame + int64(math.Round(packet.PresentationTime.Seconds()*framesPerSecond))
+			isDuplicate := slices.ContainsFunc(samples, func(sample fmp4.Sample) bool { return sample.FrameNumber == number })
+			if number < start || number >= end || isDuplicate || len(samples) == 0 && (number != start || !packet.IsKeyframe) {
+				return fmt.Errorf("%w: packet %d is frame %d, expected frames %d to %d starting with a keyframe",
+					ErrWrongFrames, len(samples), number, start, end-1)
+			}
+			samples = append(samples, fmp4.Sample{Data: packet.Data, FrameNumber: number, IsKeyframe: packet.IsKeyframe})
+		}
+		initSegment, _, err := fmp4.BuildVideoInit(clock, packets.Configuration)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(initSegment, track.InitSegment) {
+			return fmt.Errorf("SPS or PPS of track %s differs from its init segment: workers need the same x264 version", j.Track)
+		}
+		if err := j.emitSegment(clock, samples); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package transcode
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// outputFormatFilter sets every frame property that enters the SPS.
+const outputFormatFilter = "setsar=1,format=yuv420p," +
+	"setparams=field_mode=prog:range=tv:color_primaries=bt709:color_trc=bt709:colorspace=bt709"
+
+// samplingBias keeps sampling times off the millisecond grid of source timestamps.
+const samplingBias = 7 * time.Microsecond
+
+// computeSamplingTime returns the media time whose picture an output frame
+// shows: the middle of the first source frame that it covers, so that rounded
+// source timestamps select the same frame as exact ones.
+func computeSamplingTime(video *probe.Video, frameNumber int64) time.Duration {
+	halfSourceFrame := ComputeFrameTime(video.FrameRate, 1) / time.Duration(2*video.Decimation)
+	return ComputeFrameTime(video.FrameRate, frameNumber) + halfSourceFrame + samplingBias
+}
+
+// buildTimingFilter selects the output frames [firstFrame, endFrame) and gives
+// the first one timestamp 0. The last source frame is repeated as needed. If
+// the input starts late, the first frames are missing instead of wrong.
+func buildTimingFilter(video *probe.Video, in input.Input, origin time.Duration, firstFrame, endFrame int64) string {
+	// Output frame n of the fps filter is the last input frame before time n+1.
+	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
+	filter := fmt.Sprintf("settb=AVTB,setpts=PTS-(%d),fps=%d/%d:round=down:eof_action=pass",
+		shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
+	if in.MayStartLate {
+		// Some decoders output the frames before the first keyframe, without their references.
+		filter = "select='st(0,max(ld(0),key))'," + filter
+	} else {
+		// The first source frame is repeated from media time 0.
+		filter += fmt.Sprintf(":start_time=%f", -ComputeFrameTime(video.FrameRate, firstFrame).Seconds())
+	}
+	return fmt.Sprintf("%s,tpad=stop=-1:stop_mode=clone,trim=start_pts=0:end_pts=%d", filter, endFrame-firstFrame)
+}
+
+// buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.
+func buildPictureFilter(video *probe.Video, track *segment.TrackInfo) string {
+	var filters []string
+	if video.MayBeInterlaced {
+		// yadif cannot follow a change of resolution. The scaler passes other frames through.
+		filters = append(filters, fmt.Sprintf("scale=%d:%d:interl=-1,yadif=deint=interlaced", video.Width, video.Height))
+	}
+	width, height := track.Width, track.Height
+	if video.IsTransposed {
+		width, height = height, width
+	}
+	filters = append(filters, buildScaleFilter(video, width, height))
+	if video.IsTransposed {
+		filters = append(filters, "transpose=cclock_flip")
+	}
+	if video.IsFlippedHorizontally {
+		filters = append(filters, "hflip")
+	}
+	if video.IsFlippedVertically {
+		filters = append(filters, "vflip")
+	}
+	return strings.Join(append(filters, outputFormatFilter), ",")
+}
+
+// scalerMatrices maps ffprobe's colour spaces to the names that the scale filter has for their matrices.
+var scalerMatrices = map[string]string{
+	"bt709": "bt709", "bt470bg": "bt601", "smpte170m": "bt601", "fcc": "fcc", "smpte240m": "smpte240m",
+	"bt2020nc": "bt2020", "bt2020c": "bt2020",
+}
+
+// wideGamutPrimaries are converted. The primaries of standard definition are so
+// close to BT.709 that players and broadcast converters treat them as equal.
+var wideGamutPrimaries = []string{"bt2020", "smpte431", "smpte432"}
+
+// hdrLuminance maps HDR transfer functions to expressions for the light of the
+// signal ld(0), relative to the reference white of 203 cd/m² (ITU-R BT.2100 and BT.2408).
+var hdrLuminance = map[string]string{
+	"smpte2084":    "10000/203*pow(max(st(0,pow(ld(0),1/78.84375))-0.8359375,0)/(18.8515625-18.6875*ld(0)),16384/2610)",
+	"arib-std-b67": "1000/203*pow(if(lte(ld(0),0.5),ld(0)*ld(0)/3,(exp((ld(0)-0.55991073)/0.17883277)+0.28466892)/12),1.2)",
+}
+
+// toneCurve maps the light ld(1) to an SDR signal. It is linear up to half of
+// reference white and approaches peak white hyperbolically above that.
+const toneCurve = "pow(if(lt(ld(1),0.5),ld(1),1-0.25/ld(1)),1/2.4)"
+
+// buildScaleFilter resizes frames and converts them to limited-range BT.709.
+func buildScaleFilter(video *probe.Video, width, height int) string {
+	luminance, isHDR := hdrLuminance[video.ColorTransfer]
+	defaultMatrix, primaries := "bt709", video.ColorPrimaries
+	if isHDR {
+		defaultMatrix, primaries = "bt2020", cmp.Or(primaries, "bt2020")
+	} else if min(video.Width, video.Height) <= 576 && max(video.Width, video.Height) < 1280 {
+		defaultMatrix = "bt601"
+	}
+	const toBT709 = "out_color_matrix=bt709:out_range=tv"
+	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix))
+	if isHDR {
+		curve := fmt.Sprintf("'st(0,val/1023);st(1,%s);1023*%s+0.5'", luminance, toneCurve)
+		filter += fmt.Sprintf(",format=gbrp10le,lutrgb=r=%[1]s:g=%[1]s:b=%[1]s,scale=%s", curve, toBT709)
+	} else {
+		filter += ":" + toBT709
+	}
+	if slices.Contains(wideGamutPrimaries, primaries) {
+		filter += ",format=yuv420p10le,colorspace=all=bt709:range=tv:format=yuv420p:iall=bt709:irange=tv:iprimaries=" + primaries
+	}
+	return filter + ",format=yuv420p"
+}
