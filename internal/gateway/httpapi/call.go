@@ -93,7 +93,9 @@ func (c *call) writeJSON(document any) error {
 }
 
 // convertToSeconds returns exactly the number that convertFromSeconds was given, up to nanosecond precision.
-func convertToSeconds(duration time.Duration) float64 { return float64(duration) / float64(time.Second) }
+func convertToSeconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Second)
+}
 
 // convertFromSeconds returns the lesser of seconds, which is not negative, and limit.
 func convertFromSeconds(seconds float64, limit time.Duration) time.Duration {

@@ -66,7 +66,8 @@ func readDemand(c *call) (client.Demand, error) {
 	}
 	if err = cmp.Or(err, json.Unmarshal(body, &document)); err != nil {
 		if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch {
-			return document, problem.Errorf(codeInvalidDemand, "%s cannot be a JSON %.80s", cmp.Or(mismatch.Field, "the demand"), mismatch.Value)
+			return document, problem.Errorf(codeInvalidDemand,
+				"%s cannot be a JSON %.80s", cmp.Or(mismatch.Field, "the demand"), mismatch.Value)
 		}
 		return document, problem.Errorf(codeInvalidDemand, "the demand is not valid JSON: %w", err)
 	}
@@ -119,7 +120,8 @@ func convertWindows(windows []client.Window, titleDuration time.Duration) ([]vie
 				"windows[%d] has start_s %g and end_s %g, expected 0 <= start_s <= end_s", offset, window.StartSeconds, window.EndSeconds)
 		}
 		intervals[offset] = viewer.Interval{
-			Tier: tier, Start: convertFromSeconds(window.StartSeconds, titleDuration), End: convertFromSeconds(window.EndSeconds, titleDuration),
+			Tier: tier, Start: convertFromSeconds(window.StartSeconds, titleDuration),
+			End: convertFromSeconds(window.EndSeconds, titleDuration),
 		}
 	}
 	return intervals, nil

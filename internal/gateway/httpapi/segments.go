@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,8 +14,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
-
-var cmcdHeaderNames = [...]string{"Cmcd-Request", "Cmcd-Session", "Cmcd-Status"}
 
 func (s *server) getSegment(c *call) error {
 	key, err := parseSegmentPath(c)
@@ -52,13 +51,9 @@ func parseSegmentPath(c *call) (segment.Key, error) {
 }
 
 func readHint(c *call) viewer.Hint {
-	list := c.query.Get("CMCD")
-	for _, name := range cmcdHeaderNames {
-		if values := c.request.Header[name]; len(values) > 0 {
-			list += "," + values[0]
-		}
-	}
-	return viewer.ParseCMCD(list)
+	header := c.request.Header
+	lists := slices.Concat(c.query["CMCD"], header["Cmcd-Request"], header["Cmcd-Session"], header["Cmcd-Status"])
+	return viewer.ParseCMCD(strings.Join(lists, ","))
 }
 
 // fetchSegment reads a segment from the store, and holds the request while the segment is missing.

@@ -94,8 +94,9 @@ func (s *server) getTimeline(c *call) error {
 		for _, indexes := range readiness.ListReady(info.Track) {
 			track.Ready = append(track.Ready, client.IndexRange(indexes))
 		}
-		demanded := &track.Demanded
-		for _, ranges := range []*[]client.IndexRange{&track.Ready, &track.Encoding, &demanded.Must, &demanded.Soon, &demanded.Background} {
+		for _, ranges := range []*[]client.IndexRange{
+			&track.Ready, &track.Encoding, &track.Demanded.Must, &track.Demanded.Soon, &track.Demanded.Background,
+		} {
 			*ranges = replaceNil(*ranges)
 		}
 		timeline.Tracks = append(timeline.Tracks, track)
@@ -122,7 +123,8 @@ func (s *server) explainPosition(c *call) error {
 		state := client.SegmentExplanation{State: client.StateReady}
 		if !readiness.ListReady(info.Track).Contains(index) {
 			if state, err = s.Schedulers.Explain(c.getContext(), title.Key(info.Track, index)); err != nil {
-				return problem.Errorf(problem.Busy, "segment %d of track %s is not ready, and no scheduler answers: %w", index, info.Track, err)
+				return problem.Errorf(problem.Busy,
+					"segment %d of track %s is not ready, and no scheduler answers: %w", index, info.Track, err)
 			}
 		}
 		state.Track, state.Claims = info.Track.String(), replaceNil(state.Claims)

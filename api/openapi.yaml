@@ -1,0 +1,427 @@
+openapi: 3.0.3
+info:
+  title: playhead viewer API
+  version: "1"
+  description: >-
+    HLS playback of titles that are encoded on demand. Any gateway answers any request.
+    Every GET also accepts HEAD. docs/api.md lists the error codes and the limits.
+security: [{}, {bearerToken: []}, {queryToken: []}]
+
+paths:
+  /v1/titles:
+    get:
+      operationId: listTitles
+      summary: List titles, or look one up by name. Requires an operator token.
+      parameters:
+        - name: limit
+          in: query
+          description: The most titles in the page. Values above 1000 count as 1000.
+          schema: {type: integer, minimum: 1, default: 100}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+        - {name: name, in: query, description: The path of one title within the source., schema: {type: string}}
+      responses:
+        "200":
+          description: One page. It can be shorter than limit before the end.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TitleList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/titles/{id}:
+    get:
+      operationId: getTitle
+      summary: Describe the current version of a title. The first request waits for its probe.
+      parameters: [{$ref: "#/components/parameters/id"}]
+      responses:
+        "200":
+          description: The title.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Title"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/titles/{id}/timeline:
+    get:
+      operationId: getTimeline
+      summary: List the segments that are ready, being encoded and demanded. It demands no segment.
+      parameters: [{$ref: "#/components/parameters/id"}]
+      responses:
+        "200":
+          description: The timeline of the current version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Timeline"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/titles/{id}/playlist.m3u8:
+    get:
+      operationId: getMultivariantPlaylist
+      summary: Get the multivariant playlist. It creates a session ID if none is given.
+      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/titles/{id}/{version}/{track}/playlist.m3u8:
+    get:
+      operationId: getMediaPlaylist
+      summary: Get the media playlist of a track. It lists every segment, ready or not.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/track"
+        - $ref: "#/components/parameters/session"
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/titles/{id}/{version}/{track}/{file}:
+    get:
+      operationId: getSegment
+      summary: Get a segment. A request for a missing one is demand, and is held for up to 8 s.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/track"
+        - name: file
+          in: path
+          required: true
+          description: The initialization segment, or the segment that covers media time [2*INDEX, 2*INDEX+2).
+          schema: {type: string, pattern: '^(init\.mp4|[0-9]+\.(m4s|vtt))$'}
+        - $ref: "#/components/parameters/session"
+        - name: CMCD
+          in: query
+          description: Common Media Client Data (CTA-5004). The CMCD headers are read too.
+          schema: {type: string}
+        - {name: Range, in: header, schema: {type: string}}
+        - {name: If-Range, in: header, schema: {type: string}}
+        - {name: If-Match, in: header, schema: {type: string}}
+        - {name: If-None-Match, in: header, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Segment"}
+        "206": {$ref: "#/components/responses/Segment"}
+        "304": {description: If-None-Match lists the ETag.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sessions/{session_id}/demand:
+    put:
+      operationId: putDemand
+      summary: Replace the demand of a session.
+      parameters: [{$ref: "#/components/parameters/session_id"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Demand"}}}
+      responses:
+        "200":
+          description: The windows after the caps, and what is ready.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DemandResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sessions/{session_id}:
+    delete:
+      operationId: deleteSession
+      summary: Withdraw the demand of a session.
+      parameters: [{$ref: "#/components/parameters/session_id"}]
+      responses:
+        "204": {description: The session has no stated demand.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the state of the cluster. Requires an operator token.
+      responses:
+        "200":
+          description: A part that could not be reached is zero, and errors says why.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/explain:
+    get:
+      operationId: explainPosition
+      summary: Say why the segments at a position are or are not ready. Requires an operator token.
+      parameters:
+        - {name: title, in: query, required: true, description: A title ID., schema: {type: string}}
+        - {name: position_s, in: query, required: true, schema: {type: number, minimum: 0}}
+      responses:
+        "200":
+          description: The scheduling state of each track's segment.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer, bearerFormat: JWT, description: Required if the gateway has --token-keys.}
+    queryToken: {type: apiKey, in: query, name: token, description: The same token. Playlists pass it on to their URLs.}
+
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    version: {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/Version"}}
+    track: {name: track, in: path, required: true, schema: {$ref: "#/components/schemas/TrackName"}}
+    session: {name: session, in: query, schema: {$ref: "#/components/schemas/SessionID"}}
+    session_id: {name: session_id, in: path, required: true, schema: {$ref: "#/components/schemas/SessionID"}}
+
+  responses:
+    Playlist:
+      description: An HLS playlist with relative URLs.
+      content: {application/vnd.apple.mpegurl: {}}
+    Segment:
+      description: Verified, immutable bytes.
+      headers:
+        ETag:
+          required: true
+          description: The SHA-256 of the whole segment.
+          schema: {type: string, pattern: '^"[0-9a-f]{64}"$'}
+        Repr-Digest: {required: true, schema: {type: string, pattern: "^sha-256=:.{44}:$"}}
+        Cache-Control: {required: true, schema: {type: string, pattern: "^(public|private), .*immutable$"}}
+        Server-Timing:
+          description: The milliseconds for which the request waited for an encode.
+          schema: {type: string, pattern: '^encode-wait;dur=[0-9.]+$'}
+      content: {video/mp4: {}, audio/mp4: {}, text/vtt: {}, multipart/byteranges: {}}
+    Problem:
+      description: An RFC 9457 problem document. Only a 5xx status is worth a retry.
+      headers:
+        Retry-After: {description: Seconds. Present with every 5xx status., schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    SessionID: {type: string, minLength: 1, maxLength: 128, description: Chosen by the client. It should be unguessable.}
+    Version: {type: string, pattern: "^[0-9a-f]{16}$"}
+    TrackName: {type: string, pattern: "^(360p|720p|1080p|(audio|subtitles)-[0-9]+)$"}
+    Tier: {type: string, enum: [must, soon, background]}
+
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        code:
+          type: string
+          enum: [
+            invalid_request, invalid_demand, unauthorized, token_expired, forbidden, not_found, title_not_found,
+            track_not_found, segment_not_found, method_not_allowed, version_gone, precondition_failed,
+            request_too_large, range_not_satisfiable, wrong_key, source_damaged, unsupported_media, internal,
+            source_unavailable, busy, store_full]
+
+    TitleList:
+      type: object
+      required: [titles, next_cursor]
+      properties:
+        titles:
+          type: array
+          items: {type: object, required: [id, name], properties: {id: {type: string}, name: {type: string}}}
+        next_cursor: {type: string, description: Empty after the last page.}
+
+    Title:
+      type: object
+      required: [id, name, version, duration_s, playlist_url, renditions, audio_tracks, subtitle_tracks]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        duration_s: {type: number}
+        playlist_url: {type: string}
+        renditions: {type: array, description: "Video tracks, lowest first.", items: {$ref: "#/components/schemas/Track"}}
+        audio_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+        subtitle_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+
+    Track:
+      type: object
+      required: [name, segment_count, segment_url_template]
+      properties:
+        name: {$ref: "#/components/schemas/TrackName"}
+        segment_count: {type: integer}
+        segment_url_template: {type: string, pattern: '^/.*\{index\}'}
+        init_url: {type: string}
+        codec: {type: string}
+        bits_per_second: {type: integer}
+        width: {type: integer}
+        height: {type: integer}
+        language: {type: string}
+        label: {type: string, description: Untrusted text from the source file.}
+        default: {type: boolean}
+
+    Demand:
+      type: object
+      required: [title, position_s]
+      properties:
+        title: {type: string, description: A title ID.}
+        rendition: {type: string, description: A video track. Omitted only for an audio-only title.}
+        audio: {type: string, description: An audio track other than the default one.}
+        subtitles: {type: string, description: A subtitle track.}
+        position_s: {type: number, minimum: 0}
+        rate: {type: number, minimum: 0, maximum: 16, default: 1, description: 0 is a pause. Rates above 4 count as 4.}
+        sequence: {type: integer, minimum: 0, description: A statement with a lower value than the one in force is ignored.}
+        windows:
+          type: array
+          maxItems: 32
+          description: Omitted for the default windows. An empty array demands nothing.
+          items:
+            type: object
+            required: [tier, start_s, end_s]
+            properties:
+              tier: {$ref: "#/components/schemas/Tier"}
+              start_s: {type: number, minimum: 0}
+              end_s: {type: number, minimum: 0}
+
+    DemandResult:
+      type: object
+      required: [ttl_s, ready_until_s, windows, version]
+      properties:
+        ttl_s: {type: number}
+        ready_until_s: {type: number, description: Equal to position_s if the segment at the position is missing.}
+        version: {$ref: "#/components/schemas/Version"}
+        stale: {type: boolean, description: The statement was ignored because of its sequence.}
+        windows:
+          type: array
+          items:
+            type: object
+            required: [tier, start_s, end_s, status]
+            properties:
+              tier: {$ref: "#/components/schemas/Tier"}
+              start_s: {type: number}
+              end_s: {type: number}
+              status: {type: string, enum: [accepted, busy]}
+              retry_after_s: {type: number}
+
+    Timeline:
+      type: object
+      required: [version, segment_count, tracks]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        segment_count: {type: integer}
+        tracks:
+          type: array
+          items:
+            type: object
+            required: [name, ready, encoding, demanded]
+            properties:
+              name: {$ref: "#/components/schemas/TrackName"}
+              ready: {$ref: "#/components/schemas/IndexRanges"}
+              encoding: {$ref: "#/components/schemas/IndexRanges"}
+              demanded:
+                type: object
+                required: [must, soon, background]
+                properties:
+                  must: {$ref: "#/components/schemas/IndexRanges"}
+                  soon: {$ref: "#/components/schemas/IndexRanges"}
+                  background: {$ref: "#/components/schemas/IndexRanges"}
+
+    IndexRanges:
+      type: array
+      description: Half-open intervals of segment indexes.
+      items: {type: object, required: [start, end], properties: {start: {type: integer}, end: {type: integer}}}
+
+    CountByTier:
+      type: object
+      properties: {must: {type: integer}, soon: {type: integer}, background: {type: integer}}
+
+    Status:
+      type: object
+      required: [nodes, worker_slots, busy_slots, encoder, encode_time_s, must_load, gateway, store, errors]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        worker_slots: {type: integer}
+        busy_slots: {type: integer}
+        encoder:
+          type: object
+          properties:
+            name: {type: string}
+            fake_cost_s: {type: number}
+            fake_segment_bytes: {type: integer}
+            fake_slow_ratio: {type: number}
+            fake_deterministic: {type: boolean}
+        encode_time_s:
+          type: object
+          description: Slot time since the schedulers started. Cancelled, failed and duplicate encodes are wasted.
+          properties:
+            must: {type: number}
+            soon: {type: number}
+            background: {type: number}
+            total: {type: number}
+            wasted: {type: number}
+        must_load: {type: number, description: Recent must work over worker capacity.}
+        must_wait_s:
+          type: object
+          properties:
+            count: {type: integer}
+            p50: {type: number}
+            p99: {type: number}
+            p999: {type: number}
+            max: {type: number}
+        queue_depth: {$ref: "#/components/schemas/CountByTier"}
+        busy_tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
+        hot_titles:
+          type: array
+          items: {type: object, properties: {id: {type: string}, name: {type: string}, viewer_count: {type: integer}}}
+        gateway: {$ref: "#/components/schemas/GatewayStatus"}
+        store: {$ref: "#/components/schemas/StoreStatus"}
+        errors: {type: array, items: {type: string}}
+
+    Node:
+      type: object
+      required: [name, role, healthy]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [gateway, scheduler, worker, store]}
+        address: {type: string}
+        healthy: {type: boolean}
+        detail: {type: string}
+        slots: {type: integer}
+        busy_slots: {type: integer}
+
+    GatewayStatus:
+      type: object
+      description: The gateway that answered. Totals count from its start.
+      properties:
+        name: {type: string}
+        session_count: {type: integer}
+        held_request_count: {type: integer}
+        cache_bytes: {type: integer}
+        segments_served_total: {type: integer}
+        store_reads_total: {type: integer}
+        busy_responses_total: {type: integer}
+        busy_windows_total: {$ref: "#/components/schemas/CountByTier"}
+
+    StoreStatus:
+      type: object
+      properties:
+        writable: {type: boolean}
+        waiting_for: {type: string}
+        segment_count: {type: integer}
+        fault_tolerance: {type: integer}
+        members:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: integer}
+              name: {type: string}
+              address: {type: string}
+              state: {type: string, enum: [healthy, repairing, recovering, unreachable, lost]}
+              leader: {type: boolean}
+              stored_bytes: {type: integer}
+              disk_used_bytes: {type: integer}
+              disk_total_bytes: {type: integer}
+              repair_progress: {type: number}
+
+    Explanation:
+      type: object
+      required: [title, version, index, segments]
+      properties:
+        title: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        index: {type: integer}
+        segments:
+          type: array
+          items:
+            type: object
+            required: [track, state]
+            properties:
+              track: {$ref: "#/components/schemas/TrackName"}
+              state: {type: string, enum: [ready, encoding, queued, failed, undemanded]}
+              scheduler: {type: string}
+              tier: {$ref: "#/components/schemas/Tier"}
+              viewer_count: {type: integer}
+              deadline_s: {type: number, description: Negative when the segment is overdue.}
+              rank: {type: integer, description: The number of queued segments that come first.}
+              claims:
+                type: array
+                items: {type: object, properties: {worker: {type: string}, age_s: {type: number}}}
+              failure: {type: string}
