@@ -14,6 +14,7 @@ func main() {
 	cli.AddSettingSources(root)
 	root.AddCommand(newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
 	root.AddCommand(newSchedulerCommand())
+	root.AddCommand(newGatewayCommand())
 	root.AddCommand(newUpCommand(root))
 	root.AddCommand(newStatusCommand(), newExplainCommand(), newWarmCommand())
 	os.Exit(cli.Execute(root))

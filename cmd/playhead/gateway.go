@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/gateway"
+	"github.com/dimora/playhead/internal/node"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var content contentFlags
+	var config gateway.Config
+	command := &cobra.Command{
+		Use: "gateway", Short: "Run a node that serves playlists, segments and the demand API", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := content.validate(); err != nil {
+				return err
+			}
+			config.Schedulers, config.Profile = content.schedulers, content.encoder.Profile()
+			return node.Run(command.Context(), "gateway", content.node, func(ctx context.Context, self *node.Node) (err error) {
+				if config.Catalog, err = content.openCatalog(self, nil); err != nil {
+					return err
+				}
+				if config.Store, err = content.openStore(self); err != nil {
+					return err
+				}
+				defer config.Store.Close()
+				return gateway.Run(ctx, self, config)
+			})
+		},
+	}
+	flags := command.Flags()
+	content.addFlags(flags)
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:8080", "address of the viewer API and the web pages")
+	flags.Uint64Var(&config.CacheBytes, "cache-bytes", 128<<20, "size of a gateway's segment cache")
+	flags.StringVar(&config.TokenKeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
+	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
+	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))
+	return command
+}

@@ -1,0 +1,132 @@
+// Package gateway runs the role that viewers talk to. It keeps only soft state,
+// so any gateway answers any request correctly.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titles"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/token"
+	"github.com/dimora/playhead/web"
+)
+
+const (
+	minCacheBytes = 1 << 20
+	// minResponseBytes is the lowest limit on the distinct segments being sent. A larger cache raises it.
+	minResponseBytes = 2 << 30
+)
+
+// Config configures a gateway.
+type Config struct {
+	Listen     string
+	Schedulers []string
+	Store      *storeclient.Client
+	Catalog    source.Catalog
+	// Profile is the encoding profile of the cluster's workers.
+	Profile string
+	// CacheBytes bounds the cache of verified segments.
+	CacheBytes uint64
+	// TokenKeysPath names the file of keys that verify tokens. If it is empty, every request is allowed.
+	TokenKeysPath string
+	// CORSOrigins lists the other origins whose pages may call the API.
+	CORSOrigins []string
+}
+
+// Run serves viewers until ctx is done and the requests in progress have drained.
+func Run(ctx context.Context, n *node.Node, config Config) error {
+	tokenKeys, err := loadTokenKeys(n, config)
+	if err := errors.Join(err, validateOrigins(config.CORSOrigins)); err != nil {
+		return err
+	}
+	if config.CacheBytes < minCacheBytes {
+		return fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, minCacheBytes)
+	}
+
+	// The components outlive ctx, because draining requests still need their demand and events.
+	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
+	var components sync.WaitGroup
+	defer components.Wait()
+	defer stopComponents()
+	view := storeview.New(storeview.Config{
+		Store: config.Store, CacheBytes: config.CacheBytes,
+		NewWatcher: func(onEvent func(storeclient.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
+	})
+	components.Go(func() { view.Run(componentContext) })
+	router, err := schedulerclient.NewRouter(schedulerclient.Config{
+		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,
+	})
+	if err != nil {
+		return err
+	}
+	components.Go(func() { router.Run(componentContext) })
+	table := sessions.NewTable(router)
+	components.Go(func() { table.Run(componentContext) })
+	resolver := titles.NewResolver(config.Catalog, config.Profile, view)
+	defer resolver.Close()
+
+	mux := http.NewServeMux()
+	mux.Handle("/", web.NewHandler())
+	n.RegisterHealthRoutes(mux)
+	httpapi.RegisterRoutes(mux, httpapi.Config{
+		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
+		Sessions: table, Schedulers: router, Store: config.Store, TokenKeys: tokenKeys,
+		MaxResponseBytes: max(minResponseBytes, int64(config.CacheBytes)),
+	})
+	listener, err := n.ListenHTTP(ctx, config.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	n.SetReadinessCheck(newReadinessCheck(ctx, router, config.Store))
+	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
+	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
+}
+
+func loadTokenKeys(n *node.Node, config Config) (*token.Keys, error) {
+	if config.TokenKeysPath != "" {
+		keys, err := token.Load(config.TokenKeysPath)
+		if err != nil {
+			return nil, fmt.Errorf("--token-keys: %w", err)
+		}
+		return keys, nil
+	}
+	if !rpc.IsLoopback(config.Listen) && !n.IsInsecure {
+		return nil, fmt.Errorf("--listen %s is not a loopback address: pass --token-keys, or --insecure to let anyone watch",
+			config.Listen)
+	}
+	return nil, nil
+}
+
+// newReadinessCheck waits for the schedulers and the store only at start-up. A
+// later outage of theirs affects every gateway alike, and must not make a load
+// balancer remove gateways that still serve ready segments.
+func newReadinessCheck(ctx context.Context, router *schedulerclient.Router, store *storeclient.Client) func() error {
+	var wasReady atomic.Bool
+	return func() error {
+		switch {
+		case ctx.Err() != nil:
+			return errDraining
+		case wasReady.Load():
+			return nil
+		case !router.HasAcceptingShard():
+			return errors.New("no scheduler accepts demand")
+		}
+		if err := store.CheckReadiness(); err != nil {
+			return err
+		}
+		wasReady.Store(true)
+		return nil
+	}
+}

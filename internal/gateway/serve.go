@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	// transferTimeout ends a request whose client stops sending or reading.
+	transferTimeout = 2 * time.Minute
+	maxHeaderBytes  = 16 << 10
+	// drainTimeout exceeds the longest wait for a must segment, so a restart fails only prefetches.
+	drainTimeout = 3500 * time.Millisecond
+	// closeTimeout is the time after drainTimeout in which responses can still be written.
+	closeTimeout = time.Second
+)
+
+var errDraining = problem.Errorf(problem.Busy, "the gateway is shutting down")
+
+// serveUntilDrained serves handler until ctx is done. It then accepts no new
+// request, and fails those that are still held after drainTimeout as busy.
+func serveUntilDrained(ctx context.Context, handler http.Handler, listener net.Listener, logger *slog.Logger) error {
+	requestContext, failRequests := context.WithCancelCause(context.Background())
+	defer failRequests(errDraining)
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout,
+		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		BaseContext: func(net.Listener) context.Context { return requestContext },
+	}
+	defer server.Close()
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- server.Serve(listener) }()
+	select {
+	case err := <-serveErrors:
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	defer time.AfterFunc(drainTimeout, func() { failRequests(errDraining) }).Stop()
+	shutdownContext, cancel := context.WithTimeout(context.Background(), drainTimeout+closeTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); err != nil {
+		logger.Warn("closing connections that did not drain", "error", err)
+	}
+	return nil
+}
