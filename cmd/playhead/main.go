@@ -15,6 +15,7 @@ func main() {
 	root.AddCommand(newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
 	root.AddCommand(newSchedulerCommand())
 	root.AddCommand(newGatewayCommand())
+	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newUpCommand(root))
 	root.AddCommand(newStatusCommand(), newExplainCommand(), newWarmCommand())
 	os.Exit(cli.Execute(root))

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg"
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/worker"
+	"github.com/dimora/playhead/internal/worker/executor"
+)
+
+// controlThreads is the number of Go threads kept free of encodes. Without
+// them, a claim or heartbeat waits 10 ms for the runtime to preempt a fake encode.
+const controlThreads = 2
+
+type workerOptions struct {
+	contentFlags
+	identityFiles []string
+	slots, cores  int
+}
+
+func newWorkerCommand() *cobra.Command {
+	var options workerOptions
+	command := &cobra.Command{
+		Use:   launcher.RoleWorker,
+		Short: "Run a worker, which encodes and publishes segments",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.slots < 1 || options.cores < 1 {
+				return fmt.Errorf("--slots is %d and --encode-threads is %d, expected at least 1", options.slots, options.cores)
+			}
+			if err := options.validate(); err != nil {
+				return err
+			}
+			return node.Run(command.Context(), launcher.RoleWorker, options.node, options.runWorker)
+		},
+	}
+	flags := command.Flags()
+	options.addFlags(flags)
+	flags.IntVar(&options.slots, "slots", runtime.GOMAXPROCS(0), "number of concurrent encodes")
+	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
+	flags.StringArrayVar(&options.identityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
+	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
+	return command
+}
+
+func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
+	runtime.GOMAXPROCS(o.slots + controlThreads)
+	catalog, err := o.openCatalog(self, o.identityFiles)
+	if err != nil {
+		return err
+	}
+	store, err := o.openStore(self)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	segmentEncoder, err := o.openEncoder(self)
+	if err != nil {
+		return err
+	}
+	defer segmentEncoder.Close()
+	tasks := executor.New(executor.Config{Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store})
+	defer tasks.Close()
+	return worker.Run(ctx, self, worker.Config{
+		Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
+	})
+}
+
+func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
+	if o.encoder.Name == encoder.NameFake {
+		return fake.Encoder{Settings: o.encoder}, nil
+	}
+	return ffmpeg.New(ffmpeg.Config{Logger: self.Logger})
+}
