@@ -12,6 +12,9 @@ import (
 // MaxObjectBytes is the size limit of one stored object.
 const MaxObjectBytes = 32 << 20
 
+// MaxRetiredTitles is the length limit of RetireTitlesRequest.Titles.
+const MaxRetiredTitles = 128
+
 // TypicalEntryBytes is a buffer capacity that fits the encoding of most index entries.
 const TypicalEntryBytes = 144
 

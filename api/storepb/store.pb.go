@@ -606,6 +606,9 @@ type NodeState struct {
 	CapacityBytes int64        `protobuf:"varint,9,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	EntryCount    uint64       `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	Repair        *RepairState `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
+	// Zero until the node has joined a cluster.
+	ClusterId     uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Name          string `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +718,20 @@ func (x *NodeState) GetRepair() *RepairState {
 		return x.Repair
 	}
 	return nil
+}
+
+func (x *NodeState) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *NodeState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type RepairState struct {
@@ -1028,7 +1045,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xb8\x03\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xeb\x03\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1045,7 +1062,10 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ventry_count\x18\n" +
 	" \x01(\x04R\n" +
 	"entryCount\x126\n" +
-	"\x06repair\x18\v \x01(\v2\x1e.playhead.store.v1.RepairStateR\x06repair\"S\n" +
+	"\x06repair\x18\v \x01(\v2\x1e.playhead.store.v1.RepairStateR\x06repair\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\x12\x12\n" +
+	"\x04name\x18\r \x01(\tR\x04name\"S\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +

@@ -11,6 +11,8 @@ import (
 const (
 	minHedgeDelay = 25 * time.Millisecond
 	maxHedgeDelay = time.Second
+	// maxHedgeDoublings limits the backoff between the hedges of one request.
+	maxHedgeDoublings = 3
 	// transferTimePerByte allows for a link of 50 MB/s.
 	transferTimePerByte = 20 * time.Nanosecond
 	// minStragglerTimeout is above the hedge delay because giving up on a
@@ -83,13 +85,14 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	startCalls(f.RequiredCount)
-	for acceptedCount, rejectedCount := 0, 0; len(offsets)-rejectedCount >= f.RequiredCount; {
+	for acceptedCount, rejectedCount, hedgeCount := 0, 0, 0; len(offsets)-rejectedCount >= f.RequiredCount; {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-hedgeTimer.C:
 			startCalls(f.RequiredCount - acceptedCount)
-			hedgeTimer.Reset(hedgeDelay)
+			hedgeCount++
+			hedgeTimer.Reset(hedgeDelay << min(hedgeCount, maxHedgeDoublings))
 		case answered := <-completed:
 			if !f.AcceptResponse(answered.offset, answered.response) {
 				rejectedCount++

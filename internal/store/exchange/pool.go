@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -129,6 +130,17 @@ func (p *Pool) UpdateMembers() {
 	}
 	p.members.Store(&members)
 	p.closeUnusedLocked(members)
+}
+
+// checkCluster keeps a store node from counting a shard that a node of another cluster holds.
+func (p *Pool) checkCluster(remote *storepb.NodeState) error {
+	if p.config.Local == nil {
+		return nil
+	}
+	if local := p.config.Local.GetState().GetClusterId(); local != 0 && remote.ClusterId != 0 && remote.ClusterId != local {
+		return fmt.Errorf("the node belongs to cluster %016x, expected %016x", remote.ClusterId, local)
+	}
+	return nil
 }
 
 func (p *Pool) isConfigured(connection *Connection) bool {

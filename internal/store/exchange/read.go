@@ -17,7 +17,7 @@ func (p *Pool) ReadObject(ctx context.Context, entry index.Entry) ([]byte, error
 	// A shard that was corrupted before its checksum was computed shows only in
 	// the digest. One of the rotations leaves that shard out.
 	for first := range holders {
-		data, err := p.readShards(ctx, entry, slices.Concat(holders[first:], holders[:first]))
+		data, err := p.decodeObject(ctx, entry, slices.Concat(holders[first:], holders[:first]))
 		if err != nil || segment.ComputeDigest(data) == entry.Digest {
 			return data, err
 		}
@@ -25,39 +25,71 @@ func (p *Pool) ReadObject(ctx context.Context, entry index.Entry) ([]byte, error
 	return nil, fmt.Errorf("the shards of %s do not match digest %s", entry.Key, entry.Digest)
 }
 
-// readShards decodes entry from the first of holders that answer.
-func (p *Pool) readShards(ctx context.Context, entry index.Entry, holders []index.Holder) ([]byte, error) {
-	dataShardCount := int(entry.Placement.DataShardCount)
-	shardSize := erasure.GetShardSize(entry.Size, dataShardCount)
-	fanout := Fanout{RequiredCount: dataShardCount}
-	var knownHolders []index.Holder
-	shardCount := 0
-	for _, holder := range holders {
-		shardCount = max(shardCount, int(holder.Shard)+1)
-		if member, ok := p.FindMember(holder.Node); ok {
-			fanout.Members, knownHolders = append(fanout.Members, member), append(knownHolders, holder)
-		}
-	}
-	shards := make([][]byte, shardCount)
-	encodedKey := entry.Key.AppendTo(make([]byte, 0, segment.KeySize))
-	cause := "no response"
-	fanout.NewRequest = func(offset int) *storepb.Request {
-		return &storepb.Request{
-			Operation: storepb.Operation_READ_SHARD, Key: encodedKey, Upload: uint64(entry.Placement.Upload),
-			Shard: uint32(knownHolders[offset].Shard), Address: knownHolders[offset].Address, Size: uint32(shardSize),
-		}
-	}
-	fanout.AcceptResponse = func(offset int, response *storepb.Response) bool {
-		if response.Code != storepb.Code_OK || len(response.Data) != shardSize {
-			cause = response.Message
-			return false
-		}
-		shards[knownHolders[offset].Shard] = response.Data
-		return true
-	}
-	if !fanout.SendHedged(ctx, &p.readLatency, shardSize) {
+// ReadAllShards returns the shards of entry from all reachable holders, indexed
+// by shard. A shard that its holder did not return is nil.
+func (p *Pool) ReadAllShards(ctx context.Context, entry index.Entry) [][]byte {
+	read := p.newShardRead(entry, slices.DeleteFunc(slices.Clone(entry.Placement.Holders), func(holder index.Holder) bool {
+		member, ok := p.FindMember(holder.Node)
+		return !ok || member.GetReachableState() == nil
+	}))
+	read.RequiredCount = len(read.Members)
+	read.SendToAll(ctx)
+	return read.shards
+}
+
+// decodeObject decodes entry from the first of holders that answer.
+func (p *Pool) decodeObject(ctx context.Context, entry index.Entry, holders []index.Holder) ([]byte, error) {
+	read := p.newShardRead(entry, holders)
+	if !read.SendHedged(ctx, &p.readLatency, read.shardSize) {
 		return nil, fmt.Errorf("fewer than %d of the %d shards of %s are readable: %s",
-			dataShardCount, len(holders), entry.Key, cause)
+			read.RequiredCount, len(holders), entry.Key, read.lastFailure)
 	}
-	return erasure.Decode(shards, dataShardCount, entry.Size)
+	return erasure.Decode(read.shards, read.RequiredCount, entry.Size)
+}
+
+// shardRead requests the shard of holders[i] from Members[i].
+type shardRead struct {
+	Fanout
+	holders     []index.Holder
+	encodedKey  [segment.KeySize]byte
+	upload      index.UploadID
+	shardSize   int
+	shards      [][]byte
+	lastFailure string
+}
+
+func (p *Pool) newShardRead(entry index.Entry, holders []index.Holder) *shardRead {
+	dataShardCount := int(entry.Placement.DataShardCount)
+	shardCount := dataShardCount
+	for _, holder := range entry.Placement.Holders {
+		shardCount = max(shardCount, int(holder.Shard)+1)
+	}
+	r := &shardRead{
+		upload: entry.Placement.Upload, shardSize: erasure.GetShardSize(entry.Size, dataShardCount),
+		shards: make([][]byte, shardCount), lastFailure: "no response",
+	}
+	entry.Key.AppendTo(r.encodedKey[:0])
+	r.Fanout = Fanout{RequiredCount: dataShardCount, NewRequest: r.newRequest, AcceptResponse: r.acceptResponse}
+	for _, holder := range holders {
+		if member, ok := p.FindMember(holder.Node); ok {
+			r.Members, r.holders = append(r.Members, member), append(r.holders, holder)
+		}
+	}
+	return r
+}
+
+func (r *shardRead) newRequest(offset int) *storepb.Request {
+	return &storepb.Request{
+		Operation: storepb.Operation_READ_SHARD, Key: r.encodedKey[:], Upload: uint64(r.upload),
+		Shard: uint32(r.holders[offset].Shard), Address: r.holders[offset].Address, Size: uint32(r.shardSize),
+	}
+}
+
+func (r *shardRead) acceptResponse(offset int, response *storepb.Response) bool {
+	if response.Code != storepb.Code_OK || len(response.Data) != r.shardSize {
+		r.lastFailure = response.Message
+		return false
+	}
+	r.shards[r.holders[offset].Shard] = response.Data
+	return true
 }

@@ -63,7 +63,6 @@ func (p *Pool) runStream(ctx context.Context, connection *Connection) error {
 		if err != nil {
 			return err
 		}
-		connection.setRequestQueue(&client.requests)
 		client.requestHeartbeat()
 		group.Go(func() error { return client.sendRequests(ctx) })
 		group.Go(func() error { return client.monitorHeartbeats(ctx) })
@@ -104,6 +103,12 @@ func (s *clientStream) receiveResponses() error {
 		s.unansweredTicks.Store(0)
 		s.connection.isSilent.Store(false)
 		if batch.State != nil {
+			if err := s.pool.checkCluster(batch.State); err != nil {
+				return err
+			}
+			if s.connection.state.Load() == nil {
+				s.connection.setRequestQueue(&s.requests)
+			}
 			s.connection.state.Store(batch.State)
 			s.pool.UpdateMembers()
 		}

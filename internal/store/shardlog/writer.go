@@ -122,11 +122,18 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 	if err == nil {
 		err = unix.Fdatasync(descriptor)
 	}
+	var info unix.Stat_t
+	if err == nil {
+		err = unix.Fstat(descriptor, &info)
+	}
+	if err == nil && info.Nlink == 0 {
+		err = errors.New("the file was deleted")
+	}
 	if err != nil {
 		return fmt.Errorf("append %d bytes to the shard log: %w", byteCount, err)
 	}
 	w.size = offset
-	w.log.updateFile(w.id, func(state *fileState) { state.size, state.allocatedBytes = offset, state.allocatedBytes+byteCount })
+	w.log.updateFile(w.id, func(state *fileState) { state.size, state.allocatedBytes = offset, info.Blocks*unix.S_BLKSIZE })
 	return nil
 }
 

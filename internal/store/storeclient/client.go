@@ -85,6 +85,10 @@ func (c *Client) Publish(
 	winner, _, err = c.requestEntry(ctx, key, &c.publishLatency, &storepb.Request{
 		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: isSealed, Upload: upload,
 	})
+	if winner.Revision > 0 {
+		// A recode between two attempts has replaced the upload ID.
+		return winner, winner.Digest == segment.ComputeDigest(data), nil
+	}
 	return winner, err == nil && winner.Placement.Upload == index.UploadID(upload), err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -17,6 +18,8 @@ const (
 	admissionRetryAfter = 10 * time.Second
 	// connectTimeout is the time that a new client allows for its first heartbeats.
 	connectTimeout = time.Second
+	// statusPollInterval is longer than the age of a state with frequent heartbeats.
+	statusPollInterval = 250 * time.Millisecond
 )
 
 var errNoNode = errors.New("no store node is reachable")
@@ -35,6 +38,11 @@ const (
 
 // CheckReadiness returns nil if publishes can commit, and otherwise what the store waits for. It does not block.
 func (c *Client) CheckReadiness() error {
+	_, err := c.findWritableNode()
+	return err
+}
+
+func (c *Client) findWritableNode() (exchange.Member, error) {
 	err := errNoNode
 	for _, member := range c.pool.GetMembers() {
 		state := member.GetReachableState()
@@ -42,11 +50,11 @@ func (c *Client) CheckReadiness() error {
 			continue
 		}
 		if state.WaitingFor == "" {
-			return nil
+			return member, nil
 		}
 		err = fmt.Errorf("store node %d: %s", member.ID, state.WaitingFor)
 	}
-	return err
+	return exchange.Member{}, err
 }
 
 // GetAdmission returns the tiers that the store refuses. It does not block.
@@ -77,19 +85,28 @@ func (c *Client) GetAdmission() demand.Admission {
 	return admission
 }
 
-// GetStatus returns the state that each node reported in its last heartbeat.
-func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+// waitForMembers blocks only while a new client waits for its first heartbeats.
+func (c *Client) waitForMembers(ctx context.Context) ([]exchange.Member, error) {
 	c.pool.EnableFrequentHeartbeats()
 	members := c.pool.GetMembers()
 	isUnreachable := func(member exchange.Member) bool { return member.GetReachableState() == nil }
 	for time.Since(c.creationTime) < connectTimeout && (len(members) == 0 || slices.ContainsFunc(members, isUnreachable)) {
 		if err := exchange.Sleep(ctx, minRetryDelay); err != nil {
-			return Status{}, err
+			return nil, err
 		}
 		members = c.pool.GetMembers()
 	}
 	if len(members) == 0 {
-		return Status{}, fmt.Errorf("%w at %v", errNoNode, c.config.Addresses)
+		return nil, fmt.Errorf("%w at %s", errNoNode, strings.Join(c.config.Addresses, ", "))
+	}
+	return members, nil
+}
+
+// GetStatus returns the state that each node reported in its last heartbeat.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	members, err := c.waitForMembers(ctx)
+	if err != nil {
+		return Status{}, err
 	}
 	status := Status{IsWritable: true, FaultTolerance: exchange.GetFaultTolerance(members)}
 	if err := c.CheckReadiness(); err != nil {
@@ -100,7 +117,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		status.SegmentCount = max(status.SegmentCount, int64(state.GetEntryCount()))
 		status.Members = append(status.Members, client.StoreMember{
 			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, len(members)),
-			IsLeader:    state.GetLeaderId() == uint32(member.ID),
+			Name: state.GetName(), IsLeader: state.GetLeaderId() == uint32(member.ID),
 			StoredBytes: state.GetShardBytes(), DiskUsedBytes: state.GetShardBytes(), DiskTotalBytes: state.GetCapacityBytes(),
 			RepairProgress: state.GetRepair().GetScannedRatio(),
 		})

@@ -3,6 +3,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,8 @@ var ErrFull = errors.New("the store's disks are full: free space with `playhead 
 
 // Writer writes uploads. It is safe for concurrent use.
 type Writer struct {
-	Pool *exchange.Pool
+	Pool  *exchange.Pool
+	Index *index.Index
 	// MaxCopyBytes is the size of the largest object that is stored as whole
 	// copies on f+1 nodes. A larger one has a shard on every responsive node.
 	MaxCopyBytes int
@@ -64,7 +66,7 @@ func (w *Writer) WriteShards(ctx context.Context, object Object) (index.Upload, 
 			return upload, nil
 		}
 	}
-	attempt := newAttempt(object, 1, members, faultTolerance)
+	attempt := w.newAttempt(object, 1, members, faultTolerance)
 	if !attempt.SendHedged(ctx, &w.copyLatency, len(object.Data)) {
 		return index.Upload{}, fmt.Errorf("fewer than %d nodes stored a copy: %s", faultTolerance+1, attempt.lastFailure)
 	}
@@ -76,9 +78,9 @@ func (w *Writer) WriteShards(ctx context.Context, object Object) (index.Upload, 
 func (w *Writer) writeCoded(
 	ctx context.Context, object Object, members []exchange.Member, faultTolerance int,
 ) (upload index.Upload, ok bool) {
-	members = slices.DeleteFunc(slices.Clone(members), func(member exchange.Member) bool { return !IsAvailable(member) })
+	members = slices.DeleteFunc(slices.Clone(members), func(member exchange.Member) bool { return !w.IsAvailable(member) })
 	for len(members)-faultTolerance > 1 && ctx.Err() == nil {
-		attempt := newAttempt(object, len(members)-faultTolerance, members, faultTolerance)
+		attempt := w.newAttempt(object, len(members)-faultTolerance, members, faultTolerance)
 		attempt.SendToAll(ctx)
 		if len(attempt.upload.Receipts) == len(members) {
 			return attempt.upload, true
@@ -91,8 +93,10 @@ func (w *Writer) writeCoded(
 }
 
 // IsAvailable reports whether member is expected to store a shard without delay.
-func IsAvailable(member exchange.Member) bool {
-	return member.GetState().GetAcceptsShards() && member.IsResponsive()
+func (w *Writer) IsAvailable(member exchange.Member) bool {
+	state := member.GetState()
+	// The receipts of a node that lags behind an abort are stale. The abort itself may be newer than state.
+	return state.GetAcceptsShards() && state.AppliedIndex+1 >= w.Index.GetState().AbortIndex && member.IsResponsive()
 }
 
 // RewriteShard stores again on node the shard with index shard of an existing upload.
@@ -103,7 +107,7 @@ func (w *Writer) RewriteShard(
 	if !ok {
 		return index.Upload{}, fmt.Errorf("node %d is not a member", node)
 	}
-	attempt := newAttempt(object, 1, []exchange.Member{member}, 0)
+	attempt := w.newAttempt(object, 1, []exchange.Member{member}, 0)
 	attempt.upload.DataShardCount, attempt.firstShard = uint8(dataShardCount), int(shard)
 	attempt.shards = erasure.Encode(object.Data, dataShardCount, max(int(shard)+1, dataShardCount))
 	if attempt.SendToAll(ctx); len(attempt.upload.Receipts) == 0 {
@@ -119,13 +123,15 @@ type attempt struct {
 	encodedKey  [segment.KeySize]byte
 	shards      [][]byte
 	firstShard  int
+	abortIndex  uint64
 	upload      index.Upload
 	lastFailure string
 }
 
-func newAttempt(object Object, dataShardCount int, members []exchange.Member, faultTolerance int) *attempt {
+func (w *Writer) newAttempt(object Object, dataShardCount int, members []exchange.Member, faultTolerance int) *attempt {
 	a := &attempt{
 		object: object, shards: erasure.Encode(object.Data, dataShardCount, len(members)), lastFailure: "no response",
+		abortIndex: w.Index.GetState().AbortIndex,
 		upload: index.Upload{
 			ID: object.Upload, DataShardCount: uint8(dataShardCount), Receipts: make([]index.Receipt, 0, len(members)),
 		},
@@ -152,8 +158,8 @@ func (a *attempt) newRequest(offset int) *storepb.Request {
 func (a *attempt) acceptResponse(offset int, response *storepb.Response) bool {
 	node := a.Members[offset].ID
 	// The ID differs if another node has taken over the member's address.
-	if response.Code != storepb.Code_OK || response.NodeId != uint32(node) {
-		a.lastFailure = response.Message
+	if response.Code != storepb.Code_OK || response.NodeId != uint32(node) || response.WriteIndex < a.abortIndex {
+		a.lastFailure = cmp.Or(response.Message, "a receipt is stale")
 		return false
 	}
 	a.upload.Receipts = append(a.upload.Receipts, index.Receipt{

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/exchange"
+	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/shardlog"
+	"github.com/dimora/playhead/internal/store/upload"
+)
+
+const (
+	// maxConcurrentReads bounds the threads that a slow disk can block.
+	maxConcurrentReads = 256
+	barrierTimeout     = 2 * time.Second
+)
+
+// Exchange implements storepb.StoreServiceServer.
+func (s *server) Exchange(stream storepb.StoreService_ExchangeServer) error {
+	return exchange.Serve(stream, s)
+}
+
+// Watch implements storepb.StoreServiceServer.
+func (s *server) Watch(stream storepb.StoreService_WatchServer) error {
+	if current := s.consensus.GetStatus(); !current.CanRead {
+		return status.Error(codes.Unavailable, current.Reason)
+	}
+	return s.hub.Serve(stream, s.index)
+}
+
+// HandleRequest implements exchange.Handler.
+func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.Response)) {
+	key, err := segment.DecodeKey(request.Key)
+	if err != nil {
+		respond(storepb.NewFailure(storepb.Code_INVALID, "%v", err))
+		return
+	}
+	if !s.requestGate.TryRLock() {
+		respond(s.newUnavailableFailure(shutdownReason))
+		return
+	}
+	complete := func(response *storepb.Response) {
+		respond(response)
+		s.requestGate.RUnlock()
+	}
+	switch request.Operation {
+	case storepb.Operation_WRITE_SHARD:
+		s.writeShard(key, request, complete)
+	case storepb.Operation_PUBLISH:
+		go func() { complete(s.publishObject(key, request)) }()
+	case storepb.Operation_READ_SHARD:
+		go func() { complete(s.readShard(key, request)) }()
+	case storepb.Operation_LOOKUP, storepb.Operation_GET, storepb.Operation_REFRESH:
+		go func() { complete(s.lookupEntry(key, request.Operation)) }()
+	default:
+		complete(storepb.NewFailure(storepb.Code_INVALID, "operation %d is unknown", request.Operation))
+	}
+}
+
+func (s *server) newUnavailableFailure(cause any) *storepb.Response {
+	return storepb.NewFailure(storepb.Code_UNAVAILABLE, "store node %d: %v", s.config.ID, cause)
+}
+
+func (s *server) newEntryResponse(entry index.Entry, err error) *storepb.Response {
+	switch {
+	case err == nil:
+		return &storepb.Response{Entry: entry.AppendTo(make([]byte, 0, storepb.TypicalEntryBytes))}
+	case errors.Is(err, index.ErrNotFound):
+		return &storepb.Response{Code: storepb.Code_NOT_FOUND}
+	case errors.Is(err, index.ErrRetired):
+		return &storepb.Response{Code: storepb.Code_RETIRED}
+	case errors.Is(err, upload.ErrFull):
+		return storepb.NewFailure(storepb.Code_FULL, "%v", err)
+	default:
+		return s.newUnavailableFailure(err)
+	}
+}
+
+// checkWrite returns the failure of a request that carries data, or nil if it may proceed.
+func (s *server) checkWrite(request *storepb.Request) *storepb.Response {
+	if err := storepb.CheckObjectSize(len(request.Data)); err != nil {
+		return storepb.NewFailure(storepb.Code_INVALID, "%v", err)
+	}
+	if current := s.consensus.GetStatus(); !current.CanWrite {
+		return s.newUnavailableFailure(current.Reason)
+	}
+	if storepb.ComputeChecksum(request.Data) != request.Checksum {
+		return s.newUnavailableFailure("the data was corrupted in transit")
+	}
+	return nil
+}
+
+func getShardID(key segment.Key, request *storepb.Request) shardlog.ShardID {
+	return shardlog.ShardID{Key: key, Upload: request.Upload, Index: uint8(request.Shard)}
+}
+
+func (s *server) writeShard(key segment.Key, request *storepb.Request, respond func(*storepb.Response)) {
+	failure := s.checkWrite(request)
+	if failure == nil && s.GetState().DiskLevel == storepb.DiskLevel_DISK_FULL {
+		failure = storepb.NewFailure(storepb.Code_FULL, "the disk of store node %d is full", s.config.ID)
+	}
+	if failure != nil {
+		respond(failure)
+		return
+	}
+	writeIndex := s.index.GetState().AppliedIndex
+	s.shards.Append(getShardID(key, request), request.Data, request.Checksum, func(address shardlog.Address, err error) {
+		if err != nil {
+			s.metrics.shardWriteFailures.Inc()
+			respond(s.newUnavailableFailure(err))
+			return
+		}
+		respond(&storepb.Response{NodeId: uint32(s.config.ID), Address: uint64(address), WriteIndex: writeIndex})
+	})
+}
+
+// readShard needs no consensus state: a shard is immutable, and its header names its upload.
+func (s *server) readShard(key segment.Key, request *storepb.Request) *storepb.Response {
+	data, err := s.readRecord(shardlog.Record{
+		ShardID: getShardID(key, request), Address: shardlog.Address(request.Address),
+		Size: int(min(request.Size, storepb.MaxObjectBytes)),
+	})
+	if err != nil {
+		return storepb.NewFailure(storepb.Code_NOT_FOUND, "store node %d: %v", s.config.ID, err)
+	}
+	return &storepb.Response{Data: data}
+}
+
+func (s *server) readRecord(record shardlog.Record) ([]byte, error) {
+	if err := s.concurrentReads.Acquire(s.requestContext, 1); err != nil {
+		return nil, err
+	}
+	defer s.concurrentReads.Release(1)
+	data, err := s.shards.Read(record)
+	if err == nil {
+		s.metrics.shardReadBytes.Add(float64(len(data)))
+		return data, nil
+	}
+	// A reader with a stale placement is no evidence of damage.
+	entry, _ := s.index.Lookup(record.Key)
+	if referenced, _ := shardlog.FindRecord(entry, s.config.ID); referenced == record {
+		s.metrics.shardReadFailures.Inc()
+		s.repairer.ReportSuspect(record.Key)
+	}
+	return nil, err
+}
+
+func (s *server) lookupEntry(key segment.Key, operation storepb.Operation) *storepb.Response {
+	current := s.consensus.GetStatus()
+	if !current.CanRead {
+		return s.newUnavailableFailure(current.Reason)
+	}
+	entry, err := s.index.Lookup(key)
+	isMiss := errors.Is(err, index.ErrNotFound)
+	if (isMiss && operation != storepb.Operation_LOOKUP) || (operation == storepb.Operation_REFRESH && current.Reason == "") {
+		if err := s.waitForBarrier(s.requestContext); err != nil {
+			return s.newUnavailableFailure(err)
+		}
+		entry, err = s.index.Lookup(key)
+	}
+	response := s.newEntryResponse(entry, err)
+	if operation == storepb.Operation_GET && entry.Placement.DataShardCount == 1 && entry.Size <= upload.DefaultMaxCopyBytes {
+		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
+			// Without data, the client reads from the other holders.
+			response.Data, _ = s.readRecord(record)
+		}
+	}
+	return response
+}
+
+// waitForBarrier returns once the local index holds everything that was committed before the call.
+func (s *server) waitForBarrier(ctx context.Context) error {
+	if current := s.consensus.GetStatus(); current.Reason != "" {
+		return errors.New(current.Reason)
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	_, err := s.consensus.Propose(ctx)
+	return err
+}

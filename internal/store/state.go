@@ -1,0 +1,92 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/exchange"
+)
+
+const (
+	stateRefreshInterval = 40 * time.Millisecond
+	// indexReserveBytes of the file system are never used for shards, so that the
+	// index can still commit a purge. The last watermark adds a proportional reserve.
+	indexReserveBytes = 1 << 30
+	shutdownReason    = "the node is shutting down"
+)
+
+// watermarks holds the share of the capacity at which each storepb.DiskLevel above normal begins.
+var watermarks = [...]float64{0.80, 0.90, 0.97}
+
+// GetState returns the state as of at most stateRefreshInterval ago.
+func (s *server) GetState() *storepb.NodeState { return s.state.Load() }
+
+func (s *server) checkReadiness() error {
+	if reason := s.GetState().WaitingFor; reason != "" {
+		return errors.New(reason)
+	}
+	return nil
+}
+
+func (s *server) runStateRefresh(ctx context.Context) {
+	for exchange.Sleep(ctx, stateRefreshInterval) == nil {
+		s.refreshState()
+	}
+	state := s.collectState()
+	state.WaitingFor, state.AcceptsShards = shutdownReason, false
+	s.state.Store(state)
+}
+
+func (s *server) refreshState() {
+	state := s.collectState()
+	if previous := s.state.Swap(state); previous.GetDiskLevel() != state.DiskLevel {
+		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),
+			"shard_bytes", state.ShardBytes, "capacity_bytes", state.CapacityBytes)
+	}
+	s.writer.Pool.UpdateMembers()
+}
+
+func (s *server) collectState() *storepb.NodeState {
+	status, replicated := s.consensus.GetStatus(), s.index.GetState()
+	state := &storepb.NodeState{
+		Id: uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
+		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
+		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(), WaitingFor: status.Reason,
+	}
+	state.CapacityBytes = s.measureCapacity(state.ShardBytes)
+	for _, watermark := range watermarks {
+		if float64(state.ShardBytes) >= watermark*float64(state.CapacityBytes) {
+			state.DiskLevel++
+		}
+	}
+	state.AcceptsShards = status.CanWrite && state.DiskLevel != storepb.DiskLevel_DISK_FULL
+	for _, member := range replicated.Members {
+		address := member.Address
+		// An address that was recorded before this node started is older than its --peers.
+		if member.Incarnation <= s.startIndex {
+			address = cmp.Or(s.config.Peers[member.ID], address)
+		}
+		state.Members = append(state.Members,
+			&storepb.Member{Id: uint32(member.ID), Address: address, IsLost: slices.Contains(status.Lost, member.ID)})
+	}
+	return state
+}
+
+// measureCapacity returns the value of shardBytes at which no space would be left for shards.
+func (s *server) measureCapacity(shardBytes int64) int64 {
+	var usage unix.Statfs_t
+	if err := unix.Statfs(s.config.DataDirectory, &usage); err != nil {
+		return 0
+	}
+	capacity := shardBytes + max(int64(usage.Bavail)*usage.Bsize-indexReserveBytes, 0)
+	if s.config.CapacityBytes > 0 {
+		return min(capacity, int64(s.config.CapacityBytes))
+	}
+	return capacity
+}

@@ -1,0 +1,218 @@
+// Package store is the storage role. A node coordinates publishes (shards first,
+// then a put-if-absent in the replicated index), holds shards, and serves reads.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/consensus"
+	"github.com/dimora/playhead/internal/store/exchange"
+	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/reclaim"
+	"github.com/dimora/playhead/internal/store/repair"
+	"github.com/dimora/playhead/internal/store/shardlog"
+	"github.com/dimora/playhead/internal/store/upload"
+	"github.com/dimora/playhead/internal/store/watch"
+)
+
+const (
+	// ShardDirectoryName is the subdirectory of the data directory that holds the shard log.
+	ShardDirectoryName = "shards"
+	scrubCursorName    = "scrub-cursor.v1"
+	drainTimeout       = time.Second
+)
+
+// Config configures a store node. Start from DefaultConfig.
+type Config struct {
+	ID index.NodeID
+	// Peers holds the address of every node, this one included.
+	Peers         map[index.NodeID]string
+	Listen        string
+	DataDirectory string
+	// CapacityBytes limits the space for shards. Zero means the free space of the file system.
+	CapacityBytes int
+	// MaxCopyBytes is upload.Writer.MaxCopyBytes. All nodes must have the same value.
+	MaxCopyBytes         int
+	RepairBytesPerSecond int
+	ScrubBytesPerSecond  int
+	// ScrubInterval is the delay between the end of one scrub and the start of the next.
+	ScrubInterval time.Duration
+	// UploadTimeout is reclaim.Config.UploadTimeout.
+	UploadTimeout time.Duration
+}
+
+// DefaultConfig holds the defaults of the fields that have one.
+var DefaultConfig = Config{
+	MaxCopyBytes:         upload.DefaultMaxCopyBytes,
+	RepairBytesPerSecond: 64 << 20,
+	ScrubBytesPerSecond:  16 << 20,
+	ScrubInterval:        time.Hour,
+	UploadTimeout:        3 * time.Second,
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
+	case c.Peers[c.ID] == "":
+		return fmt.Errorf("--peers has no address for --id %d", c.ID)
+	case c.RepairBytesPerSecond <= 0 || c.ScrubBytesPerSecond <= 0 || c.ScrubInterval <= 0:
+		return errors.New("--repair-rate, --scrub-rate and --scrub-interval must be positive")
+	}
+	return nil
+}
+
+// server connects the components of one node.
+type server struct {
+	storepb.UnimplementedStoreServiceServer
+	storepb.UnimplementedAdminServiceServer
+
+	config       Config
+	name         string
+	logger       *slog.Logger
+	metrics      *metrics
+	consensus    *consensus.Node
+	index        *index.Index
+	shards       *shardlog.Log
+	writer       upload.Writer
+	hub          *watch.Hub
+	repairer     *repair.Repairer
+	reclaimQueue reclaim.Queue
+	state        atomic.Pointer[storepb.NodeState]
+	// startIndex is the applied index that the node found on its disk.
+	startIndex       uint64
+	watchRecordMutex sync.Mutex
+
+	// requestContext ends drainTimeout after the shutdown begins.
+	requestContext context.Context
+	// requestGate is read-locked by each request in progress, and locked for good by the shutdown.
+	requestGate     sync.RWMutex
+	publishBytes    *semaphore.Weighted
+	concurrentReads *semaphore.Weighted
+}
+
+// Run runs a store node until ctx is done, and then drains it.
+func Run(ctx context.Context, environment *node.Node, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	listener, err := environment.Listen(ctx, cmp.Or(config.Listen, config.Peers[config.ID]))
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	return Serve(ctx, environment, config, listener)
+}
+
+// Serve is Run on an open listener, which it closes.
+func Serve(ctx context.Context, environment *node.Node, config Config, listener net.Listener) (err error) {
+	defer listener.Close()
+	s := &server{
+		config: config, name: environment.Name, logger: environment.Logger, hub: watch.NewHub(),
+		publishBytes: semaphore.NewWeighted(maxPublishBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
+	}
+	// The index is opened first, because its lock keeps a second process out of the data directory.
+	s.consensus, err = consensus.Open(consensus.Config{
+		ID: config.ID, Peers: config.Peers, Directory: config.DataDirectory, Transport: environment.Transport,
+		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.consensus.Close()) }()
+	s.index = s.consensus.GetIndex()
+	s.shards, err = shardlog.Open(filepath.Join(config.DataDirectory, ShardDirectoryName),
+		func(file shardlog.FileID) { s.reclaimQueue.AddFiles(file) })
+	if err != nil {
+		return err
+	}
+	defer s.shards.Close()
+	peers := maps.Clone(config.Peers)
+	delete(peers, config.ID)
+	s.writer.Index, s.writer.MaxCopyBytes = s.index, config.MaxCopyBytes
+	s.writer.Pool = exchange.NewPool(exchange.Config{
+		Addresses: slices.Collect(maps.Values(peers)), Transport: environment.Transport, Logger: s.logger, Local: s,
+	})
+	defer s.writer.Pool.Close()
+	s.writer.Pool.EnableFrequentHeartbeats()
+	s.repairer = repair.New(repair.Config{
+		ID: config.ID, Consensus: s.consensus, Log: s.shards, Writer: &s.writer,
+		BytesPerSecond: config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
+	})
+	s.startIndex = s.index.GetState().AppliedIndex
+	s.refreshState()
+	s.metrics = newMetrics(environment.Metrics, s.GetState)
+	environment.SetReadinessCheck(s.checkReadiness)
+	return s.run(ctx, environment.Transport, listener)
+}
+
+// run shuts down in this order: requests, then consensus, which needs the network
+// to transfer its leadership, then the gRPC server.
+func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.Listener) error {
+	grpcContext, stopGRPC := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopGRPC()
+	var cancelRequests context.CancelFunc
+	s.requestContext, cancelRequests = context.WithCancel(grpcContext)
+	defer cancelRequests()
+	grpcServer := transport.NewServer()
+	storepb.RegisterStoreServiceServer(grpcServer, s)
+	storepb.RegisterAdminServiceServer(grpcServer, s)
+	s.consensus.Register(grpcServer)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return rpc.Serve(grpcContext, grpcServer, listener) })
+	group.Go(func() error {
+		defer stopGRPC()
+		return s.consensus.Run(s.requestContext)
+	})
+	for _, task := range []func(context.Context){
+		s.runStateRefresh, s.runScrubs, s.runWatchRecording, s.runReclamation, s.repairer.Run,
+	} {
+		group.Go(func() error { task(ctx); return nil })
+	}
+	<-ctx.Done()
+	defer time.AfterFunc(drainTimeout, cancelRequests).Stop()
+	s.requestGate.Lock()
+	cancelRequests()
+	return group.Wait()
+}
+
+// observeChanges runs on the goroutine that applies the log.
+func (s *server) observeChanges(changes index.Changes) {
+	s.hub.PublishChanges(changes)
+	s.repairer.ObserveCommits(changes.Committed...)
+	for _, entry := range changes.Removed {
+		s.scheduleReclamation(entry)
+	}
+	for _, replacement := range changes.Replaced {
+		if replacement.New.Placement.Upload != replacement.Old.Placement.Upload {
+			s.scheduleReclamation(replacement.Old)
+			s.repairer.ObserveCommits(replacement.New)
+		}
+	}
+	if changes.IsReset {
+		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
+	}
+}
+
+func (s *server) scheduleReclamation(entry index.Entry) {
+	if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
+		s.reclaimQueue.AddFiles(record.Address.GetFile())
+	}
+}

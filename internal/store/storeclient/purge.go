@@ -1,0 +1,90 @@
+package storeclient
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/exchange"
+)
+
+// maxEntriesPerRetirement limits the time for which one request of a purge delays publishes.
+const maxEntriesPerRetirement = 4096
+
+// ListTitles returns the stored title versions that selector selects.
+func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector) ([]*storepb.TitleUsage, error) {
+	members, err := c.waitForMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var titles []*storepb.TitleUsage
+	err = c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+		if selector.MinUnwatchedUs > 0 {
+			err := c.callReachableNodes(members, func(admin storepb.AdminServiceClient) error {
+				_, err := admin.RecordWatchedTitles(ctx, &storepb.Empty{})
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		stream, err := admin.ListTitles(ctx, selector)
+		if err != nil {
+			return err
+		}
+		return receiveAll(stream, func(title *storepb.TitleUsage) error {
+			titles = append(titles, title)
+			return nil
+		})
+	})
+	return titles, err
+}
+
+// RetireTitles deletes the entries of titles for good. WaitReclaimed completes the purge.
+func (c *Client) RetireTitles(ctx context.Context, titles []*storepb.TitleUsage) error {
+	return c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+		for len(titles) > 0 {
+			request := &storepb.RetireTitlesRequest{}
+			var entryCount int64
+			for len(titles) > 0 && len(request.Titles) < storepb.MaxRetiredTitles && entryCount < maxEntriesPerRetirement {
+				entryCount += titles[0].EntryCount
+				request.Titles, titles = append(request.Titles, titles[0].Title), titles[1:]
+			}
+			if _, err := admin.RetireTitles(ctx, request); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// WaitReclaimed returns once every member that is not declared lost has applied
+// all earlier deletions and freed their space. It passes the cause of each failed
+// attempt to onRetry.
+func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
+	members, err := c.waitForMembers(ctx)
+	for err == nil && len(members) > 0 {
+		member, _ := c.pool.FindMember(members[0].ID)
+		if failure := c.waitNodeReclaimed(ctx, member); failure != nil {
+			onRetry(failure)
+			err = exchange.Sleep(ctx, statusPollInterval)
+		} else {
+			members = members[1:]
+		}
+	}
+	return err
+}
+
+func (c *Client) waitNodeReclaimed(ctx context.Context, member exchange.Member) error {
+	switch {
+	case member.GetReachableState() != nil:
+		return c.callNode(member, func(admin storepb.AdminServiceClient) error {
+			_, err := admin.WaitReclaimed(ctx, &storepb.Empty{})
+			return err
+		})
+	case member.IsLost:
+		return nil
+	default:
+		return fmt.Errorf("store node %d is unreachable: start it, or run `playhead store declare-lost %[1]d`", member.ID)
+	}
+}
