@@ -18,5 +18,7 @@ func main() {
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newUpCommand(root))
 	root.AddCommand(newStatusCommand(), newExplainCommand(), newWarmCommand())
+	root.AddCommand(newStoreCommand(), newPurgeCommand(), newVerifyCommand())
+	root.AddCommand(newUpCommand(root))
 	os.Exit(cli.Execute(root))
 }

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/store"
+	"github.com/dimora/playhead/internal/store/index"
+)
+
+func newStoreCommand() *cobra.Command {
+	var nodeConfig node.Config
+	var id string
+	var peers []string
+	config := store.DefaultConfig
+	command := &cobra.Command{
+		Use:   "store --id ID --peers ID=ADDRESS,... --data-dir DIR",
+		Short: "Run a store node, or change the set of store nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.ID, err = parseNodeID(id); err != nil {
+				return fmt.Errorf("--id: %w", err)
+			}
+			if config.Peers, err = parsePeers(peers); err != nil {
+				return fmt.Errorf("--peers: %w", err)
+			}
+			return node.Run(command.Context(), "store", nodeConfig, func(ctx context.Context, environment *node.Node) error {
+				return store.Run(ctx, environment, config)
+			})
+		},
+	}
+	flags := command.Flags()
+	nodeConfig.AddFlags(flags)
+	flags.StringVar(&id, "id", "", "ID of this node, from 1 to 15")
+	flags.StringSliceVar(&peers, "peers", nil, "ID=HOST:PORT of every store node, this one included")
+	flags.StringVar(&config.Listen, "listen", "", "address to listen on (default: this node's address in --peers)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the index and the shards")
+	flags.Var((*byteCountFlag)(&config.CapacityBytes), "capacity", "limit of the space for shards, such as 500GB (default: none)")
+	flags.Var((*byteCountFlag)(&config.MaxCopyBytes), "max-copy-size",
+		"largest segment stored as whole copies instead of erasure-coded; the same on all nodes")
+	flags.Var((*byteCountFlag)(&config.RepairBytesPerSecond), "repair-rate", "segment bytes repaired per second")
+	flags.Var((*byteCountFlag)(&config.ScrubBytesPerSecond), "scrub-rate", "shard bytes checked per second during a scrub")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", config.ScrubInterval, "delay between two scrubs")
+	command.AddCommand(newStoreAddCommand(), newStoreDeclareLostCommand(), newStoreWaitCommand())
+	return command
+}
+
+func parseNodeID(text string) (index.NodeID, error) {
+	id, err := strconv.Atoi(text)
+	if err != nil || id < 1 || id > index.MaxNodeCount {
+		return 0, fmt.Errorf("node ID is %q, expected 1 to %d", text, index.MaxNodeCount)
+	}
+	return index.NodeID(id), nil
+}
+
+func parsePeers(pairs []string) (map[index.NodeID]string, error) {
+	peers := map[index.NodeID]string{}
+	for _, pair := range pairs {
+		idText, address, _ := strings.Cut(strings.TrimSpace(pair), "=")
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("%q is not ID=HOST:PORT", pair)
+		}
+		id, err := parseNodeID(idText)
+		if err != nil {
+			return nil, err
+		}
+		if peers[id] != "" || slices.Contains(slices.Collect(maps.Values(peers)), address) {
+			return nil, fmt.Errorf("%q repeats an ID or an address", pair)
+		}
+		peers[id] = address
+	}
+	return peers, nil
+}
+
+// byteCountFlag is a pflag.Value for sizes such as 64KiB and 2TB.
+type byteCountFlag int
+
+func (f *byteCountFlag) Type() string { return "size" }
+
+func (f *byteCountFlag) String() string {
+	rounded := humanize.IBytes(uint64(*f))
+	if count, _ := humanize.ParseBytes(rounded); count > 0 && count == uint64(*f) {
+		return rounded
+	}
+	return strconv.Itoa(int(*f))
+}
+
+func (f *byteCountFlag) Set(text string) error {
+	count, err := humanize.ParseBytes(text)
+	if err != nil || count > math.MaxInt {
+		return errors.New("expected a size such as 64KiB or 2TB")
+	}
+	*f = byteCountFlag(count)
+	return nil
+}

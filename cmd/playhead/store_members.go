@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const storeProgressInterval = 2 * time.Second
+
+// withStoreClient adds the flags that locate the store to command, and makes it call run with a client.
+func withStoreClient(command *cobra.Command, run func(*cobra.Command, *storeclient.Client, []string) error) *cobra.Command {
+	var security rpc.Security
+	security.AddFlags(command.Flags())
+	addresses := command.Flags().StringSlice("stores", nil, "HOST:PORT of one or more store nodes")
+	dataDirectory := command.Flags().String("data-dir", "", "data directory of a running local cluster, instead of --stores")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(*addresses) == 0 && *dataDirectory == "" {
+			return errors.New("--stores or --data-dir is required")
+		}
+		if len(*addresses) == 0 {
+			cluster, err := launcher.ReadClusterFile(*dataDirectory)
+			if err != nil {
+				return err
+			}
+			*addresses = cluster.ListAddresses(launcher.RoleStore)
+		}
+		transport, err := security.NewTransport()
+		if err != nil {
+			return err
+		}
+		store, err := storeclient.New(storeclient.Config{
+			Addresses: *addresses, Transport: transport, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			return fmt.Errorf("--stores: %w", err)
+		}
+		defer store.Close()
+		return run(command, store, arguments)
+	}
+	return command
+}
+
+func newStoreAddCommand() *cobra.Command {
+	return withStoreClient(&cobra.Command{
+		Use:   "add ID=HOST:PORT...",
+		Short: "Add running nodes to the store, and wait until old segments survive the larger minority",
+		Args:  cobra.MinimumNArgs(1),
+	}, func(command *cobra.Command, store *storeclient.Client, arguments []string) error {
+		peers, err := parsePeers(arguments)
+		if err != nil {
+			return err
+		}
+		for _, id := range slices.Sorted(maps.Keys(peers)) {
+			if err := store.AddMember(command.Context(), id, peers[id]); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Store node %d is a member.\n", id)
+		}
+		return waitForHealthyStore(command, store)
+	})
+}
+
+func newStoreDeclareLostCommand() *cobra.Command {
+	return withStoreClient(&cobra.Command{
+		Use:   "declare-lost ID",
+		Short: "Stop waiting for a node whose disk is gone, and move its shards to the other nodes",
+		Args:  cobra.ExactArgs(1),
+	}, func(command *cobra.Command, store *storeclient.Client, arguments []string) error {
+		id, err := parseNodeID(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := store.DeclareLost(command.Context(), id); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Store node %d is declared lost. `playhead store wait` follows the repair.\n", id)
+		return nil
+	})
+}
+
+func newStoreWaitCommand() *cobra.Command {
+	return withStoreClient(&cobra.Command{
+		Use:   "wait",
+		Short: "Wait until every store node is repaired, for example after replacing one",
+		Args:  cobra.NoArgs,
+	}, func(command *cobra.Command, store *storeclient.Client, _ []string) error {
+		return waitForHealthyStore(command, store)
+	})
+}
+
+func waitForHealthyStore(command *cobra.Command, store *storeclient.Client) error {
+	progress := rate.Sometimes{Interval: storeProgressInterval}
+	err := store.WaitHealthy(command.Context(), func(status storeclient.Status) {
+		var causes []string
+		for _, member := range status.Members {
+			if member.State == storeclient.StateRepairing {
+				causes = append(causes, fmt.Sprintf("node %d is repairing (%.0f%%)", member.ID, 100*member.RepairProgress))
+			} else if storeclient.IsPending(member) {
+				causes = append(causes, fmt.Sprintf("node %d is %s", member.ID, member.State))
+			}
+		}
+		progress.Do(func() { command.PrintErrln("Waiting:", cmp.Or(status.WaitingFor, strings.Join(causes, ", "))) })
+	})
+	if err == nil {
+		fmt.Fprintln(command.OutOrStdout(), "The store is healthy: every segment survives the loss of any minority of its nodes.")
+	}
+	return err
+}

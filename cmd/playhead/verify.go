@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify [TITLE...]",
+		Short: "Check that every stored segment survives the loss of any minority of the store nodes",
+	}
+	sampleRatio := command.Flags().Float64("sample", 1, "share of the segments to check, chosen at random")
+	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
+	return withStoreClient(command, func(command *cobra.Command, store *storeclient.Client, arguments []string) error {
+		if !(*sampleRatio > 0 && *sampleRatio <= 1) {
+			return fmt.Errorf("--sample is %v, expected more than 0 and at most 1", *sampleRatio)
+		}
+		ids, err := resolveTitleIDs(arguments)
+		if err != nil {
+			return err
+		}
+		audit, err := store.Verify(command.Context(), &storepb.TitleSelector{TitleIds: ids}, *sampleRatio)
+		if err != nil {
+			return err
+		}
+		err = printDocument(command.OutOrStdout(), audit, *isJSON, describeAudit)
+		if failedCount := audit.AtRiskCount + audit.UnreadableCount; failedCount > 0 {
+			return fmt.Errorf("%d of %d segments failed the audit", failedCount, audit.CheckedCount)
+		}
+		return err
+	})
+}
+
+func describeAudit(text *report, audit storeclient.Audit) {
+	text.addRow("Checked", fmt.Sprintf("%d segments, %s", audit.CheckedCount, humanize.Bytes(uint64(audit.CheckedBytes))))
+	text.addRow("Durable", fmt.Sprintf("%d survive the loss of any %d of %d nodes",
+		audit.CheckedCount-audit.AtRiskCount-audit.UnreadableCount, audit.FaultTolerance, audit.NodeCount))
+	text.addRow("At risk", audit.AtRiskCount)
+	text.addRow("Unreadable", audit.UnreadableCount)
+	if len(audit.Findings) > 0 {
+		text.startTable("SEGMENT", "READABLE", "INTACT ON NODES", "NODES REQUIRED")
+	}
+	for _, finding := range audit.Findings {
+		text.addRow(finding.Key, finding.IsReadable, finding.IntactNodes, finding.RequiredCount)
+	}
+}
