@@ -1,0 +1,86 @@
+// Package storebench measures the store alone, with each node in its own process.
+//
+//	go test ./internal/bench/storebench -bench . -benchtime 1x
+package storebench
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+var nodeCount = flag.Int("nodes", 5, "number of store nodes")
+
+// designs holds the store argument that forces each design at every size.
+var designs = []struct{ name, argument string }{{"copies", "--max-copy-size=1GB"}, {"coded", "--max-copy-size=0"}}
+
+type cluster struct {
+	b         *testing.B
+	nodes     []launcher.Node
+	addresses []string
+}
+
+// startCluster returns a healthy store whose nodes have the extra arguments.
+func startCluster(b *testing.B, arguments ...string) *cluster {
+	executable := filepath.Join(b.TempDir(), "playhead")
+	output, err := exec.CommandContext(b.Context(), "go", "build", "-o", executable, "../../../cmd/playhead").CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	addresses := findFreeAddresses(b, 2**nodeCount)
+	c := &cluster{b: b, addresses: addresses[:*nodeCount]}
+	var peers []string
+	for offset, address := range c.addresses {
+		peers = append(peers, fmt.Sprint(offset+1, "=", address))
+	}
+	for offset, metricsAddress := range addresses[*nodeCount:] {
+		command := exec.CommandContext(b.Context(), executable, append([]string{
+			"store", fmt.Sprint("--id=", offset+1), "--peers=" + strings.Join(peers, ","),
+			"--data-dir=" + b.TempDir(), "--metrics-listen=" + metricsAddress, "--log-level=error",
+		}, arguments...)...)
+		command.Stderr = os.Stderr
+		require.NoError(b, command.Start())
+		b.Cleanup(func() { _ = command.Wait() })
+		c.nodes = append(c.nodes, launcher.Node{PID: command.Process.Pid, MetricsURL: "http://" + metricsAddress + "/metrics"})
+	}
+	require.NoError(b, c.newClient().WaitHealthy(b.Context(), func(storeclient.Status) {}))
+	return c
+}
+
+func findFreeAddresses(b *testing.B, count int) (addresses []string) {
+	for range count {
+		listener, err := new(net.ListenConfig).Listen(b.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(b, err)
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses
+}
+
+func (c *cluster) newClient() *storeclient.Client {
+	client, err := storeclient.New(storeclient.Config{Addresses: c.addresses, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(c.b, err)
+	c.b.Cleanup(client.Close)
+	require.Eventually(c.b, func() bool { return client.CheckReadiness() == nil }, time.Minute, time.Millisecond)
+	return client
+}
+
+func (c *cluster) sumMetric(name string) (sum float64) {
+	for _, node := range c.nodes {
+		metrics, err := localcluster.ScrapeMetrics(c.b.Context(), node)
+		require.NoError(c.b, err)
+		sum += metrics[name]
+	}
+	return sum
+}

@@ -1,0 +1,152 @@
+package storebench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	smallSize = 4096
+	// audioSize and videoSize are 2 s of audio and of 720p video.
+	audioSize = 32_000
+	videoSize = 750_000
+	// One run publishes until it reaches either limit.
+	maxObjectCount = 500_000
+	maxTotalBytes  = 1_500_000_000
+)
+
+// runMatrix runs benchmark on a new cluster for each size and design.
+func runMatrix(b *testing.B, benchmark func(*testing.B, *cluster, payload)) {
+	for _, size := range []int{smallSize, audioSize, videoSize} {
+		for _, design := range designs {
+			b.Run(fmt.Sprint(size, "/", design.name), func(b *testing.B) {
+				benchmark(b, startCluster(b, design.argument), newPayload(size))
+			})
+		}
+	}
+}
+
+// BenchmarkThroughput saturates the store with publishes, and then reads every object back.
+func BenchmarkThroughput(b *testing.B) {
+	runMatrix(b, func(b *testing.B, c *cluster, content payload) {
+		size := len(content.data)
+		count, concurrency := min(maxObjectCount, maxTotalBytes/size), min(2048, 48_000_000/size)
+		clients := []*storeclient.Client{c.newClient(), c.newClient(), c.newClient(), c.newClient()}
+		measure := func(name string, operation func(context.Context, *storeclient.Client, int) error) time.Duration {
+			startSeconds, startTime := c.sumMetric("process_cpu_seconds_total"), time.Now()
+			runConcurrently(b, count, concurrency, func(number int) error {
+				return operation(b.Context(), clients[number%len(clients)], number)
+			})
+			elapsed := time.Since(startTime)
+			b.ReportMetric(float64(count)/elapsed.Seconds(), name+"/s")
+			b.ReportMetric(1e6*(c.sumMetric("process_cpu_seconds_total")-startSeconds)/float64(count), "cpu-us/"+name)
+			return elapsed
+		}
+		elapsed := measure("publish", content.publishObject)
+		measure("get", content.getObject)
+		shardBytes := c.sumMetric("playhead_store_shard_bytes")
+		b.ReportMetric(shardBytes/1e6/elapsed.Seconds(), "disk-MB/s")
+		b.ReportMetric(shardBytes/float64(count*size), "disk-bytes/byte")
+		b.ReportMetric(0, "ns/op")
+	})
+}
+
+// BenchmarkIdleLatency times a publish, its ready event at another client, and that client's read.
+func BenchmarkIdleLatency(b *testing.B) {
+	runMatrix(b, func(b *testing.B, c *cluster, content payload) {
+		worker, gateway := c.newClient(), c.newClient()
+		events := make(chan storeclient.Event, 1024)
+		watcher := gateway.NewWatcher(func(event storeclient.Event) { events <- event })
+		defer watcher.Close()
+		watcher.Subscribe(getKey(0).Title)
+		<-events
+		reportLatencies(b, runConcurrently(b, 500, 1, func(number int) error {
+			go func() { _ = content.publishObject(b.Context(), worker, number*titleCount) }()
+			_, err := gateway.Read(b.Context(), (<-events).Entry)
+			return err
+		}))
+	})
+}
+
+// BenchmarkWorkerFleet publishes 25,000 small objects a second from 800 clients, which leaves them nothing to batch.
+func BenchmarkWorkerFleet(b *testing.B) {
+	const perSecond, count = 25_000, 250_000
+	c, content := startCluster(b), newPayload(smallSize)
+	clients := make([]*storeclient.Client, 800)
+	for offset := range clients {
+		clients[offset] = c.newClient()
+	}
+	startSeconds := c.sumMetric("process_cpu_seconds_total")
+	reportLatencies(b, runAtRate(b, count, perSecond, func(number int) error {
+		return content.publishObject(b.Context(), clients[rand.IntN(len(clients))], number)
+	}))
+	b.ReportMetric(1e6*(c.sumMetric("process_cpu_seconds_total")-startSeconds)/count, "cpu-us/publish")
+	b.ReportMetric(c.sumMetric("process_resident_memory_bytes")/1e6/float64(len(c.nodes)), "MB/node")
+}
+
+// BenchmarkFailure kills, pauses or drains nodes during steady publishes of video
+// segments, and then reads every object back. max-ms is the outage.
+func BenchmarkFailure(b *testing.B) {
+	const perSecond, count = 100, 600
+	faultTolerance := (*nodeCount - 1) / 2
+	for _, fault := range []struct {
+		name   string
+		signal syscall.Signal
+		// The fault hits count nodes, starting leaderOffset nodes after the leader.
+		leaderOffset, count int
+	}{
+		{"kill-leader-and-minority", syscall.SIGKILL, 0, faultTolerance},
+		{"pause-leader-and-minority", syscall.SIGSTOP, 0, faultTolerance},
+		{"pause-followers", syscall.SIGSTOP, 1, faultTolerance},
+		{"drain-leader", syscall.SIGTERM, 0, 1},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			c, content := startCluster(b), newPayload(videoSize)
+			worker := c.newClient()
+			status, err := c.newClient().GetStatus(b.Context())
+			require.NoError(b, err)
+			leader := slices.IndexFunc(status.Members, func(member client.StoreMember) bool { return member.IsLeader })
+			time.AfterFunc(time.Second, func() {
+				for offset := range fault.count {
+					_ = syscall.Kill(c.nodes[(leader+fault.leaderOffset+offset)%len(c.nodes)].PID, fault.signal)
+				}
+			})
+			reportLatencies(b, runAtRate(b, count, perSecond, func(number int) error {
+				return content.publishObject(b.Context(), worker, number)
+			}))
+			runConcurrently(b, count, 8, func(number int) error { return content.getObject(b.Context(), worker, number) })
+		})
+	}
+}
+
+// BenchmarkDisk measures the roofline: appends of 4 MiB to several files, each followed by a sync.
+func BenchmarkDisk(b *testing.B) {
+	for _, fileCount := range []int{1, 5, 20} {
+		b.Run(fmt.Sprint(fileCount), func(b *testing.B) {
+			directory, block := b.TempDir(), newPayload(4<<20).data
+			blockCount, startTime := 2*maxTotalBytes/len(block)/fileCount, time.Now()
+			runConcurrently(b, fileCount, fileCount, func(int) error {
+				file, err := os.CreateTemp(directory, "")
+				for written := 0; err == nil && written < blockCount; written++ {
+					_, err = file.Write(block)
+					err = errors.Join(err, file.Sync())
+				}
+				return errors.Join(err, file.Close())
+			})
+			b.ReportMetric(float64(fileCount*blockCount*len(block))/1e6/time.Since(startTime).Seconds(), "disk-MB/s")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
