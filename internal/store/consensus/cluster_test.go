@@ -154,6 +154,7 @@ func newCommit(state *index.State, key segment.Key) index.Commit {
 // commitTitle commits segmentCount entries of a new title through node id.
 func (c *cluster) commitTitle(id index.NodeID, segmentCount uint32) (entries []index.Entry) {
 	c.t.Helper()
+	c.waitUntilWritable()
 	node, title, ctx := c.nodes[id], segment.TitleVersion{TitleHash: rand.Uint64()}, c.newContext()
 	_, err := node.Propose(ctx)
 	require.NoError(c.t, err)
