@@ -16,7 +16,6 @@ func main() {
 	root.AddCommand(newSchedulerCommand())
 	root.AddCommand(newGatewayCommand())
 	root.AddCommand(newWorkerCommand())
-	root.AddCommand(newUpCommand(root))
 	root.AddCommand(newStatusCommand(), newExplainCommand(), newWarmCommand())
 	root.AddCommand(newStoreCommand(), newPurgeCommand(), newVerifyCommand())
 	root.AddCommand(newUpCommand(root))

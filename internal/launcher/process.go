@@ -27,7 +27,9 @@ func runProcess(ctx context.Context, node Node, environment []string, onStart fu
 	defer log.Close()
 	command := exec.CommandContext(ctx, node.Argv[0], node.Argv[1:]...)
 	command.Env, command.Stdout, command.Stderr = environment, log, log
-	command.SysProcAttr = buildProcessAttributes()
+	// A process group of its own keeps the terminal's signals from the node, so
+	// that the launcher orders the shutdown.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	command.WaitDelay = stopTimeout
 	command.Cancel = func() error {
 		_ = command.Process.Signal(syscall.SIGTERM)
