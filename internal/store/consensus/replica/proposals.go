@@ -103,10 +103,9 @@ func (q *proposalQueue) removeAbandoned(tick int) {
 	if tick%sweepTicks != 0 {
 		return
 	}
-	isAbandoned := func(proposal Proposal) bool { return proposal.IsAbandoned() }
-	q.waiting = slices.DeleteFunc(q.waiting, isAbandoned)
+	q.waiting = slices.DeleteFunc(q.waiting, func(proposal Proposal) bool { return proposal.IsAbandoned() })
 	q.batches = slices.DeleteFunc(q.batches, func(batch *batch) bool {
-		batch.proposals = slices.DeleteFunc(batch.proposals, isAbandoned)
-		return len(batch.proposals) == 0
+		// Results are matched by offset, so a batch keeps all its proposals or none.
+		return !slices.ContainsFunc(batch.proposals, func(proposal Proposal) bool { return !proposal.IsAbandoned() })
 	})
 }
