@@ -17,7 +17,7 @@ const (
 )
 
 type masterKey struct {
-	id     KeyID
+	id     []byte
 	secret []byte
 }
 
@@ -37,26 +37,26 @@ func Load(path string) (*Keyring, error) {
 	if err != nil {
 		return nil, err
 	}
-	keyring := &Keyring{activeID: keys[0].id, secrets: map[KeyID][]byte{}}
+	keyring := &Keyring{activeID: keys[0].id, secrets: map[string][]byte{}}
 	for _, key := range keys {
-		keyring.secrets[key.id] = key.secret
+		keyring.secrets[hex.EncodeToString(key.id)] = key.secret
 	}
-	if keyring.secrets[keyring.activeID] == nil {
-		return nil, fmt.Errorf("key file %s declares its first key %s lost, but the first key seals", path, keyring.activeID)
+	if keyring.secrets[keyring.GetActiveID()] == nil {
+		return nil, fmt.Errorf("key file %s declares its first key lost, but the first key seals", path)
 	}
 	return keyring, nil
 }
 
 func parseKey(line string) (masterKey, error) {
 	if id, ok := decodeHexAfter(line, lostPrefix, keyIDBytes); ok {
-		return masterKey{id: KeyID(id)}, nil
+		return masterKey{id: id}, nil
 	}
 	secret, ok := decodeHexAfter(line, KeyPrefix, secretBytes)
 	if !ok {
 		return masterKey{}, fmt.Errorf("expected a segment key: %s and %d hexadecimal digits", KeyPrefix, 2*secretBytes)
 	}
 	digest := sha256.Sum256(append([]byte("playhead key ID"), secret...))
-	return masterKey{id: KeyID(digest[:keyIDBytes]), secret: secret}, nil
+	return masterKey{id: digest[:keyIDBytes], secret: secret}, nil
 }
 
 func decodeHexAfter(line, prefix string, byteCount int) ([]byte, bool) {

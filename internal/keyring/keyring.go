@@ -36,23 +36,18 @@ const (
 // zeroNonce is safe because a derived key encrypts one object.
 var zeroNonce [12]byte
 
-// KeyID is the public fingerprint of a master key.
-type KeyID [keyIDBytes]byte
-
-func (id KeyID) String() string { return hex.EncodeToString(id[:]) }
-
 // Keyring seals with its active key and opens with any of its keys. It is immutable.
 type Keyring struct {
-	activeID KeyID
-	// secrets holds nil for a key that the operator declared lost.
-	secrets map[KeyID][]byte
+	activeID []byte
+	// secrets is indexed by hexadecimal key ID. It holds nil for a key that the operator declared lost.
+	secrets map[string][]byte
 }
 
-// GetActiveID returns the ID of the key that Seal uses.
-func (k *Keyring) GetActiveID() KeyID { return k.activeID }
+// GetActiveID returns the public fingerprint of the key that Seal uses.
+func (k *Keyring) GetActiveID() string { return hex.EncodeToString(k.activeID) }
 
 // IsListed reports whether the key file holds the key id or declares it lost.
-func (k *Keyring) IsListed(id KeyID) bool {
+func (k *Keyring) IsListed(id string) bool {
 	_, isListed := k.secrets[id]
 	return isListed
 }
@@ -61,9 +56,9 @@ func (k *Keyring) IsListed(id KeyID) bool {
 func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
 	header := make([]byte, headerBytes, headerBytes+len(plaintext)+tagBytes)
 	header[0] = formatVersion
-	copy(header[1:], k.activeID[:])
+	copy(header[1:], k.activeID)
 	_, _ = rand.Read(header[saltOffset:])
-	aead, err := deriveCipher(k.secrets[k.activeID], header)
+	aead, err := deriveCipher(k.secrets[k.GetActiveID()], header)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +71,7 @@ func (k *Keyring) Open(key segment.Key, ciphertext []byte) ([]byte, error) {
 	if len(ciphertext) < headerBytes+tagBytes || ciphertext[0] != formatVersion {
 		return nil, fmt.Errorf("object %s is not in sealed format version %d", key, formatVersion)
 	}
-	id := KeyID(ciphertext[1:saltOffset])
+	id := hex.EncodeToString(ciphertext[1:saltOffset])
 	secret := k.secrets[id]
 	if secret == nil {
 		return nil, problem.Errorf(problem.WrongKey, "object %s is sealed with segment key %s, which --segment-keys lacks", key, id)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -127,6 +128,11 @@ func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File,
 		c.identityUses <- IdentityUse{IdentityID: opened.identityID, TitleName: name}
 	}
 	return opened, nil
+}
+
+// HasIdentity reports whether the catalog holds the identity with the fingerprint id.
+func (c *Catalog) HasIdentity(id string) bool {
+	return slices.ContainsFunc(c.identities, func(identity sealed.Identity) bool { return identity.GetID() == id })
 }
 
 // GetIdentityUses returns a channel that receives the first title that each identity decrypts.

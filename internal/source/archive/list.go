@@ -5,8 +5,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -117,7 +117,7 @@ func joinEntryName(directory string, entry objectstore.Entry) string {
 func encodeCursor(entryPath []objectstore.Entry) string {
 	var text []byte
 	for _, entry := range entryPath {
-		text = fmt.Appendf(text, "%d:%s", entry.Position, entry.Name)
+		text = fmt.Appendf(text, "%s:%s", url.QueryEscape(entry.Position), entry.Name)
 	}
 	return base64.RawURLEncoding.EncodeToString(text)
 }
@@ -128,9 +128,9 @@ func decodeCursor(cursor string) (entryPath []objectstore.Entry, ok bool) {
 		if element == "" {
 			break
 		}
-		digits, name, _ := strings.Cut(element, ":")
-		position, err := strconv.ParseInt(digits, 10, 64)
-		if err != nil || position < 0 || name == "" {
+		escaped, name, _ := strings.Cut(element, ":")
+		position, err := url.QueryUnescape(escaped)
+		if err != nil || name == "" {
 			return nil, false
 		}
 		entryPath = append(entryPath, objectstore.Entry{Name: name, Position: position})

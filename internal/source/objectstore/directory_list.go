@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -41,7 +42,7 @@ func (s directoryStore) ListDirectory(_ context.Context, directory string, after
 				} else if s.checkRegularFile(path.Join(directory, name)) != nil {
 					continue
 				}
-				if !yield(Entry{Name: name, Position: batch.position}, nil) {
+				if !yield(Entry{Name: name, Position: strconv.FormatInt(batch.position, 10)}, nil) {
 					return
 				}
 			}
@@ -66,14 +67,15 @@ func (s directoryStore) FindSuffixes(_ context.Context, stem string, candidates 
 
 func (s directoryStore) readNamesAfter(directory string, after Entry) iter.Seq2[nameBatch, error] {
 	afterName := strings.TrimSuffix(after.Name, "/")
+	position, _ := strconv.ParseInt(after.Position, 10, 64)
 	return func(yield func(nameBatch, error) bool) {
-		if after.Position == 0 {
+		if position == 0 {
 			if names, isComplete, err := s.readSortedNames(directory); isComplete || err != nil {
 				yield(nameBatch{names: slices.DeleteFunc(names, func(name string) bool { return name <= afterName })}, err)
 				return
 			}
 		}
-		for batch, err := range s.readBatches(directory, after.Position) {
+		for batch, err := range s.readBatches(directory, position) {
 			batch.names = batch.names[slices.Index(batch.names, afterName)+1:]
 			if !yield(batch, err) {
 				return

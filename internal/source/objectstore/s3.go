@@ -77,29 +77,33 @@ func (s *s3Store) ReadRange(ctx context.Context, object Object, buffer []byte, o
 	return err
 }
 
+// ListDirectory resumes from a continuation token and not with start-after, because
+// servers disagree on the order of "a/" and "a.mp4".
 func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
 	if directory != "" {
 		directory += "/"
 	}
 	return func(yield func(Entry, error) bool) {
-		for page, isFirst := (listPage{}), true; isFirst || page.nextToken != ""; isFirst = false {
-			var err error
-			if page, err = s.fetchListPage(ctx, directory, after.Name, page.nextToken); err != nil {
+		for resume := after; ; {
+			page, err := s.fetchListPage(ctx, directory, resume.Position)
+			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
 			for _, name := range page.suffixes {
-				// A subdirectory reappears after itself, because its keys sort after its name.
-				if name != after.Name && name != "" && !yield(Entry{Name: name}, nil) {
+				if name > resume.Name && !yield(Entry{Name: name, Position: resume.Position}, nil) {
 					return
 				}
+			}
+			if resume = (Entry{Position: page.nextToken}); page.nextToken == "" {
+				return
 			}
 		}
 	}
 }
 
 func (s *s3Store) FindSuffixes(ctx context.Context, stem string, _ []string) (suffixes []string, err error) {
-	page, err := s.fetchListPage(ctx, stem+".", "", "")
+	page, err := s.fetchListPage(ctx, stem+".", "")
 	for _, suffix := range page.suffixes {
 		if !strings.HasSuffix(suffix, "/") {
 			suffixes = append(suffixes, "."+suffix)
@@ -114,18 +118,15 @@ type listPage struct {
 	nextToken string
 }
 
-func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, afterSuffix, token string) (listPage, error) {
-	prefix, startAfter := s.prefix+namePrefix, ""
-	if afterSuffix != "" && token == "" {
-		startAfter = prefix + afterSuffix
-	}
+func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (listPage, error) {
+	prefix := s.prefix + namePrefix
 	return retryRequest(ctx, Object{Name: namePrefix}, 0, func(ctx context.Context) (page listPage, err error) {
 		// The call that exposes page boundaries takes no context. The transport's timeouts end an abandoned one.
 		var result minio.ListBucketV2Result
 		done := make(chan error, 1)
 		go func() {
 			var err error
-			result, err = minio.Core{Client: s.reader}.ListObjectsV2(s.bucket, prefix, startAfter, token, "/", listPageKeys)
+			result, err = minio.Core{Client: s.reader}.ListObjectsV2(s.bucket, prefix, "", token, "/", listPageKeys)
 			done <- err
 		}()
 		select {

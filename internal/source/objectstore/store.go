@@ -49,8 +49,8 @@ type Object struct {
 type Entry struct {
 	// Name is relative to the listed directory. A subdirectory's ends with "/".
 	Name string
-	// Position is where the store resumes a listing that is not sorted by name.
-	Position int64
+	// Position lets the store read again the batch of entries that holds this one.
+	Position string
 }
 
 // IsDirectory reports whether the entry is a subdirectory.

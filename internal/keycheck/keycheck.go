@@ -1,0 +1,70 @@
+// Package keycheck stops a node that was started with the wrong keys. The store
+// holds the fingerprints of the keys that the cluster has used, and a starting
+// node compares its own against them. Each call waits for the store until its
+// context is done.
+package keycheck
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/archive"
+)
+
+const segmentKeyLogName, identityLogName = "segment-keys", "identities"
+
+// CheckSegmentKeys fails with problem.WrongKey unless keys lists every segment key
+// that the cluster has used, and then records its active key. A worker must pass
+// it before it publishes, because an object sealed with the wrong key is permanent.
+func CheckSegmentKeys(ctx context.Context, store Store, keys *keyring.Keyring) error {
+	log := recordLog{store: store, name: segmentKeyLogName}
+	return log.synchronize(ctx, record{KeyID: keys.GetActiveID()}, func(used record) error {
+		if keys.IsListed(used.KeyID) {
+			return nil
+		}
+		return problem.Errorf(problem.WrongKey, "wrong key: --segment-keys lacks key %[1]s, with which this cluster seals "+
+			"segments. Use the key file of the other nodes or, if that key is lost, add the line \"lost %[1]s\"", used.KeyID)
+	})
+}
+
+// CheckIdentities fails with problem.WrongKey if catalog lacks an identity that
+// the cluster has used and cannot open the title recorded with it. An identity
+// is therefore no longer required once that title is resealed or deleted.
+func CheckIdentities(ctx context.Context, store Store, catalog *archive.Catalog) error {
+	log := recordLog{store: store, name: identityLogName}
+	return log.synchronize(ctx, record{}, func(used record) error {
+		name, err := segment.DecodeTitleID(used.TitleID)
+		if err != nil || catalog.HasIdentity(used.KeyID) || problem.GetCode(openTitle(ctx, catalog, name)) != problem.WrongKey {
+			return nil
+		}
+		return problem.Errorf(problem.WrongKey,
+			"wrong key: --identity does not decrypt %q, which this cluster decrypted with identity %s", name, used.KeyID)
+	})
+}
+
+// RecordIdentities records each identity of catalog once it has decrypted a title,
+// so a wrong one is never recorded. It returns when ctx is done.
+func RecordIdentities(ctx context.Context, store Store, catalog *archive.Catalog) error {
+	log := recordLog{store: store, name: identityLogName}
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case use := <-catalog.GetIdentityUses():
+			own := record{KeyID: use.IdentityID, TitleID: segment.EncodeTitleID(use.TitleName)}
+			if err := log.synchronize(ctx, own, func(record) error { return nil }); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func openTitle(ctx context.Context, catalog *archive.Catalog, name string) error {
+	file, err := catalog.OpenObject(ctx, name)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

@@ -1,0 +1,115 @@
+package keycheck
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+type memoryStore struct {
+	objects sync.Map
+	// getErrors are returned by the next calls of Get.
+	getErrors []error
+}
+
+func (s *memoryStore) Get(ctx context.Context, key segment.Key) (object storeclient.Object, err error) {
+	if len(s.getErrors) > 0 {
+		err, s.getErrors = s.getErrors[0], s.getErrors[1:]
+		return object, err
+	}
+	return s.Read(ctx, storeclient.Entry{Key: key})
+}
+
+func (s *memoryStore) Read(_ context.Context, entry storeclient.Entry) (storeclient.Object, error) {
+	if data, ok := s.objects.Load(entry.Key); ok {
+		return storeclient.Object{Data: data.([]byte)}, nil
+	}
+	return storeclient.Object{}, storeclient.ErrNotFound
+}
+
+func (s *memoryStore) Publish(_ context.Context, key segment.Key, data []byte, _ bool) (storeclient.Entry, bool, error) {
+	_, existed := s.objects.LoadOrStore(key, data)
+	return storeclient.Entry{Key: key}, !existed, nil
+}
+
+func writeKeyFile(t *testing.T, lines ...string) string {
+	path := filepath.Join(t.TempDir(), "keys")
+	require.NoError(t, keyfile.Create(path, lines...))
+	return path
+}
+
+func TestSegmentKeys(t *testing.T) {
+	store := &memoryStore{}
+	oldKey, newKey, wrongKey := keyring.GenerateKey(), keyring.GenerateKey(), keyring.GenerateKey()
+	loadKeyring := func(lines ...string) *keyring.Keyring {
+		keys, err := keyring.Load(writeKeyFile(t, lines...))
+		require.NoError(t, err)
+		return keys
+	}
+	startNode := func(lines ...string) error { return CheckSegmentKeys(t.Context(), store, loadKeyring(lines...)) }
+
+	require.NoError(t, startNode(oldKey))
+	require.ErrorContains(t, startNode(wrongKey), "wrong key")
+	store.getErrors = []error{errors.New("unavailable"), storeclient.ErrNotFound}
+	require.ErrorContains(t, startNode(wrongKey), "wrong key", "after an outage and a stale miss")
+	require.NoError(t, startNode(oldKey, newKey))
+	require.NoError(t, startNode(oldKey), "an added key is not required until it is promoted")
+	require.NoError(t, startNode(newKey, oldKey))
+	require.ErrorContains(t, startNode(oldKey), loadKeyring(newKey).GetActiveID())
+	require.ErrorContains(t, startNode(newKey), loadKeyring(oldKey).GetActiveID())
+	require.NoError(t, startNode(newKey, "lost "+loadKeyring(oldKey).GetActiveID()))
+	store.getErrors = []error{storeclient.ErrRetired}
+	require.NoError(t, startNode(newKey), "a purged log starts again")
+}
+
+func TestIdentities(t *testing.T) {
+	store, directory := &memoryStore{}, t.TempDir()
+	openCatalog := func(identityFile string) *archive.Catalog {
+		catalog, err := archive.Open(archive.Config{Location: directory, IdentityFiles: []string{identityFile}})
+		require.NoError(t, err)
+		return catalog
+	}
+	sealToNewIdentity := func(name string) (identityFile string) {
+		secretKey, publicKey, err := sealed.GenerateIdentity(false)
+		require.NoError(t, err)
+		recipient, err := sealed.ParseRecipient(publicKey)
+		require.NoError(t, err)
+		objects, err := objectstore.Open(directory)
+		require.NoError(t, err)
+		writer := sealed.Writer{Store: objects, Recipients: []age.Recipient{recipient}}
+		require.NoError(t, writer.WriteAgeFile(t.Context(), name, strings.NewReader("video")))
+		return writeKeyFile(t, secretKey)
+	}
+	startWorker := func(identityFile string) error { return CheckIdentities(t.Context(), store, openCatalog(identityFile)) }
+	rightFile, wrongFile := sealToNewIdentity("film.age"), sealToNewIdentity("foreign.age")
+	require.NoError(t, startWorker(wrongFile), "nothing is recorded yet")
+
+	catalog := openCatalog(rightFile)
+	go func() { _ = RecordIdentities(t.Context(), store, catalog) }()
+	revision, err := catalog.GetRevision(t.Context(), "film.age")
+	require.NoError(t, err)
+	_, err = catalog.Open(t.Context(), "film.age", revision)
+	require.NoError(t, err)
+	isRefused := func() bool { return problem.GetCode(startWorker(wrongFile)) == problem.WrongKey }
+	require.Eventually(t, isRefused, time.Minute, time.Millisecond)
+	require.NoError(t, startWorker(rightFile))
+
+	require.NoError(t, startWorker(sealToNewIdentity("film.age")), "the old identity is not required after resealing")
+	require.NoError(t, startWorker(rightFile), "one title with another key stops no worker")
+}
