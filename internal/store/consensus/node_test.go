@@ -139,5 +139,6 @@ func TestWrongDirectoryIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "belongs to store node 3, not to node 2")
 	c.startNodes(3)
 	require.ErrorIs(t, <-c.nodes[3].runErr, replica.ErrForeignDisk)
+	c.stopNodes(3)
 	c.commitTitle(1, 1)
 }
