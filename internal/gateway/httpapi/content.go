@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
@@ -53,6 +54,10 @@ func (s *server) writeObject(c *call, track segment.Track, object *storeview.Obj
 }
 
 func serveConditionally(c *call, object *storeview.Object) error {
+	// RFC 9110 requires a server to ignore Range with another method or unit, which http.ServeContent does not.
+	if c.request.Method != http.MethodGet || !strings.HasPrefix(c.request.Header.Get("Range"), "bytes=") {
+		c.request.Header.Del("Range")
+	}
 	interceptor := &errorInterceptor{ResponseWriter: c.writer}
 	http.ServeContent(interceptor, c.request, "", time.Time{}, bytes.NewReader(object.Data))
 	if interceptor.errorStatus == 0 {

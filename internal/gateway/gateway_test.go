@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/node"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+func TestInvalidConfigNamesItsFlag(t *testing.T) {
+	for expected, config := range map[string]Config{
+		"pass --token-keys, or --insecure": {Listen: ":0"},
+		"--token-keys: ":                   {TokenKeysPath: t.TempDir()},
+		"--cors-origins":                   {Listen: "127.0.0.1:0", CORSOrigins: []string{"https://example.com/"}},
+		"--cache-bytes":                    {Listen: "127.0.0.1:0"},
+	} {
+		require.ErrorContains(t, Run(t.Context(), node.New("gateway", discardLogger), config), expected)
+	}
+}
+
+func TestOnlyListedOriginsPassPreflight(t *testing.T) {
+	for _, test := range []struct {
+		origins  []string
+		expected string
+	}{
+		{nil, ""},
+		{[]string{"https://other.example"}, ""},
+		{[]string{"https://*.site.example"}, "https://www.site.example"},
+		{[]string{"*"}, "*"},
+	} {
+		require.NoError(t, validateOrigins(test.origins))
+		request, response := httptest.NewRequest(http.MethodOptions, "/v1/sessions/s/demand", nil), httptest.NewRecorder()
+		request.Header.Set("Origin", "https://www.site.example")
+		request.Header.Set("Access-Control-Request-Method", http.MethodPut)
+		request.Header.Set("Access-Control-Request-Headers", "authorization,cmcd-request,content-type")
+		allowOrigins(http.NotFoundHandler(), test.origins).ServeHTTP(response, request)
+		require.Equal(t, test.expected, response.Header().Get("Access-Control-Allow-Origin"))
+	}
+}
+
+func TestDrainFinishesShortRequestsAndFailsLongOnes(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	arrivals, segmentReady := make(chan struct{}), map[string]chan struct{}{"/short": make(chan struct{})}
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		arrivals <- struct{}{}
+		select {
+		case <-segmentReady[request.URL.Path]:
+			_, _ = io.WriteString(writer, "segment")
+		case <-request.Context().Done():
+			_, _ = io.WriteString(writer, context.Cause(request.Context()).Error())
+		}
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	var group errgroup.Group
+	group.Go(func() error { return serveUntilDrained(ctx, handler, listener, discardLogger) })
+	var bodies [2][]byte
+	for offset, path := range []string{"/short", "/long"} {
+		group.Go(func() error {
+			response, err := http.Get("http://" + listener.Addr().String() + path)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			bodies[offset], err = io.ReadAll(response.Body)
+			return err
+		})
+		<-arrivals
+	}
+	stop()
+	isListenerClosed := func() bool { return listener.(*net.TCPListener).SetDeadline(time.Time{}) != nil }
+	require.Eventually(t, isListenerClosed, time.Minute, time.Millisecond)
+	close(segmentReady["/short"])
+	require.NoError(t, group.Wait())
+	require.Equal(t, "segment", string(bodies[0]))
+	require.Equal(t, errDraining.Error(), string(bodies[1]))
+}

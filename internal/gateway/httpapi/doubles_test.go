@@ -1,0 +1,162 @@
+package httpapi
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// fakeStore is a store and its one watcher, which delivers events synchronously.
+type fakeStore struct {
+	mutex      sync.Mutex
+	objects    map[segment.Key]storeclient.Object
+	retired    map[segment.TitleVersion]bool
+	subscribed map[segment.TitleVersion]bool
+	onEvent    func(storeclient.Event)
+	admission  demand.Admission
+}
+
+func (s *fakeStore) publishObject(key segment.Key, data []byte, isSealed bool) {
+	s.mutex.Lock()
+	s.objects[key] = storeclient.Object{Data: data, Digest: segment.ComputeDigest(data), IsSealed: isSealed}
+	s.mutex.Unlock()
+	s.onEvent(storeclient.Event{Kind: storeclient.EventReady, Title: key.Title, Entry: storeclient.Entry{Key: key}})
+}
+
+func (s *fakeStore) purgeVersion(title segment.TitleVersion) {
+	s.mutex.Lock()
+	s.retired[title] = true
+	s.mutex.Unlock()
+	s.onEvent(storeclient.Event{Kind: storeclient.EventRetired, Title: title})
+}
+
+func (s *fakeStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	object, isReady := s.objects[key]
+	if s.retired[key.Title] {
+		return object, storeclient.ErrRetired
+	} else if !isReady {
+		return object, storeclient.ErrNotFound
+	}
+	return object, nil
+}
+
+func (s *fakeStore) Read(ctx context.Context, entry storeclient.Entry) (storeclient.Object, error) {
+	return s.Get(ctx, entry.Key)
+}
+
+func (s *fakeStore) SubscribeRef(title segment.TitleRef) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscribed[title.TitleVersion] = true
+	event := storeclient.Event{Title: title.TitleVersion, Ready: map[segment.Track]segment.IndexSet{}}
+	if s.retired[title.TitleVersion] {
+		event.Kind = storeclient.EventRetired
+	}
+	for key := range s.objects {
+		if ready := event.Ready[key.Track]; key.Title == title.TitleVersion {
+			ready.Add(key.Index)
+			event.Ready[key.Track] = ready
+		}
+	}
+	go s.onEvent(event)
+}
+
+func (s *fakeStore) Unsubscribe(title segment.TitleVersion) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.subscribed, title)
+}
+
+func (s *fakeStore) Close() {}
+
+func (s *fakeStore) GetAdmission() demand.Admission { return s.admission }
+
+func (s *fakeStore) GetStatus(context.Context) (client.StoreStatus, error) {
+	return client.StoreStatus{Members: []client.StoreMember{{ID: 1, Name: "store-0", State: "repairing"}}}, nil
+}
+
+// fakeSchedulers records the demand in force.
+type fakeSchedulers struct {
+	mutex          sync.Mutex
+	demands        map[demand.ID]demand.Demand
+	statementCount int
+	admission      demand.Admission
+	reportErr      error
+}
+
+func (s *fakeSchedulers) SetDemand(id demand.ID, stated demand.Demand) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.demands[id] = stated
+	s.statementCount++
+}
+
+func (s *fakeSchedulers) WithdrawDemand(id demand.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.demands, id)
+}
+
+func (s *fakeSchedulers) listDemands() []demand.Demand {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.demands))
+}
+
+func (s *fakeSchedulers) GetAdmission(uint64) demand.Admission { return s.admission }
+
+func (s *fakeSchedulers) GetStatus(context.Context) (client.Status, error) {
+	return client.Status{HotTitles: []client.HotTitle{{TitleSummary: client.TitleSummary{ID: filmID}}}}, s.reportErr
+}
+
+func (s *fakeSchedulers) GetTimeline(context.Context, segment.TitleVersion) (map[segment.Track]client.TrackTimeline, error) {
+	return map[segment.Track]client.TrackTimeline{segment.Track360p: {Encoding: []client.IndexRange{{Start: 1, End: 2}}}}, nil
+}
+
+func (s *fakeSchedulers) Explain(context.Context, segment.Key) (client.SegmentExplanation, error) {
+	return client.SegmentExplanation{State: client.StateQueued, Tier: client.TierSoon, Rank: 7}, s.reportErr
+}
+
+// fakeCatalog lists the keys of revisions on one page.
+type fakeCatalog struct {
+	source.Catalog
+	mutex     sync.Mutex
+	revisions map[string]string
+	isHung    bool
+}
+
+func (c *fakeCatalog) setRevision(name, revision string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.revisions[name] = revision
+}
+
+func (c *fakeCatalog) List(_ context.Context, cursor string, _ int) ([]string, string, error) {
+	if cursor != "" {
+		return nil, "", problem.Errorf(problem.TitleNotFound, "unknown cursor")
+	}
+	return slices.Sorted(maps.Keys(c.revisions)), "", nil
+}
+
+func (c *fakeCatalog) GetRevision(ctx context.Context, name string) (string, error) {
+	c.mutex.Lock()
+	revision, isHung := c.revisions[name], c.isHung
+	c.mutex.Unlock()
+	if isHung {
+		<-ctx.Done()
+		return "", ctx.Err()
+	} else if revision == "" {
+		return "", problem.Errorf(problem.TitleNotFound, "title %q does not exist", name)
+	}
+	return revision, nil
+}

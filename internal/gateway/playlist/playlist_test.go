@@ -1,0 +1,96 @@
+package playlist
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var (
+	video = segment.TrackInfo{
+		Track: segment.Track360p, Codec: "avc1.64001e", BitsPerSecond: 800, Width: 640, Height: 360,
+		FrameRate: segment.FrameRate{Frames: 30000, Seconds: 1001}, InitSegment: []byte{1},
+	}
+	subtitles = segment.TrackInfo{Track: segment.NewTrack(segment.KindSubtitles, 0)}
+)
+
+func newAudio(ordinal uint8, label string) segment.TrackInfo {
+	return segment.TrackInfo{
+		Track: segment.NewTrack(segment.KindAudio, ordinal), Codec: "mp4a.40.2", BitsPerSecond: 128,
+		FrameRate: segment.FrameRate{Frames: 48000, Seconds: 1024}, Language: "it", Label: label, IsDefault: ordinal == 1,
+	}
+}
+
+func formatMultivariant(t *testing.T, tracks ...segment.TrackInfo) string {
+	var output strings.Builder
+	require.NoError(t, WriteMultivariant(&output, &segment.Manifest{Tracks: tracks}, 10, "?q"))
+	return strings.ReplaceAll(output.String(), "000000000000000a", "V")
+}
+
+func TestMultivariantListsEveryTrack(t *testing.T) {
+	require.Equal(t, header+
+		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="it",LANGUAGE="it",AUTOSELECT=YES,URI="V/audio-0/playlist.m3u8?q"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="it (audio-1)",LANGUAGE="it",DEFAULT=YES,AUTOSELECT=YES,`+
+		`URI="V/audio-1/playlist.m3u8?q"
+#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="subtitles-0",AUTOSELECT=YES,URI="V/subtitles-0/playlist.m3u8?q"
+#EXT-X-STREAM-INF:BANDWIDTH=928,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=29.970,`+
+		`CLOSED-CAPTIONS=NONE,AUDIO="audio",SUBTITLES="subtitles"
+V/360p/playlist.m3u8?q
+`, formatMultivariant(t, video, newAudio(0, ""), newAudio(1, ""), subtitles))
+}
+
+func TestAudioOnlyTitleHasAnAudioVariant(t *testing.T) {
+	require.Equal(t, header+"#EXT-X-STREAM-INF:BANDWIDTH=128,CODECS=\"mp4a.40.2\"\nV/audio-0/playlist.m3u8?q\n",
+		formatMultivariant(t, newAudio(0, "")))
+}
+
+func FuzzLabelStaysOneQuotedString(f *testing.F) {
+	for _, label := range []string{"a\",URI=\"b", "a\r\n#EXT-X-ENDLIST", `a\`, "{$a}", "\xff\u2028", strings.Repeat("é", 999)} {
+		f.Add(label)
+	}
+	expected := regexp.MustCompile(`^#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="[^"\\\p{Cc}\p{Zl}]{1,150}",LANGUAGE="it",AUTO`)
+	f.Fuzz(func(t *testing.T, label string) {
+		output := strings.TrimPrefix(formatMultivariant(t, video, newAudio(0, label)), header)
+		require.Regexp(t, expected, output)
+		require.NotContains(t, output, "{$")
+		require.True(t, utf8.ValidString(output))
+	})
+}
+
+func TestMediaPlaylistHasFrameExactDurations(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, WriteMedia(&output, &segment.Manifest{Duration: 3 * time.Second}, &video, "?q"))
+	require.Equal(t, header+`#EXT-X-TARGETDURATION:2
+#EXT-X-MEDIA-SEQUENCE:0
+#EXT-X-PLAYLIST-TYPE:VOD
+#EXT-X-MAP:URI="init.mp4?q"
+#EXTINF:2.002000,
+0.m4s?q
+#EXTINF:0.998000,
+1.m4s?q
+#EXT-X-ENDLIST
+`, output.String())
+}
+
+func TestDurationsDoNotDriftOverALongTitle(t *testing.T) {
+	manifest := &segment.Manifest{Duration: 10*time.Hour + 700*time.Millisecond}
+	for _, track := range []segment.TrackInfo{video, newAudio(0, ""), subtitles} {
+		var output strings.Builder
+		require.NoError(t, WriteMedia(&output, manifest, &track, ""))
+		var start float64
+		for index, match := range regexp.MustCompile(`#EXTINF:(.*),`).FindAllStringSubmatch(output.String(), -1) {
+			require.InDelta(t, 2*index, start, 0.034)
+			seconds, err := strconv.ParseFloat(match[1], 64)
+			require.NoError(t, err)
+			start += seconds
+		}
+		require.InDelta(t, manifest.Duration.Seconds(), start, 1e-6)
+	}
+}

@@ -1,0 +1,33 @@
+package sessions
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+type demandSet map[demand.ID]bool
+
+func (s demandSet) SetDemand(id demand.ID, _ demand.Demand) { s[id] = true }
+func (s demandSet) WithdrawDemand(id demand.ID)             { delete(s, id) }
+
+func TestEvictionBoundsSessionsAndTheirDemand(t *testing.T) {
+	demands := demandSet{}
+	table, title := NewTable(demands), viewer.Title{TitleRef: segment.NewTitleRef("film", "", "", 0), Duration: time.Second}
+	release, err := table.HoldRequest(ID{Name: "held"}, title, title.Key(segment.Track360p, 0))
+	require.NoError(t, err)
+	for number := range shardCount * maxSessionsPerShard * 5 / 4 {
+		table.UseViewer(ID{Name: strconv.Itoa(number)}, func(now time.Duration, v *viewer.Viewer) {
+			v.StateDemand(now, viewer.Statement{Title: title})
+		})
+	}
+	release()
+	require.EqualValues(t, shardCount*maxSessionsPerShard, table.CountSessions())
+	require.EqualValues(t, table.CountSessions()-1, len(demands))
+}

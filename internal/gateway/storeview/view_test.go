@@ -1,0 +1,29 @@
+package storeview
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+type subscriptionSet map[segment.TitleVersion]bool
+
+func (s subscriptionSet) SubscribeRef(title segment.TitleRef)    { s[title.TitleVersion] = true }
+func (s subscriptionSet) Unsubscribe(title segment.TitleVersion) { delete(s, title) }
+func (s subscriptionSet) Close()                                 {}
+
+func TestEvictionBoundsSubscriptionsAndKeepsTitlesInUse(t *testing.T) {
+	subscriptions := subscriptionSet{}
+	view := New(Config{CacheBytes: 1, NewWatcher: func(func(storeclient.Event)) Watcher { return subscriptions }})
+	inUse := segment.TitleVersion{Version: 1}
+	defer view.AcquireTitle("film", inUse).Release()
+	for number := range uint64(2 * shardCount * maxTitlesPerShard) {
+		view.AcquireTitle("film", segment.TitleVersion{TitleHash: number}).Release()
+	}
+	require.Equal(t, shardCount*maxTitlesPerShard, len(subscriptions))
+	require.EqualValues(t, len(subscriptions), view.CountTitles())
+	require.True(t, subscriptions[inUse])
+}
