@@ -54,9 +54,12 @@ func (s *server) writeObject(c *call, track segment.Track, object *storeview.Obj
 }
 
 func serveConditionally(c *call, object *storeview.Object) error {
-	// RFC 9110 requires a server to ignore Range with another method or unit, which http.ServeContent does not.
-	if c.request.Method != http.MethodGet || !strings.HasPrefix(c.request.Header.Get("Range"), "bytes=") {
+	// http.ServeContent departs from RFC 9110, which ignores Range with another
+	// method or unit, and makes an empty suffix unsatisfiable.
+	if ranges := c.request.Header.Get("Range"); c.request.Method != http.MethodGet || !strings.HasPrefix(ranges, "bytes=") {
 		c.request.Header.Del("Range")
+	} else if ranges == "bytes=-0" {
+		c.request.Header.Set("Range", "bytes="+object.ContentLength[0]+"-")
 	}
 	interceptor := &errorInterceptor{ResponseWriter: c.writer}
 	http.ServeContent(interceptor, c.request, "", time.Time{}, bytes.NewReader(object.Data))

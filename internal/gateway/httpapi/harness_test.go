@@ -115,7 +115,9 @@ func formatTrackURL(title segment.TitleRef, file string) string {
 
 // startRequest sends a request with headers given as name and value pairs. The
 // result waits for the response, and checks it against the OpenAPI document.
-func (h *harness) startRequest(ctx context.Context, method, url, body string, headers ...string) func() *httptest.ResponseRecorder {
+func (h *harness) startRequest(
+	ctx context.Context, method, url, body string, headers ...string,
+) func() *httptest.ResponseRecorder {
 	request := httptest.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	for offset := 0; offset < len(headers); offset += 2 {
 		request.Header.Set(headers[offset], headers[offset+1])

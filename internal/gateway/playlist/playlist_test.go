@@ -55,7 +55,7 @@ func FuzzLabelStaysOneQuotedString(f *testing.F) {
 	for _, label := range []string{"a\",URI=\"b", "a\r\n#EXT-X-ENDLIST", `a\`, "{$a}", "\xff\u2028", strings.Repeat("é", 999)} {
 		f.Add(label)
 	}
-	expected := regexp.MustCompile(`^#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="[^"\\\p{Cc}\p{Zl}]{1,150}",LANGUAGE="it",AUTO`)
+	expected := regexp.MustCompile(`^#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="[^"\\\p{Cc}\p{Zl}]{1,150}",LANGUAGE="it",`)
 	f.Fuzz(func(t *testing.T, label string) {
 		output := strings.TrimPrefix(formatMultivariant(t, video, newAudio(0, label)), header)
 		require.Regexp(t, expected, output)

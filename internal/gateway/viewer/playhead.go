@@ -60,13 +60,17 @@ func (p *playhead) isReachable(now time.Duration, title segment.TitleVersion, po
 
 // moveTo sets the position and charges the movement.
 func (p *playhead) moveTo(now time.Duration, title segment.TitleVersion, position time.Duration, rate float64, isSeek bool) {
-	cost := scaleDuration((position - p.position).Abs(), 1/max(p.rate, 1))
-	if p.title == (segment.TitleVersion{}) {
+	var cost time.Duration
+	switch {
+	case p.title == segment.TitleVersion{}:
 		cost, p.seekAt = seekCost, now
-	} else if isSeek {
+	case isSeek:
 		interval := now - p.seekAt
 		cost = min(seekCost, maxSeekCostRate*interval)
 		p.seekAt, p.seekInterval = now, (cmp.Or(p.seekInterval, interval)+interval)/2
+	default:
+		// Playback took place while the bucket leaked, so it is charged before the leak is applied.
+		p.bucketLevel += scaleDuration((position - p.position).Abs(), 1/max(p.rate, 1))
 	}
 	p.bucketLevel = min(p.getBucketLevel(now)+cost, bucketCapacity+seekCost)
 	if rate != 0 {
