@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/histogram"
 )
 
 const (
@@ -60,7 +61,7 @@ type Measurements struct {
 	// BusyWindowCount counts the demand windows that were answered as busy.
 	BusyWindowCount int64
 	// GeneratorLag is the time from when a request was due until it was sent.
-	GeneratorLag Histogram
+	GeneratorLag histogram.Histogram
 }
 
 func newMeasurements(replayed *trace.Trace, shard trace.Shard) *Measurements {

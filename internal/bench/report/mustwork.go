@@ -7,6 +7,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/histogram"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // It depends on the trace alone, not on the policy.
 type MustWork struct {
 	// EncodeTime is the distribution of those costs in the scored period.
-	EncodeTime Histogram
+	EncodeTime histogram.Histogram
 
 	trace         *trace.Trace
 	cluster       Cluster

@@ -6,6 +6,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/histogram"
 )
 
 // IntervalLength is the length of each element of Measurements.Intervals.
@@ -13,7 +14,7 @@ const IntervalLength = 5 * time.Second
 
 // Counters accumulates the waits that began, and the playback that happened, in one period.
 type Counters struct {
-	MustWait, ColdMustWait, ColdSeekWait Histogram
+	MustWait, ColdMustWait, ColdSeekWait histogram.Histogram
 	LateCount, AbandonedCount            int64
 	PlayTime, StallTime                  time.Duration
 }

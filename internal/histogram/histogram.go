@@ -1,4 +1,5 @@
-package report
+// Package histogram records distributions of durations.
+package histogram
 
 import (
 	"maps"
