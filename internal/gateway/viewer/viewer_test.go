@@ -143,10 +143,10 @@ func TestFastDownloadKeepsALookAhead(t *testing.T) {
 	}
 }
 
-func TestRefusedPrefetchBecomesMustBeforeThePlayerGivesUp(t *testing.T) {
+func TestRefusedPrefetchBecomesMustBeforeTheLastRetry(t *testing.T) {
 	for _, isStated := range []bool{false, true} {
 		f := newFixture()
-		var mustCounts []int
+		var isMustByAttempt []bool
 		// These are the retry delays of hls.js.
 		for _, delaySeconds := range []time.Duration{0, 1, 2, 4, 8, 8, 8} {
 			f.advanceTime(delaySeconds * time.Second)
@@ -154,12 +154,12 @@ func TestRefusedPrefetchBecomesMustBeforeThePlayerGivesUp(t *testing.T) {
 				f.stateDemand(0, 0)
 			}
 			f.requestMissing(300, "bl=600000,pr=0")
-			mustCounts = append(mustCounts, len(f.listIndexes(demand.Must)))
+			isMustByAttempt = append(isMustByAttempt, slices.Contains(f.listIndexes(demand.Must), 300))
 			f.advanceTime(8 * time.Second)
 			f.releaseRequest(300)
 		}
-		require.Equal(t, []int{0, 0, 0, 0}, mustCounts[:4])
-		require.Positive(t, mustCounts[5])
+		require.NotContains(t, isMustByAttempt[:4], true)
+		require.True(t, isMustByAttempt[5])
 	}
 }
 
