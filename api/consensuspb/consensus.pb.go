@@ -453,7 +453,9 @@ type PollReply struct {
 	KnownNodes uint32 `protobuf:"varint,10,opt,name=known_nodes,json=knownNodes,proto3" json:"known_nodes,omitempty"`
 	LostNodes  uint32 `protobuf:"varint,11,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// Set if the poll had fetch_after.
-	Slice         *LogSlice `protobuf:"bytes,12,opt,name=slice,proto3" json:"slice,omitempty"`
+	Slice *LogSlice `protobuf:"bytes,12,opt,name=slice,proto3" json:"slice,omitempty"`
+	// Indexed by node ID. Unknown addresses are empty.
+	Addresses     []string `protobuf:"bytes,13,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *PollReply) GetLostNodes() uint32 {
 func (x *PollReply) GetSlice() *LogSlice {
 	if x != nil {
 		return x.Slice
+	}
+	return nil
+}
+
+func (x *PollReply) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
 	}
 	return nil
 }
@@ -838,7 +847,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12!\n" +
 	"\fretain_index\x18\x04 \x01(\x04R\vretainIndex\x12@\n" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
-	"fetchAfter\"\xc3\x03\n" +
+	"fetchAfter\"\xe1\x03\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +
@@ -855,7 +864,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"knownNodes\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\v \x01(\rR\tlostNodes\x125\n" +
-	"\x05slice\x18\f \x01(\v2\x1f.playhead.consensus.v1.LogSliceR\x05slice\"a\n" +
+	"\x05slice\x18\f \x01(\v2\x1f.playhead.consensus.v1.LogSliceR\x05slice\x12\x1c\n" +
+	"\taddresses\x18\r \x03(\tR\taddresses\"a\n" +
 	"\bLogSlice\x12;\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1f.playhead.consensus.v1.PositionR\bprevious\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"J\n" +

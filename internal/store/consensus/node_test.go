@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"context"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -108,6 +109,14 @@ func TestClusterGrowsFromThreeToFifteenNodes(t *testing.T) {
 	require.Len(t, entries[10].Placement.Holders, 15)
 	c.waitUntilWritable()
 	c.stopNodes(1, 2, 3, 4, 5, 6, 7)
+	c.requireEntries(entries)
+
+	// The original nodes must not found a new cluster from empty disks and their original peers.
+	c.directory = t.TempDir()
+	c.configure = func(config *consensus.Config) {
+		maps.DeleteFunc(config.Peers, func(id index.NodeID, _ string) bool { return id > 3 })
+	}
+	c.startNodes(1, 2, 3)
 	c.requireEntries(entries)
 }
 

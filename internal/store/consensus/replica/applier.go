@@ -65,7 +65,7 @@ func (c *Config) applyEntries(entries []*raftpb.Entry) ([]batchID, [][]index.Res
 
 // refreshState reacts to the state that a finished job has left in the index.
 func (r *Replica) refreshState() {
-	previousMembers := r.state.GetMemberSet()
+	previous := r.state
 	r.state = r.Storage.Index.GetState()
 	r.clusterID = cmp.Or(r.clusterID, r.state.ClusterID)
 	if self, _ := r.state.FindMember(r.ID); self.Nonce == r.nonce {
@@ -73,9 +73,14 @@ func (r *Replica) refreshState() {
 	} else if r.incarnation > 0 {
 		r.err = ErrSuperseded
 	}
-	if r.voter != nil {
-		for _, id := range (r.state.GetMemberSet() &^ previousMembers).ListIDs() {
-			r.voter.raft.ApplyConfChange(newConfChange(index.Process{Node: id}))
+	if r.voter == nil {
+		return
+	}
+	for _, member := range r.state.Members {
+		if old, wasMember := previous.FindMember(member.ID); !wasMember {
+			r.voter.raft.ApplyConfChange(newConfChange(index.Process{Node: member.ID}))
+		} else if old.Incarnation != member.Incarnation {
+			r.writer.next.HardState.Lost &^= index.NewNodeSet(member.ID)
 		}
 	}
 }

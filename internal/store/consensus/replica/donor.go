@@ -52,6 +52,9 @@ func (r *Replica) answerPoll(message *consensuspb.Message) {
 		KnownNodes:        uint32(r.getKnownNodes()),
 		LostNodes:         uint32(metadata.Lost),
 	}
+	for id := range r.peers {
+		reply.Addresses = append(reply.Addresses, r.getAddress(index.NodeID(id)))
+	}
 	if poll.GetFetchAfter() != nil {
 		reply.Slice = r.readLogSlice(poll, metadata.Last)
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -13,8 +15,9 @@ const (
 	// leaderTimeoutTicks of silence make a follower grant pre-votes. A leader is
 	// replaced only if a majority has missed it for this long.
 	leaderTimeoutTicks = ticksPerSecond / 2
-	// campaignJitterTicks spreads the campaigns of followers that lose the leader together.
-	campaignJitterTicks = ticksPerSecond / 8
+	// campaignSlotTicks exceeds an election's two round trips and two syncs.
+	campaignSlotTicks  = 3
+	campaignRetryTicks = ticksPerSecond / 8
 	// maxCampaignBackoff limits the doubling of the timeout after failed elections,
 	// which lets elections finish on disks that take seconds to sync a vote.
 	maxCampaignBackoff = 5
@@ -44,17 +47,18 @@ func (r *Replica) ReportDisconnect(id index.NodeID) {
 // Drain makes the replica hand over leadership and stop campaigning.
 func (r *Replica) Drain() { r.isDraining = true }
 
+// suspectLeader gives each follower its own time slot, in the order of IDs after
+// the old leader. With f nodes down every vote is needed, so two candidates both fail.
 func (v *voter) suspectLeader() {
+	ids := v.state.GetMemberSet().ListIDs()
+	slot := (slices.Index(ids, v.ID) - slices.Index(ids, v.getLeader()) + len(ids)) % len(ids)
+	v.election.campaignTick = v.tick + slot*campaignSlotTicks
 	_ = v.raft.ForgetLeader() // Always nil.
-	v.scheduleCampaign(0)
-}
-
-func (v *voter) scheduleCampaign(minTicks int) {
-	v.election.campaignTick = v.tick + 1 + minTicks + v.Random.IntN(max(minTicks, campaignJitterTicks))
 }
 
 func (v *voter) postponeCampaign() {
-	v.scheduleCampaign(campaignJitterTicks << min(max(v.election.electionCount-1, 0), maxCampaignBackoff))
+	minTicks := campaignRetryTicks << min(max(v.election.electionCount-1, 0), maxCampaignBackoff)
+	v.election.campaignTick = v.tick + minTicks + v.Random.IntN(minTicks)
 }
 
 func (v *voter) advanceElection() {

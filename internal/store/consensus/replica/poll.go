@@ -2,6 +2,7 @@ package replica
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/store/consensus/raftlog"
@@ -47,12 +48,26 @@ func (c *recovery) broadcastPoll() {
 	c.nextPollTick = c.tick + pollTicks
 	for _, id := range c.getPolledNodes().ListIDs() {
 		c.sendMessage(id, c.newPoll())
-		// The configured address is outdated if the peer was replaced on another machine.
-		member, _ := c.state.FindMember(id)
-		if c.tick-max(c.startTick, c.peers[id].heardTick) >= silenceTicks && member.Address != c.peers[id].address {
-			c.sendToAddress(id, member.Address, c.newPoll())
+		if c.getAddress(id) == "" || (c.tick-c.startTick >= silenceTicks && !c.selectRepliers(c.isRecent).Contains(id)) {
+			for _, address := range c.listOtherAddresses(id) {
+				c.sendToAddress(id, address, c.newPoll())
+			}
 		}
 	}
+}
+
+// listOtherAddresses returns where a node may be if it was added or replaced
+// after this node's configuration was written.
+func (c *recovery) listOtherAddresses(id index.NodeID) []string {
+	member, _ := c.state.FindMember(id)
+	addresses := []string{member.Address}
+	for reply := range c.iterateReplies() {
+		if int(id) < len(reply.GetAddresses()) {
+			addresses = append(addresses, reply.GetAddresses()[id])
+		}
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == c.getAddress(id) })
 }
 
 func (c *recovery) handleReply(message *consensuspb.Message) {
@@ -71,7 +86,7 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 		c.round++
 		c.nextPollTick = min(c.nextPollTick, c.tick+1)
 	}
-	c.replies[reply.from] = reply
+	c.replies[reply.from], c.peers[reply.from].address = reply, message.GetAddress()
 	c.foreignNodes &^= index.NewNodeSet(reply.from)
 	if reply.GetSlice() != nil && reply.from == c.fetch.source {
 		c.fetch.reply = reply
@@ -90,7 +105,7 @@ func (c *recovery) removeInvalidReplies() {
 // getPolledNodes returns every other node that any reply knows of. This node's
 // own disk may predate a growth of the cluster.
 func (c *recovery) getPolledNodes() index.NodeSet {
-	nodes := c.getKnownNodes()
+	nodes := c.getKnownNodes() | c.callerNodes
 	for reply := range c.iterateReplies() {
 		nodes |= index.NodeSet(reply.GetKnownNodes())
 	}

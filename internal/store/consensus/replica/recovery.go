@@ -6,6 +6,10 @@ import (
 	"github.com/dimora/playhead/internal/store/index"
 )
 
+// bootstrapDelayTicks lets an existing cluster reconnect before a new one is
+// created. After growth, all nodes in an outdated configuration may be a minority.
+const bootstrapDelayTicks = 2 * ticksPerSecond / 5
+
 // recovery is the state of a replica that does not take part in Raft. A node
 // cannot tell an old or empty disk from an ordinary restart, so before it votes
 // it regains everything that it may have acknowledged, in one of two ways:
@@ -26,6 +30,8 @@ type recovery struct {
 	nextPollTick int
 	replies      [index.MaxNodeCount + 1]*pollReply
 	foreignNodes index.NodeSet
+	// callerNodes have a cluster ID and contacted this node while it had none.
+	callerNodes index.NodeSet
 
 	fetch       logFetch
 	snapshot    *incomingSnapshot
@@ -123,8 +129,8 @@ func (c *recovery) finish(method string) {
 
 // isNewCluster reports whether all nodes are new and are configured with the same members.
 func (c *recovery) isNewCluster() bool {
-	return c.clusterID == 0 && c.Storage.Log.GetMetadata().Last.Index == 0 &&
-		c.isPollComplete() && c.getNodesWithNewerLog() == 0 && c.getMisconfiguredNodes() == 0
+	return c.clusterID == 0 && c.Storage.Log.GetMetadata().Last.Index == 0 && c.tick-c.startTick >= bootstrapDelayTicks &&
+		c.isPollComplete() && c.getNodesWithNewerLog() == 0 && c.getMisconfiguredNodes()|c.callerNodes == 0
 }
 
 func (c *recovery) getMisconfiguredNodes() index.NodeSet {

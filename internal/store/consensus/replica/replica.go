@@ -7,6 +7,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,8 @@ const (
 	ticksPerSecond = int(time.Second / TickInterval)
 	// silenceTicks without a message make a peer count as unreachable.
 	silenceTicks = ticksPerSecond
+	// firstTick makes the zero heardTick of every peer expired.
+	firstTick = silenceTicks
 )
 
 // Errors that end a replica.
@@ -106,7 +109,7 @@ func New(config Config) *Replica {
 		nonce:     generateID(config.Random),
 		clusterID: config.Storage.GetClusterID(),
 		state:     config.Storage.Index.GetState(),
-		tick:      silenceTicks, // Makes the zero heardTick of every peer expired.
+		tick:      firstTick,
 	}
 	for id, address := range config.Peers {
 		r.peers[id].address = address
@@ -206,9 +209,9 @@ func (r *Replica) admitMessage(message *consensuspb.Message) bool {
 		r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
 		return false
 	}
-	r.peers[from].heardTick = r.tick
-	if r.clusterID != 0 { // Without a cluster ID, the sender might belong to another cluster.
-		r.peers[from].address = message.GetAddress()
+	r.peers[from].heardTick, r.peers[from].address = r.tick, message.GetAddress()
+	if r.clusterID == 0 && message.GetClusterId() != 0 && r.recovery != nil {
+		r.recovery.callerNodes |= index.NewNodeSet(from)
 	}
 	r.writer.next.HardState.Lost &^= index.NewNodeSet(from)
 	return !r.writer.isBacklogged()
@@ -235,12 +238,12 @@ func (r *Replica) handleRefusal(message *consensuspb.Message) {
 func getSender(message *consensuspb.Message) index.NodeID { return index.NodeID(message.GetFrom()) }
 
 func (r *Replica) sendMessage(to index.NodeID, message *consensuspb.Message) {
-	address := r.peers[to].address
-	if address == "" {
-		member, _ := r.state.FindMember(to)
-		address = member.Address
-	}
-	r.sendToAddress(to, address, message)
+	r.sendToAddress(to, r.getAddress(to), message)
+}
+
+func (r *Replica) getAddress(id index.NodeID) string {
+	member, _ := r.state.FindMember(id)
+	return cmp.Or(r.peers[id].address, member.Address)
 }
 
 func (r *Replica) sendReply(request, reply *consensuspb.Message) {

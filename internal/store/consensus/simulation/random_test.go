@@ -1,0 +1,70 @@
+package simulation
+
+import (
+	"flag"
+	"log/slog"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	seedCount = flag.Uint64("seed-count", 40, "number of random fault schedules; 1 also prints the log")
+	firstSeed = flag.Uint64("first-seed", 1, "seed of the first schedule")
+
+	discardLogger = slog.New(slog.DiscardHandler)
+)
+
+func simulateRandomFaults(seed uint64, logger *slog.Logger) (*world, error) {
+	nodeCounts := []int{3, 3, 3, 3, 5, 5, 5, 4, 1, 9}
+	return simulate(seed, nodeCounts[seed%uint64(len(nodeCounts))], logger, runRandomFaults)
+}
+
+func TestRandomFaultsViolateNoProperty(t *testing.T) {
+	logger := discardLogger
+	if *seedCount == 1 {
+		logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	var mutex sync.Mutex
+	coverage := map[string]int{}
+	runs, ctx := errgroup.WithContext(t.Context())
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		runs.Go(func() error {
+			w, violation := simulateRandomFaults(seed, logger)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range w.coverage {
+				coverage[name] += count
+			}
+			coverage["election"] += len(w.checker.leaders)
+			return violation
+		})
+	}
+	require.NoError(t, runs.Wait())
+	t.Log(coverage)
+	for _, name := range []string{
+		"snapshot", "damaged disk", "declared lost", "added node", "collected shard", "index.Commit applied",
+		"index.Commit conflict", "index.Commit not durable", "index.Commit retired", "index.ReplacePlacement applied",
+	} {
+		require.True(t, coverage[name] > 0 || *seedCount == 1, "no schedule reached %q", name)
+	}
+}
+
+func TestSeedDeterminesEveryMessage(t *testing.T) {
+	computeTrace := func(seed uint64) uint64 {
+		w, violation := simulateRandomFaults(seed, discardLogger)
+		require.NoError(t, violation)
+		return w.trace.Sum64()
+	}
+	traces := map[uint64]bool{}
+	for seed := range *seedCount/20 + 1 {
+		trace := computeTrace(seed)
+		require.Equal(t, trace, computeTrace(seed), "seed %d", seed)
+		require.NotContains(t, traces, trace)
+		traces[trace] = true
+	}
+}
