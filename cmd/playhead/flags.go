@@ -24,6 +24,8 @@ type contentFlags struct {
 	segmentKeysFile string
 	schedulers      []string
 	stores          []string
+	// segmentKeys is set by openStore if segmentKeysFile is given.
+	segmentKeys *keyring.Keyring
 }
 
 func (f *contentFlags) addFlags(flags *pflag.FlagSet) {
@@ -74,7 +76,7 @@ func (f *contentFlags) openStore(self *node.Node) (*storeclient.Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--segment-keys: %w", err)
 		}
-		config.Sealer = keys
+		f.segmentKeys, config.Sealer = keys, keys
 	}
 	return storeclient.New(config)
 }

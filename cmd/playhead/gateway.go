@@ -27,7 +27,9 @@ func newGatewayCommand() *cobra.Command {
 					return err
 				}
 				defer config.Store.Close()
-				return gateway.Run(ctx, self, config)
+				return content.runDuringKeyCheck(ctx, config.Store, func(ctx context.Context) error {
+					return gateway.Run(ctx, self, config)
+				})
 			})
 		},
 	}

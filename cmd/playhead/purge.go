@@ -40,6 +40,7 @@ func newPurgeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		titles = slices.DeleteFunc(titles, isKeyCheckLog)
 		summary, err := printTitleUsage(command.OutOrStdout(), titles)
 		if err != nil {
 			return err

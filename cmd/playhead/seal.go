@@ -59,12 +59,12 @@ func sealTitle(ctx context.Context, inputLocation, outputLocation string, output
 	if err != nil {
 		return err
 	}
-	bar := newSealProgressBar(size, "sealing "+name, progressbar.OptionShowBytes(true))
+	bar := newProgressBar(size, "sealing "+name, progressbar.OptionShowBytes(true))
 	input = io.TeeReader(input, bar)
 	if sealed.IsManifestName(name) {
-		return closeSealProgressBar(bar, writer.WriteChunkedTitle(ctx, name, input, chunkBytes))
+		return closeProgressBar(bar, writer.WriteChunkedTitle(ctx, name, input, chunkBytes))
 	}
-	return closeSealProgressBar(bar, writer.WriteAgeFile(ctx, name, input))
+	return closeProgressBar(bar, writer.WriteAgeFile(ctx, name, input))
 }
 
 // openSealInput returns the plaintext at location and its size, which is -1 if unknown. Reads fail once ctx is done.

@@ -62,10 +62,10 @@ func (o manifestOptions) writeManifest(ctx context.Context, location string, chu
 	if err != nil {
 		return err
 	}
-	bar := newSealProgressBar(int64(len(names)), "verifying", progressbar.OptionSetItsString("chunks"))
+	bar := newProgressBar(int64(len(names)), "verifying", progressbar.OptionSetItsString("chunks"))
 	inspector.OnChunkVerified = func() { _ = bar.Add(1) }
 	chunks, err := inspector.DescribeChunks(ctx, manifestName, names)
-	if closeSealProgressBar(bar, err) != nil {
+	if closeProgressBar(bar, err) != nil {
 		return err
 	}
 	return writer.WriteManifest(ctx, manifestName, chunks)

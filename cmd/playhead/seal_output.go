@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -59,20 +56,4 @@ func (o sealOutputOptions) openWriter(ctx context.Context, location string) (wri
 		err = nil
 	}
 	return writer, name, err
-}
-
-func newSealProgressBar(total int64, description string, unit progressbar.Option) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(total, unit, progressbar.OptionSetDescription(description),
-		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionThrottle(250*time.Millisecond),
-		progressbar.OptionSetWidth(20), progressbar.OptionShowCount())
-}
-
-// closeSealProgressBar completes bar only if the operation's result is nil, and returns that result.
-func closeSealProgressBar(bar *progressbar.ProgressBar, result error) error {
-	if result == nil {
-		_ = bar.Finish()
-	}
-	_ = bar.Exit()
-	fmt.Fprintln(os.Stderr)
-	return result
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/token"
 )
 
@@ -28,10 +27,7 @@ func newTokenCommand() *cobra.Command {
 				return fmt.Errorf("--ttl is %s, expected a positive duration", lifetime)
 			}
 			if !grant.IsOperator {
-				grant.TitleID = arguments[0]
-				if _, err := segment.DecodeTitleID(grant.TitleID); err != nil {
-					grant.TitleID = segment.EncodeTitleID(grant.TitleID)
-				}
+				grant.TitleID = parseTitleArgument(arguments[0])
 			}
 			keys, err := token.Load(keyFile)
 			if err != nil {

@@ -38,8 +38,8 @@ An interrupt withdraws the demand, and a second run encodes only what is missing
 			if err != nil {
 				return err
 			}
-			bar := newSealProgressBar(int64(plan.SegmentCount), "warming", progressbar.OptionSetItsString("segments"))
-			return closeSealProgressBar(bar, plan.Run(command.Context(), func(progress warm.Progress) {
+			bar := newProgressBar(int64(plan.SegmentCount), "warming", progressbar.OptionSetItsString("segments"))
+			return closeProgressBar(bar, plan.Run(command.Context(), func(progress warm.Progress) {
 				bar.Describe(progress.State)
 				_ = bar.Add(progress.NewlyReadyCount)
 			}))

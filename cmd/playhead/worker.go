@@ -69,8 +69,10 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	defer segmentEncoder.Close()
 	tasks := executor.New(executor.Config{Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store})
 	defer tasks.Close()
-	return worker.Run(ctx, self, worker.Config{
-		Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
+	return o.runAfterKeyCheck(ctx, self, store, catalog, func(ctx context.Context) error {
+		return worker.Run(ctx, self, worker.Config{
+			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
+		})
 	})
 }
 

@@ -30,6 +30,11 @@ type Store interface {
 	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (storeclient.Entry, bool, error)
 }
 
+// IsLogTitle reports whether the store keeps key records, and not segments, under title.
+func IsLogTitle(title segment.TitleVersion) bool {
+	return title.TitleHash == segment.HashTitle(logTitleID)
+}
+
 // record states that a key is in use. It holds no secret.
 type record struct {
 	KeyID string `json:"key_id"`

@@ -41,7 +41,8 @@ func Start(t testing.TB) string {
 	portArguments, address := allocatePorts(t)
 	command := exec.CommandContext(t.Context(), "weed", append([]string{
 		"-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
-		"-master.volumeSizeLimitMB=1024", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
+		"-master.volumeSizeLimitMB=1024",
+		"-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
 		"-s3", "-s3.ip.bind=127.0.0.1", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock",
 	}, portArguments...)...)
 	var log strings.Builder

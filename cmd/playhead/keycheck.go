@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/keycheck"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/archive"
+)
+
+// runDuringKeyCheck calls runRole at once, and cancels it if the segment keys are
+// wrong. A gateway seals nothing, so it need not wait for the store.
+func (f *contentFlags) runDuringKeyCheck(ctx context.Context, store keycheck.Store, runRole func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.checkSegmentKeys(ctx, store) })
+	group.Go(func() error { return runRole(ctx) })
+	return group.Wait()
+}
+
+// runAfterKeyCheck calls runRole once the worker's segment keys and identities have passed their checks.
+func (o *workerOptions) runAfterKeyCheck(
+	ctx context.Context, self *node.Node, store keycheck.Store, catalog source.Catalog, runRole func(context.Context) error,
+) error {
+	if len(o.identityFiles) > 0 && o.segmentKeys == nil {
+		return errors.New(`--identity needs --segment-keys: "playhead keygen --kind segment FILE" creates the file`)
+	}
+	self.SetReadinessCheck(func() error { return errors.New("waiting for the store to check the keys") })
+	if err := o.checkSegmentKeys(ctx, store); err != nil {
+		return err
+	}
+	titles, isArchive := catalog.(*archive.Catalog)
+	if !isArchive {
+		return runRole(ctx)
+	}
+	if err := keycheck.CheckIdentities(ctx, store, titles); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return keycheck.RecordIdentities(ctx, store, titles) })
+	group.Go(func() error { return runRole(ctx) })
+	return group.Wait()
+}
+
+func (f *contentFlags) checkSegmentKeys(ctx context.Context, store keycheck.Store) error {
+	if f.segmentKeys == nil {
+		return nil
+	}
+	return keycheck.CheckSegmentKeys(ctx, store, f.segmentKeys)
+}
+
+func isKeyCheckLog(usage *storepb.TitleUsage) bool {
+	title, err := segment.DecodeTitleVersion(usage.Title)
+	return err == nil && keycheck.IsLogTitle(title)
+}

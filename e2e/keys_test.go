@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"context"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/localcluster"
+)
+
+func requireStartFailure(t *testing.T, expected, dataDirectory string, arguments ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, playheadPath, dataDirectory, arguments...)
+	if err == nil {
+		require.NoError(t, cluster.Stop())
+	}
+	require.ErrorContains(t, err, expected)
+	require.NoError(t, ctx.Err(), "the launcher must exit by itself")
+}
+
+func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {
+	archive, dataDirectory := writeSampleArchive(t), t.TempDir()
+	playTitle := func(id string, arguments ...string) map[string][]byte {
+		cluster := startClusterIn(t, dataDirectory, arguments...)
+		bodies, err := fetchTitle(t, &client.Client{BaseURL: cluster.Gateways[0]}, id)
+		require.NoError(t, err)
+		require.NoError(t, cluster.Stop())
+		return bodies
+	}
+	before := playTitle("sealed.mp4.age", archive.getUpArguments()...)
+
+	wrongIdentityFile, wrongSegmentKeysFile := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "keys")
+	runProgram(t, playheadPath, "keygen", wrongIdentityFile)
+	runProgram(t, playheadPath, "keygen", "--kind", "segment", wrongSegmentKeysFile)
+	requireStartFailure(t, "wrong key: --identity", dataDirectory, archive.directory, "--identity", wrongIdentityFile)
+	requireStartFailure(t, "wrong key: --segment-keys", dataDirectory,
+		append(archive.getUpArguments(), "--segment-keys", wrongSegmentKeysFile)...)
+
+	archive.sealCopy(t, archive.identityFile, "old-key.playhead")
+	for _, step := range []string{"--add", "--promote"} {
+		runProgram(t, playheadPath, "keygen", step, archive.identityFile)
+		runProgram(t, playheadPath, "keygen", step, "--kind", "segment", filepath.Join(dataDirectory, "segment.keys"))
+	}
+	archive.sealCopy(t, archive.identityFile, "new-key.mp4.age")
+	gateway := &client.Client{BaseURL: startClusterIn(t, dataDirectory, archive.getUpArguments()...).Gateways[0]}
+	after, err := fetchTitle(t, gateway, "sealed.mp4.age")
+	require.NoError(t, err)
+	require.True(t, reflect.DeepEqual(before, after), "segments sealed with the old key changed")
+	requireListedTitlesPlay(t, gateway, "clear.mp4", "sealed.mp4.age", "old-key.playhead", "new-key.mp4.age")
+}

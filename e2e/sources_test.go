@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/source/s3test"
+)
+
+// writeGCMChunks splits clear.mp4 into AES-256-GCM chunks in directory, and returns their key file.
+func writeGCMChunks(t *testing.T, archive sampleArchive, directory string) string {
+	plaintext, err := os.ReadFile(archive.getPath("clear.mp4"))
+	require.NoError(t, err)
+	key := slices.Repeat([]byte{7}, 32)
+	block, err := aes.NewCipher(key)
+	require.NoError(t, err)
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(archive.getPath(directory), 0o700))
+	for index, part := range slices.Collect(slices.Chunk(plaintext, 200_000)) {
+		path := archive.getPath(fmt.Sprintf("%s/part%d", directory, index))
+		require.NoError(t, os.WriteFile(path, aead.Seal(nil, nil, part, nil), 0o600))
+	}
+	keyFile := filepath.Join(t.TempDir(), "aes.keys")
+	require.NoError(t, os.WriteFile(keyFile, hex.AppendEncode(nil, key), 0o600))
+	return keyFile
+}
+
+func requireListedTitlesPlay(t *testing.T, gateway *client.Client, expectedNames ...string) {
+	list, err := gateway.ListTitles(t.Context(), client.ListOptions{})
+	require.NoError(t, err)
+	var names []string
+	for _, title := range list.Titles {
+		names = append(names, title.Name)
+		bodies, err := fetchTitle(t, gateway, title.ID)
+		require.NoError(t, err, title.Name)
+		require.Len(t, bodies, 16)
+	}
+	require.ElementsMatch(t, expectedNames, names)
+}
+
+func TestTitlesPlayFromS3(t *testing.T) {
+	s3test.Start(t)
+	archive := writeSampleArchive(t)
+	sealArguments := []string{"seal", "--identity", archive.identityFile, archive.getPath("clear.mp4")}
+	runProgram(t, playheadPath, append(sealArguments, s3test.Location+"/single.mp4.age")...)
+	runProgram(t, playheadPath, append(sealArguments, s3test.Location+"/2019/chunked.playhead", "--chunk-size", "256KiB")...)
+	cluster := startCluster(t, s3test.Location, "--identity", archive.identityFile, "--worker-slots", "2")
+	requireListedTitlesPlay(t, &client.Client{BaseURL: cluster.Gateways[0]}, "single.mp4.age", "2019/chunked.playhead")
+}
+
+func TestChunkedTitlesPlayAndNameASwappedChunk(t *testing.T) {
+	archive := writeSampleArchive(t)
+	runProgram(t, playheadPath, "manifest", "--identity", archive.identityFile,
+		"--aes-keys", writeGCMChunks(t, archive, "existing"), archive.getPath("existing.playhead"))
+	gateway := &client.Client{BaseURL: startCluster(t, archive.getUpArguments()...).Gateways[0]}
+	requireListedTitlesPlay(t, gateway, "clear.mp4", "sealed.mp4.age", "existing.playhead")
+
+	runProgram(t, playheadPath, "seal", "--identity", archive.identityFile, "--chunk-size", "256KiB",
+		archive.getPath("existing.playhead"), archive.getPath("swapped.playhead"))
+	chunks, err := filepath.Glob(archive.getPath("swapped/*"))
+	require.NoError(t, err)
+	middle := len(chunks) / 2
+	require.NoError(t, os.Remove(chunks[middle]))
+	require.NoError(t, os.Link(chunks[middle-1], chunks[middle]))
+	_, err = fetchTitle(t, gateway, "swapped.playhead")
+	requireProblemCode(t, "source_damaged", err)
+	require.ErrorContains(t, err, filepath.Base(chunks[middle])+`") is swapped`)
+}
