@@ -45,6 +45,8 @@ type call struct {
 	cancel context.CancelFunc
 	// releaseDemand ends the demand of a held request.
 	releaseDemand func()
+	// needsGracePeriod is false if the windows of a session outlast the request anyway.
+	needsGracePeriod bool
 }
 
 // getContext starts the request timeout on first use: a cached segment needs no timer.
@@ -60,7 +62,7 @@ func (c *call) releaseResources() {
 		return
 	}
 	c.cancel()
-	if c.releaseDemand != nil && errors.Is(context.Cause(c.ctx), errRequestTimeout) {
+	if c.releaseDemand != nil && c.needsGracePeriod && errors.Is(context.Cause(c.ctx), errRequestTimeout) {
 		time.AfterFunc(retryGracePeriod, c.releaseDemand)
 	} else if c.releaseDemand != nil {
 		c.releaseDemand()

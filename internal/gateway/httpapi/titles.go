@@ -123,6 +123,7 @@ func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key) (err 
 	if c.releaseDemand != nil {
 		c.releaseDemand()
 	}
+	c.needsGracePeriod = c.session.Name == "" || key.Track == segment.TrackManifest
 	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key)
 	return err
 }

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// maxEstimatedLead is the longest playback time by which a request counts as
-	// early. It is below the soon horizon, so that the soon window also covers the
-	// next requests of a player that downloads faster than real time.
-	maxEstimatedLead = 48 * time.Second
+	// soonSegmentCount covers the requested segment and the next, so that two encodes can overlap. A
+	// longer soon window spends the spare capacity on viewers who have just seeked (journal/stock-players.md).
+	soonSegmentCount = 2
+	// backgroundSegmentCount lets idle slots work ahead of a player that downloads faster than real time.
+	backgroundSegmentCount = 30
 	// maxHeldAtSeek is the most requests of one track kind that a player has open when it seeks.
 	maxHeldAtSeek = 2
 )
@@ -70,21 +71,21 @@ func (v *Viewer) estimatePosition(now time.Duration, e *estimate) time.Duration 
 	return min(e.extrapolatePosition(now), segment.StartOf(deliveredEnd))
 }
 
-// buildEstimatedDemand returns the must and soon windows of the estimated
-// playhead, without the segments that the player already has.
+// buildEstimatedDemand returns the windows of the estimated playhead, from the latest request on.
 func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Demand {
 	if now >= e.expiresAt {
 		return demand.Demand{}
 	}
-	maxLead := maxEstimatedLead
+	maxLead := demand.SoonHorizon
 	if v.findHeldRequest(e.latestKey) != nil {
-		// Players stop for good after a number of failed attempts, however full their buffer is.
+		// Players fail permanently after a number of failed attempts, however full their buffer is.
 		maxLead = max(maxLead-(now-e.requestedAt), 0)
 	}
 	position := max(v.estimatePosition(now, e), segment.StartOf(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
 	limits := computeIndexCaps(position, e.rate, e.demandTitle, e.isThrottled(now))
-	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: e.latestKey.Index, End: limits.soonEnd}}
-	ahead.Start = max(ahead.Start, limits.start)
+	start := max(e.latestKey.Index, limits.start)
+	limits.soonEnd = min(limits.soonEnd, start+soonSegmentCount)
+	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: start + backgroundSegmentCount}}
 	return e.buildDemand(now, e.demandTitle, []segment.Track{e.latestKey.Track}, position, appendCappedWindows(nil, limits, ahead))
 }
 

@@ -137,7 +137,8 @@ func TestFastDownloadKeepsALookAhead(t *testing.T) {
 	f := newFixture()
 	for index := range uint32(1000) {
 		f.requestMissing(index, "")
-		require.Subset(t, f.listIndexes(demand.Soon), []uint32{index, index + 5})
+		require.Contains(t, f.listIndexes(demand.Soon), index)
+		require.Contains(t, f.listIndexes(demand.Background), index+20)
 		f.advanceTime(10 * time.Millisecond)
 		f.releaseRequest(index)
 	}
