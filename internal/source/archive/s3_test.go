@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/s3test"
@@ -140,6 +141,8 @@ func testCancelledReader(t *testing.T, f *fixture, serverURL string) {
 
 func testSeveralListPages(t *testing.T, f *fixture, _ string) {
 	var expected []string
+	var uploads errgroup.Group
+	uploads.SetLimit(8)
 	for index := range 1150 {
 		// The first 120 titles are in separate directories, more than one page visits.
 		name := fmt.Sprintf("%04d.mp4", index)
@@ -147,7 +150,8 @@ func testSeveralListPages(t *testing.T, f *fixture, _ string) {
 			name = fmt.Sprintf("%04d/film.mp4", index)
 		}
 		expected = append(expected, name)
-		f.writeObject(name, nil)
+		uploads.Go(func() error { return f.writer.Store.Put(t.Context(), name, http.NoBody, 0) })
 	}
+	require.NoError(t, uploads.Wait())
 	require.Equal(t, expected, f.listTitles(2000))
 }

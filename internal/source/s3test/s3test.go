@@ -47,6 +47,8 @@ func Start(t testing.TB) string {
 	}, portArguments...)...)
 	var log strings.Builder
 	command.Dir, command.Stderr = directory, &log
+	// By default the first write creates seven volumes, which a new master delays by 15 s.
+	command.Env = append(os.Environ(), "WEED_MASTER_VOLUME_GROWTH_COPY_1=1")
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		if _ = command.Wait(); t.Failed() {
