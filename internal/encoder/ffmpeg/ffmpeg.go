@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -47,8 +48,13 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 	switch job.Track.Kind() {
 	case segment.KindVideo:
 		err = transcode.EncodeVideo(ctx, transcodeJob, description.Video)
-	default:
+	case segment.KindAudio:
 		err = transcode.EncodeAudio(ctx, transcodeJob, description.Audio[job.Track.Ordinal()])
+	default:
+		err = reader.encodeSubtitles(transcodeJob)
+	}
+	if isDecodingFailure(err) {
+		err = problem.Errorf(problem.SourceDamaged, "the source cannot be decoded: %w", err)
 	}
 	if err != nil {
 		return fmt.Errorf("encode segment %d of track %s: %w", transcodeJob.Segments.Start, job.Track, err)

@@ -1,19 +1,13 @@
 package ffmpeg
 
 import (
-	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/source"
 )
 
 const (
@@ -21,38 +15,6 @@ const (
 	// maxAudioOverhang is the longest audio after the last video frame that is not played.
 	maxAudioOverhang = 500 * time.Millisecond
 )
-
-// Probe implements encoder.Encoder.
-func (e *Encoder) Probe(ctx context.Context, _ segment.TitleRef, file source.File) (encoder.Probe, error) {
-	reader := bindFile(ctx, file)
-	description, err := probe.Describe(ctx, e.runner, reader)
-	if isDecodingFailure(err) {
-		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
-	} else if err != nil {
-		return encoder.Probe{}, err
-	}
-	manifest := &segment.Manifest{}
-	if manifest.Tracks, err = listMediaTracks(description); err != nil {
-		return encoder.Probe{}, err
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for offset, track := range manifest.Tracks {
-		if track.Track.Kind() == segment.KindVideo {
-			group.Go(func() error { return transcode.SetVideoInit(groupContext, e.runner, &manifest.Tracks[offset]) })
-		}
-	}
-	if description.Format != probe.FormatMP4 {
-		group.Go(func() error { return probe.MeasureEnds(groupContext, e.runner, reader, description) })
-	}
-	if err := group.Wait(); err != nil {
-		return encoder.Probe{}, err
-	}
-	if manifest.Duration, err = computeDuration(description, manifest.Tracks); err != nil {
-		return encoder.Probe{}, err
-	}
-	manifest.EncoderData, err = json.Marshal(titleData{Format: titleDataFormat, Description: description})
-	return encoder.Probe{Manifest: manifest}, err
-}
 
 // listMediaTracks returns the video tracks, without their init segments, and the audio tracks.
 func listMediaTracks(description *probe.Description) (tracks []segment.TrackInfo, err error) {

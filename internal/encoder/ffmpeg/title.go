@@ -9,67 +9,98 @@ import (
 	"log/slog"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/matroska"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
-	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
 // titleDataFormat is the version of titleData and of the index pages.
-const titleDataFormat = 1
+const titleDataFormat = 2
 
 // titleData is stored as Manifest.EncoderData.
 type titleData struct {
 	Format      int
 	Description *probe.Description
+	// At most one of MP4, Matroska and Spans is set.
+	MP4      mp4.Index       `json:",omitempty"`
+	Matroska *matroska.Index `json:",omitempty"`
+	Spans    []mpeg.Span     `json:",omitempty"`
+	// SidecarPages holds the page number of each sidecar's cues.
+	SidecarPages []uint32 `json:",omitempty"`
+}
+
+// getIndex returns an index that has no stream if the container is not indexed.
+func (d *titleData) getIndex() container.Index {
+	if d.Matroska != nil {
+		return d.Matroska
+	}
+	return d.MP4
 }
 
 // titleReader reads the source of one job.
 type titleReader struct {
-	data   titleData
-	source *io.SectionReader
-	logger *slog.Logger
+	data     titleData
+	source   *io.SectionReader
+	loadPage container.PageLoader
+	logger   *slog.Logger
 }
 
 func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titleReader, error) {
-	reader := &titleReader{source: bindFile(ctx, job.File), logger: logger.With("title", job.Title.ID, "track", job.Track)}
-	if err := json.Unmarshal(job.Manifest.EncoderData, &reader.data); err != nil {
+	var data titleData
+	if err := json.Unmarshal(job.Manifest.EncoderData, &data); err != nil {
 		return nil, fmt.Errorf("decode the encoder data of the manifest: %w", err)
 	}
-	if reader.data.Format != titleDataFormat {
-		return nil, fmt.Errorf("encoder data of the manifest has format %d, expected %d", reader.data.Format, titleDataFormat)
+	if data.Format != titleDataFormat {
+		return nil, fmt.Errorf("encoder data of the manifest has format %d, expected %d", data.Format, titleDataFormat)
 	}
-	return reader, nil
+	return &titleReader{
+		data: data, source: mpeg.ApplySpans(source.NewReader(ctx, job.File), data.Spans),
+		loadPage: func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
+		logger:   logger.With("title", job.Title.ID, "track", job.Track),
+	}, nil
 }
 
-// tryInputs implements transcode.Job.TryInputs.
+// tryInputs implements transcode.Job.TryInputs. It tries the index first, and then lets ffmpeg seek.
 func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attempt func(input.Input) error) (err error) {
+	if r.data.getIndex().HasStream(window.Stream.Index) {
+		if err = r.tryIndexedInput(window, attempt); !isDecodingFailure(err) {
+			return err
+		}
+		r.logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
+	}
 	for _, in := range input.ListSeekingInputs(r.source, r.data.Description, window) {
 		if err = attempt(in); !isDecodingFailure(err) {
 			return err
 		}
 		r.logger.DebugContext(ctx, "seek did not yield the segment", "error", err)
 	}
-	return problem.Errorf(problem.SourceDamaged, "the source cannot be decoded: %w", err)
+	return err
 }
 
+func (r *titleReader) tryIndexedInput(window input.Window, attempt func(input.Input) error) error {
+	reader := container.NewReader(r.source)
+	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+	if err != nil {
+		return err
+	}
+	if len(excerpt.Samples) == 0 && window.Kind == segment.KindAudio {
+		return attempt(input.NewEmptyAudioInput())
+	}
+	video := r.data.Description.Video
+	return attempt(excerpt.BuildInput(reader, window, func(payload []byte) bool {
+		return window.Kind == segment.KindVideo && video.Codec == "h264" && container.IsDisposableH264(payload, video.NALLengthSize)
+	}))
+}
+
+// isDecodingFailure reports whether err comes from the content of a source, as opposed to reading it.
 func isDecodingFailure(err error) bool {
 	_, hasExited := errors.AsType[*process.ExitError](err)
-	return hasExited || errors.Is(err, transcode.ErrWrongFrames)
-}
-
-// boundFile is a source.File whose reads use ctx.
-type boundFile struct {
-	ctx  context.Context
-	file source.File
-}
-
-func bindFile(ctx context.Context, file source.File) *io.SectionReader {
-	return io.NewSectionReader(boundFile{ctx, file}, 0, file.Size())
-}
-
-func (f boundFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return f.file.ReadAt(f.ctx, buffer, offset)
+	return hasExited || errors.Is(err, transcode.ErrWrongFrames) || errors.Is(err, container.ErrUnsupported)
 }

@@ -31,6 +31,11 @@ type Input struct {
 	MayStartLate bool
 }
 
+// NewEmptyAudioInput returns an audio input without samples.
+func NewEmptyAudioInput() Input {
+	return Input{Command: process.Command{Arguments: []string{"-f", "f32le", "-i", "pipe:0"}}}
+}
+
 // seekMarginFactor is the growth of the seek margin from one input to the next.
 const seekMarginFactor = 4
 

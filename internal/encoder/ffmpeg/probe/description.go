@@ -25,6 +25,7 @@ type Description struct {
 	Origin time.Duration
 	// DeclaredDuration is the container's own figure, which can be 0 or an estimate.
 	DeclaredDuration time.Duration `json:"-"`
+	ProgramCount     int           `json:"-"`
 	// Video is nil for an audio-only source.
 	Video     *Video
 	Audio     []*Audio
@@ -61,8 +62,8 @@ type Video struct {
 	MayBeInterlaced bool
 	// FrameRate is the constant output rate.
 	FrameRate segment.FrameRate
-	// Decimation is the number of source frames per output frame.
-	Decimation int64
+	// SourceFrameDuration is the nominal duration of a source frame, at most that of an output frame.
+	SourceFrameDuration time.Duration
 	// NALLengthSize is the size of the length prefix of H.264 NAL units, or 0.
 	NALLengthSize int
 	// The colour properties use ffmpeg's names and are empty if unknown.

@@ -40,22 +40,24 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 	}
 	description := &Description{Start: time.Duration(head.Format.StartTime), DeclaredDuration: time.Duration(head.Format.Duration)}
 	description.Format, _, _ = strings.Cut(head.Format.Name, ",")
+	description.ProgramCount = head.Format.ProgramCount
 	for _, stream := range selectStreams(head.Streams) {
 		stream.setEntries(head.Entries)
-		if stream.Type == "video" && len(stream.frames) == 0 || stream.Type == "audio" && len(stream.frames) < minGridFrameCount {
+		if needsMorePackets(&stream, description.Format) {
 			streamHead, err := readHead(ctx, runner, source, "-select_streams", strconv.Itoa(stream.Index))
 			if err != nil {
 				return nil, err
 			}
 			stream.setEntries(streamHead.Entries)
 		}
-		switch stream.Type {
-		case "video":
-			description.Video = describeVideo(&stream)
-		case "audio":
-			description.Audio = append(description.Audio, describeAudio(&stream))
-		default:
+		switch {
+		case stream.Type == "subtitle":
 			description.Subtitles = append(description.Subtitles, new(describeStream(&stream)))
+		case len(stream.packets) == 0:
+		case stream.Type == "video":
+			description.Video = describeVideo(&stream)
+		case len(stream.frames) > 0:
+			description.Audio = append(description.Audio, describeAudio(&stream))
 		}
 	}
 	streams := description.ListMediaStreams()
@@ -71,6 +73,18 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 	return description, nil
 }
 
+// needsMorePackets reports whether the first packets of the source hold too few of stream.
+func needsMorePackets(stream *streamReport, format string) bool {
+	switch stream.Type {
+	case "video":
+		return len(stream.frames) == 0
+	case "audio":
+		return len(stream.frames) < minGridFrameCount
+	default:
+		return len(stream.packets) == 0 && format == FormatMP4
+	}
+}
+
 func newCommand(source *io.SectionReader, arguments ...string) process.Command {
 	// The limits let ffprobe find an audio stream that starts late in a container without a header.
 	limits := []string{"-analyzeduration", "15M", "-probesize", "16M"}
@@ -82,7 +96,7 @@ func newCommand(source *io.SectionReader, arguments ...string) process.Command {
 func readHead(ctx context.Context, runner *process.Runner, source *io.SectionReader, arguments ...string) (*report, error) {
 	arguments = append(arguments,
 		"-of", "json", "-skip_frame", "nokey", "-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
-		"format=format_name,start_time,duration:stream:packet=stream_index,pts,pos,flags:"+
+		"format=format_name,nb_programs,start_time,duration:stream:packet=stream_index,pts,pos,flags:"+
 			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")
 	output, err := runner.ReadOutput(ctx, newCommand(source, arguments...), maxReportBytes)
 	if err != nil {

@@ -10,9 +10,10 @@ import (
 // report is the JSON output of ffprobe.
 type report struct {
 	Format struct {
-		Name      string  `json:"format_name"`
-		StartTime seconds `json:"start_time"`
-		Duration  seconds `json:"duration"`
+		Name         string  `json:"format_name"`
+		ProgramCount int     `json:"nb_programs"`
+		StartTime    seconds `json:"start_time"`
+		Duration     seconds `json:"duration"`
 	} `json:"format"`
 	Streams []streamReport `json:"streams"`
 	Entries []entryReport  `json:"packets_and_frames"`

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -40,7 +41,7 @@ func describeVideo(report *streamReport) *Video {
 	}
 	video.MayBeInterlaced = slices.Contains([]string{"tt", "bb", "tb", "bt"}, report.FieldOrder) || report.Codec == "mpeg2video" ||
 		slices.ContainsFunc(report.frames, func(frame entryReport) bool { return frame.IsInterlaced != 0 })
-	video.FrameRate, video.Decimation = chooseFrameRate(report.BaseFrameRate, report.AverageFrameRate)
+	video.FrameRate, video.SourceFrameDuration = chooseFrameRate(report.BaseFrameRate, report.AverageFrameRate)
 	for _, sideData := range report.SideData {
 		// The matrix displays the stored point (x, y) at (a*x + c*y, b*x + d*y).
 		var a, b, c, d, unused float64
@@ -56,8 +57,8 @@ func describeVideo(report *streamReport) *Video {
 	return video
 }
 
-// chooseFrameRate returns the output rate and the number of source frames per output frame.
-func chooseFrameRate(base, average ratio) (segment.FrameRate, int64) {
+// chooseFrameRate returns the output rate and Video.SourceFrameDuration.
+func chooseFrameRate(base, average ratio) (segment.FrameRate, time.Duration) {
 	nominal := findNominalFrameRate(base, average)
 	if nominal.getValue() < minFrameRate {
 		nominal = ratio{1, 1}
@@ -67,7 +68,8 @@ func chooseFrameRate(base, average ratio) (segment.FrameRate, int64) {
 	}
 	decimation := max(int64(math.Round(nominal.getValue()/targetFrameRate)), 1)
 	divisor := computeGCD(nominal.numerator, nominal.denominator*decimation)
-	return segment.FrameRate{Frames: nominal.numerator / divisor, Seconds: nominal.denominator * decimation / divisor}, decimation
+	rate := segment.FrameRate{Frames: nominal.numerator / divisor, Seconds: nominal.denominator * decimation / divisor}
+	return rate, convertSeconds(1 / nominal.getValue())
 }
 
 // findNominalFrameRate reconciles ffprobe's two rates. base is the lowest rate

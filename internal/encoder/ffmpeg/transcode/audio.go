@@ -63,7 +63,7 @@ func EncodeAudio(ctx context.Context, job *Job, audio *probe.Audio) error {
 	}
 	var err error
 	if window := span.getWindow(); window.End < audio.Start || window.Start > audio.End {
-		err = attempt(input.Input{Command: process.Command{Arguments: []string{"-f", "f32le", "-i", "pipe:0"}}})
+		err = attempt(input.NewEmptyAudioInput())
 	} else {
 		err = job.TryInputs(ctx, window, attempt)
 	}

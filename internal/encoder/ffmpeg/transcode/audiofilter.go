@@ -14,6 +14,8 @@ import (
 const (
 	// decoderPreRoll lets decoders with overlap, prediction or a bit reservoir converge.
 	decoderPreRoll = 300 * time.Millisecond
+	// maxCodecDelay bounds how much earlier than its container timestamp a frame is presented.
+	maxCodecDelay = 150 * time.Millisecond
 	// maxTimestampJitter is the largest distance from the frame grid that is an error of the timestamp, not a gap.
 	maxTimestampJitter = 12 * time.Millisecond
 	// minAudioGap is the smallest jump of timestamps for which samples are inserted or dropped.
@@ -53,7 +55,7 @@ func (s audioSpan) getWindow() input.Window {
 	start := ComputeFrameTime(segment.FrameRate{Frames: s.audio.SampleRate, Seconds: 1}, s.sourceStart)
 	length := time.Duration(s.outputEnd) * time.Second / outputSampleRate
 	return input.Window{
-		Stream: &s.audio.Stream, Kind: segment.KindAudio, Start: start - decoderPreRoll, End: start + length + maxTimestampJitter,
+		Stream: &s.audio.Stream, Kind: segment.KindAudio, Start: start - decoderPreRoll, End: start + length + maxCodecDelay,
 	}
 }
 

@@ -23,8 +23,7 @@ const samplingBias = 7 * time.Microsecond
 // shows: the middle of the first source frame that it covers, so that rounded
 // source timestamps select the same frame as exact ones.
 func computeSamplingTime(video *probe.Video, frameNumber int64) time.Duration {
-	halfSourceFrame := ComputeFrameTime(video.FrameRate, 1) / time.Duration(2*video.Decimation)
-	return ComputeFrameTime(video.FrameRate, frameNumber) + halfSourceFrame + samplingBias
+	return ComputeFrameTime(video.FrameRate, frameNumber) + video.SourceFrameDuration/2 + samplingBias
 }
 
 // buildTimingFilter selects the output frames [firstFrame, endFrame) and gives
@@ -102,7 +101,7 @@ func buildScaleFilter(video *probe.Video, width, height int) string {
 	const toBT709 = "out_color_matrix=bt709:out_range=tv"
 	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix))
 	if isHDR {
-		curve := fmt.Sprintf("'st(0,val/1023);st(1,%s);1023*%s+0.5'", luminance, toneCurve)
+		curve := fmt.Sprintf("'st(0,min(val/1023,1));st(1,%s);1023*%s+0.5'", luminance, toneCurve)
 		filter += fmt.Sprintf(",format=gbrp10le,lutrgb=r=%[1]s:g=%[1]s:b=%[1]s,scale=%s", curve, toBT709)
 	} else {
 		filter += ":" + toBT709

@@ -1,0 +1,129 @@
+// Package container holds what the MP4 and Matroska indexes share. An index is
+// built once per title. It finds the packets of a window, so that ffmpeg gets
+// only those and parses nothing else of the source.
+package container
+
+import (
+	"errors"
+	"io"
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+)
+
+// ErrUnsupported means that only ffmpeg can demultiplex a source, or a part of it.
+var ErrUnsupported = errors.New("malformed or unsupported container structure")
+
+// Index locates the packets of a source.
+type Index interface {
+	// HasStream reports whether the stream with that ffmpeg index is indexed.
+	HasStream(streamIndex int) bool
+	// FindExcerpt returns the packets needed to decode window.
+	FindExcerpt(reader *Reader, loadPage PageLoader, window input.Window) (*Excerpt, error)
+}
+
+// Sample locates one packet. Times are in the ticks of its track.
+type Sample struct {
+	Offset, Size  int64
+	PTS, Duration int64
+	IsKeyframe    bool
+}
+
+// Timescale is the number of ticks per second.
+type Timescale float64
+
+// ConvertToTicks returns the last tick at or before instant.
+func (t Timescale) ConvertToTicks(instant time.Duration) int64 {
+	return int64(math.Floor(instant.Seconds() * float64(t)))
+}
+
+// ConvertToDuration reverses ConvertToTicks.
+func (t Timescale) ConvertToDuration(ticks int64) time.Duration {
+	return time.Duration(math.Round(float64(ticks) / float64(t) * float64(time.Second)))
+}
+
+// MaxReorderDistance bounds how many packets with a later PTS can precede a video packet.
+const MaxReorderDistance = 16
+
+// Selection picks the samples that are needed to decode the ticks from Start up to and including End.
+type Selection struct {
+	Start, End int64
+
+	samples     []Sample
+	neededCount int
+}
+
+// AddSample takes the next sample in decoding order, and reports whether more can be needed.
+func (s *Selection) AddSample(sample Sample) bool {
+	if sample.IsKeyframe && (sample.PTS <= s.Start || len(s.samples) == 0) {
+		s.samples, s.neededCount = s.samples[:0], 1
+	}
+	if s.neededCount == 0 {
+		return true
+	}
+	s.samples = append(s.samples, sample)
+	if sample.PTS <= s.End {
+		s.neededCount = len(s.samples)
+	}
+	return len(s.samples)-s.neededCount < MaxReorderDistance
+}
+
+// GetSamples returns the needed samples. They start with the last keyframe at
+// or before Start or, if there is none, with the first keyframe.
+func (s *Selection) GetSamples() []Sample { return s.samples[:s.neededCount] }
+
+// Muxer writes samples of one track as a streamable file.
+type Muxer interface {
+	// BuildHeader returns the bytes that precede all samples.
+	BuildHeader() []byte
+	// BuildSampleHeader returns the bytes that precede the element of Excerpt.Samples at index.
+	BuildSampleHeader(index int) []byte
+}
+
+// Excerpt is a sequence of packets of one stream, in decoding order.
+type Excerpt struct {
+	Samples   []Sample
+	Timescale Timescale
+	// PayloadOffset is the number of bytes of container framing at the start of each sample.
+	PayloadOffset int
+	// Format names the ffmpeg demuxer for the output of Muxer, in which PTS TickOffset is time 0.
+	Format     string
+	Muxer      Muxer
+	TickOffset int64
+}
+
+// BuildInput returns an input that pipes the excerpt to ffmpeg. Of the packets
+// that window does not show, it leaves out those for which isDisposable is true.
+func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable func(payload []byte) bool) input.Input {
+	firstShownPTS := int64(math.MinInt64)
+	for _, sample := range e.Samples {
+		if sample.PTS <= e.Timescale.ConvertToTicks(window.Start) {
+			firstShownPTS = max(firstShownPTS, sample.PTS)
+		}
+	}
+	feed := func(stdin io.Writer) error {
+		buffer := e.Muxer.BuildHeader()
+		for index, sample := range e.Samples {
+			data, err := reader.ReadRange(sample.Offset, sample.Size)
+			if err != nil {
+				return err
+			}
+			if sample.PTS < firstShownPTS && isDisposable(data[e.PayloadOffset:]) {
+				continue
+			}
+			buffer = append(append(buffer, e.Muxer.BuildSampleHeader(index)...), data...)
+			if _, err := stdin.Write(buffer); err != nil {
+				return err
+			}
+			buffer = buffer[:0]
+		}
+		return nil
+	}
+	// Stream analysis would decode the first frames twice, the first time on one thread.
+	arguments := []string{"-nofind_stream_info", "-f", e.Format, "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0"}
+	return input.Input{
+		Command: process.Command{Arguments: arguments, Feed: feed}, TimestampOffset: e.Timescale.ConvertToDuration(e.TickOffset),
+	}
+}

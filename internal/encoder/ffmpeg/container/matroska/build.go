@@ -1,0 +1,165 @@
+package matroska
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+const (
+	defaultTimestampScale = int64(time.Millisecond)
+	trackTypeSubtitle     = 0x11
+)
+
+// streamTrackTypes are the track types for which ffmpeg creates a stream.
+var streamTrackTypes = []int64{1, 2, trackTypeSubtitle, 0x21}
+
+// metadata holds the top-level elements that an index needs.
+type metadata struct {
+	segmentOffset, firstCluster int64
+	elements                    map[uint64]element
+}
+
+// BuildIndex indexes the streams of description and sets their probe.Stream.End.
+// It reads the header, the cues and the last clusters.
+func BuildIndex(reader *container.Reader, description *probe.Description, pages *container.Pages) (*Index, error) {
+	file, err := readMetadata(reader)
+	if err != nil {
+		return nil, err
+	}
+	scale := cmp.Or(file.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale)
+	index := &Index{
+		Timescale: container.Timescale(time.Second) / container.Timescale(scale), FirstCluster: file.firstCluster,
+		Tracks: map[int]Track{},
+	}
+	entries := slices.DeleteFunc(slices.Collect(file.elements[idTracks].listChildren(idTrackEntry)), func(entry element) bool {
+		return !slices.Contains(streamTrackTypes, entry.getInteger(idTrackType)) || entry.findChild(idCodecID) == nil
+	})
+	streams := append(description.ListMediaStreams(), description.Subtitles...)
+	for _, stream := range streams {
+		if stream.Index >= len(entries) {
+			return nil, fmt.Errorf("%w: stream %d has no track entry", container.ErrUnsupported, stream.Index)
+		}
+		// Subtitles bypass ffmpeg, which would decompress them.
+		if entry := entries[stream.Index]; entry.getInteger(idTrackType) != trackTypeSubtitle ||
+			entry.findChild(idContentEncodings) == nil {
+			index.Tracks[stream.Index] = Track{
+				Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry)),
+			}
+		}
+	}
+	if page := file.encodeCues(index.Tracks[streams[0].Index].Number, reader.Size()); len(page) > 0 {
+		index.CuePage = new(pages.AddPages(page))
+	}
+	loadPage := func(page uint32) ([]byte, error) { return (*pages)[page], nil }
+	if err := index.measureEnds(reader, loadPage, description); err != nil {
+		return nil, err
+	}
+	return index, nil
+}
+
+// buildFileHeader returns the start of a file whose only track has the TrackEntry entry.
+func buildFileHeader(timestampScale int64, entry element) []byte {
+	return slices.Concat(
+		buildElement(idEBML, buildElement(idDocType, []byte("matroska"))),
+		buildElementHeader(idSegment, unknownSize),
+		buildElement(idInfo, buildElement(idTimestampScale, buildInteger(timestampScale))),
+		buildElement(idTracks, buildElement(idTrackEntry, entry)))
+}
+
+func readMetadata(reader *container.Reader) (*metadata, error) {
+	file := &metadata{elements: map[uint64]element{}}
+	for {
+		next, err := file.readElement(reader, file.firstCluster)
+		if err != nil {
+			return nil, err
+		}
+		if next.id == idCluster {
+			break
+		}
+		file.firstCluster = next.getEnd()
+		if next.id == idSegment {
+			file.segmentOffset, file.firstCluster = next.offset, next.offset
+		}
+	}
+	for seek := range file.elements[idSeekHead].listChildren(idSeek) {
+		offset := file.segmentOffset + seek.getInteger(idSeekPosition)
+		if file.needsElement(uint64(seek.getInteger(idSeekID))) && offset < reader.Size()-maxHeaderBytes {
+			if _, err := file.readElement(reader, offset); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return file, nil
+}
+
+func (m *metadata) needsElement(id uint64) bool {
+	return slices.Contains([]uint64{idSeekHead, idInfo, idTracks, idCues}, id) && m.elements[id] == nil
+}
+
+// readElement reads the header at offset, and keeps the payload if it is needed and complete.
+func (m *metadata) readElement(reader *container.Reader, offset int64) (header, error) {
+	next, err := readHeader(reader, offset)
+	if err != nil || !m.needsElement(next.id) || next.getEnd() > reader.Size() {
+		return next, err
+	}
+	payload, err := reader.ReadRange(next.offset, next.size)
+	m.elements[next.id] = bytes.Clone(payload)
+	return next, err
+}
+
+// encodeCues returns a page with the cues of one track.
+func (m *metadata) encodeCues(trackNumber, fileSize int64) []byte {
+	var encoder container.SampleEncoder
+	for point := range m.elements[idCues].listChildren(idCuePoint) {
+		for position := range point.listChildren(idCueTrackPositions) {
+			offset := m.segmentOffset + position.getInteger(idCueClusterPosition)
+			if position.getInteger(idCueTrack) == trackNumber && offset >= m.firstCluster && offset < fileSize {
+				encoder.AddSample(container.Sample{Offset: offset, PTS: point.getInteger(idCueTime)})
+			}
+		}
+	}
+	return encoder.Page
+}
+
+// measureEnds scans the last clusters. The declared duration can be missing, or exceed an interrupted recording.
+func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoader, description *probe.Description) error {
+	offset, err := i.findCluster(reader, loadPage, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	lastSamples := map[int64]container.Sample{}
+	err = scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
+		if sample.PTS >= lastSamples[trackNumber].PTS {
+			lastSamples[trackNumber] = sample
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	streams, ends := description.ListMediaStreams(), map[int]time.Duration{}
+	for _, stream := range streams {
+		sample, exists := lastSamples[i.Tracks[stream.Index].Number]
+		if !exists {
+			continue
+		}
+		start, duration := i.Timescale.ConvertToDuration(sample.PTS), i.Timescale.ConvertToDuration(sample.Duration)
+		if video := description.Video; video != nil && stream == &video.Stream {
+			duration = cmp.Or(duration, video.SourceFrameDuration)
+		} else if remainder := description.DeclaredDuration - start; remainder > 0 && remainder < time.Second {
+			duration = remainder // An audio block can hold several frames.
+		}
+		ends[stream.Index] = start + duration
+	}
+	if !probe.SetEnds(streams, ends) {
+		return fmt.Errorf("%w: no video or audio block after offset %d", container.ErrUnsupported, offset)
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+// Package matroska indexes Matroska and WebM files, with or without cues.
+package matroska
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// maxInterleaveError is how far from the other tracks' blocks of the same time a video or audio block is searched for.
+	maxInterleaveError = time.Minute
+	// Subtitle blocks are sparse, so a fixed range before and after a window is searched.
+	subtitleLookBehind = 10 * time.Second
+	subtitleLookAhead  = time.Second
+)
+
+// Index implements container.Index. Its JSON form is stored.
+type Index struct {
+	Timescale    container.Timescale
+	FirstCluster int64
+	// CuePage holds the times and cluster offsets of keyframes. It is nil if the file has no cues.
+	CuePage *uint32
+	// Tracks is keyed by ffmpeg's stream index.
+	Tracks map[int]Track
+}
+
+// Track describes one track.
+type Track struct {
+	Number int64
+	// HeaderPage holds the header for the muxer.
+	HeaderPage uint32
+}
+
+// HasStream implements container.Index.
+func (i *Index) HasStream(streamIndex int) bool { return i.Tracks[streamIndex].Number != 0 }
+
+// FindExcerpt implements container.Index.
+func (i *Index) FindExcerpt(
+	reader *container.Reader, loadPage container.PageLoader, window input.Window,
+) (*container.Excerpt, error) {
+	track := i.Tracks[window.Stream.Index]
+	fileHeader, err := loadPage(track.HeaderPage)
+	if err != nil {
+		return nil, err
+	}
+	margin := time.Duration(0)
+	if window.Kind == segment.KindSubtitles {
+		margin = subtitleLookBehind
+	}
+	for ; ; margin = max(4*margin, time.Second) {
+		offset, err := i.findCluster(reader, loadPage, i.Timescale.ConvertToTicks(window.Start-margin))
+		if err != nil {
+			return nil, err
+		}
+		samples, err := i.selectSamples(reader, offset, window)
+		if err != nil {
+			return nil, err
+		}
+		startsInTime := len(samples) > 0 && samples[0].PTS <= i.Timescale.ConvertToTicks(window.Start)
+		isExhausted := offset == i.FirstCluster || window.Start-margin < -maxInterleaveError ||
+			window.Kind == segment.KindSubtitles || window.Kind == segment.KindAudio && margin > maxInterleaveError
+		if startsInTime || isExhausted {
+			return &container.Excerpt{
+				Samples: samples, Timescale: i.Timescale, PayloadOffset: 1, Format: probe.FormatMatroska,
+				Muxer: muxer{header: fileHeader, trackNumber: track.Number, samples: samples},
+			}, nil
+		}
+	}
+}
+
+// findCluster returns the offset of a cluster at or shortly before ticks, or of the first cluster.
+func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoader, ticks int64) (int64, error) {
+	if i.CuePage == nil {
+		return bisectClusters(reader, i.FirstCluster, ticks)
+	}
+	page, err := loadPage(*i.CuePage)
+	offset := i.FirstCluster
+	for cue := range container.DecodeSamples(page) {
+		if cue.PTS > ticks {
+			break
+		}
+		offset = cue.Offset
+	}
+	return offset, err
+}
+
+func (i *Index) selectSamples(reader *container.Reader, offset int64, window input.Window) ([]container.Sample, error) {
+	selection := container.Selection{Start: i.Timescale.ConvertToTicks(window.Start), End: i.Timescale.ConvertToTicks(window.End)}
+	scanEnd := i.Timescale.ConvertToTicks(window.End + maxInterleaveError)
+	if window.Kind == segment.KindSubtitles {
+		// Cues can overlap, so a later one does not make an earlier one unnecessary.
+		selection.Start, scanEnd = -1, i.Timescale.ConvertToTicks(window.End+subtitleLookAhead)
+	}
+	expectedNumber := i.Tracks[window.Stream.Index].Number
+	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
+		sample.IsKeyframe = sample.IsKeyframe || window.Kind != segment.KindVideo
+		return (trackNumber != expectedNumber || selection.AddSample(sample)) && sample.PTS <= scanEnd
+	})
+	return selection.GetSamples(), err
+}
+
+// muxer implements container.Muxer with one cluster per sample.
+type muxer struct {
+	header      []byte
+	trackNumber int64
+	samples     []container.Sample
+}
+
+func (m muxer) BuildHeader() []byte { return slices.Clone(m.header) }
+
+func (m muxer) BuildSampleHeader(index int) []byte {
+	sample := m.samples[index]
+	blockPrefix := binary.BigEndian.AppendUint16(buildVarint(m.trackNumber), uint16(min(sample.PTS, 0)))
+	children := slices.Concat(
+		buildElement(idTimestamp, buildInteger(max(sample.PTS, 0))),
+		buildElementHeader(idSimpleBlock, int64(len(blockPrefix))+sample.Size), blockPrefix)
+	return append(buildElementHeader(idCluster, int64(len(children))+sample.Size), children...)
+}

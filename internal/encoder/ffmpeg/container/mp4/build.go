@@ -1,0 +1,165 @@
+package mp4
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+const (
+	// samplesPerPage is the count after which a page ends at the next keyframe: about 60 kB.
+	samplesPerPage = 8192
+	// maxSampleCount bounds the samples of all tracks, and with them the index at about 70 MB.
+	maxSampleCount = 8 << 20
+)
+
+// trackBuilder encodes the samples of one track into pages.
+type trackBuilder struct {
+	// media is the mdia box, and defaults is the trex box.
+	media, defaults box
+	isInvalid       bool
+	// totalCount is shared by all tracks.
+	totalCount *int
+	decodeTime int64
+	endPTS     int64
+	encoders   []*container.SampleEncoder
+	pageStarts []int64
+}
+
+func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int64) {
+	sample.PTS = b.decodeTime + compositionOffset
+	b.decodeTime += sample.Duration
+	b.endPTS = max(b.endPTS, sample.PTS+sample.Duration)
+	*b.totalCount++
+	b.isInvalid = b.isInvalid || *b.totalCount > maxSampleCount
+	if sample.Size == 0 {
+		return
+	}
+	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
+		b.encoders, b.pageStarts = append(b.encoders, &container.SampleEncoder{}), append(b.pageStarts, sample.PTS)
+	}
+	b.encoders[len(b.encoders)-1].AddSample(sample)
+}
+
+// Tables holds the samples of a file before they are related to ffmpeg's streams.
+type Tables struct {
+	builders     map[int64]*trackBuilder
+	sampleCount  int
+	isFragmented bool
+}
+
+// ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
+func ReadTables(reader *container.Reader) (*Tables, error) {
+	var tables Tables
+	for offset := int64(0); ; {
+		header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
+		if err != nil {
+			return nil, err
+		}
+		boxType, headerSize, size := parseBoxHeader(header, reader.Size()-offset)
+		if boxType == "" || offset == 0 && !slices.Contains([]string{"ftyp", "moov", "mdat", "wide", "free"}, boxType) {
+			break
+		}
+		if boxType == "moov" && tables.builders == nil || boxType == "moof" {
+			payload, err := reader.ReadRange(offset+headerSize, size-headerSize)
+			if err != nil {
+				return nil, err
+			}
+			if boxType == "moov" {
+				tables.addMovie(bytes.Clone(payload))
+			} else {
+				tables.addFragment(payload, offset)
+			}
+		}
+		offset += size
+	}
+	if len(tables.builders) == 0 {
+		return nil, fmt.Errorf("%w: no moov box with a track", container.ErrUnsupported)
+	}
+	return &tables, nil
+}
+
+func (t *Tables) addMovie(movie box) {
+	t.builders = map[int64]*trackBuilder{}
+	for track := range movie.listChildren("trak") {
+		builder := &trackBuilder{media: track.findBox("mdia"), totalCount: &t.sampleCount}
+		table := builder.media.findBox("minf", "stbl")
+		// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
+		isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
+		builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 ||
+			countMediaEdits(track.findBox("edts", "elst")) > 1
+		builder.addTableSamples(table)
+		t.builders[track.findBox("tkhd").getWordAfterTimes()] = builder
+	}
+	for defaults := range movie.findBox("mvex").listChildren("trex") {
+		if builder := t.builders[defaults.getWord(1)]; builder != nil {
+			builder.defaults = defaults
+		}
+	}
+}
+
+func (t *Tables) addFragment(fragment box, offset int64) {
+	t.isFragmented = true
+	dataEnd := offset
+	for trackFragment := range fragment.listChildren("traf") {
+		if builder := t.builders[trackFragment.findBox("tfhd").getWord(1)]; builder != nil {
+			dataEnd = builder.addFragmentSamples(trackFragment, offset, dataEnd)
+		}
+	}
+}
+
+// BuildIndex indexes each stream of description whose timeline is a shifted
+// copy of its track's. The shift is taken from ffmpeg's first packet, so edit
+// lists mean exactly what they mean to ffmpeg. For a fragmented file, whose
+// declared durations are unreliable, BuildIndex also sets probe.Stream.End.
+func (t *Tables) BuildIndex(description *probe.Description, pages *container.Pages) Index {
+	index := Index{}
+	for _, stream := range append(description.ListMediaStreams(), description.Subtitles...) {
+		builder := t.builders[stream.ID]
+		if builder == nil || builder.isInvalid || len(builder.encoders) == 0 {
+			continue
+		}
+		timescale := builder.media.findBox("mdhd").getWordAfterTimes()
+		track := Track{Timescale: container.Timescale(timescale), PageStarts: builder.pageStarts}
+		first, isFound := builder.findSample(stream.FirstPacketOffset)
+		if !isFound || track.Timescale == 0 {
+			continue
+		}
+		track.Shift = stream.FirstPacketPTS - first.PTS
+		track.HeaderPage = pages.AddPages(buildHeader(builder.media))
+		for _, encoder := range builder.encoders {
+			pages.AddPages(encoder.Page)
+		}
+		if t.isFragmented {
+			stream.End = track.Timescale.ConvertToDuration(builder.endPTS + track.Shift)
+		}
+		index[stream.Index] = track
+	}
+	return index
+}
+
+func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFound bool) {
+	for _, encoder := range b.encoders {
+		for sample := range container.DecodeSamples(encoder.Page) {
+			if sample.Offset == offset {
+				return sample, true
+			}
+		}
+	}
+	return sample, false
+}
+
+// countMediaEdits returns the number of entries of an elst box that present media.
+func countMediaEdits(edits box) (count int) {
+	const emptyEdit = 0xffffffff
+	version := edits.getVersion()
+	for entry := range min(edits.getWord(1), int64(len(edits))) {
+		if edits.getWord(2+entry*(3+2*version)+1+version) != emptyEdit {
+			count++
+		}
+	}
+	return count
+}

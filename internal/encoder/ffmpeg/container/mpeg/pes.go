@@ -1,0 +1,91 @@
+package mpeg
+
+import (
+	"bytes"
+	"iter"
+)
+
+const (
+	ticksPerSecond = 90_000
+	timestampBits  = 33
+	timestampBytes = 5
+	// maxHeaderBytes reaches from a start code to the end of its timestamps.
+	maxHeaderBytes = 34
+)
+
+var startCodePrefix = []byte{0, 0, 1}
+
+// header is a PES header with timestamps.
+type header struct {
+	offset   int64
+	streamID byte
+	// fields aliases the PTS and, if present, the DTS.
+	fields []byte
+}
+
+func (h header) isVideo() bool { return h.streamID&0xF0 == 0xE0 }
+
+func (h header) getDecodeTime() int64 { return parseTimestamp(h.fields[len(h.fields)-timestampBytes:]) }
+
+// listHeaders iterates over the headers in data, which lies at offset. A start
+// code and the marker bits identify a header, so it needs no packet framing and
+// serves transport streams of any packet size and program streams alike.
+func listHeaders(data []byte, offset int64) iter.Seq[header] {
+	return func(yield func(header) bool) {
+		for position := 0; ; position += len(startCodePrefix) {
+			distance := bytes.Index(data[position:], startCodePrefix)
+			if position += distance; distance < 0 || position+maxHeaderBytes > len(data) {
+				return
+			}
+			fields := findTimestampFields(data[position:][:maxHeaderBytes])
+			if fields != nil && !yield(header{offset: offset + int64(position), streamID: data[position+3], fields: fields}) {
+				return
+			}
+		}
+	}
+}
+
+// findTimestampFields returns nil unless packet starts with a video, audio or private PES header that has timestamps.
+func findTimestampFields(packet []byte) []byte {
+	const privateStreamID, extendedStreamID = 0xBD, 0xFD
+	if id := packet[3]; id != privateStreamID && id != extendedStreamID && (id < 0xC0 || id > 0xEF) {
+		return nil
+	}
+	fields := packet[6:]
+	for len(fields) > 0 && fields[0] == 0xFF { // MPEG-1 stuffing.
+		fields = fields[1:]
+	}
+	switch {
+	case packet[6]>>6 == 2 && packet[7]>>6 == packet[9]>>4: // MPEG-2 flags and header length.
+		fields = packet[9:]
+	case len(fields) > 2 && fields[0]>>6 == 1: // MPEG-1 buffer size.
+		fields = fields[2:]
+	}
+	hasField := func(index int, prefix byte) bool {
+		field := fields[min(index*timestampBytes, len(fields)):]
+		return len(field) >= timestampBytes && field[0]>>4 == prefix && field[0]&field[2]&field[4]&1 == 1
+	}
+	switch {
+	case hasField(0, 2):
+		return fields[:timestampBytes]
+	case hasField(0, 3) && hasField(1, 1):
+		return fields[:2*timestampBytes]
+	default:
+		return nil
+	}
+}
+
+func parseTimestamp(field []byte) int64 {
+	return int64(field[0]>>1&7)<<30 | int64(field[1])<<22 | int64(field[2]>>1)<<15 | int64(field[3])<<7 | int64(field[4]>>1)
+}
+
+func putTimestamp(field []byte, ticks int64) {
+	copy(field, []byte{
+		field[0]&0xF1 | byte(ticks>>29)&0x0E, byte(ticks >> 22), byte(ticks>>14) | 1, byte(ticks >> 7), byte(ticks<<1) | 1,
+	})
+}
+
+// subtractTimestamps returns the difference of smallest magnitude, allowing for wraparound.
+func subtractTimestamps(a, b int64) int64 {
+	return (a - b) << (64 - timestampBits) >> (64 - timestampBits)
+}

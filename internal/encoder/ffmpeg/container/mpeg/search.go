@@ -1,0 +1,168 @@
+package mpeg
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// intervalCount is the number of equal byte ranges whose bounds are sampled.
+	intervalCount = 32
+	// A search for one header reads searchBytes at a time, up to maxSearchBytes.
+	searchBytes    = 64 << 10
+	maxSearchBytes = 2 << 20
+	// scanBytes is the size of a range that is scanned instead of bisected.
+	scanBytes = 512 << 10
+	// maxBisectionCount bounds the reads of one file.
+	maxBisectionCount = 256
+	// Jumps within these limits are gaps or jitter. The forward limit is ffmpeg's.
+	maxForwardJump  = 10 * ticksPerSecond
+	maxBackwardJump = ticksPerSecond
+	// firstDecodeTime leaves room for streams that start before the reference stream.
+	firstDecodeTime = 100 * ticksPerSecond
+)
+
+var pictureStartCode = []byte{0, 0, 1, 0}
+
+// search finds the discontinuities of one reference stream.
+type search struct {
+	source         *io.SectionReader
+	streamID       byte
+	ticksPerByte   float64
+	bisectionCount int
+	spans          []Span
+}
+
+// FindSpans returns the spans of a single-program source, or nil if it is
+// continuous. A source of up to 16 MB is scanned. In a larger one, ranges whose
+// duration does not fit their size are bisected, so a jump that is small
+// against 1/32 of the title can go unnoticed.
+func FindSpans(source *io.SectionReader) ([]Span, error) {
+	head, err := readRange(source, 0, scanBytes)
+	headers := slices.Collect(listHeaders(head, 0))
+	if len(headers) == 0 {
+		return nil, err
+	}
+	first := headers[max(slices.IndexFunc(headers, header.isVideo), 0)]
+	s := &search{source: source, streamID: first.streamID, spans: []Span{{Shift: firstDecodeTime - first.getDecodeTime()}}}
+	bounds, err := s.sampleHeaders()
+	if len(bounds) < 2 || err != nil {
+		return nil, err
+	}
+	var rates []float64
+	for index, high := range bounds[1:] {
+		low := bounds[index]
+		rates = append(rates, float64(measureDistance(low, high))/float64(high.offset-low.offset))
+	}
+	slices.Sort(rates)
+	s.ticksPerByte = max(rates[len(rates)/2], 0)
+	for index, high := range bounds[1:] {
+		if err := s.bisectRange(bounds[index], high); err != nil {
+			return nil, err
+		}
+	}
+	if len(s.spans) == 1 || len(s.spans) > maxBisectionCount {
+		return nil, nil
+	}
+	return s.spans, nil
+}
+
+func measureDistance(from, to header) int64 {
+	return subtractTimestamps(to.getDecodeTime(), from.getDecodeTime())
+}
+
+// sampleHeaders returns evenly spaced headers of the reference stream, including its last.
+func (s *search) sampleHeaders() ([]header, error) {
+	samples := make([][]header, intervalCount+1)
+	var group errgroup.Group
+	for index := range int64(intervalCount) {
+		group.Go(func() error {
+			headers, err := s.searchHeaders(s.source.Size()*index/intervalCount, searchBytes)
+			samples[index] = headers[:min(len(headers), 1)]
+			return err
+		})
+	}
+	group.Go(func() error {
+		headers, err := s.searchHeaders(max(s.source.Size()-searchBytes, 0), -searchBytes)
+		samples[intervalCount] = headers[max(len(headers)-1, 0):]
+		return err
+	})
+	err := group.Wait()
+	return slices.CompactFunc(slices.Concat(samples...), func(a, b header) bool { return a.offset == b.offset }), err
+}
+
+// searchHeaders moves from start by step bytes at a time, and returns the first headers of the reference stream that it reads.
+func (s *search) searchHeaders(start, step int64) (headers []header, err error) {
+	for count := int64(0); count < maxSearchBytes/searchBytes && len(headers) == 0 && err == nil; count++ {
+		offset := max(start+count*step, 0)
+		var data []byte
+		data, err = readRange(s.source, offset, offset+searchBytes+maxHeaderBytes)
+		headers = slices.DeleteFunc(slices.Collect(listHeaders(data, offset)), s.isOtherStream)
+	}
+	return headers, err
+}
+
+func (s *search) isOtherStream(h header) bool { return h.streamID != s.streamID }
+
+func (s *search) bisectRange(low, high header) error {
+	size := high.offset - low.offset
+	if size <= scanBytes {
+		return s.scanRange(low, high)
+	}
+	actual, expected := measureDistance(low, high), int64(s.ticksPerByte*float64(size))
+	if actual > expected/4 && actual < expected*3/2+maxForwardJump || s.bisectionCount >= maxBisectionCount {
+		return nil
+	}
+	s.bisectionCount++
+	headers, err := s.searchHeaders(low.offset+size/2, searchBytes)
+	switch {
+	case len(headers) == 0:
+		return err
+	case headers[0].offset >= high.offset:
+		return s.scanRange(low, high)
+	}
+	if err := s.bisectRange(low, headers[0]); err != nil {
+		return err
+	}
+	return s.bisectRange(headers[0], high)
+}
+
+// scanRange adds a span for each jump after low, up to and including high.
+func (s *search) scanRange(low, high header) error {
+	start := max(low.offset-searchBytes, 0) // Earlier headers give the frame duration.
+	data, err := readRange(s.source, start, high.offset+maxHeaderBytes)
+	all := slices.Collect(listHeaders(data, start))
+	references := slices.DeleteFunc(slices.Clone(all), s.isOtherStream)
+	frameDuration := int64(ticksPerSecond / 25)
+	for index := 1; index < len(references); index++ {
+		before, after := references[index-1], references[index]
+		// A packet of a program stream can hold several MPEG-2 pictures.
+		frameCount := int64(max(bytes.Count(data[before.offset-start:after.offset-start], pictureStartCode), 1))
+		distance := measureDistance(before, after)
+		isInsideJump := func(h header) bool {
+			return min(measureDistance(before, h), measureDistance(h, after)) > maxForwardJump/4
+		}
+		if distance >= -maxBackwardJump && distance <= maxForwardJump {
+			frameDuration = max(distance/frameCount, 1)
+		} else if after.offset > low.offset && !slices.ContainsFunc(all, isInsideJump) {
+			span := Span{Offset: after.offset, Shift: s.spans[len(s.spans)-1].Shift + frameCount*frameDuration - distance}
+			if distance > 0 {
+				span.Threshold = new(before.getDecodeTime() + distance/2)
+			} else {
+				span.Offset = findFirstAfterJump(all, before, after).offset
+			}
+			s.spans = append(s.spans, span)
+		}
+	}
+	return err
+}
+
+// findFirstAfterJump returns the first header of any stream that follows before and is closer in time to after.
+func findFirstAfterJump(all []header, before, after header) header {
+	return all[slices.IndexFunc(all, func(h header) bool {
+		return h.offset > before.offset && measureDistance(before, h) <= measureDistance(before, after)/2
+	})]
+}

@@ -1,0 +1,66 @@
+package container
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// Pages collects the index pages of a title.
+type Pages [][]byte
+
+// AddPages appends pages and returns the number of the first.
+func (p *Pages) AddPages(pages ...[]byte) uint32 {
+	*p = append(*p, pages...)
+	return uint32(len(*p) - len(pages))
+}
+
+// PageLoader returns an element of Pages, which is read-only.
+type PageLoader func(page uint32) ([]byte, error)
+
+// SampleEncoder writes a page of samples, each as four varints relative to the sample before it.
+type SampleEncoder struct {
+	Page        []byte
+	SampleCount int
+
+	previous Sample
+}
+
+// AddSample appends sample to the page.
+func (e *SampleEncoder) AddSample(sample Sample) {
+	sizeAndFlag := sample.Size << 1
+	if sample.IsKeyframe {
+		sizeAndFlag++
+	}
+	for _, value := range [...]int64{
+		sample.Offset - e.previous.Offset - e.previous.Size, sizeAndFlag,
+		sample.PTS - e.previous.PTS - e.previous.Duration, sample.Duration - e.previous.Duration,
+	} {
+		e.Page = binary.AppendVarint(e.Page, value)
+	}
+	e.previous = sample
+	e.SampleCount++
+}
+
+// DecodeSamples iterates over a page that a SampleEncoder wrote.
+func DecodeSamples(page []byte) iter.Seq[Sample] {
+	return func(yield func(Sample) bool) {
+		var sample Sample
+		for rest := page; ; {
+			var values [4]int64
+			for index := range values {
+				var length int
+				if values[index], length = binary.Varint(rest); length <= 0 {
+					return
+				}
+				rest = rest[length:]
+			}
+			sample = Sample{
+				Offset: sample.Offset + sample.Size + values[0], Size: values[1] >> 1, IsKeyframe: values[1]&1 == 1,
+				PTS: sample.PTS + sample.Duration + values[2], Duration: sample.Duration + values[3],
+			}
+			if !yield(sample) {
+				return
+			}
+		}
+	}
+}

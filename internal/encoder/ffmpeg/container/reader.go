@@ -1,0 +1,63 @@
+package container
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	readAheadBytes = 128 << 10
+	// MaxRangeBytes is the size of the largest packet or table that is read into memory.
+	MaxRangeBytes = 128 << 20
+)
+
+// Reader reads ranges of a source through a buffer. It is not safe for concurrent use.
+type Reader struct {
+	source       *io.SectionReader
+	buffer       []byte
+	bufferOffset int64
+}
+
+// NewReader returns a reader of source.
+func NewReader(source *io.SectionReader) *Reader { return &Reader{source: source} }
+
+// Size returns the length of the source in bytes.
+func (r *Reader) Size() int64 { return r.source.Size() }
+
+// ReadAtMost is ReadRange for a range that may extend past the end of the source.
+func (r *Reader) ReadAtMost(offset, size int64) ([]byte, error) {
+	return r.ReadRange(offset, min(size, r.Size()-offset))
+}
+
+// ReadRange returns size bytes at offset. They are valid until the next read.
+func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
+	switch {
+	case offset < 0 || size < 0 || size > MaxRangeBytes:
+		return nil, fmt.Errorf("%w: %d bytes at offset %d", ErrUnsupported, size, offset)
+	case offset > r.Size()-size:
+		return nil, problem.Errorf(problem.SourceDamaged,
+			"the source is truncated: it has %d bytes, but refers to %d bytes at offset %d", r.Size(), size, offset)
+	case offset < r.bufferOffset || offset+size > r.bufferOffset+int64(len(r.buffer)):
+		err := r.fillBuffer(offset, min(size+readAheadBytes, r.Size()-offset))
+		if problem.GetCode(err) == problem.SourceDamaged {
+			// The damage can lie after the range.
+			err = r.fillBuffer(offset, size)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.buffer[offset-r.bufferOffset:][:size], nil
+}
+
+func (r *Reader) fillBuffer(offset, size int64) error {
+	r.buffer, r.bufferOffset = slices.Grow(r.buffer[:0], int(size)), offset
+	if count, err := r.source.ReadAt(r.buffer[:size], offset); int64(count) < size {
+		return err
+	}
+	r.buffer = r.buffer[:size]
+	return nil
+}

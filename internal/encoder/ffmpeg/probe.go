@@ -1,0 +1,118 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/matroska"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// titleProbe is the state of one call of Encoder.Probe.
+type titleProbe struct {
+	runner *process.Runner
+	logger *slog.Logger
+	source *io.SectionReader
+	// tables is nil unless the source is MP4.
+	tables *mp4.Tables
+	data   titleData
+	pages  container.Pages
+}
+
+// Probe implements encoder.Encoder.
+func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+	p := &titleProbe{
+		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
+		data: titleData{Format: titleDataFormat},
+	}
+	if err := p.describeSource(ctx); isDecodingFailure(err) {
+		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
+	} else if err != nil {
+		return encoder.Probe{}, err
+	}
+	manifest, err := p.buildManifest(ctx, file)
+	return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
+}
+
+func (p *titleProbe) describeSource(ctx context.Context) error {
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		if p.tables, err = mp4.ReadTables(container.NewReader(p.source)); errors.Is(err, container.ErrUnsupported) {
+			return nil
+		}
+		return err
+	})
+	description, err := probe.Describe(ctx, p.runner, p.source)
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return err
+	}
+	// Programs have separate clocks, which would look like discontinuities.
+	if description.IsMPEG() && description.ProgramCount <= 1 {
+		if p.data.Spans, err = mpeg.FindSpans(p.source); len(p.data.Spans) > 0 {
+			p.source = mpeg.ApplySpans(p.source, p.data.Spans)
+			description, err = probe.Describe(ctx, p.runner, p.source)
+		}
+	}
+	p.data.Description = description
+	return err
+}
+
+// indexSource builds the index, if the container has one, and finds the end of each stream.
+func (p *titleProbe) indexSource(ctx context.Context) (err error) {
+	switch description := p.data.Description; {
+	case description.Format == probe.FormatMP4 && p.tables != nil:
+		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
+		return nil
+	case description.Format == probe.FormatMatroska:
+		p.data.Matroska, err = matroska.BuildIndex(container.NewReader(p.source), description, &p.pages)
+		if !errors.Is(err, container.ErrUnsupported) {
+			return err
+		}
+		p.logger.WarnContext(ctx, "cannot index the source", "error", err)
+	}
+	return probe.MeasureEnds(ctx, p.runner, p.source, p.data.Description)
+}
+
+func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segment.Manifest, error) {
+	tracks, err := listMediaTracks(p.data.Description)
+	if err != nil {
+		return nil, err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for offset := range tracks {
+		if track := &tracks[offset]; track.Track.Kind() == segment.KindVideo {
+			group.Go(func() error { return transcode.SetVideoInit(groupContext, p.runner, track) })
+		}
+	}
+	var subtitleTracks []segment.TrackInfo
+	group.Go(func() (err error) {
+		if err = p.indexSource(groupContext); err == nil {
+			subtitleTracks, err = p.listSubtitleTracks(groupContext, file)
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	duration, err := computeDuration(p.data.Description, tracks)
+	if err != nil {
+		return nil, err
+	}
+	encoderData, err := json.Marshal(p.data)
+	return &segment.Manifest{Duration: duration, Tracks: append(tracks, subtitleTracks...), EncoderData: encoderData}, err
+}
