@@ -24,8 +24,8 @@ export function createEngine(video, options) {
  * @param {PlaybackOptions} options
  * @returns {PlaybackEngine}
  */
-function createNativeEngine(video, { title, playlistUrl, onFatalError }) {
-  video.onerror = () => onFatalError(new Error(video.error?.message || "the browser could not play the stream"));
+function createNativeEngine(video, { title, playlistUrl, onError }) {
+  video.onerror = () => onError(new Error(video.error?.message || "the browser could not play the stream"));
   video.src = playlistUrl;
   return {
     getTracks() {
@@ -46,15 +46,20 @@ function createNativeEngine(video, { title, playlistUrl, onFatalError }) {
  * @param {PlaybackOptions} options
  * @returns {PlaybackEngine}
  */
-function createHlsEngine(HlsPlayer, video, { title, playlistUrl, onTrackChange, onFatalError }) {
+function createHlsEngine(HlsPlayer, video, { title, playlistUrl, onTrackChange, onError }) {
   const { Events } = HlsPlayer;
   const hls = new HlsPlayer(createHlsConfig(HlsPlayer));
   for (const event of [Events.LEVEL_SWITCHING, Events.AUDIO_TRACK_SWITCHING, Events.SUBTITLE_TRACK_SWITCH]) {
     hls.on(event, onTrackChange);
   }
   hls.on(Events.ERROR, async (_, data) => {
-    if (data.fatal) onFatalError(await findCause(data));
+    // A gateway's 4xx status is permanent for all renditions, so trying the others only delays the message.
+    if (!data.fatal && Math.floor((data.response?.code ?? 0) / 100) !== 4) return;
+    hls.stopLoad();
+    onError(await findCause(data));
   });
+  // A seek can pass the damaged part of a title.
+  video.onseeking = () => hls.loadingEnabled || hls.startLoad(video.currentTime);
   hls.loadSource(playlistUrl);
   hls.attachMedia(video);
   return {
@@ -72,7 +77,10 @@ function createHlsEngine(HlsPlayer, video, { title, playlistUrl, onTrackChange, 
       if (kind === "audio") hls.audioTrack = hls.audioTracks.findIndex(({ url }) => parseTrackName(url) === name);
       if (kind === "subtitles") hls.subtitleTrack = hls.subtitleTracks.findIndex(({ url }) => parseTrackName(url) === name);
     },
-    close: () => hls.destroy(),
+    close() {
+      video.onseeking = null;
+      hls.destroy();
+    },
   };
 }
 
@@ -82,7 +90,7 @@ function parseTrackName(playlistUrl) {
 }
 
 /**
- * Returns the cause of a fatal error. hls.js discards problem documents, so a failed request is repeated.
+ * Returns the cause of an error. hls.js discards problem documents, so a failed request is repeated.
  * @param {ErrorData} data
  * @returns {Promise<Error>}
  */

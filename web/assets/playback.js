@@ -9,6 +9,7 @@ import { drawTimeline } from "./timeline.js";
 const TIMELINE_INTERVAL_MS = 400;
 
 const video = /** @type {HTMLVideoElement} */ (getElement("video"));
+const errorOverlay = getElement("playback-error");
 
 /**
  * Plays a title until signal aborts.
@@ -17,9 +18,6 @@ const video = /** @type {HTMLVideoElement} */ (getElement("video"));
  */
 export async function playTitle(titleId, signal) {
   for (const element of document.querySelectorAll("[data-per-title]")) element.replaceChildren();
-  const onFatalError = (/** @type {unknown} */ error) => {
-    if (!signal.aborted) showError(getElement("playback-error"), error);
-  };
   const path = `/v1/titles/${encodeURIComponent(titleId)}`;
   measureWaits(signal);
   try {
@@ -27,7 +25,7 @@ export async function playTitle(titleId, signal) {
     const title = await fetchDocument(path, signal);
     document.title = `${title.name} · playhead`;
     setTexts({ "title-name": title.name });
-    const engine = startEngine(title, onFatalError, signal);
+    const engine = startEngine(title, signal);
     showTrackMenus(title, engine);
     await pollDocument(`${path}/timeline`, {
       intervalMs: TIMELINE_INTERVAL_MS,
@@ -39,16 +37,15 @@ export async function playTitle(titleId, signal) {
       onError: (error) => showError(getElement("timeline-error"), error),
     });
   } catch (error) {
-    onFatalError(error);
+    if (!signal.aborted) showError(errorOverlay, error);
   }
 }
 
 /**
  * @param {Title} title
- * @param {(error: Error) => void} onFatalError
  * @param {AbortSignal} signal
  */
-function startEngine(title, onFatalError, signal) {
+function startEngine(title, signal) {
   /** @type {PlaybackEngine | undefined} */
   let engine = undefined;
   const reporter = new DemandReporter(video, {
@@ -62,14 +59,33 @@ function startEngine(title, onFatalError, signal) {
     title,
     playlistUrl: reporter.buildPlaylistUrl(title.playlist_url),
     onTrackChange: () => reporter.reportDemand(),
-    onFatalError(error) {
-      reporter.close();
-      onFatalError(error);
-    },
+    onError: createLoadErrorHandler(signal),
   });
   // If the browser refuses autoplay, the viewer starts playback with the controls.
   video.play().catch(() => {});
   return engine;
+}
+
+/**
+ * Returns a function that shows an error from the end of the buffered media until the next seek.
+ * @param {AbortSignal} signal
+ */
+function createLoadErrorHandler(signal) {
+  /** @type {Error | undefined} */
+  let pendingError;
+  const updateOverlay = () => {
+    const canPlay = video.readyState >= video.HAVE_FUTURE_DATA && !video.error;
+    if (pendingError && !canPlay && !signal.aborted) showError(errorOverlay, pendingError);
+  };
+  video.addEventListener("waiting", updateOverlay, { signal });
+  video.addEventListener("seeking", () => {
+    pendingError = undefined;
+    errorOverlay.replaceChildren();
+  }, { signal });
+  return (/** @type {Error} */ error) => {
+    pendingError = error;
+    updateOverlay();
+  };
 }
 
 /** @param {DemandResult} result */

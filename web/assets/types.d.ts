@@ -108,5 +108,6 @@ export interface PlaybackOptions {
   title: Title;
   playlistUrl: string;
   onTrackChange(): void;
-  onFatalError(error: Error): void;
+  /** Called when loading has stopped. Buffered media can still play. */
+  onError(error: Error): void;
 }

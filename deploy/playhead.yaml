@@ -1,0 +1,27 @@
+# /etc/playhead/playhead.yaml, the same on every machine. A key at the top level
+# applies to each command that has that flag, and a section to one command.
+tls-dir: /etc/playhead/tls
+stores: [store-1.internal:7000, store-2.internal:7000, store-3.internal:7000]
+schedulers: [scheduler-1.internal:7100, scheduler-2.internal:7100]
+source: s3://archive/titles
+segment-keys: /etc/playhead/segment.keys
+token-keys: /etc/playhead/token.keys
+
+store:
+  peers: [1=store-1.internal:7000, 2=store-2.internal:7000, 3=store-3.internal:7000]
+  listen: ":7000"
+  data-dir: /var/lib/playhead/store
+  metrics-listen: ":9700"
+
+scheduler:
+  listen: ":7100"
+  metrics-listen: ":9701"
+
+worker:
+  identity: [/etc/playhead/archive.key]
+  metrics-listen: ":9702"
+
+gateway:
+  listen: ":8080"
+  cache-bytes: 4294967296
+  metrics-listen: ":9703"
