@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -27,6 +28,13 @@ func requireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+}
+
+func validateCount(flagName string, count, maxCount int) error {
+	if count < 1 || count > maxCount {
+		return fmt.Errorf("--%s is %d, expected 1 to %d", flagName, count, maxCount)
+	}
+	return nil
 }
 
 func addTraceFlag(command *cobra.Command) *string {
@@ -63,13 +71,10 @@ func (c *clusterFlags) addWarmFlag(command *cobra.Command) {
 }
 
 func (c *clusterFlags) validate() error {
-	if c.WorkerSlots < 1 || c.WorkerSlots > maxWorkerCount {
-		return fmt.Errorf("--workers is %d, expected 1 to %d", c.WorkerSlots, maxWorkerCount)
-	}
 	if c.Encoder.FakeCost <= 0 || c.Encoder.FakeCost > maxFakeCost {
 		return fmt.Errorf("--fake-cost is %s, expected more than 0 and at most %s", c.Encoder.FakeCost, maxFakeCost)
 	}
-	return c.Encoder.Validate()
+	return cmp.Or(validateCount("workers", c.WorkerSlots, maxWorkerCount), c.Encoder.Validate())
 }
 
 // readTrace validates the flags, reads a trace of synthetic titles and sets the segments that are ready at its start.

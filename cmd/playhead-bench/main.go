@@ -19,5 +19,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newLoadCommand())
 	root.AddCommand(newMergeCommand())
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newCompareCommand())
+	root.AddCommand(newSweepCommand())
 	return root
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -68,10 +69,6 @@ func newSimulateCommand() *cobra.Command {
 
 func validateSimulation(config simulator.Config, selected policy.Config) error {
 	switch {
-	case selected.ShardCount < 1 || selected.ShardCount > maxShardCount:
-		return fmt.Errorf("--schedulers is %d, expected 1 to %d", selected.ShardCount, maxShardCount)
-	case config.SlotsPerWorker < 1 || config.SlotsPerWorker > maxSlotsPerWorker:
-		return fmt.Errorf("--worker-slots is %d, expected 1 to %d", config.SlotsPerWorker, maxSlotsPerWorker)
 	case config.RoundTrip < time.Microsecond || config.RoundTrip > maxDelay:
 		return fmt.Errorf("--round-trip is %s, expected %s to %s", config.RoundTrip, time.Microsecond, maxDelay)
 	case config.PublishDelay < 0 || config.PublishDelay > maxDelay:
@@ -83,5 +80,6 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 	case !selected.IsProduction() && config.Player.IsStock:
 		return fmt.Errorf("--stock needs the gateway's playhead estimator, which --policy %s lacks", selected.Name)
 	}
-	return nil
+	return cmp.Or(validateCount("schedulers", selected.ShardCount, maxShardCount),
+		validateCount("worker-slots", config.SlotsPerWorker, maxSlotsPerWorker))
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/encoder"
 )
@@ -20,6 +22,96 @@ func buildConfig(t testing.TB, replayed *trace.Trace, selected Config, workerCou
 		Trace: replayed, NewPolicy: newPolicy, SlotsPerWorker: 1,
 		RoundTrip: simulator.DefaultRoundTrip, PublishDelay: simulator.DefaultPublishDelay,
 		Cluster: report.Cluster{WorkerSlots: workerCount, Encoder: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}},
+	}
+}
+
+func simulate(t *testing.T, config simulator.Config) *report.Report {
+	measured, err := simulator.Run(t.Context(), config)
+	require.NoError(t, err)
+	return report.Build(config.Trace, measured)
+}
+
+func parseTrace(t *testing.T, text string) *trace.Trace {
+	replayed, err := trace.Read(strings.NewReader(text))
+	require.NoError(t, err)
+	return replayed
+}
+
+// recordEncodes returns the indexes of the encodes that a simulation of config completes.
+func recordEncodes(config *simulator.Config) *[]uint32 {
+	indexes := new([]uint32)
+	config.OnEncode = func(_ time.Duration, encode *simulator.Encode) {
+		if encode.IsComplete() {
+			*indexes = append(*indexes, encode.Segment.Index)
+		}
+	}
+	return indexes
+}
+
+func TestEveryPolicyIsDeterministicAndWithinCapacity(t *testing.T) {
+	replayed, err := workload.BuildTrace(workload.Config{Name: "storm", ViewerCount: 20, Duration: 100 * time.Second})
+	require.NoError(t, err)
+	for _, name := range ListNames() {
+		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 3}, 20)
+		config.SlotsPerWorker, config.Faults = 2, []simulator.Fault{
+			{Kind: simulator.FaultKill, Share: 0.5, At: 20 * time.Second, Duration: 10 * time.Second},
+			{Kind: simulator.FaultPause, Share: 1, At: 35 * time.Second, Duration: 10 * time.Second},
+		}
+		result := simulate(t, config)
+		require.Equal(t, result, simulate(t, config), name)
+		slotTime := result.SlotSeconds
+		require.LessOrEqual(t, slotTime.Must+slotTime.Soon+slotTime.Background, 20*100-10*10-20*10.0, name)
+		require.LessOrEqual(t, *result.PlayedEncodeRatio, 1.0, name)
+		require.Positive(t, result.ErrorCounts["busy"], "%s: the pause outlasts held requests", name)
+		require.Less(t, result.Intervals[18].RebufferRatio, 0.1, "%s recovers", name)
+	}
+}
+
+func TestIdleClusterWaitsOneEncode(t *testing.T) {
+	replayed := parseTrace(t, `{"at_s": 2, "viewer": 1, "title": "synthetic-9"}`+"\n"+`{"at_s": 20, "viewer": 1}`)
+	for _, name := range ListNames() {
+		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 2}, 4)
+		cost := config.Cluster.ComputeCost(replayed, trace.SegmentID{Stream: trace.Stream{Track: viewer.DefaultTrack}})
+		overhead := trace.ConvertSeconds(simulate(t, config).ColdSeekWait.Max) - cost - config.PublishDelay
+		require.GreaterOrEqual(t, overhead, 3*config.RoundTrip, name)
+		require.LessOrEqual(t, overhead, 6*config.RoundTrip, name)
+	}
+}
+
+func TestRivalsStopAtTheirLookAhead(t *testing.T) {
+	replayed := parseTrace(t, `{"at_s": 0, "viewer": 1, "title": "synthetic-9", "rate": 0}
+		{"at_s": 0, "viewer": 2, "title": "synthetic-9", "rate": 0}
+		{"at_s": 200, "viewer": 1}`)
+	for selected, expectedCount := range map[Config]int{
+		{Name: "fifo"}: 16, {Name: "fifo-serial"}: 16, {Name: "edf"}: 31, {Name: "jellyfin"}: 93, {Name: "go-vod"}: 9,
+		{Name: "fifo", LookAhead: time.Second}: 3, {Name: MustOnly, ShardCount: 1}: 3,
+	} {
+		config := buildConfig(t, replayed, selected, 4)
+		indexes := recordEncodes(&config)
+		simulate(t, config)
+		require.Len(t, *indexes, expectedCount, selected)
+	}
+}
+
+func TestJellyfinRestartsOnlyBeyondItsGap(t *testing.T) {
+	for position, expectedFirstIndex := range map[string]uint32{"24": 0, "26": 13} {
+		replayed := parseTrace(t, `{"at_s": 0, "viewer": 1, "title": "synthetic-9"}
+			{"at_s": 0.5, "viewer": 1, "position_s": `+position+"}\n"+`{"at_s": 5, "viewer": 1}`)
+		config := buildConfig(t, replayed, Config{Name: "jellyfin"}, 4)
+		indexes := recordEncodes(&config)
+		simulate(t, config)
+		require.Equal(t, []uint32{expectedFirstIndex, expectedFirstIndex + 1}, (*indexes)[:2])
+	}
+}
+
+func TestSeekOvertakesPrefetchOnlyInDeadlineOrder(t *testing.T) {
+	replayed := parseTrace(t, `{"at_s": 0, "viewer": 1, "title": "synthetic-9", "rate": 0}
+		{"at_s": 4, "viewer": 2, "title": "synthetic-8", "rate": 0}
+		{"at_s": 30, "viewer": 1}`)
+	for name, isLate := range map[string]bool{"fifo": true, "edf": false, Deadline: false} {
+		wait := simulate(t, buildConfig(t, replayed, Config{Name: name, ShardCount: 1}, 1)).ColdSeekWait
+		require.EqualValues(t, 1, wait.Count)
+		require.Equal(t, isLate, wait.Max > 3, "%s waits %g s", name, wait.Max)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
-	"maps"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/trace"
@@ -47,9 +46,8 @@ type Measurements struct {
 
 	Scored Counters
 	// Intervals covers the whole trace, the unscored part included.
-	Intervals         []Counters
-	StallTimeByViewer map[int]time.Duration
-	Played            trace.SegmentSet
+	Intervals []Counters
+	Played    trace.SegmentSet
 
 	// Versions holds a prefix of the first digest that was received for each segment.
 	Versions       map[trace.SegmentID]uint32
@@ -72,10 +70,10 @@ func newMeasurements(replayed *trace.Trace, shard trace.Shard) *Measurements {
 	}
 	return &Measurements{
 		Format: measurementsFormat, TraceFingerprint: fingerprint.Sum64(), Shard: shard,
-		Cluster:           Cluster{ReadyAtStart: trace.SegmentSet{}},
-		Intervals:         make([]Counters, replayed.Duration/IntervalLength+1),
-		StallTimeByViewer: map[int]time.Duration{}, Played: trace.SegmentSet{},
-		Versions: map[trace.SegmentID]uint32{}, ErrorCounts: map[string]int64{},
+		Cluster:   Cluster{ReadyAtStart: trace.SegmentSet{}},
+		Intervals: make([]Counters, replayed.Duration/IntervalLength+1),
+		Played:    trace.SegmentSet{},
+		Versions:  map[trace.SegmentID]uint32{}, ErrorCounts: map[string]int64{},
 	}
 }
 
@@ -129,7 +127,6 @@ func (m *Measurements) addShard(replayed *trace.Trace, part *Measurements) {
 	for index, interval := range part.Intervals {
 		m.Intervals[index].Merge(interval)
 	}
-	maps.Copy(m.StallTimeByViewer, part.StallTimeByViewer)
 	m.Played.AddAll(part.Played)
 	m.ViolationCount += part.ViolationCount - int64(len(part.Violations))
 	for _, message := range part.Violations {

@@ -16,7 +16,19 @@ const IntervalLength = 5 * time.Second
 type Counters struct {
 	MustWait, ColdMustWait, ColdSeekWait histogram.Histogram
 	LateCount, AbandonedCount            int64
-	PlayTime, StallTime                  time.Duration
+	// LastLateAt is the trace time at which the last late wait ended.
+	LastLateAt          time.Duration
+	PlayTime, StallTime time.Duration
+	// StallTimeByViewer is keyed by viewer index.
+	StallTimeByViewer map[int]time.Duration
+}
+
+func (c *Counters) addStall(viewerIndex int, stallTime time.Duration) {
+	if c.StallTimeByViewer == nil {
+		c.StallTimeByViewer = map[int]time.Duration{}
+	}
+	c.StallTime += stallTime
+	c.StallTimeByViewer[viewerIndex] += stallTime
 }
 
 func (c *Counters) addWait(wait viewer.Wait) {
@@ -28,6 +40,7 @@ func (c *Counters) addWait(wait viewer.Wait) {
 	c.MustWait.Add(wait.Duration)
 	if isLate {
 		c.LateCount++
+		c.LastLateAt = wait.EnteredAt + wait.Duration
 	}
 	if wait.IsCold {
 		c.ColdMustWait.Add(wait.Duration)
@@ -45,7 +58,10 @@ func (c *Counters) Merge(other Counters) {
 	c.LateCount += other.LateCount
 	c.AbandonedCount += other.AbandonedCount
 	c.PlayTime += other.PlayTime
-	c.StallTime += other.StallTime
+	c.LastLateAt = max(c.LastLateAt, other.LastLateAt)
+	for viewerIndex, stallTime := range other.StallTimeByViewer {
+		c.addStall(viewerIndex, stallTime)
+	}
 }
 
 // Recorder is the viewer.Recorder that fills Measurements. It is not safe for concurrent use.
@@ -87,25 +103,19 @@ func (r *Recorder) RecordPlay(id trace.SegmentID, start, end time.Duration) {
 
 // RecordStall implements viewer.Recorder.
 func (r *Recorder) RecordStall(viewerIndex int, id trace.SegmentID, start, end time.Duration) {
-	if r.isExcluded[id.TitleIndex] {
-		return
-	}
-	r.distributeTime(start, end, func(counters *Counters, part time.Duration) { counters.StallTime += part })
-	if scored := r.clipToScored(start, end); scored > 0 {
-		r.StallTimeByViewer[viewerIndex] += scored
+	if !r.isExcluded[id.TitleIndex] {
+		r.distributeTime(start, end, func(counters *Counters, part time.Duration) { counters.addStall(viewerIndex, part) })
 	}
 }
 
 // distributeTime calls add with the part of [start, end) that falls in each period.
 func (r *Recorder) distributeTime(start, end time.Duration, add func(counters *Counters, part time.Duration)) {
-	add(&r.Scored, r.clipToScored(start, end))
+	if scored := end - max(start, r.trace.ScoreStart()); scored > 0 {
+		add(&r.Scored, scored)
+	}
 	for start < end {
 		partEnd := min(end, start.Truncate(IntervalLength)+IntervalLength)
 		add(&r.Intervals[start/IntervalLength], partEnd-start)
 		start = partEnd
 	}
-}
-
-func (r *Recorder) clipToScored(start, end time.Duration) time.Duration {
-	return max(end-max(start, r.trace.ScoreStart()), 0)
 }

@@ -19,9 +19,8 @@ type Report struct {
 	PlayedEncodeRatio *float64               `json:"played_encode_ratio"`
 	SlotSeconds       client.ByTier[float64] `json:"slot_time_s"`
 
-	ViewerCount        int `json:"viewer_count"`
-	StalledViewerCount int `json:"stalled_viewer_count"`
-	WorkerSlots        int `json:"worker_slots"`
+	ViewerCount int `json:"viewer_count"`
+	WorkerSlots int `json:"worker_slots"`
 
 	ViolationCount  int64               `json:"violation_count"`
 	Violations      []string            `json:"violations,omitempty"`
@@ -34,12 +33,13 @@ type Report struct {
 
 // Experience summarizes Counters.
 type Experience struct {
-	MustWait       client.Distribution `json:"must_wait_s"`
-	ColdMustWait   client.Distribution `json:"cold_must_wait_s"`
-	ColdSeekWait   client.Distribution `json:"cold_seek_wait_s"`
-	MustLateCount  int64               `json:"must_late_count"`
-	AbandonedCount int64               `json:"abandoned_count"`
-	RebufferRatio  float64             `json:"rebuffer_ratio"`
+	MustWait           client.Distribution `json:"must_wait_s"`
+	ColdMustWait       client.Distribution `json:"cold_must_wait_s"`
+	ColdSeekWait       client.Distribution `json:"cold_seek_wait_s"`
+	MustLateCount      int64               `json:"must_late_count"`
+	AbandonedCount     int64               `json:"abandoned_count"`
+	RebufferRatio      float64             `json:"rebuffer_ratio"`
+	StalledViewerCount int                 `json:"stalled_viewer_count"`
 }
 
 // Work summarizes MustWork.
@@ -62,7 +62,7 @@ func (c *Counters) Summarize() Experience {
 	return Experience{
 		MustWait: c.MustWait.Summarize(), ColdMustWait: c.ColdMustWait.Summarize(), ColdSeekWait: c.ColdSeekWait.Summarize(),
 		MustLateCount: c.LateCount, AbandonedCount: c.AbandonedCount,
-		RebufferRatio: computeRatio(c.StallTime, c.StallTime+c.PlayTime),
+		RebufferRatio: computeRatio(c.StallTime, c.StallTime+c.PlayTime), StalledViewerCount: len(c.StallTimeByViewer),
 	}
 }
 
@@ -83,7 +83,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 			Background: encodeTime[demand.Background].Seconds(),
 		},
 		Experience:  measured.Scored.Summarize(),
-		ViewerCount: len(replayed.ViewerIDs), StalledViewerCount: len(measured.StallTimeByViewer),
+		ViewerCount: len(replayed.ViewerIDs),
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
 	}

@@ -3,10 +3,12 @@ package trace
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/fake"
@@ -121,6 +123,11 @@ func (t *Trace) CheckSynthetic() error {
 		}
 	}
 	return nil
+}
+
+// SortLines sorts lines by time, and keeps the order of simultaneous lines.
+func SortLines(lines []Line) {
+	slices.SortStableFunc(lines, func(a, b Line) int { return cmp.Compare(*a.AtSeconds, *b.AtSeconds) })
 }
 
 // Write writes lines as JSON Lines.

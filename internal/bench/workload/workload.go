@@ -10,7 +10,6 @@
 package workload
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,7 +82,7 @@ func Generate(config Config) ([]trace.Line, error) {
 	for slotIndex := range config.ViewerCount {
 		lines = append(lines, newSlot(config, profile, catalog, slotIndex).generateLines()...)
 	}
-	slices.SortStableFunc(lines, func(a, b trace.Line) int { return cmp.Compare(*a.AtSeconds, *b.AtSeconds) })
+	trace.SortLines(lines)
 	return lines, nil
 }
 

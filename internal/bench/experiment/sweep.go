@@ -1,0 +1,108 @@
+package experiment
+
+import (
+	"context"
+	"fmt"
+	"image/color"
+	"io"
+	"slices"
+	"strconv"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg"
+
+	"github.com/dimora/playhead/internal/bench/policy"
+	"github.com/dimora/playhead/internal/demand"
+)
+
+var sweepPeakLoads = []float64{0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 1, 1.05}
+
+// curveColors is the Okabe-Ito palette, which colour-blind readers can tell apart.
+var curveColors = []color.RGBA{
+	{0, 114, 178, 255}, {86, 180, 233, 255}, {213, 94, 0, 255}, {230, 159, 0, 255},
+	{0, 158, 115, 255}, {204, 121, 167, 255}, {0, 0, 0, 255},
+}
+
+// curve is the results of one policy, by rising load.
+type curve struct {
+	policy  string
+	isTuned bool
+}
+
+// WriteSweep plots the p99 cold must wait of every policy against the load of a workload, as SVG.
+func (r Runner) WriteSweep(ctx context.Context, output io.Writer, workloadName string) error {
+	points := map[curve]plotter.XYs{}
+	addPoint := func(added *result, isTuned bool) {
+		key := curve{added.policy, isTuned}
+		points[key] = append(points[key], plotter.XY{X: 100 * added.load, Y: getColdWaitP99(added)})
+	}
+	for _, peakLoad := range sweepPeakLoads {
+		mustOnly := scenario{workload: workloadName, peakLoad: peakLoad, policy: policy.MustOnly}
+		results, err := r.runScenarios(ctx, slices.Insert(addRivals(scenario{workload: workloadName, peakLoad: peakLoad}), 0, mustOnly))
+		if err != nil {
+			return err
+		}
+		addPoint(results[0], false)
+		addPoint(results[1], false)
+		for _, rival := range selectRivals(results[1:], getColdWaitP99) {
+			addPoint(rival.shipped, false)
+			addPoint(rival.tuned, true)
+		}
+	}
+	chart := newChart(fmt.Sprintf("%s, %d workers, encode cost 1 s", workloadName, r.WorkerCount))
+	if err := addCurves(chart, points); err != nil {
+		return err
+	}
+	image, err := chart.WriterTo(9*vg.Inch, 5.5*vg.Inch, "svg")
+	if err == nil {
+		_, err = image.WriteTo(output)
+	}
+	return err
+}
+
+func newChart(title string) *plot.Plot {
+	chart := plot.New()
+	chart.Title.Text, chart.X.Label.Text, chart.Y.Label.Text = title, "Mean load (%)", "Cold must wait, p99 (s)"
+	chart.Legend.Top, chart.Legend.Left = true, true
+	var waitTicks, loadTicks plot.ConstantTicks
+	for _, seconds := range []int{2, 3, 5, 10, 20, 50} {
+		waitTicks = append(waitTicks, plot.Tick{Value: float64(seconds), Label: strconv.Itoa(seconds)})
+	}
+	for percent := 10; percent <= 100; percent += 10 {
+		loadTicks = append(loadTicks, plot.Tick{Value: float64(percent), Label: strconv.Itoa(percent)})
+	}
+	chart.X.Tick.Marker, chart.Y.Tick.Marker = loadTicks, waitTicks
+	// The upper part stays empty for the legend.
+	chart.Y.Scale, chart.Y.Min, chart.Y.Max = plot.LogScale{}, 1.7, 25
+	limit := plotter.NewFunction(func(float64) float64 { return demand.MustDeadline.Seconds() })
+	limit.Dashes = []vg.Length{1, 3}
+	chart.Add(limit)
+	chart.Legend.Add("promised limit", limit)
+	return chart
+}
+
+func addCurves(chart *plot.Plot, points map[curve]plotter.XYs) error {
+	for index, name := range policy.ListNames() {
+		for _, key := range []curve{{name, false}, {name, true}} {
+			if points[key] == nil {
+				continue
+			}
+			line, err := plotter.NewLine(points[key])
+			if err != nil {
+				return fmt.Errorf("plot policy %s: %w", name, err)
+			}
+			label := name
+			line.Color, line.Width = curveColors[index%len(curveColors)], 1.5
+			if name == policy.Deadline {
+				line.Width = 4
+			}
+			if key.isTuned {
+				label, line.Dashes = name+", best look-ahead", []vg.Length{5, 3}
+			}
+			chart.Add(line)
+			chart.Legend.Add(label, line)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package workload
+
+import (
+	"hash/crc32"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/encoder"
+)
+
+var testCluster = report.Cluster{WorkerSlots: 100, Encoder: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}}
+
+func buildTrace(t *testing.T, config Config) *trace.Trace {
+	generated, err := BuildTrace(config)
+	require.NoError(t, err)
+	require.Equal(t, config.Duration, generated.Duration)
+	return generated
+}
+
+func computeWorkAtLoad(t *testing.T, name string, peakLoad float64) *report.MustWork {
+	config := Config{Name: name, Duration: 200 * time.Second, Seed: 2}
+	var err error
+	config.ViewerCount, err = FindViewerCount(config, testCluster, peakLoad)
+	require.NoError(t, err)
+	work := report.ComputeMustWork(buildTrace(t, config), trace.Shard{}, testCluster)
+	require.LessOrEqual(t, work.ComputePeakLoad(), peakLoad)
+	require.InEpsilon(t, peakLoad, work.ComputePeakLoad(), 0.02)
+	return work
+}
+
+func TestWorkloadsAreFrozen(t *testing.T) {
+	checksum := crc32.NewIEEE()
+	for _, name := range ListNames() {
+		lines, err := Generate(Config{Name: name, ViewerCount: 200, Duration: 5 * time.Minute, Seed: 1})
+		require.NoError(t, err)
+		require.NoError(t, trace.Write(checksum, lines))
+	}
+	require.Equal(t, uint32(0xf6dfc8b0), checksum.Sum32())
+}
+
+func TestSteadyWorkloadsReachHighMeanBelowPeakLimit(t *testing.T) {
+	for _, name := range []string{"browse", "scatter"} {
+		work := computeWorkAtLoad(t, name, 0.9)
+		require.Greater(t, work.ComputeMeanLoad(), 0.84, name)
+		require.InDelta(t, 0.86, work.ComputeLoad(0, 10*time.Second), 0.1, name)
+	}
+}
+
+func TestOverloadRisesAndFallsBack(t *testing.T) {
+	work := computeWorkAtLoad(t, "overload", 1.5)
+	require.Less(t, work.ComputeLoad(20*time.Second, 50*time.Second), 0.85)
+	require.Greater(t, work.ComputeLoad(75*time.Second, 120*time.Second), 1.35)
+	require.Less(t, work.ComputeLoad(130*time.Second, 200*time.Second), 0.85)
+}
+
+func TestSeekIntervals(t *testing.T) {
+	for name, expectedSeconds := range map[string]float64{"browse": 25, "scatter": 60} {
+		var seekCount float64
+		for _, event := range buildTrace(t, Config{Name: name, ViewerCount: 500, Duration: 600 * time.Second}).Events {
+			if event.Title == nil && (event.HasPosition || event.HasSkip) {
+				seekCount++
+			}
+		}
+		require.InEpsilon(t, expectedSeconds, 500*600/seekCount, 0.05, name)
+	}
+}
+
+func TestArchiveStaysOnPopularStretches(t *testing.T) {
+	generated := buildTrace(t, Config{Name: "archive", ViewerCount: 2500, Duration: time.Minute})
+	var playCount, popularCount float64
+	for _, event := range generated.Events {
+		if event.Title != nil {
+			playCount++
+		}
+		if event.Title != nil && event.Title.Number < PopularTitleCount {
+			popularCount++
+		}
+	}
+	require.InDelta(t, 0.97, popularCount/playCount, 0.01)
+	// This is one twentieth of 50,000 viewers on 800 workers.
+	cluster := report.Cluster{WorkerSlots: 40, Encoder: testCluster.Encoder, ReadyAtStart: ListPopularSegments(generated)}
+	require.InDelta(t, 0.86, report.ComputeMustWork(generated, trace.Shard{}, cluster).ComputeMeanLoad(), 0.07)
+}
+
+func TestStormMovesThirtyPercentWithinTwoSeconds(t *testing.T) {
+	for name, stormAt := range map[string]time.Duration{"storm": 0, "archive": 30 * time.Second} {
+		countsByPosition := map[time.Duration]int{}
+		for _, event := range buildTrace(t, Config{Name: name, ViewerCount: 1000, Duration: time.Minute, StormAt: stormAt}).Events {
+			if event.Title != nil && event.Title.ID == GetStormTitleID(0) {
+				require.InDelta(t, 31, event.At.Seconds(), 1)
+				countsByPosition[event.Position]++
+			}
+		}
+		require.Equal(t, []int{300}, slices.Collect(maps.Values(countsByPosition)), name)
+	}
+}
