@@ -63,4 +63,7 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 }
 
 // Close implements encoder.Encoder.
-func (e *Encoder) Close() error { return nil }
+func (e *Encoder) Close() error {
+	e.runner.Close()
+	return nil
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // ErrUnsupported means that only ffmpeg can demultiplex a source, or a part of it.
@@ -88,8 +89,7 @@ type Excerpt struct {
 	Timescale Timescale
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.
 	PayloadOffset int
-	// Format names the ffmpeg demuxer for the output of Muxer, in which PTS TickOffset is time 0.
-	Format     string
+	// In the output of Muxer, PTS TickOffset is time 0.
 	Muxer      Muxer
 	TickOffset int64
 }
@@ -122,8 +122,12 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 		return nil
 	}
 	// Stream analysis would decode the first frames twice, the first time on one thread.
-	arguments := []string{"-nofind_stream_info", "-f", e.Format, "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0"}
+	arguments := []string{"-nofind_stream_info", "-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0"}
 	return input.Input{
-		Command: process.Command{Arguments: arguments, Feed: feed}, TimestampOffset: e.Timescale.ConvertToDuration(e.TickOffset),
+		Command:         process.Command{Arguments: arguments, Feed: feed, IsRecurring: true},
+		TimestampOffset: e.Timescale.ConvertToDuration(e.TickOffset),
+		// A keyframe can be a recovery point, after which the decoder withholds frames.
+		MayStartLate: window.Kind == segment.KindVideo && len(e.Samples) > 0 &&
+			e.Timescale.ConvertToDuration(e.Samples[0].PTS) > window.Stream.Start,
 	}
 }

@@ -43,7 +43,7 @@ const seekMarginFactor = 4
 // Each seeks further back than the one before, and the last reads from the start.
 func ListSeekingInputs(source *io.SectionReader, description *probe.Description, window Window) []Input {
 	selector := fmt.Sprint("0:", window.Stream.Index)
-	margin := time.Duration(0)
+	margin := time.Millisecond // Some demuxers round to the nearest frame.
 	if description.IsMPEG() {
 		// Streams are numbered in the order of discovery, and a seek ignores keyframes.
 		selector, margin = fmt.Sprint("0:i:", window.Stream.ID), 2*time.Second
@@ -55,7 +55,10 @@ func ListSeekingInputs(source *io.SectionReader, description *probe.Description,
 		arguments := slices.Concat(
 			[]string{"-f", description.Format, "-probesize", "16M", "-analyzeduration", fmt.Sprint(analysisDuration.Microseconds())},
 			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", selector})
-		return Input{Command: process.Command{Source: source, Arguments: arguments}, MayStartLate: len(seekArguments) > 0}
+		return Input{
+			Command:         process.Command{Source: source, Arguments: arguments},
+			TimestampOffset: -window.Stream.DecoderDelay, MayStartLate: len(seekArguments) > 0,
+		}
 	}
 	var inputs []Input
 	target := min(window.Start, window.Stream.End)

@@ -10,6 +10,8 @@ const (
 	minGridFrameCount = 8
 	// vorbisFrameStep divides every frame size of the usual Vorbis block sizes.
 	vorbisFrameStep = 64
+	// trueHDSyncFrameCount divides the distance between the frames at which a TrueHD decoder can start.
+	trueHDSyncFrameCount = 8
 )
 
 func describeAudio(report *streamReport) *Audio {
@@ -30,6 +32,9 @@ func describeAudio(report *streamReport) *Audio {
 		}
 		sampleCount += frame.SampleCount
 		step = computeGCD(step, frame.SampleCount)
+	}
+	if report.Codec == "truehd" {
+		step *= trueHDSyncFrameCount
 	}
 	// A timestamp identifies its grid point only if the grid is coarser than the time base.
 	if len(phases) > 0 && float64(step) > samplesPerTick {

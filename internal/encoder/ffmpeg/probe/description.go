@@ -40,6 +40,8 @@ type Stream struct {
 	Codec string
 	// Start is the timestamp of the first decodable frame. No frame lies after End.
 	Start, End time.Duration
+	// DecoderDelay is how much later than its presentation time ffmpeg stamps a decoded frame.
+	DecoderDelay time.Duration
 	// Language is a BCP 47 tag or empty.
 	Language  string `json:"-"`
 	Label     string `json:"-"`
@@ -74,7 +76,8 @@ type Video struct {
 type Audio struct {
 	Stream
 	SampleRate int64
-	// Frames end at sample FramePhase + n*FrameStep, for an integer n. FrameStep is 0 if they follow no such grid.
+	// The first frame decoded after a seek ends at sample FramePhase + n*FrameStep,
+	// for an integer n. FrameStep is 0 if frames follow no such grid.
 	FrameStep, FramePhase int64
 }
 

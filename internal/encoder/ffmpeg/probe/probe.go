@@ -55,7 +55,7 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 			description.Subtitles = append(description.Subtitles, new(describeStream(&stream)))
 		case len(stream.packets) == 0:
 		case stream.Type == "video":
-			description.Video = describeVideo(&stream)
+			description.Video = describeVideo(&stream, description.Format)
 		case len(stream.frames) > 0:
 			description.Audio = append(description.Audio, describeAudio(&stream))
 		}

@@ -24,7 +24,7 @@ const (
 
 var standardFrameRates = []ratio{{24000, 1001}, {24, 1}, {25, 1}, {30000, 1001}, {30, 1}, {50, 1}, {60000, 1001}, {60, 1}}
 
-func describeVideo(report *streamReport) *Video {
+func describeVideo(report *streamReport, format string) *Video {
 	video := &Video{
 		Stream: describeStream(report), Width: report.Width, Height: report.Height,
 		PixelAspectRatio: cmp.Or(report.SampleAspectRatio.getValue(), 1), NALLengthSize: report.NALLengthSize,
@@ -42,6 +42,10 @@ func describeVideo(report *streamReport) *Video {
 	video.MayBeInterlaced = slices.Contains([]string{"tt", "bb", "tb", "bt"}, report.FieldOrder) || report.Codec == "mpeg2video" ||
 		slices.ContainsFunc(report.frames, func(frame entryReport) bool { return frame.IsInterlaced != 0 })
 	video.FrameRate, video.SourceFrameDuration = chooseFrameRate(report.BaseFrameRate, report.AverageFrameRate)
+	if format == "avi" {
+		// AVI has no PTS, so a frame gets the DTS of the packet that flushes it from the reorder buffer.
+		video.DecoderDelay = time.Duration(report.ReorderDepth) * video.SourceFrameDuration
+	}
 	for _, sideData := range report.SideData {
 		// The matrix displays the stored point (x, y) at (a*x + c*y, b*x + d*y).
 		var a, b, c, d, unused float64

@@ -18,6 +18,7 @@ const maxLogBytes = 300
 
 // child is a started process and the parent's ends of its pipes.
 type child struct {
+	arguments             []string
 	process               *os.Process
 	stdin, filter, stdout *os.File
 	// exitErr is valid once exited is closed.
@@ -48,7 +49,10 @@ func startChild(command Command, environment []string) (*child, error) {
 		closeFiles(stdinWriter, filterWriter, stdoutReader)
 		return nil, fmt.Errorf("start %s: %w", cmd.Args[0], err)
 	}
-	c := &child{process: cmd.Process, stdin: stdinWriter, filter: filterWriter, stdout: stdoutReader, exited: make(chan struct{})}
+	c := &child{
+		arguments: command.Arguments, process: cmd.Process, exited: make(chan struct{}),
+		stdin: stdinWriter, filter: filterWriter, stdout: stdoutReader,
+	}
 	go func() {
 		defer close(c.exited)
 		// A process that a signal ended says nothing about the source, so it yields no ExitError.
@@ -78,7 +82,7 @@ func (c *child) writeInputs(command Command) error {
 	_, err := c.filter.WriteString(command.Filter)
 	closeFiles(c.filter)
 	if err == nil && command.Feed != nil {
-		err = command.Feed(stdinWriter{c.stdin})
+		err = command.Feed(feedWriter{c.stdin})
 		if err != nil && !errors.Is(err, errStdinClosed) {
 			return err
 		}
@@ -90,10 +94,10 @@ func (c *child) writeInputs(command Command) error {
 // errStdinClosed means that the process needs no more input.
 var errStdinClosed = errors.New("standard input of ffmpeg is closed")
 
-// stdinWriter makes write errors distinguishable from the errors of a source.
-type stdinWriter struct{ pipe io.Writer }
+// feedWriter makes write errors distinguishable from the errors of a source.
+type feedWriter struct{ pipe io.Writer }
 
-func (w stdinWriter) Write(data []byte) (int, error) {
+func (w feedWriter) Write(data []byte) (int, error) {
 	count, err := w.pipe.Write(data)
 	if err != nil {
 		return count, errStdinClosed

@@ -36,8 +36,10 @@ type Command struct {
 	Filter string
 	// Feed writes the standard input. If it fails, the process is killed before
 	// it can take the failure for the end of the stream.
-	Feed       func(io.Writer) error
-	Suspension *encoder.Suspension
+	Feed func(io.Writer) error
+	// IsRecurring means that a command with Feed and the same Arguments is likely to follow.
+	IsRecurring bool
+	Suspension  *encoder.Suspension
 }
 
 // ExitError reports a process that failed by itself.
@@ -51,6 +53,7 @@ func (e *ExitError) Error() string { return fmt.Sprintf("ffmpeg failed: %q", e.L
 // Runner starts processes. It is safe for concurrent use.
 type Runner struct {
 	filterOption string
+	pool         pool
 }
 
 // NewRunner checks that PATH has a usable ffmpeg and ffprobe.
@@ -84,19 +87,29 @@ func (r *Runner) ListFilterArguments() []string { return []string{r.filterOption
 // when consume returns, so its exit status counts only if consume read up to
 // io.EOF. The cause of ctx and an error of command.Feed take precedence.
 func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reader) error) error {
-	if command.Source == nil {
-		return r.runChild(ctx, command, nil, consume)
+	if command.Source != nil {
+		return sourceproxy.Serve(ctx, command.Source, func(ctx context.Context, environment []string) error {
+			child, err := startChild(command, environment)
+			if err != nil {
+				return err
+			}
+			return runChild(ctx, child, command, consume)
+		})
 	}
-	return sourceproxy.Serve(ctx, command.Source, func(ctx context.Context, environment []string) error {
-		return r.runChild(ctx, command, environment, consume)
-	})
-}
-
-func (r *Runner) runChild(ctx context.Context, command Command, environment []string, consume func(io.Reader) error) error {
-	child, err := startChild(command, environment)
+	child, err := r.pool.takeChild(command)
 	if err != nil {
 		return err
 	}
+	if command.Feed != nil && command.IsRecurring {
+		defer r.pool.addSpare(command)
+	}
+	return runChild(ctx, child, command, consume)
+}
+
+// Close ends the spare processes.
+func (r *Runner) Close() { r.pool.close() }
+
+func runChild(ctx context.Context, child *child, command Command, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	fed := make(chan struct{})
 	defer func() {
@@ -111,7 +124,7 @@ func (r *Runner) runChild(ctx context.Context, command Command, environment []st
 		}
 	}()
 	output := &outputReader{ctx: ctx, pipe: child.stdout}
-	err = consume(output)
+	err := consume(output)
 	if output.isAtEOF {
 		if exitErr := child.waitForExit(); exitErr != nil {
 			err = exitErr

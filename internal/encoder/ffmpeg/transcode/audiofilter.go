@@ -20,6 +20,8 @@ const (
 	maxTimestampJitter = 12 * time.Millisecond
 	// minAudioGap is the smallest jump of timestamps for which samples are inserted or dropped.
 	minAudioGap = 15 * time.Millisecond
+	// maxOutlierDistance is the largest error of a single timestamp that is ignored. Program streams have such errors.
+	maxOutlierDistance = 100 * time.Millisecond
 	// downmixOptions make aresample mix to stereo without clipping.
 	downmixOptions = "ochl=stereo:osf=fltp:rematrix_maxval=1"
 )
@@ -80,6 +82,11 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 			"PTS+ld(1)*lte(abs(ld(1)),%d)*eq(SR,%d)'",
 			(s.sourceStart-s.audio.FramePhase)%step, step, s.countSamples(maxTimestampJitter), s.audio.SampleRate)
 	}
+	// A frame follows its predecessor, which ends at ld(0), unless its distance
+	// ld(1) is large or it is the second frame in a row, counted in ld(2), that deviates.
+	filter += fmt.Sprintf(",asetpts='st(1,abs(PTS-ld(0)));st(2,gt(ld(1),%d)*(ld(2)+1));"+
+		"st(0,if(eq(N,0)+gt(ld(2),1)+gt(ld(1),%d),PTS,ld(0))+NB_SAMPLES)-NB_SAMPLES'",
+		s.countSamples(minAudioGap), s.countSamples(maxOutlierDistance))
 	if in.MayStartLate {
 		filter += ",aselect='st(0,max(ld(0),lt(pts,0)))'"
 	}

@@ -40,7 +40,10 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		// The filter graph is kept when the resolution changes, because it counts frames.
 		decoderArguments := []string{"-filter_threads", threads, "-threads", threads, "-noautorotate", "-reinit_filter", "0"}
 		in.Command.Arguments = append(decoderArguments, in.Command.Arguments...)
-		command := job.buildCommand(in.Command, filter, append(listX264Arguments(job.Track, threads), job.listKeyframeArguments()...))
+		keyframes, isPeriodic := job.buildKeyframeExpression()
+		command := job.buildCommand(in.Command, filter,
+			append(listX264Arguments(job.Track, threads), "-forced-idr", "1", "-force_key_frames", "expr:"+keyframes))
+		command.IsRecurring = command.IsRecurring && isPeriodic
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
 			return job.emitVideoSegments(flv.NewReader(output), firstFrame)
 		})
@@ -59,16 +62,20 @@ func listX264Arguments(track segment.Track, threads string) []string {
 	}, flvArguments...)
 }
 
-// listKeyframeArguments starts every segment after the first with an IDR frame.
-func (j *Job) listKeyframeArguments() []string {
+// buildKeyframeExpression returns an expression that is true for the first
+// frame of each segment. isPeriodic means that it depends only on the frame rate.
+func (j *Job) buildKeyframeExpression() (expression string, isPeriodic bool) {
+	period, isPeriodic := j.getTrackInfo().FrameRate.FirstFrame(1), true
 	var terms []string
-	for index := j.Segments.Start + 1; index < j.Segments.End; index++ {
-		terms = append(terms, fmt.Sprintf("eq(n,%d)", j.computeFirstFrame(index)-j.computeFirstFrame(j.Segments.Start)))
+	for index := j.Segments.Start; index < j.Segments.End; index++ {
+		distance := j.computeFirstFrame(index) - j.computeFirstFrame(j.Segments.Start)
+		isPeriodic = isPeriodic && distance == int64(len(terms))*period
+		terms = append(terms, fmt.Sprintf("eq(n,%d)", distance))
 	}
-	if len(terms) == 0 {
-		return nil
+	if isPeriodic {
+		return fmt.Sprintf("eq(mod(n,%d),0)", period), true
 	}
-	return []string{"-forced-idr", "1", "-force_key_frames", "expr:" + strings.Join(terms, "+")}
+	return strings.Join(terms, "+"), false
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -67,7 +66,7 @@ func (i *Index) FindExcerpt(
 			window.Kind == segment.KindSubtitles || window.Kind == segment.KindAudio && margin > maxInterleaveError
 		if startsInTime || isExhausted {
 			return &container.Excerpt{
-				Samples: samples, Timescale: i.Timescale, PayloadOffset: 1, Format: probe.FormatMatroska,
+				Samples: samples, Timescale: i.Timescale, PayloadOffset: 1,
 				Muxer: muxer{header: fileHeader, trackNumber: track.Number, samples: samples},
 			}, nil
 		}
@@ -99,7 +98,8 @@ func (i *Index) selectSamples(reader *container.Reader, offset int64, window inp
 	}
 	expectedNumber := i.Tracks[window.Stream.Index].Number
 	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
-		sample.IsKeyframe = sample.IsKeyframe || window.Kind != segment.KindVideo
+		// Not all muxers flag audio blocks, and only TrueHD cannot start at any of them.
+		sample.IsKeyframe = sample.IsKeyframe || window.Kind != segment.KindVideo && window.Stream.Codec != "truehd"
 		return (trackNumber != expectedNumber || selection.AddSample(sample)) && sample.PTS <= scanEnd
 	})
 	return selection.GetSamples(), err

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 )
 
 // Index maps ffmpeg's stream indexes to tracks. It implements container.Index, and its JSON form is stored.
@@ -38,9 +37,7 @@ func (i Index) FindExcerpt(_ *container.Reader, loadPage container.PageLoader, w
 		return nil, err
 	}
 	muxer := newMuxer(header, samples)
-	return &container.Excerpt{
-		Samples: samples, Timescale: track.Timescale, Format: probe.FormatMP4, Muxer: muxer, TickOffset: muxer.tickOffset,
-	}, nil
+	return &container.Excerpt{Samples: samples, Timescale: track.Timescale, Muxer: muxer, TickOffset: muxer.tickOffset}, nil
 }
 
 func (t Track) selectSamples(loadPage container.PageLoader, window input.Window) ([]container.Sample, error) {

@@ -58,6 +58,8 @@ func findTimestampFields(packet []byte) []byte {
 	switch {
 	case packet[6]>>6 == 2 && packet[7]>>6 == packet[9]>>4: // MPEG-2 flags and header length.
 		fields = packet[9:]
+	case packet[4] == 0xFF: // An audio frame that ends in a start code, and the sync word of the next.
+		return nil
 	case len(fields) > 2 && fields[0]>>6 == 1: // MPEG-1 buffer size.
 		fields = fields[2:]
 	}
