@@ -80,7 +80,8 @@ func (d *Dispatcher) isOverdue(held *lease) bool {
 	}
 	isPublishing := held.track.ready.NextMissing(held.Segments.Start) < held.nextIndex
 	// Without a sample of the title, an expensive source is more likely than a slow worker.
-	return isPublishing || held.track.hasCostSample() && float64(overrun) > overdueCostRatio*float64(d.costs.estimateCost(held.track))
+	return isPublishing ||
+		held.track.hasCostSample() && float64(overrun) > overdueCostRatio*float64(d.costs.estimateCost(held.track))
 }
 
 // hedgeLease pushes the first missing segment of held to a second worker, and reports whether one could take it.

@@ -126,7 +126,9 @@ func mergeNodes(nodes []client.Node) []client.Node {
 		return cmp.Or(cmp.Compare(left.Role, right.Role), len(left.Name)-len(right.Name),
 			cmp.Compare(left.Name, right.Name), cmp.Compare(left.Detail, right.Detail))
 	})
-	return slices.CompactFunc(nodes, func(left, right client.Node) bool { return left.Role == right.Role && left.Name == right.Name })
+	return slices.CompactFunc(nodes, func(left, right client.Node) bool {
+		return left.Role == right.Role && left.Name == right.Name
+	})
 }
 
 func addByTier[Value int64 | float64](sum *client.ByTier[Value], added client.ByTier[Value]) {

@@ -1,0 +1,67 @@
+// Package schedulertest replaces the store for tests and benchmarks of the scheduler role.
+package schedulertest
+
+import (
+	"net"
+	"sync"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// Store is one shard's view of a store that is always ready and admits every tier.
+type Store struct {
+	// GetSnapshot returns the ready segments of title.
+	GetSnapshot func(title segment.TitleVersion) map[segment.Track]segment.IndexSet
+
+	mutex   sync.Mutex
+	onEvent func(storeclient.Event)
+}
+
+// BuildConfig returns the configuration of a shard that uses the store.
+func (s *Store) BuildConfig(listener net.Listener) scheduler.Config {
+	return scheduler.Config{Listener: listener, Store: s, NewWatcher: func(onEvent func(storeclient.Event)) scheduler.Watcher {
+		s.setHandler(onEvent)
+		return s
+	}}
+}
+
+// ReportReady tells the shard that key is ready.
+func (s *Store) ReportReady(key segment.Key) {
+	s.sendEvent(storeclient.Event{Kind: storeclient.EventReady, Title: key.Title, Entry: storeclient.Entry{Key: key}})
+}
+
+// Subscribe implements scheduler.Watcher.
+func (s *Store) Subscribe(title segment.TitleVersion) {
+	go func() {
+		s.sendEvent(storeclient.Event{Kind: storeclient.EventSnapshot, Title: title, Ready: s.GetSnapshot(title)})
+	}()
+}
+
+// Unsubscribe implements scheduler.Watcher. A shard ignores the events of titles that it has dropped.
+func (s *Store) Unsubscribe(segment.TitleVersion) {}
+
+// Close implements scheduler.Watcher.
+func (s *Store) Close() { s.setHandler(nil) }
+
+// GetAdmission implements scheduler.Store.
+func (s *Store) GetAdmission() demand.Admission { return demand.Admission{} }
+
+// CheckReadiness implements scheduler.Store.
+func (s *Store) CheckReadiness() error { return nil }
+
+func (s *Store) setHandler(onEvent func(storeclient.Event)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.onEvent = onEvent
+}
+
+func (s *Store) sendEvent(event storeclient.Event) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.onEvent != nil {
+		s.onEvent(event)
+	}
+}
