@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dimora/playhead/internal/bench/schedulerbench"
 	"github.com/dimora/playhead/internal/cli"
 )
 
@@ -13,6 +14,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "playhead-bench", Short: "Load tests and simulations of a playhead cluster"}
+	root.AddCommand(schedulerbench.NewCommand())
 	root.AddCommand(newTraceCommand())
 	root.AddCommand(newInspectCommand())
 	root.AddCommand(newWarmCommand())

@@ -92,19 +92,22 @@ func (p *population) recordClaim(key segment.Key) {
 	defer p.mutex.Unlock()
 	if statedAt, isFirstClaim := p.statedAt[key]; isFirstClaim {
 		delete(p.statedAt, key)
-		p.latencies.Record(now - statedAt)
+		p.latencies.Add(now - statedAt)
 	} else {
 		p.duplicateCount++
 	}
 }
 
 // Execute implements worker.Executor.
-func (p *population) Execute(_ context.Context, task executor.Task) error {
+func (p *population) Execute(ctx context.Context, task executor.Task) error {
 	key := task.Title.Key(task.Track, task.Segments.Start)
 	p.recordClaim(key)
 	time.Sleep(p.slotTime)
 	task.OnEncoded(key.Index)
-	findOwner(p.shards, key.Title).readyKeys <- key
+	select {
+	case findOwner(p.shards, key.Title).readyKeys <- key:
+	case <-ctx.Done():
+	}
 	task.OnPublished(key.Index, nil)
 	return nil
 }
