@@ -64,5 +64,5 @@ func (s *server) buildStatusLocked() schedulerpb.ShardStatus {
 			status.BusyTiers = append(status.BusyTiers, demand.Tier(tier).String())
 		}
 	}
-	return schedulerpb.ShardStatus{Status: status, MustWaitCounts: s.dispatcher.CountMustWaits()}
+	return schedulerpb.ShardStatus{Status: status, MustWaits: s.dispatcher.MergeMustWaits()}
 }

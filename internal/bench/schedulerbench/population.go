@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/histogram"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/worker/executor"
@@ -43,7 +43,7 @@ type population struct {
 }
 
 type measurements struct {
-	latencies                      report.Histogram
+	latencies                      histogram.Histogram
 	statementCount, duplicateCount int64
 }
 

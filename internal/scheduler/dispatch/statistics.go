@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/histogram"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
@@ -11,8 +12,6 @@ const (
 	// Recent figures cover bucketCount buckets of bucketDuration.
 	bucketCount    = 30
 	bucketDuration = time.Second
-	// maxWaitUnits bounds the mantissa of a recorded wait, which keeps it within 1% and the histogram small.
-	maxWaitUnits = 256
 )
 
 // Counters holds a shard's totals since its start.
@@ -39,8 +38,8 @@ type statistics struct {
 }
 
 type bucket struct {
-	mustWork   time.Duration
-	waitCounts map[time.Duration]int64
+	mustWork  time.Duration
+	mustWaits histogram.Histogram
 }
 
 func (s *statistics) getCurrentBucket() *bucket { return &s.buckets[s.rotationCount%bucketCount] }
@@ -59,15 +58,7 @@ func (s *statistics) recordMustWait(wait time.Duration) {
 	if wait > demand.MustDeadline {
 		s.LateMustCount++
 	}
-	unit := time.Millisecond
-	for wait > maxWaitUnits*unit {
-		unit *= 2
-	}
-	current := s.getCurrentBucket()
-	if current.waitCounts == nil {
-		current.waitCounts = map[time.Duration]int64{}
-	}
-	current.waitCounts[wait.Round(unit)]++
+	s.getCurrentBucket().mustWaits.Add(wait.Round(time.Millisecond))
 }
 
 func (s *statistics) recordEncodeTime(outcome claim.Outcome) {
@@ -94,13 +85,10 @@ func (d *Dispatcher) ComputeMustLoad() float64 {
 	return float64(work) / float64(max(period, bucketDuration)) / float64(max(d.slotCount, 1))
 }
 
-// CountMustWaits returns the number of recent cold must waits of each rounded duration.
-func (d *Dispatcher) CountMustWaits() map[time.Duration]int64 {
-	counts := map[time.Duration]int64{}
+// MergeMustWaits returns the distribution of recent cold must waits.
+func (d *Dispatcher) MergeMustWaits() (waits histogram.Histogram) {
 	for _, recent := range d.statistics.buckets {
-		for wait, count := range recent.waitCounts {
-			counts[wait] += count
-		}
+		waits.Merge(recent.mustWaits)
 	}
-	return counts
+	return waits
 }

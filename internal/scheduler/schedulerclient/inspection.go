@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/histogram"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -90,7 +89,7 @@ func (s *shard) inspect(ctx context.Context, method inspectionMethod, key segmen
 
 func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 	merged := client.Status{BusyTiers: []string{}, HotTitles: []client.HotTitle{}}
-	waitCounts := map[time.Duration]int64{}
+	var mustWaits histogram.Histogram
 	for _, part := range parts {
 		merged.Nodes = append(merged.Nodes, part.Status.Nodes...)
 		merged.Encoder = cmp.Or(merged.Encoder, part.Status.Encoder)
@@ -101,11 +100,9 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 		addByTier(&merged.QueueDepth, part.Status.QueueDepth)
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)
 		merged.HotTitles = append(merged.HotTitles, part.Status.HotTitles...)
-		for wait, count := range part.MustWaitCounts {
-			waitCounts[wait] += count
-		}
+		mustWaits.Merge(part.MustWaits)
 	}
-	merged.MustWait = summarizeWaits(waitCounts)
+	merged.MustWait = mustWaits.Summarize()
 	slices.Sort(merged.BusyTiers)
 	merged.BusyTiers = slices.Compact(merged.BusyTiers)
 	slices.SortStableFunc(merged.HotTitles, func(left, right client.HotTitle) int { return right.ViewerCount - left.ViewerCount })
@@ -135,22 +132,4 @@ func addByTier[Value int64 | float64](sum *client.ByTier[Value], added client.By
 	sum.Must += added.Must
 	sum.Soon += added.Soon
 	sum.Background += added.Background
-}
-
-func summarizeWaits(waitCounts map[time.Duration]int64) (summary client.Distribution) {
-	for _, count := range waitCounts {
-		summary.Count += count
-	}
-	waits := slices.Sorted(maps.Keys(waitCounts))
-	findQuantile := func(quantile float64) float64 {
-		remaining := int64(math.Ceil(quantile * float64(summary.Count)))
-		for _, wait := range waits {
-			if remaining -= waitCounts[wait]; remaining <= 0 {
-				return wait.Seconds()
-			}
-		}
-		return 0
-	}
-	summary.P50, summary.P99, summary.P999, summary.Max = findQuantile(0.5), findQuantile(0.99), findQuantile(0.999), findQuantile(1)
-	return summary
 }
