@@ -24,11 +24,12 @@ const testTimeout = 60 * time.Second
 
 // cluster runs real nodes on loopback. Each node keeps its port across restarts.
 type cluster struct {
-	t         testing.TB
-	directory string
-	listeners map[index.NodeID]*net.TCPListener
-	nodes     map[index.NodeID]*runningNode
-	configure func(*consensus.Config)
+	t            testing.TB
+	directory    string
+	listeners    map[index.NodeID]*net.TCPListener
+	nodes        map[index.NodeID]*runningNode
+	configure    func(*consensus.Config)
+	receiveDelay time.Duration
 }
 
 type runningNode struct {
@@ -80,7 +81,7 @@ func (c *cluster) serve(id index.NodeID, server *grpc.Server) {
 	defer file.Close()
 	duplicate, err := net.FileListener(file)
 	require.NoError(c.t, err)
-	go func() { _ = server.Serve(duplicate) }()
+	go func() { _ = server.Serve(delayingListener{Listener: duplicate, delay: c.receiveDelay}) }()
 }
 
 func (c *cluster) startNodes(ids ...index.NodeID) {
