@@ -8,14 +8,17 @@ import (
 )
 
 func (c Commit) apply(tx *transaction) Result {
-	if winner, isFound := tx.getEntry(c.Key); isFound {
+	block, bit := locateInBlock(c.Key)
+	known := tx.presence[block]
+	if known.isRetired || slices.Contains(tx.changes.Retired, c.Key.Title) {
+		return Result{Outcome: Retired}
+	}
+	if known.bitmap&bit != 0 {
+		winner, _ := tx.getEntry(c.Key)
 		if winner.Placement.Upload == c.Upload.ID && winner.Digest == c.Digest {
 			return Result{Outcome: Applied, Entry: winner}
 		}
 		return Result{Outcome: Conflict, Entry: winner}
-	}
-	if tx.isRetired(c.Key.Title) {
-		return Result{Outcome: Retired}
 	}
 	placement, _ := tx.mergeReceipts(nil, c.Upload)
 	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
@@ -23,6 +26,7 @@ func (c Commit) apply(tx *transaction) Result {
 	}
 	entry := Entry{Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Placement: placement}
 	tx.putEntry(entry)
+	tx.presence[block] = presence{bitmap: known.bitmap | bit}
 	tx.state.EntryCount++
 	tx.changes.Committed = append(tx.changes.Committed, entry)
 	return Result{Outcome: Applied, Entry: entry}
@@ -96,8 +100,8 @@ func (c RetireTitle) apply(tx *transaction) Result {
 	if tx.isRetired(c.Title) {
 		return Result{Outcome: Applied}
 	}
-	tx.recordError(useIterator(tx.batch, getTitleBounds(c.Title), func(iterator *pebble.Iterator) error {
-		for iterator.First(); iterator.Valid(); iterator.Next() {
+	tx.recordError(useIterator(tx.batch, nil, func(iterator *pebble.Iterator) error {
+		for iterator.SeekPrefixGE(encodeTombstoneKey(c.Title)); iterator.Valid(); iterator.Next() {
 			entry, err := decodeCurrentEntry(iterator)
 			if err != nil {
 				return err
@@ -108,8 +112,8 @@ func (c RetireTitle) apply(tx *transaction) Result {
 		}
 		return nil
 	}))
-	tx.recordError(tx.batch.Delete(encodeTitleKey(prefixWatched, c.Title), nil))
-	tx.put(encodeTitleKey(prefixRetired, c.Title), nil)
+	tx.recordError(tx.batch.Delete(encodeWatchedKey(c.Title), nil))
+	tx.put(encodeTombstoneKey(c.Title), nil)
 	tx.changes.Retired = append(tx.changes.Retired, c.Title)
 	return Result{Outcome: Applied}
 }
@@ -123,7 +127,7 @@ func (c TouchTitle) apply(tx *transaction) Result {
 	if c.WatchedAt.After(title.WatchedAt) {
 		title.WatchedAt = c.WatchedAt
 	}
-	tx.put(encodeTitleKey(prefixWatched, c.Title), appendTime(appendString(nil, cmp.Or(c.TitleID, title.ID)), title.WatchedAt))
+	tx.put(encodeWatchedKey(c.Title), appendTime(appendString(nil, cmp.Or(c.TitleID, title.ID)), title.WatchedAt))
 	return Result{Outcome: Applied}
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/index/database"
 )
 
@@ -28,14 +27,6 @@ const (
 	incomingDirectory = "incoming"
 	completeDirectory = "complete"
 	currentDirectory  = "current"
-)
-
-// Key prefixes. The values are part of the on-disk format.
-const (
-	prefixWatched byte = iota + 1
-	prefixState
-	prefixEntry
-	prefixRetired
 )
 
 var (
@@ -64,6 +55,8 @@ type Index struct {
 	// mutex is held exclusively only to close or replace db.
 	mutex sync.RWMutex
 	db    *pebble.DB
+	// presence belongs to Apply.
+	presence presenceCache
 	// minReadableIndex is the highest applied index of a discarded database.
 	minReadableIndex uint64
 	// snapshots is the set of open *pebble.Snapshot, which must close before db.
@@ -85,6 +78,7 @@ func Open(config Config) (*Index, error) {
 
 func (x *Index) newOptions() *pebble.Options {
 	options := &pebble.Options{
+		Comparer:   titleComparer,
 		DisableWAL: true,
 		// Pebble charges memtables to the cache.
 		CacheSize:                   cmp.Or(x.config.CacheBytes, DefaultCacheBytes) + 2*memTableBytes,
@@ -151,7 +145,7 @@ func (x *Index) closeLocked() error {
 		x.closeSnapshot(snapshot.(*pebble.Snapshot))
 	}
 	db := x.db
-	x.db = nil
+	x.db, x.presence = nil, presenceCache{}
 	return db.Close()
 }
 
@@ -162,18 +156,4 @@ func (x *Index) useDatabase(use func(*pebble.DB) error) error {
 		return ErrUnavailable
 	}
 	return use(x.db)
-}
-
-func encodeEntryKey(key segment.Key) []byte {
-	return key.AppendTo(append(make([]byte, 0, 1+segment.KeySize), prefixEntry))
-}
-
-func encodeTitleKey(prefix byte, title segment.TitleVersion) []byte {
-	return title.AppendTo(append(make([]byte, 0, 1+segment.TitleVersionSize), prefix))
-}
-
-// getTitleBounds returns the key range of all entries of title.
-func getTitleBounds(title segment.TitleVersion) *pebble.IterOptions {
-	lastKey := encodeEntryKey(title.Key(^segment.Track(0), ^uint32(0)))
-	return &pebble.IterOptions{LowerBound: encodeTitleKey(prefixEntry, title), UpperBound: append(lastKey, 0)}
 }

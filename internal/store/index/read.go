@@ -1,7 +1,7 @@
 package index
 
 import (
-	"errors"
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -42,9 +42,12 @@ func (x *Index) Lookup(key segment.Key) (entry Entry, err error) {
 func (x *Index) GetReadySets(title segment.TitleVersion) (map[segment.Track]segment.IndexSet, error) {
 	readySets := map[segment.Track]segment.IndexSet{}
 	return readySets, x.read(func(db *pebble.DB) error {
-		err := useIterator(db, getTitleBounds(title), func(iterator *pebble.Iterator) error {
-			for iterator.First(); iterator.Valid(); iterator.Next() {
-				key, err := segment.DecodeKey(iterator.Key()[1:])
+		return useIterator(db, titleIterOptions, func(iterator *pebble.Iterator) error {
+			if iterator.SeekPrefixGE(encodeTombstoneKey(title)) && isAtTombstone(iterator) {
+				return ErrRetired
+			}
+			for ; iterator.Valid(); iterator.Next() {
+				key, err := decodeCurrentKey(iterator)
 				if err != nil {
 					return err
 				}
@@ -54,10 +57,6 @@ func (x *Index) GetReadySets(title segment.TitleVersion) (map[segment.Track]segm
 			}
 			return nil
 		})
-		if err != nil || len(readySets) > 0 {
-			return err
-		}
-		return checkNotRetired(db, title)
 	})
 }
 
@@ -73,12 +72,12 @@ func (x *Index) ScanEntries(from segment.Key) iter.Seq2[Entry, error] {
 
 // ScanTitles yields the title versions at and after from, under the contract of ScanEntries.
 func (x *Index) ScanTitles(from segment.TitleVersion) iter.Seq2[Title, error] {
-	return scanPages(x, encodeTitleKey(prefixEntry, from), func(db *pebble.DB, iterator *pebble.Iterator) (Title, error) {
-		key, err := segment.DecodeKey(iterator.Key()[1:])
+	return scanPages(x, encodeTombstoneKey(from), func(db *pebble.DB, iterator *pebble.Iterator) (Title, error) {
+		key, err := decodeCurrentKey(iterator)
 		if err != nil {
 			return Title{}, err
 		}
-		iterator.SeekGE(getTitleBounds(key.Title).UpperBound)
+		iterator.SeekGE(encodeTitleEnd(key.Title))
 		return getTitle(db, key.Title)
 	})
 }
@@ -110,6 +109,10 @@ func readPage[T any](
 	err = x.read(func(db *pebble.DB) error {
 		return useIterator(db, bounds, func(iterator *pebble.Iterator) error {
 			for iterator.First(); iterator.Valid() && len(page) < scanPageLength; {
+				if isAtTombstone(iterator) {
+					iterator.Next()
+					continue
+				}
 				record, err := readRecord(db, iterator)
 				if err != nil {
 					return err
@@ -140,7 +143,7 @@ func useIterator(reader pebble.Reader, options *pebble.IterOptions, use func(*pe
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(iterator), iterator.Close())
+	return cmp.Or(use(iterator), iterator.Close())
 }
 
 func decodeEntryValue(key segment.Key, value []byte) (Entry, error) {
@@ -150,7 +153,7 @@ func decodeEntryValue(key segment.Key, value []byte) (Entry, error) {
 }
 
 func decodeCurrentEntry(iterator *pebble.Iterator) (Entry, error) {
-	key, err := segment.DecodeKey(iterator.Key()[1:])
+	key, err := decodeCurrentKey(iterator)
 	if err != nil {
 		return Entry{}, err
 	}
@@ -162,7 +165,7 @@ func getEntry(reader pebble.Reader, key segment.Key) (Entry, bool, error) {
 }
 
 func getTitle(reader pebble.Reader, version segment.TitleVersion) (Title, error) {
-	title, _, err := database.Get(reader, encodeTitleKey(prefixWatched, version), func(value []byte) (Title, error) {
+	title, _, err := database.Get(reader, encodeWatchedKey(version), func(value []byte) (Title, error) {
 		input := decoder{remaining: value}
 		title := Title{ID: input.readString(), WatchedAt: input.readTime()}
 		return title, input.finish("title")
@@ -172,7 +175,7 @@ func getTitle(reader pebble.Reader, version segment.TitleVersion) (Title, error)
 }
 
 func checkNotRetired(reader pebble.Reader, title segment.TitleVersion) error {
-	_, isRetired, err := database.Get(reader, encodeTitleKey(prefixRetired, title), func([]byte) (any, error) { return nil, nil })
+	_, isRetired, err := database.Get(reader, encodeTombstoneKey(title), func([]byte) (any, error) { return nil, nil })
 	if isRetired {
 		return ErrRetired
 	}

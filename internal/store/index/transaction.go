@@ -1,22 +1,12 @@
 package index
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/segment"
-)
-
-// Look-ups of new keys dominate the cost of Apply in a large index, and may wait
-// for the disk, so they run in parallel before the commands run in order.
-const (
-	maxPrefetchGoroutines   = 8
-	minKeysPerPrefetchGroup = 32
 )
 
 // LogEntry is one committed entry of the Raft log.
@@ -28,12 +18,16 @@ type LogEntry struct {
 // Apply atomically applies consecutive log entries, and returns the results of
 // the commands of each.
 func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, err error) {
-	err = x.useDatabase(func(db *pebble.DB) error {
-		absentKeys, err := findAbsentKeys(db, listCommitKeys(entries))
-		if err != nil {
+	err = x.useDatabase(func(db *pebble.DB) (err error) {
+		defer func() {
+			if err != nil || len(changes.Retired) > 0 {
+				x.presence = presenceCache{}
+			}
+		}()
+		if err := x.presence.loadBlocks(db, entries); err != nil {
 			return err
 		}
-		tx := &transaction{batch: db.NewIndexedBatch(), state: *x.GetState(), absentKeys: absentKeys}
+		tx := &transaction{batch: db.NewIndexedBatch(), state: *x.GetState(), presence: x.presence.current}
 		defer tx.batch.Close()
 		for _, entry := range entries {
 			results = append(results, tx.applyEntry(entry))
@@ -52,53 +46,15 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 	return results, changes, err
 }
 
-// listCommitKeys returns the database keys that the Commit commands read.
-func listCommitKeys(entries []LogEntry) (keys [][]byte) {
-	for _, entry := range entries {
-		for _, command := range entry.Commands {
-			if commit, isCommit := command.(Commit); isCommit {
-				keys = append(keys, encodeEntryKey(commit.Key), encodeTitleKey(prefixRetired, commit.Key.Title))
-			}
-		}
-	}
-	return keys
-}
-
-// findAbsentKeys returns the set of keys that db lacks. It overwrites keys.
-func findAbsentKeys(db *pebble.DB, keys [][]byte) (map[string]bool, error) {
-	var lookups errgroup.Group
-	for group := range slices.Chunk(keys, max(minKeysPerPrefetchGroup, len(keys)/maxPrefetchGoroutines+1)) {
-		lookups.Go(func() error {
-			slices.SortFunc(group, bytes.Compare)
-			return useIterator(db, nil, func(iterator *pebble.Iterator) error {
-				for offset, key := range group {
-					if iterator.SeekPrefixGE(key) {
-						group[offset] = nil
-					} else if err := iterator.Error(); err != nil {
-						return err // The next seek would clear it.
-					}
-				}
-				return nil
-			})
-		})
-	}
-	err := lookups.Wait()
-	absentKeys := make(map[string]bool, len(keys))
-	for _, key := range keys {
-		absentKeys[string(key)] = true
-	}
-	return absentKeys, err
-}
-
 // transaction is the state of one call of Apply. Its methods record the first
 // I/O error in err, which discards the transaction.
 type transaction struct {
 	batch *pebble.Batch
 	state State
-	// absentKeys holds keys that are in neither the database nor batch.
-	absentKeys map[string]bool
-	changes    Changes
-	err        error
+	// presence covers the key of every Commit. It does not reflect changes.Retired.
+	presence map[segment.Key]presence
+	changes  Changes
+	err      error
 }
 
 func (tx *transaction) applyEntry(entry LogEntry) []Result {
@@ -114,7 +70,6 @@ func (tx *transaction) applyEntry(entry LogEntry) []Result {
 func (tx *transaction) recordError(err error) { tx.err = cmp.Or(tx.err, err) }
 
 func (tx *transaction) put(key, value []byte) {
-	delete(tx.absentKeys, string(key))
 	tx.recordError(tx.batch.Set(key, value, nil))
 }
 
@@ -123,18 +78,12 @@ func (tx *transaction) putEntry(entry Entry) {
 }
 
 func (tx *transaction) getEntry(key segment.Key) (Entry, bool) {
-	if tx.absentKeys[string(encodeEntryKey(key))] {
-		return Entry{}, false
-	}
 	entry, isFound, err := getEntry(tx.batch, key)
 	tx.recordError(err)
 	return entry, isFound
 }
 
 func (tx *transaction) isRetired(title segment.TitleVersion) bool {
-	if tx.absentKeys[string(encodeTitleKey(prefixRetired, title))] {
-		return false
-	}
 	err := checkNotRetired(tx.batch, title)
 	if errors.Is(err, ErrRetired) {
 		return true

@@ -19,7 +19,7 @@ var shouldPlantBugs = flag.Bool("plant-bugs", false, "recompile the production c
 // plantedBugs are source edits. Paths are relative to internal/store.
 var plantedBugs = []struct{ name, path, original, replacement string }{
 	{"last write wins", "index/apply.go",
-		"tx.getEntry(c.Key); isFound {", "tx.getEntry(c.Key); isFound && false {"},
+		"if known.bitmap&bit != 0 {", "if false {"},
 	{"one shard too few", "index/entry.go",
 		"len(p.Holders)-faultTolerance >=", "len(p.Holders)+1-faultTolerance >="},
 	{"commit after abort", "index/state.go",
@@ -27,7 +27,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	{"receipt of an old incarnation", "index/state.go",
 		"max(member.Incarnation, s.AbortIndex)", "s.AbortIndex"},
 	{"no tombstone", "index/apply.go",
-		"tx.put(encodeTitleKey(prefixRetired, c.Title), nil)", ""},
+		"tx.put(encodeTombstoneKey(c.Title), nil)", ""},
 	{"acknowledgement before sync", "consensus/raftlog/update.go",
 		"pebble.Sync", "pebble.NoSync"},
 	{"compaction before index flush", "consensus/replica/checkpoint.go",

@@ -14,7 +14,7 @@ const (
 	identityMarker = "identity"
 	identityFormat = "format-%d-node-%d-cluster-%016x"
 	// formatVersion covers the log, its commands and the index.
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // loadIdentity refuses a directory of another format or another node.

@@ -52,7 +52,7 @@ func Open(config Config) (*Storage, error) {
 		return nil, fmt.Errorf("lock %s, which another store process may be using: %w", config.Directory, err)
 	}
 	storage := &Storage{config: config, lock: lock}
-	syncParent := database.Config{FS: config.FS, Directory: config.Directory}.SyncParent
+	syncParent := func() error { return database.SyncParent(config.FS, config.Directory) }
 	for _, step := range []func() error{syncParent, storage.loadIdentity, storage.openLog, storage.openIndex, storage.alignLog} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, storage.Close())

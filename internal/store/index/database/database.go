@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,7 +35,7 @@ func (c Config) Join(name string) Config {
 // Open opens or creates the database. An error wraps ErrDamaged unless the
 // operating system caused it.
 func (c Config) Open(options *pebble.Options) (*pebble.DB, error) {
-	options.FS = c.FS
+	options.FS = markerOrderingFS{c.FS}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6 // Checksums cover table footers from this version on.
 	options.Logger = logAdapter{c.Logger}
 	options.EventListener = &pebble.EventListener{
@@ -72,12 +73,12 @@ func (c Config) MoveTo(destination string) error {
 	if err := c.FS.Rename(c.Directory, destination); err != nil {
 		return err
 	}
-	return c.SyncParent()
+	return SyncParent(c.FS, destination)
 }
 
-// SyncParent makes the creation or the renaming of the directory durable.
-func (c Config) SyncParent() error {
-	parent, err := c.FS.OpenDir(c.FS.PathDir(c.Directory))
+// SyncParent makes the creation or the renaming of path durable.
+func SyncParent(fs vfs.FS, path string) error {
+	parent, err := fs.OpenDir(fs.PathDir(path))
 	if err != nil {
 		return err
 	}
@@ -95,6 +96,19 @@ func Get[T any](reader pebble.Reader, key []byte, decode func([]byte) (T, error)
 	defer closer.Close()
 	value, err = decode(encoded)
 	return value, err == nil, err
+}
+
+// markerOrderingFS makes a new manifest's directory entry durable before the marker
+// file that names it. Pebble leaves that order to the file system.
+type markerOrderingFS struct{ vfs.FS }
+
+func (fs markerOrderingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(path), "marker.manifest.") {
+		if err := SyncParent(fs, path); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(path, category)
 }
 
 type logAdapter struct{ logger *slog.Logger }

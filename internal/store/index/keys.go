@@ -1,0 +1,55 @@
+package index
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// The first byte of a database key. The values are part of the on-disk format.
+const (
+	// prefixWatched and a title version hold the fields of TouchTitle.
+	prefixWatched byte = iota + 1
+	// prefixState alone holds the State.
+	prefixState
+	// prefixEntry and a segment key hold an Entry. prefixEntry and only a title
+	// version are the tombstone of a retired version, which has no entries.
+	prefixEntry
+)
+
+const titleKeySize = 1 + segment.TitleVersionSize
+
+// titleComparer makes Bloom filters hold title versions instead of keys. They
+// then fit in the cache at any index size, and serve scans of one title.
+var titleComparer = func() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "playhead.title"
+	comparer.Split = func(key []byte) int { return min(len(key), titleKeySize) }
+	return &comparer
+}()
+
+// titleIterOptions is for iterators that call SeekPrefixGE on titles that may be absent.
+var titleIterOptions = &pebble.IterOptions{UseL6Filters: true}
+
+func encodeEntryKey(key segment.Key) []byte {
+	return key.AppendTo(append(make([]byte, 0, 1+segment.KeySize), prefixEntry))
+}
+
+func encodeTombstoneKey(title segment.TitleVersion) []byte {
+	return title.AppendTo(append(make([]byte, 0, titleKeySize), prefixEntry))
+}
+
+func encodeWatchedKey(title segment.TitleVersion) []byte {
+	return title.AppendTo([]byte{prefixWatched})
+}
+
+// encodeTitleEnd returns a key that is greater than those of title and less than those of later titles.
+func encodeTitleEnd(title segment.TitleVersion) []byte {
+	return append(encodeEntryKey(title.Key(^segment.Track(0), ^uint32(0))), 0)
+}
+
+func isAtTombstone(iterator *pebble.Iterator) bool { return len(iterator.Key()) == titleKeySize }
+
+func decodeCurrentKey(iterator *pebble.Iterator) (segment.Key, error) {
+	return segment.DecodeKey(iterator.Key()[1:])
+}

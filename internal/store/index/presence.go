@@ -1,0 +1,111 @@
+package index
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// blockLength is the number of consecutive segments in one presence bitmap.
+	blockLength = 64
+	// generationLength exceeds the number of tracks that are being encoded at once.
+	generationLength = 200_000
+	// Misses may wait for the disk, so they are read in parallel.
+	maxLoadGoroutines     = 8
+	minBlocksPerGoroutine = 8
+)
+
+// presence is what a Commit has to know about a block of keys.
+type presence struct {
+	bitmap    uint64
+	isRetired bool
+}
+
+// presenceCache answers "is this key absent?" without a database read, which
+// would cost more than the rest of a commit. Playback commits consecutive
+// segments, so most commits find their block here. Blocks that a whole
+// generation has not used are dropped.
+type presenceCache struct {
+	current, previous map[segment.Key]presence
+}
+
+// locateInBlock returns the first key of the block of key, and the bit of key.
+func locateInBlock(key segment.Key) (block segment.Key, bit uint64) {
+	offset := key.Index % blockLength
+	key.Index -= offset
+	return key, 1 << offset
+}
+
+// loadBlocks puts the blocks of all Commit commands in entries into the current generation.
+func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
+	if c.current == nil || len(c.current) >= generationLength {
+		c.current, c.previous = map[segment.Key]presence{}, c.current
+	}
+	var misses []blockRead
+	for _, entry := range entries {
+		for _, command := range entry.Commands {
+			commit, isCommit := command.(Commit)
+			block, _ := locateInBlock(commit.Key)
+			if _, isCurrent := c.current[block]; isCurrent || !isCommit {
+				continue
+			}
+			var isCached bool
+			if c.current[block], isCached = c.previous[block]; !isCached {
+				misses = append(misses, blockRead{block: block})
+			}
+		}
+	}
+	err := readBlocks(db, misses)
+	for _, miss := range misses {
+		c.current[miss.block] = miss.presence
+	}
+	return err
+}
+
+type blockRead struct {
+	block segment.Key
+	presence
+}
+
+func readBlocks(db *pebble.DB, reads []blockRead) error {
+	var readers errgroup.Group
+	for group := range slices.Chunk(reads, max(minBlocksPerGoroutine, len(reads)/maxLoadGoroutines+1)) {
+		readers.Go(func() error {
+			return useIterator(db, titleIterOptions, func(iterator *pebble.Iterator) error {
+				for offset := range group {
+					if err := group[offset].readPresence(iterator); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+	}
+	return readers.Wait()
+}
+
+func (r *blockRead) readPresence(iterator *pebble.Iterator) error {
+	if !iterator.SeekPrefixGE(encodeTombstoneKey(r.block.Title)) {
+		return iterator.Error()
+	}
+	if r.isRetired = isAtTombstone(iterator); r.isRetired {
+		return nil
+	}
+	if firstKey := encodeEntryKey(r.block); bytes.Compare(iterator.Key(), firstKey) < 0 {
+		iterator.SeekPrefixGE(firstKey)
+	}
+	for ; iterator.Valid(); iterator.Next() {
+		key, err := decodeCurrentKey(iterator)
+		block, bit := locateInBlock(key)
+		if err != nil || block != r.block {
+			return err
+		}
+		r.bitmap |= bit
+	}
+	return iterator.Error()
+}
