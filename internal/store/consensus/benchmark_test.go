@@ -43,7 +43,8 @@ func newKeyGenerator() func() segment.Key {
 		playhead := &playheads[rand.IntN(len(playheads))]
 		if playhead.Index++; playhead.Track == 0 || rand.IntN(*runLength) == 0 {
 			titleHash := segment.HashTitle(fmt.Sprint(rand.IntN(3_000_000)))
-			*playhead = segment.TitleVersion{TitleHash: titleHash, Version: segment.Version(^titleHash)}.Key(segment.Track720p, rand.Uint32N(3000))
+			title := segment.TitleVersion{TitleHash: titleHash, Version: segment.Version(^titleHash)}
+			*playhead = title.Key(segment.Track720p, rand.Uint32N(3000))
 		}
 		return *playhead
 	}

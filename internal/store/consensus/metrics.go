@@ -15,7 +15,8 @@ type metrics struct {
 func newMetrics(node *Node) metrics {
 	factory := promauto.With(node.config.Metrics)
 	addGauge := func(name, help string, getValue func() uint64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
+		options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}
+		factory.NewGaugeFunc(options, func() float64 { return float64(getValue()) })
 	}
 	addCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})

@@ -159,7 +159,8 @@ func TestScansCrossPagesAndReportLastWatchedTime(t *testing.T) {
 	x := openIndex(t, vfs.NewMem(), 1)
 	for titleHash := range uint64(titleCount) {
 		for segmentIndex := range uint32(2) {
-			x.commitUpload(segment.TitleVersion{TitleHash: titleHash, Version: 1}.Key(segment.Track720p, segmentIndex), x.newUpload(1, 1, 1))
+			title := segment.TitleVersion{TitleHash: titleHash, Version: 1}
+			x.commitUpload(title.Key(segment.Track720p, segmentIndex), x.newUpload(1, 1, 1))
 		}
 	}
 	x.applyAll(

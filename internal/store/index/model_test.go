@@ -32,7 +32,8 @@ func (m model) applyCommand(command index.Command) (index.Outcome, index.Entry) 
 		return index.Retired, index.Entry{}
 	}
 	if _, isFound := m.entries[commit.Key]; !isFound {
-		placement := index.Placement{Upload: commit.Upload.ID, DataShardCount: 1, Holders: []index.Holder{commit.Upload.Receipts[0].Holder}}
+		holders := []index.Holder{commit.Upload.Receipts[0].Holder}
+		placement := index.Placement{Upload: commit.Upload.ID, DataShardCount: 1, Holders: holders}
 		m.entries[commit.Key] = index.Entry{Key: commit.Key, Size: commit.Size, IsSealed: true, Placement: placement}
 	}
 	if m.entries[commit.Key].Placement.Upload != commit.Upload.ID {

@@ -11,7 +11,8 @@ import (
 )
 
 // requestTimeoutTicks is the time after which a log slice or a snapshot chunk is requested again.
-const requestTimeoutTicks = ticksPerSecond / 2
+// It allows for chunks of 1 MiB on a link of 5 Mbit/s.
+const requestTimeoutTicks = 2 * ticksPerSecond
 
 // logFetch is the progress of copying the log.
 type logFetch struct {
@@ -35,7 +36,7 @@ func (c *recovery) copyLog() {
 		c.appendSlice(reply)
 		return
 	}
-	if c.tick < c.fetch.timeoutTick {
+	if c.tick < c.fetch.timeoutTick && c.isReachable(c.fetch.source) {
 		return
 	}
 	metadata := c.Storage.Log.GetMetadata()

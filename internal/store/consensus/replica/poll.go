@@ -151,8 +151,8 @@ func (c *recovery) resolveClusterID() bool {
 	for _, id := range identified.ListIDs() {
 		candidate := c.replies[id]
 		holders := c.selectRepliers(func(reply *pollReply) bool { return reply.clusterID == candidate.clusterID })
-		members := index.NodeSet(candidate.GetMemberNodes())
-		if c.clusterID == 0 && ((holders.Len() > 1 && holders.HasMajorityOf(members)) || (holders == identified && c.isPollComplete())) {
+		isMajority := holders.Len() > 1 && holders.HasMajorityOf(index.NodeSet(candidate.GetMemberNodes()))
+		if c.clusterID == 0 && (isMajority || (holders == identified && c.isPollComplete())) {
 			c.clusterID = candidate.clusterID
 		}
 	}

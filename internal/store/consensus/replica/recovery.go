@@ -83,7 +83,9 @@ func (c *recovery) advance() {
 }
 
 func (c *recovery) hasCaughtUpWithMajority() bool {
-	ahead := c.selectRepliers(func(reply *pollReply) bool { return c.isRecent(reply) && reply.GetCommitIndex() > c.state.AppliedIndex })
+	ahead := c.selectRepliers(func(reply *pollReply) bool {
+		return c.isRecent(reply) && reply.GetCommitIndex() > c.state.AppliedIndex
+	})
 	return ahead == 0 && (c.selectRepliers(c.isRecent) | index.NewNodeSet(c.ID)).HasMajorityOf(c.state.GetMemberSet())
 }
 
@@ -144,7 +146,8 @@ func (c *recovery) bootstrapCluster() {
 		members = append(members, index.Process{Node: id})
 	}
 	c.writer.appendEntries([]*raftpb.Entry{{
-		Term: new(uint64(1)), Index: new(uint64(1)), Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(newConfChange(members...)),
+		Term: new(uint64(1)), Index: new(uint64(1)),
+		Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(newConfChange(members...)),
 	}})
 	c.writer.next.HardState.Term, c.writer.next.HardState.Commit = max(c.writer.next.HardState.Term, 1), 1
 }

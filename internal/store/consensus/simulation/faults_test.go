@@ -33,7 +33,7 @@ var allFaults = []fault{
 	{"pause", (*injector).pauseNode},
 	{"drain", (*injector).drainNode},
 	{"disk stall", func(i *injector, n *node) { n.diskStallEndTime = i.now + i.drawDuration(time.Second) }},
-	{"partition", func(i *injector, n *node) { i.isolateNodes(index.NewNodeSet(n.id) | i.drawNodeSet()&i.drawNodeSet()) }},
+	{"partition", func(i *injector, n *node) { i.isolateNodes(index.NewNodeSet(n.id) | i.drawSubset(i.drawNodeSet())) }},
 	{"one-way partition", func(i *injector, _ *node) { i.blockLinks(i.drawNodeSet(), i.drawNodeSet()) }},
 	{"empty disk", func(i *injector, n *node) { i.damageNode(n, vfs.NewCrashableMem()) }},
 	{"old disk", func(i *injector, n *node) { i.damageNode(n, cloneDisk(pickOne(i.world, n.backups...))) }},
@@ -91,6 +91,8 @@ func (i *injector) healAndCheck() {
 }
 
 func (i *injector) drawNodeSet() index.NodeSet { return index.NodeSet(i.random.Uint32()) }
+
+func (i *injector) drawSubset(nodes index.NodeSet) index.NodeSet { return nodes & i.drawNodeSet() }
 
 func (i *injector) listSurvivors() []*node {
 	return slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool { return i.lostNodes.Contains(n.id) })

@@ -65,7 +65,8 @@ func (w *world) runOperation() {
 
 func (w *world) publishObject(key segment.Key) {
 	upload, faultTolerance := w.writeShards(key)
-	w.submitUpload(key, faultTolerance, index.Commit{Key: key, Digest: segment.ComputeDigest(fmt.Append(nil, upload.ID)), Upload: upload})
+	digest := segment.ComputeDigest(fmt.Append(nil, upload.ID))
+	w.submitUpload(key, faultTolerance, index.Commit{Key: key, Digest: digest, Upload: upload})
 }
 
 func (w *world) writeShards(key segment.Key) (upload index.Upload, faultTolerance int) {

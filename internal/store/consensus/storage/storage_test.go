@@ -17,7 +17,8 @@ import (
 )
 
 func openStorage(disk vfs.FS) (*storage.Storage, error) {
-	return storage.Open(storage.Config{ID: 1, FS: disk, Directory: "/data", Logger: slog.New(slog.DiscardHandler), CanDiscardLog: true})
+	logger := slog.New(slog.DiscardHandler)
+	return storage.Open(storage.Config{ID: 1, FS: disk, Directory: "/data", Logger: logger, CanDiscardLog: true})
 }
 
 func newCommit(logIndex uint64) index.Commit {
