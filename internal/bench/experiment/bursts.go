@@ -105,12 +105,13 @@ var floodSessions = []struct {
 
 func listFloodScenarios() (scenarios []scenario) {
 	const seekDistance = 97 * time.Second
+	coldLength := fake.ComputeTitleDuration(floodTitle) - workload.PopularDuration
 	for _, session := range floodSessions {
 		var lines []trace.Line
 		for step := range traceDuration / session.seekInterval {
 			lines = append(lines, trace.Line{
 				AtSeconds: new((step * session.seekInterval).Seconds()), Viewer: new(int64(-1)), Title: fake.FormatTitleID(floodTitle),
-				PositionSeconds: new((step * seekDistance % fake.ComputeTitleDuration(floodTitle)).Seconds()), Rate: &session.rate,
+				PositionSeconds: new((workload.PopularDuration + step*seekDistance%coldLength).Seconds()), Rate: &session.rate,
 			})
 		}
 		scenarios = append(scenarios, scenario{workload: "scatter", peakLoad: saturatingLoad, extraLines: lines, keepsEncodes: true})

@@ -118,7 +118,7 @@ func TestSeekOvertakesPrefetchOnlyInDeadlineOrder(t *testing.T) {
 func BenchmarkFullScale(b *testing.B) {
 	for name, cost := range map[string]time.Duration{"archive": time.Second, "scatter": 24 * time.Millisecond} {
 		b.Run(name, func(b *testing.B) {
-			replayed, err := workload.BuildTrace(workload.Config{Name: name, ViewerCount: 50_000, Duration: 20 * time.Second})
+			replayed, err := workload.BuildTrace(workload.Config{Name: name, ViewerCount: 50_000, Duration: 10 * time.Second})
 			require.NoError(b, err)
 			config := buildConfig(b, replayed, Config{Name: Deadline, ShardCount: 2}, 800)
 			config.Cluster.Encoder.FakeCost, config.Cluster.ReadyAtStart = cost, workload.ListPopularSegments(replayed)

@@ -1,6 +1,7 @@
 package deadline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,8 +53,8 @@ func (c *cluster) StateDemand(owner *viewer.Viewer) (busyCount int) {
 		Title: stated.Title, Tracks: []segment.Track{owner.Track}, Position: owner.Position, Rate: owner.Rate,
 	}
 	if c.IsMustOnly {
-		window := demand.ComputeCaps(owner.Position, owner.Rate, segment.CountSegments(stated.Duration))[demand.Must]
-		statement.Intervals = []gatewayviewer.Interval{{Tier: demand.Must, Start: owner.Position, End: segment.StartOf(window.End)}}
+		end := owner.Position + time.Duration(float64(demand.MustHorizon)*cmp.Or(owner.Rate, 1))
+		statement.Intervals = []gatewayviewer.Interval{{Tier: demand.Must, Start: owner.Position, End: end}}
 	}
 	intervals, _ := c.getSession(owner).core.StateDemand(c.simulation.Now(), statement)
 	admission := stated.shard.core.GetAdmission()
