@@ -57,6 +57,7 @@ func TestEveryPolicyIsDeterministicAndWithinCapacity(t *testing.T) {
 			{Kind: simulator.FaultKill, Share: 0.5, At: 20 * time.Second, Duration: 10 * time.Second},
 			{Kind: simulator.FaultPause, Share: 1, At: 35 * time.Second, Duration: 10 * time.Second},
 		}
+		config.IsConcurrent = name == Deadline
 		result := simulate(t, config)
 		require.Equal(t, result, simulate(t, config), name)
 		slotTime := result.SlotSeconds
@@ -122,6 +123,7 @@ func BenchmarkFullScale(b *testing.B) {
 			require.NoError(b, err)
 			config := buildConfig(b, replayed, Config{Name: Deadline, ShardCount: 2}, 800)
 			config.Cluster.Encoder.FakeCost, config.Cluster.ReadyAtStart = cost, workload.ListPopularSegments(replayed)
+			config.IsConcurrent = true
 			for b.Loop() {
 				_, err := simulator.Run(b.Context(), config)
 				require.NoError(b, err)

@@ -41,9 +41,9 @@ func ParseFault(text string) (Fault, error) {
 }
 
 func (s *Simulation) scheduleFault(fault Fault) {
-	for workerIndex := range max(int(math.Round(fault.Share*float64(len(s.machines)))), 1) {
+	for workerIndex := range max(int(math.Round(fault.Share*float64(len(s.latestMachines)))), 1) {
 		s.RunAfter(startupTime+fault.At, func() {
-			machine := s.machines[workerIndex]
+			machine := s.latestMachines[workerIndex]
 			if fault.Kind == FaultPause {
 				machine.addPauses(1)
 				s.RunAfter(fault.Duration, func() { machine.addPauses(-1) })

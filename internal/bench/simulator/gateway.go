@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/eventqueue"
+	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/problem"
@@ -15,42 +17,78 @@ const (
 	retryDelay  = time.Second
 )
 
-// gateway is the viewer.Service of a simulation. It sees each request at once,
+// gateway is the viewer.Service of one shard of the viewers. It sees each request at once,
 // and the response bears the whole round trip.
 type gateway struct {
+	*Loop
 	simulation *Simulation
+	handler    RequestHandler
+	population *viewer.Population
+	recorder   *report.Recorder
 	held       map[trace.SegmentID][]*viewer.Fetch
+	// wakeAt is the trace time of the event that next advances the population.
+	wakeAt time.Duration
 }
 
-func newGateway(simulation *Simulation) gateway {
-	return gateway{simulation: simulation, held: map[trace.SegmentID][]*viewer.Fetch{}}
+func newGateway(s *Simulation, shard trace.Shard) *gateway {
+	g := &gateway{
+		Loop: s.AllocateLoop(), simulation: s, recorder: report.NewRecorder(s.Trace, shard, s.IsExcluded),
+		held: map[trace.SegmentID][]*viewer.Fetch{}, wakeAt: eventqueue.Never,
+	}
+	g.handler = s.policy.AddGateway(g.Loop)
+	g.population = viewer.NewPopulation(viewer.Config{
+		Trace: s.Trace, Shard: shard, Mode: s.Player.GetMode(), Service: g, Recorder: g.recorder,
+	})
+	g.scheduleWake()
+	return g
+}
+
+func (g *gateway) scheduleWake() {
+	if next := g.population.NextTime(); next < g.wakeAt {
+		g.wakeAt = next
+		g.RunAfter(startupTime+next-g.now, func() {
+			if g.wakeAt == next {
+				g.wakeAt = eventqueue.Never
+				g.population.AdvanceTo(next)
+				g.scheduleWake()
+			}
+		})
+	}
+}
+
+func (g *gateway) deliverAfter(delay time.Duration, fetch *viewer.Fetch, isCold bool) {
+	g.RunAfter(delay, func() {
+		g.population.AdvanceTo(g.now - startupTime)
+		g.population.Deliver(fetch, isCold)
+		g.scheduleWake()
+	})
 }
 
 func (g *gateway) StateDemand(owner *viewer.Viewer) {
-	g.simulation.recorder.BusyWindowCount += int64(g.simulation.policy.StateDemand(owner))
+	g.recorder.BusyWindowCount += int64(g.handler.StateDemand(owner))
 }
 
-func (g *gateway) CloseSession(owner *viewer.Viewer) { g.simulation.policy.CloseSession(owner) }
+func (g *gateway) CloseSession(owner *viewer.Viewer) { g.handler.CloseSession(owner) }
 
 func (g *gateway) StartFetch(fetch *viewer.Fetch) { g.handleRequest(fetch, false) }
 
 func (g *gateway) CancelFetch(fetch *viewer.Fetch) { g.releaseRequest(fetch) }
 
 func (g *gateway) handleRequest(fetch *viewer.Fetch, wasRefused bool) {
-	s, id := g.simulation, fetch.Segment
-	isReady := s.GetReadyIndexes(id.Stream).Contains(id.Index)
-	s.policy.ObserveRequest(fetch, !isReady)
+	id := fetch.Segment
+	isReady := g.simulation.GetReadyIndexes(id.Stream).Contains(id.Index)
+	g.handler.ObserveRequest(fetch, !isReady)
 	if isReady {
-		s.RunAfter(s.RoundTrip, func() { s.population.Deliver(fetch, wasRefused) })
+		g.deliverAfter(g.simulation.RoundTrip, fetch, wasRefused)
 		return
 	}
 	g.held[id] = append(g.held[id], fetch)
-	s.RunAfter(holdTimeout, func() {
+	g.RunAfter(holdTimeout, func() {
 		if !fetch.IsPending || !g.releaseRequest(fetch) {
 			return
 		}
-		s.recorder.ErrorCounts[string(problem.Busy)]++
-		s.RunAfter(retryDelay, func() {
+		g.recorder.ErrorCounts[string(problem.Busy)]++
+		g.RunAfter(retryDelay, func() {
 			if fetch.IsPending {
 				g.handleRequest(fetch, true)
 			}
@@ -68,16 +106,15 @@ func (g *gateway) releaseRequest(fetch *viewer.Fetch) bool {
 	if g.held[fetch.Segment] = slices.Delete(held, offset, offset+1); len(held) == 1 {
 		delete(g.held, fetch.Segment)
 	}
-	g.simulation.policy.ReleaseRequest(fetch)
+	g.handler.ReleaseRequest(fetch)
 	return true
 }
 
 // serveHeldRequests answers after one read from the store.
 func (g *gateway) serveHeldRequests(id trace.SegmentID) {
-	s := g.simulation
 	for _, fetch := range g.held[id] {
-		s.policy.ReleaseRequest(fetch)
-		s.RunAfter(2*s.RoundTrip, func() { s.population.Deliver(fetch, true) })
+		g.handler.ReleaseRequest(fetch)
+		g.deliverAfter(2*g.simulation.RoundTrip, fetch, true)
 	}
 	delete(g.held, id)
 }

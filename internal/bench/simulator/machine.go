@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
 )
@@ -12,9 +13,11 @@ import (
 type Machine struct {
 	// ID is unique within a simulation: a restarted worker is a new Machine.
 	ID int
+	*Loop
 
 	simulation *Simulation
 	encodes    []*Encode
+	encodeTime report.EncodeTime
 	isDead     bool
 	pauseCount int
 	// deferred holds the actions that became due during a pause.
@@ -37,9 +40,9 @@ type Encode struct {
 }
 
 func (s *Simulation) startMachine(workerIndex int) {
-	s.machines[workerIndex] = &Machine{ID: s.machineCount, simulation: s}
-	s.machineCount++
-	s.policy.AddWorker(s.machines[workerIndex])
+	machine := &Machine{ID: len(s.machines), Loop: s.workerLoops[workerIndex%len(s.workerLoops)], simulation: s}
+	s.machines, s.latestMachines[workerIndex] = append(s.machines, machine), machine
+	s.policy.AddWorker(machine)
 }
 
 // IsAlive reports whether the machine has not been killed.
@@ -62,9 +65,9 @@ func (m *Machine) StartEncode(id trace.SegmentID, tier demand.Tier, onEncoded, o
 	s := m.simulation
 	encode := &Encode{Segment: id, Tier: tier, machine: m, cost: s.Cluster.ComputeCost(s.Trace, id)}
 	encode.onEncoded = func() {
-		s.RunAfter(s.PublishDelay, func() {
+		m.RunAfter(s.PublishDelay, func() {
 			m.Execute(func() {
-				s.commitSegment(id)
+				m.SendMessage(s.Loop, func() { s.commitSegment(id) })
 				onPublished()
 			})
 		})
@@ -113,25 +116,25 @@ func (e *Encode) Stop() {
 	}
 	e.SetSuspended(true)
 	m.encodes = slices.Delete(m.encodes, offset, offset+1)
-	m.simulation.recorder.Cluster.EncodeTime[e.Tier] += e.BusyTime
+	m.encodeTime[e.Tier] += e.BusyTime
 	if m.simulation.OnEncode != nil {
-		m.simulation.OnEncode(m.simulation.now-startupTime, e)
+		m.simulation.OnEncode(m.now-startupTime, e)
 	}
 }
 
 // updateProgress starts or stops the use of CPU to match the state of the encode and its machine.
 func (e *Encode) updateProgress() {
-	s := e.machine.simulation
-	switch shouldRun := !e.isSuspended && e.machine.IsRunning(); {
+	m := e.machine
+	switch shouldRun := !e.isSuspended && m.IsRunning(); {
 	case shouldRun && e.endsAt == 0:
-		e.endsAt = s.now + e.cost - e.BusyTime
-		s.RunAfter(e.cost-e.BusyTime, func() {
-			if e.endsAt == s.now {
+		e.endsAt = m.now + e.cost - e.BusyTime
+		m.RunAfter(e.cost-e.BusyTime, func() {
+			if e.endsAt == m.now {
 				e.Stop()
 				e.onEncoded()
 			}
 		})
 	case !shouldRun && e.endsAt != 0:
-		e.BusyTime, e.endsAt = e.cost-(e.endsAt-s.now), 0
+		e.BusyTime, e.endsAt = e.cost-(e.endsAt-m.now), 0
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/bench/eventqueue"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
@@ -24,6 +23,9 @@ const (
 // startupTime is the time that the nodes have to connect before the trace starts.
 const startupTime = time.Second
 
+// These counts make no loop of a concurrent simulation slower than one of two scheduler shards.
+const concurrentGatewayCount, concurrentWorkerLoopCount = 4, 2
+
 // Config configures a simulation.
 type Config struct {
 	// Trace has only synthetic titles.
@@ -38,74 +40,92 @@ type Config struct {
 	Player       viewer.Player
 	Faults       []Fault
 	NewPolicy    func(*Simulation) Policy
+	// IsConcurrent spreads the nodes over several loops, which is faster from a few thousand viewers up.
+	// OnEncode is then called concurrently.
+	IsConcurrent bool
 	// IsExcluded, if set, selects titles whose waits and playback are not counted.
 	IsExcluded func(*trace.Title) bool
 	// OnEncode, if set, is called with the trace time at which each encode completes or is cancelled.
 	OnEncode func(at time.Duration, encode *Encode)
 }
 
-// Policy receives what a real gateway, store and set of workers would tell a scheduler.
+// Policy receives what the store and the workers would tell a scheduler. Its methods run on the main loop.
 type Policy interface {
+	// AddGateway returns the receiver of the requests to a gateway that runs on loop.
+	AddGateway(loop *Loop) RequestHandler
+	// AddWorker reports a started or restarted worker.
+	AddWorker(machine *Machine)
+	// RemoveWorker reports a killed worker, whose encodes are lost.
+	RemoveWorker(machine *Machine)
+	// HandleReady reports the first publish of a segment.
+	HandleReady(id trace.SegmentID)
+}
+
+// RequestHandler receives the requests of the viewers of one gateway.
+type RequestHandler interface {
 	// StateDemand returns the number of the viewer's windows that are refused as busy.
 	StateDemand(owner *viewer.Viewer) (busyCount int)
 	CloseSession(owner *viewer.Viewer)
 	// ObserveRequest receives every segment request. ReleaseRequest follows if it is held.
 	ObserveRequest(fetch *viewer.Fetch, isHeld bool)
 	ReleaseRequest(fetch *viewer.Fetch)
-	// HandleReady reports the first publish of a segment.
-	HandleReady(id trace.SegmentID)
-	// AddWorker reports a started or restarted worker.
-	AddWorker(machine *Machine)
-	// RemoveWorker reports a killed worker, whose encodes are lost.
-	RemoveWorker(machine *Machine)
 }
 
 // Simulation is the environment of a Policy.
 type Simulation struct {
 	Config
-	now        time.Duration
-	events     eventqueue.Queue[func()]
-	policy     Policy
-	population *viewer.Population
-	recorder   *report.Recorder
-	gateway    gateway
+	// Loop is the main loop, which runs the store and the faults while all other loops are stopped.
+	*Loop
+	concurrentLoops []*Loop
+	workerLoops     []*Loop
+	policy          Policy
+	gateways        []*gateway
 	// ready is indexed by title index and rendition ordinal.
 	ready [][len(segment.Renditions)]segment.IndexSet
-	// machines holds the latest process of each worker, and machineCount the number ever started.
-	machines     []*Machine
-	machineCount int
+	// machines is indexed by Machine.ID, and latestMachines by worker index.
+	machines, latestMachines []*Machine
 }
 
 // Run simulates config.Trace to its end. It fails only if ctx ends.
 func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	s := newSimulation(config)
-	for end := startupTime + config.Trace.Duration; s.now < end; s.runUntil(min(s.now+time.Second, end)) {
+	pool, step := startLoopPool(s.concurrentLoops), time.Second
+	defer pool.close()
+	if config.IsConcurrent {
+		step = s.networkDelay
+	}
+	for end := startupTime + config.Trace.Duration; s.now < end; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
+		s.runUntil(min(s.now+step, end))
+		s.flushOutbox()
+		pool.runStep(s.now)
 	}
-	s.population.Finish()
-	for _, machine := range s.machines {
-		machine.kill()
-	}
-	return s.recorder.Measurements, nil
+	return s.collectMeasurements()
 }
 
 func newSimulation(config Config) *Simulation {
 	s := &Simulation{
-		Config: config, recorder: report.NewRecorder(config.Trace, trace.Shard{}, config.IsExcluded),
-		ready:    make([][len(segment.Renditions)]segment.IndexSet, len(config.Trace.Titles)),
-		machines: make([]*Machine, config.Cluster.WorkerSlots/config.SlotsPerWorker),
+		Config: config, Loop: &Loop{networkDelay: config.RoundTrip / 2},
+		ready:          make([][len(segment.Renditions)]segment.IndexSet, len(config.Trace.Titles)),
+		latestMachines: make([]*Machine, config.Cluster.WorkerSlots/config.SlotsPerWorker),
 	}
-	s.recorder.Cluster, s.gateway = config.Cluster, newGateway(s)
 	for stream, indexes := range config.Cluster.ReadyAtStart {
 		s.ready[stream.TitleIndex][stream.Track.Ordinal()] = slices.Clone(indexes)
 	}
-	s.population = viewer.NewPopulation(viewer.Config{
-		Trace: config.Trace, Mode: config.Player.GetMode(), Service: &s.gateway, Recorder: s.recorder,
-	})
 	s.policy = config.NewPolicy(s)
-	for index := range s.machines {
+	gatewayCount, workerLoopCount := 1, 1
+	if config.IsConcurrent {
+		gatewayCount, workerLoopCount = concurrentGatewayCount, concurrentWorkerLoopCount
+	}
+	for index := range gatewayCount {
+		s.gateways = append(s.gateways, newGateway(s, trace.Shard{Index: index, Count: gatewayCount}))
+	}
+	for range workerLoopCount {
+		s.workerLoops = append(s.workerLoops, s.AllocateLoop())
+	}
+	for index := range s.latestMachines {
 		s.startMachine(index)
 	}
 	for _, fault := range config.Faults {
@@ -114,40 +134,17 @@ func newSimulation(config Config) *Simulation {
 	return s
 }
 
-func (s *Simulation) runUntil(end time.Duration) {
-	for {
-		viewerTime := startupTime + min(s.population.NextTime(), end)
-		s.now = min(viewerTime, s.events.NextTime(), end)
-		s.population.AdvanceTo(s.now - startupTime)
-		if s.events.NextTime() == s.now {
-			s.events.Pop()()
-		} else if s.now == end {
-			return
-		}
+// AllocateLoop returns the loop for a new node: the main loop unless IsConcurrent. It is called only during set-up.
+func (s *Simulation) AllocateLoop() *Loop {
+	if !s.IsConcurrent {
+		return s.Loop
 	}
+	loop := &Loop{networkDelay: s.networkDelay}
+	s.concurrentLoops = append(s.concurrentLoops, loop)
+	return loop
 }
 
-// Now returns the time since the nodes started.
-func (s *Simulation) Now() time.Duration { return s.now }
-
-// RunAfter schedules action. Actions with equal delays run in the order of their calls.
-func (s *Simulation) RunAfter(delay time.Duration, action func()) { s.events.Push(s.now+delay, action) }
-
-// RunEvery calls action after firstDelay, and then once each period for as long as it returns true.
-func (s *Simulation) RunEvery(firstDelay, period time.Duration, action func() bool) {
-	var repeat func()
-	repeat = func() {
-		if action() {
-			s.RunAfter(period, repeat)
-		}
-	}
-	s.RunAfter(firstDelay, repeat)
-}
-
-// SendMessage calls receive after the one-way network delay.
-func (s *Simulation) SendMessage(receive func()) { s.RunAfter(s.RoundTrip/2, receive) }
-
-// GetReadyIndexes returns the ready segments of stream. The result is valid until the next event.
+// GetReadyIndexes returns the ready segments of stream, on any loop. The result is valid until the next event.
 func (s *Simulation) GetReadyIndexes(stream trace.Stream) segment.IndexSet {
 	return s.ready[stream.TitleIndex][stream.Track.Ordinal()]
 }
@@ -156,6 +153,25 @@ func (s *Simulation) commitSegment(id trace.SegmentID) {
 	if ready := &s.ready[id.TitleIndex][id.Track.Ordinal()]; !ready.Contains(id.Index) {
 		ready.Add(id.Index)
 		s.policy.HandleReady(id)
-		s.gateway.serveHeldRequests(id)
+		for _, receiver := range s.gateways {
+			s.SendMessage(receiver.Loop, func() { receiver.serveHeldRequests(id) })
+		}
 	}
+}
+
+func (s *Simulation) collectMeasurements() (*report.Measurements, error) {
+	cluster := s.Cluster
+	for _, machine := range s.machines {
+		machine.kill()
+		for tier, busyTime := range machine.encodeTime {
+			cluster.EncodeTime[tier] += busyTime
+		}
+	}
+	var parts []*report.Measurements
+	for _, finished := range s.gateways {
+		finished.population.Finish()
+		finished.recorder.Cluster = cluster
+		parts = append(parts, finished.recorder.Measurements)
+	}
+	return report.Merge(s.Trace, parts)
 }

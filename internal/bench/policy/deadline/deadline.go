@@ -29,11 +29,7 @@ type cluster struct {
 	workers         []*worker
 	titles          []*title
 	titlesByVersion map[segment.TitleVersion]*title
-
-	// sessionsByViewer holds the latest session of each viewer, and liveSessions all that have not expired.
-	sessionsByViewer []*session
-	liveSessions     []*session
-	sessionCount     int
+	gateways        []*gateway
 }
 
 type title struct {
@@ -47,7 +43,6 @@ type title struct {
 func New(simulation *simulator.Simulation, config Config) simulator.Policy {
 	c := &cluster{
 		Config: config, simulation: simulation, titlesByVersion: map[segment.TitleVersion]*title{},
-		sessionsByViewer: make([]*session, len(simulation.Trace.ViewerIDs)),
 	}
 	for index := range config.ShardCount {
 		c.shards = append(c.shards, newShard(c, index))
@@ -61,6 +56,5 @@ func New(simulation *simulator.Simulation, config Config) simulator.Policy {
 		})
 		c.titles, c.titlesByVersion[ref.TitleVersion] = append(c.titles, added), added
 	}
-	simulation.RunEvery(0, gatewayviewer.UpdateInterval, c.updateSessions)
 	return c
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
@@ -12,13 +13,11 @@ import (
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-const (
-	gatewayID        dispatch.GatewayID = 1
-	claimIDsPerShard                    = 1 << 48
-)
+const claimIDsPerShard = 1 << 48
 
 // shard implements dispatch.Effects for one scheduler.
 type shard struct {
+	*simulator.Loop
 	cluster  *cluster
 	index    int
 	nameHash uint64
@@ -26,11 +25,21 @@ type shard struct {
 }
 
 func newShard(c *cluster, index int) *shard {
-	s := &shard{cluster: c, index: index, nameHash: segment.HashTitle(fmt.Sprintf("scheduler-%d", index))}
+	s := &shard{
+		Loop: c.simulation.AllocateLoop(), cluster: c, index: index,
+		nameHash: segment.HashTitle(fmt.Sprintf("scheduler-%d", index)),
+	}
 	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(index+1) * claimIDsPerShard}, s)
-	c.simulation.RunEvery(computeTickPhase(index, c.ShardCount), claim.TickInterval, func() bool {
-		s.core.Tick(c.simulation.Now())
-		s.core.Flush(c.simulation.Now())
+	s.RunEvery(computeTickPhase(index, c.ShardCount), claim.TickInterval, func() bool {
+		s.core.Tick(s.Now())
+		s.core.Flush(s.Now())
+		return true
+	})
+	s.RunEvery(0, admissionInterval, func() bool {
+		admission := s.core.GetAdmission()
+		for _, receiver := range c.gateways {
+			s.SendMessage(receiver.Loop, func() { receiver.admissions[index] = admission })
+		}
 		return true
 	})
 	return s
@@ -42,19 +51,19 @@ func computeTickPhase(index, count int) time.Duration {
 }
 
 // sendInput applies input to the core after the network delay.
-func (s *shard) sendInput(input func(now time.Duration)) {
-	s.cluster.simulation.SendMessage(func() { s.applyInput(input) })
+func (s *shard) sendInput(sender *simulator.Loop, input func(now time.Duration)) {
+	sender.SendMessage(s.Loop, func() { s.applyInput(input) })
 }
 
 func (s *shard) applyInput(input func(now time.Duration)) {
-	input(s.cluster.simulation.Now())
-	s.core.Flush(s.cluster.simulation.Now())
+	input(s.Now())
+	s.core.Flush(s.Now())
 }
 
 func (s *shard) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
-	receiver, simulation := s.cluster.workers[id], s.cluster.simulation
-	simulation.SendMessage(func() {
-		receiver.machine.Execute(func() { receiver.core.ApplyAssignment(simulation.Now(), s.index, assignment) })
+	receiver := s.cluster.workers[id]
+	s.SendMessage(receiver.machine.Loop, func() {
+		receiver.machine.Execute(func() { receiver.core.ApplyAssignment(receiver.machine.Now(), s.index, assignment) })
 	})
 }
 
@@ -63,7 +72,7 @@ func (*shard) SendFailure(dispatch.GatewayID, segment.Key, error) {}
 
 func (s *shard) Subscribe(version segment.TitleVersion) {
 	subscribed, simulation := s.cluster.titlesByVersion[version], s.cluster.simulation
-	simulation.RunAfter(simulation.RoundTrip, func() {
+	s.RunAfter(simulation.RoundTrip, func() {
 		snapshot := storeclient.Event{Kind: storeclient.EventSnapshot, Title: version, Ready: map[segment.Track]segment.IndexSet{}}
 		for _, rendition := range segment.Renditions {
 			if ready := simulation.GetReadyIndexes(trace.Stream{TitleIndex: subscribed.index, Track: rendition.Track}); len(ready) > 0 {
@@ -80,10 +89,12 @@ func (s *shard) Unsubscribe(version segment.TitleVersion) {
 }
 
 func (c *cluster) HandleReady(id trace.SegmentID) {
-	if changed := c.titles[id.TitleIndex]; changed.isSubscribed {
-		event := storeclient.Event{
-			Kind: storeclient.EventReady, Title: changed.TitleVersion, Entry: storeclient.Entry{Key: changed.Key(id.Track, id.Index)},
+	changed := c.titles[id.TitleIndex]
+	changed.shard.sendInput(c.simulation.Loop, func(now time.Duration) {
+		if changed.isSubscribed {
+			changed.shard.core.ApplyStoreEvent(now, storeclient.Event{
+				Kind: storeclient.EventReady, Title: changed.TitleVersion, Entry: storeclient.Entry{Key: changed.Key(id.Track, id.Index)},
+			})
 		}
-		changed.shard.applyInput(func(now time.Duration) { changed.shard.core.ApplyStoreEvent(now, event) })
-	}
+	})
 }

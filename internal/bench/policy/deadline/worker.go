@@ -35,12 +35,12 @@ func (c *cluster) AddWorker(machine *simulator.Machine) {
 	}, added)
 	c.workers = append(c.workers, added)
 	for index := range c.shards {
-		added.core.Connect(simulation.Now(), index)
+		added.core.Connect(machine.Now(), index)
 	}
 	phase := computeTickPhase(machine.ID, simulation.Cluster.WorkerSlots/simulation.SlotsPerWorker)
-	simulation.RunEvery(phase, claim.TickInterval, func() bool {
+	machine.RunEvery(phase, claim.TickInterval, func() bool {
 		if machine.IsRunning() {
-			added.core.Tick(simulation.Now())
+			added.core.Tick(machine.Now())
 		}
 		return machine.IsAlive()
 	})
@@ -48,13 +48,13 @@ func (c *cluster) AddWorker(machine *simulator.Machine) {
 
 func (c *cluster) RemoveWorker(machine *simulator.Machine) {
 	for _, receiver := range c.shards {
-		receiver.sendInput(func(now time.Duration) { receiver.core.RemoveWorker(now, dispatch.WorkerID(machine.ID)) })
+		receiver.sendInput(machine.Loop, func(now time.Duration) { receiver.core.RemoveWorker(now, dispatch.WorkerID(machine.ID)) })
 	}
 }
 
 func (w *worker) SendReport(shardIndex int, report claim.Report) {
-	receiver := w.cluster.shards[shardIndex]
-	receiver.sendInput(func(now time.Duration) { receiver.core.ApplyReport(now, dispatch.WorkerID(w.machine.ID), report) })
+	receiver, id := w.cluster.shards[shardIndex], dispatch.WorkerID(w.machine.ID)
+	receiver.sendInput(w.machine.Loop, func(now time.Duration) { receiver.core.ApplyReport(now, id, report) })
 }
 
 func (w *worker) StartJob(started claim.Claim, _ int) {
@@ -64,16 +64,16 @@ func (w *worker) StartJob(started claim.Claim, _ int) {
 }
 
 func (w *worker) startEncode(claimID claim.ID, id trace.SegmentID, tier demand.Tier) {
-	simulation, running := w.cluster.simulation, w.jobs[claimID]
+	running := w.jobs[claimID]
 	onEncoded := func() {
 		running.encode = nil
-		if w.core.HandleEncoded(simulation.Now(), claimID) && w.jobs[claimID] != nil {
+		if w.core.HandleEncoded(w.machine.Now(), claimID) && w.jobs[claimID] != nil {
 			w.startEncode(claimID, trace.SegmentID{Stream: id.Stream, Index: id.Index + 1}, tier)
 		} else {
 			delete(w.jobs, claimID)
 		}
 	}
-	onPublished := func() { w.core.HandlePublished(simulation.Now(), claimID, id.Index, nil) }
+	onPublished := func() { w.core.HandlePublished(w.machine.Now(), claimID, id.Index, nil) }
 	running.encode = w.machine.StartEncode(id, tier, onEncoded, onPublished)
 	running.encode.SetSuspended(running.isSuspended)
 }

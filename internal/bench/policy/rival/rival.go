@@ -50,13 +50,15 @@ type job struct {
 	machine *simulator.Machine
 }
 
-// New returns the policy for one simulation, whose viewers use the demand API.
+// New returns the policy for one simulation, which is not concurrent and whose viewers use the demand API.
 func New(simulation *simulator.Simulation, rules Rules) simulator.Policy {
 	return &scheduler{
 		Rules: rules, simulation: simulation, sessionsByViewer: make([]*session, len(simulation.Trace.ViewerIDs)),
 		sessionsByStream: map[trace.Stream][]*session{}, jobs: map[trace.SegmentID]*job{},
 	}
 }
+
+func (s *scheduler) AddGateway(*simulator.Loop) simulator.RequestHandler { return s }
 
 func (s *scheduler) AddWorker(machine *simulator.Machine) {
 	for range s.simulation.SlotsPerWorker {
