@@ -18,7 +18,7 @@ export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 .PHONY: build install demo test lint dist
 
 build: $(HLS_MODULE)
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 install: build
 	install -D -t "$(PREFIX)/bin" bin/playhead bin/playhead-bench

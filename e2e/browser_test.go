@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+func requireBrowser(t *testing.T) {
+	t.Helper()
+	requirePrograms(t, "chromium", "node", "../web/node_modules/.bin/playwright-core")
+}
+
+// newBrowserTest returns the command that runs web/test/NAME.test.js against gatewayURL.
+func newBrowserTest(t *testing.T, name, gatewayURL string, environment ...string) *exec.Cmd {
+	command := newChildCommand(t, "node", "--test-reporter=spec", "../web/test/"+name+".test.js")
+	command.Env = append(append(os.Environ(), "GATEWAY_URL="+gatewayURL), environment...)
+	return command
+}
+
+func TestBrowserPlaysTheDemo(t *testing.T) {
+	requireBrowser(t)
+	directory := t.TempDir()
+	runProgram(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, filepath.Join(directory, "archive"))
+	startServer(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, "DEMO_LISTEN=127.0.0.1:0", "demo")
+	var gatewayURL string
+	require.Eventually(t, func() bool {
+		file, err := launcher.ReadClusterFile(filepath.Join(directory, "data"))
+		if err == nil {
+			gatewayURL = file.Gateways[0]
+		}
+		return err == nil
+	}, startTimeout, serverPollInterval)
+	require.NoError(t, newBrowserTest(t, "player", gatewayURL).Run())
+}
+
+func TestBrowserHandlesTokensAndErrors(t *testing.T) {
+	requireBrowser(t)
+	source, keyFile := createFilmSource(t, 10*time.Second), filepath.Join(t.TempDir(), "token.keys")
+	require.NoError(t, os.WriteFile(filepath.Join(source, "<b>notes.mp4"), []byte("not video"), 0o600))
+	runProgram(t, playheadPath, "keygen", "--kind", "token", keyFile)
+	mintToken := func(scope string) string {
+		return strings.TrimSpace(runProgram(t, playheadPath, "token", "--token-keys", keyFile, scope))
+	}
+	cluster := startCluster(t, source, "--workers", "1", "--token-keys", keyFile)
+	require.NoError(t, newBrowserTest(t, "access", cluster.Gateways[0],
+		"PLAYBACK_TOKEN="+mintToken("film.mp4"), "OPERATOR_TOKEN="+mintToken("--operator")).Run())
+}
+
+func TestBrowserShowsTheCluster(t *testing.T) {
+	requireBrowser(t)
+	cluster := startOperatorCluster(t, "--restart=false")
+	store, err := cluster.FindNode("store-2")
+	require.NoError(t, err)
+	require.NoError(t, newBrowserTest(t, "cluster", cluster.Gateways[0], fmt.Sprint("STORE_PID=", store.PID)).Run())
+}
+
+func TestBrowserWithStockPlayerSurvivesABusyCluster(t *testing.T) {
+	requireBrowser(t)
+	source := createFilmSource(t, 2*time.Minute)
+	require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, "other.mp4")))
+	cluster := startCluster(t, source, "--workers", "1", "--worker-slots", "1")
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	runProgram(t, playheadPath, "warm", "--gateway", gateway.BaseURL, "--to", "4", "film.mp4", "other.mp4")
+	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGSTOP))
+
+	browserTest := newBrowserTest(t, "stock", gateway.BaseURL)
+	require.NoError(t, browserTest.Start())
+	require.Eventually(t, func() bool {
+		status, err := gateway.GetStatus(t.Context())
+		return err == nil && status.Gateway.BusyResponsesTotal > 0
+	}, startTimeout, serverPollInterval)
+	for viewer := range 20 {
+		demand := client.Demand{Title: "other.mp4", Rendition: "360p", PositionSeconds: float64(6 * viewer), Rate: 1}
+		_, err := gateway.PutDemand(t.Context(), fmt.Sprint("viewer-", viewer), demand)
+		require.NoError(t, err)
+	}
+	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGCONT))
+	require.NoError(t, browserTest.Wait())
+}

@@ -1,0 +1,44 @@
+// Runs against a cluster that requires tokens, with the titles film.mp4 and "<b>notes.mp4", which is not video.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createPage, seekVideo, waitForPosition, waitForText } from "./browser.js";
+
+const { PLAYBACK_TOKEN: playbackToken, OPERATOR_TOKEN: operatorToken = "" } = process.env;
+
+test("a playback token plays its title and leaves the address bar", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto(`/?title=film.mp4#token=${playbackToken}`);
+  await waitForPosition(page, 1);
+  assert.doesNotMatch(page.url(), /token/);
+  await waitForText(page, "#ready-ahead", /\d/);
+  await waitForText(page, "#encoded-share", "%");
+  await waitForText(page, "#titles-error", "A valid token is required");
+});
+
+test("the cluster page asks for a token", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto("/cluster");
+  await page.getByLabel("Token").fill(operatorToken);
+  await page.getByRole("button", { name: "Use token" }).click();
+  await waitForText(page, "#store-members", "healthy");
+});
+
+test("errors name their cause, and title names stay text", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto(`/?title=missing.mp4#token=${operatorToken}`);
+  await waitForText(page, "#playback-error", "No such title");
+  await page.getByRole("link", { name: "<b>notes.mp4" }).click();
+  await waitForText(page, "#playback-error", "This file is not playable");
+  assert.equal(await page.locator("b").count(), 0);
+});
+
+test("playback runs up to a damaged segment, shows its problem document, and resumes after a seek", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.route(/p\/2\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "source_damaged", detail: "chunk 7" } }));
+  await page.goto(`/?title=film.mp4#token=${playbackToken}`);
+  await waitForText(page, "#playback-error", /The source is damaged.*chunk 7/);
+  await waitForPosition(page, 3.5);
+  await seekVideo(page, 8);
+  await waitForPosition(page, 9);
+  assert.equal(await page.textContent("#playback-error"), "");
+});

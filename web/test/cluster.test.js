@@ -1,0 +1,33 @@
+// Runs against a cluster with the fake encoder and two worker slots. STORE_PID is a store node that is not restarted.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { checkLayout, createPage, waitForText } from "./browser.js";
+
+test("the cluster page follows demand, the loss of a store node and the loss of the gateway", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto("/cluster");
+  await waitForText(page, "#health", "Healthy");
+  await waitForText(page, "#worker-use", "0 / 2");
+
+  for (const [index, title] of ["synthetic-7", "synthetic-7", "synthetic-8"].entries()) {
+    const data = { title, rendition: "720p", position_s: 100 * index, rate: 1 };
+    await page.request.put(`/v1/sessions/viewer-${index}/demand`, { data, failOnStatusCode: true });
+  }
+  await Promise.all([
+    waitForText(page, "#session-count", "3"),
+    waitForText(page, "#worker-use", /[12] \/ 2/),
+    waitForText(page, "#must-wait", /\d s/),
+    waitForText(page, "#hot-titles tr:first-child", /^synthetic-72$/),
+    waitForText(page, "#tiers tr:last-child td:nth-child(3)", /^[1-9]/),
+    waitForText(page, "#wait-chart text", "3 s limit"),
+  ]);
+  assert.equal(await page.locator("#wait-chart polyline").count(), 3);
+
+  process.kill(Number(process.env.STORE_PID), "SIGKILL");
+  await waitForText(page, "#store-members", "unreachable");
+  await waitForText(page, "#health", "Degraded");
+  await checkLayout(page, "cluster");
+
+  await page.context().setOffline(true);
+  await waitForText(page, "#status-error", "The gateway is unreachable");
+});
