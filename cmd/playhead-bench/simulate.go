@@ -18,8 +18,8 @@ const (
 	maxSlotsPerWorker = 1024
 	maxDelay          = time.Second
 	maxLookAhead      = 24 * time.Hour
-	// minConcurrentEventRate, in trace events per second, is that of about 6,000 viewers.
-	minConcurrentEventRate = 300
+	// minConcurrentEventsPerRoundTrip is the rate of trace events of about 6,000 viewers at the default round trip.
+	minConcurrentEventsPerRoundTrip = 0.15
 )
 
 func newSimulateCommand() *cobra.Command {
@@ -58,8 +58,8 @@ func newSimulateCommand() *cobra.Command {
 		if config.Trace, err = cluster.readTrace(command, *tracePath); err != nil {
 			return err
 		}
-		config.IsConcurrent = selected.IsProduction() &&
-			float64(len(config.Trace.Events)) >= minConcurrentEventRate*config.Trace.Duration.Seconds()
+		eventsPerRoundTrip := float64(len(config.Trace.Events)) * config.RoundTrip.Seconds() / (config.Trace.Duration.Seconds() + 1)
+		config.IsConcurrent = selected.IsProduction() && eventsPerRoundTrip >= minConcurrentEventsPerRoundTrip
 		config.Cluster = cluster.Cluster
 		config.Cluster.WorkerSlots *= config.SlotsPerWorker
 		measured, err := simulator.Run(command.Context(), config)

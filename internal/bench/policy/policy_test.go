@@ -57,7 +57,6 @@ func TestEveryPolicyIsDeterministicAndWithinCapacity(t *testing.T) {
 			{Kind: simulator.FaultKill, Share: 0.5, At: 20 * time.Second, Duration: 10 * time.Second},
 			{Kind: simulator.FaultPause, Share: 1, At: 35 * time.Second, Duration: 10 * time.Second},
 		}
-		config.IsConcurrent = name == Deadline
 		result := simulate(t, config)
 		require.Equal(t, result, simulate(t, config), name)
 		slotTime := result.SlotSeconds
@@ -66,6 +65,21 @@ func TestEveryPolicyIsDeterministicAndWithinCapacity(t *testing.T) {
 		require.Positive(t, result.ErrorCounts["busy"], "%s: the pause outlasts held requests", name)
 		require.Less(t, result.Intervals[18].RebufferRatio, 0.1, "%s recovers", name)
 	}
+}
+
+func TestConcurrentSimulationIsDeterministicAndAgreesWithSerial(t *testing.T) {
+	replayed, err := workload.BuildTrace(workload.Config{Name: "browse", ViewerCount: 50, Duration: 40 * time.Second})
+	require.NoError(t, err)
+	config := buildConfig(t, replayed, Config{Name: Deadline, ShardCount: 2}, 50)
+	config.RoundTrip = 20 * time.Millisecond
+	config.Faults = []simulator.Fault{{Kind: simulator.FaultKill, Share: 0.1, At: 20 * time.Second, Duration: time.Second}}
+	serial := simulate(t, config)
+	config.IsConcurrent = true
+	concurrent := simulate(t, config)
+	require.Equal(t, concurrent, simulate(t, config))
+	require.InEpsilon(t, serial.MustWait.Count, concurrent.MustWait.Count, 0.01)
+	require.InEpsilon(t, serial.ColdMustWait.P50, concurrent.ColdMustWait.P50, 0.05)
+	require.InEpsilon(t, *serial.PlayedEncodeRatio, *concurrent.PlayedEncodeRatio, 0.02)
 }
 
 func TestIdleClusterWaitsOneEncode(t *testing.T) {
