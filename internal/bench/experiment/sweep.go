@@ -11,12 +11,16 @@ import (
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 
 	"github.com/dimora/playhead/internal/bench/policy"
 	"github.com/dimora/playhead/internal/demand"
 )
 
-var sweepPeakLoads = []float64{0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 1, 1.05}
+const plotWidth, plotHeight, legendWidth, plotMargin = 7 * vg.Inch, 5 * vg.Inch, 2.6 * vg.Inch, vg.Inch / 5
+
+var sweepPeakLoads = []float64{0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1, 1.1, 1.2, 1.3}
 
 // curveColors is the Okabe-Ito palette, which colour-blind readers can tell apart.
 var curveColors = []color.RGBA{
@@ -24,7 +28,7 @@ var curveColors = []color.RGBA{
 	{0, 158, 115, 255}, {204, 121, 167, 255}, {0, 0, 0, 255},
 }
 
-// curve is the results of one policy, by rising load.
+// curve identifies one line of the plot.
 type curve struct {
 	policy  string
 	isTuned bool
@@ -54,10 +58,12 @@ func (r Runner) WriteSweep(ctx context.Context, output io.Writer, workloadName s
 	if err := addCurves(chart, points); err != nil {
 		return err
 	}
-	image, err := chart.WriterTo(9*vg.Inch, 5.5*vg.Inch, "svg")
-	if err == nil {
-		_, err = image.WriteTo(output)
-	}
+	image := vgsvg.New(plotWidth+legendWidth, plotHeight)
+	canvas := draw.New(image)
+	canvas.SetColor(color.White)
+	canvas.Fill(canvas.Path())
+	chart.Draw(draw.Crop(canvas, plotMargin, -legendWidth, plotMargin, -plotMargin))
+	_, err := image.WriteTo(output)
 	return err
 }
 
@@ -65,16 +71,16 @@ func newChart(title string) *plot.Plot {
 	chart := plot.New()
 	chart.Title.Text, chart.X.Label.Text, chart.Y.Label.Text = title, "Mean load (%)", "Cold must wait, p99 (s)"
 	chart.Legend.Top, chart.Legend.Left = true, true
+	chart.Legend.XOffs, chart.Legend.Padding = plotWidth-2*plotMargin, plotMargin/3
 	var waitTicks, loadTicks plot.ConstantTicks
 	for _, seconds := range []int{2, 3, 5, 10, 20, 50} {
 		waitTicks = append(waitTicks, plot.Tick{Value: float64(seconds), Label: strconv.Itoa(seconds)})
 	}
-	for percent := 10; percent <= 100; percent += 10 {
+	for percent := 10; percent <= 130; percent += 10 {
 		loadTicks = append(loadTicks, plot.Tick{Value: float64(percent), Label: strconv.Itoa(percent)})
 	}
 	chart.X.Tick.Marker, chart.Y.Tick.Marker = loadTicks, waitTicks
-	// The upper part stays empty for the legend.
-	chart.Y.Scale, chart.Y.Min, chart.Y.Max = plot.LogScale{}, 1.7, 25
+	chart.Y.Scale, chart.Y.Min, chart.Y.Max = plot.LogScale{}, 1.7, 20
 	limit := plotter.NewFunction(func(float64) float64 { return demand.MustDeadline.Seconds() })
 	limit.Dashes = []vg.Length{1, 3}
 	chart.Add(limit)
