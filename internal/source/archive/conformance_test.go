@@ -14,7 +14,6 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/source/s3test"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
@@ -34,13 +33,6 @@ func TestDirectoryConformance(t *testing.T) {
 			t.Parallel()
 			run(t, newFixture(t, t.TempDir()))
 		})
-	}
-}
-
-func TestS3Conformance(t *testing.T) {
-	s3test.Start(t)
-	for name, run := range conformanceTests {
-		t.Run(name, func(t *testing.T) { run(t, newFixture(t, s3test.Location+"/"+name)) })
 	}
 }
 

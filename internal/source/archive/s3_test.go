@@ -58,6 +58,9 @@ var transientFaults = map[string]interceptor{
 
 func TestS3(t *testing.T) {
 	serverURL := s3test.Start(t)
+	for name, run := range conformanceTests {
+		t.Run(name, func(t *testing.T) { run(t, newFixture(t, s3test.Location+"/"+name)) })
+	}
 	for name, run := range map[string]func(*testing.T, *fixture, string){
 		"TransientFaults": testTransientFaults, "PersistentFaults": testPersistentFaults, "IgnoredHeaders": testIgnoredHeaders,
 		"CancelledReader": testCancelledReader, "SeveralListPages": testSeveralListPages,

@@ -31,6 +31,7 @@ const (
 
 // Start runs a server until the test ends, points the AWS environment variables
 // at it, and returns its URL. It skips the test if "weed" is not on PATH.
+// A new server delays one of the first writes by about 15 s, so tests share one.
 func Start(t testing.TB) string {
 	t.Helper()
 	if _, err := exec.LookPath("weed"); err != nil {
@@ -47,8 +48,6 @@ func Start(t testing.TB) string {
 	}, portArguments...)...)
 	var log strings.Builder
 	command.Dir, command.Stderr = directory, &log
-	// By default the first write creates seven volumes, which a new master delays by 15 s.
-	command.Env = append(os.Environ(), "WEED_MASTER_VOLUME_GROWTH_COPY_1=1")
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		if _ = command.Wait(); t.Failed() {
