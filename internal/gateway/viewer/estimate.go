@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// soonSegmentCount covers the requested segment and the next, so that two encodes can overlap. A
-	// longer soon window spends the spare capacity on viewers who have just seeked (journal/stock-players.md).
-	soonSegmentCount = 2
 	// backgroundSegmentCount lets idle slots work ahead of a player that downloads faster than real time.
 	backgroundSegmentCount = 30
 	// maxHeldAtSeek is the most requests of one track kind that a player has open when it seeks.
@@ -84,7 +81,8 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	position := max(v.estimatePosition(now, e), segment.StartOf(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
 	limits := computeIndexCaps(position, e.rate, e.demandTitle, e.isThrottled(now))
 	start := max(e.latestKey.Index, limits.start)
-	limits.soonEnd = min(limits.soonEnd, start+soonSegmentCount)
+	// A soon window beyond the request causes more stalls than it prevents (journal/stock-players.md).
+	limits.soonEnd = min(limits.soonEnd, start+1)
 	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: start + backgroundSegmentCount}}
 	return e.buildDemand(now, e.demandTitle, []segment.Track{e.latestKey.Track}, position, appendCappedWindows(nil, limits, ahead))
 }
