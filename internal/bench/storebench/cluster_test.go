@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func startCluster(b *testing.B, arguments ...string) *cluster {
 			"store", fmt.Sprint("--id=", offset+1), "--peers=" + strings.Join(peers, ","),
 			"--data-dir=" + b.TempDir(), "--metrics-listen=" + metricsAddress, "--log-level=error",
 		}, arguments...)...)
-		command.Stderr = os.Stderr
+		command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(b, command.Start())
 		b.Cleanup(func() { _ = command.Wait() })
 		c.nodes = append(c.nodes, launcher.Node{PID: command.Process.Pid, MetricsURL: "http://" + metricsAddress + "/metrics"})

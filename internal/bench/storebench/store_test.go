@@ -22,9 +22,8 @@ const (
 	// audioSize and videoSize are 2 s of audio and of 720p video.
 	audioSize = 32_000
 	videoSize = 750_000
-	// One run publishes until it reaches either limit.
-	maxObjectCount = 500_000
-	maxTotalBytes  = 1_500_000_000
+	// maxTotalBytes is what one run of BenchmarkThroughput publishes.
+	maxTotalBytes = 1_000_000_000
 )
 
 // runMatrix runs benchmark on a new cluster for each size and design.
@@ -42,7 +41,7 @@ func runMatrix(b *testing.B, benchmark func(*testing.B, *cluster, payload)) {
 func BenchmarkThroughput(b *testing.B) {
 	runMatrix(b, func(b *testing.B, c *cluster, content payload) {
 		size := len(content.data)
-		count, concurrency := min(maxObjectCount, maxTotalBytes/size), min(2048, 48_000_000/size)
+		count, concurrency := maxTotalBytes/size, min(2048, 48_000_000/size)
 		clients := []*storeclient.Client{c.newClient(), c.newClient(), c.newClient(), c.newClient()}
 		measure := func(name string, operation func(context.Context, *storeclient.Client, int) error) time.Duration {
 			startSeconds, startTime := c.sumMetric("process_cpu_seconds_total"), time.Now()

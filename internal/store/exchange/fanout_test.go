@@ -1,0 +1,89 @@
+package exchange
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/api/storepb"
+)
+
+// delayedNode answers each request after a fixed latency, like a node with a disk of that speed.
+type delayedNode struct {
+	latency      time.Duration
+	code         storepb.Code
+	requestCount atomic.Int32
+}
+
+func (n *delayedNode) GetState() *storepb.NodeState { return &storepb.NodeState{} }
+
+func (n *delayedNode) HandleRequest(_ *storepb.Request, respond func(*storepb.Response)) {
+	n.requestCount.Add(1)
+	time.AfterFunc(n.latency, func() { respond(&storepb.Response{Code: n.code}) })
+}
+
+func newTestFanout(requiredCount int, nodes ...*delayedNode) *Fanout {
+	fanout := &Fanout{
+		RequiredCount:  requiredCount,
+		NewRequest:     func(int) *storepb.Request { return &storepb.Request{} },
+		AcceptResponse: func(_ int, response *storepb.Response) bool { return response.Code == storepb.Code_OK },
+	}
+	for _, node := range nodes {
+		fanout.Members = append(fanout.Members, Member{Connection: &Connection{local: node, calls: map[uint64]*call{}}})
+	}
+	return fanout
+}
+
+func TestSlowNodeDelaysFewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fast := &delayedNode{latency: time.Millisecond}
+		fanout := newTestFanout(2, &delayedNode{latency: 500 * time.Millisecond}, fast, fast)
+		var latency LatencyEstimator
+		delayedCount := 0
+		for range 10_000 {
+			startTime := time.Now()
+			require.True(t, fanout.SendHedged(t.Context(), &latency, 0))
+			require.Less(t, time.Since(startTime), 2*minHedgeDelay)
+			if time.Since(startTime) > fast.latency {
+				delayedCount++
+			}
+		}
+		require.InDelta(t, 4, delayedCount, 2, "the slow node must be retried once in each penalty period")
+	})
+}
+
+func TestUniformSlowdownStopsHedging(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := &delayedNode{latency: 300 * time.Millisecond}
+		fanout := newTestFanout(1, slow, slow, slow)
+		var latency LatencyEstimator
+		for range 100 {
+			require.True(t, fanout.SendHedged(t.Context(), &latency, 0))
+		}
+		require.Less(t, slow.requestCount.Load(), int32(110))
+	})
+}
+
+func TestRejectionMovesOnWithoutDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failing, startTime := &delayedNode{code: storepb.Code_UNAVAILABLE}, time.Now()
+		require.True(t, newTestFanout(1, failing, failing, &delayedNode{}).SendHedged(t.Context(), &LatencyEstimator{}, 0))
+		require.False(t, newTestFanout(2, failing, failing, &delayedNode{}).SendHedged(t.Context(), &LatencyEstimator{}, 0))
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
+func TestSendToAllAbandonsAStraggler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fanout, startTime := newTestFanout(2, &delayedNode{latency: time.Minute}, &delayedNode{}, &delayedNode{}), time.Now()
+		fanout.SendToAll(t.Context())
+		require.Equal(t, minStragglerTimeout, time.Since(startTime))
+		time.Sleep(time.Minute)
+		require.False(t, fanout.Members[0].IsResponsive())
+		time.Sleep(maxPenalty)
+		require.True(t, fanout.Members[0].IsResponsive())
+	})
+}

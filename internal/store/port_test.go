@@ -1,0 +1,86 @@
+package store_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testPort keeps a node's address reserved while the node is stopped, and can make the node silent.
+type testPort struct {
+	listener net.Listener
+	current  atomic.Pointer[portListener]
+	// isSilent discards everything that the node sends on accepted connections.
+	isSilent atomic.Bool
+}
+
+func openPort(t *testing.T) *testPort {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	port := &testPort{listener: listener}
+	port.newListener().cancel()
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			current := port.current.Load()
+			context.AfterFunc(current.ctx, func() { _ = connection.Close() })
+			select {
+			case current.connections <- portConnection{connection, port}:
+			case <-current.ctx.Done():
+			}
+		}
+	}()
+	return port
+}
+
+// newListener returns the listener for one run of the node.
+func (p *testPort) newListener() *portListener {
+	listener := &portListener{Listener: p.listener, connections: make(chan net.Conn)}
+	listener.ctx, listener.cancel = context.WithCancel(context.Background())
+	listener.closed, listener.markClosed = context.WithCancel(context.Background())
+	p.current.Store(listener)
+	return listener
+}
+
+// disconnect closes the accepted connections, and new ones until the next newListener.
+func (p *testPort) disconnect() { p.current.Load().cancel() }
+
+type portListener struct {
+	net.Listener
+	ctx, closed        context.Context
+	cancel, markClosed context.CancelFunc
+	connections        chan net.Conn
+}
+
+func (l *portListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.closed.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *portListener) Close() error {
+	l.markClosed()
+	return nil
+}
+
+type portConnection struct {
+	net.Conn
+	port *testPort
+}
+
+func (c portConnection) Write(data []byte) (int, error) {
+	if c.port.isSilent.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}

@@ -1,0 +1,113 @@
+package store_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/store"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+func (c *testCluster) retireTitle(titleID string) {
+	c.t.Helper()
+	titles, err := c.client.ListTitles(c.ctx, &storepb.TitleSelector{TitleIds: []string{titleID}})
+	require.NoError(c.t, err)
+	require.Len(c.t, titles, 1)
+	require.NoError(c.t, c.client.RetireTitles(c.ctx, titles))
+}
+
+func TestPurgeWaitsForEveryNodeAndFreesDiskSpace(t *testing.T) {
+	c := startCluster(t, 3)
+	purged, kept := c.publishTitle("purged", 20), c.publishTitle("kept", 5)
+	stopped := c.listLeaderFirst()[1]
+	stopNodes(stopped)
+	c.waitForState(stopped, storeclient.StateUnreachable)
+	c.retireTitle("purged")
+
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	require.Error(t, c.client.WaitReclaimed(ctx, cancel))
+	require.ErrorContains(t, context.Cause(ctx), "declare-lost")
+	startNodes(stopped)
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+
+	require.Less(t, c.measureShardBytes(), 4*sumSizes(kept))
+	c.requireReadable(kept)
+	_, err := c.client.Read(c.ctx, purged[0])
+	require.ErrorIs(t, err, storeclient.ErrRetired)
+	_, _, err = c.client.Publish(c.ctx, newKey("purged", 99), []byte("late"), false)
+	require.ErrorIs(t, err, storeclient.ErrRetired)
+}
+
+func TestSubscriptionCountsAsWatching(t *testing.T) {
+	c := startCluster(t, 3)
+	watcher, events := c.startWatcher()
+	for _, titleID := range []string{"watched", "abandoned"} {
+		c.publishTitle(titleID, 2)
+		watcher.SubscribeRef(newTitle(titleID))
+		c.receiveEvent(events, storeclient.EventSnapshot)
+	}
+	watcher.Unsubscribe(newTitle("abandoned").TitleVersion)
+	listUnwatched := func(duration time.Duration) []*storepb.TitleUsage {
+		titles, err := c.client.ListTitles(c.ctx, &storepb.TitleSelector{MinUnwatchedUs: duration.Microseconds()})
+		require.NoError(t, err)
+		return titles
+	}
+	require.Empty(t, listUnwatched(time.Hour))
+	var titles []*storepb.TitleUsage
+	c.waitUntil(func() bool { titles = listUnwatched(2 * time.Second); return len(titles) > 0 }, "a title is unwatched")
+	require.Len(t, titles, 1)
+	require.Equal(t, "abandoned", titles[0].TitleId)
+	require.EqualValues(t, 2, titles[0].EntryCount)
+}
+
+func TestFullDisksRefuseTiersInOrderUntilAPurge(t *testing.T) {
+	c := startCluster(t, 1, func(config *store.Config) { config.CapacityBytes = 1_000_000 })
+	segmentIndex := 0
+	publishBytes := func(size int) error {
+		segmentIndex++
+		_, _, err := c.client.Publish(c.ctx, newKey("a", segmentIndex), newRandomBytes(size), false)
+		return err
+	}
+	waitForBusyTiers := func(expected [demand.TierCount]bool) {
+		c.waitUntil(func() bool { return c.client.GetAdmission().IsBusy == expected }, "the admission changes")
+	}
+	require.NoError(t, publishBytes(830_000))
+	waitForBusyTiers([...]bool{demand.Background: true})
+	require.NoError(t, publishBytes(100_000))
+	waitForBusyTiers([...]bool{demand.Soon: true, demand.Background: true})
+	var err error
+	c.waitUntil(func() bool { err = publishBytes(30_000); return err != nil }, "a publish fails")
+	require.Equal(t, problem.StoreFull, problem.GetCode(err))
+	_, err = c.client.Get(c.ctx, newKey("a", 1))
+	require.NoError(t, err)
+
+	c.retireTitle("a")
+	waitForBusyTiers([demand.TierCount]bool{})
+	c.publishTitle("b", 1)
+}
+
+func TestContinuousReclamationNeverFreesACommittedShard(t *testing.T) {
+	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout, config.ScrubInterval = 0, time.Millisecond })
+	const keyCount, size = 150, 50_000
+	var publishers sync.WaitGroup
+	// The losers of each race leave unreferenced shards between those of the winners.
+	for range 4 {
+		publishers.Go(func() {
+			for segmentIndex := range keyCount {
+				_, _, err := c.client.Publish(c.ctx, newKey("a", segmentIndex), newRandomBytes(size), false)
+				assert.NoError(t, err)
+			}
+		})
+	}
+	publishers.Wait()
+	c.waitUntil(func() bool { return c.measureShardBytes() < 2*keyCount*size*12/10 }, "the unreferenced shards are freed")
+	c.requireDurable(keyCount)
+}
