@@ -83,8 +83,12 @@ func newStoreDeclareLostCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := store.DeclareLost(command.Context(), id); err != nil {
+		unreachable, err := store.DeclareLost(command.Context(), id)
+		if err != nil {
 			return err
+		}
+		for _, other := range unreachable {
+			command.PrintErrf("Store node %d did not answer. Declare it lost too, or repeat this command once it is back.\n", other)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Store node %d is declared lost. `playhead store wait` follows the repair.\n", id)
 		return nil

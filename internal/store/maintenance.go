@@ -38,7 +38,7 @@ func (s *server) runScrubs(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the scrub failed", "error", err)
 		}
-		// This finds the unreferenced shards in open files, and those whose reclamation a restart interrupted.
+		// This finds the unreferenced shards whose reclamation a restart interrupted.
 		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 		delay = s.config.ScrubInterval
 	}
@@ -46,7 +46,7 @@ func (s *server) runScrubs(ctx context.Context) {
 
 func (s *server) runWatchRecording(ctx context.Context) {
 	for count := 1; exchange.Sleep(ctx, watchRecordInterval) == nil; count++ {
-		if !s.consensus.GetStatus().CanWrite {
+		if s.consensus.GetStatus().Reason != "" {
 			continue
 		}
 		if err := s.recordWatchedTitles(ctx, count%fullWatchRecordCount == 0); err != nil && ctx.Err() == nil {

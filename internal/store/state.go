@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/exchange"
+	"github.com/dimora/playhead/internal/store/index"
 )
 
 const (
@@ -66,7 +68,14 @@ func (s *server) collectState() *storepb.NodeState {
 		}
 	}
 	state.AcceptsShards = status.CanWrite && state.DiskLevel != storepb.DiskLevel_DISK_FULL
-	for _, member := range replicated.Members {
+	members := replicated.Members
+	if len(members) == 0 {
+		// Without members, a client could not show what a new cluster waits for.
+		for _, id := range slices.Sorted(maps.Keys(s.config.Peers)) {
+			members = append(members, index.Member{ID: id})
+		}
+	}
+	for _, member := range members {
 		address := member.Address
 		// An address that was recorded before this node started is older than its --peers.
 		if member.Incarnation <= s.startIndex {

@@ -137,8 +137,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	}
 	defer func() { err = errors.Join(err, s.consensus.Close()) }()
 	s.index = s.consensus.GetIndex()
-	s.shards, err = shardlog.Open(filepath.Join(config.DataDirectory, ShardDirectoryName),
-		func(file shardlog.FileID) { s.reclaimQueue.AddFiles(file) })
+	s.shards, err = shardlog.Open(filepath.Join(config.DataDirectory, ShardDirectoryName))
 	if err != nil {
 		return err
 	}

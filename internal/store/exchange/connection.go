@@ -14,11 +14,13 @@ import (
 )
 
 const (
-	// A node that answers an overdue call is avoided for penaltyFactor times that
-	// call's latency, up to maxPenalty. So a node that stays slow delays only a
-	// small share of requests, and one short stall costs little.
-	penaltyFactor = 4
-	maxPenalty    = 2 * time.Second
+	// A node is avoided while it has an overdue call. If it had answered fewer than
+	// minPromptCalls since its previous stall, it is then avoided for penaltyFactor
+	// times that call's latency, up to maxPenalty. So a node that stays slow delays
+	// only a small share of requests, and an isolated stall costs nothing more.
+	minPromptCalls = 100
+	penaltyFactor  = 4
+	maxPenalty     = 2 * time.Second
 )
 
 // Connection is the link to one store node.
@@ -41,7 +43,9 @@ type Connection struct {
 	calls        map[uint64]*call
 	lastID       uint64
 	overdueCount int
-	penaltyEnd   time.Time
+	// promptCount counts the calls that were answered in time since the last stall.
+	promptCount int
+	penaltyEnd  time.Time
 }
 
 // call is one request in flight. Its connection's mutex guards isOverdue.
@@ -113,15 +117,30 @@ func (c *Connection) completeCall(id uint64, response *storepb.Response) {
 	c.mutex.Lock()
 	completed, ok := c.calls[id]
 	delete(c.calls, id)
-	if ok && completed.isOverdue {
-		c.overdueCount--
-		c.penaltyEnd = time.Now().Add(min(penaltyFactor*time.Since(completed.startTime), maxPenalty))
+	if ok {
+		c.updateHealthLocked(completed)
 	}
 	c.mutex.Unlock()
 	if ok {
 		completed.response = response
 		completed.completed <- completed
 	}
+}
+
+func (c *Connection) updateHealthLocked(completed *call) {
+	if !completed.isOverdue {
+		if c.overdueCount == 0 {
+			c.promptCount++
+		}
+		return
+	}
+	if c.overdueCount--; c.overdueCount > 0 {
+		return
+	}
+	if c.promptCount < minPromptCalls {
+		c.penaltyEnd = time.Now().Add(min(penaltyFactor*time.Since(completed.startTime), maxPenalty))
+	}
+	c.promptCount = 0
 }
 
 // markOverdue makes the node unresponsive until it has answered overdue.

@@ -24,6 +24,8 @@ const (
 	// maxRecordsPerSecond limits header reads and index lookups to about one core.
 	maxRecordsPerSecond = 200_000
 	pollInterval        = 50 * time.Millisecond
+	// New records are checked for uploads that never committed after each orphanCheckFactor upload timeouts.
+	orphanCheckFactor = 10
 )
 
 // Config configures a Reclaimer.
@@ -75,10 +77,12 @@ func (q *Queue) WaitReclaimed(ctx context.Context) error {
 
 // Run reclaims the queued files in rounds until ctx is done.
 func (q *Queue) Run(ctx context.Context, config Config) {
+	orphanCheck := rate.Sometimes{Interval: max(orphanCheckFactor*config.UploadTimeout, pollInterval)}
 	for exchange.Sleep(ctx, pollInterval) == nil {
-		if !config.Consensus.GetStatus().CanWrite {
+		if config.Consensus.GetStatus().Reason != "" {
 			continue
 		}
+		orphanCheck.Do(func() { q.AddFiles(config.Log.TakeModifiedFiles()...) })
 		q.mutex.Lock()
 		files, addedCount := slices.Collect(maps.Keys(q.files)), q.addedCount
 		q.files = nil

@@ -134,7 +134,7 @@ func (r *Repairer) deferRepair(key segment.Key, found defect) {
 // Run repairs entries until ctx is done.
 func (r *Repairer) Run(ctx context.Context) {
 	for delay := pollInterval; exchange.Sleep(ctx, delay) == nil; {
-		if !r.Consensus.GetStatus().CanWrite {
+		if r.Consensus.GetStatus().Reason != "" {
 			continue
 		}
 		if err := r.runPass(ctx); err == nil {

@@ -32,12 +32,13 @@ type fileState struct {
 	allocatedBytes int64
 	// isOpen is set while a writer may append to the file.
 	isOpen bool
+	// isModified is set by a writer and cleared by TakeModifiedFiles.
+	isModified bool
 }
 
 // Log is the shard storage of one node. It is safe for concurrent use.
 type Log struct {
 	directory      string
-	onFileClosed   func(FileID)
 	allocatedBytes atomic.Int64
 	queuedBytes    atomic.Int64
 	// Small shards have their own queue, so that they never wait for a large write.
@@ -48,9 +49,8 @@ type Log struct {
 	files map[FileID]fileState
 }
 
-// Open opens or creates the log in directory. onFileClosed is called, and must
-// not block, when a file receives no more appends.
-func Open(directory string, onFileClosed func(FileID)) (*Log, error) {
+// Open opens or creates the log in directory.
+func Open(directory string) (*Log, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func Open(directory string, onFileClosed func(FileID)) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{
-		directory: directory, onFileClosed: onFileClosed, files: map[FileID]fileState{},
+		directory: directory, files: map[FileID]fileState{},
 		smallAppends: make(chan pendingAppend, maxQueuedAppends), largeAppends: make(chan pendingAppend, maxQueuedAppends),
 	}
 	if err := log.loadFileStates(); err != nil {

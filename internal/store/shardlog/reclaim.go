@@ -33,6 +33,19 @@ func (l *Log) ListFiles() []FileID {
 	return slices.Collect(maps.Keys(l.files))
 }
 
+// TakeModifiedFiles returns the files that were appended to or closed since the last call.
+func (l *Log) TakeModifiedFiles() (modified []FileID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, state := range l.files {
+		if state.isModified {
+			state.isModified = false
+			l.files[id], modified = state, append(modified, id)
+		}
+	}
+	return modified
+}
+
 // GetExtent returns the records of a file that are synced now.
 func (l *Log) GetExtent(id FileID) Extent {
 	l.mutex.Lock()

@@ -133,7 +133,9 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 		return fmt.Errorf("append %d bytes to the shard log: %w", byteCount, err)
 	}
 	w.size = offset
-	w.log.updateFile(w.id, func(state *fileState) { state.size, state.allocatedBytes = offset, info.Blocks*unix.S_BLKSIZE })
+	w.log.updateFile(w.id, func(state *fileState) {
+		state.size, state.allocatedBytes, state.isModified = offset, info.Blocks*unix.S_BLKSIZE, true
+	})
 	return nil
 }
 
@@ -154,6 +156,5 @@ func (w *writer) closeFile() {
 	// Every acknowledged record is already synced, so an error of Close loses nothing.
 	_ = w.file.Close()
 	w.file = nil
-	w.log.updateFile(w.id, func(state *fileState) { state.isOpen = false })
-	w.log.onFileClosed(w.id)
+	w.log.updateFile(w.id, func(state *fileState) { state.isOpen, state.isModified = false, true })
 }

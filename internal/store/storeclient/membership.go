@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -16,6 +18,8 @@ import (
 	"github.com/dimora/playhead/internal/store/exchange"
 	"github.com/dimora/playhead/internal/store/index"
 )
+
+const nodeCallTimeout = 5 * time.Second
 
 // AddMember makes the node that runs at address a member. Existing segments
 // tolerate the larger minority only once WaitHealthy returns.
@@ -36,20 +40,24 @@ func (c *Client) AddMember(ctx context.Context, id index.NodeID, address string)
 
 // DeclareLost tells every reachable node that the disk of node id is gone. They
 // stop waiting for it, and move its share of each segment to the other nodes.
-func (c *Client) DeclareLost(ctx context.Context, id index.NodeID) error {
-	members, err := c.waitForMembers(ctx)
-	if err != nil {
-		return err
+// It returns the other nodes that it could not tell.
+func (c *Client) DeclareLost(ctx context.Context, id index.NodeID) (unreachable []index.NodeID, err error) {
+	if _, err := c.waitForMembers(ctx); err != nil {
+		return nil, err
 	}
 	if lost, isMember := c.pool.FindMember(id); !isMember {
-		return fmt.Errorf("store node %d is not a member", id)
+		return nil, fmt.Errorf("store node %d is not a member", id)
 	} else if lost.GetReachableState() != nil {
-		return fmt.Errorf("store node %d is running at %s, so it is not lost", id, lost.Address)
+		return nil, fmt.Errorf("store node %d is running at %s, so it is not lost", id, lost.Address)
 	}
-	return c.callReachableNodes(members, func(admin storepb.AdminServiceClient) error {
+	unreachable, err = c.callAllNodes(ctx, func(ctx context.Context, admin storepb.AdminServiceClient) error {
 		_, err := admin.DeclareLost(ctx, &storepb.DeclareLostRequest{Id: uint32(id)})
 		return err
 	})
+	return slices.DeleteFunc(unreachable, func(other index.NodeID) bool {
+		member, _ := c.pool.FindMember(other)
+		return other == id || member.IsLost
+	}), err
 }
 
 // WaitHealthy returns once every member is healthy or declared lost. It passes
@@ -101,14 +109,35 @@ func (c *Client) callWritableNode(ctx context.Context, call func(storepb.AdminSe
 	return c.callNode(member, call)
 }
 
-func (c *Client) callReachableNodes(members []exchange.Member, call func(storepb.AdminServiceClient) error) error {
+// callAllNodes ignores the last heartbeats, which can miss a node that has just
+// started. It returns the nodes that did not answer.
+func (c *Client) callAllNodes(
+	ctx context.Context, call func(context.Context, storepb.AdminServiceClient) error,
+) (unreachable []index.NodeID, err error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
+	defer cancel()
+	members := c.pool.GetMembers()
+	isUnreachable := make([]bool, len(members))
 	var calls errgroup.Group
-	for _, member := range members {
-		if member.GetReachableState() != nil {
-			calls.Go(func() error { return c.callNode(member, call) })
+	for offset, member := range members {
+		calls.Go(func() error {
+			return c.callNode(member, func(admin storepb.AdminServiceClient) error {
+				err := call(ctx, admin)
+				if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+					isUnreachable[offset] = true
+					return nil
+				}
+				return err
+			})
+		})
+	}
+	err = calls.Wait()
+	for offset, member := range members {
+		if isUnreachable[offset] {
+			unreachable = append(unreachable, member.ID)
 		}
 	}
-	return calls.Wait()
+	return unreachable, err
 }
 
 // receiveAll passes each message of stream to visit.

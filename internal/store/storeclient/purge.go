@@ -13,21 +13,13 @@ const maxEntriesPerRetirement = 4096
 
 // ListTitles returns the stored title versions that selector selects.
 func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector) ([]*storepb.TitleUsage, error) {
-	members, err := c.waitForMembers(ctx)
-	if err != nil {
-		return nil, err
+	if selector.MinUnwatchedUs > 0 {
+		if err := c.recordWatchedTitles(ctx); err != nil {
+			return nil, err
+		}
 	}
 	var titles []*storepb.TitleUsage
-	err = c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
-		if selector.MinUnwatchedUs > 0 {
-			err := c.callReachableNodes(members, func(admin storepb.AdminServiceClient) error {
-				_, err := admin.RecordWatchedTitles(ctx, &storepb.Empty{})
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
+	err := c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
 		stream, err := admin.ListTitles(ctx, selector)
 		if err != nil {
 			return err
@@ -38,6 +30,23 @@ func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector
 		})
 	})
 	return titles, err
+}
+
+// recordWatchedTitles skips nodes that are down, because their watchers have moved to other nodes.
+func (c *Client) recordWatchedTitles(ctx context.Context) error {
+	if _, err := c.waitForMembers(ctx); err != nil {
+		return err
+	}
+	unreachable, err := c.callAllNodes(ctx, func(ctx context.Context, admin storepb.AdminServiceClient) error {
+		_, err := admin.RecordWatchedTitles(ctx, &storepb.Empty{})
+		return err
+	})
+	for _, id := range unreachable {
+		if member, _ := c.pool.FindMember(id); member.GetReachableState() != nil {
+			return fmt.Errorf("store node %d did not record its watched titles within %v", id, nodeCallTimeout)
+		}
+	}
+	return err
 }
 
 // RetireTitles deletes the entries of titles for good. WaitReclaimed completes the purge.
