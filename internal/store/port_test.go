@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -13,7 +14,7 @@ import (
 type testPort struct {
 	listener net.Listener
 	current  atomic.Pointer[portListener]
-	// isSilent discards everything that the node sends on accepted connections.
+	// isSilent delays everything that the node sends on accepted connections.
 	isSilent atomic.Bool
 }
 
@@ -32,7 +33,7 @@ func openPort(t *testing.T) *testPort {
 			current := port.current.Load()
 			context.AfterFunc(current.ctx, func() { _ = connection.Close() })
 			select {
-			case current.connections <- portConnection{connection, port}:
+			case current.connections <- portConnection{connection, port, current}:
 			case <-current.ctx.Done():
 			}
 		}
@@ -75,12 +76,13 @@ func (l *portListener) Close() error {
 
 type portConnection struct {
 	net.Conn
-	port *testPort
+	port     *testPort
+	listener *portListener
 }
 
 func (c portConnection) Write(data []byte) (int, error) {
-	if c.port.isSilent.Load() {
-		return len(data), nil
+	for c.port.isSilent.Load() && c.listener.ctx.Err() == nil {
+		time.Sleep(pollInterval)
 	}
 	return c.Conn.Write(data)
 }
