@@ -51,6 +51,7 @@ func newStoreCommand() *cobra.Command {
 		"largest segment stored as whole copies instead of erasure-coded; the same on all nodes")
 	flags.Var((*byteCountFlag)(&config.RepairBytesPerSecond), "repair-rate", "segment bytes repaired per second")
 	flags.Var((*byteCountFlag)(&config.ScrubBytesPerSecond), "scrub-rate", "shard bytes checked per second during a scrub")
+	flags.Var((*byteCountFlag)(&config.IndexCacheBytes), "index-cache-size", "memory for cached blocks of the index")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", config.ScrubInterval, "delay between two scrubs")
 	command.AddCommand(newStoreAddCommand(), newStoreDeclareLostCommand(), newStoreWaitCommand())
 	return command

@@ -34,9 +34,10 @@ import (
 
 const (
 	// ShardDirectoryName is the subdirectory of the data directory that holds the shard log.
-	ShardDirectoryName = "shards"
-	scrubCursorName    = "scrub-cursor.v1"
-	drainTimeout       = time.Second
+	ShardDirectoryName     = "shards"
+	consensusDirectoryName = "consensus"
+	scrubCursorName        = "scrub-cursor.v1"
+	drainTimeout           = time.Second
 )
 
 // Config configures a store node. Start from DefaultConfig.
@@ -50,6 +51,7 @@ type Config struct {
 	CapacityBytes int
 	// MaxCopyBytes is upload.Writer.MaxCopyBytes. All nodes must have the same value.
 	MaxCopyBytes         int
+	IndexCacheBytes      int
 	RepairBytesPerSecond int
 	ScrubBytesPerSecond  int
 	// ScrubInterval is the delay between the end of one scrub and the start of the next.
@@ -61,6 +63,7 @@ type Config struct {
 // DefaultConfig holds the defaults of the fields that have one.
 var DefaultConfig = Config{
 	MaxCopyBytes:         upload.DefaultMaxCopyBytes,
+	IndexCacheBytes:      index.DefaultCacheBytes,
 	RepairBytesPerSecond: 64 << 20,
 	ScrubBytesPerSecond:  16 << 20,
 	ScrubInterval:        time.Hour,
@@ -129,7 +132,8 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	}
 	// The index is opened first, because its lock keeps a second process out of the data directory.
 	s.consensus, err = consensus.Open(consensus.Config{
-		ID: config.ID, Peers: config.Peers, Directory: config.DataDirectory, Transport: environment.Transport,
+		ID: config.ID, Peers: config.Peers, Directory: filepath.Join(config.DataDirectory, consensusDirectoryName),
+		CacheBytes: int64(config.IndexCacheBytes), Transport: environment.Transport,
 		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges,
 	})
 	if err != nil {

@@ -127,7 +127,7 @@ func (p *pass) checkEntry(ctx context.Context, entry index.Entry, isPresent func
 		defer p.bytesInFlight.Release(int64(entry.Size))
 		err := p.repairEntry(ctx, entry, found)
 		if err != nil {
-			p.repaired.WithLabelValues("failed").Inc()
+			p.failedCount.Inc()
 			p.deferRepair(entry.Key, found)
 		}
 		return err
@@ -143,13 +143,13 @@ func (r *Repairer) repairEntry(ctx context.Context, entry index.Entry, found def
 	}
 	object := upload.Object{Key: entry.Key, Data: data, Checksum: storepb.ComputeChecksum(data)}
 	command := index.ReplacePlacement{Key: entry.Key, ExpectedRevision: entry.Revision}
-	result := "restored"
+	successCount := r.restoredCount
 	if found == missingShard {
 		object.Upload = entry.Placement.Upload
 		record, _ := shardlog.FindRecord(entry, r.ID)
 		command.Upload, err = r.Writer.RewriteShard(ctx, object, int(entry.Placement.DataShardCount), record.Index, r.ID)
 	} else {
-		object.Upload, result = index.UploadID(rand.Uint64()), "recoded"
+		object.Upload, successCount = index.UploadID(rand.Uint64()), r.recodedCount
 		command.Upload, err = r.Writer.WriteShards(ctx, object)
 	}
 	if err != nil {
@@ -162,6 +162,6 @@ func (r *Repairer) repairEntry(ctx context.Context, entry index.Entry, found def
 	if results[0].Outcome != index.Applied {
 		return fmt.Errorf("repair %s: the outcome is %q", entry.Key, results[0].Outcome)
 	}
-	r.repaired.WithLabelValues(result).Inc()
+	successCount.Inc()
 	return nil
 }

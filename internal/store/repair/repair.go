@@ -48,8 +48,9 @@ type Config struct {
 // Repairer runs the repairs of one node.
 type Repairer struct {
 	Config
-	limiter  *rate.Limiter
-	repaired *prometheus.CounterVec
+	limiter *rate.Limiter
+
+	restoredCount, recodedCount, failedCount prometheus.Counter
 
 	mutex sync.Mutex
 	// audited is the membership for which the last audit of the index completed.
@@ -72,11 +73,12 @@ type membership struct {
 
 // New returns a Repairer that does nothing until Run is called.
 func New(config Config) *Repairer {
+	repairs := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "playhead_store_repairs_total", Help: "Repairs of index entries: restored, recoded or failed.",
+	}, []string{"result"})
 	return &Repairer{
-		Config: config, limiter: newByteLimiter(config.BytesPerSecond),
-		repaired: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "playhead_store_repairs_total", Help: "Repairs of index entries: restored, recoded or failed.",
-		}, []string{"result"}),
+		Config: config, limiter: newByteLimiter(config.BytesPerSecond), restoredCount: repairs.WithLabelValues("restored"),
+		recodedCount: repairs.WithLabelValues("recoded"), failedCount: repairs.WithLabelValues("failed"),
 	}
 }
 
