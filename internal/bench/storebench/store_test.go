@@ -23,7 +23,7 @@ const (
 	audioSize = 32_000
 	videoSize = 750_000
 	// maxTotalBytes is what one run of BenchmarkThroughput publishes.
-	maxTotalBytes = 1_000_000_000
+	maxTotalBytes = 2_000_000_000
 )
 
 // runMatrix runs benchmark on a new cluster for each size and design.
