@@ -27,6 +27,9 @@ func (x *Index) OpenSnapshot() (*Snapshot, error) {
 // the first chunk. next is empty after the last chunk. The error is
 // ErrUnavailable if the database was replaced.
 func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, err error) {
+	if len(cursor) == 0 {
+		cursor = []byte{0} // Pebble does not support seeking to an empty key.
+	}
 	var records pebble.Batch
 	err = s.index.useDatabase(func(*pebble.DB) error {
 		if _, isOpen := s.index.snapshots.Load(s.view); !isOpen {

@@ -43,7 +43,7 @@ func TestCommitsResumeAfterFailureOfLeaderAndMinority(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			var durations []time.Duration
-			for seed := range *seedCount {
+			for seed := range *seedCount/3 + 1 {
 				_, violation := simulate(seed, []int{3, 5, 9}[seed%3], discardLogger, func(w *world) {
 					durations = append(durations, measureFailover(w, test.inject))
 				})

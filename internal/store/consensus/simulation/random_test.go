@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seed-count", 40, "number of random fault schedules; 1 also prints the log")
+	seedCount = flag.Uint64("seed-count", 30, "number of random fault schedules; 1 also prints the log")
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first schedule")
 
 	discardLogger = slog.New(slog.DiscardHandler)

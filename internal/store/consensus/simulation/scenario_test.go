@@ -108,7 +108,9 @@ func TestScenarioOldDiskHoldsWithdrawnLostDeclaration(t *testing.T) {
 		w.commitTitle(leader, 1)
 		w.healNetwork()
 		w.isolateNodes(newNodeSet(returning))
-		leader.restartWithDisk(backup)
+		leader.replaceDisk(backup)
+		w.runFor(100 * time.Millisecond) // A message still in flight would withdraw the declaration again.
+		leader.start()
 		w.runFor(3 * time.Second)
 		w.healNetwork()
 		w.checkFinalState(nodes)
