@@ -45,12 +45,12 @@ func buildAndRun(m *testing.M) int {
 }
 
 // startCluster runs "playhead up" in a new data directory until the test ends.
-func startCluster(t *testing.T, arguments ...string) *localcluster.Cluster {
+func startCluster(t testing.TB, arguments ...string) *localcluster.Cluster {
 	t.Helper()
 	return startClusterIn(t, t.TempDir(), arguments...)
 }
 
-func startClusterIn(t *testing.T, dataDirectory string, arguments ...string) *localcluster.Cluster {
+func startClusterIn(t testing.TB, dataDirectory string, arguments ...string) *localcluster.Cluster {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
@@ -65,7 +65,7 @@ func startClusterIn(t *testing.T, dataDirectory string, arguments ...string) *lo
 	return cluster
 }
 
-func printLogTails(t *testing.T, dataDirectory string) {
+func printLogTails(t testing.TB, dataDirectory string) {
 	paths, _ := filepath.Glob(filepath.Join(dataDirectory, "logs", "*.log"))
 	for _, path := range paths {
 		log, _ := os.ReadFile(path)
@@ -74,7 +74,7 @@ func printLogTails(t *testing.T, dataDirectory string) {
 }
 
 // runProgram returns the standard output of a program that must succeed.
-func runProgram(t *testing.T, program string, arguments ...string) string {
+func runProgram(t testing.TB, program string, arguments ...string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Stderr = t.Output()
@@ -90,7 +90,7 @@ type httpResult struct {
 }
 
 // sendRequest sends a request with headers given as name and value pairs.
-func sendRequest(t *testing.T, method, url string, body io.Reader, headers ...string) httpResult {
+func sendRequest(t testing.TB, method, url string, body io.Reader, headers ...string) httpResult {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, body)
 	require.NoError(t, err)

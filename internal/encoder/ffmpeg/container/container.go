@@ -122,7 +122,9 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 		return nil
 	}
 	// Stream analysis would decode the first frames twice, the first time on one thread.
-	arguments := []string{"-nofind_stream_info", "-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0"}
+	arguments := []string{
+		"-nofind_stream_info", "-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0",
+	}
 	return input.Input{
 		Command:         process.Command{Arguments: arguments, Feed: feed, IsRecurring: true},
 		TimestampOffset: e.Timescale.ConvertToDuration(e.TickOffset),

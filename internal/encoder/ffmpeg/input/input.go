@@ -26,9 +26,11 @@ type Input struct {
 	Command process.Command
 	// TimestampOffset converts the timestamps of the input to source timestamps.
 	TimestampOffset time.Duration
-	// MayStartLate means that the input relies on a seek that can land after the
-	// start of the window, or between keyframes.
+	// MayStartLate means that the first decoded frame can follow the start of
+	// the window although the stream has earlier frames.
 	MayStartLate bool
+	// MayStartBetweenKeyframes means that the first frames can lack their references.
+	MayStartBetweenKeyframes bool
 }
 
 // NewEmptyAudioInput returns an audio input without samples.
@@ -57,7 +59,8 @@ func ListSeekingInputs(source *io.SectionReader, description *probe.Description,
 			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", selector})
 		return Input{
 			Command:         process.Command{Source: source, Arguments: arguments},
-			TimestampOffset: -window.Stream.DecoderDelay, MayStartLate: len(seekArguments) > 0,
+			TimestampOffset: -window.Stream.DecoderDelay,
+			MayStartLate:    len(seekArguments) > 0, MayStartBetweenKeyframes: len(seekArguments) > 0,
 		}
 	}
 	var inputs []Input

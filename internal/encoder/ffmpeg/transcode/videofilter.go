@@ -34,10 +34,11 @@ func buildTimingFilter(video *probe.Video, in input.Input, origin time.Duration,
 	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
 	filter := fmt.Sprintf("settb=AVTB,setpts=PTS-(%d),fps=%d/%d:round=down:eof_action=pass",
 		shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
-	if in.MayStartLate {
+	if in.MayStartBetweenKeyframes {
 		// Some decoders output the frames before the first keyframe, without their references.
 		filter = "select='st(0,max(ld(0),key))'," + filter
-	} else {
+	}
+	if !in.MayStartLate {
 		// The first source frame is repeated from media time 0.
 		filter += fmt.Sprintf(":start_time=%f", -ComputeFrameTime(video.FrameRate, firstFrame).Seconds())
 	}
