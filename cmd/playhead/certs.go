@@ -10,6 +10,8 @@ import (
 	"github.com/dimora/playhead/internal/pki"
 )
 
+const maxCertificateDays = 3650
+
 func newCertsCommand() *cobra.Command {
 	var lifetimeDays uint16
 	command := &cobra.Command{
@@ -20,6 +22,9 @@ in DIR/NAME for each NAME (default "node"). Copy DIR/NAME to any number of
 machines and pass it as --tls-dir. Keep DIR/ca.key off those machines.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if lifetimeDays < 1 || lifetimeDays > maxCertificateDays {
+				return fmt.Errorf("--days is %d, expected 1 to %d", lifetimeDays, maxCertificateDays)
+			}
 			directory, names := arguments[0], arguments[1:]
 			if len(names) == 0 {
 				names = []string{"node"}

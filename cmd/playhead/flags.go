@@ -62,11 +62,12 @@ func validateSource(encoderName, location, parameter string) error {
 	return nil
 }
 
-func (f *contentFlags) openCatalog(self *node.Node, identityFiles []string) (source.Catalog, error) {
+func (f *contentFlags) openCatalog(self *node.Node, config archive.Config) (source.Catalog, error) {
 	if f.encoder.Name == encoder.NameFake {
 		return fake.Catalog{}, nil
 	}
-	return archive.Open(archive.Config{Location: f.location, IdentityFiles: identityFiles, Metrics: self.Metrics})
+	config.Location, config.Metrics = f.location, self.Metrics
+	return archive.Open(config)
 }
 
 func (f *contentFlags) openStore(self *node.Node) (*storeclient.Client, error) {

@@ -27,7 +27,7 @@ func (f *contentFlags) runDuringKeyCheck(ctx context.Context, store keycheck.Sto
 func (o *workerOptions) runAfterKeyCheck(
 	ctx context.Context, self *node.Node, store keycheck.Store, catalog source.Catalog, runRole func(context.Context) error,
 ) error {
-	if len(o.identityFiles) > 0 && o.segmentKeys == nil {
+	if len(o.archive.IdentityFiles) > 0 && o.segmentKeys == nil {
 		return errors.New(`--identity needs --segment-keys: "playhead keygen --kind segment FILE" creates the file`)
 	}
 	self.SetReadinessCheck(func() error { return errors.New("waiting for the store to check the keys") })

@@ -24,8 +24,8 @@ func newManifestCommand() *cobra.Command {
 		Short: "Make a title of existing age or AES-256-GCM chunks, without rewriting them",
 		Long: `Verify existing encrypted chunks and write the manifest that makes them one title.
 
-Without CHUNK arguments, the chunks are the files in the directory NAME, in
-natural order. Otherwise they are the given paths or s3:// URLs, in that order.
+Without CHUNK arguments, the chunks are the files in the directory NAME, which
+must be numbered from 0 or 1. Otherwise they are the given paths or s3:// URLs.
 A chunk is an age file, or a 12-byte nonce, AES-256-GCM ciphertext and its tag.`,
 		Example: "  playhead manifest --identity archive.key --aes-keys film.keys s3://archive/film.playhead",
 		Args:    cobra.MinimumNArgs(1),

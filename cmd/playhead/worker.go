@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/worker"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
@@ -22,8 +23,8 @@ const controlThreads = 2
 
 type workerOptions struct {
 	contentFlags
-	identityFiles []string
-	slots, cores  int
+	archive      archive.Config
+	slots, cores int
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -36,6 +37,9 @@ func newWorkerCommand() *cobra.Command {
 			if options.slots < 1 || options.cores < 1 {
 				return fmt.Errorf("--slots is %d and --encode-threads is %d, expected at least 1", options.slots, options.cores)
 			}
+			if options.archive.CacheBytes < archive.MinCacheBytes {
+				return fmt.Errorf("--source-cache-bytes is %d, expected at least %d", options.archive.CacheBytes, archive.MinCacheBytes)
+			}
 			if err := options.validate(); err != nil {
 				return err
 			}
@@ -46,14 +50,16 @@ func newWorkerCommand() *cobra.Command {
 	options.addFlags(flags)
 	flags.IntVar(&options.slots, "slots", runtime.GOMAXPROCS(0), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
-	flags.StringArrayVar(&options.identityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
+	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
+	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", archive.DefaultCacheBytes,
+		"size of a worker's cache of source bytes")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
 	return command
 }
 
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	runtime.GOMAXPROCS(o.slots + controlThreads)
-	catalog, err := o.openCatalog(self, o.identityFiles)
+	catalog, err := o.openCatalog(self, o.archive)
 	if err != nil {
 		return err
 	}

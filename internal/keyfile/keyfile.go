@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +20,8 @@ const (
 	maxFileBytes = 1 << 20
 	fileMode     = 0o600
 )
+
+var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
 // Parse returns the result of parseLine for each line of the file that is not
 // blank or a "#" comment, and fails if there is none. The errors of parseLine
@@ -59,7 +62,7 @@ func readLines(path string) ([]string, error) {
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("key file %s is larger than %d bytes", path, maxFileBytes)
 	}
-	return strings.Split(strings.TrimRight(string(text), "\r\n"), "\n"), nil
+	return lineBreakPattern.Split(strings.TrimRight(string(text), "\r\n"), -1), nil
 }
 
 // Create atomically and durably writes lines to a file that only its owner can

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -32,6 +33,9 @@ var (
 	ErrExpired = errors.New("the token has expired")
 	ErrInvalid = errors.New("the token is invalid")
 )
+
+// otherKeyPattern matches the keys of other files, one of which is public.
+var otherKeyPattern = regexp.MustCompile(`^(age1|AGE-SECRET-KEY-|PLAYHEAD-SEGMENT-KEY-)`)
 
 // Grant is the access that a token gives.
 type Grant struct {
@@ -72,6 +76,9 @@ func Load(path string) (*Keys, error) {
 	secrets, err := keyfile.Parse(path, func(line string) (jwt.VerificationKey, error) {
 		if len(line) < minSecretBytes {
 			return nil, fmt.Errorf("the token key has %d bytes, expected at least %d", len(line), minSecretBytes)
+		}
+		if otherKeyPattern.MatchString(line) {
+			return nil, errors.New("expected a token key, but found a source or segment key")
 		}
 		return []byte(line), nil
 	})

@@ -82,11 +82,13 @@ func TestRejectedTokens(t *testing.T) {
 	}
 }
 
-func TestShortSecretIsRefused(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "token.keys")
-	require.NoError(t, keyfile.Create(path, "password"))
-	_, err := Load(path)
-	require.ErrorContains(t, err, "expected at least 32")
+func TestUnsuitableSecretIsRefused(t *testing.T) {
+	for secret, expected := range map[string]string{"password": "expected at least 32", "age1" + testSecret: "found a source"} {
+		path := filepath.Join(t.TempDir(), "token.keys")
+		require.NoError(t, keyfile.Create(path, secret))
+		_, err := Load(path)
+		require.ErrorContains(t, err, expected)
+	}
 }
 
 func BenchmarkVerify(b *testing.B) {

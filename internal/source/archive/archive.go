@@ -22,9 +22,14 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
+// Values of Config.CacheBytes. The minimum holds two of the largest blocks.
+const (
+	DefaultCacheBytes = 80 << 20
+	MinCacheBytes     = 20 << 20
+)
+
 // journal/source-range-reads.md has the measurements behind the block and read-ahead sizes.
 const (
-	defaultCacheBytes    = sealed.MaxGCMChunkBytes + 16<<20
 	localBlockBytes      = 4 * sealed.AgeUnitBytes
 	remoteBlockBytes     = 16 * sealed.AgeUnitBytes
 	remoteReadAheadBytes = 6 * remoteBlockBytes
@@ -38,7 +43,7 @@ type Config struct {
 	Location string
 	// IdentityFiles hold age identities. Only Catalog.Open needs them.
 	IdentityFiles []string
-	// CacheBytes bounds the plaintext held in memory. The default is 80 MiB.
+	// CacheBytes bounds the plaintext held in memory. Zero means DefaultCacheBytes.
 	CacheBytes int64
 	// Metrics optionally receives the playhead_source_* metrics.
 	Metrics prometheus.Registerer
@@ -82,7 +87,7 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 	if store.IsRemote() {
 		blockBytes, readAheadBytes = remoteBlockBytes, remoteReadAheadBytes
 	}
-	blocks := blockcache.New(cmp.Or(config.CacheBytes, defaultCacheBytes), readAheadBytes)
+	blocks := blockcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes), readAheadBytes)
 	metrics := promauto.With(config.Metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source plaintext cached in memory."},
 		func() float64 { return float64(blocks.GetUsedBytes()) })

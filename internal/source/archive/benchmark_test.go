@@ -50,7 +50,7 @@ func BenchmarkRemoteSeek(b *testing.B) {
 				opened, err := catalog.OpenObject(b.Context(), "film.age")
 				require.NoError(b, err)
 				for b.Loop() {
-					catalog.blocks = blockcache.New(defaultCacheBytes, sizes[1]<<10)
+					catalog.blocks = blockcache.New(DefaultCacheBytes, sizes[1]<<10)
 					readSequentially(b, source.NewReader(b.Context(), opened), length)
 				}
 				b.ReportMetric(float64(getReadBytes(opened))/float64(b.N)/1e6, "MB-read/op")
@@ -67,7 +67,7 @@ func BenchmarkLocalSeek(b *testing.B) {
 		f.writeTitle(name, generateBytes(1, benchmarkTitleBytes))
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				catalog.blocks = blockcache.New(defaultCacheBytes, 0)
+				catalog.blocks = blockcache.New(DefaultCacheBytes, 0)
 				opened, err := catalog.OpenObject(b.Context(), name)
 				require.NoError(b, err)
 				readSequentially(b, source.NewReader(b.Context(), opened), 2e6)

@@ -116,8 +116,8 @@ func (c *Cache) readAhead(ctx context.Context, current blockKey, content Content
 	}
 	for next := current; next.End < min(current.End+windowBytes, content.Size()); {
 		next.Block = content.LocateBlock(next.End)
-		if next.End-current.Start > c.maxBytes/4 {
-			return // Very large blocks would evict those of other readers.
+		if next.Length() > c.readAheadBytes || next.End-current.Start > c.maxBytes/4 {
+			return // It would evict the blocks of other readers.
 		}
 		c.startLoad(ctx, next, content)
 	}

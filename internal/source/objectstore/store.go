@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"path"
 	"path/filepath"
 	"strings"
@@ -70,8 +71,8 @@ func OpenParent(location string) (Store, string, error) {
 		location = target // A store follows no link out of its root.
 	}
 	parent, name := path.Split(location)
-	if name == "" {
-		return nil, "", fmt.Errorf("%q does not name a file", location)
+	if info, err := os.Stat(location); name == "" || name == "-" || (err == nil && !info.Mode().IsRegular()) {
+		return nil, "", fmt.Errorf("%q does not name a regular file", location)
 	}
 	store, err := Open(cmp.Or(parent, "."))
 	return store, name, err

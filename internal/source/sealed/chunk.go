@@ -72,24 +72,28 @@ func (c *Chunk) computeHeaderBytes() int64 {
 	return c.StoredSize - c.Size - countAgeUnits(c.Size)*tagBytes
 }
 
-// decryptBlock returns a range of the chunk's plaintext, or errAuthentication. The
-// range is the whole of a GCM chunk, or whole units of an age chunk.
+// decryptBlock returns a range of the chunk's plaintext, or errAuthentication.
+// The range of an age chunk consists of whole units. A GCM chunk is read whole.
 func (c *Chunk) decryptBlock(
 	ctx context.Context, store objectstore.Store, object objectstore.Object, block blockcache.Block,
 ) ([]byte, error) {
-	firstUnit, unitCount := block.Start/AgeUnitBytes, countAgeUnits(block.Length())
+	firstUnit := block.Start / AgeUnitBytes
+	offset, length := block.Start+firstUnit*tagBytes, block.Length()+countAgeUnits(block.Length())*tagBytes
 	if c.Cipher == CipherGCM {
-		unitCount = 1
+		offset, length = 0, c.Size+tagBytes
 	}
-	offset := c.computeHeaderBytes() + block.Start + firstUnit*tagBytes
-	ciphertext, err := objectstore.ReadBytes(ctx, store, object, offset, block.Length()+unitCount*tagBytes)
+	ciphertext, err := objectstore.ReadBytes(ctx, store, object, c.computeHeaderBytes()+offset, length)
 	if err != nil {
 		return nil, err
 	}
-	if c.Cipher == CipherGCM {
-		return c.decryptGCM(ciphertext)
+	if c.Cipher == CipherAge {
+		return c.decryptAgeUnits(ciphertext, firstUnit)
 	}
-	return c.decryptAgeUnits(ciphertext, firstUnit)
+	plaintext, err := c.decryptGCM(ciphertext)
+	if err != nil || block.Length() == c.Size {
+		return plaintext, err
+	}
+	return bytes.Clone(plaintext[block.Start:block.End]), nil
 }
 
 // decryptGCM decrypts in place. Chunks may share a key, so the tag is what binds the object to this position.

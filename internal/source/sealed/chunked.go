@@ -12,6 +12,10 @@ import (
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
+// gcmBlockBytes is the most that is cached of one read of a GCM chunk. Caching
+// larger chunks whole lets a few concurrent readers evict each other on every read.
+const gcmBlockBytes = 8 << 20
+
 // ChunkedTitle is the blockcache.Content of a manifest and its chunks. Reads of
 // chunks need no pinned revision: only the object that the manifest describes
 // passes authentication.
@@ -53,7 +57,7 @@ func (t *ChunkedTitle) Size() int64 { return t.endOffsets[len(t.endOffsets)-1] }
 func (t *ChunkedTitle) LocateBlock(offset int64) blockcache.Block {
 	index, extent := t.locateChunk(offset)
 	if t.chunks[index].Cipher == CipherGCM {
-		return extent
+		return extent.LocateSubblock(offset, gcmBlockBytes)
 	}
 	return extent.LocateSubblock(offset, t.manifestFile.blockBytes)
 }

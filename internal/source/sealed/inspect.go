@@ -10,6 +10,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -66,7 +67,25 @@ func ListChunkNames(ctx context.Context, store objectstore.Store, manifestName s
 		return nil, fmt.Errorf("directory %q has no chunks", directory)
 	}
 	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
-	return names, nil
+	return names, checkNumbering(names)
+}
+
+// checkNumbering fails unless the first number in which neighbouring names differ
+// counts up from 0 or 1. A manifest over a gap or a stray file would play wrong video.
+func checkNumbering(names []string) error {
+	for index := 1; index < len(names); index++ {
+		previous, current := digitsPattern.FindAllString(names[index-1], -1), digitsPattern.FindAllString(names[index], -1)
+		var previousNumber, number int
+		for field := 0; field < min(len(previous), len(current)) && previousNumber == number; field++ {
+			previousNumber, _ = strconv.Atoi(previous[field])
+			number, _ = strconv.Atoi(current[field])
+		}
+		if number != previousNumber+1 || (number != index && number != index+1) {
+			return fmt.Errorf("chunks are not numbered consecutively from 0 or 1 at %q and %q: "+
+				"if none is missing, pass them in order as CHUNK arguments", names[index-1], names[index])
+		}
+	}
+	return nil
 }
 
 // DescribeChunks reads and authenticates every byte of the chunks, whose names are relative to the manifest.

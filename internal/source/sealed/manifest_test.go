@@ -2,6 +2,8 @@ package sealed
 
 import (
 	"bytes"
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,4 +66,17 @@ func FuzzManifest(f *testing.F) {
 			require.Equal(t, "video", string(plaintext))
 		}
 	})
+}
+
+// BenchmarkParseManifest parses the manifest of a 40 GB title in chunks of 16 MiB.
+func BenchmarkParseManifest(b *testing.B) {
+	parsed, err := parseManifest([]byte(gcmManifest))
+	require.NoError(b, err)
+	parsed.Chunks = slices.Repeat(parsed.Chunks, 2385)
+	text, err := json.Marshal(parsed)
+	require.NoError(b, err)
+	for b.Loop() {
+		_, _ = parseManifest(text)
+	}
+	b.ReportMetric(float64(len(text)), "manifest-bytes")
 }
