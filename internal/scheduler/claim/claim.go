@@ -85,7 +85,9 @@ type Report struct {
 	PushCount int
 	// RequestCount is the number of claims that the worker requests.
 	RequestCount int
-	IsHeartbeat  bool
+	// MaxRequestSlack limits the request to work that is about as urgent as that of the other shards.
+	MaxRequestSlack time.Duration
+	IsHeartbeat     bool
 	// BackgroundShardCount is the number of shards that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundShardCount int

@@ -10,6 +10,8 @@ const (
 	IdleSlack = 1000 * time.Hour
 	// BackgroundSlack is the slack of background work outside its guaranteed share.
 	BackgroundSlack = 100 * time.Hour
+	// MaxForegroundSlack separates that work, even after it has waited, from all other work.
+	MaxForegroundSlack = BackgroundSlack / 2
 	// ReservedSlack is the slack of a slot that no claim can take.
 	ReservedSlack = -IdleSlack
 )
@@ -19,9 +21,14 @@ const (
 // background work. Otherwise the work must be out of slack, and the victim, after
 // waiting for it, must be no later than the work is now.
 func CanPreempt(slack, cost, victimSlack time.Duration) bool {
-	const foregroundLimit = BackgroundSlack / 2
-	if victimSlack > foregroundLimit {
-		return slack < foregroundLimit || victimSlack == IdleSlack
+	if K("preempt", 1) == 0 {
+		return victimSlack == IdleSlack
+	}
+	if victimSlack < KD("minvictim", -0.25) {
+		return false
+	}
+	if victimSlack > MaxForegroundSlack {
+		return slack < MaxForegroundSlack || victimSlack == IdleSlack
 	}
 	return slack < 0 && victimSlack-cost >= slack
 }

@@ -21,7 +21,7 @@ func (d *Dispatcher) pushClaims() {
 		switch {
 		case head != nil && claim.CanPreempt(slack, d.costs.estimateCost(head.track), victimSlack):
 			target = preferCachingWorker(head, target)
-			d.claimCursor(target, head, slack)
+			slack = d.claimCursor(target, head, slack)
 		case head == nil && victimSlack == claim.IdleSlack && d.claimBackground(target, claim.BackgroundSlack):
 			slack = claim.BackgroundSlack
 		default:
@@ -44,11 +44,13 @@ func preferCachingWorker(head *cursor, fallback *worker) *worker {
 }
 
 // answerRequests gives up to count claims to a worker that has asked for them.
-func (d *Dispatcher) answerRequests(requester *worker, count int) {
+func (d *Dispatcher) answerRequests(requester *worker, count int, maxSlack time.Duration) {
 	for range count {
 		head, slack := d.findHead()
 		switch {
 		case slack > shareQueueSlack && d.isShareDue() && d.claimBackground(requester, shareClaimSlack):
+		case min(slack, claim.BackgroundSlack) > maxSlack:
+			return
 		case head != nil:
 			d.claimCursor(requester, head, slack)
 		case !d.claimBackground(requester, claim.BackgroundSlack):
@@ -70,10 +72,13 @@ func (d *Dispatcher) computeQueueSlack() time.Duration {
 	}
 }
 
-func (d *Dispatcher) claimCursor(holder *worker, head *cursor, slack time.Duration) {
-	d.chargeViewer(head, slack)
+// claimCursor gives holder the segment of head, and returns the claim's slack: queueSlack without the seek discount.
+func (d *Dispatcher) claimCursor(holder *worker, head *cursor, queueSlack time.Duration) time.Duration {
+	slack := min(queueSlack, max(head.entersAt-d.computeLeadTime(head)-d.now, 0))
+	d.admitViewer(head, slack)
 	d.grantClaim(holder, head, slack)
 	d.updateCursor(head)
+	return slack
 }
 
 // grantClaim gives holder a claim that starts at the segment of first.
@@ -84,7 +89,7 @@ func (d *Dispatcher) grantClaim(holder *worker, first *cursor, slack time.Durati
 		Slack:    slack, Cost: d.costs.estimateCost(first.track), IsBlocking: first.isBlocking(),
 	}
 	// The fake encoder has no start-up or seek cost for a run to save.
-	if holder.Settings.Name == encoder.NameFFmpeg && first.track.pending[first.index] == nil {
+	if (holder.Settings.Name == encoder.NameFFmpeg || claim.K("runs", 0) > 0) && first.track.pending[first.index] == nil {
 		granted.Segments.End = findRunEnd(first, slack, granted.Cost)
 	}
 	return d.sendClaim(holder, first.track, first.viewer, granted)

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -65,13 +66,20 @@ func (t *track) hasCostSample() bool { return t.title.getCostFactor(t.id).sample
 func (m *costModel) estimateCost(estimated *track) time.Duration {
 	factor := estimated.title.getCostFactor(estimated.id)
 	ratio := (factor.mean*factor.sampleCount + titlePriorWeight) / (factor.sampleCount + titlePriorWeight)
+	if claim.K("cost", 2) < 2 {
+		ratio = 1
+	}
+	if claim.K("cost", 2) == 0 {
+		return time.Second
+	}
 	return time.Duration(m.costs[findProfile(estimated.id)].mean * ratio)
 }
 
 // recordCost learns from one encode. sampled is nil if the title is no longer known.
-func (m *costModel) recordCost(sampled *title, id segment.Track, cost time.Duration) {
+func (m *costModel) recordCost(sampled *title, sender *worker, id segment.Track, cost time.Duration) {
 	sample, average := float64(max(cost, time.Microsecond)), &m.costs[findProfile(id)]
 	average.addSample(sample, profileWindow)
+	sender.costFactor.addSample(min(sample/average.mean, 2), 32)
 	if sampled != nil {
 		sampled.getCostFactor(id).addSample(sample/average.mean, titleWindow)
 	}

@@ -54,6 +54,8 @@ type Dispatcher struct {
 	titles  map[segment.TitleVersion]*title
 	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
 	queues [classCount]minHeap[*cursor]
+	// discountExpiries holds cursors by the time at which their seek discount reaches zero.
+	discountExpiries minHeap[*cursor]
 	// rescans holds titles by the time at which their cursors must be recomputed.
 	rescans minHeap[*title]
 	// expiries holds the titles without viewers by the time at which they are dropped.
@@ -68,11 +70,11 @@ type Dispatcher struct {
 	// slotCount is the number of slots that took claims at the last tick.
 	slotCount int
 
-	background      backgroundState
-	storeAdmission  demand.Admission
-	overloadedUntil time.Duration
-	costs           costModel
-	statistics      statistics
+	background                       backgroundState
+	storeAdmission                   demand.Admission
+	backloggedUntil, overloadedUntil time.Duration
+	costs                            costModel
+	statistics                       statistics
 }
 
 // New returns a dispatcher without demand or workers.
@@ -129,8 +131,14 @@ func (d *Dispatcher) SetStoreAdmission(admission demand.Admission) { d.storeAdmi
 // Tick must be called every claim.TickInterval.
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.now = now
+	if p := claim.KD("debug", 0); p > 0 && now%p < claim.TickInterval {
+		_, s := d.findHead()
+		c := d.GetCounters()
+		println("DBG", now/1e9, d.config.FirstClaimID>>48, "head", s/1e6, "claims", c.ClaimCount, "waste", c.WastedTime/1e6, "busy", (c.EncodeTime[0]+c.EncodeTime[1]+c.EncodeTime[2])/1e6, "hedge", c.HedgeCount, "exp", c.ExpiredLeaseCount)
+	}
 	d.checkWorkers()
 	d.accrueBackgroundBudgets()
+	d.expireDiscounts()
 	d.detectOverload()
 	d.expireTitles()
 	d.statistics.rotateBuckets(now)

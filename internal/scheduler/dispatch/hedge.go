@@ -39,7 +39,7 @@ func (d *Dispatcher) checkWorkers() {
 		for _, held := range checked.leases {
 			if held.isHedge {
 				hedgeCount++
-			} else if d.isOverdue(held) && d.isUrgent(held) {
+			} else if d.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
 			}
 		}
@@ -48,13 +48,16 @@ func (d *Dispatcher) checkWorkers() {
 		d.expireLeases(silent)
 	}
 	for _, held := range overdueLeases {
-		if hedgeCount <= d.slotCount/slotsPerHedge && d.hedgeLease(held) {
+		if claim.K("hedge", 1) > 0 && hedgeCount <= d.slotCount/slotsPerHedge && d.hedgeLease(held) {
 			hedgeCount++
 		}
 	}
 }
 
 func (w *worker) isSilent() bool {
+	if claim.K("lease", 0) > 0 {
+		return float64(w.silentTicks) > 20*claim.K("lease", 0)
+	}
 	return w.silentTicks > leaseTicks || w.silentTicks > urgentLeaseTicks && len(w.leases) > 0
 }
 
@@ -88,7 +91,7 @@ func (d *Dispatcher) isOverdue(held *lease) bool {
 func (d *Dispatcher) hedgeLease(held *lease) bool {
 	index := held.track.ready.NextMissing(held.Segments.Start)
 	pending := held.track.pending[index]
-	if pending == nil || pending.isHedged {
+	if pending == nil || pending.viewerCount == 0 || pending.isHedged {
 		return false
 	}
 	// The best worker other than the holder is the root of the heap or one of its children.

@@ -109,7 +109,7 @@ func (d *Dispatcher) applyOutcome(sender *worker, outcome claim.Outcome) {
 	offset := slices.IndexFunc(sender.leases, func(held *lease) bool { return held.ID == outcome.ID })
 	d.statistics.recordEncodeTime(outcome)
 	if outcome.IsCostSample {
-		d.costs.recordCost(d.titles[outcome.Key.Title], outcome.Key.Track, outcome.BusyTime)
+		d.costs.recordCost(d.titles[outcome.Key.Title], sender, outcome.Key.Track, outcome.BusyTime)
 	}
 	if offset < 0 {
 		return
@@ -168,7 +168,7 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 		switch offset := slices.IndexFunc(viewers, held.isNeededBy); {
 		case offset >= 0:
 			held.setSponsor(viewers[offset])
-		case previous.isHandedOver:
+		case previous.isHandedOver || claim.K("cancel", 1) == 0:
 			d.truncateLease(held, held.nextIndex+1)
 		default:
 			d.truncateLease(held, held.nextIndex)

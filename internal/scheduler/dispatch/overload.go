@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
 // queueClass selects how urgent a cursor can become. While work fits, no cursor
@@ -17,15 +17,15 @@ const (
 	// classStarting holds work for viewers who wait after a play or seek. Its floor is
 	// admission control: they start only as fast as the playing viewers leave room.
 	classStarting
-	// classThrottled holds work for viewers who have exceeded their rate limit.
-	classThrottled
+	// classLookAhead holds work outside the must windows. Its floor keeps it behind all must work.
+	classLookAhead
 	classCount
 )
 
 var slackFloors = [classCount]time.Duration{
 	classPlaying:   distantPast,
-	classStarting:  -2200 * time.Millisecond,
-	classThrottled: -time.Second,
+	classStarting:  -claim.KD("floor", 2.2),
+	classLookAhead: -claim.KD("soonfloor", 0),
 }
 
 const (
@@ -36,10 +36,6 @@ const (
 	viewerCredit      = 4 * time.Second
 	maxAudienceCredit = time.Minute
 
-	// A viewer's urgent claims are limited to quotaRatio times its playback rate, after a burst of quotaBurst.
-	quotaRatio = 1.5
-	quotaBurst = 30 * time.Second
-
 	// overloadWait is the queueing time of a must segment that indicates overload.
 	overloadWait = 2 * time.Second
 	// overloadHold is the time for which far tiers stay busy after that.
@@ -49,8 +45,8 @@ const (
 
 func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
 	switch owner := current.viewer; {
-	case owner.quotaSpentUntil > d.now:
-		return classThrottled
+	case owner.findTier(current.index) != demand.Must:
+		return classLookAhead
 	case !owner.isAdmitted && current.isBlocking():
 		return classStarting
 	default:
@@ -59,8 +55,12 @@ func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
 }
 
 // limitUrgency applies the floor of class to slack.
-func limitUrgency(class queueClass, slack time.Duration) time.Duration {
-	if floor := slackFloors[class]; slack < floor {
+func (d *Dispatcher) limitUrgency(class queueClass, slack time.Duration) time.Duration {
+	floor := slackFloors[class]
+	if class == classStarting && d.now < d.backloggedUntil {
+		floor = -claim.KD("floorover", 1.4)
+	}
+	if slack < floor {
 		return floor + (slack-floor)/ageingDivisor
 	}
 	return slack
@@ -71,17 +71,13 @@ func computeAudienceCredit(current *cursor) time.Duration {
 	return min(time.Duration(current.track.pending[current.index].viewerCount-1)*viewerCredit, maxAudienceCredit)
 }
 
-// chargeViewer records a claim for the cursor's segment, made with the given slack.
-func (d *Dispatcher) chargeViewer(claimed *cursor, slack time.Duration) {
+// admitViewer records a claim for the cursor's segment, made with the given slack.
+func (d *Dispatcher) admitViewer(claimed *cursor, slack time.Duration) {
 	owner := claimed.viewer
 	if claimed.isBlocking() && !owner.isAdmitted {
 		// The rest of the must window follows at the same urgency, however long the viewer has waited.
 		owner.isAdmitted = true
 		owner.startedAt = max(owner.startedAt, d.now+min(slack+d.computeLeadTime(claimed), 0))
-	}
-	if slack < 0 {
-		charge := float64(owner.computePlayTime(segment.Duration)) / quotaRatio / float64(len(owner.cursors))
-		owner.quotaSpentUntil = min(max(owner.quotaSpentUntil, d.now-quotaBurst), d.now) + time.Duration(charge)
 	}
 }
 
@@ -89,6 +85,9 @@ func (d *Dispatcher) detectOverload() {
 	for _, class := range [...]queueClass{classPlaying, classStarting} {
 		if first := d.findClassHead(class); first != nil && d.now-first.entersAt > overloadWait {
 			d.overloadedUntil = d.now + overloadHold
+			if d.now-first.entersAt > claim.KD("latch", 5) {
+				d.backloggedUntil = d.now + 2*claim.TickInterval
+			}
 		}
 	}
 }

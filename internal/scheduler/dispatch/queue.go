@@ -22,7 +22,8 @@ type cursor struct {
 	index  uint32
 	// entersAt is the time at which the segment enters, or entered, the must window.
 	entersAt time.Duration
-	node     heapNode[*cursor]
+	// node is the entry in a queue, and discountNode the entry in Dispatcher.discountExpiries.
+	node, discountNode heapNode[*cursor]
 }
 
 func (c *cursor) isBlocking() bool {
@@ -52,7 +53,14 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 	key := current.entersAt - d.computeLeadTime(current)
 	class := d.classifyCursor(current)
 	if class == classStarting {
-		key -= computeAudienceCredit(current)
+		key -= computeAudienceCredit(current) * time.Duration(claim.K("audience", 1))
+		if d.now < d.overloadedUntil {
+			key += d.computeLeadTime(current) * time.Duration(claim.K("cheap", 0))
+		}
+	}
+	if discount := computeSeekDiscount(current.viewer, key-d.now); discount > 0 {
+		d.discountExpiries.set(&current.discountNode, key-undiscountedSlack)
+		key += discount
 	}
 	d.queues[class].set(&current.node, key)
 }
@@ -124,12 +132,12 @@ func (d *Dispatcher) findHead() (*cursor, time.Duration) {
 	headSlack := claim.IdleSlack
 	for class := range classCount {
 		if first := d.findClassHead(class); first != nil {
-			if slack := limitUrgency(class, first.node.key-d.now); slack < headSlack {
+			if slack := d.limitUrgency(class, first.node.key-d.now); slack < headSlack {
 				head, headSlack = first, slack
 			}
 		}
 	}
-	if headSlack > 0 && d.storeAdmission.IsBusy[demand.Soon] {
+	if headSlack > 0 && (d.storeAdmission.IsBusy[demand.Soon] || d.isReserveReached()) {
 		return nil, claim.IdleSlack
 	}
 	return head, headSlack

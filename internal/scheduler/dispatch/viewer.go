@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -38,12 +39,10 @@ type viewer struct {
 	playsAt time.Duration
 	// isAdmitted means that a claim was made for the segment at which the playhead is stopped.
 	isAdmitted bool
-	// quotaSpentUntil is the virtual clock of the viewer's rate limit. It is in the future while the limit is exceeded.
-	quotaSpentUntil time.Duration
 }
 
 func newViewer(gateway GatewayID) *viewer {
-	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast, quotaSpentUntil: distantPast}
+	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast}
 }
 
 // findTier returns the most urgent tier whose window holds index, or demand.TierCount.
@@ -74,6 +73,16 @@ func (v *viewer) computeEntryDelay(index uint32) time.Duration {
 	return v.computePlayTime(max(segment.StartOf(index)-v.Position, 0)) - demand.MustHorizon
 }
 
+// isContinuedBy reports whether playback without a seek leads from the current statement to next.
+func (v *viewer) isContinuedBy(next demand.Demand, statedAt time.Duration) bool {
+	if claim.K("continue", 1) == 0 {
+		return v.Position == next.Position && slices.Equal(v.Tracks, next.Tracks)
+	}
+	playTime := v.computePlayTime(next.Position - v.Position)
+	return v.Title.TitleVersion == next.Title.TitleVersion &&
+		playTime > -segment.Duration && playTime < statedAt-v.statedAt+segment.Duration
+}
+
 // iterateMustSegments yields each track and index in the must windows among windows.
 func (v *viewer) iterateMustSegments(windows []demand.Window) iter.Seq2[*track, uint32] {
 	return func(yield func(*track, uint32) bool) {
@@ -90,6 +99,9 @@ func (v *viewer) iterateMustSegments(windows []demand.Window) iter.Seq2[*track, 
 }
 
 func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
+	if count := uint32(claim.K("opening", 0)); count > 0 && len(stated.Windows) == 3 {
+		stated.Windows = append(slices.Clone(stated.Windows), demand.Window{Tier: demand.Background, Range: segment.Range{End: count}})
+	}
 	statedAt := d.now - stated.Age
 	isSameStream := current.Title.TitleVersion == stated.Title.TitleVersion && slices.Equal(current.Tracks, stated.Tracks)
 	// A segment that is new in the must window entered it after the previous statement.
@@ -101,7 +113,7 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 		d.detachViewer(current)
 	}
 	previousWindows := current.Windows
-	current.isAdmitted = current.isAdmitted && isSameStream && current.Position == stated.Position
+	current.isAdmitted = current.isAdmitted && current.isContinuedBy(stated, statedAt)
 	current.Demand, current.statedAt, current.playsAt = stated, statedAt, statedAt
 	current.startedAt = max(current.startedAt, statedAt-stated.SinceSeek)
 	if stated.Rate == 0 {
@@ -124,7 +136,7 @@ func (d *Dispatcher) attachViewer(current *viewer) {
 	attached.viewers = append(attached.viewers, current)
 	for _, id := range current.Tracks {
 		added := &cursor{viewer: current, track: attached.ensureTrack(id)}
-		added.node.value = added
+		added.node.value, added.discountNode.value = added, added
 		current.cursors = append(current.cursors, added)
 	}
 }
@@ -135,6 +147,7 @@ func (d *Dispatcher) detachViewer(current *viewer) {
 	d.cancelAbandonedLeases(current)
 	for _, removed := range current.cursors {
 		removed.node.remove()
+		removed.discountNode.remove()
 	}
 	detached, last := current.title, len(current.title.viewers)-1
 	moved := detached.viewers[last]
@@ -180,6 +193,8 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 			d.statistics.recordMustWork(d.costs.estimateCost(demanded))
 		}
 	}
+	isMissing := func(queued *cursor) bool { return !queued.track.ready.Contains(segment.IndexAt(current.Position)) }
+	current.isAdmitted = current.isAdmitted || !slices.ContainsFunc(current.cursors, isMissing)
 	for _, queued := range current.cursors {
 		d.updateCursor(queued)
 	}

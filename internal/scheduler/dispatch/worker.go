@@ -17,6 +17,7 @@ type worker struct {
 	slots claim.Slots
 	// unreportedPushes holds the slack of each pushed claim that no report reflects yet.
 	unreportedPushes []time.Duration
+	costFactor       movingAverage
 	silentTicks      int
 
 	assignment          claim.Assignment
@@ -49,7 +50,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 			d.sendAssignment(sender)
 		}
 		d.rescanTitles()
-		d.answerRequests(sender, report.RequestCount)
+		d.answerRequests(sender, report.RequestCount, report.MaxRequestSlack)
 		sender.assignment.IsAnswer = true
 		d.sendAssignment(sender)
 	}
@@ -93,6 +94,9 @@ func (d *Dispatcher) rankWorker(ranked *worker) {
 	score := ranked.slots.GetMaxSlack()
 	if score == claim.IdleSlack {
 		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + d.now
+	}
+	if ranked.costFactor.sampleCount >= 8 && ranked.costFactor.mean > claim.K("speed", 1.2) {
+		score = min(score, 0)
 	}
 	d.targets.set(&ranked.node, -score)
 }

@@ -98,8 +98,14 @@ func (m *Manager) releaseWaitingJobs() {
 
 // canWait reports whether held should stay although no slot is free for slotWait.
 func (m *Manager) canWait(held *job, slotWait time.Duration) bool {
+	if held.isStarted() && claim.K("suspend", 1) != 1 {
+		return claim.K("suspend", 1) > 0
+	}
 	if held.isStarted() {
-		return held.Slack >= 0 || slotWait <= held.busyTime || held.Slack-slotWait >= -held.Cost
+		if held.Slack > claim.MaxForegroundSlack {
+			return claim.BackgroundSlack-held.Slack < claim.KD("bgwait", 5)
+		}
+		return held.Slack >= 0 || slotWait <= time.Duration(claim.K("gain", 1))*held.busyTime+shortCost || held.Slack-slotWait >= -held.Cost
 	}
 	return slotWait <= shortCost && m.now-held.receivedAt <= 2*shortCost && (held.isRequested || held.Slack >= slotWait)
 }

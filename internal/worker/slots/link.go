@@ -81,7 +81,7 @@ func (l *link) tick(hasClaims bool) {
 
 // announceSlotChange tells every shard about the slot of held, unless the report would be stale on arrival.
 func (m *Manager) announceSlotChange(held *job) {
-	if held.isShort() {
+	if held.isShort() || claim.K("announce", 1) == 0 {
 		return
 	}
 	for _, shardLink := range m.links {
@@ -91,7 +91,7 @@ func (m *Manager) announceSlotChange(held *job) {
 
 // pollShards asks every shard for its queue slack, so that a free slot goes to the most urgent one.
 func (m *Manager) pollShards() {
-	if len(m.links) == 1 {
+	if len(m.links) == 1 || claim.K("poll", 1) == 0 {
 		return
 	}
 	for _, shardLink := range m.links {
@@ -110,7 +110,7 @@ func (m *Manager) pollShards() {
 func (m *Manager) requestClaims() {
 	count := m.config.SlotCount - len(m.waiting)
 	for _, held := range m.running {
-		if !held.isShort() || held.nextIndex+1 < held.Segments.End {
+		if !held.isShort() || claim.K("prefetch", 1) == 0 || held.nextIndex+1 < held.Segments.End {
 			count--
 		}
 	}
@@ -129,7 +129,21 @@ func (m *Manager) requestClaims() {
 	}
 	if count > 0 && mostUrgent != nil && m.isTakingClaims() {
 		mostUrgent.report.RequestCount += count
+		mostUrgent.report.MaxRequestSlack = m.computeMaxRequestSlack(mostUrgent)
 	}
+}
+
+// computeMaxRequestSlack returns the queue slack above which asked should decline,
+// because the worker has overestimated its urgency and would rather ask another shard.
+func (m *Manager) computeMaxRequestSlack(asked *link) time.Duration {
+	limit := claim.IdleSlack
+	for _, other := range m.links {
+		if other != asked && other.isResponsive() && other.hasWork && claim.K("limit", 1) > 0 {
+			slack := other.queueStartAt - m.now
+			limit = min(limit, slack+max(slack, claim.KD("tol", 0.5)))
+		}
+	}
+	return limit
 }
 
 func (l *link) countRequests() int {
