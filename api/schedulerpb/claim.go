@@ -14,7 +14,7 @@ import (
 // EncodeAssignment converts assignment to its message.
 func EncodeAssignment(assignment claim.Assignment) *Assignment {
 	message := &Assignment{
-		IsAnswer: assignment.IsAnswer, Claims: encodeClaims(assignment.Claims),
+		IsAnswer: assignment.IsAnswer, IsBacklogged: assignment.IsBacklogged, Claims: encodeClaims(assignment.Claims),
 		QueueSlackUs: assignment.QueueSlack.Microseconds(), HasBackground: assignment.HasBackground,
 	}
 	for _, promotion := range assignment.Promotions {
@@ -30,7 +30,7 @@ func EncodeAssignment(assignment claim.Assignment) *Assignment {
 func (x *Assignment) Decode() (claim.Assignment, error) {
 	claims, err := decodeClaims(x.GetClaims())
 	assignment := claim.Assignment{
-		IsAnswer: x.GetIsAnswer(), Claims: claims,
+		IsAnswer: x.GetIsAnswer(), IsBacklogged: x.GetIsBacklogged(), Claims: claims,
 		QueueSlack: DecodeDuration(x.GetQueueSlackUs()), HasBackground: x.GetHasBackground(),
 	}
 	for _, promotion := range x.GetPromotions() {
@@ -75,7 +75,8 @@ func decodeClaims(messages []*Claim) (claims []claim.Claim, err error) {
 func EncodeReport(report claim.Report) *Report {
 	message := &Report{
 		PushCount: uint32(report.PushCount), RequestCount: uint32(report.RequestCount), IsHeartbeat: report.IsHeartbeat,
-		BackgroundShardCount: uint32(report.BackgroundShardCount), SlotSlacksUs: make([]int64, len(report.Slots)),
+		BackgroundShardCount: uint32(report.BackgroundShardCount), IsBacklogged: report.IsBacklogged,
+		SlotSlacksUs: make([]int64, len(report.Slots)),
 	}
 	for slot, slack := range report.Slots {
 		message.SlotSlacksUs[slot] = slack.Microseconds()
@@ -106,8 +107,8 @@ func EncodeReport(report claim.Report) *Report {
 func (x *Report) Decode() (report claim.Report, err error) {
 	report = claim.Report{
 		PushCount: int(x.GetPushCount()), RequestCount: int(x.GetRequestCount()), IsHeartbeat: x.GetIsHeartbeat(),
-		BackgroundShardCount: int(x.GetBackgroundShardCount()),
-		Slots:                make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
+		BackgroundShardCount: int(x.GetBackgroundShardCount()), IsBacklogged: x.GetIsBacklogged(),
+		Slots: make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
 	}
 	for slot, slack := range x.GetSlotSlacksUs() {
 		report.Slots[slot] = DecodeDuration(slack)

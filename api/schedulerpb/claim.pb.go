@@ -241,6 +241,7 @@ type Assignment struct {
 	Truncations   []*Truncation          `protobuf:"bytes,4,rep,name=truncations,proto3" json:"truncations,omitempty"`
 	QueueSlackUs  int64                  `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
 	HasBackground bool                   `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
+	IsBacklogged  bool                   `protobuf:"varint,7,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +314,13 @@ func (x *Assignment) GetQueueSlackUs() int64 {
 func (x *Assignment) GetHasBackground() bool {
 	if x != nil {
 		return x.HasBackground
+	}
+	return false
+}
+
+func (x *Assignment) GetIsBacklogged() bool {
+	if x != nil {
+		return x.IsBacklogged
 	}
 	return false
 }
@@ -497,6 +505,7 @@ type Report struct {
 	RequestCount         uint32                 `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	IsHeartbeat          bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	BackgroundShardCount uint32                 `protobuf:"varint,7,opt,name=background_shard_count,json=backgroundShardCount,proto3" json:"background_shard_count,omitempty"`
+	IsBacklogged         bool                   `protobuf:"varint,8,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -580,6 +589,13 @@ func (x *Report) GetBackgroundShardCount() uint32 {
 	return 0
 }
 
+func (x *Report) GetIsBacklogged() bool {
+	if x != nil {
+		return x.IsBacklogged
+	}
+	return false
+}
+
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
@@ -602,7 +618,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"Truncation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xb3\x02\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xd8\x02\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x124\n" +
@@ -612,7 +628,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"promotions\x12C\n" +
 	"\vtruncations\x18\x04 \x03(\v2!.playhead.scheduler.v1.TruncationR\vtruncations\x12$\n" +
 	"\x0equeue_slack_us\x18\x05 \x01(\x12R\fqueueSlackUs\x12%\n" +
-	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\"\x93\x01\n" +
+	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x12#\n" +
+	"\ris_backlogged\x18\a \x01(\bR\fisBacklogged\"\x93\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -629,7 +646,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x0eis_cost_sample\x18\x06 \x01(\bR\fisCostSample\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\b \x01(\tR\ferrorMessage\"\xd0\x02\n" +
+	"\rerror_message\x18\b \x01(\tR\ferrorMessage\"\xf5\x02\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -638,7 +655,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"push_count\x18\x04 \x01(\rR\tpushCount\x12#\n" +
 	"\rrequest_count\x18\x05 \x01(\rR\frequestCount\x12!\n" +
 	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat\x124\n" +
-	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount2d\n" +
+	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x12#\n" +
+	"\ris_backlogged\x18\b \x01(\bR\fisBacklogged2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 

@@ -47,7 +47,9 @@ func startShard(ctx context.Context, settings config, number int) (*shardProcess
 		executable, "scheduler", "shard", "--name", name)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(settings.shardCoreCount/settings.shardCount, 1)))
 	command.Stderr = os.Stderr
-	shard := &shardProcess{command: command, nameHash: segment.HashTitle(name), readyKeys: make(chan segment.Key, maxQueuedReadyKeys)}
+	shard := &shardProcess{
+		command: command, nameHash: segment.HashTitle(name), readyKeys: make(chan segment.Key, maxQueuedReadyKeys),
+	}
 	if shard.input, err = command.StdinPipe(); err != nil {
 		return nil, err
 	}
@@ -68,7 +70,9 @@ func findOwner(shards []*shardProcess, title segment.TitleVersion) *shardProcess
 	computeWeight := func(shard *shardProcess) uint64 {
 		return schedulerclient.ComputeShardWeight(shard.nameHash, title.TitleHash)
 	}
-	return slices.MaxFunc(shards, func(left, right *shardProcess) int { return cmp.Compare(computeWeight(left), computeWeight(right)) })
+	return slices.MaxFunc(shards, func(left, right *shardProcess) int {
+		return cmp.Compare(computeWeight(left), computeWeight(right))
+	})
 }
 
 // forwardReadyKeys returns when ctx is done and the child has exited.

@@ -64,6 +64,8 @@ type Assignment struct {
 	QueueSlack time.Duration
 	// HasBackground reports whether the shard has unclaimed background work.
 	HasBackground bool
+	// IsBacklogged reports whether the shard is in sustained overload.
+	IsBacklogged bool
 }
 
 // Registration describes a worker. The first Report on a connection carries it.
@@ -85,12 +87,12 @@ type Report struct {
 	PushCount int
 	// RequestCount is the number of claims that the worker requests.
 	RequestCount int
-	// MaxRequestSlack limits the request to work that is about as urgent as that of the other shards.
-	MaxRequestSlack time.Duration
-	IsHeartbeat     bool
+	IsHeartbeat  bool
 	// BackgroundShardCount is the number of shards that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundShardCount int
+	// IsBacklogged reports whether any shard is in sustained overload.
+	IsBacklogged bool
 }
 
 // NeedsAnswer reports whether the shard answers the report.

@@ -16,21 +16,19 @@ const (
 	ReservedSlack = -IdleSlack
 )
 
+// minVictimSlack exempts must work from preemption. In least-slack order, overdue
+// claims would otherwise displace each other and discard their progress.
+const minVictimSlack = -250 * time.Millisecond
+
 // CanPreempt reports whether work with the given slack and remaining cost takes
 // a slot whose current work has victimSlack. Foreground work always displaces
 // background work. Otherwise the work must be out of slack, and the victim, after
 // waiting for it, must be no later than the work is now.
 func CanPreempt(slack, cost, victimSlack time.Duration) bool {
-	if K("preempt", 1) == 0 {
-		return victimSlack == IdleSlack
-	}
-	if victimSlack < KD("minvictim", -0.25) {
-		return false
-	}
 	if victimSlack > MaxForegroundSlack {
 		return slack < MaxForegroundSlack || victimSlack == IdleSlack
 	}
-	return slack < 0 && victimSlack-cost >= slack
+	return slack < 0 && victimSlack >= max(slack+cost, minVictimSlack)
 }
 
 // Slots holds the slack of the work in each slot of a worker.

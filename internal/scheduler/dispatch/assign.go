@@ -44,13 +44,11 @@ func preferCachingWorker(head *cursor, fallback *worker) *worker {
 }
 
 // answerRequests gives up to count claims to a worker that has asked for them.
-func (d *Dispatcher) answerRequests(requester *worker, count int, maxSlack time.Duration) {
+func (d *Dispatcher) answerRequests(requester *worker, count int) {
 	for range count {
 		head, slack := d.findHead()
 		switch {
 		case slack > shareQueueSlack && d.isShareDue() && d.claimBackground(requester, shareClaimSlack):
-		case min(slack, claim.BackgroundSlack) > maxSlack:
-			return
 		case head != nil:
 			d.claimCursor(requester, head, slack)
 		case !d.claimBackground(requester, claim.BackgroundSlack):
@@ -89,7 +87,7 @@ func (d *Dispatcher) grantClaim(holder *worker, first *cursor, slack time.Durati
 		Slack:    slack, Cost: d.costs.estimateCost(first.track), IsBlocking: first.isBlocking(),
 	}
 	// The fake encoder has no start-up or seek cost for a run to save.
-	if (holder.Settings.Name == encoder.NameFFmpeg || claim.K("runs", 0) > 0) && first.track.pending[first.index] == nil {
+	if holder.Settings.Name == encoder.NameFFmpeg && first.track.pending[first.index] == nil {
 		granted.Segments.End = findRunEnd(first, slack, granted.Cost)
 	}
 	return d.sendClaim(holder, first.track, first.viewer, granted)

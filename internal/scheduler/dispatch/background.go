@@ -70,25 +70,8 @@ func (d *Dispatcher) accrueBackgroundBudgets() {
 }
 
 func (d *Dispatcher) canClaimBackground() bool {
-	return d.background.rotation.Len() > 0 && !d.isReserveReached() && !d.storeAdmission.IsBusy[demand.Background] &&
+	return d.background.rotation.Len() > 0 && !d.storeAdmission.IsBusy[demand.Background] &&
 		(d.config.BackgroundBytesPerSecond == 0 || d.background.byteCredit > 0)
-}
-
-func (d *Dispatcher) isReserveReached() bool {
-	reserve, idleCount := int(claim.K("reserve", 0)), 0
-	if reserve == 0 {
-		return false
-	}
-	for _, node := range d.targets {
-		isIdle := true
-		for _, held := range node.value.leases {
-			isIdle = isIdle && held.nextIndex >= held.Segments.End
-		}
-		if isIdle {
-			idleCount++
-		}
-	}
-	return idleCount <= reserve
 }
 
 func (d *Dispatcher) isShareDue() bool { return d.background.timeCredit > 0 && d.canClaimBackground() }

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"time"
 
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -14,6 +13,10 @@ const (
 	// The windows of the moving averages, in samples.
 	profileWindow = 256
 	titleWindow   = 8
+	workerWindow  = 32
+	// maxWorkerSample keeps one expensive title from marking its worker as slow.
+	maxWorkerSample  = 2
+	slowWorkerFactor = 1.2
 	// titlePriorWeight is the weight, in samples, of the assumption that a title is average.
 	titlePriorWeight = 0.5
 )
@@ -63,15 +66,13 @@ func (t *title) getCostFactor(id segment.Track) *movingAverage {
 
 func (t *track) hasCostSample() bool { return t.title.getCostFactor(t.id).sampleCount > 0 }
 
+func (w *worker) isSlow() bool {
+	return w.costFactor.sampleCount >= workerWindow/4 && w.costFactor.mean > slowWorkerFactor
+}
+
 func (m *costModel) estimateCost(estimated *track) time.Duration {
 	factor := estimated.title.getCostFactor(estimated.id)
 	ratio := (factor.mean*factor.sampleCount + titlePriorWeight) / (factor.sampleCount + titlePriorWeight)
-	if claim.K("cost", 2) < 2 {
-		ratio = 1
-	}
-	if claim.K("cost", 2) == 0 {
-		return time.Second
-	}
 	return time.Duration(m.costs[findProfile(estimated.id)].mean * ratio)
 }
 
@@ -79,7 +80,7 @@ func (m *costModel) estimateCost(estimated *track) time.Duration {
 func (m *costModel) recordCost(sampled *title, sender *worker, id segment.Track, cost time.Duration) {
 	sample, average := float64(max(cost, time.Microsecond)), &m.costs[findProfile(id)]
 	average.addSample(sample, profileWindow)
-	sender.costFactor.addSample(min(sample/average.mean, 2), 32)
+	sender.costFactor.addSample(min(sample/average.mean, maxWorkerSample), workerWindow)
 	if sampled != nil {
 		sampled.getCostFactor(id).addSample(sample/average.mean, titleWindow)
 	}

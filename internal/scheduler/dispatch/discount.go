@@ -2,11 +2,9 @@ package dispatch
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -33,7 +31,7 @@ func computeSeekDiscount(owner *viewer, slack time.Duration) time.Duration {
 	}
 	seekInterval := max(cmp.Or(owner.SeekInterval, initialSeekInterval), owner.SinceSeek)
 	ratio := min(max(float64(steadySeekInterval)/float64(seekInterval), 1), maxSeekRatio)
-	return time.Duration(float64(min(slack-undiscountedSlack, demand.SoonHorizon)) * (math.Pow(ratio, claim.K("pow", 4)) - 1))
+	return time.Duration(float64(min(slack-undiscountedSlack, demand.SoonHorizon)) * (ratio*ratio*ratio*ratio - 1))
 }
 
 func (d *Dispatcher) expireDiscounts() {

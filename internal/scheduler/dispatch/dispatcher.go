@@ -70,11 +70,11 @@ type Dispatcher struct {
 	// slotCount is the number of slots that took claims at the last tick.
 	slotCount int
 
-	background                       backgroundState
-	storeAdmission                   demand.Admission
-	backloggedUntil, overloadedUntil time.Duration
-	costs                            costModel
-	statistics                       statistics
+	background     backgroundState
+	storeAdmission demand.Admission
+	overload       overloadState
+	costs          costModel
+	statistics     statistics
 }
 
 // New returns a dispatcher without demand or workers.
@@ -131,11 +131,6 @@ func (d *Dispatcher) SetStoreAdmission(admission demand.Admission) { d.storeAdmi
 // Tick must be called every claim.TickInterval.
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.now = now
-	if p := claim.KD("debug", 0); p > 0 && now%p < claim.TickInterval {
-		_, s := d.findHead()
-		c := d.GetCounters()
-		println("DBG", now/1e9, d.config.FirstClaimID>>48, "head", s/1e6, "claims", c.ClaimCount, "waste", c.WastedTime/1e6, "busy", (c.EncodeTime[0]+c.EncodeTime[1]+c.EncodeTime[2])/1e6, "hedge", c.HedgeCount, "exp", c.ExpiredLeaseCount)
-	}
 	d.checkWorkers()
 	d.accrueBackgroundBudgets()
 	d.expireDiscounts()

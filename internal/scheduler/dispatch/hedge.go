@@ -48,16 +48,13 @@ func (d *Dispatcher) checkWorkers() {
 		d.expireLeases(silent)
 	}
 	for _, held := range overdueLeases {
-		if claim.K("hedge", 1) > 0 && hedgeCount <= d.slotCount/slotsPerHedge && d.hedgeLease(held) {
+		if hedgeCount <= d.slotCount/slotsPerHedge && d.hedgeLease(held) {
 			hedgeCount++
 		}
 	}
 }
 
 func (w *worker) isSilent() bool {
-	if claim.K("lease", 0) > 0 {
-		return float64(w.silentTicks) > 20*claim.K("lease", 0)
-	}
 	return w.silentTicks > leaseTicks || w.silentTicks > urgentLeaseTicks && len(w.leases) > 0
 }
 

@@ -168,7 +168,7 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 		switch offset := slices.IndexFunc(viewers, held.isNeededBy); {
 		case offset >= 0:
 			held.setSponsor(viewers[offset])
-		case previous.isHandedOver || claim.K("cancel", 1) == 0:
+		case previous.isHandedOver:
 			d.truncateLease(held, held.nextIndex+1)
 		default:
 			d.truncateLease(held, held.nextIndex)

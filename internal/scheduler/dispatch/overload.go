@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
 // queueClass selects how urgent a cursor can become. While work fits, no cursor
@@ -22,13 +21,11 @@ const (
 	classCount
 )
 
-var slackFloors = [classCount]time.Duration{
-	classPlaying:   distantPast,
-	classStarting:  -claim.KD("floor", 2.2),
-	classLookAhead: -claim.KD("soonfloor", 0),
-}
-
 const (
+	// startingFloor leaves a playing viewer time to meet the 3 s deadline. In a sustained
+	// overload, backlogFloor leaves it a larger buffer against stalls instead.
+	startingFloor = -2200 * time.Millisecond
+	backlogFloor  = -1400 * time.Millisecond
 	// ageingDivisor slows the loss of slack below a floor. The loss keeps waiting
 	// viewers in order across shards, and ends every wait.
 	ageingDivisor = 64
@@ -36,12 +33,20 @@ const (
 	viewerCredit      = 4 * time.Second
 	maxAudienceCredit = time.Minute
 
-	// overloadWait is the queueing time of a must segment that indicates overload.
+	// overloadWait is the queueing time of a must segment that indicates overload, and backlogWait sustained overload.
 	overloadWait = 2 * time.Second
-	// overloadHold is the time for which far tiers stay busy after that.
-	overloadHold   = 2 * time.Second
+	backlogWait  = 5 * time.Second
+	// overloadHold is the time for which either state lasts after its last evidence.
+	overloadHold   = time.Second
 	busyRetryAfter = 5 * time.Second
 )
+
+// overloadState holds the times at which the states of overload end.
+type overloadState struct {
+	overloadedUntil time.Duration
+	// shardBackloggedUntil follows this shard's queue, and clusterBackloggedUntil those of all shards.
+	shardBackloggedUntil, clusterBackloggedUntil time.Duration
+}
 
 func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
 	switch owner := current.viewer; {
@@ -56,14 +61,17 @@ func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
 
 // limitUrgency applies the floor of class to slack.
 func (d *Dispatcher) limitUrgency(class queueClass, slack time.Duration) time.Duration {
-	floor := slackFloors[class]
-	if class == classStarting && d.now < d.backloggedUntil {
-		floor = -claim.KD("floorover", 1.4)
+	var floor time.Duration
+	if class == classStarting {
+		floor = startingFloor
+		if d.now < d.overload.clusterBackloggedUntil {
+			floor = backlogFloor
+		}
 	}
-	if slack < floor {
-		return floor + (slack-floor)/ageingDivisor
+	if class == classPlaying || slack >= floor {
+		return slack
 	}
-	return slack
+	return floor + (slack-floor)/ageingDivisor
 }
 
 // computeAudienceCredit favours a must segment for which several viewers wait.
@@ -83,11 +91,12 @@ func (d *Dispatcher) admitViewer(claimed *cursor, slack time.Duration) {
 
 func (d *Dispatcher) detectOverload() {
 	for _, class := range [...]queueClass{classPlaying, classStarting} {
-		if first := d.findClassHead(class); first != nil && d.now-first.entersAt > overloadWait {
-			d.overloadedUntil = d.now + overloadHold
-			if d.now-first.entersAt > claim.KD("latch", 5) {
-				d.backloggedUntil = d.now + 2*claim.TickInterval
-			}
+		first := d.findClassHead(class)
+		if first != nil && d.now-first.entersAt > overloadWait {
+			d.overload.overloadedUntil = d.now + overloadHold
+		}
+		if first != nil && d.now-first.entersAt > backlogWait {
+			d.overload.shardBackloggedUntil = d.now + overloadHold
 		}
 	}
 }
@@ -95,7 +104,7 @@ func (d *Dispatcher) detectOverload() {
 // GetAdmission returns the tiers that the shard refuses as busy. Their demand stays queued.
 func (d *Dispatcher) GetAdmission() demand.Admission {
 	admission := d.storeAdmission
-	isOverloaded := d.now < d.overloadedUntil
+	isOverloaded := d.now < max(d.overload.overloadedUntil, d.overload.clusterBackloggedUntil)
 	admission.IsBusy[demand.Soon] = admission.IsBusy[demand.Soon] || isOverloaded
 	admission.IsBusy[demand.Background] = admission.IsBusy[demand.Background] || isOverloaded || d.isShareOverdue()
 	admission.RetryAfter = max(admission.RetryAfter, busyRetryAfter)

@@ -53,10 +53,7 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 	key := current.entersAt - d.computeLeadTime(current)
 	class := d.classifyCursor(current)
 	if class == classStarting {
-		key -= computeAudienceCredit(current) * time.Duration(claim.K("audience", 1))
-		if d.now < d.overloadedUntil {
-			key += d.computeLeadTime(current) * time.Duration(claim.K("cheap", 0))
-		}
+		key -= computeAudienceCredit(current)
 	}
 	if discount := computeSeekDiscount(current.viewer, key-d.now); discount > 0 {
 		d.discountExpiries.set(&current.discountNode, key-undiscountedSlack)
@@ -137,7 +134,7 @@ func (d *Dispatcher) findHead() (*cursor, time.Duration) {
 			}
 		}
 	}
-	if headSlack > 0 && (d.storeAdmission.IsBusy[demand.Soon] || d.isReserveReached()) {
+	if headSlack > 0 && d.storeAdmission.IsBusy[demand.Soon] {
 		return nil, claim.IdleSlack
 	}
 	return head, headSlack

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -37,7 +36,7 @@ type viewer struct {
 	startedAt time.Duration
 	// playsAt is the time at which the playhead is expected to leave Position.
 	playsAt time.Duration
-	// isAdmitted means that a claim was made for the segment at which the playhead is stopped.
+	// isAdmitted means that the segment at the playhead has been ready or claimed since the last seek.
 	isAdmitted bool
 }
 
@@ -75,9 +74,6 @@ func (v *viewer) computeEntryDelay(index uint32) time.Duration {
 
 // isContinuedBy reports whether playback without a seek leads from the current statement to next.
 func (v *viewer) isContinuedBy(next demand.Demand, statedAt time.Duration) bool {
-	if claim.K("continue", 1) == 0 {
-		return v.Position == next.Position && slices.Equal(v.Tracks, next.Tracks)
-	}
 	playTime := v.computePlayTime(next.Position - v.Position)
 	return v.Title.TitleVersion == next.Title.TitleVersion &&
 		playTime > -segment.Duration && playTime < statedAt-v.statedAt+segment.Duration
@@ -99,9 +95,6 @@ func (v *viewer) iterateMustSegments(windows []demand.Window) iter.Seq2[*track, 
 }
 
 func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
-	if count := uint32(claim.K("opening", 0)); count > 0 && len(stated.Windows) == 3 {
-		stated.Windows = append(slices.Clone(stated.Windows), demand.Window{Tier: demand.Background, Range: segment.Range{End: count}})
-	}
 	statedAt := d.now - stated.Age
 	isSameStream := current.Title.TitleVersion == stated.Title.TitleVersion && slices.Equal(current.Tracks, stated.Tracks)
 	// A segment that is new in the must window entered it after the previous statement.

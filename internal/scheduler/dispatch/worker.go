@@ -17,8 +17,9 @@ type worker struct {
 	slots claim.Slots
 	// unreportedPushes holds the slack of each pushed claim that no report reflects yet.
 	unreportedPushes []time.Duration
-	costFactor       movingAverage
-	silentTicks      int
+	// costFactor is the worker's encode time relative to the average worker.
+	costFactor  movingAverage
+	silentTicks int
 
 	assignment          claim.Assignment
 	hasUnsentAssignment bool
@@ -42,6 +43,9 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	}
 	d.rankWorker(sender)
 	d.background.shardCount = max(report.BackgroundShardCount, 1)
+	if report.IsBacklogged {
+		d.overload.clusterBackloggedUntil = now + overloadHold
+	}
 	for _, outcome := range report.Outcomes {
 		d.applyOutcome(sender, outcome)
 	}
@@ -50,7 +54,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 			d.sendAssignment(sender)
 		}
 		d.rescanTitles()
-		d.answerRequests(sender, report.RequestCount, report.MaxRequestSlack)
+		d.answerRequests(sender, report.RequestCount)
 		sender.assignment.IsAnswer = true
 		d.sendAssignment(sender)
 	}
@@ -89,13 +93,14 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 // rankWorker orders workers by the slack of their least urgent slot. Among those
 // with a free slot, the one with the most comes first, and then the one whose
 // state is the most recent, which another shard is the least likely to have filled.
+// A slow worker comes after all others that urgent work can preempt; it requests look-ahead work instead.
 func (d *Dispatcher) rankWorker(ranked *worker) {
 	const maxRankedIdleSlots = 1024
 	score := ranked.slots.GetMaxSlack()
 	if score == claim.IdleSlack {
 		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + d.now
 	}
-	if ranked.costFactor.sampleCount >= 8 && ranked.costFactor.mean > claim.K("speed", 1.2) {
+	if ranked.isSlow() {
 		score = min(score, 0)
 	}
 	d.targets.set(&ranked.node, -score)
@@ -119,6 +124,7 @@ func (d *Dispatcher) editAssignment(receiver *worker) *claim.Assignment {
 func (d *Dispatcher) sendAssignment(receiver *worker) {
 	receiver.assignment.QueueSlack = d.computeQueueSlack()
 	receiver.assignment.HasBackground = d.background.rotation.Len() > 0
+	receiver.assignment.IsBacklogged = d.now < d.overload.shardBackloggedUntil
 	d.effects.SendAssignment(receiver.id, receiver.assignment)
 	receiver.assignment, receiver.hasUnsentAssignment = claim.Assignment{}, false
 }

@@ -11,8 +11,12 @@ import (
 
 // shortCost separates two regimes. Behind a shorter encode the next claim is
 // prefetched, because a round trip would idle the slot for a significant share of
-// the time. A longer encode binds its successor late and is announced to all shards.
+// the time. A longer encode binds its successor when it ends.
 const shortCost = 150 * time.Millisecond
+
+// maxBackgroundWait is the total suspension after which a background job is
+// released. While the job stays, the worker requests no work from the most urgent shard.
+const maxBackgroundWait = 5 * time.Second
 
 // job is a claim that the worker holds. Its Slack is kept current.
 type job struct {
@@ -75,7 +79,6 @@ func (m *Manager) assignSlots() {
 			m.running, m.waiting = deleteJob(m.running, victim), append(m.waiting, victim)
 		}
 		m.running, m.waiting = append(m.running, next), deleteJob(m.waiting, next)
-		m.announceSlotChange(next)
 	}
 }
 
@@ -98,16 +101,15 @@ func (m *Manager) releaseWaitingJobs() {
 
 // canWait reports whether held should stay although no slot is free for slotWait.
 func (m *Manager) canWait(held *job, slotWait time.Duration) bool {
-	if held.isStarted() && claim.K("suspend", 1) != 1 {
-		return claim.K("suspend", 1) > 0
+	switch {
+	case !held.isStarted():
+		return slotWait <= shortCost && m.now-held.receivedAt <= 2*shortCost && (held.isRequested || held.Slack >= slotWait)
+	case held.Slack > claim.MaxForegroundSlack:
+		return claim.BackgroundSlack-held.Slack < maxBackgroundWait
+	default:
+		isRestartFaster := slotWait > held.busyTime+shortCost
+		return held.Slack >= 0 || held.Slack-slotWait >= -held.Cost || !isRestartFaster
 	}
-	if held.isStarted() {
-		if held.Slack > claim.MaxForegroundSlack {
-			return claim.BackgroundSlack-held.Slack < claim.KD("bgwait", 5)
-		}
-		return held.Slack >= 0 || slotWait <= time.Duration(claim.K("gain", 1))*held.busyTime+shortCost || held.Slack-slotWait >= -held.Cost
-	}
-	return slotWait <= shortCost && m.now-held.receivedAt <= 2*shortCost && (held.isRequested || held.Slack >= slotWait)
 }
 
 func (m *Manager) truncateJob(held *job, end uint32) {

@@ -28,6 +28,7 @@ type link struct {
 	queueStartAt  time.Duration
 	hasWork       bool
 	hasBackground bool
+	isBacklogged  bool
 
 	// report accumulates the next report. It is sent once it needs an answer or isReportDue is set.
 	report      claim.Report
@@ -56,7 +57,7 @@ func (l *link) addOutcome(outcome claim.Outcome) {
 func (l *link) recordAssignment(now time.Duration, assignment claim.Assignment) {
 	l.hasAnswered, l.isPolled, l.silentTicks = true, false, 0
 	l.queueStartAt, l.hasWork = now+assignment.QueueSlack, assignment.QueueSlack != claim.IdleSlack
-	l.hasBackground = assignment.HasBackground
+	l.hasBackground, l.isBacklogged = assignment.HasBackground, assignment.IsBacklogged
 	if assignment.IsAnswer {
 		l.unanswered = slices.Delete(l.unanswered, 0, min(len(l.unanswered), 1))
 		return
@@ -79,19 +80,9 @@ func (l *link) tick(hasClaims bool) {
 	l.report.IsHeartbeat = l.ticksSinceReport >= period && len(l.unanswered) < maxUnansweredReports
 }
 
-// announceSlotChange tells every shard about the slot of held, unless the report would be stale on arrival.
-func (m *Manager) announceSlotChange(held *job) {
-	if held.isShort() || claim.K("announce", 1) == 0 {
-		return
-	}
-	for _, shardLink := range m.links {
-		shardLink.isReportDue = shardLink.isReportDue || shardLink.isResponsive()
-	}
-}
-
 // pollShards asks every shard for its queue slack, so that a free slot goes to the most urgent one.
 func (m *Manager) pollShards() {
-	if len(m.links) == 1 || claim.K("poll", 1) == 0 {
+	if len(m.links) == 1 {
 		return
 	}
 	for _, shardLink := range m.links {
@@ -110,7 +101,7 @@ func (m *Manager) pollShards() {
 func (m *Manager) requestClaims() {
 	count := m.config.SlotCount - len(m.waiting)
 	for _, held := range m.running {
-		if !held.isShort() || claim.K("prefetch", 1) == 0 || held.nextIndex+1 < held.Segments.End {
+		if !held.isShort() || held.nextIndex+1 < held.Segments.End {
 			count--
 		}
 	}
@@ -129,21 +120,7 @@ func (m *Manager) requestClaims() {
 	}
 	if count > 0 && mostUrgent != nil && m.isTakingClaims() {
 		mostUrgent.report.RequestCount += count
-		mostUrgent.report.MaxRequestSlack = m.computeMaxRequestSlack(mostUrgent)
 	}
-}
-
-// computeMaxRequestSlack returns the queue slack above which asked should decline,
-// because the worker has overestimated its urgency and would rather ask another shard.
-func (m *Manager) computeMaxRequestSlack(asked *link) time.Duration {
-	limit := claim.IdleSlack
-	for _, other := range m.links {
-		if other != asked && other.isResponsive() && other.hasWork && claim.K("limit", 1) > 0 {
-			slack := other.queueStartAt - m.now
-			limit = min(limit, slack+max(slack, claim.KD("tol", 0.5)))
-		}
-	}
-	return limit
 }
 
 func (l *link) countRequests() int {
@@ -197,19 +174,23 @@ func (m *Manager) sendReports() {
 		if report.NeedsAnswer() {
 			shardLink.unanswered = append(shardLink.unanswered, report.RequestCount)
 		}
-		report.Slots, report.BackgroundShardCount = slices.Clone(slots), m.countBackgroundShards()
+		report.Slots = slices.Clone(slots)
+		m.relayShardStates(report)
 		m.effects.SendReport(shardLink.shard, *report)
 		shardLink.reportedSlots = append(shardLink.reportedSlots[:0], slots...)
 		shardLink.report, shardLink.isReportDue, shardLink.ticksSinceReport = claim.Report{}, false, 0
 	}
 }
 
-func (m *Manager) countBackgroundShards() int {
-	count := 0
+// relayShardStates adds to report what its shard needs to know about all shards, which have no connections to each other.
+func (m *Manager) relayShardStates(report *claim.Report) {
 	for _, shardLink := range m.links {
-		if shardLink.isResponsive() && shardLink.hasBackground {
-			count++
+		if !shardLink.isResponsive() {
+			continue
+		}
+		report.IsBacklogged = report.IsBacklogged || shardLink.isBacklogged
+		if shardLink.hasBackground {
+			report.BackgroundShardCount++
 		}
 	}
-	return count
 }

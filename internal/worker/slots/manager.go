@@ -127,7 +127,6 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 	for _, promotion := range assignment.Promotions {
 		if held := m.findJob(promotion.ID); held != nil {
 			held.Slack = min(held.Slack, promotion.DueIn-held.getRemainingCost())
-			m.announceSlotChange(held)
 		}
 	}
 	for _, truncation := range assignment.Truncations {
