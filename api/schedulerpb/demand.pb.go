@@ -347,10 +347,13 @@ type ShardState struct {
 	// The shard reaches no worker or no store, or is shutting down: send demand elsewhere.
 	IsRefusing bool `protobuf:"varint,2,opt,name=is_refusing,json=isRefusing,proto3" json:"is_refusing,omitempty"`
 	// The tiers that are refused as busy.
-	BusyTiers     []uint32 `protobuf:"varint,3,rep,packed,name=busy_tiers,json=busyTiers,proto3" json:"busy_tiers,omitempty"`
-	RetryAfterUs  int64    `protobuf:"varint,4,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BusyTiers    []uint32 `protobuf:"varint,3,rep,packed,name=busy_tiers,json=busyTiers,proto3" json:"busy_tiers,omitempty"`
+	RetryAfterUs int64    `protobuf:"varint,4,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
+	// The demand.TitleArc of the titles whose background windows are busy.
+	WaitingTitlesStart  uint32 `protobuf:"fixed32,5,opt,name=waiting_titles_start,json=waitingTitlesStart,proto3" json:"waiting_titles_start,omitempty"`
+	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -407,6 +410,20 @@ func (x *ShardState) GetBusyTiers() []uint32 {
 func (x *ShardState) GetRetryAfterUs() int64 {
 	if x != nil {
 		return x.RetryAfterUs
+	}
+	return 0
+}
+
+func (x *ShardState) GetWaitingTitlesStart() uint32 {
+	if x != nil {
+		return x.WaitingTitlesStart
+	}
+	return 0
+}
+
+func (x *ShardState) GetWaitingTitlesLength() uint32 {
+	if x != nil {
+		return x.WaitingTitlesLength
 	}
 	return 0
 }
@@ -507,7 +524,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIds\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\x86\x01\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xec\x01\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -515,7 +532,9 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"isRefusing\x12\x1d\n" +
 	"\n" +
 	"busy_tiers\x18\x03 \x03(\rR\tbusyTiers\x12$\n" +
-	"\x0eretry_after_us\x18\x04 \x01(\x03R\fretryAfterUs\"I\n" +
+	"\x0eretry_after_us\x18\x04 \x01(\x03R\fretryAfterUs\x120\n" +
+	"\x14waiting_titles_start\x18\x05 \x01(\aR\x12waitingTitlesStart\x122\n" +
+	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\"I\n" +
 	"\aFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +

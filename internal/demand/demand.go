@@ -75,4 +75,17 @@ type Admission struct {
 	IsBusy [TierCount]bool
 	// RetryAfter is the suggested delay before restating a refused window.
 	RetryAfter time.Duration
+	// WaitingTitles holds the titles that wait for their turn at background work.
+	WaitingTitles TitleArc
+}
+
+// ResolveForTitle returns the admission of one title, in which IsBusy accounts for WaitingTitles.
+func (a Admission) ResolveForTitle(titleHash uint64) Admission {
+	a.IsBusy[Background] = a.IsBusy[Background] || uint32(titleHash)-a.WaitingTitles.Start < a.WaitingTitles.Length
+	return a
+}
+
+// TitleArc is a range of the low 32 bits of title hashes. It can wrap around.
+type TitleArc struct {
+	Start, Length uint32
 }

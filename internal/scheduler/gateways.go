@@ -102,6 +102,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 	admission := s.dispatcher.GetAdmission()
 	state := &schedulerpb.ShardState{
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
+		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
 	}
 	for tier, isBusy := range admission.IsBusy {
 		if isBusy {

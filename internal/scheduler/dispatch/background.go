@@ -1,7 +1,8 @@
 package dispatch
 
 import (
-	"container/list"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -18,43 +19,61 @@ const (
 	shareClaimSlack = 2 * time.Second
 	// shareCarryOver bounds the time for which an unused share accumulates.
 	shareCarryOver = 10 * time.Second
-	// shareTimeout is the time without a due claim after which background work is reported busy.
-	shareTimeout = 5 * time.Second
+	// maxUnrefusedWait is the wait of any title after which only those near their turn are admitted.
+	maxUnrefusedWait = 30 * time.Second
+	// admissionBuckets is the horizon of that admission, in buckets of recent claims.
+	admissionBuckets = 15
 	// byteCarryOver bounds the time for which an unused byte budget accumulates.
 	byteCarryOver = 10 * time.Second
 )
 
-// backgroundState schedules background windows. Titles take turns, one claim
-// each, so a title's progress does not depend on its popularity.
+// backgroundState schedules background windows. Titles take turns, one claim each,
+// so a title's progress does not depend on its popularity. The turns follow the
+// title hashes around a ring, so two numbers tell gateways which titles are admitted.
 type backgroundState struct {
-	// rotation holds the titles that may have background work, longest waiting first.
-	rotation *list.List
+	// rotation holds the titles that may have background work. Its keys and position are
+	// points on the unrolled ring: a lap count above the low 32 bits of a title hash.
+	rotation      minHeap[*title]
+	position      time.Duration
+	waitingTitles demand.TitleArc
 	// shardCount is the number of shards that divide the share and the byte budget.
 	shardCount int
 	// timeCredit is the slot time owed to background work, and byteCredit the output still allowed.
 	timeCredit time.Duration
 	byteCredit float64
-	// servedAt is the last time at which a claim was made or none was due.
-	servedAt time.Duration
 }
 
 // addViewer adds the viewer's title to the rotation if its background windows have a missing segment.
-func (b *backgroundState) addViewer(current *viewer) {
+func (b *backgroundState) addViewer(current *viewer, now time.Duration) {
 	for _, window := range current.Windows {
 		for _, candidate := range current.cursors {
-			if current.title.rotationElement == nil && window.Tier == demand.Background &&
+			if current.title.rotationNode.owner == nil && window.Tier == demand.Background &&
 				candidate.track.ready.NextMissing(window.Start) < window.End {
-				current.title.rotationElement = b.rotation.PushBack(current.title)
+				b.scheduleTurn(current.title, now)
 			}
 		}
 	}
 }
 
-func (b *backgroundState) removeTitle(removed *title) {
-	if removed.rotationElement != nil {
-		b.rotation.Remove(removed.rotationElement)
-		removed.rotationElement = nil
+func (b *backgroundState) scheduleTurn(waiting *title, now time.Duration) {
+	waiting.waitingSince = now
+	b.rotation.set(&waiting.rotationNode, b.position+1+time.Duration(uint32(waiting.TitleHash)-uint32(b.position+1)))
+}
+
+// updateAdmission admits as many titles as have had a turn recently, or all if none has waited long.
+func (b *backgroundState) updateAdmission(now time.Duration, recentClaimCount int) {
+	b.waitingTitles = demand.TitleArc{}
+	hasWaitedLong := func(node *heapNode[*title]) bool { return now-node.value.waitingSince > maxUnrefusedWait }
+	if len(b.rotation) <= recentClaimCount || !slices.ContainsFunc(b.rotation, hasWaitedLong) {
+		return
 	}
+	turns := make([]time.Duration, len(b.rotation))
+	for offset, node := range b.rotation {
+		turns[offset] = node.key
+	}
+	slices.Sort(turns)
+	first := turns[recentClaimCount]
+	b.waitingTitles = demand.TitleArc{Start: uint32(first), Length: uint32(min(b.position+1+1<<32-first, math.MaxUint32))}
 }
 
 func (d *Dispatcher) accrueBackgroundBudgets() {
@@ -64,9 +83,6 @@ func (d *Dispatcher) accrueBackgroundBudgets() {
 		time.Duration(slotShare*float64(shareCarryOver)))
 	byteRate := float64(d.config.BackgroundBytesPerSecond) / float64(state.shardCount)
 	state.byteCredit = min(state.byteCredit+byteRate*claim.TickInterval.Seconds(), byteRate*byteCarryOver.Seconds())
-	if !d.isShareDue() {
-		state.servedAt = d.now
-	}
 }
 
 func (d *Dispatcher) canClaimBackground() bool {
@@ -76,24 +92,21 @@ func (d *Dispatcher) canClaimBackground() bool {
 
 func (d *Dispatcher) isShareDue() bool { return d.background.timeCredit > 0 && d.canClaimBackground() }
 
-func (d *Dispatcher) isShareOverdue() bool {
-	return d.isShareDue() && d.now-d.background.servedAt > shareTimeout
-}
-
-// claimBackground gives holder a claim for the title that has waited longest, and reports whether there was one.
+// claimBackground gives holder a claim for the title whose turn it is, and reports whether there was one.
 func (d *Dispatcher) claimBackground(holder *worker, slack time.Duration) bool {
 	state := &d.background
 	for d.canClaimBackground() {
-		next := state.rotation.Front().Value.(*title)
-		first := d.findBackgroundSegment(next)
+		turn := state.rotation[0]
+		state.position = turn.key
+		first := d.findBackgroundSegment(turn.value)
 		if first == nil {
-			state.removeTitle(next)
+			turn.remove()
 			continue
 		}
-		state.rotation.MoveToBack(next.rotationElement)
+		state.scheduleTurn(turn.value, d.now)
 		granted := d.grantClaim(holder, first, slack)
 		state.byteCredit -= float64(granted.Segments.Len()) * d.costs.estimateSize(granted.Track)
-		state.servedAt = d.now
+		d.statistics.getCurrentBucket().backgroundClaimCount++
 		charge := time.Duration(granted.Segments.Len()) * granted.Cost
 		if slack == claim.BackgroundSlack {
 			// Work in idle slots uses up the share but does not borrow from its future.

@@ -7,7 +7,6 @@
 package dispatch
 
 import (
-	"container/list"
 	"maps"
 	"slices"
 	"time"
@@ -82,7 +81,7 @@ func New(config Config, effects Effects) *Dispatcher {
 	return &Dispatcher{
 		config: config, effects: effects, nextClaimID: config.FirstClaimID, costs: newCostModel(),
 		viewers: map[GatewayID]map[demand.ID]*viewer{}, titles: map[segment.TitleVersion]*title{},
-		workers: map[WorkerID]*worker{}, background: backgroundState{rotation: list.New(), shardCount: 1},
+		workers: map[WorkerID]*worker{}, background: backgroundState{shardCount: 1},
 	}
 }
 
@@ -136,7 +135,9 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.expireDiscounts()
 	d.detectOverload()
 	d.expireTitles()
-	d.statistics.rotateBuckets(now)
+	if d.statistics.rotateBuckets(now) {
+		d.background.updateAdmission(now, d.statistics.countBackgroundClaims(admissionBuckets))
+	}
 }
 
 // Flush pushes queued work to the slots that are free or that it preempts, and sends all pending messages.

@@ -106,7 +106,8 @@ func (d *Dispatcher) GetAdmission() demand.Admission {
 	admission := d.storeAdmission
 	isOverloaded := d.now < max(d.overload.overloadedUntil, d.overload.clusterBackloggedUntil)
 	admission.IsBusy[demand.Soon] = admission.IsBusy[demand.Soon] || isOverloaded
-	admission.IsBusy[demand.Background] = admission.IsBusy[demand.Background] || isOverloaded || d.isShareOverdue()
+	admission.IsBusy[demand.Background] = admission.IsBusy[demand.Background] || isOverloaded
+	admission.WaitingTitles = d.background.waitingTitles
 	admission.RetryAfter = max(admission.RetryAfter, busyRetryAfter)
 	return admission
 }

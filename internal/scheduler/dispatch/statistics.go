@@ -38,17 +38,26 @@ type statistics struct {
 }
 
 type bucket struct {
-	mustWork  time.Duration
-	mustWaits histogram.Histogram
+	backgroundClaimCount int
+	mustWork             time.Duration
+	mustWaits            histogram.Histogram
 }
 
 func (s *statistics) getCurrentBucket() *bucket { return &s.buckets[s.rotationCount%bucketCount] }
 
-func (s *statistics) rotateBuckets(now time.Duration) {
+func (s *statistics) rotateBuckets(now time.Duration) (hasRotated bool) {
 	for ; now-s.rotatedAt >= bucketDuration; s.rotatedAt += bucketDuration {
 		s.rotationCount++
-		*s.getCurrentBucket() = bucket{}
+		*s.getCurrentBucket(), hasRotated = bucket{}, true
 	}
+	return hasRotated
+}
+
+func (s *statistics) countBackgroundClaims(recentBucketCount int) (claimCount int) {
+	for rotation := max(s.rotationCount-recentBucketCount, 0); rotation < s.rotationCount; rotation++ {
+		claimCount += s.buckets[rotation%bucketCount].backgroundClaimCount
+	}
+	return claimCount
 }
 
 func (s *statistics) recordMustWork(cost time.Duration) { s.getCurrentBucket().mustWork += cost }

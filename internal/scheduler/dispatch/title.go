@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"container/list"
 	"maps"
 	"slices"
 	"time"
@@ -28,12 +27,12 @@ type title struct {
 	// lastWorker received the latest claim, so it has the source and its index cached.
 	lastWorker *worker
 
-	// rotationElement is the title's entry in the background rotation, or nil.
-	rotationElement *list.Element
+	// waitingSince is the start of the wait for the next turn at background work.
+	waitingSince time.Duration
 	// backgroundOffset selects the viewer whose background window is served next.
 	backgroundOffset int
 
-	rescanNode, expiryNode heapNode[*title]
+	rescanNode, expiryNode, rotationNode heapNode[*title]
 }
 
 // track is the state of one track of a title.
@@ -98,7 +97,7 @@ func (d *Dispatcher) ensureTitle(ref segment.TitleRef) *title {
 	found := d.titles[ref.TitleVersion]
 	if found == nil {
 		found = &title{TitleRef: ref}
-		found.rescanNode.value, found.expiryNode.value = found, found
+		found.rescanNode.value, found.expiryNode.value, found.rotationNode.value = found, found, found
 		d.titles[ref.TitleVersion] = found
 		d.expiries.set(&found.expiryNode, d.now+titleRetention)
 		d.effects.Subscribe(ref.TitleVersion)
@@ -109,7 +108,6 @@ func (d *Dispatcher) ensureTitle(ref segment.TitleRef) *title {
 func (d *Dispatcher) expireTitles() {
 	for expired, isDue := d.expiries.popDue(d.now); isDue; expired, isDue = d.expiries.popDue(d.now) {
 		d.cancelTitleLeases(expired)
-		d.background.removeTitle(expired)
 		expired.rescanNode.remove()
 		delete(d.titles, expired.TitleVersion)
 		d.effects.Unsubscribe(expired.TitleVersion)

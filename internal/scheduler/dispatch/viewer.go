@@ -147,7 +147,7 @@ func (d *Dispatcher) detachViewer(current *viewer) {
 	detached.viewers[current.titleOffset], moved.titleOffset = moved, current.titleOffset
 	detached.viewers = slices.Delete(detached.viewers, last, last+1)
 	if last == 0 {
-		d.background.removeTitle(detached)
+		detached.rotationNode.remove()
 		d.expiries.set(&detached.expiryNode, d.now+titleRetention)
 	}
 	current.title, current.cursors = nil, nil
@@ -191,5 +191,5 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 	for _, queued := range current.cursors {
 		d.updateCursor(queued)
 	}
-	d.background.addViewer(current)
+	d.background.addViewer(current, d.now)
 }

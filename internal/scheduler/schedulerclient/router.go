@@ -103,7 +103,7 @@ func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if owner := r.findOwnerLocked(titleHash); owner != nil && owner.availability == accepting {
-		return owner.admission
+		return owner.admission.ResolveForTitle(titleHash)
 	}
 	return demand.Admission{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
 }

@@ -174,7 +174,10 @@ func (s *shard) receiveReplies(stream demandStream) error {
 
 func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.missedHeartbeats.Store(0)
-	admission := demand.Admission{RetryAfter: schedulerpb.DecodeDuration(state.GetRetryAfterUs())}
+	admission := demand.Admission{
+		RetryAfter:    schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
+		WaitingTitles: demand.TitleArc{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
+	}
 	for _, tier := range state.GetBusyTiers() {
 		admission.IsBusy[min(tier, demand.TierCount-1)] = true
 	}
