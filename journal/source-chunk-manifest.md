@@ -1,0 +1,39 @@
+# The manifest of a chunked title
+
+## Problem
+
+Each chunk authenticates itself, but nothing in it says which title or position it belongs to. Two swapped chunks both decrypt,
+and the viewer gets wrong video. Archives already have their chunks, so the position cannot be added to them.
+
+## Options
+
+These were compared by counting requests; only the last was built.
+
+| The manifest holds, for each chunk | Cost of reading 2 MB of a cold 16 MiB age chunk | Remark |
+|---|---|---|
+| SHA-256 of the object | all 16 MiB | loses range reads |
+| ETag | 2 requests in sequence, 1 key agreement | breaks when the archive is copied; trusts the server |
+| Hash of the age header | 2 requests in sequence, 1 key agreement | workers need AES keys by another route |
+| **File key, nonce, sizes and tag** | 1 request | the manifest must be encrypted |
+
+With the key in the manifest, any other object simply fails authentication, so the success path has no extra check and needs no
+pinned revision. GCM chunks often share one key, and there the nonce and the tag bind the position. The manifest is an age file, so
+there is one kind of source key, and the stock `age` tool can read and write it. For a 40 GB title it has 0.5 MB and parses in
+9 ms, once for each worker.
+
+The diagnosis (missing, swapped, truncated, foreign, damaged) runs only after a failure, from the object's size, header and tag. It
+first checks that the manifest is still current, so a replaced title is reported as gone and not as damaged.
+
+A signature would also stop someone who has the public key and write access from replacing a whole title. Single age files have the
+same property, and a signature needs another key to distribute and rotate, so it is a documented limit.
+
+## What went wrong
+
+The first `playhead manifest` took the files of the chunk directory in natural order. With a chunk already missing, or with the chunks
+of two `seal` runs in the directory, it would have authenticated wrong video. It now requires consecutive numbers or an explicit
+list. It still cannot know that the last chunk, or chunk 0, is missing.
+
+## Hiding chunks from the title list
+
+Reading manifests while listing would need the source key on gateways. So the rule uses names only: `NAME.playhead` reserves the
+directory `NAME`. That costs at most one `Stat` for each directory.
