@@ -208,12 +208,11 @@ func (x *Demand) GetSeekIntervalUs() int64 {
 	return 0
 }
 
+// An empty batch is a heartbeat.
 type DemandBatch struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Stated       []*Demand              `protobuf:"bytes,1,rep,name=stated,proto3" json:"stated,omitempty"`
 	WithdrawnIds []uint64               `protobuf:"varint,2,rep,packed,name=withdrawn_ids,json=withdrawnIds,proto3" json:"withdrawn_ids,omitempty"`
-	// The scheduler answers a heartbeat at once with its state.
-	IsHeartbeat bool `protobuf:"varint,3,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	// Set on the first batch of a stream.
 	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
 	// Demand that has moved to another shard. Its running encodes are finished.
@@ -266,13 +265,6 @@ func (x *DemandBatch) GetWithdrawnIds() []uint64 {
 	return nil
 }
 
-func (x *DemandBatch) GetIsHeartbeat() bool {
-	if x != nil {
-		return x.IsHeartbeat
-	}
-	return false
-}
-
 func (x *DemandBatch) GetGatewayName() string {
 	if x != nil {
 		return x.GatewayName
@@ -289,7 +281,7 @@ func (x *DemandBatch) GetMovedIds() []uint64 {
 
 type DemandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set only in answer to a heartbeat.
+	// Sent in answer to a batch, at most once per scheduler tick.
 	State         *ShardState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	Failures      []*Failure  `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -515,13 +507,12 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\awindows\x18\x06 \x03(\rR\awindows\x12\x15\n" +
 	"\x06age_us\x18\a \x01(\x03R\x05ageUs\x12\"\n" +
 	"\rsince_seek_us\x18\b \x01(\x03R\vsinceSeekUs\x12(\n" +
-	"\x10seek_interval_us\x18\t \x01(\x03R\x0eseekIntervalUs\"\xcc\x01\n" +
+	"\x10seek_interval_us\x18\t \x01(\x03R\x0eseekIntervalUs\"\xaf\x01\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
-	"\fis_heartbeat\x18\x03 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12\x1b\n" +
-	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIds\"\x82\x01\n" +
+	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIdsJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
 	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xec\x01\n" +

@@ -32,7 +32,7 @@ type gateway struct {
 // StreamDemand implements schedulerpb.DemandServiceServer.
 func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServer) error {
 	time.Sleep(registrationPeriod - time.Since(s.startedAt))
-	sender := &gateway{outbox: stream.NewOutbox[*schedulerpb.DemandReply](demands.Context())}
+	sender := &gateway{outbox: stream.NewOutbox[*schedulerpb.DemandReply](demands.Context()), silentTicks: 1}
 	s.update(func(time.Duration) {
 		s.connectionCount++
 		sender.id = dispatch.GatewayID(s.connectionCount)
@@ -53,12 +53,13 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 
 func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) error {
 	s.update(func(now time.Duration) {
+		// Any batch is answered, so a shard that works through a backlog is not taken for dead.
+		if sender.silentTicks > 0 {
+			s.sendStateLocked(sender)
+		}
 		sender.silentTicks = 0
 		if batch.GetGatewayName() != "" {
 			sender.name = batch.GetGatewayName()
-		}
-		if batch.GetIsHeartbeat() {
-			s.sendStateLocked(sender)
 		}
 		for _, id := range batch.GetMovedIds() {
 			s.dispatcher.HandOverDemand(now, sender.id, demand.ID(id))

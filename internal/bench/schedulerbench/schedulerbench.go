@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,8 @@ import (
 const (
 	gatewayCount = 16
 	warmUpTime   = 8 * time.Second
+	// generatorGCPercent keeps collections in the load generator from adding to the measured latency.
+	generatorGCPercent = 1000
 )
 
 type config struct {
@@ -73,6 +76,7 @@ func runBenchmark(ctx context.Context, settings config) (measured result, err er
 	if min(settings.shardCount, settings.shardCoreCount, settings.workerCount, settings.viewerCount, int(settings.duration)) < 1 {
 		return measured, errors.New("--shards, --shard-cores, --workers, --viewers and --duration must be positive")
 	}
+	debug.SetGCPercent(generatorGCPercent)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)

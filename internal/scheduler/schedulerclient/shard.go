@@ -44,7 +44,6 @@ type shard struct {
 	hasChanges chan struct{}
 
 	missedHeartbeats atomic.Int32
-	isHeartbeatDue   atomic.Bool
 
 	// The router's mutex guards the remaining fields.
 	name         string
@@ -106,7 +105,6 @@ func (s *shard) runStream(ctx context.Context) error {
 
 func (s *shard) monitorHeartbeats(ctx context.Context) error {
 	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= maxMissedHeartbeats; {
-		s.isHeartbeatDue.Store(true)
 		s.wakeSender()
 		select {
 		case <-ticks:
@@ -131,7 +129,7 @@ func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
 }
 
 func (s *shard) takeBatch() *schedulerpb.DemandBatch {
-	batch := &schedulerpb.DemandBatch{IsHeartbeat: s.isHeartbeatDue.Swap(false)}
+	batch := &schedulerpb.DemandBatch{}
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
 	now, count := time.Now(), min(len(s.changeQueue), maxBatchChanges)
