@@ -14,6 +14,9 @@ func (p *Pages) AddPages(pages ...[]byte) uint32 {
 	return uint32(len(*p) - len(pages))
 }
 
+// LoadPage is a PageLoader.
+func (p *Pages) LoadPage(page uint32) ([]byte, error) { return (*p)[page], nil }
+
 // PageLoader returns an element of Pages, which is read-only.
 type PageLoader func(page uint32) ([]byte, error)
 

@@ -3,6 +3,7 @@ package probe
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 const (
@@ -16,14 +17,15 @@ const (
 
 func describeAudio(report *streamReport) *Audio {
 	audio := &Audio{Stream: describeStream(report), SampleRate: report.SampleRate}
-	if len(report.frames) < minGridFrameCount {
+	samplesPerTick := report.TimeBase.getValue() * float64(report.SampleRate)
+	// A seek in PCM with exact timestamps can start a frame at any sample.
+	if len(report.frames) < minGridFrameCount || strings.HasPrefix(report.Codec, "pcm_") && math.Round(samplesPerTick) <= 1 {
 		return audio
 	}
 	var step, sampleCount int64
 	if report.Codec == "vorbis" {
 		step = vorbisFrameStep
 	}
-	samplesPerTick := report.TimeBase.getValue() * float64(report.SampleRate)
 	var phases []int64
 	// Priming can shorten the first frame, and the end of the stream the last.
 	for _, frame := range report.frames[1 : len(report.frames)-1] {

@@ -75,7 +75,7 @@ func scanEnds(
 			}
 			var timestamp, duration seconds
 			if timestamp.UnmarshalText([]byte(fields[1])) != nil && timestamp.UnmarshalText([]byte(fields[2])) != nil {
-				continue
+				timestamp = seconds(ends[index])
 			}
 			_ = duration.UnmarshalText([]byte(fields[3])) // An unknown duration counts as 0.
 			if end, exists := ends[index]; !exists || time.Duration(timestamp+duration) > end {

@@ -57,8 +57,7 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 	if page := file.encodeCues(index.Tracks[streams[0].Index].Number, reader.Size()); len(page) > 0 {
 		index.CuePage = new(pages.AddPages(page))
 	}
-	loadPage := func(page uint32) ([]byte, error) { return (*pages)[page], nil }
-	if err := index.measureEnds(reader, loadPage, description); err != nil {
+	if err := index.measureEnds(reader, pages.LoadPage, description); err != nil {
 		return nil, err
 	}
 	return index, nil

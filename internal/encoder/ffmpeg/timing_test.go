@@ -1,0 +1,188 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var shouldTestAllFormats = flag.Bool("all-formats", false, "run TestTiming on the rare formats too")
+
+// timingCase is a source of the test signal and its expected presentation.
+type timingCase struct {
+	signal
+	audio sweepExpectation
+	// During still, the source has only the frame at its start.
+	still interval
+	// runLength is the number of segments per job. The default is 1.
+	runLength uint32
+	// rewriteSource, if set, replaces the generated file.
+	rewriteSource func(t *testing.T, data []byte) []byte
+	// mayFallBack allows the encoder to give up on its index.
+	mayFallBack bool
+}
+
+// primedAudio is the expectation for a container that does not declare the codec's priming.
+var primedAudio = sweepExpectation{maxDelaySeconds: 0.045}
+
+func newCase(extension, options string, sampleRate int) timingCase {
+	return timingCase{signal: signal{extension: extension, options: options, sampleRate: sampleRate}, audio: primedAudio}
+}
+
+// newGapCase returns a source without the frames after the start of still, and without audio during silence.
+func newGapCase(extension string, still, silence interval) timingCase {
+	return timingCase{
+		still: still, audio: sweepExpectation{silence: silence},
+		signal: signal{
+			extension:   extension,
+			videoFilter: fmt.Sprintf("select='not(between(t,%v,%v))'", still.start+0.001, still.end-0.001),
+			audioFilter: fmt.Sprintf("aselect='not(between(t,%v,%v))'", silence.start, silence.end-0.001),
+		},
+	}
+}
+
+const (
+	mpeg2Options = "-c:v mpeg2video -q:v 3 -g 15 -bf 2 "
+	vp8Options   = "-c:v libvpx -deadline realtime -b:v 500k -g 37 "
+	hevcOptions  = "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=37:pools=1 "
+	jumpFilter   = "setpts='PTS+gte(T,3.2)*5000/TB'"
+)
+
+var commonTimingCases = map[string]timingCase{
+	"mp4":            {signal: signal{extension: "mp4", frameRate: 30000.0 / 1001, sampleRate: 44100}},
+	"mp4_gaps":       newGapCase("mp4", interval{1, 4.6}, interval{1.5, 4.5}),
+	"mp4_fragmented": newCase("mp4", mainOptions+"-movflags frag_keyframe+delay_moov", 0),
+	"mp4_edit_list": {
+		signal: signal{extension: "mp4"}, audio: sweepExpectation{skippedSeconds: 1},
+		rewriteSource: func(t *testing.T, data []byte) []byte {
+			return generateFile(t, "mp4", "-ss 1 -i %s -c copy", writeTemporaryFile(t, "whole.mp4", data))
+		},
+	},
+	"mkv_60fps_open_gop": {signal: signal{
+		extension: "mkv", frameRate: 60, options: mainOptions + "-x264opts open-gop=1 -output_ts_offset 1007.3",
+	}},
+	"mkv_irregular_runs": {signal: signal{extension: "mkv", frameRate: 12.25}, runLength: 3},
+	"webm_without_cues":  newCase("webm", vp8Options+"-c:a libopus -b:a 160k -live 1", 0),
+	"ts_wraparound":      newCase("ts", mainOptions+"-output_ts_offset 95439", 0),
+	"ts_forward_jump":    {signal: signal{extension: "ts", videoFilter: jumpFilter, audioFilter: "a" + jumpFilter}},
+	"ts_splice_with_new_formats": {
+		signal: signal{extension: "ts", options: mainOptions + "-t 3.2"},
+		audio:  sweepExpectation{silence: interval{3.2, 3.2}},
+		rewriteSource: func(t *testing.T, data []byte) []byte {
+			return append(data, signal{
+				extension: "ts", options: mainOptions + "-ss 3.2", videoFilter: "scale=320:192", audioFilter: "pan=mono|c0=1.414*c0",
+			}.generateSource(t)...)
+		},
+	},
+	"avi_b_frames": newCase("avi", h264Options+"-c:a pcm_s16le", 22050),
+	"mp3":          newCase("mp3", "-vn -q:a 0", 44100),
+}
+
+var rareTimingCases = map[string]timingCase{
+	"mp4_runs":             {signal: signal{extension: "mp4"}, runLength: 3},
+	"mp4_negative_offsets": newCase("mp4", mainOptions+"-movflags negative_cts_offsets", 0),
+	"mp4_late_start":       {signal: signal{extension: "mp4", options: mainOptions + "-output_ts_offset 7.3"}},
+	"mp4_late_audio":       newGapCase("mp4", interval{}, interval{0, 3}),
+	"mp4_short_video":      newGapCase("mp4", interval{1.6, 7}, interval{}),
+	"mp4_hevc":             newCase("mp4", hevcOptions+"-c:a ac3", 0),
+	"mp4_1fps":             {signal: signal{extension: "mp4", frameRate: 1}},
+	"mp4_120fps":           {signal: signal{extension: "mp4", frameRate: 120}},
+	"mp4_intra_refresh":    {signal: signal{extension: "mp4", options: mainOptions + "-intra-refresh 1"}, mayFallBack: true},
+	"mov_prores":           newCase("mov", "-c:v prores_ks -c:a pcm_s24le", 96000),
+	"mkv_gaps":             newGapCase("mkv", interval{1, 4.6}, interval{1.5, 4.5}),
+	"mkv_short_audio":      newGapCase("mkv", interval{}, interval{1, 7}),
+	"mkv_av1_flac":         newCase("mkv", "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 37 -c:a flac", 96000),
+	"mkv_truehd":           newCase("mkv", h264Options+"-c:a truehd -strict -2", 0),
+	"mkv_8khz":             newCase("mkv", h264Options+"-c:a pcm_s16le", 8000),
+	"webm_vorbis":          newCase("webm", "-c:v libvpx-vp9 -deadline realtime -g 37 -c:a libvorbis -q:a 8", 44100),
+	"ts_gaps":              newGapCase("ts", interval{1, 4.6}, interval{1.5, 4.5}),
+	"ts_interlaced":        newCase("ts", mpeg2Options+"-flags +ilme+ildct -c:a mp2", 0),
+	"m2ts":                 newCase("m2ts", hevcOptions+"-c:a eac3", 0),
+	"vob":                  newCase("vob", mpeg2Options+"-c:a ac3", 0),
+	"mpg":                  newCase("mpg", "-c:v mpeg1video -q:v 3 -c:a mp2", 44100),
+	"avi_mpeg4":            newCase("avi", "-c:v mpeg4 -q:v 3 -bf 2 -c:a libmp3lame -q:a 0", 44100),
+	"avi_mjpeg":            newCase("avi", "-c:v mjpeg -pix_fmt yuvj422p -c:a adpcm_ms", 0),
+	"flv_gaps":             newGapCase("flv", interval{1, 4.6}, interval{1.5, 4.5}),
+	"wmv":                  newCase("wmv", "-c:v wmv2 -q:v 3 -c:a wmav2 -b:a 192k", 0),
+	"ogv":                  newCase("ogv", "-c:v libtheora -q:v 7 -c:a libvorbis -q:a 8", 44100),
+	"mxf":                  newCase("mxf", mpeg2Options+"-c:a pcm_s16le", 0),
+	"m4a":                  newCase("m4a", "-vn"+aacOptions, 0),
+	"aac":                  newCase("aac", "-vn"+aacOptions, 0),
+	"opus":                 newCase("opus", "-vn -b:a 160k", 0),
+	"flac":                 newCase("flac", "-vn", 44100),
+	"wav":                  newCase("wav", "-vn", 16000),
+}
+
+func TestTiming(t *testing.T) {
+	t.Parallel()
+	tables := []map[string]timingCase{commonTimingCases}
+	if *shouldTestAllFormats {
+		tables = append(tables, rareTimingCases)
+	}
+	for _, table := range tables {
+		for name, testCase := range table {
+			t.Run(name, testCase.checkTitle)
+		}
+	}
+}
+
+func (c timingCase) checkTitle(t *testing.T) {
+	t.Parallel()
+	data := c.generateSource(t)
+	if c.rewriteSource != nil {
+		data = c.rewriteSource(t, data)
+	}
+	title := probeTitle(t, data)
+	seconds := title.Manifest.Duration.Seconds()
+	require.InDelta(t, signalSeconds-c.audio.skippedSeconds, seconds, max(1/c.getFrameRate(), 0.07))
+	require.NotNil(t, title.Manifest.FindTrack(firstAudioTrack))
+	require.Equal(t, strings.Contains(c.options, "-vn"), title.Manifest.FindTrack(segment.Track360p) == nil)
+	for _, info := range title.Manifest.Tracks {
+		track := title.encodeTrack(t, info.Track, cmp.Or(c.runLength, 1))
+		requireContiguousTimestamps(t, track)
+		if info.Track == firstAudioTrack {
+			samples := decodeSamples(t, track)
+			require.InDelta(t, seconds*48000, len(samples), 1024)
+			require.NoError(t, c.audio.checkSamples(samples))
+		} else {
+			require.Equal(t, fmt.Sprint(c.listExpectedFrames(seconds)), fmt.Sprint(decodeFrameNumbers(t, track)))
+		}
+	}
+	if !c.mayFallBack {
+		require.Empty(t, title.warnings.String())
+	}
+}
+
+func (c timingCase) listExpectedFrames(seconds float64) (numbers []int) {
+	rate := c.getFrameRate()
+	step, first := int(math.Ceil(rate/30)), int(c.audio.skippedSeconds*rate)
+	for number := first; number < first+int(math.Round(seconds*rate)); number += step {
+		if c.still.contains(float64(number) / rate) {
+			numbers = append(numbers, int(c.still.start*rate))
+		} else {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+func TestLastSegmentOfEveryTrackHasAFrame(t *testing.T) {
+	t.Parallel()
+	for frameCount, expectedSegmentCount := range map[int]uint32{1: 1, 60: 1, 61: 2} {
+		options := fmt.Sprint(mainOptions, "-t ", (float64(frameCount)-0.1)*1001/30000)
+		title := probeTitle(t, signal{extension: "mp4", frameRate: 30000.0 / 1001, options: options}.generateSource(t))
+		require.Equal(t, expectedSegmentCount, title.Manifest.SegmentCount())
+		numbers := decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2))
+		require.Len(t, numbers, frameCount)
+		require.Equal(t, frameCount-1, slices.Max(numbers))
+		requireContiguousTimestamps(t, title.encodeTrack(t, firstAudioTrack, 2))
+	}
+}
