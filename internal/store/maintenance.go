@@ -38,7 +38,7 @@ func (s *server) runScrubs(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the scrub failed", "error", err)
 		}
-		// This finds the unreferenced shards whose reclamation a restart interrupted.
+		// This finds the unreferenced shards that were written just before a restart.
 		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 		delay = s.config.ScrubInterval
 	}

@@ -46,6 +46,18 @@ func TestPurgeWaitsForEveryNodeAndFreesDiskSpace(t *testing.T) {
 	require.ErrorIs(t, err, storeclient.ErrRetired)
 }
 
+func TestPurgeFreesDiskSpaceDespiteARestart(t *testing.T) {
+	c := startCluster(t, 1, func(config *store.Config) { config.UploadTimeout, config.ScrubBytesPerSecond = time.Hour, 1 })
+	c.publishTitle("purged", 10)
+	kept := c.publishTitle("kept", 1)
+	c.retireTitle("purged")
+	stopNodes(c.nodes...)
+	c.nodes[0].config.UploadTimeout = 0
+	startNodes(c.nodes...)
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	require.Less(t, c.measureShardBytes(), 2*sumSizes(kept))
+}
+
 func TestSubscriptionCountsAsWatching(t *testing.T) {
 	c := startCluster(t, 3)
 	watcher, events := c.startWatcher()
@@ -96,18 +108,20 @@ func TestFullDisksRefuseTiersInOrderUntilAPurge(t *testing.T) {
 
 func TestContinuousReclamationNeverFreesACommittedShard(t *testing.T) {
 	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout, config.ScrubInterval = 0, time.Millisecond })
-	const keyCount, size = 150, 50_000
-	var publishers sync.WaitGroup
-	// The losers of each race leave unreferenced shards between those of the winners.
-	for range 4 {
-		publishers.Go(func() {
-			for segmentIndex := range keyCount {
-				_, _, err := c.client.Publish(c.ctx, newKey("a", segmentIndex), newRandomBytes(size), false)
+	const size = 50_000
+	keyCount := 0
+	// Without an upload timeout, the share of attempts that commit depends on the machine, so the test runs for a fixed time.
+	for startTime := time.Now(); time.Since(startTime) < 4*time.Second; keyCount++ {
+		var publishers sync.WaitGroup
+		// The losers of each race leave unreferenced shards between those of the winners.
+		for range 4 {
+			publishers.Go(func() {
+				_, _, err := c.client.Publish(c.ctx, newKey("a", keyCount), newRandomBytes(size), false)
 				assert.NoError(t, err)
-			}
-		})
+			})
+		}
+		publishers.Wait()
 	}
-	publishers.Wait()
-	c.waitUntil(func() bool { return c.measureShardBytes() < 2*keyCount*size*12/10 }, "the unreferenced shards are freed")
+	c.waitUntil(func() bool { return c.measureShardBytes() < 2*(keyCount+1)*size*12/10 }, "the unreferenced shards are freed")
 	c.requireDurable(keyCount)
 }

@@ -37,6 +37,7 @@ const (
 	ShardDirectoryName     = "shards"
 	consensusDirectoryName = "consensus"
 	scrubCursorName        = "scrub-cursor.v1"
+	reclaimQueueName       = "reclaim-queue.v1"
 	drainTimeout           = time.Second
 )
 
@@ -146,6 +147,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		return err
 	}
 	defer s.shards.Close()
+	s.reclaimQueue.Load(filepath.Join(config.DataDirectory, reclaimQueueName))
 	peers := maps.Clone(config.Peers)
 	delete(peers, config.ID)
 	s.writer.Index, s.writer.MaxCopyBytes = s.index, config.MaxCopyBytes
@@ -206,10 +208,11 @@ func (s *server) observeChanges(changes index.Changes) {
 	for _, replacement := range changes.Replaced {
 		if replacement.New.Placement.Upload != replacement.Old.Placement.Upload {
 			s.scheduleReclamation(replacement.Old)
-			s.repairer.ObserveCommits(replacement.New)
 		}
+		s.repairer.ObserveCommits(replacement.New)
 	}
 	if changes.IsReset {
+		s.repairer.ObserveReset()
 		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 	}
 }

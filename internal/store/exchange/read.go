@@ -25,13 +25,10 @@ func (p *Pool) ReadObject(ctx context.Context, entry index.Entry) ([]byte, error
 	return nil, fmt.Errorf("the shards of %s do not match digest %s", entry.Key, entry.Digest)
 }
 
-// ReadAllShards returns the shards of entry from all reachable holders, indexed
+// ReadAllShards returns the shards of entry from all holders, indexed
 // by shard. A shard that its holder did not return is nil.
 func (p *Pool) ReadAllShards(ctx context.Context, entry index.Entry) [][]byte {
-	read := p.newShardRead(entry, slices.DeleteFunc(slices.Clone(entry.Placement.Holders), func(holder index.Holder) bool {
-		member, ok := p.FindMember(holder.Node)
-		return !ok || member.GetReachableState() == nil
-	}))
+	read := p.newShardRead(entry, entry.Placement.Holders)
 	read.RequiredCount = len(read.Members)
 	read.SendToAll(ctx)
 	return read.shards

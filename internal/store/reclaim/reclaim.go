@@ -7,9 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,70 +34,6 @@ type Config struct {
 	// it. Safety does not depend on it: an aborted upload is written again.
 	UploadTimeout time.Duration
 	Logger        *slog.Logger
-}
-
-// Queue holds the files that may contain unreferenced shards. The zero value is empty.
-type Queue struct {
-	mutex sync.Mutex
-	files map[shardlog.FileID]struct{}
-	// addedCount counts the calls of AddFiles, and reclaimedCount those whose files were reclaimed since.
-	addedCount, reclaimedCount uint64
-}
-
-// AddFiles schedules files for the next round. It does not block.
-func (q *Queue) AddFiles(files ...shardlog.FileID) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.files == nil {
-		q.files = map[shardlog.FileID]struct{}{}
-	}
-	for _, file := range files {
-		q.files[file] = struct{}{}
-		q.addedCount++
-	}
-}
-
-// WaitReclaimed returns once the files that were added before the call are reclaimed.
-func (q *Queue) WaitReclaimed(ctx context.Context) error {
-	q.mutex.Lock()
-	addedCount := q.addedCount
-	for q.reclaimedCount < addedCount {
-		q.mutex.Unlock()
-		if err := exchange.Sleep(ctx, pollInterval); err != nil {
-			return err
-		}
-		q.mutex.Lock()
-	}
-	q.mutex.Unlock()
-	return nil
-}
-
-// Run reclaims the queued files in rounds until ctx is done.
-func (q *Queue) Run(ctx context.Context, config Config) {
-	orphanCheck := rate.Sometimes{Interval: max(orphanCheckFactor*config.UploadTimeout, pollInterval)}
-	for exchange.Sleep(ctx, pollInterval) == nil {
-		if config.Consensus.GetStatus().Reason != "" {
-			continue
-		}
-		orphanCheck.Do(func() { q.AddFiles(config.Log.TakeModifiedFiles()...) })
-		q.mutex.Lock()
-		files, addedCount := slices.Collect(maps.Keys(q.files)), q.addedCount
-		q.files = nil
-		q.mutex.Unlock()
-		if len(files) == 0 {
-			continue
-		}
-		if failed, err := config.runRound(ctx, files); err != nil {
-			if ctx.Err() == nil {
-				config.Logger.Warn("could not reclaim disk space", "file_count", len(failed), "error", err)
-			}
-			q.AddFiles(failed...)
-			continue
-		}
-		q.mutex.Lock()
-		q.reclaimedCount = addedCount
-		q.mutex.Unlock()
-	}
 }
 
 // runRound cannot race a publish. It fixes the set of records, commits an abort

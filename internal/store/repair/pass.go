@@ -160,7 +160,9 @@ func (r *Repairer) repairEntry(ctx context.Context, entry index.Entry, found def
 		return fmt.Errorf("repair %s: %w", entry.Key, err)
 	}
 	if results[0].Outcome != index.Applied {
-		return fmt.Errorf("repair %s: the outcome is %q", entry.Key, results[0].Outcome)
+		// Another repair, a purge or an abort came first.
+		r.deferRepair(entry.Key, found)
+		return nil
 	}
 	successCount.Inc()
 	return nil

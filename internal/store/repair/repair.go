@@ -123,6 +123,13 @@ func (r *Repairer) ObserveCommits(entries ...index.Entry) {
 	}
 }
 
+// ObserveReset schedules a scan for the degraded entries that arrived in a snapshot. It does not block.
+func (r *Repairer) ObserveReset() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.degraded.hasOverflowed = true
+}
+
 func (r *Repairer) deferRepair(key segment.Key, found defect) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

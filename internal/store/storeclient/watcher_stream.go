@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/exchange"
@@ -26,7 +27,7 @@ const (
 )
 
 func (w *Watcher) followNodes(ctx context.Context) {
-	previousAddress := ""
+	previousAddress, warnings := "", rate.Sometimes{Interval: time.Second}
 	for delay := time.Duration(0); exchange.Sleep(ctx, delay) == nil; {
 		w.resendSubscriptions()
 		member, ok := w.selectNode(previousAddress)
@@ -35,7 +36,9 @@ func (w *Watcher) followNodes(ctx context.Context) {
 			continue
 		}
 		if err := w.followNode(ctx, member); ctx.Err() == nil {
-			w.client.config.Logger.Warn("the watch moves to another store node", "address", member.Address, "error", err)
+			warnings.Do(func() {
+				w.client.config.Logger.Warn("the watch moves to another store node", "address", member.Address, "error", err)
+			})
 		}
 		previousAddress, delay = member.Address, failoverDelay
 	}
