@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -189,17 +188,17 @@ func (r *Repairer) runPass(ctx context.Context) error {
 
 // auditIndex checks every entry against the sizes of the local files. It reads no shard that is present.
 func (r *Repairer) auditIndex(ctx context.Context, p *pass) error {
-	progress := rate.Sometimes{Every: 1024}
+	entryCount, scannedCount := r.Consensus.GetIndex().GetState().EntryCount, uint64(0)
 	for entry, err := range r.Consensus.GetIndex().ScanEntries(segment.Key{}) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		p.checkEntry(ctx, entry, r.Log.Contains)
-		progress.Do(func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.scannedRatio = max(r.scannedRatio, float64(entry.Key.Title.TitleHash)/math.MaxUint64)
-		})
+		scannedCount++
+		r.mutex.Lock()
+		// The scan also meets entries that were committed after it began.
+		r.scannedRatio = max(r.scannedRatio, float64(scannedCount)/float64(max(entryCount, scannedCount)+1))
+		r.mutex.Unlock()
 	}
 	return nil
 }

@@ -103,6 +103,7 @@ func (c *Client) waitForMembers(ctx context.Context) ([]exchange.Member, error) 
 }
 
 // GetStatus returns the state that each node reported in its last heartbeat.
+// Each member that is down or not yet repaired lowers FaultTolerance by one.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	members, err := c.waitForMembers(ctx)
 	if err != nil {
@@ -121,6 +122,11 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 			StoredBytes: state.GetShardBytes(), DiskUsedBytes: state.GetShardBytes(), DiskTotalBytes: state.GetCapacityBytes(),
 			RepairProgress: state.GetRepair().GetScannedRatio(),
 		})
+	}
+	for _, member := range status.Members {
+		if IsPending(member) {
+			status.FaultTolerance = max(status.FaultTolerance-1, 0)
+		}
 	}
 	return status, nil
 }
