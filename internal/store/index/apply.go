@@ -9,8 +9,8 @@ import (
 
 func (c Commit) apply(tx *transaction) Result {
 	block, bit := locateInBlock(c.Key)
-	known := tx.presence[block]
-	if known.isRetired || slices.Contains(tx.changes.Retired, c.Key.Title) {
+	known := tx.presence.current[block]
+	if known.isRetired || tx.presence.retired[c.Key.Title] {
 		return Result{Outcome: Retired}
 	}
 	if known.bitmap&bit != 0 {
@@ -26,7 +26,7 @@ func (c Commit) apply(tx *transaction) Result {
 	}
 	entry := Entry{Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Placement: placement}
 	tx.putEntry(entry)
-	tx.presence[block] = presence{bitmap: known.bitmap | bit}
+	tx.presence.current[block] = presence{bitmap: known.bitmap | bit}
 	tx.state.EntryCount++
 	tx.changes.Committed = append(tx.changes.Committed, entry)
 	return Result{Outcome: Applied, Entry: entry}
@@ -114,6 +114,7 @@ func (c RetireTitle) apply(tx *transaction) Result {
 	}))
 	tx.recordError(tx.batch.Delete(encodeWatchedKey(c.Title), nil))
 	tx.put(encodeTombstoneKey(c.Title), nil)
+	tx.presence.retired[c.Title] = true
 	tx.changes.Retired = append(tx.changes.Retired, c.Title)
 	return Result{Outcome: Applied}
 }

@@ -116,6 +116,24 @@ func TestCommitIgnoresInvalidReceipts(t *testing.T) {
 	}
 }
 
+func TestKeysStayWrittenOnceAfterLeavingThePresenceCache(t *testing.T) {
+	x := openIndex(t, vfs.NewMem(), 1)
+	key, rejected := testKey, make([]index.Command, 200_000)
+	for generation := range 4 {
+		for offset := range rejected {
+			rejected[offset] = index.Commit{Key: segment.Key{Track: segment.Track(generation), Index: uint32(offset) * 64}}
+		}
+		if generation != 2 {
+			key.Index++
+			require.Equal(t, index.Applied, x.commitUpload(key, x.newUpload(1, 1, 1)))
+			for earlier := key; earlier != testKey; earlier.Index-- {
+				require.Equal(t, index.Conflict, x.commitUpload(earlier, x.newUpload(2, 1, 1)))
+			}
+		}
+		x.applyAll(rejected...)
+	}
+}
+
 func TestDelayedStartOfDeadProcessIsRejected(t *testing.T) {
 	x := openIndex(t, vfs.NewMem(), 1)
 	live := index.StartIncarnation{Process: index.Process{Node: 1, Nonce: 3, Address: "new"}, PreviousIncarnation: 1}

@@ -32,6 +32,8 @@ type presence struct {
 // generation has not used are dropped.
 type presenceCache struct {
 	current, previous map[segment.Key]presence
+	// retired holds the titles whose blocks may have been cached before their retirement.
+	retired map[segment.TitleVersion]bool
 }
 
 // locateInBlock returns the first key of the block of key, and the bit of key.
@@ -43,7 +45,9 @@ func locateInBlock(key segment.Key) (block segment.Key, bit uint64) {
 
 // loadBlocks puts the blocks of all Commit commands in entries into the current generation.
 func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
-	if c.current == nil || len(c.current) >= generationLength {
+	if c.current == nil || len(c.retired) >= generationLength {
+		*c = presenceCache{current: map[segment.Key]presence{}, retired: map[segment.TitleVersion]bool{}}
+	} else if len(c.current) >= generationLength {
 		c.current, c.previous = map[segment.Key]presence{}, c.current
 	}
 	var misses []blockRead

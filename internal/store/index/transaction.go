@@ -20,14 +20,14 @@ type LogEntry struct {
 func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, err error) {
 	err = x.useDatabase(func(db *pebble.DB) (err error) {
 		defer func() {
-			if err != nil || len(changes.Retired) > 0 {
+			if err != nil {
 				x.presence = presenceCache{}
 			}
 		}()
 		if err := x.presence.loadBlocks(db, entries); err != nil {
 			return err
 		}
-		tx := &transaction{batch: db.NewIndexedBatch(), state: *x.GetState(), presence: x.presence.current}
+		tx := &transaction{batch: db.NewIndexedBatch(), state: *x.GetState(), presence: &x.presence}
 		defer tx.batch.Close()
 		for _, entry := range entries {
 			results = append(results, tx.applyEntry(entry))
@@ -51,8 +51,8 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 type transaction struct {
 	batch *pebble.Batch
 	state State
-	// presence covers the key of every Commit. It does not reflect changes.Retired.
-	presence map[segment.Key]presence
+	// presence covers the key of every Commit.
+	presence *presenceCache
 	changes  Changes
 	err      error
 }
