@@ -5,6 +5,7 @@ package encoder
 import (
 	"context"
 
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -39,6 +40,9 @@ type Job struct {
 	LoadIndexPage func(ctx context.Context, page uint32) ([]byte, error)
 	Track         segment.Track
 	Segments      segment.Range
+	// Tier is the urgency at the start of the job. IsBlocking means that a viewer waits for its first segment.
+	Tier       demand.Tier
+	IsBlocking bool
 	// Threads is the number of cores that the job may use, at least 1.
 	Threads int
 	// Suspension stops the job's use of CPU while more urgent work has its slot.

@@ -30,7 +30,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	}
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments,
-		Threads: threadCount, Suspension: &control.suspension,
+		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		OnEncoded: func(uint32) {
 			w.update(func(now time.Duration) {
 				if w.manager.HandleEncoded(now, started.ID) {

@@ -43,15 +43,17 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 	if err != nil {
 		return err
 	}
-	description := reader.data.Description
-	transcodeJob := &transcode.Job{Job: job, Runner: e.runner, Origin: description.Origin, TryInputs: reader.tryInputs, Emit: emit}
-	switch job.Track.Kind() {
-	case segment.KindVideo:
-		err = transcode.EncodeVideo(ctx, transcodeJob, description.Video)
-	case segment.KindAudio:
-		err = transcode.EncodeAudio(ctx, transcodeJob, description.Audio[job.Track.Ordinal()])
-	default:
-		err = reader.encodeSubtitles(transcodeJob)
+	transcodeJob := &transcode.Job{
+		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs, Emit: emit,
+	}
+	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
+	if job.IsBlocking && (job.Threads > 1 || job.Track.Kind() == segment.KindAudio) {
+		transcodeJob.Segments.End = job.Segments.Start + 1
+		err = reader.encodeRun(ctx, transcodeJob)
+		transcodeJob.Segments.End, transcodeJob.IsBlocking = job.Segments.End, false
+	}
+	if err == nil && !transcodeJob.Segments.IsEmpty() {
+		err = reader.encodeRun(ctx, transcodeJob)
 	}
 	if isDecodingFailure(err) {
 		err = problem.Errorf(problem.SourceDamaged, "the source cannot be decoded: %w", err)
@@ -60,6 +62,17 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 		return fmt.Errorf("encode segment %d of track %s: %w", transcodeJob.Segments.Start, job.Track, err)
 	}
 	return nil
+}
+
+func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
+	switch job.Track.Kind() {
+	case segment.KindVideo:
+		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
+	case segment.KindAudio:
+		return transcode.EncodeAudio(ctx, job, r.data.Description.Audio[job.Track.Ordinal()])
+	default:
+		return r.encodeSubtitles(job)
+	}
 }
 
 // Close implements encoder.Encoder.

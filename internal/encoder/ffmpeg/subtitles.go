@@ -63,8 +63,9 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 // encodeSubtitles emits the WebVTT segments of job.
 func (r *titleReader) encodeSubtitles(job *transcode.Job) error {
 	cues, err := r.readCues(job.Track.Ordinal(), segment.StartOf(job.Segments.Start), segment.StartOf(job.Segments.End))
-	for index := job.Segments.Start; err == nil && index < job.Segments.End; index++ {
-		err = job.Emit(index, subtitles.BuildSegment(cues, segment.StartOf(index), segment.StartOf(index+1)))
+	for err == nil && !job.Segments.IsEmpty() {
+		start := segment.StartOf(job.Segments.Start)
+		err = job.EmitNextSegment(subtitles.BuildSegment(cues, start, start+segment.Duration))
 	}
 	return err
 }

@@ -106,7 +106,7 @@ var rareTimingCases = map[string]timingCase{
 	"ts_gaps":              newGapCase("ts", interval{1, 4.6}, interval{1.5, 4.5}),
 	"ts_interlaced":        newCase("ts", mpeg2Options+"-flags +ilme+ildct -c:a mp2", 0),
 	"m2ts":                 newCase("m2ts", hevcOptions+"-c:a eac3", 0),
-	"vob":                  newCase("vob", mpeg2Options+"-c:a ac3", 0),
+	"vob":                  newCase("vob", mpeg2Options+"-b:v 2M -minrate 2M -maxrate 2M -bufsize 1M -c:a ac3", 0),
 	"mpg":                  newCase("mpg", "-c:v mpeg1video -q:v 3 -c:a mp2", 44100),
 	"avi_mpeg4":            newCase("avi", "-c:v mpeg4 -q:v 3 -bf 2 -c:a libmp3lame -q:a 0", 44100),
 	"avi_mjpeg":            newCase("avi", "-c:v mjpeg -pix_fmt yuvj422p -c:a adpcm_ms", 0),

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -50,7 +51,9 @@ type Task struct {
 	Title    segment.TitleRef
 	Track    segment.Track
 	Segments segment.Range
-	// Threads and Suspension are passed on to encoder.Job.
+	// Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.
+	Tier       demand.Tier
+	IsBlocking bool
 	Threads    int
 	Suspension *encoder.Suspension
 	// OnEncoded is called, before Execute returns, when a segment's encode ends.
@@ -121,7 +124,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, f
 	}
 	job := encoder.Job{
 		Title: task.Title, Manifest: manifest, File: file, Track: task.Track, Segments: task.Segments,
-		Threads: max(task.Threads, 1), Suspension: task.Suspension,
+		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
 		LoadIndexPage: func(ctx context.Context, page uint32) ([]byte, error) {
 			return e.loadIndexPage(ctx, task.Title.Key(segment.TrackSourceIndex, page))
 		},

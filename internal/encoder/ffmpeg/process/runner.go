@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
@@ -39,7 +40,9 @@ type Command struct {
 	Feed func(io.Writer) error
 	// IsRecurring means that a command with Feed and the same Arguments is likely to follow.
 	IsRecurring bool
-	Suspension  *encoder.Suspension
+	// Niceness is from 0 to 19. It is ignored if the parent lacks the privilege to set it.
+	Niceness   int
+	Suspension *encoder.Suspension
 }
 
 // ExitError reports a process that failed by itself.
@@ -110,6 +113,7 @@ func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reade
 func (r *Runner) Close() { r.pool.close() }
 
 func runChild(ctx context.Context, child *child, command Command, consume func(io.Reader) error) error {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, child.process.Pid, command.Niceness) // See Command.Niceness.
 	ctx, cancel := context.WithCancelCause(ctx)
 	fed := make(chan struct{})
 	defer func() {

@@ -28,13 +28,13 @@ func newRunner(t *testing.T) *Runner {
 	return runner
 }
 
-// newFilterCommand returns a command that passes text through an audio filter, and whose feed ends with feedErr.
-func newFilterCommand(runner *Runner, filter, text string, feedErr error) Command {
+// newFilterCommand returns a command that passes "abcd" through an audio filter, and whose feed ends with feedErr.
+func newFilterCommand(runner *Runner, filter string, feedErr error) Command {
 	arguments := append(strings.Fields("-f u8 -i pipe:0"), runner.ListFilterArguments()...)
 	return Command{
 		Arguments: append(arguments, "-f", "u8", "pipe:1"), Filter: filter, IsRecurring: true,
 		Feed: func(stdin io.Writer) error {
-			_, err := io.WriteString(stdin, text)
+			_, err := io.WriteString(stdin, "abcd")
 			return errors.Join(err, feedErr)
 		},
 	}
@@ -53,7 +53,7 @@ func waitForState(t *testing.T, pid int, expectedStates string) {
 func TestSpareRunsTheNextCommandWithItsOwnFilter(t *testing.T) {
 	runner := newRunner(t)
 	runFilter := func(filter string) string {
-		output, err := runner.ReadOutput(t.Context(), newFilterCommand(runner, filter, "abcd", nil), 10)
+		output, err := runner.ReadOutput(t.Context(), newFilterCommand(runner, filter, nil), 10)
 		require.NoError(t, err)
 		return string(output)
 	}
@@ -74,14 +74,14 @@ func TestSpareRunsTheNextCommandWithItsOwnFilter(t *testing.T) {
 
 func TestErrorsNameTheirCause(t *testing.T) {
 	runner, feedErr := newRunner(t), errors.New("injected fault")
-	output, err := runner.ReadOutput(t.Context(), newFilterCommand(runner, "apad=whole_len=8", "abcd", feedErr), 10)
+	output, err := runner.ReadOutput(t.Context(), newFilterCommand(runner, "apad=whole_len=8", feedErr), 10)
 	require.ErrorIs(t, err, feedErr)
 	require.Empty(t, output)
 
 	var exitErr *ExitError
-	_, err = runner.ReadOutput(t.Context(), newFilterCommand(runner, "absent", "abcd", nil), 10)
+	_, err = runner.ReadOutput(t.Context(), newFilterCommand(runner, "absent", nil), 10)
 	require.ErrorAs(t, err, &exitErr)
-	_, err = runner.ReadOutput(t.Context(), newFilterCommand(runner, "apad", "abcd", nil), 10)
+	_, err = runner.ReadOutput(t.Context(), newFilterCommand(runner, "apad", nil), 10)
 	require.ErrorContains(t, err, "exceeds 10 bytes")
 }
 

@@ -14,7 +14,7 @@ import (
 
 // equivalentFiles hold the same two cues.
 var equivalentFiles = []string{
-	"\n\n2\n01:00:02,000 --> 01:00:03,000\n1 < 2\n \n\n1\n00:00:01,500 --> 00:00:02,000\n{\\an8}<I>été</I>\n<font color=red>b</font>",
+	"\n\n2\n01:00:02,000 --> 01:00:03,000\n1 < 2\n \n\n1\n00:00:01,500 --> 00:00:02,000\n{\\an8}<I>été</I>\n<font size=1>b</font>",
 	"WEBVTT\n\nNOTE text\n\nid\n00:01.500 --> 00:02.000 line:0\n<v Anna><i>été</i>\nb\n\n1:00:02.000 --> 1:00:03.000\n1 &lt; 2\n",
 	"[Events]\nDialogue: 0,0:00:01.50,0:00:02.00,Default,,0,0,0,,{\\i1}été{\\i0}\\N{\\pos(1,2)}b{\\p1}m 0 0 l 1 1\n" +
 		"Dialogue: 0,1:00:02.00,1:00:03.00,Default,,0,0,0,,1 < 2\n",

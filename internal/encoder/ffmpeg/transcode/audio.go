@@ -73,7 +73,7 @@ func EncodeAudio(ctx context.Context, job *Job, audio *probe.Audio) error {
 			data := packets[primingPacketCount+preRollPacketCount+number-firstPacket]
 			samples = append(samples, fmp4.Sample{Data: data, FrameNumber: number, IsKeyframe: true})
 		}
-		err = job.emitSegment(audioClock, samples)
+		err = job.emitSamples(audioClock, samples)
 	}
 	return err
 }

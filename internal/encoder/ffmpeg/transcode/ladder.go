@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -47,7 +48,7 @@ func scaleDimension(length, scale float64) int {
 func SetVideoInit(ctx context.Context, runner *process.Runner, track *segment.TrackInfo) error {
 	rate := track.FrameRate
 	picture := fmt.Sprintf("color=size=%dx%d:rate=%d/%d", track.Width, track.Height, rate.Frames, rate.Seconds)
-	command := (&Job{Runner: runner}).buildCommand(
+	command := (&Job{Job: encoder.Job{IsBlocking: true}, Runner: runner}).buildCommand(
 		process.Command{Arguments: []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"}},
 		outputFormatFilter, listX264Arguments(track.Track, "1"))
 	return runner.Run(ctx, command, func(output io.Reader) (err error) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
@@ -45,14 +46,35 @@ func (j *Job) computeFirstFrame(index uint32) int64 {
 	return max(int64(frameCount), rate.FirstFrame(index-1)+1)
 }
 
-// emitSegment emits the first of j.Segments and removes it from the job.
-func (j *Job) emitSegment(clock fmp4.Clock, samples []fmp4.Sample) error {
+// EmitNextSegment emits the first of j.Segments and removes it from the job.
+func (j *Job) EmitNextSegment(data []byte) error {
+	if err := j.Emit(j.Segments.Start, data); err != nil {
+		return err
+	}
+	j.Segments.Start++
+	return nil
+}
+
+func (j *Job) emitSamples(clock fmp4.Clock, samples []fmp4.Sample) error {
 	data, err := fmp4.BuildSegment(clock, j.Segments.Start, samples)
 	if err != nil {
 		return err
 	}
-	j.Segments.Start++
-	return j.Emit(j.Segments.Start-1, data)
+	return j.EmitNextSegment(data)
+}
+
+// computeNiceness orders the encodes that compete for a core, also those of
+// different workers on one machine. The range is moderate, because a job can
+// become urgent while it runs and an unprivileged process cannot lower niceness.
+func (j *Job) computeNiceness() int {
+	switch {
+	case j.IsBlocking:
+		return 0
+	case j.Tier == demand.Must:
+		return 10
+	default:
+		return 14
+	}
 }
 
 // buildCommand completes the command of an input with a filter graph and output options.
@@ -60,7 +82,7 @@ func (j *Job) buildCommand(command process.Command, filter string, outputArgumen
 	command.Arguments = slices.Concat(
 		[]string{"-copyts"}, command.Arguments, j.Runner.ListFilterArguments(),
 		[]string{"-map_metadata", "-1", "-map_chapters", "-1"}, outputArguments, []string{"pipe:1"})
-	command.Filter, command.Suspension = filter, j.Suspension
+	command.Filter, command.Suspension, command.Niceness = filter, j.Suspension, j.computeNiceness()
 	return command
 }
 

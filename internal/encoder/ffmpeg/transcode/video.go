@@ -108,7 +108,7 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64) error {
 		if !bytes.Equal(initSegment, track.InitSegment) {
 			return fmt.Errorf("SPS or PPS of track %s differs from its init segment: workers need the same x264 version", j.Track)
 		}
-		if err := j.emitSegment(clock, samples); err != nil {
+		if err := j.emitSamples(clock, samples); err != nil {
 			return err
 		}
 	}
