@@ -27,9 +27,11 @@ demo: build $(DEMO_DIRECTORY)/archive
 	exec bin/playhead up $(DEMO_DIRECTORY)/archive --identity $(DEMO_DIRECTORY)/identity.key \
 		--data-dir $(DEMO_DIRECTORY)/data --listen $(DEMO_LISTEN)
 
+# The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 test: $(HLS_MODULE)
 	scripts/install-programs.sh ffmpeg chromium nginx weed prometheus
-	go test -count=1 -timeout 20m $(TEST_FLAGS) ./...
+	go test $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
+	go test -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
 
 lint: $(GOLANGCI_LINT) $(NODE_MODULES)
 	scripts/install-programs.sh shellcheck

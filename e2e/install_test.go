@@ -16,7 +16,8 @@ import (
 func TestInstallFromReleaseArchive(t *testing.T) {
 	requirePrograms(t, "make", "npm")
 	directory := t.TempDir()
-	runProgram(t, "make", "-C", "..", "dist", "VERSION=test", "DIST_DIRECTORY="+directory, "PLATFORMS="+runtime.GOOS+"/"+runtime.GOARCH)
+	runProgram(t, "make", "-C", "..", "dist", "VERSION=test",
+		"DIST_DIRECTORY="+directory, "PLATFORMS="+runtime.GOOS+"/"+runtime.GOARCH)
 	release := filepath.Join(directory, "playhead-test-"+runtime.GOOS+"-"+runtime.GOARCH)
 	runProgram(t, "tar", "-C", directory, "-xzf", release+".tar.gz")
 	requireInstallationPlays(t, filepath.Join(release, "playhead"))

@@ -20,7 +20,7 @@ export function createHlsConfig(hlsClass) {
   }
   return {
     fLoader: /** @type {FragmentLoaderConstructor} */ (/** @type {unknown} */ (TransferTimeLoader)),
-    // The bandwidth test costs one encode of the lowest rendition before the first frame.
+    // The bandwidth test starts on the lowest rendition, so the start would wait for two cold renditions.
     testBandwidth: false,
     startLevel: -1,
     abrEwmaDefaultEstimate: 10_000_000,

@@ -7,6 +7,8 @@ import { fetchDocument, pollDocument, showError, token } from "./page.js";
 import { drawTimeline } from "./timeline.js";
 
 const TIMELINE_INTERVAL_MS = 400;
+// hls.js seeks by less than this to end a stall.
+const MAX_NUDGE_SECONDS = 0.5;
 
 const video = /** @type {HTMLVideoElement} */ (getElement("video"));
 const errorOverlay = getElement("playback-error");
@@ -105,8 +107,15 @@ function measureWaits(signal) {
   /** @type {number | undefined} */
   let waitStartMs = performance.now();
   let stallCount = 0;
+  let lastPosition = 0;
   setTexts({ "stall-count": "0" });
-  video.addEventListener("seeking", () => (waitStartMs = performance.now()), { signal });
+  video.addEventListener("timeupdate", () => {
+    if (!video.seeking) lastPosition = video.currentTime;
+  }, { signal });
+  video.addEventListener("seeking", () => {
+    if (Math.abs(video.currentTime - lastPosition) > MAX_NUDGE_SECONDS) waitStartMs = performance.now();
+    lastPosition = video.currentTime;
+  }, { signal });
   video.addEventListener("canplay", () => {
     if (waitStartMs !== undefined) setTexts({ "seek-wait": formatSeconds((performance.now() - waitStartMs) / 1000) });
     waitStartMs = undefined;

@@ -1,0 +1,86 @@
+package warm
+
+import (
+	"encoding/json"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+)
+
+// scriptedGateway serves one 9 s title. It answers demand with each of answers in turn, and repeats the last.
+type scriptedGateway struct {
+	answers      []any
+	segmentState string
+	deleteCount  int
+}
+
+func (g *scriptedGateway) RoundTrip(request *http.Request) (*http.Response, error) {
+	var document any = client.Title{DurationSeconds: 9, Renditions: []client.Track{{Name: "360p"}}}
+	switch {
+	case request.Method == http.MethodDelete:
+		g.deleteCount++
+	case request.Method == http.MethodPut:
+		document, g.answers = g.answers[0], g.answers[min(1, len(g.answers)-1):]
+	case request.URL.Path == "/v1/explain":
+		document = client.Explanation{Segments: []client.SegmentExplanation{{Track: "360p", State: g.segmentState, Failure: "chunk 7"}}}
+	}
+	response := httptest.NewRecorder()
+	if problem, isProblem := document.(client.Problem); isProblem {
+		response.WriteHeader(problem.Status)
+	}
+	err := json.NewEncoder(response).Encode(document)
+	return response.Result(), err
+}
+
+func (g *scriptedGateway) warmTitle(t *testing.T) (reports []Progress, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := &client.Client{HTTPClient: &http.Client{Transport: g}}
+		plan, planErr := NewPlan(t.Context(), gateway, Request{TitleIDs: []string{"film"}, EndSeconds: math.Inf(1)})
+		require.NoError(t, planErr)
+		require.Equal(t, 5, plan.SegmentCount)
+		err = plan.Run(t.Context(), func(progress Progress) { reports = append(reports, progress) })
+	})
+	require.Equal(t, 1, g.deleteCount, "the demand was not withdrawn")
+	return reports, err
+}
+
+func TestRunContinuesThroughBusyWindowsAndAGatewayRestart(t *testing.T) {
+	reports, err := (&scriptedGateway{answers: []any{
+		client.DemandResult{ReadyUntilSeconds: 4, Windows: []client.WindowStatus{{Status: client.StatusBusy}}},
+		client.Problem{Status: http.StatusBadGateway},
+		client.DemandResult{ReadyUntilSeconds: 0},
+		client.DemandResult{ReadyUntilSeconds: 9},
+	}}).warmTitle(t)
+	require.NoError(t, err)
+	require.Equal(t, []Progress{{StateBusy, 2}, {StateRetrying, 0}, {StateWarming, 0}, {StateWarming, 3}}, reports)
+}
+
+func TestRunStopsWithTheCause(t *testing.T) {
+	for expected, gateway := range map[string]*scriptedGateway{
+		"of 360p failed: chunk 7": {answers: []any{client.DemandResult{}}, segmentState: client.StateFailed},
+		"HTTP 401":                {answers: []any{client.Problem{Status: http.StatusUnauthorized}}},
+		"HTTP 503":                {answers: []any{client.Problem{Status: http.StatusServiceUnavailable}}},
+	} {
+		_, err := gateway.warmTitle(t)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestDemandsCoverEveryAudioAndSubtitleTrack(t *testing.T) {
+	demands, err := buildDemands(&client.Title{
+		DurationSeconds: 9, Renditions: []client.Track{{Name: "360p"}, {Name: "720p"}},
+		AudioTracks: []client.Track{{Name: "audio-0"}, {Name: "audio-1"}}, SubtitleTracks: []client.Track{{Name: "subtitles-0"}},
+	}, Request{Renditions: []string{"720p"}, StartSeconds: 3, EndSeconds: 60})
+	require.NoError(t, err)
+	windows := []client.Window{{Tier: client.TierBackground, StartSeconds: 2, EndSeconds: 9}}
+	require.Equal(t, []client.Demand{
+		{Rendition: "720p", Audio: "audio-0", Subtitles: "subtitles-0", PositionSeconds: 2, Windows: windows},
+		{Rendition: "720p", Audio: "audio-1", Subtitles: "subtitles-0", PositionSeconds: 2, Windows: windows},
+	}, demands)
+}
