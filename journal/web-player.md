@@ -1,0 +1,57 @@
+# The player: hls.js against segments that do not exist yet
+
+## Problem
+
+hls.js divides a segment's size by the time from request to last byte, less its average time to first byte. A cold
+segment spends nearly all of that time in the encoder. The player concludes that the network is slow and asks for a lower
+rendition, which is cold too: more load, a longer wait and a worse picture.
+
+## Measurements
+
+hls.js 1.7.5 in headless Chromium on loopback, on the demo title (360p and 720p). Playwright delayed video requests to
+model encodes, in addition to the real waits on a shared, overloaded machine. Each cell is the number of 360p requests
+over all video requests, in three runs. The right count is 0.
+
+- A: play, then two seeks. The first segment after each seek or rendition switch is delayed by 1.5 s.
+- B: every segment is delayed by 1.5 s.
+- C: a warm start, then a seek into a stretch where every segment is delayed by 2.8 s.
+
+| Settings | A | B | C |
+|---|---|---|---|
+| Defaults | 83/85, 32/118, 31/151 | 4/12, 4/12, 5/12 | not run |
+| Only the loader that starts its clock at the headers | 1/82, 1/138, 1/179 | 1/12 each | not run |
+| Only the start settings (no bandwidth test, 10 Mbit/s estimate) | 0/82, 0/137, 0/179 | 0/12 each | not run |
+| All but the loader | not run | 0/12 each | 4/22 each |
+| All | 0/52, 0/53, 0/53 | 0/12 each | 0/22 each |
+
+In A the defaults switched rendition 4 to 7 times, and met 5 or 6 delayed segments where 3 were necessary. The 30 s buffer
+limit cut the requests from 82-179 to 53.
+
+Wrong guess: that the loader would do all the work. In A and B the start settings alone were enough, and the loader alone
+left the 360p bandwidth test. The loader matters only for waits near the 3 s limit (C), which is when a second cold encode
+costs most. Both stay. With both, a network throttled to 1.5 Mbit/s still gets 360p; a browser test checks that.
+
+Considered and not built: subtracting `Server-Timing: encode-wait`. hls.js abandons a request while it is still held,
+before any header exists, and a caching proxy repeats or hides the header. The price of the simpler rule is that hls.js
+sees no round-trip time at all.
+
+## Errors
+
+hls.js discards the body of an error response, and took 14 s to give up on a 422. The player now stops at the first 4xx,
+repeats that request to read the problem document, and shows it when the buffer runs out. A seek resumes loading, so one
+damaged chunk does not end the title.
+
+The first version of the "last seek" figure showed 0.03 s for seeks that were delayed by 2.8 s. Later `seeking` events,
+which hls.js causes when it nudges a stalled playhead, restarted the timer. Seeks under 0.5 s are now ignored.
+
+## No bundler
+
+TypeScript with a bundler leaves two choices: commit the bundle, or let plain `go build` produce a binary with no pages.
+The pages are therefore ES modules with JSDoc types, checked by `tsc` in strict mode. The only build step copies hls.js
+from npm, and without it the page uses native HLS.
+
+## The demo title
+
+A clock in the picture makes every frame unique, so the title cannot be a looped clip. The video pans over one still
+image. For 30 s of 720p, the pan and the clock cost 0.8 CPU-seconds, and x264 `ultrafast` with the pan costs 5.7 with
+`-crf` and 3.9 with `-qp` (one run each). The title uses `-qp` and lasts 15 minutes.
