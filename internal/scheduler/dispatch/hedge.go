@@ -19,6 +19,8 @@ const (
 	// An encode is overdue after overdueCostRatio times its estimate plus overdueMargin, and a publish after overdueMargin.
 	overdueCostRatio = 1.5
 	overdueMargin    = 400 * time.Millisecond
+	// unknownCostTimeout applies before the first sample of a title, when an expensive source is likelier than a slow worker.
+	unknownCostTimeout = 5 * time.Second
 	// slotsPerHedge bounds concurrent hedges, which would double the load when the store or the source is slow for all.
 	slotsPerHedge = 20
 )
@@ -74,17 +76,20 @@ func (d *Dispatcher) expireLeases(silent *worker) {
 func (d *Dispatcher) isUrgent(held *lease) bool { return held.dueAt-held.Cost-d.now < urgentSlack }
 
 func (d *Dispatcher) isOverdue(held *lease) bool {
-	overrun := d.now - held.progressedAt - overdueMargin
-	if overrun <= 0 {
+	switch overrun := d.now - held.progressedAt - overdueMargin; {
+	case overrun <= 0:
 		return false
+	case held.track.ready.NextMissing(held.Segments.Start) < held.nextIndex:
+		return true
+	case held.track.hasCostSample():
+		return float64(overrun) > overdueCostRatio*float64(d.costs.estimateCost(held.track))
+	default:
+		return overrun > unknownCostTimeout
 	}
-	isPublishing := held.track.ready.NextMissing(held.Segments.Start) < held.nextIndex
-	// Without a sample of the title, an expensive source is more likely than a slow worker.
-	return isPublishing ||
-		held.track.hasCostSample() && float64(overrun) > overdueCostRatio*float64(d.costs.estimateCost(held.track))
 }
 
-// hedgeLease pushes the first missing segment of held to a second worker, and reports whether one could take it.
+// hedgeLease pushes the first missing segment of held to a second worker, if that
+// segment is in a must window and has had no hedge. It reports whether it did.
 func (d *Dispatcher) hedgeLease(held *lease) bool {
 	index := held.track.ready.NextMissing(held.Segments.Start)
 	pending := held.track.pending[index]

@@ -10,12 +10,13 @@ import (
 // reaches the floor of its class, and the three queues act as one.
 type queueClass int
 
+// The classes are in the order in which a cursor passes through them.
 const (
-	// classPlaying holds work for viewers whose playback would stall without it.
-	classPlaying queueClass = iota
 	// classStarting holds work for viewers who wait after a play or seek. Its floor is
 	// admission control: they start only as fast as the playing viewers leave room.
-	classStarting
+	classStarting queueClass = iota
+	// classPlaying holds work for viewers whose playback would stall without it. It has no floor.
+	classPlaying
 	// classLookAhead holds work outside the must windows. Its floor keeps it behind all must work.
 	classLookAhead
 	classCount
@@ -48,7 +49,7 @@ type overloadState struct {
 	shardBackloggedUntil, clusterBackloggedUntil time.Duration
 }
 
-func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
+func classifyCursor(current *cursor) queueClass {
 	switch owner := current.viewer; {
 	case owner.findTier(current.index) != demand.Must:
 		return classLookAhead
@@ -81,11 +82,8 @@ func computeAudienceCredit(current *cursor) time.Duration {
 
 // admitViewer records a claim for the cursor's segment, made with the given slack.
 func (d *Dispatcher) admitViewer(claimed *cursor, slack time.Duration) {
-	owner := claimed.viewer
-	if claimed.isBlocking() && !owner.isAdmitted {
-		// The rest of the must window follows at the same urgency, however long the viewer has waited.
-		owner.isAdmitted = true
-		owner.startedAt = max(owner.startedAt, d.now+min(slack+d.computeLeadTime(claimed), 0))
+	if owner := claimed.viewer; claimed.isBlocking() && !owner.isAdmitted {
+		owner.isAdmitted, owner.admittedAt, owner.admissionKey = true, d.now, d.now+slack
 	}
 }
 

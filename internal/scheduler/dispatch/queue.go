@@ -10,7 +10,7 @@ import (
 
 // orderStep separates the keys of segments that enter a must window together, so
 // that they are claimed in playback order, audio before video.
-const orderStep = 10 * time.Microsecond
+const orderStep = 100 * time.Nanosecond
 
 // cursor points at the most urgent unclaimed segment in the must and soon windows
 // of one track of one viewer. The queues hold cursors instead of segments, so their
@@ -51,11 +51,14 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 		return
 	}
 	key := current.entersAt - d.computeLeadTime(current)
-	class := d.classifyCursor(current)
-	if class == classStarting {
+	class := classifyCursor(current)
+	switch discount := computeSeekDiscount(current.viewer, key-d.now); {
+	case class == classStarting:
 		key -= computeAudienceCredit(current)
-	}
-	if discount := computeSeekDiscount(current.viewer, key-d.now); discount > 0 {
+	case class == classPlaying && current.entersAt <= current.viewer.admittedAt:
+		// The rest of the must window follows the admitting claim at the same urgency.
+		key = current.viewer.admissionKey + current.computeOrderOffset()
+	case discount > 0:
 		d.discountExpiries.set(&current.discountNode, key-undiscountedSlack)
 		key += discount
 	}
@@ -88,10 +91,15 @@ func (d *Dispatcher) computeLeadTime(current *cursor) time.Duration {
 	for _, sibling := range current.viewer.cursors {
 		leadTime = max(leadTime, d.costs.estimateCost(sibling.track))
 	}
-	if current.track.id.Kind() != segment.KindVideo {
-		leadTime += orderStep / 2
+	return leadTime - current.computeOrderOffset()
+}
+
+func (c *cursor) computeOrderOffset() time.Duration {
+	offset := orderStep * (time.Duration(c.index) - time.Duration(segment.IndexAt(c.viewer.Position)))
+	if c.track.id.Kind() != segment.KindVideo {
+		offset -= orderStep / 2
 	}
-	return leadTime - orderStep*(time.Duration(current.index)-time.Duration(segment.IndexAt(current.viewer.Position)))
+	return offset
 }
 
 // findClaimable returns the first index in window that is not ready, claimed or

@@ -16,7 +16,7 @@ const (
 
 // Counters holds a shard's totals since its start.
 type Counters struct {
-	// EncodeTime is slot time by tier. WastedTime is the part spent on cancelled, failed and duplicate encodes.
+	// EncodeTime is slot time by tier. WastedTime is the part spent on cancelled and failed encodes.
 	EncodeTime [demand.TierCount]time.Duration
 	WastedTime time.Duration
 

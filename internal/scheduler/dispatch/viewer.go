@@ -38,10 +38,12 @@ type viewer struct {
 	playsAt time.Duration
 	// isAdmitted means that the segment at the playhead has been ready or claimed since the last seek.
 	isAdmitted bool
+	// admissionKey is the queue key of the claim that admitted the viewer at admittedAt.
+	admittedAt, admissionKey time.Duration
 }
 
 func newViewer(gateway GatewayID) *viewer {
-	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast}
+	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast, admittedAt: distantPast}
 }
 
 // findTier returns the most urgent tier whose window holds index, or demand.TierCount.

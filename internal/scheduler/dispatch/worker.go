@@ -82,7 +82,7 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 		held := removed.leases[0]
 		d.removeLease(held)
 		if held.nextIndex < held.Segments.End {
-			d.recordFailure(held, held.nextIndex, problem.Errorf(problem.Busy, "worker %s disconnected", removed.Name))
+			d.recordFailure(held, held.nextIndex, problem.Errorf(problem.Busy, "the worker disconnected during the encode"))
 		}
 	}
 	removed.slots, removed.hasUnsentAssignment = nil, false

@@ -1,0 +1,282 @@
+package dispatch_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/worker/slots"
+)
+
+// cluster connects dispatchers and slot managers through ordered links with random delays. Shard n owns title n.
+type cluster struct {
+	t       *testing.T
+	random  *rand.Rand
+	now     time.Duration
+	shards  []*clusterShard
+	workers []*clusterWorker
+	demands []demand.Demand
+	ready   map[segment.Key]bool
+	// hasFaults enables delays and failures.
+	hasFaults bool
+}
+
+type clusterShard struct {
+	*dispatch.Dispatcher
+	cluster      *cluster
+	index        int
+	isSubscribed bool
+	storeEvents  []func()
+}
+
+type clusterWorker struct {
+	*slots.Manager
+	cluster     *cluster
+	id          dispatch.WorkerID
+	slotCount   int
+	pausedUntil time.Duration
+	jobs        map[claim.ID]*clusterJob
+	publishes   []func()
+	// reports and assignments hold the messages in transit, by shard.
+	reports, assignments [][]func()
+}
+
+type clusterJob struct {
+	claim.Claim
+	isSuspended bool
+}
+
+// FuzzCluster checks that, after any faults, all demand is met and no state is left behind.
+func FuzzCluster(f *testing.F) {
+	for seed := range uint64(100) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed)
+		for range 600 {
+			c.injectEvent()
+			c.advanceTick()
+		}
+		c.hasFaults = false
+		for deadline := c.now + 10*time.Minute; !c.isDemandMet(); c.advanceTick() {
+			require.Less(t, c.now, deadline, "a demanded segment is never encoded")
+		}
+		for id := range c.demands {
+			c.setDemand(id, demand.Demand{})
+		}
+		for range 300 {
+			c.advanceTick()
+		}
+		require.False(t, slices.ContainsFunc(c.shards, func(s *clusterShard) bool { return s.isSubscribed }), "a title is retained")
+		require.False(t, slices.ContainsFunc(c.workers, func(w *clusterWorker) bool { return !w.IsIdle() }), "a job is retained")
+	})
+}
+
+func newCluster(t *testing.T, seed uint64) *cluster {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := &cluster{
+		t: t, random: random, hasFaults: true, ready: map[segment.Key]bool{},
+		shards: make([]*clusterShard, 1+random.IntN(3)), demands: make([]demand.Demand, 1+random.IntN(8)),
+	}
+	settings := encoder.Settings{Name: []string{encoder.NameFake, encoder.NameFFmpeg}[random.IntN(2)]}
+	for id := range dispatch.WorkerID(1 + random.IntN(4)) {
+		added := &clusterWorker{
+			cluster: c, id: id, slotCount: 1 + random.IntN(3), jobs: map[claim.ID]*clusterJob{},
+			reports: make([][]func(), len(c.shards)), assignments: make([][]func(), len(c.shards)),
+		}
+		added.Manager = slots.NewManager(
+			slots.Config{SlotCount: added.slotCount, CoreCount: random.IntN(8), ShardCount: len(c.shards), Settings: settings}, added)
+		c.workers = append(c.workers, added)
+	}
+	for index := range c.shards {
+		c.restartShard(index)
+	}
+	return c
+}
+
+func (c *cluster) restartShard(index int) {
+	started := &clusterShard{cluster: c, index: index}
+	started.Dispatcher = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(c.random.Uint64())}, started)
+	c.shards[index] = started
+	for _, connected := range c.workers {
+		connected.reconnect(index)
+	}
+	for id, stated := range c.demands {
+		c.setDemand(id, stated)
+	}
+}
+
+func (c *cluster) setDemand(id int, stated demand.Demand) {
+	c.demands[id] = stated
+	for index, receiver := range c.shards {
+		if stated.Title.ID == fmt.Sprint(index) {
+			receiver.SetDemand(c.now, gatewayID, demand.ID(id), stated)
+		} else if receiver != nil {
+			receiver.WithdrawDemand(c.now, gatewayID, demand.ID(id))
+		}
+	}
+}
+
+func (c *cluster) injectEvent() {
+	id, shardIndex := c.random.IntN(len(c.demands)), c.random.IntN(len(c.shards))
+	switch target := c.workers[c.random.IntN(len(c.workers))]; c.random.IntN(40) {
+	case 0:
+		c.restartShard(shardIndex)
+	case 1:
+		target.reconnect(shardIndex)
+	case 2:
+		target.pausedUntil = c.now + time.Duration(c.random.IntN(3000))*time.Millisecond
+	case 3:
+		c.setDemand(id, demand.Demand{})
+	case 4, 5, 6, 7:
+		stated := newDemand(fmt.Sprint(shardIndex), c.random.Uint32N(segmentCount), 1+c.random.IntN(demand.TierCount))
+		stated.Tracks = []segment.Track{segment.Renditions[c.random.IntN(3)].Track, segment.NewTrack(segment.KindAudio, 0)}
+		stated.Tracks, stated.Rate = stated.Tracks[:1+c.random.IntN(2)], float64(c.random.IntN(3))
+		c.setDemand(id, stated)
+	}
+}
+
+func (c *cluster) drawFault(rarity int) bool { return c.hasFaults && c.random.IntN(rarity) == 0 }
+
+// deliverMessages runs the messages that are in queue now, or only the first of them.
+func (c *cluster) deliverMessages(queue *[]func()) {
+	for count := len(*queue); count > 0 && !c.drawFault(8); count-- {
+		deliver := (*queue)[0]
+		*queue = (*queue)[1:]
+		deliver()
+	}
+}
+
+func (c *cluster) advanceTick() {
+	c.now += claim.TickInterval
+	for _, current := range c.shards {
+		c.deliverMessages(&current.storeEvents)
+		for _, sender := range c.workers {
+			c.deliverMessages(&sender.reports[current.index])
+		}
+		current.Tick(c.now)
+		current.Flush(c.now)
+	}
+	for _, current := range c.workers {
+		if c.now >= current.pausedUntil {
+			current.advanceTick()
+		}
+	}
+}
+
+func (c *cluster) isDemandMet() bool {
+	for _, stated := range c.demands {
+		for _, window := range stated.Windows {
+			for index := window.End; index > window.Start; index-- {
+				if slices.ContainsFunc(stated.Tracks, func(id segment.Track) bool { return !c.ready[stated.Title.Key(id, index-1)] }) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+func (s *clusterShard) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
+	receiver := s.cluster.workers[id]
+	receiver.assignments[s.index] = append(receiver.assignments[s.index], func() {
+		receiver.ApplyAssignment(s.cluster.now, s.index, assignment)
+	})
+}
+
+func (*clusterShard) SendFailure(dispatch.GatewayID, segment.Key, error) {}
+
+func (s *clusterShard) Subscribe(title segment.TitleVersion) {
+	snapshot := storeclient.Event{Kind: storeclient.EventSnapshot, Title: title, Ready: map[segment.Track]segment.IndexSet{}}
+	for key := range s.cluster.ready {
+		if indexes := snapshot.Ready[key.Track]; key.Title == title {
+			indexes.Add(key.Index)
+			snapshot.Ready[key.Track] = indexes
+		}
+	}
+	s.isSubscribed = true
+	s.queueStoreEvent(snapshot)
+}
+
+func (s *clusterShard) Unsubscribe(segment.TitleVersion) { s.isSubscribed = false }
+
+func (s *clusterShard) queueStoreEvent(event storeclient.Event) {
+	s.storeEvents = append(s.storeEvents, func() { s.ApplyStoreEvent(s.cluster.now, event) })
+}
+
+func (w *clusterWorker) reconnect(shard int) {
+	w.Disconnect(w.cluster.now, shard)
+	w.cluster.shards[shard].RemoveWorker(w.cluster.now, w.id)
+	w.reports[shard], w.assignments[shard] = nil, nil
+	w.Connect(w.cluster.now, shard)
+}
+
+func (w *clusterWorker) advanceTick() {
+	c := w.cluster
+	for shard := range c.shards {
+		c.deliverMessages(&w.assignments[shard])
+	}
+	c.deliverMessages(&w.publishes)
+	w.Tick(c.now)
+	runningIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(w.jobs)), func(id claim.ID) bool { return w.jobs[id].isSuspended })
+	if len(runningIDs) > w.slotCount || len(w.jobs) > 2*w.slotCount+1 {
+		c.t.Fatalf("%d of %d jobs run in %d slots", len(runningIDs), len(w.jobs), w.slotCount)
+	}
+	for _, id := range runningIDs {
+		if running := w.jobs[id]; running != nil && (!c.hasFaults || c.random.IntN(8) == 0) {
+			w.finishSegment(running)
+		}
+	}
+}
+
+func (w *clusterWorker) finishSegment(running *clusterJob) {
+	c, key, errInjected := w.cluster, getFirstKey(running.Claim), errors.New("injected")
+	if c.drawFault(20) {
+		w.HandleFailed(c.now, running.ID, errInjected)
+		return
+	}
+	if running.Segments.Start++; running.Segments.IsEmpty() {
+		delete(w.jobs, running.ID)
+	}
+	w.HandleEncoded(c.now, running.ID)
+	w.publishes = append(w.publishes, func() {
+		if c.drawFault(20) {
+			w.HandlePublished(c.now, running.ID, key.Index, errInjected)
+			return
+		}
+		c.ready[key] = true
+		for _, receiver := range c.shards {
+			receiver.queueStoreEvent(storeclient.Event{Kind: storeclient.EventReady, Title: key.Title, Entry: storeclient.Entry{Key: key}})
+		}
+		w.HandlePublished(c.now, running.ID, key.Index, nil)
+	})
+}
+
+func (w *clusterWorker) SendReport(shard int, report claim.Report) {
+	w.reports[shard] = append(w.reports[shard], func() { w.cluster.shards[shard].ApplyReport(w.cluster.now, w.id, report) })
+}
+
+func (w *clusterWorker) StartJob(started claim.Claim, _ int) {
+	w.jobs[started.ID] = &clusterJob{Claim: started}
+}
+
+func (w *clusterWorker) SetJobSuspended(id claim.ID, isSuspended bool) {
+	w.jobs[id].isSuspended = isSuspended
+}
+
+func (w *clusterWorker) CancelJob(id claim.ID) {
+	require.NotNil(w.cluster.t, w.jobs[id], "the cancelled job has ended or never started")
+	delete(w.jobs, id)
+}

@@ -1,0 +1,135 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	gatewayID    dispatch.GatewayID = 1
+	segmentCount                    = 200
+)
+
+func newTitle(id string) segment.TitleRef { return segment.NewTitleRef(id, "revision", "profile", 0) }
+
+// newDemand returns a 720p viewer at the start of segment index, with the default windows of the first tierCount tiers.
+func newDemand(titleID string, index uint32, tierCount int) demand.Demand {
+	windows := demand.BuildDefaultWindows(segment.StartOf(index), 1, segmentCount)
+	return demand.Demand{
+		Title: newTitle(titleID), Tracks: []segment.Track{segment.Track720p}, Position: segment.StartOf(index), Rate: 1,
+		Windows: windows[:min(tierCount, len(windows))],
+	}
+}
+
+func getFirstKey(granted claim.Claim) segment.Key {
+	return granted.Title.Key(granted.Track, granted.Segments.Start)
+}
+
+// shardHarness drives one dispatcher by hand and records its effects.
+type shardHarness struct {
+	*dispatch.Dispatcher
+	now         time.Duration
+	encoderName string
+	// awaitedSnapshots lists the subscriptions that flush answers, unless isStoreSilent.
+	awaitedSnapshots []segment.TitleVersion
+	isStoreSilent    bool
+
+	claims      []claim.Claim
+	holders     map[claim.ID]dispatch.WorkerID
+	pushCounts  map[dispatch.WorkerID]int
+	truncations []claim.Truncation
+	promotions  []claim.Promotion
+	failures    []error
+}
+
+func newShardHarness(t *testing.T, config dispatch.Config) *shardHarness {
+	t.Parallel()
+	h := &shardHarness{holders: map[claim.ID]dispatch.WorkerID{}, pushCounts: map[dispatch.WorkerID]int{}}
+	h.Dispatcher = dispatch.New(config, h)
+	return h
+}
+
+func (h *shardHarness) SendAssignment(worker dispatch.WorkerID, assignment claim.Assignment) {
+	for _, granted := range assignment.Claims {
+		h.claims, h.holders[granted.ID] = append(h.claims, granted), worker
+		if !assignment.IsAnswer {
+			h.pushCounts[worker]++
+		}
+	}
+	h.truncations, h.promotions = append(h.truncations, assignment.Truncations...), append(h.promotions, assignment.Promotions...)
+}
+
+func (h *shardHarness) SendFailure(_ dispatch.GatewayID, _ segment.Key, err error) {
+	h.failures = append(h.failures, err)
+}
+
+func (h *shardHarness) Subscribe(title segment.TitleVersion) {
+	h.awaitedSnapshots = append(h.awaitedSnapshots, title)
+}
+
+func (h *shardHarness) Unsubscribe(segment.TitleVersion) {}
+
+// flush returns the claims made since its last call.
+func (h *shardHarness) flush() (claims []claim.Claim) {
+	for ; !h.isStoreSilent && len(h.awaitedSnapshots) > 0; h.awaitedSnapshots = h.awaitedSnapshots[1:] {
+		h.ApplyStoreEvent(h.now, storeclient.Event{Kind: storeclient.EventSnapshot, Title: h.awaitedSnapshots[0]})
+	}
+	h.Flush(h.now)
+	claims, h.claims = h.claims, nil
+	return claims
+}
+
+func (h *shardHarness) stateDemand(id demand.ID, stated demand.Demand) []claim.Claim {
+	h.SetDemand(h.now, gatewayID, id, stated)
+	return h.flush()
+}
+
+func (h *shardHarness) sendReport(worker dispatch.WorkerID, report claim.Report) []claim.Claim {
+	if report.Registration == nil {
+		report.Registration = &claim.Registration{
+			Name: "worker", SlotCount: len(report.Slots), Settings: encoder.Settings{Name: h.encoderName},
+		}
+	}
+	report.PushCount, h.pushCounts[worker] = h.pushCounts[worker], 0
+	h.ApplyReport(h.now, worker, report)
+	return h.flush()
+}
+
+func (h *shardHarness) reportSlots(worker dispatch.WorkerID, slacks ...time.Duration) []claim.Claim {
+	return h.sendReport(worker, claim.Report{Slots: slacks})
+}
+
+// requestClaims asks on behalf of worker 0, which takes no pushed claims.
+func (h *shardHarness) requestClaims(count int) []claim.Claim {
+	return h.sendReport(0, claim.Report{RequestCount: count})
+}
+
+// reportOutcome reports the first segment of granted. Its holder then takes no pushed claims.
+func (h *shardHarness) reportOutcome(granted claim.Claim, outcome claim.Outcome) []claim.Claim {
+	outcome.ID, outcome.Key = granted.ID, getFirstKey(granted)
+	return h.sendReport(h.holders[granted.ID], claim.Report{Outcomes: []claim.Outcome{outcome}})
+}
+
+func (h *shardHarness) completeClaim(granted claim.Claim, cost time.Duration) {
+	h.reportOutcome(granted, claim.Outcome{Kind: claim.Encoded, BusyTime: cost, IsCostSample: true})
+	h.reportOutcome(granted, claim.Outcome{Kind: claim.Published})
+}
+
+// advanceTime ticks for duration, and returns the claims made. beforeTick may be nil.
+func (h *shardHarness) advanceTime(duration time.Duration, beforeTick func() []claim.Claim) (claims []claim.Claim) {
+	for range duration / claim.TickInterval {
+		if h.now += claim.TickInterval; beforeTick != nil {
+			claims = append(claims, beforeTick()...)
+		}
+		h.Tick(h.now)
+		claims = append(claims, h.flush()...)
+	}
+	return claims
+}

@@ -1,0 +1,110 @@
+package dispatch_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// claimLastSegment gives worker 1 the only demanded segment.
+func claimLastSegment(t *testing.T) (*shardHarness, claim.Claim) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.reportSlots(1, claim.IdleSlack)
+	return h, requireClaims(t, "a:199", h.stateDemand(1, newDemand("a", segmentCount-1, 1)))[0]
+}
+
+func TestASilentWorkerLosesItsUrgentClaim(t *testing.T) {
+	h, _ := claimLastSegment(t)
+	reportIdle := func() []claim.Claim { return h.reportSlots(2, claim.IdleSlack) }
+	require.Empty(t, h.advanceTime(400*time.Millisecond, reportIdle))
+	requireClaims(t, "a:199", h.advanceTime(claim.TickInterval, reportIdle))
+	require.Empty(t, h.truncations, "the first worker may still finish")
+	require.Equal(t, 1, h.CountSlots())
+}
+
+func TestAPausedShardExpiresNoLease(t *testing.T) {
+	h, _ := claimLastSegment(t)
+	h.now += time.Second
+	require.Empty(t, h.advanceTime(claim.TickInterval, func() []claim.Claim { return h.reportSlots(2, claim.IdleSlack) }))
+}
+
+func TestAnOverduePublishIsHedgedOnceAndTheLoserCancelled(t *testing.T) {
+	h, first := claimLastSegment(t)
+	h.reportOutcome(first, claim.Outcome{Kind: claim.Encoded})
+	hedges := requireClaims(t, "a:199", h.advanceTime(20*time.Second, func() []claim.Claim {
+		return append(h.reportSlots(2, claim.IdleSlack), h.reportSlots(1, claim.IdleSlack, claim.IdleSlack)...)
+	}))
+	require.EqualValues(t, 2, h.holders[hedges[0].ID])
+	h.reportOutcome(first, claim.Outcome{Kind: claim.Published})
+	require.Equal(t, []claim.Truncation{{ID: hedges[0].ID, End: segmentCount - 1}}, h.truncations)
+}
+
+func TestReleasedAndDisconnectedClaimsAreRequeued(t *testing.T) {
+	h, first := claimLastSegment(t)
+	h.reportSlots(2, claim.IdleSlack)
+	requireClaims(t, "a:199", h.reportOutcome(first, claim.Outcome{Kind: claim.Released}))
+	h.RemoveWorker(h.now, 2)
+	requireClaims(t, "a:199", h.requestClaims(1))
+}
+
+func TestRestatedClaimsAreNotClaimedAgain(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	restated := claim.Claim{ID: 77, Title: newTitle("a"), Track: segment.Track720p, Segments: segment.Range{Start: 1, End: 2}}
+	h.sendReport(1, claim.Report{Registration: &claim.Registration{Claims: []claim.Claim{restated}}})
+	h.stateDemand(1, newDemand("a", 0, 1))
+	requireClaims(t, "a:0 a:2", h.requestClaims(3))
+}
+
+func TestAPermanentFailureIsReportedAndRetriedLater(t *testing.T) {
+	h, first := claimLastSegment(t)
+	cause := problem.Errorf(problem.WrongKey, "no identity matches")
+	h.reportOutcome(first, claim.Outcome{Kind: claim.Failed, Err: cause})
+	h.stateDemand(2, newDemand("a", segmentCount-1, 1))
+	require.Equal(t, []error{cause, cause}, h.failures)
+	require.Empty(t, h.requestClaims(1))
+	h.advanceTime(5*time.Second, nil)
+	requireClaims(t, "a:199", h.requestClaims(1))
+}
+
+func TestATransientFailureIsReportedAfterThreeAttempts(t *testing.T) {
+	h, attempt := claimLastSegment(t)
+	failure := claim.Outcome{Kind: claim.Failed, Err: errors.New("read timed out")}
+	for range 2 {
+		h.reportOutcome(attempt, failure)
+		h.advanceTime(time.Second, nil)
+		attempt = requireClaims(t, "a:199", h.requestClaims(1))[0]
+	}
+	require.Empty(t, h.failures)
+	h.reportOutcome(attempt, failure)
+	require.Equal(t, []error{failure.Err}, h.failures)
+}
+
+func TestAFailingTitleBacksOff(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.stateDemand(1, newDemand("a", 0, 3))
+	attempts := h.advanceTime(time.Minute, func() []claim.Claim {
+		claims := h.requestClaims(1)
+		for _, granted := range claims {
+			h.reportOutcome(granted, claim.Outcome{Kind: claim.Failed, Err: problem.Errorf(problem.SourceDamaged, "bad chunk")})
+		}
+		return claims
+	})
+	require.InDelta(t, 3*12, len(attempts), 10, "three must segments every 5 s, and hardly any other")
+}
+
+func TestAPurgeCancelsClaimsAndFailsDemand(t *testing.T) {
+	h, first := claimLastSegment(t)
+	h.ApplyStoreEvent(h.now, storeclient.Event{Kind: storeclient.EventRetired, Title: first.Title.TitleVersion})
+	h.stateDemand(2, newDemand("a", 0, 3))
+	require.Empty(t, h.requestClaims(1))
+	require.Equal(t, []claim.Truncation{{ID: first.ID}}, h.truncations)
+	require.Equal(t, problem.VersionGone, problem.GetCode(h.failures[0]))
+}
