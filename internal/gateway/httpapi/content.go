@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/internal/gateway/coalesce"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -45,7 +46,7 @@ func (s *server) writeObject(c *call, track segment.Track, object *storeview.Obj
 	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {
 		// http.ServeContent would copy the body through a 32 KB buffer, with one system call for each part.
 		header["Content-Length"] = object.ContentLength
-		_, _ = c.writer.Write(object.Data)
+		_ = coalesce.WriteBody(c.writer, c.request, object.Data)
 	} else if err := serveConditionally(c, object); err != nil {
 		return err
 	}
