@@ -46,6 +46,7 @@ func addRunnerFlags(command *cobra.Command) *experiment.Runner {
 	flags.UintSliceVar(&runner.Seeds, "seeds", []uint{1, 2, 3}, "seeds of the traces, whose results are pooled")
 	flags.IntVar(&runner.WorkerCount, "workers", 100, "number of workers, with one slot each")
 	flags.IntVar(&runner.ShardCount, "schedulers", 2, "number of scheduler shards")
+	addStartBufferFlag(command, &runner.StartBuffer)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if len(runner.Seeds) == 0 {
 			return errors.New("--seeds lists no seed")

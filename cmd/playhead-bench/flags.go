@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/bench/workload"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 )
 
@@ -103,7 +104,18 @@ func addViewerFlags(command *cobra.Command) *viewerFlags {
 	flags.BoolVar(&viewers.IsStock, "stock", false, "act as stock players: no demand API, fetch in order up to 160 s ahead")
 	flags.BoolVar(&viewers.HasCMCD, "cmcd", false, "send CMCD with each segment request")
 	flags.StringSliceVar(&viewers.excludedTitleIDs, "exclude-titles", nil, "IDs of titles whose waits and playback are not counted")
+	addStartBufferFlag(command, &viewers.StartBuffer)
 	return viewers
+}
+
+func addStartBufferFlag(command *cobra.Command, startBuffer *time.Duration) {
+	command.Flags().Func("start-buffer", "playback `time` that viewers buffer before they start after a play or seek",
+		func(text string) (err error) {
+			if *startBuffer, err = time.ParseDuration(text); err != nil || *startBuffer < 0 || *startBuffer > demand.MustHorizon {
+				return fmt.Errorf("expected a duration from 0s to %s", demand.MustHorizon)
+			}
+			return nil
+		})
 }
 
 func (v *viewerFlags) isExcluded(title *trace.Title) bool {

@@ -1,27 +1,35 @@
 package experiment
 
 import (
+	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 )
 
-const minBackgroundShare = 0.02
+// Targets for background work.
+const (
+	minBackgroundShare    = 0.02
+	maxAdmittedGapSeconds = 60
+)
 
 func listBackgroundScenarios() []scenario {
 	return []scenario{
-		{workload: "browse", peakLoad: highLoad, keepsEncodes: true}, {workload: "scatter", peakLoad: highLoad, keepsEncodes: true},
+		{workload: "browse", peakLoad: highLoad, keepsHistory: true}, {workload: "scatter", peakLoad: highLoad, keepsHistory: true},
 	}
 }
 
 func buildBackgroundTable(results []*result) table {
-	rows := newTable("Workload | Load | Share of slot time in completed background encodes (2%) | " +
-		"Longest time that a watched title had none")
+	rows := newTable("Workload | Load | Share of slot time (2%) | Longest wait of an admitted title (60 s) | Of any title")
 	for _, r := range results {
-		share := r.computeMean(computeBackgroundShare)
-		rows.addRow("%s | %.3f | %s | %.0f s", r.workload, r.load,
-			formatChecked(share >= minBackgroundShare, "%.2f%%", 100*share), r.computeMax(computeLongestBackgroundGap))
+		computeGap := func(statuses ...string) float64 {
+			return r.computeMax(func(current *run) float64 { return computeLongestBackgroundGap(current, statuses...) })
+		}
+		share, admittedGap := r.computeMean(computeBackgroundShare), computeGap(client.StatusAccepted)
+		rows.addRow("%s | %.3f | %s | %s | %.0f s", r.workload, r.load, formatChecked(share >= minBackgroundShare, "%.2f%%", 100*share),
+			formatChecked(admittedGap <= maxAdmittedGapSeconds, "%.0f s", admittedGap),
+			computeGap(client.StatusAccepted, client.StatusBusy))
 	}
 	return rows
 }
@@ -39,30 +47,27 @@ func computeBackgroundShare(current *run) float64 {
 	return busyTime.Seconds() / (traceDuration - scoreStart).Seconds() / float64(current.Cluster.WorkerSlots)
 }
 
-// computeLongestBackgroundGap returns the longest part of any play, in seconds, without background progress of its title.
-func computeLongestBackgroundGap(current *run) float64 {
-	progressTimes := make([][]time.Duration, len(current.trace.Titles))
-	for _, encode := range current.encodes {
-		if index := encode.segment.TitleIndex; encode.isBackgroundProgress() {
-			progressTimes[index] = append(progressTimes[index], encode.endedAt)
-		}
-	}
+// computeLongestBackgroundGap returns the longest time, in seconds, for which a viewer's
+// background window had one of the given statuses and its title made no background progress.
+func computeLongestBackgroundGap(current *run, statuses ...string) float64 {
 	var longest time.Duration
-	plays := make([]trace.Event, len(current.trace.ViewerIDs))
-	for _, event := range current.trace.Events {
-		if event.Title == nil && event.End == "" {
-			continue
-		}
-		if ended := plays[event.ViewerIndex]; ended.Title != nil {
-			previous := ended.At
-			for _, at := range progressTimes[ended.Title.Index] {
-				if at > previous && at < event.At {
-					longest, previous = max(longest, at-previous), at
-				}
+	progressedAt, encodes := make([]time.Duration, len(current.trace.Titles)), current.encodes
+	// firstStatements holds, by viewer index, the start of an unbroken sequence of such statuses for one title.
+	firstStatements := map[int]statementRecord{}
+	for _, statement := range current.statements {
+		for ; len(encodes) > 0 && encodes[0].endedAt <= statement.at; encodes = encodes[1:] {
+			if encodes[0].isBackgroundProgress() {
+				progressedAt[encodes[0].segment.TitleIndex] = encodes[0].endedAt
 			}
-			longest = max(longest, event.At-previous)
 		}
-		plays[event.ViewerIndex] = event
+		switch first, isStarted := firstStatements[statement.viewerIndex]; {
+		case !slices.Contains(statuses, statement.backgroundStatus):
+			delete(firstStatements, statement.viewerIndex)
+		case !isStarted || first.titleIndex != statement.titleIndex:
+			firstStatements[statement.viewerIndex] = statement
+		default:
+			longest = max(longest, statement.at-max(first.at, progressedAt[statement.titleIndex]))
+		}
 	}
 	return longest.Seconds()
 }

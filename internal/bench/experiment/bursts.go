@@ -25,7 +25,7 @@ var stormPeriod = period{traceDuration / 2, traceDuration/2 + 10*time.Second}
 func listStormScenarios() (scenarios []scenario) {
 	for _, name := range []string{"scatter", "archive"} {
 		scenarios = append(scenarios,
-			scenario{workload: name, peakLoad: highLoad, stormAt: stormPeriod.start, isExcluded: isStormTitle, keepsEncodes: true},
+			scenario{workload: name, peakLoad: highLoad, stormAt: stormPeriod.start, isExcluded: isStormTitle, keepsHistory: true},
 			scenario{workload: name, peakLoad: highLoad})
 	}
 	return scenarios
@@ -114,7 +114,7 @@ func listFloodScenarios() (scenarios []scenario) {
 				PositionSeconds: new((workload.PopularDuration + step*seekDistance%coldLength).Seconds()), Rate: &session.rate,
 			})
 		}
-		scenarios = append(scenarios, scenario{workload: "scatter", peakLoad: saturatingLoad, extraLines: lines, keepsEncodes: true})
+		scenarios = append(scenarios, scenario{workload: "scatter", peakLoad: saturatingLoad, extraLines: lines, keepsHistory: true})
 	}
 	return scenarios
 }

@@ -48,14 +48,16 @@ func TestSweepPlotsEveryPolicy(t *testing.T) {
 	}
 }
 
-func TestBackgroundGapCountsOnlyWatchedTime(t *testing.T) {
-	replayed, err := trace.Read(strings.NewReader(`{"at_s": 100, "viewer": 1, "title": "synthetic-0"}
-		{"at_s": 150, "viewer": 1, "end": "close"}
-		{"at_s": 900, "viewer": 2, "title": "synthetic-0"}`))
-	require.NoError(t, err)
-	require.InDelta(t, 40, computeLongestBackgroundGap(&run{trace: replayed, encodes: []encodeRecord{
-		{tier: demand.Background, isComplete: true, endedAt: 110 * time.Second},
-		{tier: demand.Background, endedAt: 120 * time.Second},
-		{tier: demand.Soon, isComplete: true, endedAt: 130 * time.Second},
-	}}), 0)
+func TestBackgroundGapEndsWithProgressOrRefusal(t *testing.T) {
+	current := &run{trace: &trace.Trace{Titles: make([]*trace.Title, 1)}, encodes: []encodeRecord{
+		{tier: demand.Background, isComplete: true, endedAt: 15 * time.Second},
+		{tier: demand.Background, endedAt: 20 * time.Second},
+		{tier: demand.Soon, isComplete: true, endedAt: 25 * time.Second},
+	}}
+	for index, status := range strings.Fields("accepted accepted accepted accepted busy accepted") {
+		current.statements = append(current.statements,
+			statementRecord{at: time.Duration(index) * 10 * time.Second, backgroundStatus: status})
+	}
+	require.InDelta(t, 15, computeLongestBackgroundGap(current, "accepted"), 0)
+	require.InDelta(t, 35, computeLongestBackgroundGap(current, "accepted", "busy"), 0)
 }

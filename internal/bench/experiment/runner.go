@@ -29,6 +29,8 @@ type Runner struct {
 	Seeds       []uint
 	WorkerCount int
 	ShardCount  int
+	// StartBuffer is viewer.Player.StartBuffer in every scenario.
+	StartBuffer time.Duration
 }
 
 // scenario describes one simulation, apart from its seed.
@@ -46,17 +48,25 @@ type scenario struct {
 	player      viewer.Player
 	faults      []simulator.Fault
 	isExcluded  func(seed uint64, title *trace.Title) bool
-	// keepsEncodes fills run.encodes.
-	keepsEncodes bool
+	// keepsHistory fills run.encodes and run.statements.
+	keepsHistory bool
 }
 
 // run is the outcome of one scenario for one seed.
 type run struct {
 	*report.Measurements
-	seed    uint64
-	trace   *trace.Trace
-	work    *report.MustWork
-	encodes []encodeRecord
+	seed       uint64
+	trace      *trace.Trace
+	work       *report.MustWork
+	encodes    []encodeRecord
+	statements []statementRecord
+}
+
+type statementRecord struct {
+	at               time.Duration
+	viewerIndex      int
+	titleIndex       int32
+	backgroundStatus string
 }
 
 type encodeRecord struct {
@@ -101,7 +111,7 @@ func (r Runner) runScenarios(ctx context.Context, scenarios []scenario) ([]*resu
 }
 
 func (r Runner) runSeed(ctx context.Context, s scenario, seed uint64) (outcome *run, err error) {
-	outcome = &run{seed: seed}
+	outcome, s.player.StartBuffer = &run{seed: seed}, r.StartBuffer
 	config := simulator.Config{
 		Cluster: report.Cluster{
 			WorkerSlots: s.workerCount,
@@ -111,7 +121,11 @@ func (r Runner) runSeed(ctx context.Context, s scenario, seed uint64) (outcome *
 		Player: s.player, Faults: s.faults,
 		IsExcluded: func(title *trace.Title) bool { return s.isExcluded != nil && s.isExcluded(seed, title) },
 	}
-	if s.keepsEncodes {
+	if s.keepsHistory {
+		config.OnDemand = func(at time.Duration, owner *viewer.Viewer, statuses simulator.WindowStatuses) {
+			record := statementRecord{at, owner.Index, owner.Title.Index, statuses[demand.Background]}
+			outcome.statements = append(outcome.statements, record)
+		}
 		config.OnEncode = func(at time.Duration, encode *simulator.Encode) {
 			outcome.encodes = append(outcome.encodes, encodeRecord{encode.Segment, encode.Tier, at, encode.BusyTime, encode.IsComplete()})
 		}

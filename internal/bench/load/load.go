@@ -95,7 +95,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		results:  make(chan func(), resultQueueLength), closeSemaphore: make(chan struct{}, maxConcurrentCloses),
 	}
 	r.population = viewer.NewPopulation(viewer.Config{
-		Trace: config.Trace, Shard: config.Shard, Mode: config.Player.GetMode(), Service: r, Recorder: r.recorder,
+		Trace: config.Trace, Shard: config.Shard, Player: config.Player, Service: r, Recorder: r.recorder,
 	})
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ func ComputeMustWork(replayed *trace.Trace, shard trace.Shard, cluster Cluster) 
 		cumulative: make([]time.Duration, replayed.Duration/workResolution+2),
 	}
 	work.counted.AddAll(cluster.ReadyAtStart)
-	viewer.NewPopulation(viewer.Config{Trace: replayed, Shard: shard, Mode: viewer.ModeIdeal, Recorder: workRecorder{work}}).Finish()
+	viewer.NewPopulation(viewer.Config{Trace: replayed, Shard: shard, Recorder: workRecorder{work}}).Finish()
 	for step := 1; step < len(work.cumulative); step++ {
 		work.cumulative[step] += work.cumulative[step-1]
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/eventqueue"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
@@ -37,7 +38,7 @@ func newGateway(s *Simulation, shard trace.Shard) *gateway {
 	}
 	g.handler = s.policy.AddGateway(g.Loop)
 	g.population = viewer.NewPopulation(viewer.Config{
-		Trace: s.Trace, Shard: shard, Mode: s.Player.GetMode(), Service: g, Recorder: g.recorder,
+		Trace: s.Trace, Shard: shard, Player: s.Player, Service: g, Recorder: g.recorder,
 	})
 	g.scheduleWake()
 	return g
@@ -65,7 +66,15 @@ func (g *gateway) deliverAfter(delay time.Duration, fetch *viewer.Fetch, isCold 
 }
 
 func (g *gateway) StateDemand(owner *viewer.Viewer) {
-	g.recorder.BusyWindowCount += int64(g.handler.StateDemand(owner))
+	statuses := g.handler.StateDemand(owner)
+	for _, status := range statuses {
+		if status == client.StatusBusy {
+			g.recorder.BusyWindowCount++
+		}
+	}
+	if g.simulation.OnDemand != nil {
+		g.simulation.OnDemand(g.population.Now(), owner, statuses)
+	}
 }
 
 func (g *gateway) CloseSession(owner *viewer.Viewer) { g.handler.CloseSession(owner) }

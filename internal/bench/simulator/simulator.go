@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -41,12 +42,14 @@ type Config struct {
 	Faults       []Fault
 	NewPolicy    func(*Simulation) Policy
 	// IsConcurrent spreads the nodes over several loops, which is faster from a few thousand viewers up.
-	// OnEncode is then called concurrently.
+	// OnEncode and OnDemand are then called concurrently.
 	IsConcurrent bool
 	// IsExcluded, if set, selects titles whose waits and playback are not counted.
 	IsExcluded func(*trace.Title) bool
 	// OnEncode, if set, is called with the trace time at which each encode completes or is cancelled.
 	OnEncode func(at time.Duration, encode *Encode)
+	// OnDemand, if set, is called with the trace time and the answer of each statement of demand.
+	OnDemand func(at time.Duration, owner *viewer.Viewer, statuses WindowStatuses)
 }
 
 // Policy receives what the store and the workers would tell a scheduler. Its methods run on the main loop.
@@ -61,10 +64,12 @@ type Policy interface {
 	HandleReady(id trace.SegmentID)
 }
 
+// WindowStatuses holds client.StatusAccepted or client.StatusBusy for each tier that has a window.
+type WindowStatuses [demand.TierCount]string
+
 // RequestHandler receives the requests of the viewers of one gateway.
 type RequestHandler interface {
-	// StateDemand returns the number of the viewer's windows that are refused as busy.
-	StateDemand(owner *viewer.Viewer) (busyCount int)
+	StateDemand(owner *viewer.Viewer) WindowStatuses
 	CloseSession(owner *viewer.Viewer)
 	// ObserveRequest receives every segment request. ReleaseRequest follows if it is held.
 	ObserveRequest(fetch *viewer.Fetch, isHeld bool)

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/trace"
@@ -31,12 +32,12 @@ func (v *Viewer) alignBuffer() {
 	segmentCount := segment.CountSegments(v.Title.Duration)
 	mustWindow := demand.ComputeCaps(v.Position, v.Rate, segmentCount)[demand.Must]
 	extent := mustWindow
-	if v.population.config.Mode == ModeStock {
+	if v.population.config.IsStock {
 		extent.End = min(segment.IndexAt(v.Position+StockLookAhead)+1, segmentCount)
 	}
 	v.resizeBuffer(extent)
 	current := &v.buffer[0]
-	current.isSeekTarget = current.isSeekTarget || v.IsSeeking
+	current.isSeekTarget = current.isSeekTarget || v.isSeeking
 	for offset := range v.buffer {
 		if entry := &v.buffer[offset]; offset < mustWindow.Len() {
 			v.enterMustWindow(entry)
@@ -44,7 +45,14 @@ func (v *Viewer) alignBuffer() {
 			v.leaveMustWindow(entry)
 		}
 	}
-	v.IsSeeking = v.IsSeeking && !current.isPlayable
+	v.isSeeking = v.isSeeking && !v.hasStartBuffer()
+}
+
+func (v *Viewer) hasStartBuffer() bool {
+	lastIndex := segment.IndexAt(v.Position + time.Duration(float64(v.population.config.StartBuffer)*v.Rate))
+	return !slices.ContainsFunc(v.buffer, func(entry bufferEntry) bool {
+		return entry.segment.Index <= lastIndex && !entry.isPlayable
+	})
 }
 
 // resizeBuffer makes the buffer cover extent, and keeps the entries that lie within it.
@@ -93,7 +101,7 @@ func (v *Viewer) enterMustWindow(entry *bufferEntry) {
 		return
 	}
 	entry.isInMustWindow, entry.enteredAt = true, v.population.now
-	if v.population.config.Mode == ModeIdeal {
+	if v.population.config.Service == nil {
 		entry.markReceived()
 	}
 	if entry.isReceived {
@@ -129,7 +137,7 @@ func (v *Viewer) startFetches() {
 			entry.fetch = &Fetch{Viewer: v, Segment: entry.segment, IsPending: true}
 			config.Service.StartFetch(entry.fetch)
 		}
-		isAllowed = config.Mode != ModeStock
+		isAllowed = !config.IsStock
 	}
 }
 

@@ -10,19 +10,18 @@ import (
 // cmcdResolution is the rounding of CMCD durations (CTA-5004).
 const cmcdResolution = 100 * time.Millisecond
 
-// Player describes the software of the viewers. The zero value uses the demand API.
+// Player describes the software of the viewers. The zero value states
+// demand, and fetches each segment as it enters the must window.
 type Player struct {
+	// IsStock states no demand, and fetches one segment at a time up to StockLookAhead.
 	IsStock bool
 	// HasCMCD adds the result of Viewer.FormatCMCD to each segment request.
 	HasCMCD bool
-}
-
-// GetMode returns the mode of a population of such players.
-func (p Player) GetMode() Mode {
-	if p.IsStock {
-		return ModeStock
-	}
-	return ModeAPI
+	// StartBuffer is the playback time that must have arrived before playback starts after a play
+	// or seek. A threshold like real players' removes the brief stalls after a seek to the end of a
+	// segment. It is zero by default, because reports are defined for a playhead that stops only at
+	// a missing segment. Set it to count only the stalls that a policy causes. See journal/workloads.md.
+	StartBuffer time.Duration
 }
 
 // FormatCMCD returns the keys that hls.js would send now. As in hls.js, a pause does not show.

@@ -17,18 +17,6 @@ const (
 	StockLookAhead = 160 * time.Second
 )
 
-// Mode selects how viewers use the service.
-type Mode uint8
-
-const (
-	// ModeAPI states demand, and fetches each segment as it enters the must window.
-	ModeAPI Mode = iota
-	// ModeStock states no demand, and fetches one segment at a time up to StockLookAhead.
-	ModeStock
-	// ModeIdeal needs no Service: each segment arrives as it enters the must window, so nobody stalls.
-	ModeIdeal
-)
-
 // Service receives the viewers' requests. Its methods must not block or call the Population.
 type Service interface {
 	StateDemand(viewer *Viewer)
@@ -72,8 +60,9 @@ type Recorder interface {
 
 // Config configures a Population.
 type Config struct {
-	Trace    *trace.Trace
-	Mode     Mode
+	Trace *trace.Trace
+	Player
+	// If Service is nil, each segment arrives as it enters the must window, so nobody stalls.
 	Service  Service
 	Recorder Recorder
 	Shard    trace.Shard
@@ -146,3 +135,5 @@ func (p *Population) applyEvent(event *trace.Event) {
 	}
 	p.viewers[event.ViewerIndex].applyEvent(event)
 }
+
+func (c *Config) usesDemandAPI() bool { return c.Service != nil && !c.IsStock }

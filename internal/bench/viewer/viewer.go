@@ -23,11 +23,11 @@ type Viewer struct {
 	Track         segment.Track
 	Position      time.Duration
 	Rate          float64
-	// IsSeeking holds from a play or seek until the segment at the playhead arrives.
-	IsSeeking bool
 
 	population *Population
 	isActive   bool
+	// isSeeking holds from a play or seek until playback can start.
+	isSeeking bool
 	// movedAt is the time at which Position was exact.
 	movedAt, restateAt, wakeAt time.Duration
 	// buffer describes consecutive segments, from the one at the playhead.
@@ -42,7 +42,7 @@ func (v *Viewer) applyEvent(event *trace.Event) {
 	v.movePlayhead()
 	if event.Title != nil && event.Title != v.Title {
 		v.clearBuffer()
-		v.Title, v.IsSeeking = event.Title, true
+		v.Title, v.isSeeking = event.Title, true
 	}
 	if event.Track != 0 && event.Track != v.Track {
 		v.switchTrack(event.Track)
@@ -52,16 +52,16 @@ func (v *Viewer) applyEvent(event *trace.Event) {
 	}
 	switch {
 	case event.HasPosition:
-		v.Position, v.IsSeeking = event.Position, true
+		v.Position, v.isSeeking = event.Position, true
 	case event.HasSkip:
-		v.Position, v.IsSeeking = v.Position+event.Position, true
+		v.Position, v.isSeeking = v.Position+event.Position, true
 	}
 	v.Position = min(max(v.Position, 0), v.Title.Duration)
 	if event.End != "" {
 		v.endSession(event.End)
 		return
 	}
-	v.IsSeeking = v.IsSeeking || !v.isActive
+	v.isSeeking = v.isSeeking || !v.isActive
 	v.isActive, v.restateAt = true, v.population.now
 	v.update()
 }
@@ -72,7 +72,7 @@ func (v *Viewer) endSession(end string) {
 	}
 	v.movePlayhead()
 	v.clearBuffer()
-	if config := &v.population.config; end == trace.EndClose && config.Mode == ModeAPI {
+	if config := &v.population.config; end == trace.EndClose && config.usesDemandAPI() {
 		config.Service.CloseSession(v)
 	}
 	v.SessionNumber++
@@ -84,13 +84,13 @@ func (v *Viewer) endSession(end string) {
 func (v *Viewer) movePlayhead() {
 	start, now := v.movedAt, v.population.now
 	v.movedAt = now
-	if start == now || len(v.buffer) == 0 || v.Rate == 0 {
+	if start == now || len(v.buffer) == 0 || v.Rate == 0 || v.isSeeking {
 		return
 	}
 	if current, recorder := &v.buffer[0], v.population.config.Recorder; current.isPlayable {
 		v.Position = min(v.Position+time.Duration(float64(now-start)*v.Rate), v.Title.Duration)
 		recorder.RecordPlay(current.playableSegment, start, now)
-	} else if !v.IsSeeking {
+	} else {
 		recorder.RecordStall(v.Index, current.segment, start, now)
 	}
 }
@@ -100,7 +100,7 @@ func (v *Viewer) update() {
 	config, now := &v.population.config, v.population.now
 	v.alignBuffer()
 	wakeAt := v.computeBoundaryTime()
-	if config.Mode == ModeAPI {
+	if config.usesDemandAPI() {
 		if now >= v.restateAt {
 			v.restateAt = now + RestateInterval
 			config.Service.StateDemand(v)
@@ -116,7 +116,7 @@ func (v *Viewer) update() {
 
 // computeBoundaryTime returns when the playhead or the end of its must window reaches the next segment.
 func (v *Viewer) computeBoundaryTime() time.Duration {
-	if v.Rate == 0 || len(v.buffer) == 0 || !v.buffer[0].isPlayable {
+	if v.Rate == 0 || v.isSeeking || len(v.buffer) == 0 || !v.buffer[0].isPlayable {
 		return eventqueue.Never
 	}
 	windowEnd := v.Position + time.Duration(float64(demand.MustHorizon)*v.Rate)

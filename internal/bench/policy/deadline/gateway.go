@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
@@ -75,7 +76,7 @@ func (g *gateway) updateSessions() bool {
 	return true
 }
 
-func (g *gateway) StateDemand(owner *viewer.Viewer) (busyCount int) {
+func (g *gateway) StateDemand(owner *viewer.Viewer) (statuses simulator.WindowStatuses) {
 	stated := g.titles[owner.Title.Index]
 	statement := gatewayviewer.Statement{
 		Title: stated.Title, Tracks: []segment.Track{owner.Track}, Position: owner.Position, Rate: owner.Rate,
@@ -85,13 +86,14 @@ func (g *gateway) StateDemand(owner *viewer.Viewer) (busyCount int) {
 		statement.Intervals = []gatewayviewer.Interval{{Tier: demand.Must, Start: owner.Position, End: end}}
 	}
 	intervals, _ := g.getSession(owner).core.StateDemand(g.Now(), statement)
-	admission := g.admissions[stated.shard.index]
+	admission := g.admissions[stated.shard.index].ResolveForTitle(stated.TitleHash)
 	for _, interval := range intervals {
+		statuses[interval.Tier] = client.StatusAccepted
 		if admission.IsBusy[interval.Tier] {
-			busyCount++
+			statuses[interval.Tier] = client.StatusBusy
 		}
 	}
-	return busyCount
+	return statuses
 }
 
 func (g *gateway) CloseSession(owner *viewer.Viewer) {

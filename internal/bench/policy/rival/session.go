@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/eventqueue"
+	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
@@ -32,14 +33,14 @@ type session struct {
 	queueKey time.Duration
 }
 
-func (s *scheduler) StateDemand(owner *viewer.Viewer) (busyCount int) {
+func (s *scheduler) StateDemand(owner *viewer.Viewer) simulator.WindowStatuses {
 	segmentCount := segment.CountSegments(owner.Title.Duration)
 	s.sendPlayhead(s.getSession(owner), playhead{
 		stream: trace.Stream{TitleIndex: owner.Title.Index, Track: owner.Track}, segmentCount: segmentCount,
 		position: owner.Position, rate: cmp.Or(owner.Rate, 1), statedAt: s.simulation.Now(),
 		mustWindow: demand.ComputeCaps(owner.Position, owner.Rate, segmentCount)[demand.Must],
 	})
-	return 0
+	return simulator.WindowStatuses{}
 }
 
 func (s *scheduler) CloseSession(owner *viewer.Viewer) {
