@@ -14,8 +14,8 @@ const MaxHeldSegments = IDCount - firstHeldSlot
 const (
 	// maxExtraMustCount limits must demand for requests outside the tracks and windows of the playhead.
 	maxExtraMustCount = 2
-	// extrapolationTolerance allows for a statement that was delayed more than a later request.
-	extrapolationTolerance = 500 * time.Millisecond
+	// maxMustLead allows for a statement that was delayed more than a later request.
+	maxMustLead = demand.MustHorizon + 500*time.Millisecond
 )
 
 // heldRequest stands for the requests that wait for one segment. An element with no requests is free.
@@ -100,15 +100,15 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 			lead, isStatedTrack := v.computeLead(now, held.key)
 			// A request that keeps failing becomes urgent before the player stops retrying.
 			lead = max(min(lead, demand.SoonHorizon-(now-held.requestedAt)), 0)
-			isUrgent := lead <= demand.MustHorizon+extrapolationTolerance
-			if isUrgent && !isStatedTrack {
-				extraMustCount++
-				isUrgent = extraMustCount <= maxExtraMustCount
+			if lead <= maxMustLead && !isStatedTrack {
+				if extraMustCount++; extraMustCount > maxExtraMustCount {
+					lead = demand.SoonHorizon
+				}
 			}
-			if isUrgent {
+			if lead <= maxMustLead {
 				own = BuildRequestDemand(held.title, held.key, demand.Must, min(lead, demand.MustHorizon))
 			} else if !v.isCovered(held.key, demand.Soon) {
-				own = BuildRequestDemand(held.title, held.key, demand.Soon, max(lead, demand.MustHorizon))
+				own = BuildRequestDemand(held.title, held.key, demand.Soon, lead)
 			}
 		}
 		v.sendIfChanged(firstHeldSlot+offset, own)
@@ -144,9 +144,10 @@ func (v *Viewer) isCovered(key segment.Key, tier demand.Tier) bool {
 }
 
 // BuildRequestDemand returns demand for the one object at key, which a playhead reaches after lead.
+// Near the start of a title, that playhead has a negative position.
 func BuildRequestDemand(title segment.TitleRef, key segment.Key, tier demand.Tier, lead time.Duration) demand.Demand {
 	return demand.Demand{
-		Title: title, Tracks: []segment.Track{key.Track}, Position: max(segment.StartOf(key.Index)-lead, 0), Rate: 1,
+		Title: title, Tracks: []segment.Track{key.Track}, Position: segment.StartOf(key.Index) - lead, Rate: 1,
 		Windows: []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + 1}}},
 	}
 }

@@ -246,3 +246,19 @@ func TestDemandStaysWithinOneViewersShare(t *testing.T) {
 		require.Empty(t, f.demands)
 	})
 }
+
+func TestRequestsForManyOpeningsGetFarDeadlines(t *testing.T) {
+	for _, track := range []segment.Track{segment.Track720p, segment.TrackManifest} {
+		f := newFixture()
+		for generation := range uint32(MaxHeldSegments) {
+			other := Title{TitleRef: segment.NewTitleRef("other", "", "", generation), Duration: time.Hour}
+			if track != segment.TrackManifest {
+				f.viewer.ObserveRequest(f.now, other.Key(track, 0), Hint{})
+			}
+			f.viewer.HoldRequest(f.now, other, other.Key(track, 0))
+		}
+		require.Len(t, f.demands, MaxHeldSegments)
+		maps.DeleteFunc(f.demands, func(_ demand.ID, stated demand.Demand) bool { return stated.Position == -demand.SoonHorizon })
+		require.LessOrEqual(t, len(f.demands), maxExtraMustCount)
+	}
+}
