@@ -75,8 +75,12 @@ func TestTruncatedSourceIsNotPadded(t *testing.T) {
 	require.ErrorContains(t, err, "truncated")
 	require.Empty(t, segments)
 
-	data = generateLargeSource(t, "mkv", "", 10)
-	require.InDelta(t, 5, probeTitle(t, data[:len(data)/2]).Manifest.Duration.Seconds(), 0.2)
+	for extension, options := range map[string]string{"mkv": "", "mp4": "-movflags frag_keyframe+delay_moov"} {
+		data = generateLargeSource(t, extension, options, 10)
+		title := probeTitle(t, data[:len(data)/2])
+		require.InDelta(t, 5, title.Manifest.Duration.Seconds(), 0.2, "an interrupted recording ends with its last packet")
+		title.encodeTrack(t, segment.Track360p, 3)
+	}
 }
 
 func TestProbeIsDeterministic(t *testing.T) {

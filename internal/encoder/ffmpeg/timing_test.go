@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -49,6 +51,24 @@ func newGapCase(extension string, still, silence interval) timingCase {
 	}
 }
 
+// removeVUI clears the flag that announces the VUI of the SPS, and with it the reorder depth, which many cameras omit.
+func removeVUI(t *testing.T, data []byte) []byte {
+	record, err := avc.DecodeAVCDecConfRec(data[bytes.LastIndex(data, []byte("avcC"))+4:])
+	require.NoError(t, err)
+	unit := record.SPSnalus[0]
+	original, err := avc.ParseSPSNALUnit(unit, false)
+	require.NoError(t, err)
+	for bit := range 8 {
+		unit[original.NrBytesBeforeVUI-1] ^= 1 << bit
+		if changed, err := avc.ParseSPSNALUnit(unit, false); err == nil && changed.VUI == nil {
+			return data
+		}
+		unit[original.NrBytesBeforeVUI-1] ^= 1 << bit
+	}
+	t.Fatal("no bit of the SPS removes the VUI")
+	return nil
+}
+
 const (
 	mpeg2Options = "-c:v mpeg2video -q:v 3 -g 15 -bf 2 "
 	vp8Options   = "-c:v libvpx -deadline realtime -b:v 500k -g 37 "
@@ -66,6 +86,7 @@ var commonTimingCases = map[string]timingCase{
 			return generateFile(t, "mp4", "-ss 1 -i %s -c copy", writeTemporaryFile(t, "whole.mp4", data))
 		},
 	},
+	"mp4_without_reorder_depth": {signal: signal{extension: "mp4", options: mainOptions + "-g 50"}, rewriteSource: removeVUI},
 	"mkv_60fps_open_gop": {signal: signal{
 		extension: "mkv", frameRate: 60, options: mainOptions + "-x264opts open-gop=1 -output_ts_offset 1007.3",
 	}},

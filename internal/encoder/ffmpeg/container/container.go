@@ -122,8 +122,10 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 		return nil
 	}
 	// Stream analysis would decode the first frames twice, the first time on one thread.
+	// Strict decoding replaces it for H.264 that does not declare its reorder depth.
 	arguments := []string{
-		"-nofind_stream_info", "-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0",
+		"-nofind_stream_info", "-strict", "1",
+		"-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0",
 	}
 	return input.Input{
 		Command:         process.Command{Arguments: arguments, Feed: feed, IsRecurring: true},

@@ -38,11 +38,14 @@ func NewEmptyAudioInput() Input {
 	return Input{Command: process.Command{Arguments: []string{"-f", "f32le", "-i", "pipe:0"}}}
 }
 
+// MaxInterleaveError is how far from the other streams' packets of the same time a packet is searched for.
+const MaxInterleaveError = time.Minute
+
 // seekMarginFactor is the growth of the seek margin from one input to the next.
 const seekMarginFactor = 4
 
 // ListSeekingInputs returns inputs in which ffmpeg demultiplexes source itself.
-// Each seeks further back than the one before, and the last reads from the start.
+// Each seeks further back than the one before, and the last cannot start late.
 func ListSeekingInputs(source *io.SectionReader, description *probe.Description, window Window) []Input {
 	selector := fmt.Sprint("0:", window.Stream.Index)
 	margin := time.Millisecond // Some demuxers round to the nearest frame.
@@ -66,10 +69,12 @@ func ListSeekingInputs(source *io.SectionReader, description *probe.Description,
 	var inputs []Input
 	target := min(window.Start, window.Stream.End)
 	for ; target-margin > window.Stream.Start+time.Second; margin = max(margin*seekMarginFactor, time.Second) {
-		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", FormatDuration(target-margin)))
+		position := fmt.Sprint((target - margin).Microseconds(), "us")
+		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", position))
+		if window.Kind == segment.KindAudio && margin > MaxInterleaveError {
+			inputs[len(inputs)-1].MayStartLate = false // The window starts in a gap.
+			return inputs
+		}
 	}
 	return append(inputs, newInput())
 }
-
-// FormatDuration returns duration in ffmpeg's syntax.
-func FormatDuration(duration time.Duration) string { return fmt.Sprint(duration.Microseconds(), "us") }

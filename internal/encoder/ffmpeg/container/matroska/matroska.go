@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxInterleaveError is how far from the other tracks' blocks of the same time a video or audio block is searched for.
-	maxInterleaveError = time.Minute
 	// Subtitle blocks are sparse, so a fixed range before and after a window is searched.
 	subtitleLookBehind = 10 * time.Second
 	subtitleLookAhead  = time.Second
@@ -62,8 +60,8 @@ func (i *Index) FindExcerpt(
 			return nil, err
 		}
 		startsInTime := len(samples) > 0 && samples[0].PTS <= i.Timescale.ConvertToTicks(window.Start)
-		isExhausted := offset == i.FirstCluster || window.Start-margin < -maxInterleaveError ||
-			window.Kind == segment.KindSubtitles || window.Kind == segment.KindAudio && margin > maxInterleaveError
+		isExhausted := offset == i.FirstCluster || window.Start-margin < -input.MaxInterleaveError ||
+			window.Kind == segment.KindSubtitles || window.Kind == segment.KindAudio && margin > input.MaxInterleaveError
 		if startsInTime || isExhausted {
 			return &container.Excerpt{
 				Samples: samples, Timescale: i.Timescale, PayloadOffset: 1,
@@ -91,7 +89,7 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 
 func (i *Index) selectSamples(reader *container.Reader, offset int64, window input.Window) ([]container.Sample, error) {
 	selection := container.Selection{Start: i.Timescale.ConvertToTicks(window.Start), End: i.Timescale.ConvertToTicks(window.End)}
-	scanEnd := i.Timescale.ConvertToTicks(window.End + maxInterleaveError)
+	scanEnd := i.Timescale.ConvertToTicks(window.End + input.MaxInterleaveError)
 	if window.Kind == segment.KindSubtitles {
 		// Cues can overlap, so a later one does not make an earlier one unnecessary.
 		selection.Start, scanEnd = -1, i.Timescale.ConvertToTicks(window.End+subtitleLookAhead)

@@ -21,23 +21,23 @@ type trackBuilder struct {
 	// media is the mdia box, and defaults is the trex box.
 	media, defaults box
 	isInvalid       bool
-	// totalCount is shared by all tracks.
-	totalCount *int
-	decodeTime int64
-	endPTS     int64
-	encoders   []*container.SampleEncoder
-	pageStarts []int64
+	tables          *Tables
+	decodeTime      int64
+	endPTS          int64
+	encoders        []*container.SampleEncoder
+	pageStarts      []int64
 }
 
 func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int64) {
 	sample.PTS = b.decodeTime + compositionOffset
 	b.decodeTime += sample.Duration
-	b.endPTS = max(b.endPTS, sample.PTS+sample.Duration)
-	*b.totalCount++
-	b.isInvalid = b.isInvalid || *b.totalCount > maxSampleCount
-	if sample.Size == 0 {
+	b.tables.sampleCount++
+	b.isInvalid = b.isInvalid || b.tables.sampleCount > maxSampleCount
+	// The last fragment of an interrupted recording is incomplete.
+	if sample.Size == 0 || b.tables.isFragmented && sample.Offset+sample.Size > b.tables.fileSize {
 		return
 	}
+	b.endPTS = max(b.endPTS, sample.PTS+sample.Duration)
 	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
 		b.encoders, b.pageStarts = append(b.encoders, &container.SampleEncoder{}), append(b.pageStarts, sample.PTS)
 	}
@@ -49,11 +49,12 @@ type Tables struct {
 	builders     map[int64]*trackBuilder
 	sampleCount  int
 	isFragmented bool
+	fileSize     int64
 }
 
 // ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
 func ReadTables(reader *container.Reader) (*Tables, error) {
-	var tables Tables
+	tables := Tables{fileSize: reader.Size()}
 	for offset := int64(0); ; {
 		header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
 		if err != nil {
@@ -85,7 +86,7 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 func (t *Tables) addMovie(movie box) {
 	t.builders = map[int64]*trackBuilder{}
 	for track := range movie.listChildren("trak") {
-		builder := &trackBuilder{media: track.findBox("mdia"), totalCount: &t.sampleCount}
+		builder := &trackBuilder{media: track.findBox("mdia"), tables: t}
 		table := builder.media.findBox("minf", "stbl")
 		// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
 		isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
