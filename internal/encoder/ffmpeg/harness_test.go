@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -80,11 +81,13 @@ type testTitle struct {
 	encoder.Probe
 	encoder *Encoder
 	file    *memoryFile
+	// threadCount is 0 for a count that varies by segment.
+	threadCount int
 	// warnings holds the encoder's log.
 	warnings bytes.Buffer
 }
 
-func newTestTitle(t *testing.T, data []byte, sidecars ...source.Sidecar) *testTitle {
+func newTestTitle(t testing.TB, data []byte, sidecars ...source.Sidecar) *testTitle {
 	title := &testTitle{file: &memoryFile{data: data, sidecars: sidecars}}
 	var err error
 	title.encoder, err = New(Config{Logger: slog.New(slog.NewTextHandler(&title.warnings, nil))})
@@ -93,7 +96,7 @@ func newTestTitle(t *testing.T, data []byte, sidecars ...source.Sidecar) *testTi
 	return title
 }
 
-func probeTitle(t *testing.T, data []byte, sidecars ...source.Sidecar) *testTitle {
+func probeTitle(t testing.TB, data []byte, sidecars ...source.Sidecar) *testTitle {
 	title := newTestTitle(t, data, sidecars...)
 	var err error
 	title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
@@ -102,10 +105,10 @@ func probeTitle(t *testing.T, data []byte, sidecars ...source.Sidecar) *testTitl
 }
 
 // encodeRun returns the segments that one job emits.
-func (title *testTitle) encodeRun(t *testing.T, track segment.Track, start, end uint32) (segments [][]byte, err error) {
+func (title *testTitle) encodeRun(t testing.TB, track segment.Track, start, end uint32) (segments [][]byte, err error) {
 	job := encoder.Job{
 		Manifest: title.Manifest, File: title.file, Track: track, Segments: segment.Range{Start: start, End: end},
-		Threads:       1 + int(start%2),
+		Threads:       cmp.Or(title.threadCount, 1+int(start%2)),
 		LoadIndexPage: func(_ context.Context, page uint32) ([]byte, error) { return title.IndexPages[page], nil },
 	}
 	err = title.encoder.Encode(t.Context(), job, func(index uint32, data []byte) error {
