@@ -344,8 +344,10 @@ type ShardState struct {
 	// The demand.TitleArc of the titles whose background windows are busy.
 	WaitingTitlesStart  uint32 `protobuf:"fixed32,5,opt,name=waiting_titles_start,json=waitingTitlesStart,proto3" json:"waiting_titles_start,omitempty"`
 	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The number of worker slots that the shard reaches.
+	SlotCount     uint32 `protobuf:"varint,7,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -416,6 +418,13 @@ func (x *ShardState) GetWaitingTitlesStart() uint32 {
 func (x *ShardState) GetWaitingTitlesLength() uint32 {
 	if x != nil {
 		return x.WaitingTitlesLength
+	}
+	return 0
+}
+
+func (x *ShardState) GetSlotCount() uint32 {
+	if x != nil {
+		return x.SlotCount
 	}
 	return 0
 }
@@ -515,7 +524,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIdsJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xec\x01\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\x8b\x02\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -525,7 +534,9 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"busy_tiers\x18\x03 \x03(\rR\tbusyTiers\x12$\n" +
 	"\x0eretry_after_us\x18\x04 \x01(\x03R\fretryAfterUs\x120\n" +
 	"\x14waiting_titles_start\x18\x05 \x01(\aR\x12waitingTitlesStart\x122\n" +
-	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\"I\n" +
+	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\a \x01(\rR\tslotCount\"I\n" +
 	"\aFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +

@@ -104,6 +104,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 	state := &schedulerpb.ShardState{
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
 		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
+		SlotCount: uint32(s.dispatcher.CountSlots()),
 	}
 	for tier, isBusy := range admission.IsBusy {
 		if isBusy {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	gatewayID    dispatch.GatewayID = 1
-	segmentCount                    = 200
+	gatewayID    = 1
+	segmentCount = 200
 )
 
 func newTitle(id string) segment.TitleRef { return segment.NewTitleRef(id, "revision", "profile", 0) }

@@ -11,7 +11,9 @@ import (
 const (
 	// urgentLeaseTicks is the silence after which a worker loses its urgent claims and receives no new ones.
 	urgentLeaseTicks = int(400 * time.Millisecond / claim.TickInterval)
-	// leaseTicks is the silence after which a worker loses all claims. It also applies to a worker without claims.
+	// idleTimeoutTicks is the same for a worker without claims, which sends heartbeats less often.
+	idleTimeoutTicks = int(650 * time.Millisecond / claim.TickInterval)
+	// leaseTicks is the silence after which a worker loses all claims.
 	leaseTicks = int(1200 * time.Millisecond / claim.TickInterval)
 	// urgentSlack is the slack of a replacement encode below which a claim is urgent.
 	urgentSlack = time.Second
@@ -57,7 +59,7 @@ func (d *Dispatcher) checkWorkers() {
 }
 
 func (w *worker) isSilent() bool {
-	return w.silentTicks > leaseTicks || w.silentTicks > urgentLeaseTicks && len(w.leases) > 0
+	return w.silentTicks > idleTimeoutTicks || w.silentTicks-w.idleSilentTicks > urgentLeaseTicks && len(w.leases) > 0
 }
 
 // expireLeases requeues the claims of a silent worker. If the worker resumes, it

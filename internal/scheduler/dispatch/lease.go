@@ -56,8 +56,7 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, sponsor *viewer, g
 		nextIndex: granted.Segments.Start, progressedAt: d.now, dueAt: d.now + granted.Slack + granted.Cost,
 	}
 	if len(holder.leases) == 0 {
-		// A worker without claims sends heartbeats less often.
-		holder.silentTicks = 0
+		holder.idleSilentTicks = holder.silentTicks
 	}
 	holder.leases = append(holder.leases, added)
 	added.setSponsor(sponsor)

@@ -18,8 +18,10 @@ type worker struct {
 	// unreportedPushes holds the slack of each pushed claim that no report reflects yet.
 	unreportedPushes []time.Duration
 	// costFactor is the worker's encode time relative to the average worker.
-	costFactor  movingAverage
-	silentTicks int
+	costFactor movingAverage
+	// silentTicks counts from the last report. In the first idleSilentTicks of them
+	// the worker had no claim, so few heartbeats were due.
+	silentTicks, idleSilentTicks int
 
 	assignment          claim.Assignment
 	hasUnsentAssignment bool
@@ -36,7 +38,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 		}
 		sender = d.registerWorker(id, *report.Registration)
 	}
-	sender.silentTicks, sender.slots = 0, report.Slots
+	sender.silentTicks, sender.idleSilentTicks, sender.slots = 0, 0, report.Slots
 	sender.unreportedPushes = slices.Delete(sender.unreportedPushes, 0, min(report.PushCount, len(sender.unreportedPushes)))
 	for _, slack := range sender.unreportedPushes {
 		sender.slots.Occupy(slack)

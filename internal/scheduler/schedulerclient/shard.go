@@ -3,6 +3,7 @@ package schedulerclient
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,7 @@ type shard struct {
 
 	// The router's mutex guards the remaining fields.
 	name         string
+	slotCount    uint32
 	nameHash     uint64
 	availability availability
 	admission    demand.Admission
@@ -182,7 +184,12 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
 	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
-	if state.GetIsRefusing() {
+	s.slotCount = state.GetSlotCount()
+	// A partition that leaves a shard only a few workers must not confine its titles to them.
+	isOutnumbered := slices.ContainsFunc(s.router.shards, func(other *shard) bool {
+		return other.availability == accepting && other.slotCount > 2*s.slotCount
+	})
+	if state.GetIsRefusing() || isOutnumbered {
 		s.router.setAvailabilityLocked(s, refusing)
 	} else {
 		s.router.setAvailabilityLocked(s, accepting)

@@ -85,7 +85,9 @@ func (h *harness) advanceTime(duration time.Duration) {
 }
 
 func newClaim(id claim.ID, slack time.Duration, segmentCount uint32) claim.Claim {
-	created := claim.Claim{ID: id, Track: segment.Track720p, Segments: segment.Range{End: segmentCount}, Slack: slack, Cost: time.Second}
+	created := claim.Claim{
+		ID: id, Track: segment.Track720p, Segments: segment.Range{End: segmentCount}, Slack: slack, Cost: time.Second,
+	}
 	if slack >= 0 {
 		created.Tier = demand.Soon
 	}

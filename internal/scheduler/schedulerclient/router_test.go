@@ -1,0 +1,123 @@
+package schedulerclient_test
+
+import (
+	"log/slog"
+	"maps"
+	"net"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	demandCount  = 1000
+	waitTimeout  = 30 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+// scriptedShard records the age of each stated demand, and answers with state unless that is nil.
+type scriptedShard struct {
+	schedulerpb.UnimplementedDemandServiceServer
+	mutex sync.Mutex
+	state *schedulerpb.ShardState
+	ages  map[uint64]time.Duration
+}
+
+func (s *scriptedShard) StreamDemand(stream schedulerpb.DemandService_StreamDemandServer) error {
+	ages := map[uint64]time.Duration{}
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		for _, stated := range batch.GetStated() {
+			ages[stated.GetId()] = schedulerpb.DecodeDuration(stated.GetAgeUs())
+		}
+		for _, id := range append(batch.GetWithdrawnIds(), batch.GetMovedIds()...) {
+			delete(ages, id)
+		}
+		s.ages = ages
+		_ = stream.Send(&schedulerpb.DemandReply{State: s.state})
+		s.mutex.Unlock()
+	}
+}
+
+func (s *scriptedShard) setState(state *schedulerpb.ShardState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state = state
+}
+
+func (s *scriptedShard) getAges() map[uint64]time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.ages)
+}
+
+func startRouter(t *testing.T, shards ...*scriptedShard) *schedulerclient.Router {
+	config := schedulerclient.Config{Logger: slog.New(slog.DiscardHandler)}
+	for _, shard := range shards {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := rpc.Transport{}.NewServer()
+		schedulerpb.RegisterDemandServiceServer(server, shard)
+		go func() { _ = rpc.Serve(t.Context(), server, listener) }()
+		config.Addresses = append(config.Addresses, listener.Addr().String())
+	}
+	router, err := schedulerclient.NewRouter(config)
+	require.NoError(t, err)
+	go router.Run(t.Context())
+	return router
+}
+
+func TestDemandLeavesAnImpairedShardWithItsAgeAndReturns(t *testing.T) {
+	for name, impairedState := range map[string]*schedulerpb.ShardState{
+		"silent":      nil,
+		"refusing":    {Name: "a", SlotCount: 10, IsRefusing: true},
+		"few workers": {Name: "a", SlotCount: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			healthyState := &schedulerpb.ShardState{Name: "a", SlotCount: 10}
+			impaired := &scriptedShard{state: healthyState}
+			other := &scriptedShard{state: &schedulerpb.ShardState{Name: "b", SlotCount: 10}}
+			router := startRouter(t, impaired, other)
+			for id := range demandCount {
+				router.SetDemand(demand.ID(id), demand.Demand{Title: segment.NewTitleRef(strconv.Itoa(id), "", "", 0), Age: time.Hour})
+			}
+			isDivided := func() bool {
+				impairedCount, otherCount := len(impaired.getAges()), len(other.getAges())
+				return impairedCount+otherCount == demandCount && min(impairedCount, otherCount) > 0.4*demandCount
+			}
+			require.Eventually(t, isDivided, waitTimeout, pollInterval)
+
+			impaired.setState(impairedState)
+			require.Eventually(t, func() bool { return len(other.getAges()) == demandCount }, waitTimeout, pollInterval)
+			for _, age := range other.getAges() {
+				require.Greater(t, age, time.Hour)
+			}
+			impaired.setState(healthyState)
+			require.Eventually(t, isDivided, waitTimeout, pollInterval)
+		})
+	}
+}
+
+func TestDemandStaysQueuedAndIsBusyWhileEveryShardRefuses(t *testing.T) {
+	shard := &scriptedShard{state: &schedulerpb.ShardState{Name: "a", IsRefusing: true}}
+	router := startRouter(t, shard)
+	router.SetDemand(1, demand.Demand{})
+	require.Eventually(t, func() bool { return len(shard.getAges()) == 1 }, waitTimeout, pollInterval)
+	require.True(t, router.GetAdmission(0).IsBusy[demand.Must])
+	router.WithdrawDemand(1)
+	require.Eventually(t, func() bool { return len(shard.getAges()) == 0 }, waitTimeout, pollInterval)
+}
