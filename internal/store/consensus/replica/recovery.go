@@ -105,7 +105,7 @@ func (c *recovery) findCompletedMethod() string {
 		}
 	// Each replier has durably withdrawn any declaration that this node is lost,
 	// and one of f+1 keeps its disk.
-	case c.incarnation > 0 && c.getRepliers().Len() > c.state.GetFaultTolerance():
+	case c.incarnation > 0 && (c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
 		return "barrier"
 	case c.state.GetMemberSet().Contains(c.ID) && c.isPollComplete() && c.getNodesWithNewerLog() == 0:
 		return "poll"
