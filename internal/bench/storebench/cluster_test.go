@@ -23,7 +23,10 @@ import (
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-var nodeCount = flag.Int("nodes", 5, "number of store nodes")
+var (
+	nodeCount      = flag.Int("nodes", 5, "number of store nodes")
+	executablePath = flag.String("executable", "", "playhead program to measure (default: build this tree)")
+)
 
 // designs holds the store argument that forces each design at every size.
 var designs = []struct{ name, argument string }{{"copies", "--max-copy-size=1GB"}, {"coded", "--max-copy-size=0"}}
@@ -36,9 +39,7 @@ type cluster struct {
 
 // startCluster returns a healthy store whose nodes have the extra arguments.
 func startCluster(b *testing.B, arguments ...string) *cluster {
-	executable := filepath.Join(b.TempDir(), "playhead")
-	output, err := exec.CommandContext(b.Context(), "go", "build", "-o", executable, "../../../cmd/playhead").CombinedOutput()
-	require.NoError(b, err, "%s", output)
+	executable := provideExecutable(b)
 	addresses := findFreeAddresses(b, 2**nodeCount)
 	c := &cluster{b: b, addresses: addresses[:*nodeCount]}
 	var peers []string
@@ -57,6 +58,18 @@ func startCluster(b *testing.B, arguments ...string) *cluster {
 	}
 	require.NoError(b, c.newClient().WaitHealthy(b.Context(), func(storeclient.Status) {}))
 	return c
+}
+
+func provideExecutable(b *testing.B) string {
+	if *executablePath != "" {
+		return *executablePath
+	}
+	path := filepath.Join(b.TempDir(), "playhead")
+	build := exec.CommandContext(b.Context(), "go", "build", "-o", path, "../../../cmd/playhead")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	output, err := build.CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	return path
 }
 
 func findFreeAddresses(b *testing.B, count int) (addresses []string) {

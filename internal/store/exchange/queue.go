@@ -12,27 +12,20 @@ const (
 	messageOverheadBytes = 128
 )
 
-// Signal wakes one goroutine. Notifications that arrive before it wakes are merged.
-type Signal chan struct{}
-
-// NewSignal returns a Signal with no pending notification.
-func NewSignal() Signal { return make(Signal, 1) }
-
-// Notify makes the next receive succeed. It never blocks.
-func (s Signal) Notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // sendQueue collects the messages that accumulate while the previous batch is
 // sent, so batches grow with load and an idle stream adds no delay.
 type sendQueue[Message interface{ GetData() []byte }] struct {
 	nonEmpty Signal
+	pacer    Pacer
+	// hasBacklog is set if the last batch left messages behind. Only popBatch uses it.
+	hasBacklog bool
 
 	mutex    sync.Mutex
 	messages []Message
+}
+
+func newSendQueue[Message interface{ GetData() []byte }]() *sendQueue[Message] {
+	return &sendQueue[Message]{nonEmpty: NewSignal(), pacer: NewPacer()}
 }
 
 func (q *sendQueue[Message]) push(message Message) {
@@ -44,6 +37,9 @@ func (q *sendQueue[Message]) push(message Message) {
 
 // popBatch removes the oldest messages, up to the first that passes maxBatchBytes.
 func (q *sendQueue[Message]) popBatch() []Message {
+	if !q.hasBacklog {
+		q.pacer.WaitForBatch()
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0
@@ -52,7 +48,7 @@ func (q *sendQueue[Message]) popBatch() []Message {
 	}
 	batch := slices.Clone(q.messages[:count])
 	q.messages = slices.Delete(q.messages, 0, count)
-	if len(q.messages) > 0 {
+	if q.hasBacklog = len(q.messages) > 0; q.hasBacklog {
 		q.nonEmpty.Notify()
 	}
 	return batch

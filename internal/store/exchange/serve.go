@@ -33,7 +33,7 @@ type Handler interface {
 type serverStream struct {
 	stream         storepb.StoreService_ExchangeServer
 	handler        Handler
-	responses      sendQueue[pendingResponse]
+	responses      *sendQueue[pendingResponse]
 	pendingBytes   *semaphore.Weighted
 	isHeartbeatDue atomic.Bool
 }
@@ -41,7 +41,7 @@ type serverStream struct {
 // Serve passes the requests of stream to handler until the stream ends.
 func Serve(stream storepb.StoreService_ExchangeServer, handler Handler) error {
 	server := &serverStream{stream: stream, handler: handler, pendingBytes: semaphore.NewWeighted(maxPendingBytes)}
-	server.responses.nonEmpty = NewSignal()
+	server.responses = newSendQueue[pendingResponse]()
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- server.receiveRequests() }()
 	for {

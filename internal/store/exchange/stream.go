@@ -27,7 +27,7 @@ type clientStream struct {
 	pool           *Pool
 	connection     *Connection
 	stream         storepb.StoreService_ExchangeClient
-	requests       sendQueue[*storepb.Request]
+	requests       *sendQueue[*storepb.Request]
 	isHeartbeatDue atomic.Bool
 	// unansweredTicks counts the ticks since the first heartbeat that no batch has followed.
 	unansweredTicks atomic.Int32
@@ -56,10 +56,10 @@ func (p *Pool) runStream(ctx context.Context, connection *Connection) error {
 	}
 	defer channel.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	client := &clientStream{pool: p, connection: connection}
-	client.requests.nonEmpty = NewSignal()
+	client := &clientStream{pool: p, connection: connection, requests: newSendQueue[*storepb.Request]()}
 	group.Go(func() (err error) {
-		client.stream, err = storepb.NewStoreServiceClient(channel).Exchange(ctx, grpc.WaitForReady(true))
+		client.stream, err = storepb.NewStoreServiceClient(channel).Exchange(ctx,
+			grpc.WaitForReady(true), grpc.CallContentSubtype(codecName))
 		if err != nil {
 			return err
 		}
@@ -107,7 +107,7 @@ func (s *clientStream) receiveResponses() error {
 				return err
 			}
 			if s.connection.state.Load() == nil {
-				s.connection.setRequestQueue(&s.requests)
+				s.connection.setRequestQueue(s.requests)
 			}
 			s.connection.state.Store(batch.State)
 			s.pool.UpdateMembers()
@@ -135,15 +135,5 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 		if isRecovering || s.pool.hasFrequentHeartbeats.Load() || tick%infrequentHeartbeatTicks == 0 {
 			s.requestHeartbeat()
 		}
-	}
-}
-
-// Sleep waits for duration. It returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
 	}
 }

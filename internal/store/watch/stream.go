@@ -50,6 +50,7 @@ func (h *Hub) Serve(server storepb.StoreService_WatchServer, readyIndex Index) e
 	go func() { cancel(s.receiveRequests(ctx, requests)) }()
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
+	pacer := exchange.NewPacer()
 	for {
 		var err error
 		select {
@@ -58,6 +59,7 @@ func (h *Hub) Serve(server storepb.StoreService_WatchServer, readyIndex Index) e
 		case request := <-requests:
 			err = s.applyRequest(request)
 		case <-s.hasEvents:
+			pacer.WaitForBatch()
 			err = s.sendResponse(&storepb.WatchResponse{})
 		case <-heartbeat.C:
 			err = s.sendResponse(&storepb.WatchResponse{})
