@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
@@ -24,6 +25,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Var(&config.Shard, "shard", "play only this part of the viewers")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
+	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath)); err != nil {
 			return err
@@ -39,6 +41,14 @@ func newLoadCommand() *cobra.Command {
 			config.StartAt = time.Unix(*startSeconds, 0)
 		}
 		config.Player, config.IsExcluded, config.Logger = viewers.Player, viewers.isExcluded, newLogger(command)
+		var recorded *history.Writer
+		if *historyPath != "" {
+			if recorded, err = history.Create(*historyPath); err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, recorded.Close()) }()
+			recorded.ObserveReplay(&config)
+		}
 		measured, err := load.Run(command.Context(), config)
 		if err != nil {
 			return err
@@ -46,7 +56,11 @@ func newLoadCommand() *cobra.Command {
 		if *measurementsPath != "" {
 			err = writeFile(command, *measurementsPath, measured.Write)
 		}
-		return errors.Join(err, writeReport(command, *reportPath, report.Build(config.Trace, measured)))
+		result := report.Build(config.Trace, measured)
+		if recorded != nil {
+			recorded.WriteLoad(result)
+		}
+		return errors.Join(err, writeReport(command, *reportPath, result))
 	}
 	return command
 }

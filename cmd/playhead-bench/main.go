@@ -23,5 +23,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newCompareCommand())
 	root.AddCommand(newSweepCommand())
+	root.AddCommand(newAuditCommand())
+	root.AddCommand(newCheckCommand())
 	return root
 }

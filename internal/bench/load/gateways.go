@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// heldRequestTimeout exceeds the 8 s for which a gateway holds a request.
-	heldRequestTimeout = 12 * time.Second
+	// HeldRequestTimeout exceeds the 8 s for which a gateway holds a request.
+	HeldRequestTimeout = 12 * time.Second
 	dialTimeout        = 2 * time.Second
 	maxIdleConnections = 1 << 14
 	// statusLeadTime is how long before a fixed start time the status is read.
@@ -58,6 +58,9 @@ func (g *Gateways) Close() {
 	}
 }
 
+// ListClients returns the client of each gateway.
+func (g *Gateways) ListClients() []*client.Client { return g.clients }
+
 // GetStatus returns the status from the first gateway that answers.
 func (g *Gateways) GetStatus(ctx context.Context) (status *client.Status, err error) {
 	err = g.callAny(ctx, 0, func(ctx context.Context, gateway *client.Client) (err error) {
@@ -73,7 +76,7 @@ func (g *Gateways) GetStatus(ctx context.Context) (status *client.Status, err er
 // callAny tries each gateway once, from the one that firstIndex selects, until call succeeds.
 func (g *Gateways) callAny(ctx context.Context, firstIndex int, call func(context.Context, *client.Client) error) (err error) {
 	for attempt := range g.clients {
-		attemptCtx, cancel := context.WithTimeout(ctx, heldRequestTimeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, HeldRequestTimeout)
 		err = call(attemptCtx, g.getClient(firstIndex+attempt))
 		cancel()
 		if err == nil {

@@ -61,6 +61,9 @@ type Exchange struct {
 	Title     *client.Title
 	SegmentID trace.SegmentID
 	Segment   client.Segment
+	// FirstStart is the start of a GET's first attempt. Unless IsStock, the segment entered the must window then.
+	FirstStart time.Time
+	IsStock    bool
 }
 
 // replay is the viewer.Service of a real cluster. One goroutine owns the

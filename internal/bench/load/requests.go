@@ -15,6 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -104,13 +105,15 @@ func (r *replay) fetchSegment(
 	buffer := bodyBuffers.Get().(*[]byte)
 	defer bodyBuffers.Put(buffer)
 	request.Buffer = *buffer
+	exchange := Exchange{
+		Method: http.MethodGet, Title: r.titles[id.TitleIndex], SegmentID: id, FirstStart: time.Now(), IsStock: r.Player.IsStock,
+	}
 	for wasRefused := false; ctx.Err() == nil; {
-		exchange := Exchange{Method: http.MethodGet, Title: r.titles[id.TitleIndex], SegmentID: id}
-		r.sendWithFailover(ctx, session, heldRequestTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
+		r.sendWithFailover(ctx, session, HeldRequestTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
 			if exchange.Segment, err = gateway.GetSegment(ctx, request); err != nil {
 				return err
 			}
-			return verifyContent(r.Trace.Titles[id.TitleIndex], id, exchange.Segment.Data)
+			return VerifyContent(exchange.Title.ID, id.Track.String(), id.Index, exchange.Segment.Data)
 		})
 		if exchange.Err == nil {
 			*buffer = exchange.Segment.Data
@@ -160,16 +163,18 @@ func (r *replay) recordExchange(exchange *Exchange) {
 	}
 }
 
-// verifyContent checks the header and the filler of a synthetic segment. Real video has neither.
-func verifyContent(title *trace.Title, id trace.SegmentID, body []byte) error {
-	if !title.IsSynthetic {
+// VerifyContent checks the header and the filler of a synthetic segment. Real video has neither.
+func VerifyContent(titleID, trackName string, index uint32, body []byte) error {
+	number, err := fake.ParseTitleID(titleID)
+	if isSynthetic := err == nil; !isSynthetic {
 		return nil
 	}
-	header, err := fake.ParseHeader(body)
-	if err != nil {
-		return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, title.ID, id.Track, id.Index, err)
+	track, trackErr := segment.ParseTrack(trackName)
+	header, headerErr := fake.ParseHeader(body)
+	if err := cmp.Or(trackErr, headerErr); err != nil {
+		return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, trackName, index, err)
 	}
-	if expected := fake.NewHeader(title.Number, id.Track, id.Index, header.Attempt); header != expected {
+	if expected := fake.NewHeader(number, track, index, header.Attempt); header != expected {
 		return fmt.Errorf("%w: header is %+v, expected %+v", ErrWrongContent, header, expected)
 	}
 	if expected, err := fake.BuildBody(header, len(body)); err != nil || !bytes.Equal(body, expected) {

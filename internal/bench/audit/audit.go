@@ -1,0 +1,106 @@
+// Package audit fetches every segment that a history reports ready.
+//
+// A fetch can succeed although the store has lost the segment: from the gateway's
+// cache, or after a new encode. The audit records the gateway's count of store
+// reads, which exposes the first, and each response's encode wait, which exposes the second.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/bench/load"
+)
+
+const (
+	requestsPerGateway = 16
+	// maxFailureCount ends an audit early, because each unreadable segment takes 8 s.
+	maxFailureCount = 32
+)
+
+// Run fetches each ready segment of source once, from one of gateways, and writes the outcomes to output.
+// The gateways should have just started and have no other clients.
+func Run(ctx context.Context, gateways []*client.Client, source history.Source, output *history.Writer) error {
+	shares := make([][]history.Segment, len(gateways))
+	isListed := map[history.Segment]bool{}
+	err := source(func(event *history.Event) {
+		for ready := range event.ListReadySegments() {
+			if !isListed[ready] {
+				isListed[ready] = true
+				index := len(isListed) % len(gateways)
+				shares[index] = append(shares[index], ready)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for index, gateway := range gateways {
+		group.Go(func() error { return auditGateway(ctx, gateway, shares[index], output) })
+	}
+	return group.Wait()
+}
+
+func auditGateway(ctx context.Context, gateway *client.Client, segments []history.Segment, output *history.Writer) error {
+	start := time.Now()
+	initialReadCount, err := getStoreReadCount(ctx, gateway)
+	if err != nil {
+		return err
+	}
+	var receivedCount, failureCount atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(requestsPerGateway)
+	for index := 0; index < len(segments) && failureCount.Load() < maxFailureCount; index++ {
+		group.Go(func() error {
+			event, _ := FetchSegment(ctx, gateway, segments[index], history.ClientAudit)
+			output.WriteEvent(event)
+			if event.Fetch.Code == "" {
+				receivedCount.Add(1)
+			} else {
+				failureCount.Add(1)
+			}
+			return ctx.Err()
+		})
+	}
+	waitErr := group.Wait()
+	readCount, err := getStoreReadCount(ctx, gateway)
+	output.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Audit: &history.Audit{
+		Gateway: gateway.BaseURL, ReceivedCount: receivedCount.Load(), StoreReadCount: max(readCount-initialReadCount, 0),
+	}})
+	return cmp.Or(waitErr, err)
+}
+
+func getStoreReadCount(ctx context.Context, gateway *client.Client) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, load.HeldRequestTimeout)
+	defer cancel()
+	status, err := gateway.GetStatus(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("get the status of %s: %w", gateway.BaseURL, err)
+	}
+	return status.Gateway.StoreReadsTotal, nil
+}
+
+// FetchSegment makes one request outside any session. It returns the event, and the body if one was received.
+func FetchSegment(ctx context.Context, gateway *client.Client, id history.Segment, clientName string) (history.Event, []byte) {
+	ctx, cancel := context.WithTimeout(ctx, load.HeldRequestTimeout)
+	defer cancel()
+	start := time.Now()
+	received, err := gateway.GetSegment(ctx, client.SegmentRequest{URL: id.FormatURL()})
+	interval := history.NewIntervalSince(start)
+	if err == nil {
+		err = load.VerifyContent(id.Title, id.Track, id.Index, received.Data)
+	}
+	fetch := &history.Fetch{
+		Request: history.NewRequest(gateway.BaseURL, "", err), Segment: id, Client: clientName, FirstStart: interval.Start,
+	}
+	fetch.SetResponse(received)
+	return history.Event{Interval: interval, Fetch: fetch}, received.Data
+}

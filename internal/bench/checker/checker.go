@@ -1,0 +1,145 @@
+// Package checker tests a history against the promises of docs/guarantees.md.
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/dimora/playhead/internal/bench/history"
+)
+
+// The promises that a history can violate.
+const (
+	Durability    = "P1"
+	Integrity     = "P2"
+	SingleVersion = "P3"
+	Deadline      = "P4"
+	Shedding      = "P5"
+	Resumption    = "P6"
+	// Recovery means that no node exits by itself, and that all become healthy once the faults end.
+	Recovery = "recovery"
+	// Resources means that memory, goroutines and descriptors do not grow.
+	Resources = "resources"
+)
+
+// Promises lists every promise, in the order of a report.
+var Promises = []string{Durability, Integrity, SingleVersion, Deadline, Shedding, Resumption, Recovery, Resources}
+
+const maxExampleCount = 10
+
+// Verdict is the result of the checks of one promise.
+type Verdict struct {
+	// CheckedCount is the number of observations that could have violated the promise.
+	CheckedCount   int      `json:"checked_count"`
+	ViolationCount int      `json:"violation_count"`
+	Examples       []string `json:"examples,omitempty"`
+}
+
+// Result is the outcome of Check. Its times are seconds from the start of the history.
+type Result struct {
+	Verdicts map[string]*Verdict `json:"verdicts"`
+	// ReadyCount segments were reported ready, and an audit fetched AuditedCount of them.
+	ReadyCount   int `json:"ready_count"`
+	AuditedCount int `json:"audited_count"`
+	history.Load
+	Faults []FaultEffect `json:"faults,omitempty"`
+	Trends []Trend       `json:"trends,omitempty"`
+}
+
+// ListViolatedPromises returns the promises that have violations. isSafetyOnly leaves out those about time.
+func (r *Result) ListViolatedPromises(isSafetyOnly bool) []string {
+	return slices.DeleteFunc(slices.Clone(Promises), func(promise string) bool {
+		return r.Verdicts[promise].ViolationCount == 0 || isSafetyOnly && (promise == Deadline || promise == Resumption)
+	})
+}
+
+type checker struct {
+	Result
+	start, scoreStart float64
+	segments          map[history.Segment]*segmentState
+	outages           []*history.Event
+	samples           []*history.Event
+	// longWaits holds the end of each wait that is longer than the deadline of P4.
+	longWaits map[waitID]float64
+}
+
+// Check reads source twice: first for the ready reports and the faults, then to test each event against them.
+func Check(source history.Source) (*Result, error) {
+	c := &checker{
+		Result: Result{Verdicts: map[string]*Verdict{}}, start: math.Inf(1),
+		segments: map[history.Segment]*segmentState{}, longWaits: map[waitID]float64{},
+	}
+	for _, promise := range Promises {
+		c.Verdicts[promise] = &Verdict{}
+	}
+	if err := source(c.collectFacts); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(c.Faults, func(left, right FaultEffect) int { return cmp.Compare(left.Start, right.Start) })
+	if err := source(c.checkEvent); err != nil {
+		return nil, err
+	}
+	byStart := func(left, right waitID) int { return cmp.Compare(left.start, right.start) }
+	for _, id := range slices.SortedFunc(maps.Keys(c.longWaits), byStart) {
+		c.checkLongWait(id, c.longWaits[id])
+	}
+	c.checkResources()
+	for index := range c.Faults {
+		c.Faults[index].Start -= c.start
+		c.Faults[index].End -= c.start
+	}
+	if c.ReadyCount = len(c.segments); c.ReadyCount == 0 && len(c.ListViolatedPromises(true)) == 0 {
+		return nil, errors.New("the history reports no segment ready, so it proves nothing")
+	}
+	return &c.Result, nil
+}
+
+func (c *checker) collectFacts(event *history.Event) {
+	c.start = min(c.start, event.Start)
+	c.collectReadyReports(event)
+	switch {
+	case event.Fault != nil:
+		c.Faults = append(c.Faults, FaultEffect{Interval: event.Interval, Fault: *event.Fault, ErrorCounts: map[string]int{}})
+	case event.Outage != nil:
+		c.outages = append(c.outages, event)
+	case event.Sample != nil:
+		c.samples = append(c.samples, event)
+	case event.Load != nil:
+		c.scoreStart = event.Start
+		// Each shard of a replay reports its own share of the load.
+		c.MeanLoad += event.Load.MeanLoad
+		c.PeakLoad += event.Load.PeakLoad
+		c.StalledViewerCount += event.Load.StalledViewerCount
+	}
+}
+
+func (c *checker) checkEvent(event *history.Event) {
+	switch {
+	case event.Fetch != nil:
+		c.checkBytes(event)
+		c.checkDurability(event)
+		c.checkRefusal(event, event.Fetch.Request)
+		c.measureWait(event)
+	case event.Demand != nil:
+		c.checkRefusal(event, event.Demand.Request)
+		c.checkWindows(event)
+	case event.Audit != nil && event.Audit.StoreReadCount < event.Audit.ReceivedCount:
+		c.addViolation(Durability, event.End, "the audit is inconclusive: %s served %d segments with %d store reads; restart it first",
+			event.Audit.Gateway, event.Audit.ReceivedCount, event.Audit.StoreReadCount)
+	case event.Failure != nil:
+		c.addViolation(event.Failure.Promise, event.End, "%s", event.Failure.Detail)
+	case event.Fault != nil:
+		c.Verdicts[Recovery].CheckedCount++
+	}
+}
+
+func (c *checker) addViolation(promise string, at float64, format string, arguments ...any) {
+	verdict := cmp.Or(c.Verdicts[promise], c.Verdicts[Recovery])
+	if verdict.ViolationCount++; len(verdict.Examples) < maxExampleCount {
+		verdict.Examples = append(verdict.Examples, fmt.Sprintf("at %.3f s: ", at-c.start)+fmt.Sprintf(format, arguments...))
+	}
+}

@@ -1,0 +1,108 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+// propagationSeconds is the time within which every gateway must have learnt of a ready
+// segment. Until then, an encode wait on another gateway does not imply a loss.
+const propagationSeconds = 10
+
+type segmentState struct {
+	// readyAt is the end of the first response that reported the segment ready.
+	readyAt float64
+	// digest is that of the first body in the history.
+	digest    string
+	isAudited bool
+}
+
+func (c *checker) collectReadyReports(event *history.Event) {
+	for ready := range event.ListReadySegments() {
+		if c.segments[ready] == nil {
+			c.segments[ready] = &segmentState{readyAt: event.End}
+		}
+		c.segments[ready].readyAt = min(c.segments[ready].readyAt, event.End)
+	}
+}
+
+func (c *checker) checkBytes(event *history.Event) {
+	fetch := event.Fetch
+	if fetch.Code == history.CodeWrongBytes {
+		c.addViolation(Integrity, event.End, "%s from %s: %s", fetch.Segment, fetch.Gateway, fetch.Error)
+	}
+	if fetch.Digest == "" {
+		return
+	}
+	c.Verdicts[Integrity].CheckedCount++
+	state := c.segments[fetch.Segment]
+	if state.digest == "" {
+		state.digest = fetch.Digest
+		return
+	}
+	if c.Verdicts[SingleVersion].CheckedCount++; fetch.Digest != state.digest {
+		c.addViolation(SingleVersion, event.End, "%s has SHA-256 %.12s on %s, and %.12s in another response",
+			fetch.Segment, fetch.Digest, fetch.Gateway, state.digest)
+	}
+}
+
+// checkDurability tests a fetch that began after its segment was reported ready.
+func (c *checker) checkDurability(event *history.Event) {
+	fetch, state := event.Fetch, c.segments[event.Fetch.Segment]
+	isAudit := fetch.Client == history.ClientAudit
+	if state == nil || event.Start < state.readyAt && !isAudit {
+		return
+	}
+	c.Verdicts[Durability].CheckedCount++
+	if isAudit && !state.isAudited {
+		state.isAudited = true
+		c.AuditedCount++
+	}
+	recent := history.Interval{Start: event.Start - propagationSeconds, End: event.End}
+	isPropagated := state.readyAt < recent.Start && len(c.listFaults(recent)) == 0
+	switch {
+	case isAudit && fetch.Digest == "":
+		c.addViolation(Durability, event.End, "%s was ready at %.3f s and is unreadable: %s",
+			fetch.Segment, state.readyAt-c.start, fetch.Error)
+	case fetch.WasCold && (isAudit || isPropagated):
+		c.addViolation(Durability, event.End, "%s was ready at %.3f s and was encoded again", fetch.Segment, state.readyAt-c.start)
+	}
+}
+
+// checkRefusal tests an error response. Every request of a history is valid, so
+// the only correct error is an explicit refusal that says when to retry.
+func (c *checker) checkRefusal(event *history.Event, request history.Request) {
+	if request.Code != "" && request.Code != history.CodeCanceled && request.Session != "" {
+		for _, effect := range c.listFaults(event.Interval) {
+			effect.ErrorCounts[request.Code]++
+		}
+	}
+	if request.Status == 0 {
+		return
+	}
+	c.Verdicts[Shedding].CheckedCount++
+	if code := problem.Code(request.Code); code != problem.Busy && code != problem.StoreFull || !request.HasRetryAfter {
+		c.addViolation(Shedding, event.End, "%s answered %q, expected busy with Retry-After", request.Gateway, request.Error)
+	}
+}
+
+// checkWindows tests that far tiers are refused first, and that must demand never is.
+func (c *checker) checkWindows(event *history.Event) {
+	windows := event.Demand.Windows
+	isBackgroundAccepted := slices.ContainsFunc(windows, func(window client.WindowStatus) bool {
+		return window.Tier == client.TierBackground && window.Status == client.StatusAccepted
+	})
+	for _, window := range windows {
+		if window.Status == client.StatusAccepted {
+			continue
+		}
+		c.Verdicts[Shedding].CheckedCount++
+		if window.Tier == client.TierMust || isBackgroundAccepted || window.RetryAfterSeconds <= 0 {
+			c.addViolation(Shedding, event.End, "session %s has windows %+v, expected only the farthest to be busy, with retry_after_s",
+				event.Demand.Session, windows)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+const (
+	// promisedLoad is the load up to which P4 applies.
+	promisedLoad = 0.9
+	// resumptionSeconds is the limit of P6. It also applies after the outage of any other role.
+	resumptionSeconds = 10
+)
+
+// FaultEffect is what clients saw while one fault was in force.
+type FaultEffect struct {
+	history.Interval
+	history.Fault
+	// MaxProbeSeconds is the longest wait for a cold probe segment, its encode included.
+	MaxProbeSeconds float64 `json:"max_probe_s"`
+	// MaxWaitSeconds is the longest wait of a viewer for a must segment.
+	MaxWaitSeconds float64 `json:"max_wait_s"`
+	// LateCount counts the waits that violate P4 or P6.
+	LateCount int `json:"late_count"`
+	// ErrorCounts counts the failed requests of viewers, by code.
+	ErrorCounts map[string]int `json:"error_counts,omitempty"`
+}
+
+// waitID is the same for every attempt of one wait.
+type waitID struct {
+	session string
+	segment history.Segment
+	start   float64
+}
+
+func (c *checker) listFaults(interval history.Interval) (effects []*FaultEffect) {
+	for index := range c.Faults {
+		if c.Faults[index].Overlaps(interval) {
+			effects = append(effects, &c.Faults[index])
+		}
+	}
+	return effects
+}
+
+func isSchedulerFault(effect *FaultEffect) bool { return effect.Role == launcher.RoleScheduler }
+
+func (c *checker) measureWait(event *history.Event) {
+	fetch := event.Fetch
+	if fetch.Client != history.ClientViewer && fetch.Client != history.ClientProbe {
+		return
+	}
+	seconds := event.End - fetch.FirstStart
+	effects := c.listFaults(history.Interval{Start: fetch.FirstStart, End: event.End})
+	for _, effect := range effects {
+		if fetch.Client == history.ClientProbe {
+			effect.MaxProbeSeconds = max(effect.MaxProbeSeconds, seconds)
+		} else {
+			effect.MaxWaitSeconds = max(effect.MaxWaitSeconds, seconds)
+		}
+	}
+	// A probe stays on its gateway, so it would count that gateway's downtime.
+	if fetch.Client == history.ClientProbe || c.PeakLoad > promisedLoad || fetch.FirstStart < c.scoreStart {
+		return
+	}
+	if fetch.Code == "" {
+		c.Verdicts[Deadline].CheckedCount++
+		if slices.ContainsFunc(effects, isSchedulerFault) {
+			c.Verdicts[Resumption].CheckedCount++
+		}
+	}
+	if seconds > demand.MustDeadline.Seconds() {
+		id := waitID{session: fetch.Session, segment: fetch.Segment, start: fetch.FirstStart}
+		c.longWaits[id] = max(c.longWaits[id], event.End)
+	}
+}
+
+// checkLongWait tests a wait of over 3 s. Only an outage excuses it, and only until resumptionSeconds after its end.
+func (c *checker) checkLongWait(id waitID, end float64) {
+	wait := history.Interval{Start: id.start, End: end}
+	promise, deadline := Deadline, wait.Start+demand.MustDeadline.Seconds()
+	for _, outage := range c.outages {
+		if wait.Overlaps(history.Interval{Start: outage.Start, End: outage.End + resumptionSeconds}) {
+			deadline = max(deadline, outage.End+resumptionSeconds)
+			if outage.Outage.Role == launcher.RoleScheduler {
+				promise = Resumption
+			}
+		}
+	}
+	if end <= deadline {
+		return
+	}
+	var causes []string
+	for _, effect := range c.listFaults(wait) {
+		effect.LateCount++
+		causes = append(causes, fmt.Sprint(effect.Kind, effect.Nodes))
+		if isSchedulerFault(effect) && end-max(wait.Start, effect.Start) > resumptionSeconds {
+			promise = Resumption
+		}
+	}
+	c.addViolation(promise, wait.Start, "%s took %.3f s; faults: %s; longest wait of a thread for a CPU: %.3f s",
+		id.segment, end-wait.Start, strings.Join(causes, ", "), c.sumRunQueueSeconds(wait))
+}
+
+// sumRunQueueSeconds returns the run-queue delay during interval of the process that had the most.
+func (c *checker) sumRunQueueSeconds(interval history.Interval) (longest float64) {
+	secondsByNode := map[string]float64{}
+	for _, event := range c.samples {
+		if event.Overlaps(interval) {
+			secondsByNode[event.Sample.Node] += event.Sample.RunQueueSeconds
+			longest = max(longest, secondsByNode[event.Sample.Node])
+		}
+	}
+	return longest
+}

@@ -1,0 +1,99 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"os"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	maxLineBytes = 64 << 10
+	// maxPositionSeconds bounds the number of segments that one ready report expands to.
+	maxPositionSeconds = 1 << 20
+)
+
+// Source calls visit for each event of a history. It can be called more than once.
+type Source func(visit func(*Event)) error
+
+// OpenFiles returns the history that consists of the files at paths.
+func OpenFiles(paths ...string) Source {
+	return func(visit func(*Event)) error {
+		for _, path := range paths {
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			err = ReadEvents(file, visit)
+			_ = file.Close()
+			if err != nil {
+				return fmt.Errorf("read %s: %w", path, err)
+			}
+		}
+		return nil
+	}
+}
+
+// ReadEvents calls visit for each line of input. It accepts CRLF, a byte order mark and blank lines.
+func ReadEvents(input io.Reader, visit func(*Event)) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(nil, maxLineBytes)
+	lineNumber := 1
+	for ; scanner.Scan(); lineNumber++ {
+		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
+		if len(text) == 0 {
+			continue
+		}
+		event, err := parseEvent(text)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		visit(event)
+	}
+	if err := scanner.Err(); err != nil {
+		return fmt.Errorf("line %d: %w", lineNumber, err)
+	}
+	return nil
+}
+
+func parseEvent(text []byte) (*Event, error) {
+	var event Event
+	if err := json.Unmarshal(text, &event); err != nil {
+		return nil, err
+	}
+	switch {
+	case event == Event{Interval: event.Interval}:
+		return nil, fmt.Errorf("%.40q is not an event of a history", text)
+	case event.End < event.Start:
+		return nil, fmt.Errorf("end_s is %f, expected at least start_s, %f", event.End, event.Start)
+	case event.Header != nil && event.Header.Format != format:
+		return nil, fmt.Errorf("format is %d, expected %d", event.Header.Format, format)
+	case event.Demand != nil && (event.Demand.PositionSeconds < 0 || event.Demand.ReadyUntilSeconds > maxPositionSeconds):
+		return nil, fmt.Errorf("position_s and ready_until_s must be from 0 to %d", maxPositionSeconds)
+	}
+	return &event, nil
+}
+
+// ListReadySegments yields the segments that event reports ready, in index order.
+func (e *Event) ListReadySegments() iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		if e.Fetch != nil && e.Fetch.Digest != "" {
+			yield(e.Fetch.Segment)
+			return
+		}
+		if e.Demand == nil || e.Demand.ReadyUntilSeconds <= e.Demand.PositionSeconds {
+			return
+		}
+		index := uint32(e.Demand.PositionSeconds / segment.Duration.Seconds())
+		end := uint32(math.Ceil(e.Demand.ReadyUntilSeconds / segment.Duration.Seconds()))
+		for index < end && yield(Segment{Stream: e.Demand.Stream, Index: index}) {
+			index++
+		}
+	}
+}
