@@ -60,22 +60,23 @@ func (p *playhead) isReachable(now time.Duration, title segment.TitleVersion, po
 
 // moveTo sets the position and charges the movement.
 func (p *playhead) moveTo(now time.Duration, title segment.TitleVersion, position time.Duration, rate float64, isSeek bool) {
+	if rate != 0 {
+		rate = min(max(rate, minRate), MaxRate)
+	}
 	var cost time.Duration
 	switch {
 	case p.title == segment.TitleVersion{}:
 		cost, p.seekAt = seekCost, now
 	case isSeek:
 		interval := now - p.seekAt
-		cost = min(seekCost, maxSeekCostRate*interval)
+		// The must window grows with the rate, so a false rate of 4 would otherwise triple the work per charge.
+		cost = min(scaleDuration(seekCost, max(rate/2, 1)), maxSeekCostRate*interval)
 		p.seekAt, p.seekInterval = now, (cmp.Or(p.seekInterval, interval)+interval)/2
 	default:
 		// Playback took place while the bucket leaked, so it is charged before the leak is applied.
 		p.bucketLevel += scaleDuration((position - p.position).Abs(), 1/max(p.rate, 1))
 	}
 	p.bucketLevel = min(p.getBucketLevel(now)+cost, bucketCapacity+seekCost)
-	if rate != 0 {
-		rate = min(max(rate, minRate), MaxRate)
-	}
 	p.title, p.position, p.rate, p.updatedAt = title, position, rate, now
 }
 
