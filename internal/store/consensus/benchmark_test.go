@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -143,7 +144,9 @@ func BenchmarkCommit(b *testing.B) {
 		}
 		node, key := c.nodes[benchmarkNodes[rand.IntN(len(benchmarkNodes))]], generateKey()
 		proposals.Go(func() error {
-			_, err := node.Propose(b.Context(), newCommit(node.GetIndex().GetState(), key))
+			ctx, cancel := context.WithCancel(context.Background()) // A shared context would be one lock for all nodes.
+			defer cancel()
+			_, err := node.Propose(ctx, newCommit(node.GetIndex().GetState(), key))
 			latency := time.Since(startTime)
 			mutex.Lock()
 			defer mutex.Unlock()
