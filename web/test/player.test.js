@@ -41,14 +41,15 @@ test("plays a cold encrypted title, seeks to a cold position and plays on withou
 
 test("counts a stall, and keeps the rendition while responses wait for encodes", async (testContext) => {
   const page = await createPage(testContext);
+  await playTitle(page, "Seahorse Valley");
   const renditions = new Set();
   await page.route(/p\/\d+\.m4s/, async (route) => {
     renditions.add(new URL(route.request().url()).pathname.split("/").at(-2));
-    await setTimeout(2500);
+    await setTimeout(2800);
     await route.continue();
   });
-  await playTitle(page, "Seahorse Valley");
-  await waitForPosition(page, 6);
+  await seekVideo(page, 200);
+  await waitForPosition(page, 209);
   assert.deepEqual([...renditions], ["720p"]);
   assert.notEqual(await page.textContent("#stall-count"), "0");
 });
