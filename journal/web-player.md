@@ -35,6 +35,16 @@ Considered and not built: subtracting `Server-Timing: encode-wait`. hls.js aband
 before any header exists, and a caching proxy repeats or hides the header. The price of the simpler rule is that hls.js
 sees no round-trip time at all.
 
+The first regression test delayed every segment from the start, and passed without the loader. It now uses scenario C, and
+fails without it.
+
+## Seeks to a segment boundary
+
+Seeks to 540.0 s and 700.0 s took 3.1 s and 2.7 s on a worker with 3 slots, although `/v1/explain` showed the target
+segment ready within 0.5 s. hls.js placed the first frame of each video segment 83 ms (two frames) after its nominal
+start. It therefore requested the preceding segment, which lay outside the stated must window and waited 2 s. A seek to
+262.1 s requested the right segment. A click on the timeline now seeks 0.25 s into its segment.
+
 ## Errors
 
 hls.js discards the body of an error response, and took 14 s to give up on a 422. The player now stops at the first 4xx,

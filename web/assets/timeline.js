@@ -3,6 +3,8 @@ import { createElement, getElement, setTexts } from "./dom.js";
 import { formatClock, formatPercent } from "./format.js";
 
 const SEGMENT_SECONDS = 2;
+// At an exact segment boundary, a player can load the preceding segment too.
+const SEEK_OFFSET_SECONDS = 0.25;
 const DETAIL_SEGMENT_PIXELS = 18;
 const TICK_PIXELS = 130;
 
@@ -58,7 +60,8 @@ function createLane(video, { name, ready, encoding, demanded: { background, soon
   }
   lane.onpointerup = ({ clientX }) => {
     const { left, width } = lane.getBoundingClientRect();
-    video.currentTime = Math.floor(view.start + ((clientX - left) / width) * (view.end - view.start)) * SEGMENT_SECONDS;
+    const index = Math.floor(view.start + ((clientX - left) / width) * (view.end - view.start));
+    video.currentTime = index * SEGMENT_SECONDS + SEEK_OFFSET_SECONDS;
   };
   return lane;
 }
