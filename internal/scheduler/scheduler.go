@@ -27,7 +27,9 @@ const (
 	// reconnected and restated their claims. It exceeds the backoff of rpc.Transport.Dial.
 	registrationPeriod = 350 * time.Millisecond
 	// drainPeriod is the time in which gateways move their demand off a shard that is stopping.
-	drainPeriod = 300 * time.Millisecond
+	drainPeriod     = 300 * time.Millisecond
+	maxQueuedInputs = 4096
+	inputsPerUpdate = 64
 	// maxStoreOutageTicks is the time without the store after which the shard refuses demand.
 	maxStoreOutageTicks = int(300 * time.Millisecond / claim.TickInterval)
 )
@@ -65,6 +67,9 @@ type server struct {
 	node      *node.Node
 	store     Store
 	startedAt time.Time
+	// lifetime ends after the drain.
+	lifetime context.Context
+	inputs   chan func(now time.Duration)
 
 	mutex      sync.Mutex
 	dispatcher *dispatch.Dispatcher
@@ -79,16 +84,19 @@ type server struct {
 
 // Run serves one shard until ctx is done, and then hands its demand over to the others.
 func Run(ctx context.Context, self *node.Node, config Config) error {
+	lifetime, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	shard := &server{
+		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),
 		node: self, store: config.Store, startedAt: time.Now(),
 		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]{},
 	}
 	shard.dispatcher = dispatch.New(
 		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, shard)
 	shard.Watcher = config.NewWatcher(func(event storeclient.Event) {
-		shard.update(func(now time.Duration) { shard.dispatcher.ApplyStoreEvent(now, event) })
+		shard.enqueueInput(func(now time.Duration) { shard.dispatcher.ApplyStoreEvent(now, event) })
 	})
 	defer shard.Close()
+	defer stopServing()
 	shard.registerMetrics()
 	self.SetReadinessCheck(func() error { return readLocked(shard, shard.checkAcceptanceLocked) })
 
@@ -96,14 +104,13 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	schedulerpb.RegisterDemandServiceServer(grpcServer, shard)
 	schedulerpb.RegisterClaimServiceServer(grpcServer, shard)
 	schedulerpb.RegisterInspectionServiceServer(grpcServer, shard)
-	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopServing()
 	defer context.AfterFunc(ctx, func() {
 		shard.update(shard.startDrainLocked)
 		time.AfterFunc(drainPeriod, stopServing)
 	})()
-	go stream.RunTicker(serveContext, shard.tick)
-	return rpc.Serve(serveContext, grpcServer, config.Listener)
+	go shard.applyInputs()
+	go stream.RunTicker(lifetime, shard.tick)
+	return rpc.Serve(lifetime, grpcServer, config.Listener)
 }
 
 // update applies one batch of inputs under the mutex, and sends the resulting messages.
@@ -113,6 +120,31 @@ func (s *server) update(applyInputs func(now time.Duration)) {
 	now := time.Since(s.startedAt)
 	applyInputs(now)
 	s.dispatcher.Flush(now)
+}
+
+// enqueueInput is update without the wait, for inputs that come from many goroutines
+// or at a high rate. A thousand goroutines that contend for the mutex form a convoy.
+func (s *server) enqueueInput(input func(now time.Duration)) {
+	select {
+	case s.inputs <- input:
+	case <-s.lifetime.Done():
+	}
+}
+
+func (s *server) applyInputs() {
+	for {
+		select {
+		case first := <-s.inputs:
+			s.update(func(now time.Duration) {
+				first(now)
+				for range min(len(s.inputs), inputsPerUpdate) {
+					(<-s.inputs)(now)
+				}
+			})
+		case <-s.lifetime.Done():
+			return
+		}
+	}
 }
 
 func readLocked[Value any](s *server, read func() Value) Value {

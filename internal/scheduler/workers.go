@@ -32,7 +32,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		if err != nil {
 			return err
 		}
-		s.update(func(now time.Duration) {
+		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {
 				s.dispatcher.ApplyReport(now, id, report)
 			}

@@ -12,6 +12,8 @@ const (
 	// worker holds, and idleHeartbeatTicks the period towards the others.
 	leaseHeartbeatTicks = 2
 	idleHeartbeatTicks  = 10
+	// maxOutcomeDelayTicks reports a finished claim before its lease could expire.
+	maxOutcomeDelayTicks = 6
 	// answerTimeoutTicks is the time for which a silent shard can keep a slot idle.
 	answerTimeoutTicks = 2
 	// maxUnansweredReports stops heartbeats from accumulating behind a paused shard.
@@ -74,8 +76,10 @@ func (l *link) tick(hasClaims bool) {
 		l.silentTicks++
 	}
 	period := idleHeartbeatTicks
-	if hasClaims || len(l.report.Outcomes) > 0 {
+	if hasClaims {
 		period = leaseHeartbeatTicks
+	} else if len(l.report.Outcomes) > 0 {
+		period = maxOutcomeDelayTicks
 	}
 	l.report.IsHeartbeat = l.ticksSinceReport >= period && len(l.unanswered) < maxUnansweredReports
 }
