@@ -43,7 +43,8 @@ fails without it.
 Seeks to 540.0 s and 700.0 s took 3.1 s and 2.7 s on a worker with 3 slots, although `/v1/explain` showed the target
 segment ready within 0.5 s. hls.js placed the first frame of each video segment 83 ms (two frames) after its nominal
 start. It therefore requested the preceding segment, which lay outside the stated must window and waited 2 s. A seek to
-262.1 s requested the right segment. A click on the timeline now seeks 0.25 s into its segment.
+262.1 s requested the right segment. A click on the timeline now seeks 0.25 s into its segment. Three such cold seeks took
+0.45, 0.40 and 0.35 s, on a later build and a shared machine.
 
 ## Errors
 

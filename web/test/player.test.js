@@ -29,7 +29,7 @@ test("plays a cold encrypted title, seeks to a cold position and plays on withou
   assert.ok((await countColors(page)) > 500, "the first frame is blank");
   testContext.diagnostic(`first frame after ${await page.textContent("#seek-wait")}`);
 
-  const [response] = await Promise.all([page.waitForResponse(/p\/400\.m4s/), seekVideo(page, 800)]);
+  const [response] = await Promise.all([page.waitForResponse(/p\/400\.m4s/), seekVideo(page, 800.25)]);
   assert.match(response.headers()["server-timing"] ?? "", /encode-wait/, "the seek target was not cold");
   await page.locator("#overview .background").first().waitFor();
   await waitForPosition(page, 812);
