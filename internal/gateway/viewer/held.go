@@ -122,7 +122,8 @@ func (v *Viewer) computeLead(now time.Duration, key segment.Key) (lead time.Dura
 		return 0, false
 	}
 	if v.hasStatement(now) {
-		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index < segment.IndexAt(v.stated.position) {
+		// After a seek to just past a boundary, hls.js waits for the previous segment first.
+		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index+1 < segment.IndexAt(v.stated.position) {
 			return demand.SoonHorizon, false
 		}
 		distance := segment.StartOf(key.Index) - v.stated.extrapolatePosition(now)

@@ -85,13 +85,13 @@ func TestExcessOfAWindowDropsToTheNextTier(t *testing.T) {
 func TestRequestsAreRankedByTheStatedPlayhead(t *testing.T) {
 	f := newFixture()
 	f.stateDemand(100*time.Second, 1)
-	for _, index := range []uint32{10, 50, 53, 400} {
+	for _, index := range []uint32{48, 49, 50, 53, 400} {
 		f.requestMissing(index, "")
 	}
-	require.Equal(t, []uint32{50, 51, 52}, f.listIndexes(demand.Must))
-	require.Subset(t, f.listIndexes(demand.Soon), []uint32{10, 400})
+	require.Equal(t, []uint32{49, 50, 51, 52}, f.listIndexes(demand.Must))
+	require.Subset(t, f.listIndexes(demand.Soon), []uint32{48, 400})
 	f.advanceTime(2 * time.Second)
-	require.Equal(t, []uint32{50, 51, 52, 53}, f.listIndexes(demand.Must), "53 entered the window between statements")
+	require.Equal(t, []uint32{49, 50, 51, 52, 53}, f.listIndexes(demand.Must), "53 entered the window between statements")
 }
 
 func TestStockPlayerSeeksAreMustAndPrefetchesAreNot(t *testing.T) {
