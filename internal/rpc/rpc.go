@@ -20,8 +20,6 @@ const (
 	MaxMessageBytes = 64 << 20
 	// windowBytes is fixed, which also turns off gRPC's bandwidth-probing pings.
 	windowBytes = 8 << 20
-	// writeBufferBytes lets one system call send a shard. An idle connection holds no buffer.
-	writeBufferBytes = 256 << 10
 	// keepaliveInterval is the minimum that gRPC allows. It only reclaims dead
 	// connections: roles detect failure sooner with their own heartbeats.
 	keepaliveInterval = 10 * time.Second
@@ -51,7 +49,6 @@ func (t Transport) NewServer() *grpc.Server {
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
-		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}),
@@ -70,7 +67,6 @@ func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(t.getCredentials()),
 		grpc.WithNoProxy(),
-		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
