@@ -108,6 +108,9 @@ func buildStallTable(results []*result, within period) table {
 	countStalled := func(r *result) float64 { return r.countStalledViewers(within, 0) }
 	addRow := func(r *result) {
 		during, ratio := mergePeriod(within, r.runs...).Summarize(), countStalled(results[0])/countStalled(r)
+		if countStalled(results[0]) == countStalled(r) {
+			ratio = 1
+		}
 		rows.addRow("%s | %.0f | %.0f | %.3f%% | %d | %.2f s | %.2f s | %s", r.formatPolicy(), countStalled(r),
 			r.countStalledViewers(within, longStall), 100*during.RebufferRatio, during.MustLateCount,
 			during.ColdSeekWait.P50, during.ColdSeekWait.P99, formatChecked(r == results[0] || ratio <= maxStallsOverRival, "%.2f", ratio))
