@@ -320,10 +320,12 @@ type Request struct {
 	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	IsSealed bool   `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// A random number that all retries of one publish share.
-	Upload        uint64 `protobuf:"fixed64,7,opt,name=upload,proto3" json:"upload,omitempty"`
-	Shard         uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
-	Address       uint64 `protobuf:"varint,9,opt,name=address,proto3" json:"address,omitempty"`
-	Size          uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
+	Upload  uint64 `protobuf:"fixed64,7,opt,name=upload,proto3" json:"upload,omitempty"`
+	Shard   uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
+	Address uint64 `protobuf:"varint,9,opt,name=address,proto3" json:"address,omitempty"`
+	Size    uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
+	// The request and its response may wait briefly for others, to share one message.
+	IsBatched     bool `protobuf:"varint,11,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (x *Request) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Request) GetIsBatched() bool {
+	if x != nil {
+		return x.IsBatched
+	}
+	return false
 }
 
 type Response struct {
@@ -1019,7 +1028,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"~\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\x90\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xaf\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1031,7 +1040,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x05shard\x18\b \x01(\rR\x05shard\x12\x18\n" +
 	"\aaddress\x18\t \x01(\x04R\aaddress\x12\x12\n" +
 	"\x04size\x18\n" +
-	" \x01(\rR\x04size\"\xdf\x01\n" +
+	" \x01(\rR\x04size\x12\x1d\n" +
+	"\n" +
+	"is_batched\x18\v \x01(\bR\tisBatched\"\xdf\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +

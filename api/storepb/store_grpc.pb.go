@@ -30,7 +30,8 @@ const (
 // StoreService is the data path of one store node. Keys, title versions and
 // index entries are in their binary encodings.
 type StoreServiceClient interface {
-	// Exchange multiplexes requests. Responses arrive in any order.
+	// Exchange multiplexes requests. Responses arrive in any order. Package exchange
+	// selects a codec that carries the data fields outside the protobuf message.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
 	// Watch reports the readiness of the subscribed title versions.
 	Watch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchRequest, WatchResponse], error)
@@ -77,7 +78,8 @@ type StoreService_WatchClient = grpc.BidiStreamingClient[WatchRequest, WatchResp
 // StoreService is the data path of one store node. Keys, title versions and
 // index entries are in their binary encodings.
 type StoreServiceServer interface {
-	// Exchange multiplexes requests. Responses arrive in any order.
+	// Exchange multiplexes requests. Responses arrive in any order. Package exchange
+	// selects a codec that carries the data fields outside the protobuf message.
 	Exchange(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
 	// Watch reports the readiness of the subscribed title versions.
 	Watch(grpc.BidiStreamingServer[WatchRequest, WatchResponse]) error

@@ -29,7 +29,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		w.encodesStarted[started.Tier].Inc()
 	}
 	task := executor.Task{
-		Title: started.Title, Track: started.Track, Segments: started.Segments,
+		Title: started.Title, Track: started.Track, Segments: started.Segments, IsBatched: started.IsBatched,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		OnEncoded: func(uint32) {
 			w.update(func(now time.Duration) {

@@ -37,6 +37,8 @@ type Claim struct {
 	Cost time.Duration
 	// IsBlocking means that a playhead is stopped at the first segment.
 	IsBlocking bool
+	// IsBatched is set by the worker if the publish may wait briefly for others.
+	IsBatched bool
 }
 
 // Promotion makes a claim more urgent.

@@ -102,7 +102,8 @@ func (c *Connection) startCall(request *storepb.Request, offset int, completed c
 	case c.local != nil:
 		c.local.HandleRequest(request, func(response *storepb.Response) { c.completeCall(started.id, response) })
 	case requests != nil:
-		requests.push(request)
+		delay, _ := getBatchDelays(request)
+		requests.push(request, delay)
 	default:
 		c.completeCall(started.id, c.newUnreachableFailure())
 	}

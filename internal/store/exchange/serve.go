@@ -89,9 +89,10 @@ func (s *serverStream) receiveRequests() error {
 				return err
 			}
 			id := request.Id
+			_, delay := getBatchDelays(request)
 			s.handler.HandleRequest(request, func(response *storepb.Response) {
 				response.Id = id
-				s.responses.push(pendingResponse{response, reservedBytes})
+				s.responses.push(pendingResponse{response, reservedBytes}, delay)
 			})
 		}
 	}

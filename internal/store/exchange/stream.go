@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// tickInterval is the heartbeat interval of a pool with frequent heartbeats.
-	tickInterval = 100 * time.Millisecond
+	// TickInterval is the heartbeat interval of a pool with frequent heartbeats.
+	TickInterval = 100 * time.Millisecond
 	// Timeouts count ticks, so that a pause of this process does not expire them.
 	infrequentHeartbeatTicks = 10
 	silentTicks              = 4
@@ -120,12 +120,12 @@ func (s *clientStream) receiveResponses() error {
 
 func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 	for tick := 1; ; tick++ {
-		if err := Sleep(ctx, tickInterval); err != nil {
+		if _, err := WaitForTick(ctx); err != nil {
 			return err
 		}
 		ticks := s.unansweredTicks.Load()
 		if ticks >= disconnectTicks {
-			return fmt.Errorf("no heartbeat response for %v", disconnectTicks*tickInterval)
+			return fmt.Errorf("no heartbeat response for %v", disconnectTicks*TickInterval)
 		}
 		s.connection.isSilent.Store(ticks >= silentTicks)
 		if ticks > 0 {
@@ -136,4 +136,13 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 			s.requestHeartbeat()
 		}
 	}
+}
+
+var tickOrigin = time.Now()
+
+// WaitForTick waits for the next multiple of TickInterval and returns its number.
+// All callers in a process wake together, which interrupts an encode only once.
+func WaitForTick(ctx context.Context) (uint32, error) {
+	elapsed := time.Since(tickOrigin)
+	return uint32(elapsed/TickInterval) + 1, Sleep(ctx, TickInterval-elapsed%TickInterval)
 }

@@ -41,6 +41,8 @@ type Client struct {
 	config       Config
 	pool         *exchange.Pool
 	creationTime time.Time
+	// coordinatorSeed spreads the batches of different clients over the nodes.
+	coordinatorSeed uint32
 
 	publishLatency, lookupLatency exchange.LatencyEstimator
 }
@@ -57,40 +59,11 @@ func New(config Config) (*Client, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	pool := exchange.NewPool(exchange.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})
-	return &Client{config: config, pool: pool, creationTime: time.Now()}, nil
+	return &Client{config: config, pool: pool, creationTime: time.Now(), coordinatorSeed: rand.Uint32()}, nil
 }
 
 // Close closes the connections. Watchers are closed separately.
 func (c *Client) Close() { c.pool.Close() }
-
-// Publish makes data the object of key unless the key already has one, and
-// returns the entry that holds the key. It retries until ctx ends, except after
-// problem.StoreFull and ErrRetired. The caller must not modify data afterwards,
-// because a hedged request may still be queued.
-func (c *Client) Publish(
-	ctx context.Context, key segment.Key, data []byte, isSealed bool,
-) (winner Entry, isWinner bool, err error) {
-	if isSealed {
-		if c.config.Sealer == nil {
-			return Entry{}, false, fmt.Errorf("no segment key is configured to seal %s", key)
-		}
-		if data, err = c.config.Sealer.Seal(key, data); err != nil {
-			return Entry{}, false, fmt.Errorf("seal %s: %w", key, err)
-		}
-	}
-	if err := storepb.CheckObjectSize(len(data)); err != nil {
-		return Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
-	}
-	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
-	winner, _, err = c.requestEntry(ctx, key, &c.publishLatency, &storepb.Request{
-		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: isSealed, Upload: upload,
-	})
-	if winner.Revision > 0 {
-		// A recode between two attempts has replaced the upload ID.
-		return winner, winner.Digest == segment.ComputeDigest(data), nil
-	}
-	return winner, err == nil && winner.Placement.Upload == index.UploadID(upload), err
-}
 
 // Lookup returns the entry of key from one node. ErrNotFound is only a hint, since that node may lag.
 func (c *Client) Lookup(ctx context.Context, key segment.Key) (Entry, error) {
@@ -150,13 +123,14 @@ func (c *Client) openObject(entry Entry, stored []byte) (Object, error) {
 func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (Entry, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return c.requestEntry(ctx, key, &c.lookupLatency, &storepb.Request{Operation: operation})
+	return c.requestEntry(ctx, key, key, &c.lookupLatency, &storepb.Request{Operation: operation})
 }
 
 // requestEntry sends copies of template for key until a node gives a definite
 // response or ctx ends. It returns the entry and the data of that response.
+// routingKey selects the node that is asked first.
 func (c *Client) requestEntry(
-	ctx context.Context, key segment.Key, latency *exchange.LatencyEstimator, template *storepb.Request,
+	ctx context.Context, key, routingKey segment.Key, latency *exchange.LatencyEstimator, template *storepb.Request,
 ) (Entry, []byte, error) {
 	encodedKey := key.AppendTo(make([]byte, 0, segment.KeySize))
 	var last *storepb.Response
@@ -164,7 +138,7 @@ func (c *Client) requestEntry(
 		RequiredCount: 1,
 		NewRequest: func(int) *storepb.Request {
 			return &storepb.Request{
-				Operation: template.Operation, Key: encodedKey,
+				Operation: template.Operation, Key: encodedKey, IsBatched: template.IsBatched,
 				Data: template.Data, Checksum: template.Checksum, IsSealed: template.IsSealed, Upload: template.Upload,
 			}
 		},
@@ -174,7 +148,7 @@ func (c *Client) requestEntry(
 		},
 	}
 	for delay := minRetryDelay; ; delay = increaseDelay(delay) {
-		fanout.Members = exchange.RotateByKey(c.pool.GetMembers(), key)
+		fanout.Members = exchange.RotateByKey(c.pool.GetMembers(), routingKey)
 		if fanout.SendHedged(ctx, latency, len(template.Data)) {
 			entry, err := decodeResponse(key, last)
 			return entry, last.Data, err

@@ -34,6 +34,7 @@ const (
 // Store is the part of storeclient.Client that the executor uses.
 type Store interface {
 	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (storeclient.Entry, bool, error)
+	PublishBatched(ctx context.Context, key segment.Key, data []byte, isSealed bool) (storeclient.Entry, bool, error)
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
 }
 
@@ -56,6 +57,8 @@ type Task struct {
 	IsBlocking bool
 	Threads    int
 	Suspension *encoder.Suspension
+	// IsBatched allows a publish to wait briefly for others.
+	IsBatched bool
 	// OnEncoded is called, before Execute returns, when a segment's encode ends.
 	OnEncoded func(index uint32)
 	// OnPublished is called once for each OnEncoded, from another goroutine and
@@ -132,7 +135,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, f
 	isSealed := file.IsEncrypted()
 	return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
 		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
-			return e.publishObject(ctx, task.Title.Key(task.Track, index), data, isSealed)
+			return e.publishObject(ctx, task, task.Track, index, data, isSealed)
 		})
 	})
 }
@@ -158,13 +161,13 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, file source.File) 
 		group.SetLimit(pagePublishLimit)
 		for page, data := range probe.IndexPages {
 			group.Go(func() error {
-				return e.publishObject(groupContext, task.Title.Key(segment.TrackSourceIndex, uint32(page)), data, isSealed)
+				return e.publishObject(groupContext, task, segment.TrackSourceIndex, uint32(page), data, isSealed)
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		return e.publishObject(ctx, task.Title.Key(segment.TrackManifest, 0), encodedManifest, isSealed)
+		return e.publishObject(ctx, task, segment.TrackManifest, 0, encodedManifest, isSealed)
 	})
 }
 
@@ -190,8 +193,14 @@ func (e *Executor) enqueuePublish(
 	return nil
 }
 
-func (e *Executor) publishObject(ctx context.Context, key segment.Key, data []byte, isSealed bool) error {
-	if _, _, err := e.config.Store.Publish(ctx, key, data, isSealed); err != nil {
+func (e *Executor) publishObject(
+	ctx context.Context, task Task, track segment.Track, index uint32, data []byte, isSealed bool,
+) error {
+	key, publish := task.Title.Key(track, index), e.config.Store.Publish
+	if task.IsBatched {
+		publish = e.config.Store.PublishBatched
+	}
+	if _, _, err := publish(ctx, key, data, isSealed); err != nil {
 		return fmt.Errorf("publish %s: %w", key, err)
 	}
 	return nil

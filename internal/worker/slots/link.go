@@ -10,7 +10,7 @@ import (
 const (
 	// leaseHeartbeatTicks is the heartbeat period towards a shard whose claims the
 	// worker holds, and idleHeartbeatTicks the period towards the others.
-	leaseHeartbeatTicks = 2
+	leaseHeartbeatTicks = 4
 	idleHeartbeatTicks  = 10
 	// maxOutcomeDelayTicks reports a finished claim before its lease could expire.
 	maxOutcomeDelayTicks = 6
@@ -26,7 +26,8 @@ type link struct {
 	isConnected bool
 	hasAnswered bool
 
-	// queueStartAt is the time at which the shard's most urgent work runs out of slack.
+	// queueSlack is the last reported slack of the shard's most urgent work. It runs out at queueStartAt.
+	queueSlack    time.Duration
 	queueStartAt  time.Duration
 	hasWork       bool
 	hasBackground bool
@@ -59,6 +60,7 @@ func (l *link) addOutcome(outcome claim.Outcome) {
 func (l *link) recordAssignment(now time.Duration, assignment claim.Assignment) {
 	l.hasAnswered, l.isPolled, l.silentTicks = true, false, 0
 	l.queueStartAt, l.hasWork = now+assignment.QueueSlack, assignment.QueueSlack != claim.IdleSlack
+	l.queueSlack = assignment.QueueSlack
 	l.hasBackground, l.isBacklogged = assignment.HasBackground, assignment.IsBacklogged
 	if assignment.IsAnswer {
 		l.unanswered = slices.Delete(l.unanswered, 0, min(len(l.unanswered), 1))
@@ -123,7 +125,7 @@ func (m *Manager) requestClaims() {
 		}
 	}
 	if count > 0 && mostUrgent != nil && m.isTakingClaims() {
-		mostUrgent.report.RequestCount += count
+		mostUrgent.report.RequestCount += count * m.computeBatchLength()
 	}
 }
 
@@ -143,7 +145,11 @@ func (m *Manager) computeSlots() claim.Slots {
 	}
 	slots, freeSlack := m.slotBuffer[:0], claim.IdleSlack
 	for _, held := range m.running {
-		slots = append(slots, held.Slack)
+		if m.isRefusingPushes(held) {
+			slots = append(slots, claim.ReservedSlack)
+		} else {
+			slots = append(slots, held.Slack)
+		}
 	}
 	for _, shardLink := range m.links {
 		if !shardLink.isResponsive() {

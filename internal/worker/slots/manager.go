@@ -55,7 +55,9 @@ type Manager struct {
 	// running holds the jobs that have a slot, and waiting those that are queued or preempted.
 	running, waiting []*job
 	// publishes lists the unfinished publishes, oldest first.
-	publishes  []publish
+	publishes []publish
+	// meanCost is a moving average of the estimated cost of a whole claim.
+	meanCost   time.Duration
 	tickCount  int
 	isDraining bool
 	// slotBuffer is reused by computeSlots.
@@ -120,6 +122,8 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 	sender := m.links[shard]
 	sender.recordAssignment(now, assignment)
 	for _, received := range assignment.Claims {
+		m.recordCost(received)
+		received.IsBatched = m.shouldBatchPublish(received, assignment)
 		m.waiting = append(m.waiting, &job{
 			Claim: received, link: sender, nextIndex: received.Segments.Start, receivedAt: now, isRequested: assignment.IsAnswer,
 		})
