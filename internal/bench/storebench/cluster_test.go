@@ -35,6 +35,7 @@ type cluster struct {
 	b         *testing.B
 	nodes     []launcher.Node
 	addresses []string
+	processes []*os.Process
 }
 
 // startCluster returns a healthy store whose nodes have the extra arguments.
@@ -47,17 +48,26 @@ func startCluster(b *testing.B, arguments ...string) *cluster {
 		peers = append(peers, fmt.Sprint(offset+1, "=", address))
 	}
 	for offset, metricsAddress := range addresses[*nodeCount:] {
-		command := exec.CommandContext(b.Context(), executable, append([]string{
-			"store", fmt.Sprint("--id=", offset+1), "--peers=" + strings.Join(peers, ","),
-			"--data-dir=" + b.TempDir(), "--metrics-listen=" + metricsAddress, "--log-level=error",
-		}, arguments...)...)
-		command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		require.NoError(b, command.Start())
-		b.Cleanup(func() { _ = command.Wait() })
-		c.nodes = append(c.nodes, launcher.Node{PID: command.Process.Pid, MetricsURL: "http://" + metricsAddress + "/metrics"})
+		directory := b.TempDir()
+		c.nodes = append(c.nodes, launcher.Node{
+			DataDir: directory, MetricsURL: "http://" + metricsAddress + "/metrics",
+			Argv: append([]string{
+				executable, "store", fmt.Sprint("--id=", offset+1), "--peers=" + strings.Join(peers, ","),
+				"--data-dir=" + directory, "--metrics-listen=" + metricsAddress, "--log-level=error",
+			}, arguments...),
+		})
+		c.processes = append(c.processes, c.startProcess(c.nodes[offset]))
 	}
 	require.NoError(b, c.newClient().WaitHealthy(b.Context(), func(storeclient.Status) {}))
 	return c
+}
+
+func (c *cluster) startProcess(node launcher.Node) *os.Process {
+	command := exec.CommandContext(c.b.Context(), node.Argv[0], node.Argv[1:]...)
+	command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(c.b, command.Start())
+	c.b.Cleanup(func() { _ = command.Wait() })
+	return command.Process
 }
 
 func provideExecutable(b *testing.B) string {

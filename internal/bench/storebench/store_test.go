@@ -119,13 +119,39 @@ func BenchmarkFailure(b *testing.B) {
 			leader := slices.IndexFunc(status.Members, func(member client.StoreMember) bool { return member.IsLeader })
 			time.AfterFunc(time.Second, func() {
 				for offset := range fault.count {
-					_ = syscall.Kill(c.nodes[(leader+fault.leaderOffset+offset)%len(c.nodes)].PID, fault.signal)
+					_ = c.processes[(leader+fault.leaderOffset+offset)%len(c.nodes)].Signal(fault.signal)
 				}
 			})
 			reportLatencies(b, runAtRate(b, count, perSecond, func(number int) error {
 				return content.publishObject(b.Context(), worker, number)
 			}))
 			runConcurrently(b, count, 8, func(number int) error { return content.getObject(b.Context(), worker, number) })
+		})
+	}
+}
+
+// BenchmarkRepair times a publish and a read of an old segment, with all nodes
+// healthy and while one node refills an empty disk.
+func BenchmarkRepair(b *testing.B) {
+	const oldCount, perSecond, count = 600, 100, 600
+	for _, state := range []string{"healthy", "repairing"} {
+		b.Run(state, func(b *testing.B) {
+			c, content := startCluster(b), newPayload(videoSize)
+			worker := c.newClient()
+			runConcurrently(b, oldCount, 4, func(number int) error { return content.publishObject(b.Context(), worker, number) })
+			if state == "repairing" {
+				require.NoError(b, c.processes[0].Kill())
+				_, _ = c.processes[0].Wait()
+				require.NoError(b, os.RemoveAll(c.nodes[0].DataDir))
+				c.startProcess(c.nodes[0])
+			}
+			startTime := time.Now()
+			reportLatencies(b, runAtRate(b, count, perSecond, func(number int) error {
+				return errors.Join(content.publishObject(b.Context(), worker, oldCount+number),
+					content.getObject(b.Context(), worker, number%oldCount))
+			}))
+			require.NoError(b, worker.WaitHealthy(b.Context(), func(storeclient.Status) {}))
+			b.ReportMetric(time.Since(startTime).Seconds(), "s-until-healthy")
 		})
 	}
 }
