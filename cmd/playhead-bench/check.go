@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -48,8 +49,12 @@ func formatResult(result *checker.Result) string {
 	fmt.Fprintf(&text, "%d segments reported ready, %d audited, load %.2f (peak %.2f), %d viewers stalled\n",
 		result.ReadyCount, result.AuditedCount, result.MeanLoad, result.PeakLoad, result.StalledViewerCount)
 	for _, fault := range result.Faults {
-		fmt.Fprintf(&text, "  %6.2f to %6.2f s  %s %v: longest probe %.2f s, longest must wait %.2f s, errors %v\n",
-			fault.Start, fault.End, fault.Kind, fault.Nodes, fault.MaxProbeSeconds, fault.MaxWaitSeconds, fault.ErrorCounts)
+		var waits []string
+		for _, clientName := range slices.Sorted(maps.Keys(fault.MaxWaitSeconds)) {
+			waits = append(waits, fmt.Sprintf("%s %.2f s", clientName, fault.MaxWaitSeconds[clientName]))
+		}
+		fmt.Fprintf(&text, "  %6.2f to %6.2f s  %s %v: longest waits %s, errors %v\n",
+			fault.Start, fault.End, fault.Kind, fault.Nodes, strings.Join(waits, ", "), fault.ErrorCounts)
 	}
 	for _, trend := range result.Trends {
 		fmt.Fprintf(&text, "  %s %s by quarter: %.0f\n", trend.Node, trend.Gauge, trend.Medians)

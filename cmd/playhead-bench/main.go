@@ -25,5 +25,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSweepCommand())
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newCheckCommand())
+	root.AddCommand(newChaosCommand(), newChaosSandboxCommand())
 	return root
 }

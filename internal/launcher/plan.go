@@ -29,7 +29,7 @@ func planCluster(config Config, ports *portAllocator) (*ClusterFile, error) {
 			cluster.Nodes = append(cluster.Nodes, node)
 		}
 	}
-	peerArguments := buildPeerArguments(cluster)
+	peerArguments := BuildPeerArguments(cluster)
 	for offset, node := range cluster.Nodes {
 		cluster.Nodes[offset].Argv = slices.Concat(node.Argv, peerArguments[node.Role], config.RoleArguments[node.Role])
 		if node.Role == RoleGateway {
@@ -87,8 +87,8 @@ func formatGatewayURL(address string) string {
 	return "http://" + net.JoinHostPort(host, port)
 }
 
-// buildPeerArguments returns, by role, the flags that name other nodes.
-func buildPeerArguments(cluster *ClusterFile) map[string][]string {
+// BuildPeerArguments returns, by role, the flags that name other nodes.
+func BuildPeerArguments(cluster *ClusterFile) map[string][]string {
 	var peers []string
 	for ordinal, address := range cluster.ListAddresses(RoleStore) {
 		peers = append(peers, fmt.Sprintf("%d=%s", ordinal+1, address))

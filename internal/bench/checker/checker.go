@@ -103,7 +103,9 @@ func (c *checker) collectFacts(event *history.Event) {
 	c.collectReadyReports(event)
 	switch {
 	case event.Fault != nil:
-		c.Faults = append(c.Faults, FaultEffect{Interval: event.Interval, Fault: *event.Fault, ErrorCounts: map[string]int{}})
+		c.Faults = append(c.Faults, FaultEffect{
+			Interval: event.Interval, Fault: *event.Fault, MaxWaitSeconds: map[string]float64{}, ErrorCounts: map[string]int{},
+		})
 	case event.Outage != nil:
 		c.outages = append(c.outages, event)
 	case event.Sample != nil:

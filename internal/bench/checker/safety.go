@@ -61,8 +61,7 @@ func (c *checker) checkDurability(event *history.Event) {
 		state.isAudited = true
 		c.AuditedCount++
 	}
-	recent := history.Interval{Start: event.Start - propagationSeconds, End: event.End}
-	isPropagated := state.readyAt < recent.Start && len(c.listFaults(recent)) == 0
+	isPropagated := state.readyAt < event.Start-propagationSeconds && !c.hasRecentFault(event)
 	switch {
 	case isAudit && fetch.Digest == "":
 		c.addViolation(Durability, event.End, "%s was ready at %.3f s and is unreadable: %s",
@@ -70,6 +69,10 @@ func (c *checker) checkDurability(event *history.Event) {
 	case fetch.WasCold && (isAudit || isPropagated):
 		c.addViolation(Durability, event.End, "%s was ready at %.3f s and was encoded again", fetch.Segment, state.readyAt-c.start)
 	}
+}
+
+func (c *checker) hasRecentFault(event *history.Event) bool {
+	return len(c.listFaults(history.Interval{Start: event.Start - propagationSeconds, End: event.End})) > 0
 }
 
 // checkRefusal tests an error response. Every request of a history is valid, so
@@ -89,7 +92,7 @@ func (c *checker) checkRefusal(event *history.Event, request history.Request) {
 	}
 }
 
-// checkWindows tests that far tiers are refused first, and that must demand never is.
+// checkWindows tests that far tiers are refused first, and must demand only because of a fault.
 func (c *checker) checkWindows(event *history.Event) {
 	windows := event.Demand.Windows
 	isBackgroundAccepted := slices.ContainsFunc(windows, func(window client.WindowStatus) bool {
@@ -100,7 +103,8 @@ func (c *checker) checkWindows(event *history.Event) {
 			continue
 		}
 		c.Verdicts[Shedding].CheckedCount++
-		if window.Tier == client.TierMust || isBackgroundAccepted || window.RetryAfterSeconds <= 0 {
+		isMustRefused := window.Tier == client.TierMust && !c.hasRecentFault(event)
+		if isMustRefused || isBackgroundAccepted || window.RetryAfterSeconds <= 0 {
 			c.addViolation(Shedding, event.End, "session %s has windows %+v, expected only the farthest to be busy, with retry_after_s",
 				event.Demand.Session, windows)
 		}

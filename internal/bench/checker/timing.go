@@ -21,10 +21,8 @@ const (
 type FaultEffect struct {
 	history.Interval
 	history.Fault
-	// MaxProbeSeconds is the longest wait for a cold probe segment, its encode included.
-	MaxProbeSeconds float64 `json:"max_probe_s"`
-	// MaxWaitSeconds is the longest wait of a viewer for a must segment.
-	MaxWaitSeconds float64 `json:"max_wait_s"`
+	// MaxWaitSeconds holds the longest wait for a segment, its encode included, by history.Fetch.Client.
+	MaxWaitSeconds map[string]float64 `json:"max_wait_s"`
 	// LateCount counts the waits that violate P4 or P6.
 	LateCount int `json:"late_count"`
 	// ErrorCounts counts the failed requests of viewers, by code.
@@ -51,20 +49,13 @@ func isSchedulerFault(effect *FaultEffect) bool { return effect.Role == launcher
 
 func (c *checker) measureWait(event *history.Event) {
 	fetch := event.Fetch
-	if fetch.Client != history.ClientViewer && fetch.Client != history.ClientProbe {
-		return
-	}
 	seconds := event.End - fetch.FirstStart
 	effects := c.listFaults(history.Interval{Start: fetch.FirstStart, End: event.End})
 	for _, effect := range effects {
-		if fetch.Client == history.ClientProbe {
-			effect.MaxProbeSeconds = max(effect.MaxProbeSeconds, seconds)
-		} else {
-			effect.MaxWaitSeconds = max(effect.MaxWaitSeconds, seconds)
-		}
+		effect.MaxWaitSeconds[fetch.Client] = max(effect.MaxWaitSeconds[fetch.Client], seconds)
 	}
-	// A probe stays on its gateway, so it would count that gateway's downtime.
-	if fetch.Client == history.ClientProbe || c.PeakLoad > promisedLoad || fetch.FirstStart < c.scoreStart {
+	// The other clients prefetch, or stay on a gateway that is down.
+	if fetch.Client != history.ClientViewer || c.PeakLoad > promisedLoad || fetch.FirstStart < c.scoreStart {
 		return
 	}
 	if fetch.Code == "" {
@@ -102,7 +93,7 @@ func (c *checker) checkLongWait(id waitID, end float64) {
 			promise = Resumption
 		}
 	}
-	c.addViolation(promise, wait.Start, "%s took %.3f s; faults: %s; longest wait of a thread for a CPU: %.3f s",
+	c.addViolation(promise, wait.Start, "%s took %.3f s; faults: %s; run-queue delay of the most delayed node: %.3f s",
 		id.segment, end-wait.Start, strings.Join(causes, ", "), c.sumRunQueueSeconds(wait))
 }
 

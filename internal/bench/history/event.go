@@ -30,6 +30,8 @@ const (
 	ClientStock = "stock"
 	// ClientProbe fetches cold segments at a fixed rate.
 	ClientProbe = "probe"
+	// ClientPausedClaim waits for the segment that a paused worker had claimed.
+	ClientPausedClaim = "paused-claim"
 	// ClientReadBack fetches a segment just after another gateway reported it ready.
 	ClientReadBack = "read-back"
 	// ClientAudit fetches every ready segment after the run.
@@ -181,6 +183,8 @@ type Fault struct {
 	Kind  string   `json:"kind"`
 	Role  string   `json:"role"`
 	Nodes []string `json:"nodes,omitempty"`
+	// Peers is set if the fault affects only the links to these nodes.
+	Peers []string `json:"peers,omitempty"`
 }
 
 // Outage means that faults affected every node of a role, or a majority of the store nodes.
@@ -192,7 +196,7 @@ type Outage struct {
 type Sample struct {
 	Node string `json:"node"`
 	PID  int    `json:"pid"`
-	// RunQueueSeconds is the longest time for which one thread was runnable but had no CPU.
+	// RunQueueSeconds is the time for which its threads were runnable but had no CPU.
 	RunQueueSeconds float64 `json:"run_queue_s"`
 	// Gauges holds resource use, by Prometheus metric name.
 	Gauges map[string]float64 `json:"gauges,omitempty"`

@@ -96,9 +96,17 @@ func (w *Writer) WriteLoad(result *report.Report) {
 	w.WriteEvent(Event{Interval: NewIntervalSince(w.scoreStart), Load: summary})
 }
 
-// Close flushes the file.
-func (w *Writer) Close() error {
+// WriteFailure records that cause violates promise.
+func (w *Writer) WriteFailure(promise string, cause error) {
+	w.WriteEvent(Event{Interval: NewIntervalSince(time.Now()), Failure: &Failure{Promise: promise, Detail: cause.Error()}})
+}
+
+// Flush writes the buffered events to the file.
+func (w *Writer) Flush() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return cmp.Or(w.err, w.buffer.Flush(), w.file.Close())
+	return cmp.Or(w.err, w.buffer.Flush())
 }
+
+// Close flushes and closes the file.
+func (w *Writer) Close() error { return cmp.Or(w.Flush(), w.file.Close()) }

@@ -1,0 +1,102 @@
+package chaos
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+const (
+	gatewayCount, schedulerCount = 2, 2
+	maxStoreCount                = 15
+	maxWorkerCount               = 200
+	minDuration, maxDuration     = 5 * time.Second, 2 * time.Hour
+	// The store keeps a small segment as whole copies, and a large one as erasure-coded shards.
+	smallSegmentBytes, largeSegmentBytes = 4 << 10, 80 << 10
+)
+
+// Config describes one run. The scenario and the seed choose the fields that are zero.
+type Config struct {
+	Scenario string
+	Seed     uint64
+	// Program is the absolute path of playhead, and Patches those that it was built with.
+	Program string
+	Patches []string
+	// Directory is an absolute path that does not exist yet. It receives the history and the logs.
+	Directory string
+	// FaultKinds restricts the faults of a random schedule.
+	FaultKinds              []string
+	StoreCount, WorkerCount int
+	Duration                time.Duration
+	// Encoder is set by Run, except for FakeCost.
+	Encoder encoder.Settings
+}
+
+// applyDefaults gives any 12 consecutive seeds every combination of store size, determinism and segment size.
+func (c *Config) applyDefaults() error {
+	if err := requireMember("--scenario", c.Scenario, ListScenarios()); err != nil {
+		return err
+	}
+	chosen := c.getScenario()
+	c.StoreCount = cmp.Or(c.StoreCount, []int{3, 5, 9}[c.Seed%3])
+	c.WorkerCount = cmp.Or(c.WorkerCount, chosen.workerCount, 3)
+	c.Duration = cmp.Or(c.Duration, chosen.duration)
+	c.Encoder = encoder.Settings{
+		Name: encoder.NameFake, FakeCost: cmp.Or(c.Encoder.FakeCost, chosen.cost, 100*time.Millisecond),
+		FakeDeterministic: c.Seed%2 == 0,
+	}
+	if !chosen.hasRealSizes {
+		c.Encoder.FakeSegmentBytes = []int{smallSegmentBytes, largeSegmentBytes}[c.Seed/2%2]
+	}
+	return c.validate()
+}
+
+func (c *Config) validate() error {
+	for _, kind := range c.FaultKinds {
+		if err := requireMember("--faults", kind, c.listRandomKinds()); err != nil {
+			return err
+		}
+	}
+	switch required := c.getScenario().requiredPatch; {
+	case c.StoreCount < 3 || c.StoreCount > maxStoreCount:
+		return fmt.Errorf("--stores is %d, expected 3 to %d", c.StoreCount, maxStoreCount)
+	case c.WorkerCount < 2 || c.WorkerCount > maxWorkerCount:
+		return fmt.Errorf("--workers is %d, expected 2 to %d", c.WorkerCount, maxWorkerCount)
+	case c.Duration < minDuration || c.Duration > maxDuration:
+		return fmt.Errorf("--duration is %s, expected %s to %s", c.Duration, minDuration, maxDuration)
+	case c.Encoder.FakeCost < time.Millisecond:
+		return fmt.Errorf("--fake-cost is %s, expected at least 1ms", c.Encoder.FakeCost)
+	case !c.hasPatch(required):
+		return fmt.Errorf("scenario %s needs --patch %s", c.Scenario, required)
+	}
+	return nil
+}
+
+func requireMember(flagName, value string, members []string) error {
+	if !slices.Contains(members, value) {
+		return fmt.Errorf("%s is %q, expected one of %s", flagName, value, strings.Join(members, ", "))
+	}
+	return nil
+}
+
+func (c Config) hasPatch(name string) bool { return name == "" || slices.Contains(c.Patches, name) }
+
+func (c Config) countNodes(role string) int {
+	return map[string]int{
+		launcher.RoleStore: c.StoreCount, launcher.RoleWorker: c.WorkerCount,
+		launcher.RoleGateway: gatewayCount, launcher.RoleScheduler: schedulerCount,
+	}[role]
+}
+
+// countTolerated returns the number of nodes of role that can fail while P4 still applies.
+func (c Config) countTolerated(role string) int {
+	if role == launcher.RoleStore {
+		return (c.StoreCount - 1) / 2
+	}
+	return 1
+}

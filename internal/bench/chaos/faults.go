@@ -1,0 +1,228 @@
+package chaos
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/chaos/faultfs"
+	"github.com/dimora/playhead/internal/bench/chaos/patch"
+	"github.com/dimora/playhead/internal/bench/chaos/virtualnet"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+const (
+	packetLossRatio = 0.05
+	slowSyncDelay   = 300 * time.Millisecond
+	// unsyncedTime is the time before a power loss during which no sync completes.
+	unsyncedTime = 40 * time.Millisecond
+)
+
+type faultKind struct {
+	// inject applies the fault, waits for its duration and removes it.
+	inject func(*injection) error
+	// role is empty if the fault applies to every role.
+	role string
+	// isDestructive faults destroy synced data, so only a minority may have one.
+	isDestructive bool
+	endsProcess   bool
+	// isScripted faults need an otherwise healthy cluster, so random schedules leave them out.
+	isScripted    bool
+	requiredPatch string
+}
+
+var faultKinds = map[string]faultKind{
+	"kill":                {inject: killNodes, endsProcess: true},
+	"restart":             {inject: drainNodes, endsProcess: true},
+	"power-loss":          {inject: cutPower, endsProcess: true},
+	"pause":               {inject: pauseNodes},
+	"clock-jump":          {inject: stepClocks, requiredPatch: patch.ClockHook},
+	"partition":           {inject: partitionNodes},
+	"partial-partition":   {inject: partitionFromSomePeers},
+	"drop-outgoing":       {inject: dropOutgoingPackets},
+	"drop-incoming":       {inject: dropIncomingPackets},
+	"packet-loss":         {inject: dropRandomPackets},
+	"empty-disk":          {inject: eraseDisks, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
+	"old-disk":            {inject: rollBackDisks, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
+	"torn-tail":           {inject: tearTails, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
+	"flipped-bits":        {inject: flipBits, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
+	"full-disk":           {inject: fillDisks, role: launcher.RoleStore},
+	"slow-disk":           {inject: slowDisks, role: launcher.RoleStore},
+	"stalled-disk":        {inject: stallDisks, role: launcher.RoleStore},
+	"pause-before-commit": {inject: pauseBeforeCommit, isScripted: true},
+	"pause-mid-encode":    {inject: pauseMidEncode, isScripted: true},
+	"pause-mid-publish":   {inject: pauseMidPublish, isScripted: true},
+}
+
+// ListFaultKinds returns the names of all faults.
+func ListFaultKinds() []string { return slices.Sorted(maps.Keys(faultKinds)) }
+
+// injection is one fault in progress. No other fault has any of its targets.
+type injection struct {
+	*run
+	ctx      context.Context
+	targets  []*node
+	duration time.Duration
+	seed     uint64
+	// peerNames is set by a fault that affects only some links of its targets.
+	peerNames []string
+}
+
+// holdFault waits for the duration of the fault, and then calls removeFault.
+func (i *injection) holdFault(removeFault func()) error {
+	sleepFor(i.ctx, i.duration)
+	removeFault()
+	return i.ctx.Err()
+}
+
+func (i *injection) newRandom(target *node) *rand.Rand {
+	return rand.New(rand.NewPCG(i.config.Seed^i.seed, uint64(slices.Index(i.targets, target))))
+}
+
+func (i *injection) signalTargets(signal syscall.Signal) {
+	for _, target := range i.targets {
+		target.sendSignal(signal)
+	}
+}
+
+// restartTargets stops the targets, calls changeDisk for those that have a disk, and starts them after downtime.
+func (i *injection) restartTargets(signal syscall.Signal, downtime time.Duration, changeDisk func(*faultfs.Disk, *rand.Rand)) error {
+	return forEachNode(i.targets, func(target *node) error {
+		target.stop(signal)
+		if changeDisk != nil && target.disk != nil {
+			if err := target.disk.Unmount(); err != nil {
+				return err
+			}
+			changeDisk(target.disk, i.newRandom(target))
+			if err := target.disk.Mount(target.DataDir); err != nil {
+				return err
+			}
+		}
+		sleepFor(i.ctx, downtime)
+		return target.start()
+	})
+}
+
+func killNodes(i *injection) error { return i.restartTargets(syscall.SIGKILL, i.duration, nil) }
+
+func drainNodes(i *injection) error { return i.restartTargets(syscall.SIGTERM, i.duration, nil) }
+
+func pauseNodes(i *injection) error {
+	i.signalTargets(syscall.SIGSTOP)
+	return i.holdFault(func() { i.signalTargets(syscall.SIGCONT) })
+}
+
+func stepClocks(i *injection) error {
+	i.signalTargets(syscall.SIGUSR1)
+	return i.holdFault(func() { i.signalTargets(syscall.SIGUSR1) })
+}
+
+// haltMachines is a kill after which peers receive no FIN or RST until the restart.
+func (i *injection) haltMachines(changeDisk func(*faultfs.Disk, *rand.Rand)) error {
+	time.AfterFunc(i.duration, i.dropBothWays(append(i.listPeerHosts(), i.network.Local), 1))
+	return i.restartTargets(syscall.SIGKILL, i.duration, changeDisk)
+}
+
+func cutPower(i *injection) error {
+	i.changeDisks(func(disk *faultfs.Disk) { disk.SetSyncDelay(time.Hour) })
+	sleepFor(i.ctx, unsyncedTime)
+	return i.haltMachines(func(disk *faultfs.Disk, random *rand.Rand) {
+		disk.CutPower(random)
+		disk.SetSyncDelay(0)
+	})
+}
+
+func listHosts(nodes []*node) (hosts []*virtualnet.Host) {
+	for _, n := range nodes {
+		hosts = append(hosts, n.host)
+	}
+	return hosts
+}
+
+// listPeerHosts returns the hosts of all other nodes. It leaves out the viewers, who still reach a partitioned gateway.
+func (i *injection) listPeerHosts() []*virtualnet.Host {
+	return listHosts(slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool { return slices.Contains(i.targets, n) }))
+}
+
+func (i *injection) dropBothWays(peers []*virtualnet.Host, lossRatio float64) (removeRules func()) {
+	return i.network.AddRules(
+		virtualnet.Rule{Sources: listHosts(i.targets), Destinations: peers, LossRatio: lossRatio},
+		virtualnet.Rule{Sources: peers, Destinations: listHosts(i.targets), LossRatio: lossRatio})
+}
+
+func partitionNodes(i *injection) error { return i.holdFault(i.dropBothWays(i.listPeerHosts(), 1)) }
+
+func dropRandomPackets(i *injection) error {
+	return i.holdFault(i.dropBothWays(i.listPeerHosts(), packetLossRatio))
+}
+
+func partitionFromSomePeers(i *injection) error {
+	random := i.newRandom(i.targets[0])
+	peers := slices.DeleteFunc(i.listPeerHosts(), func(*virtualnet.Host) bool { return random.IntN(2) == 0 })
+	for _, n := range i.nodes {
+		if slices.Contains(peers, n.host) {
+			i.peerNames = append(i.peerNames, n.Name)
+		}
+	}
+	return i.holdFault(i.dropBothWays(peers, 1))
+}
+
+func dropOutgoingPackets(i *injection) error {
+	rule := virtualnet.Rule{Sources: listHosts(i.targets), Destinations: i.listPeerHosts(), LossRatio: 1}
+	return i.holdFault(i.network.AddRules(rule))
+}
+
+func dropIncomingPackets(i *injection) error {
+	rule := virtualnet.Rule{Sources: i.listPeerHosts(), Destinations: listHosts(i.targets), LossRatio: 1}
+	return i.holdFault(i.network.AddRules(rule))
+}
+
+func (i *injection) changeDisks(change func(*faultfs.Disk)) {
+	for _, target := range i.targets {
+		if target.disk != nil {
+			change(target.disk)
+		}
+	}
+}
+
+func eraseDisks(i *injection) error {
+	return i.haltMachines(func(disk *faultfs.Disk, _ *rand.Rand) { disk.RestoreSnapshot(faultfs.Snapshot{}) })
+}
+
+// rollBackDisks restarts at once, so that peers have had no time to notice.
+func rollBackDisks(i *injection) error {
+	snapshots := map[*faultfs.Disk]faultfs.Snapshot{}
+	i.changeDisks(func(disk *faultfs.Disk) { snapshots[disk] = disk.TakeSnapshot() })
+	sleepFor(i.ctx, i.duration)
+	return i.restartTargets(syscall.SIGKILL, 0, func(disk *faultfs.Disk, _ *rand.Rand) { disk.RestoreSnapshot(snapshots[disk]) })
+}
+
+func tearTails(i *injection) error {
+	return i.restartTargets(syscall.SIGKILL, i.duration, (*faultfs.Disk).TearTails)
+}
+
+// flipBits damages the disks under running nodes. The restart makes them read everything.
+func flipBits(i *injection) error {
+	for _, target := range i.targets {
+		target.disk.FlipBits(i.newRandom(target))
+	}
+	sleepFor(i.ctx, i.duration)
+	return i.restartTargets(syscall.SIGKILL, 0, nil)
+}
+
+func fillDisks(i *injection) error {
+	i.changeDisks(func(disk *faultfs.Disk) { disk.SetFull(true) })
+	return i.holdFault(func() { i.changeDisks(func(disk *faultfs.Disk) { disk.SetFull(false) }) })
+}
+
+func (i *injection) delaySyncs(delay time.Duration) error {
+	i.changeDisks(func(disk *faultfs.Disk) { disk.SetSyncDelay(delay) })
+	return i.holdFault(func() { i.changeDisks(func(disk *faultfs.Disk) { disk.SetSyncDelay(0) }) })
+}
+
+func slowDisks(i *injection) error { return i.delaySyncs(slowSyncDelay) }
+
+func stallDisks(i *injection) error { return i.delaySyncs(time.Hour) }

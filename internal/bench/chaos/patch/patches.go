@@ -1,0 +1,84 @@
+package patch
+
+// The patches that add a hook. The others plant a bug.
+const (
+	// ClockHook steps the wall clock of a process at each SIGUSR1, and leaves its monotonic clock, as settimeofday does.
+	ClockHook = "clock-hook"
+	// CommitHook makes a store node that has received SIGUSR2 stop itself between an upload's shards and its commit.
+	CommitHook = "commit-hook"
+)
+
+const storePath = modulePath + "/internal/store"
+
+const clockOffsetSource = `package time
+
+import "sync/atomic"
+
+var WallOffsetSeconds atomic.Int64
+`
+
+const clockSignalSource = `package main
+
+import ("log"; "os"; "os/signal"; "syscall"; "time")
+
+func init() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	offsets := []int64{45, -45, 90000, -90000, 40000000, -40000000, 0}
+	go func() {
+		for index := os.Getpid(); ; index++ {
+			<-signals
+			time.WallOffsetSeconds.Store(offsets[index%len(offsets)])
+			log.Print("the wall clock was stepped")
+		}
+	}()
+}
+`
+
+const commitSignalSource = `package upload
+
+import ("os"; "os/signal"; "runtime"; "syscall")
+
+var pauseSignals = make(chan os.Signal, 1)
+
+func init() { signal.Notify(pauseSignals, syscall.SIGUSR2) }
+
+func pauseIfSignaled() {
+	select {
+	case <-pauseSignals:
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGSTOP)
+	default:
+	}
+}
+`
+
+var patches = map[string][]edit{
+	ClockHook: {
+		{"time/time.go", `func Now\(\) Time \{\n.*runtimeNow\(\)`, "$0; sec += WallOffsetSeconds.Load()"},
+		{"time/hook.go", "", clockOffsetSource},
+		{modulePath + "/cmd/playhead/hook.go", "", clockSignalSource},
+	},
+	CommitHook: {
+		{storePath + "/upload/upload.go", `func \(w \*Writer\) WriteShards\([^{]*\{`, "$0 defer pauseIfSignaled()"},
+		{storePath + "/upload/hook.go", "", commitSignalSource},
+	},
+	"last-write-wins": {
+		{storePath + "/index/apply.go", `known\.bitmap&bit != 0`, "false"},
+	},
+	"acknowledge-before-sync": {
+		{storePath + "/shardlog/writer.go", `unix\.Fdatasync\(\w+\)`, "error(nil)"},
+	},
+	"one-shard-too-few": {
+		{storePath + "/upload/upload.go", `exchange\.GetFaultTolerance\(members\)`, "($0 - 1)"},
+		{storePath + "/repair/repair.go", `state\.GetFaultTolerance\(\)`, "($0 - 1)"},
+		{storePath + "/index/entry.go", `IsDurable\(faultTolerance int\) bool \{`, "$0 faultTolerance--;"},
+	},
+	"index-off-by-one": {
+		{modulePath + "/internal/gateway/httpapi/segments.go", `key\.Index = uint32\(index\)`, "$0 + 1"},
+	},
+	"ready-off-by-one": {
+		{modulePath + "/internal/gateway/httpapi/demand.go", `min\(segment\.StartOf\(index`, "$0 + 1"},
+	},
+}

@@ -1,0 +1,133 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/audit"
+	"github.com/dimora/playhead/internal/bench/checker"
+	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/encoder/fake"
+)
+
+const (
+	probeTrack      = "360p"
+	firstProbeTitle = 2_000_000
+	probeRetryDelay = 100 * time.Millisecond
+	// maxReportDelay bounds the wait of a fault for a ready report, since another fault may prevent any.
+	maxReportDelay = 300 * time.Millisecond
+)
+
+// prober makes the requests that viewers do not: cold segments at a fixed rate, whose
+// waits bound every interruption, and a second fetch of segments that were just reported ready.
+type prober struct {
+	history    *history.Writer
+	gateways   []*client.Client
+	titleCount atomic.Int64
+	// readBacks receives the farthest segment of each ready report, and coldReports each response after an encode.
+	readBacks   chan history.Segment
+	coldReports chan struct{}
+}
+
+func newProber(recorded *history.Writer) *prober {
+	p := &prober{history: recorded, readBacks: make(chan history.Segment, 64), coldReports: make(chan struct{})}
+	recorded.OnEvent = p.observeEvent
+	return p
+}
+
+func sendIfPossible[Value any](channel chan<- Value, value Value) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+func (p *prober) observeEvent(event *history.Event) {
+	if event.Fetch != nil && event.Fetch.WasCold {
+		sendIfPossible(p.coldReports, struct{}{})
+	}
+	if event.Demand != nil || event.Fetch != nil && event.Fetch.WasCold && event.Fetch.Client == history.ClientViewer {
+		if ready := slices.Collect(event.ListReadySegments()); len(ready) > 0 {
+			sendIfPossible(p.readBacks, ready[len(ready)-1])
+		}
+	}
+}
+
+// waitForReadyReport returns when the next new segment reaches a client, the worst moment for a fault.
+func (p *prober) waitForReadyReport() {
+	select {
+	case <-p.coldReports:
+	case <-time.After(maxReportDelay):
+	}
+}
+
+func (p *prober) sendRequests(ctx context.Context, probeInterval time.Duration) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for ticks := time.Tick(probeInterval); ; {
+		gateway := p.gateways[rand.IntN(len(p.gateways))]
+		select {
+		case <-ctx.Done():
+			return
+		case ready := <-p.readBacks:
+			requests.Go(func() { p.readBack(ctx, gateway, ready) })
+		case <-ticks:
+			requests.Go(func() {
+				if probe, err := p.findColdSegment(ctx, gateway, probeTrack); err == nil {
+					p.fetchUntilReceived(ctx, gateway, probe, history.ClientProbe)
+				}
+			})
+		}
+	}
+}
+
+// findColdSegment returns the first segment of a new title, so that probes spread over the schedulers.
+func (p *prober) findColdSegment(ctx context.Context, gateway *client.Client, track string) (history.Segment, error) {
+	title, err := gateway.GetTitle(ctx, fake.FormatTitleID(firstProbeTitle+int(p.titleCount.Add(1))))
+	if err != nil {
+		return history.Segment{}, err
+	}
+	return history.Segment{Stream: history.Stream{Title: title.ID, Version: title.Version, Track: track}}, nil
+}
+
+func (p *prober) fetchUntilReceived(ctx context.Context, gateway *client.Client, id history.Segment, clientName string) {
+	for firstStart := history.NewIntervalSince(time.Now()).Start; ; {
+		event, _ := audit.FetchSegment(ctx, gateway, id, clientName)
+		event.Fetch.FirstStart = firstStart
+		p.history.WriteEvent(event)
+		if event.Fetch.Digest != "" || !sleepFor(ctx, probeRetryDelay) {
+			return
+		}
+	}
+}
+
+// readBack fetches a ready segment, and compares a random range of it from a random gateway.
+func (p *prober) readBack(ctx context.Context, gateway *client.Client, id history.Segment) {
+	event, body := audit.FetchSegment(ctx, gateway, id, history.ClientReadBack)
+	if p.history.WriteEvent(event); len(body) == 0 {
+		return
+	}
+	first, gateway := rand.IntN(len(body)), p.gateways[rand.IntN(len(p.gateways))]
+	last := first + rand.IntN(len(body)-first)
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, gateway.BaseURL+id.FormatURL(), nil)
+	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, last))
+	response, err := gateway.HTTPClient.Do(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	part, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode < http.StatusInternalServerError && !bytes.Equal(part, body[first:last+1]) {
+		p.history.WriteFailure(checker.Integrity, fmt.Errorf("bytes %d-%d of %s from %s differ from the whole segment (status %d)",
+			first, last, id, gateway.BaseURL, response.StatusCode))
+	}
+}

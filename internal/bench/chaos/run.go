@@ -1,0 +1,186 @@
+// Package chaos runs a cluster of real processes under load, injects a seeded
+// schedule of faults, and records a history for package checker.
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/bench/audit"
+	"github.com/dimora/playhead/internal/bench/checker"
+	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+// warmUpTime passes between the start of the load and the first fault.
+const warmUpTime = 3 * time.Second
+
+// errNotRecovered ends a run whose history already records the cause.
+var errNotRecovered = errors.New("the cluster did not recover")
+
+type run struct {
+	*cluster
+	config   Config
+	history  *history.Writer
+	gateways *load.Gateways
+	prober   *prober
+	// hasDamage is set from a fault that destroys data until its repair is complete.
+	hasDamage bool
+}
+
+func executeRun(ctx context.Context, config Config, recorded *history.Writer) (err error) {
+	r := &run{config: config, history: recorded}
+	r.prober = newProber(recorded)
+	if r.cluster, err = startCluster(config, recorded); err != nil {
+		return err
+	}
+	if r.gateways, err = load.NewGateways(r.listGatewayURLs(), ""); err != nil {
+		return err
+	}
+	r.prober.gateways = r.gateways.ListClients()
+	if err := r.waitForRecovery(ctx, true); err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
+	}
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	if err = r.runUnderLoad(ctx, config.getScenario().planRounds(config, random)); err == nil {
+		err = r.auditStore(ctx, random)
+	}
+	if errors.Is(err, errNotRecovered) {
+		return nil
+	}
+	return err
+}
+
+func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
+	replayed, err := chooseTrace(r.config)
+	if err != nil {
+		return err
+	}
+	observerCtx, stopObservers := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	defer stopObservers()
+	observers.Go(func() { r.prober.sendRequests(observerCtx, r.config.computeProbeInterval()) })
+	for _, sampled := range r.nodes {
+		observers.Go(func() { sampled.recordSamples(observerCtx) })
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.replayTrace(ctx, replayed) })
+	group.Go(func() error {
+		end := time.Now().Add(r.config.Duration - time.Second)
+		sleepFor(ctx, warmUpTime)
+		for index := 0; index < len(rounds) && (time.Now().Before(end) || !rounds[index].isOptional); index++ {
+			if err := r.runRound(ctx, rounds[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// requireRecovery records a cluster that does not recover, and makes each node log its goroutines.
+func (r *run) requireRecovery(ctx context.Context, needsRepair bool) error {
+	err := r.waitForRecovery(ctx, needsRepair)
+	if err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	r.history.WriteFailure(checker.Recovery, fmt.Errorf("%w: %w", errNotRecovered, err))
+	for _, n := range r.nodes {
+		n.dumpGoroutines()
+	}
+	sleepFor(ctx, time.Second)
+	return errNotRecovered
+}
+
+func (r *run) runRound(ctx context.Context, current round) error {
+	// P1 covers a minority of damaged disks at a time.
+	isDestructive := current.countDamagedDisks() > 0
+	if err := r.requireRecovery(ctx, isDestructive && r.hasDamage); err != nil {
+		return err
+	}
+	r.hasDamage = r.hasDamage || isDestructive
+	sleepFor(ctx, current.delay)
+	start, leaderOrdinal := time.Now(), 0
+	if current.isLeaderRelative {
+		leaderOrdinal = r.findLeaderOrdinal(ctx)
+	}
+	var group errgroup.Group
+	for _, planned := range current.faults {
+		group.Go(func() error { return r.runFault(ctx, planned, leaderOrdinal) })
+	}
+	err := group.Wait()
+	for _, role := range current.listOutageRoles(r.config) {
+		r.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Outage: &history.Outage{Role: role}})
+	}
+	return err
+}
+
+func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) error {
+	injection := &injection{run: r, ctx: ctx, duration: planned.duration, seed: planned.seed}
+	candidates := r.listNodes(planned.role)
+	for _, ordinal := range planned.ordinals {
+		if planned.role == launcher.RoleStore {
+			ordinal += leaderOrdinal
+		}
+		injection.targets = append(injection.targets, candidates[ordinal%len(candidates)])
+	}
+	sleepFor(ctx, planned.offset)
+	r.prober.waitForReadyReport()
+	start := time.Now()
+	err := faultKinds[planned.kind].inject(injection)
+	r.history.WriteEvent(history.Event{
+		Interval: history.NewIntervalSince(start),
+		Fault:    &history.Fault{Kind: planned.kind, Role: planned.role, Nodes: listNames(injection.targets), Peers: injection.peerNames},
+	})
+	return err
+}
+
+// auditStore fetches every ready segment with no workers, empty gateway caches and a minority of the store nodes dead.
+func (r *run) auditStore(ctx context.Context, random *rand.Rand) error {
+	if err := r.requireRecovery(ctx, r.hasDamage); err != nil {
+		return err
+	}
+	stores, gateways := r.listNodes(launcher.RoleStore), r.listNodes(launcher.RoleGateway)
+	random.Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
+	for _, gateway := range gateways {
+		gateway.stop(syscall.SIGKILL)
+	}
+	r.gateways.Close()
+	if err := cmp.Or(forEachNode(gateways, (*node).start), r.requireRecovery(ctx, false), r.history.Flush()); err != nil {
+		return err
+	}
+	for _, n := range slices.Concat(r.listNodes(launcher.RoleWorker), stores[:r.config.countTolerated(launcher.RoleStore)]) {
+		n.stop(syscall.SIGKILL)
+	}
+	return audit.Run(ctx, r.gateways.ListClients(), r.config.openHistory(), r.history)
+}
+
+// forEachNode calls action for all nodes at once.
+func forEachNode(nodes []*node, action func(*node) error) error {
+	var group errgroup.Group
+	for _, n := range nodes {
+		group.Go(func() error { return action(n) })
+	}
+	return group.Wait()
+}
+
+// sleepFor reports whether delay passed before ctx was done.
+func sleepFor(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,51 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/checker"
+	"github.com/dimora/playhead/internal/bench/history"
+)
+
+const (
+	sampleInterval   = time.Second
+	samplesPerScrape = 5
+)
+
+// recordSamples records the node's resource use, and its run-queue delay, which
+// tells a slow node from a machine that had no CPU for it.
+func (n *node) recordSamples(ctx context.Context) {
+	previousDelays := readRunQueueDelays(n.process.Load().Process.Pid)
+	for count, start := 1, time.Now(); sleepFor(ctx, sampleInterval); count, start = count+1, time.Now() {
+		sample := &history.Sample{Node: n.Name, PID: n.process.Load().Process.Pid}
+		if count%samplesPerScrape == 0 {
+			sample.Gauges = n.scrapeMetrics(ctx)
+			maps.DeleteFunc(sample.Gauges, func(name string, _ float64) bool { return checker.GaugeTolerances[name] == 0 })
+		}
+		delays := readRunQueueDelays(sample.PID)
+		for thread, delay := range delays {
+			sample.RunQueueSeconds += (delay - previousDelays[thread]).Seconds()
+		}
+		previousDelays = delays
+		n.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Sample: sample})
+	}
+}
+
+// readRunQueueDelays returns the total time for which each thread of a process was runnable but not running.
+func readRunQueueDelays(pid int) map[string]time.Duration {
+	delays := map[string]time.Duration{}
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	for _, path := range paths {
+		var runTime, delay time.Duration
+		text, _ := os.ReadFile(path)
+		if _, err := fmt.Sscan(string(text), &runTime, &delay); err == nil {
+			delays[path] = delay
+		}
+	}
+	return delays
+}

@@ -1,0 +1,119 @@
+package chaos
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/chaos/patch"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+const (
+	// faultDuration outlasts the deadline of P4, so a cluster cannot pass by waiting for the node.
+	faultDuration = 4 * time.Second
+	roundDelay    = 1500 * time.Millisecond
+)
+
+// scenario is a kind of run. Config.applyDefaults replaces a zero cost or workerCount.
+type scenario struct {
+	planRounds     func(Config, *rand.Rand) []round
+	duration, cost time.Duration
+	workerCount    int
+	hasRealSizes   bool
+	requiredPatch  string
+}
+
+var scenarios = map[string]scenario{
+	"random":             {planRounds: planRandomFaults, duration: 20 * time.Second},
+	"soak":               {planRounds: planSoak, duration: 20 * time.Minute},
+	"no-faults":          {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
+	"destroy-minority":   {planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true},
+	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
+	"paused-worker":      {planRounds: planWorkerPauses, duration: 90 * time.Second, cost: time.Second, workerCount: 9},
+	"paused-coordinator": {planRounds: planCoordinatorPause, duration: 45 * time.Second, requiredPatch: patch.CommitHook},
+	"scheduler-failover": {planRounds: planSchedulerFaults, duration: 50 * time.Second, cost: 25 * time.Millisecond},
+	"gateway-failover":   {planRounds: planGatewayKills, duration: 15 * time.Second},
+	"rolling-restart":    {planRounds: planRollingRestart, duration: 40 * time.Second},
+}
+
+// ListScenarios returns the names of all scenarios.
+func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
+
+func (c Config) getScenario() scenario { return scenarios[c.Scenario] }
+
+// newRound returns a round of one fault. Store ordinal 0 is the leader.
+func newRound(kind, role string, duration time.Duration, ordinals ...int) round {
+	planned := fault{kind: kind, role: role, duration: duration, ordinals: ordinals}
+	return round{delay: roundDelay, isLeaderRelative: true, faults: []fault{planned}}
+}
+
+func listOrdinals(start, count int) (ordinals []int) {
+	for offset := range count {
+		ordinals = append(ordinals, start+offset)
+	}
+	return ordinals
+}
+
+func planRandomFaults(config Config, random *rand.Rand) []round {
+	return planRandomRounds(config, random, 0)
+}
+
+// planSoak keeps one process of each role alive, because a restart would hide a leak.
+func planSoak(config Config, random *rand.Rand) []round { return planRandomRounds(config, random, 1) }
+
+// planDestruction destroys f nodes with the leader, and after the repair f with the new leader.
+// Then it publishes with f nodes down and destroys f of the others: first just after the
+// absent nodes have returned, and then before they have.
+func planDestruction(config Config, _ *rand.Rand) []round {
+	count := config.countTolerated(launcher.RoleStore)
+	withLeader := newRound("empty-disk", launcher.RoleStore, faultDuration, listOrdinals(0, count)...)
+	absence := fault{kind: "kill", role: launcher.RoleStore, ordinals: listOrdinals(0, count), duration: faultDuration}
+	destruction := fault{kind: "empty-disk", role: launcher.RoleStore, ordinals: listOrdinals(count, count), duration: faultDuration}
+	overlapping := destruction
+	overlapping.offset, overlapping.duration = faultDuration-time.Second, 2*time.Second
+	return []round{
+		{faults: []fault{absence}}, {faults: []fault{destruction}}, withLeader, withLeader,
+		{delay: roundDelay, faults: []fault{absence, overlapping}},
+	}
+}
+
+func planPowerLoss(config Config, _ *rand.Rand) []round {
+	return []round{
+		newRound("power-loss", launcher.RoleStore, faultDuration, 0),
+		newRound("power-loss", launcher.RoleStore, time.Second, listOrdinals(0, config.StoreCount)...),
+	}
+}
+
+func planWorkerPauses(config Config, _ *rand.Rand) []round {
+	return []round{
+		newRound("pause-mid-encode", launcher.RoleWorker, config.Duration/3, 0),
+		newRound("pause-mid-publish", launcher.RoleWorker, config.Duration/3, 0),
+	}
+}
+
+func planCoordinatorPause(config Config, random *rand.Rand) []round {
+	return []round{newRound("pause-before-commit", launcher.RoleStore, config.Duration*2/3, random.IntN(2))}
+}
+
+func planSchedulerFaults(Config, *rand.Rand) (rounds []round) {
+	for index, kind := range []string{"kill", "pause", "partition", "drop-outgoing", "drop-incoming", "power-loss"} {
+		rounds = append(rounds, newRound(kind, launcher.RoleScheduler, faultDuration, index))
+	}
+	return append(rounds, newRound("kill", launcher.RoleScheduler, 0, listOrdinals(0, schedulerCount)...))
+}
+
+func planGatewayKills(Config, *rand.Rand) []round {
+	return []round{newRound("kill", launcher.RoleGateway, faultDuration, 0), newRound("kill", launcher.RoleGateway, faultDuration, 1)}
+}
+
+// planRollingRestart restarts each node as soon as the previous one is ready.
+func planRollingRestart(config Config, _ *rand.Rand) (rounds []round) {
+	for _, role := range launcher.Roles {
+		for ordinal := range config.countNodes(role) {
+			rounds = append(rounds, round{faults: []fault{{kind: "restart", role: role, ordinals: []int{ordinal}, duration: time.Second}}})
+		}
+	}
+	return rounds
+}

@@ -1,0 +1,72 @@
+package chaos
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/workload"
+)
+
+const (
+	// Viewers and probes together load the workers that remain after the loss of one to 80%.
+	viewerLoad, probeLoad = 0.75, 0.05
+	// maxViewerPeakLoad keeps the total within the range of P4.
+	maxViewerPeakLoad = 0.9 - probeLoad
+	// probeCostRatio is the cost of a 360p segment over that of a 720p one.
+	probeCostRatio = 0.59
+	candidateCount = 24
+)
+
+func (c Config) computeProbeInterval() time.Duration {
+	return time.Duration(float64(c.Encoder.FakeCost) * probeCostRatio / probeLoad / float64(c.WorkerCount-1))
+}
+
+// chooseTrace returns, of several scatter traces, the one whose mean load is nearest
+// to viewerLoad. With few workers, one viewer more or less changes the load by several percent.
+func chooseTrace(config Config) (best *trace.Trace, err error) {
+	bestDistance := math.Inf(1)
+	for candidate := range uint64(candidateCount) {
+		generation := workload.Config{Name: "scatter", Duration: config.Duration, Seed: config.Seed*candidateCount + candidate}
+		peakLoad := viewerLoad + (maxViewerPeakLoad-viewerLoad)*float64(candidate%3)/2
+		if generation.ViewerCount, err = workload.FindViewerCount(generation, config.describeRemainingWorkers(), peakLoad); err != nil {
+			continue
+		}
+		generated, err := workload.BuildTrace(generation)
+		if err != nil {
+			return nil, err
+		}
+		work := report.ComputeMustWork(generated, trace.Shard{}, config.describeRemainingWorkers())
+		burstRatio := work.ComputeBurstOverload().Seconds() / config.Duration.Seconds()
+		if distance := math.Abs(work.ComputeMeanLoad()-viewerLoad) + burstRatio; distance < bestDistance {
+			best, bestDistance = generated, distance
+		}
+	}
+	if best == nil {
+		return nil, err
+	}
+	return best, nil
+}
+
+func (c Config) describeRemainingWorkers() report.Cluster {
+	return report.Cluster{WorkerSlots: c.WorkerCount - 1, Encoder: c.Encoder}
+}
+
+// replayTrace plays the viewers, and records their load on the remaining workers together with that of the probes.
+func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace) error {
+	replay := load.Config{Gateways: r.gateways, Trace: replayed, Logger: slog.New(slog.DiscardHandler)}
+	r.history.ObserveReplay(&replay)
+	measured, err := load.Run(ctx, replay)
+	if err != nil {
+		return err
+	}
+	measured.Cluster = r.config.describeRemainingWorkers()
+	result := report.Build(replayed, measured)
+	result.Load, result.PeakLoad = result.Load+probeLoad, result.PeakLoad+probeLoad
+	r.history.WriteLoad(result)
+	return nil
+}
