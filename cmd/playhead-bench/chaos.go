@@ -51,7 +51,8 @@ func newChaosCommand() *cobra.Command {
 	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for histories and logs (default: a new temporary one)")
 	command.MarkFlagsMutuallyExclusive("playhead", "patch")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		err := cmp.Or(validateCount("runs", options.runCount, maxRunCount), validateCount("parallel", options.parallelCount, maxParallelRuns))
+		err := cmp.Or(validateCount("runs", options.runCount, maxRunCount),
+			validateCount("parallel", options.parallelCount, maxParallelRuns))
 		if err != nil {
 			return err
 		}

@@ -80,7 +80,8 @@ func pauseMidEncode(i *injection) error {
 	return pauseNodes(i)
 }
 
-// pauseMidPublish holds back a worker's packets to the store until its encode has ended, so that it wakes with a publish in flight.
+// pauseMidPublish holds back a worker's packets to the store until its encode has ended,
+// so that it wakes with a publish in flight.
 func pauseMidPublish(i *injection) error {
 	readBack, err := i.claimProbe()
 	if err != nil {

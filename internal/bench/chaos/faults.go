@@ -88,12 +88,15 @@ func (i *injection) signalTargets(signal syscall.Signal) {
 	}
 }
 
+// diskChange is applied to an unmounted disk.
+type diskChange func(*faultfs.Disk, *rand.Rand)
+
 // restartTargets stops the targets, calls changeDisk for those that have a disk, and starts them after downtime.
-func (i *injection) restartTargets(signal syscall.Signal, downtime time.Duration, changeDisk func(*faultfs.Disk, *rand.Rand)) error {
+func (i *injection) restartTargets(signal syscall.Signal, downtime time.Duration, changeDisk diskChange) error {
 	return forEachNode(i.targets, func(target *node) error {
 		target.stop(signal)
 		if changeDisk != nil && target.disk != nil {
-			if err := target.disk.Unmount(); err != nil {
+			if err := syscall.Unmount(target.DataDir, 0); err != nil {
 				return err
 			}
 			changeDisk(target.disk, i.newRandom(target))
@@ -121,7 +124,7 @@ func stepClocks(i *injection) error {
 }
 
 // haltMachines is a kill after which peers receive no FIN or RST until the restart.
-func (i *injection) haltMachines(changeDisk func(*faultfs.Disk, *rand.Rand)) error {
+func (i *injection) haltMachines(changeDisk diskChange) error {
 	time.AfterFunc(i.duration, i.dropBothWays(append(i.listPeerHosts(), i.network.Local), 1))
 	return i.restartTargets(syscall.SIGKILL, i.duration, changeDisk)
 }

@@ -141,7 +141,9 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 	err := faultKinds[planned.kind].inject(injection)
 	r.history.WriteEvent(history.Event{
 		Interval: history.NewIntervalSince(start),
-		Fault:    &history.Fault{Kind: planned.kind, Role: planned.role, Nodes: listNames(injection.targets), Peers: injection.peerNames},
+		Fault: &history.Fault{
+			Kind: planned.kind, Role: planned.role, Nodes: listNames(injection.targets), Peers: injection.peerNames,
+		},
 	})
 	return err
 }

@@ -26,10 +26,12 @@ type scenario struct {
 }
 
 var scenarios = map[string]scenario{
-	"random":             {planRounds: planRandomFaults, duration: 20 * time.Second},
-	"soak":               {planRounds: planSoak, duration: 20 * time.Minute},
-	"no-faults":          {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
-	"destroy-minority":   {planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true},
+	"random":    {planRounds: planRandomFaults, duration: 20 * time.Second},
+	"soak":      {planRounds: planSoak, duration: 20 * time.Minute},
+	"no-faults": {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
+	"destroy-minority": {
+		planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
+	},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
 	"paused-worker":      {planRounds: planWorkerPauses, duration: 90 * time.Second, cost: time.Second, workerCount: 9},
 	"paused-coordinator": {planRounds: planCoordinatorPause, duration: 45 * time.Second, requiredPatch: patch.CommitHook},
@@ -112,7 +114,8 @@ func planGatewayKills(Config, *rand.Rand) []round {
 func planRollingRestart(config Config, _ *rand.Rand) (rounds []round) {
 	for _, role := range launcher.Roles {
 		for ordinal := range config.countNodes(role) {
-			rounds = append(rounds, round{faults: []fault{{kind: "restart", role: role, ordinals: []int{ordinal}, duration: time.Second}}})
+			restart := fault{kind: "restart", role: role, ordinals: []int{ordinal}, duration: time.Second}
+			rounds = append(rounds, round{faults: []fault{restart}})
 		}
 	}
 	return rounds

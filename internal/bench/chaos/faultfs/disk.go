@@ -5,6 +5,7 @@
 package faultfs
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -29,7 +31,6 @@ type Disk struct {
 	syncDelay      atomic.Int64
 	syncGeneration atomic.Int64
 	isFull         atomic.Bool
-	server         *fuse.Server
 
 	// mutex guards root and every inode below it.
 	mutex sync.Mutex
@@ -43,20 +44,24 @@ type Snapshot struct{ root *inode }
 func NewDisk() *Disk { return &Disk{root: newDirectory()} }
 
 // Mount serves the disk at the directory path. It needs CAP_SYS_ADMIN in the mount namespace.
-func (d *Disk) Mount(path string) (err error) {
-	// Names change only through the mount, or while the disk is not mounted.
-	d.server, err = fs.Mount(path, &node{disk: d, inode: d.root}, &fs.Options{
-		EntryTimeout: new(time.Hour), AttrTimeout: new(time.Duration(0)),
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true, MaxWrite: 1 << 20, Name: "faultfs"},
-	})
+func (d *Disk) Mount(path string) error {
+	// The library's own mount omits O_CLOEXEC. A child that inherited the descriptor would
+	// keep the connection open after this process exits, and then wait for a reply for ever.
+	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return fmt.Errorf("mount a FUSE file system at %s: %w", path, err)
+		return fmt.Errorf("open /dev/fuse: %w", err)
 	}
-	return nil
+	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=%d,group_id=%d", device, unix.Geteuid(), unix.Getegid())
+	if err := unix.Mount("faultfs", path, "fuse", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		return errors.Join(fmt.Errorf("mount a FUSE file system at %s: %w", path, err), unix.Close(device))
+	}
+	// Names change only through the mount, or while the disk is not mounted.
+	_, err = fs.Mount(fmt.Sprint("/dev/fd/", device), &node{disk: d, inode: d.root}, &fs.Options{
+		EntryTimeout: new(time.Hour), AttrTimeout: new(time.Duration(0)),
+		MountOptions: fuse.MountOptions{DisableXAttrs: true, MaxWrite: 1 << 20},
+	})
+	return err
 }
-
-// Unmount reverses Mount. No process may have a file open.
-func (d *Disk) Unmount() error { return d.server.Unmount() }
 
 // SetSyncDelay sets the duration of each sync, including those in progress.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay)) }
