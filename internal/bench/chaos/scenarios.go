@@ -26,9 +26,10 @@ type scenario struct {
 }
 
 var scenarios = map[string]scenario{
-	"random":    {planRounds: planRandomFaults, duration: 20 * time.Second},
-	"soak":      {planRounds: planSoak, duration: 20 * time.Minute},
-	"no-faults": {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
+	"random":          {planRounds: planRandomFaults, duration: 20 * time.Second},
+	"random-minority": {planRounds: planMinorityFaults, duration: 20 * time.Second},
+	"soak":            {planRounds: planSoak, duration: 20 * time.Minute},
+	"no-faults":       {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
 	"destroy-minority": {
 		planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
@@ -60,6 +61,12 @@ func listOrdinals(start, count int) (ordinals []int) {
 
 func planRandomFaults(config Config, random *rand.Rand) []round {
 	return planRandomRounds(config, random, 0)
+}
+
+// planMinorityFaults has no outage, so P4 applies to every wait.
+func planMinorityFaults(config Config, random *rand.Rand) []round {
+	isOutage := func(planned round) bool { return len(planned.listOutageRoles(config)) > 0 }
+	return slices.DeleteFunc(planRandomFaults(config, random), isOutage)
 }
 
 // planSoak keeps one process of each role alive, because a restart would hide a leak.

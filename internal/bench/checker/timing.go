@@ -45,12 +45,17 @@ func (c *checker) listFaults(interval history.Interval) (effects []*FaultEffect)
 	return effects
 }
 
+func (c *checker) listRecentOutages(interval history.Interval) []*history.Event {
+	interval.Start -= resumptionSeconds
+	return slices.DeleteFunc(slices.Clone(c.outages), func(outage *history.Event) bool { return !outage.Overlaps(interval) })
+}
+
 func isSchedulerFault(effect *FaultEffect) bool { return effect.Role == launcher.RoleScheduler }
 
 func (c *checker) measureWait(event *history.Event) {
 	fetch := event.Fetch
-	seconds := event.End - fetch.FirstStart
-	effects := c.listFaults(history.Interval{Start: fetch.FirstStart, End: event.End})
+	wait := history.Interval{Start: fetch.FirstStart, End: event.End}
+	seconds, effects := wait.End-wait.Start, c.listFaults(wait)
 	for _, effect := range effects {
 		effect.MaxWaitSeconds[fetch.Client] = max(effect.MaxWaitSeconds[fetch.Client], seconds)
 	}
@@ -59,7 +64,9 @@ func (c *checker) measureWait(event *history.Event) {
 		return
 	}
 	if fetch.Code == "" {
-		c.Verdicts[Deadline].CheckedCount++
+		if len(c.listRecentOutages(wait)) == 0 {
+			c.Verdicts[Deadline].CheckedCount++
+		}
 		if slices.ContainsFunc(effects, isSchedulerFault) {
 			c.Verdicts[Resumption].CheckedCount++
 		}
@@ -74,12 +81,10 @@ func (c *checker) measureWait(event *history.Event) {
 func (c *checker) checkLongWait(id waitID, end float64) {
 	wait := history.Interval{Start: id.start, End: end}
 	promise, deadline := Deadline, wait.Start+demand.MustDeadline.Seconds()
-	for _, outage := range c.outages {
-		if wait.Overlaps(history.Interval{Start: outage.Start, End: outage.End + resumptionSeconds}) {
-			deadline = max(deadline, outage.End+resumptionSeconds)
-			if outage.Outage.Role == launcher.RoleScheduler {
-				promise = Resumption
-			}
+	for _, outage := range c.listRecentOutages(wait) {
+		deadline = max(deadline, outage.End+resumptionSeconds)
+		if outage.Outage.Role == launcher.RoleScheduler {
+			promise = Resumption
 		}
 	}
 	if end <= deadline {
