@@ -65,6 +65,7 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 }
 
 func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
+	r.logger.DebugContext(ctx, "encoding a run", "segments", job.Segments, "tier", job.Tier, "thread_count", job.Threads)
 	switch job.Track.Kind() {
 	case segment.KindVideo:
 		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
