@@ -46,8 +46,8 @@ func addSafetyOnlyFlag(command *cobra.Command) *bool {
 
 func formatResult(result *checker.Result) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d segments reported ready, %d audited, load %.2f (peak %.2f), %d viewers stalled\n",
-		result.ReadyCount, result.AuditedCount, result.MeanLoad, result.PeakLoad, result.StalledViewerCount)
+	fmt.Fprintf(&text, "%d segments reported ready, %d audited, load %.2f (peak %.2f), %d viewers stalled, run queue %.2f\n",
+		result.ReadyCount, result.AuditedCount, result.MeanLoad, result.PeakLoad, result.StalledViewerCount, result.RunQueueRatio)
 	for _, fault := range result.Faults {
 		var waits []string
 		for _, clientName := range slices.Sorted(maps.Keys(fault.MaxWaitSeconds)) {

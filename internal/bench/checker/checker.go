@@ -46,8 +46,11 @@ type Result struct {
 	ReadyCount   int `json:"ready_count"`
 	AuditedCount int `json:"audited_count"`
 	history.Load
-	Faults []FaultEffect `json:"faults,omitempty"`
-	Trends []Trend       `json:"trends,omitempty"`
+	// RunQueueRatio is the mean number of threads of a node that waited for a CPU. Above about 0.2 the
+	// machine was oversubscribed, so the workers were slower and the load higher than stated.
+	RunQueueRatio float64       `json:"run_queue_ratio"`
+	Faults        []FaultEffect `json:"faults,omitempty"`
+	Trends        []Trend       `json:"trends,omitempty"`
 }
 
 // ListViolatedPromises returns the promises that have violations. isSafetyOnly leaves out those about time.
@@ -88,6 +91,7 @@ func Check(source history.Source) (*Result, error) {
 		c.checkLongWait(id, c.longWaits[id])
 	}
 	c.checkResources()
+	c.RunQueueRatio = c.computeRunQueueRatio()
 	for index := range c.Faults {
 		c.Faults[index].Start -= c.start
 		c.Faults[index].End -= c.start

@@ -113,3 +113,12 @@ func (c *checker) sumRunQueueSeconds(interval history.Interval) (longest float64
 	}
 	return longest
 }
+
+func (c *checker) computeRunQueueRatio() float64 {
+	var delaySeconds, sampledSeconds float64
+	for _, event := range c.samples {
+		delaySeconds += event.Sample.RunQueueSeconds
+		sampledSeconds += event.End - event.Start
+	}
+	return delaySeconds / max(sampledSeconds, 1)
+}

@@ -1,0 +1,137 @@
+package checker_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/checker"
+	"github.com/dimora/playhead/internal/bench/history"
+)
+
+var stream = history.Stream{Title: "synthetic-1", Version: "v", Track: "720p"}
+
+func newFetch(start, end float64, index uint32, fetch history.Fetch) history.Event {
+	fetch.Segment = history.Segment{Stream: stream, Index: index}
+	if fetch.FirstStart == 0 {
+		fetch.FirstStart = start
+	}
+	return history.Event{Interval: history.Interval{Start: start, End: end}, Fetch: &fetch}
+}
+
+func newWait(start, end float64) history.Event {
+	return newFetch(start, end, 99, history.Fetch{Client: history.ClientViewer, Digest: "a"})
+}
+
+func newFault(start, end float64, role string) history.Event {
+	return history.Event{Interval: history.Interval{Start: start, End: end}, Fault: &history.Fault{Kind: "kill", Role: role}}
+}
+
+func newOutage(start, end float64, role string) history.Event {
+	return history.Event{Interval: history.Interval{Start: start, End: end}, Outage: &history.Outage{Role: role}}
+}
+
+func newRefusal(code string, hasRetryAfter bool) history.Event {
+	return newFetch(2, 3, 99, history.Fetch{Request: history.Request{Code: code, Status: 503, HasRetryAfter: hasRetryAfter}})
+}
+
+// newWindows returns a statement whose must, soon and background windows have statuses.
+func newWindows(retryAfterSeconds float64, statuses ...string) history.Event {
+	stated := &history.Demand{}
+	for index, tier := range []string{client.TierMust, client.TierSoon, client.TierBackground} {
+		stated.Windows = append(stated.Windows,
+			client.WindowStatus{Window: client.Window{Tier: tier}, Status: statuses[index], RetryAfterSeconds: retryAfterSeconds})
+	}
+	return history.Event{Interval: history.Interval{Start: 5, End: 5}, Demand: stated}
+}
+
+func newGoroutineSamples(countAt func(seconds float64) float64) (events []history.Event) {
+	for seconds := 0.0; seconds < 1200; seconds += 5 {
+		sample := &history.Sample{Node: "store-0", Gauges: map[string]float64{"go_goroutines": countAt(seconds)}}
+		events = append(events, history.Event{Interval: history.Interval{Start: seconds, End: seconds}, Sample: sample})
+	}
+	return events
+}
+
+func checkEvents(events []history.Event) (*checker.Result, error) {
+	return checker.Check(func(visit func(*history.Event)) error {
+		for index := range events {
+			visit(&events[index])
+		}
+		return nil
+	})
+}
+
+// requireVerdict checks events after a report, at 1 s, that segments 2 to 4 are ready. An empty promise means no violation.
+func requireVerdict(t *testing.T, promise string, events ...history.Event) {
+	t.Helper()
+	report := &history.Demand{Stream: stream, PositionSeconds: 5.5, ReadyUntilSeconds: 9}
+	result, err := checkEvents(append(events, history.Event{Interval: history.Interval{Start: 0.5, End: 1}, Demand: report}))
+	require.NoError(t, err)
+	expected := []string{}
+	if promise != "" {
+		expected = []string{promise}
+	}
+	require.Equal(t, expected, result.ListViolatedPromises(false))
+}
+
+func TestDurability(t *testing.T) {
+	requireVerdict(t, "", newFetch(2, 3, 2, history.Fetch{Client: history.ClientAudit, Digest: "a"}))
+	requireVerdict(t, "P1", newFetch(2, 3, 2, history.Fetch{Client: history.ClientAudit}))
+	requireVerdict(t, "P1", newFetch(2, 3, 4, history.Fetch{Client: history.ClientAudit, Digest: "a", WasCold: true}))
+	requireVerdict(t, "P1", history.Event{Audit: &history.Audit{ReceivedCount: 3, StoreReadCount: 2}})
+
+	cold := history.Fetch{Digest: "a", WasCold: true}
+	requireVerdict(t, "P1", newFetch(20, 21, 4, cold))
+	requireVerdict(t, "", newFetch(20, 21, 1, cold), newFetch(20, 21, 5, cold))
+	requireVerdict(t, "", newFetch(1.1, 1.2, 4, cold))
+	requireVerdict(t, "", newFetch(20, 21, 4, cold), newFault(0, 19, "gateway"))
+}
+
+func TestIntegrityAndSingleVersion(t *testing.T) {
+	requireVerdict(t, "P2", newFetch(2, 3, 9, history.Fetch{Request: history.Request{Code: history.CodeWrongBytes}}))
+	requireVerdict(t, "P3", newFetch(2, 3, 9, history.Fetch{Digest: "a"}), newFetch(2, 3, 9, history.Fetch{Digest: "b"}))
+	requireVerdict(t, "", newFetch(2, 3, 8, history.Fetch{Digest: "a"}), newFetch(2, 3, 9, history.Fetch{Digest: "b"}))
+}
+
+func TestDeadline(t *testing.T) {
+	requireVerdict(t, "", newWait(2, 5))
+	requireVerdict(t, "P4", newWait(2, 5.01))
+	requireVerdict(t, "P4", newWait(2, 5.01), newFault(1, 9, "store"))
+	abandonedRetry := history.Fetch{Client: history.ClientViewer, FirstStart: 2, Request: history.Request{Code: history.CodeCanceled}}
+	requireVerdict(t, "P4", newFetch(5, 6, 99, abandonedRetry))
+	requireVerdict(t, "", newFetch(2, 9, 99, history.Fetch{Client: history.ClientStock}))
+	requireVerdict(t, "", newWait(2, 9), history.Event{Load: &history.Load{PeakLoad: 0.91}})
+	requireVerdict(t, "", newWait(2, 9), history.Event{Interval: history.Interval{Start: 3, End: 30}, Load: &history.Load{}})
+	requireVerdict(t, "", newWait(2, 19), newOutage(1, 9, "store"))
+	requireVerdict(t, "P4", newWait(2, 19.01), newOutage(1, 9, "store"))
+}
+
+func TestShedding(t *testing.T) {
+	const accepted, busy = client.StatusAccepted, client.StatusBusy
+	requireVerdict(t, "", newRefusal("busy", true), newWindows(5, accepted, busy, busy))
+	requireVerdict(t, "P5", newRefusal("busy", false))
+	requireVerdict(t, "P5", newRefusal("internal", true))
+	requireVerdict(t, "P5", newWindows(0, accepted, accepted, busy))
+	requireVerdict(t, "P5", newWindows(5, accepted, busy, accepted))
+	requireVerdict(t, "P5", newWindows(5, busy, busy, busy))
+	requireVerdict(t, "", newWindows(5, busy, busy, busy), newFault(4, 6, "scheduler"))
+}
+
+func TestResumption(t *testing.T) {
+	requireVerdict(t, "", newWait(2, 19), newOutage(1, 9, "scheduler"))
+	requireVerdict(t, "P6", newWait(2, 19.01), newOutage(1, 9, "scheduler"))
+	requireVerdict(t, "P6", newWait(2, 12.01), newFault(1, 60, "scheduler"))
+}
+
+func TestResourcesAndRecovery(t *testing.T) {
+	requireVerdict(t, "", newGoroutineSamples(func(seconds float64) float64 { return 50 + min(seconds, 200) })...)
+	requireVerdict(t, "resources", newGoroutineSamples(func(seconds float64) float64 { return 50 + seconds/30 })...)
+	requireVerdict(t, "recovery", history.Event{Failure: &history.Failure{Promise: checker.Recovery}})
+}
+
+func TestEmptyHistoryDoesNotPass(t *testing.T) {
+	_, err := checkEvents(nil)
+	require.ErrorContains(t, err, "proves nothing")
+}
