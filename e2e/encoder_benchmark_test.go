@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -55,13 +54,15 @@ func newViewer(b *testing.B, gatewayURL, titleID, sessionID string) viewer {
 	return viewer{gateway: gateway, title: title, sessionID: sessionID}
 }
 
-// fetchSegments moves to index, and returns the video segment once it and the audio segment have arrived.
-func (v viewer) fetchSegments(b *testing.B, index int, windows []client.Window) []byte {
-	if v.sessionID != "" {
-		_, err := v.gateway.PutDemand(b.Context(), v.sessionID,
-			client.Demand{Title: v.title.ID, Rendition: "720p", PositionSeconds: float64(2 * index), Rate: 1, Windows: windows})
-		require.NoError(b, err)
-	}
+func (v viewer) putDemand(b *testing.B, index int, windows []client.Window) *client.DemandResult {
+	result, err := v.gateway.PutDemand(b.Context(), v.sessionID,
+		client.Demand{Title: v.title.ID, Rendition: "720p", PositionSeconds: float64(2 * index), Rate: 1, Windows: windows})
+	require.NoError(b, err)
+	return result
+}
+
+// fetchSegments returns the video segment at index once it and the audio segment have arrived.
+func (v viewer) fetchSegments(b *testing.B, index int) client.Segment {
 	var group errgroup.Group
 	var segments [2]client.Segment
 	for offset, track := range []client.Track{v.title.Renditions[1], v.title.AudioTracks[0]} {
@@ -72,14 +73,18 @@ func (v viewer) fetchSegments(b *testing.B, index int, windows []client.Window) 
 		})
 	}
 	require.NoError(b, group.Wait())
-	return segments[0].Data
+	return segments[0]
 }
 
-// measureSeek returns the milliseconds of fetchSegments and its result, once the cluster is idle again.
+// measureSeek returns the milliseconds of a seek to index and the video segment, once the cluster is idle again.
 func (v viewer) measureSeek(b *testing.B, index int) (float64, []byte) {
 	start := time.Now()
-	video := v.fetchSegments(b, index, nil)
+	if v.sessionID != "" {
+		v.putDemand(b, index, nil)
+	}
+	video := v.fetchSegments(b, index)
 	milliseconds := measureMilliseconds(start)
+	require.True(b, video.WasCold, "segment %d", index)
 	if v.sessionID != "" {
 		require.NoError(b, v.gateway.DeleteSession(b.Context(), v.sessionID))
 	}
@@ -87,13 +92,13 @@ func (v viewer) measureSeek(b *testing.B, index int) (float64, []byte) {
 		status, err := v.gateway.GetStatus(b.Context())
 		return err == nil && status.BusySlots == 0
 	}, time.Minute, 1500*time.Millisecond)
-	return milliseconds, video
+	return milliseconds, video.Data
 }
 
-// listColdIndexes returns segment indexes at every phase of a 10 s GOP, too far apart for one's look-ahead to reach another.
+// listColdIndexes returns segment indexes at every phase of a 10 s GOP. They descend, so no look-ahead reaches a later one.
 func (v viewer) listColdIndexes(count int) (indexes []int) {
 	stride := v.title.Renditions[1].SegmentCount / count / 5 * 5
-	for _, position := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
+	for position := count - 1; position >= 0; position-- {
 		indexes = append(indexes, position*stride+5+position%5)
 	}
 	return indexes
@@ -178,32 +183,40 @@ func measureChildCPU(b *testing.B, run func()) float64 {
 	return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()).Seconds()
 }
 
-// BenchmarkSteadyPlayback plays a cold title with a 60 s look-ahead and no
-// background window, at four times real time. It compares the CPU time of all
-// nodes and their processes with one single-threaded encode of the whole file.
+// BenchmarkSteadyPlayback plays a cold 160 s title in real time until all of it
+// is ready, with and without a background window. It compares the CPU time of
+// all nodes and their processes with one single-threaded encode of the whole file.
 func BenchmarkSteadyPlayback(b *testing.B) {
 	for _, gopSeconds := range []int{2, 10} {
-		b.Run(fmt.Sprintf("gop=%ds", gopSeconds), func(b *testing.B) {
-			source, results := filepath.Join(b.TempDir(), "title.mp4"), measurements{}
-			writeNoisyVideo(b, source, "8M", gopSeconds, 160)
-			results.addValue("bare-cpu-s", measureChildCPU(b, func() {
-				runFFmpeg(b, "-filter_threads 1 -threads 1 -i %s %s -threads 1 -maxrate 3M -bufsize 6M -c:a aac -b:a 128k -f null -",
-					source, referenceOptions)
-			}))
-			results.addValue("cluster-cpu-s", measureChildCPU(b, func() {
-				cluster := startCluster(b, filepath.Dir(source))
-				v := newViewer(b, cluster.Gateways[0], filepath.Base(source), benchmarkSession)
-				for index := range v.title.Renditions[1].SegmentCount {
-					position := float64(2 * index)
-					v.fetchSegments(b, index, []client.Window{
-						{Tier: "must", StartSeconds: position, EndSeconds: position + 4},
-						{Tier: "soon", StartSeconds: position + 4, EndSeconds: position + 60},
-					})
-					time.Sleep(500 * time.Millisecond)
-				}
-				require.NoError(b, cluster.Stop())
-			}))
-			results.reportMedians(b, "cluster-cpu-s", "bare-cpu-s")
-		})
+		for _, hasBackground := range []bool{true, false} {
+			b.Run(fmt.Sprintf("gop=%ds/background=%t", gopSeconds, hasBackground), func(b *testing.B) {
+				source, results := filepath.Join(b.TempDir(), "title.mp4"), measurements{}
+				writeNoisyVideo(b, source, "8M", gopSeconds, 160)
+				results.addValue("bare-cpu-s", measureChildCPU(b, func() {
+					runFFmpeg(b, "-filter_threads 1 -threads 1 -i %s %s -threads 1 -bf 0 -maxrate 3M -bufsize 6M -c:a aac -f null -",
+						source, referenceOptions)
+				}))
+				results.addValue("cluster-cpu-s", measureChildCPU(b, func() { playTitle(b, source, hasBackground) }))
+				results.reportMedians(b, "cluster-cpu-s", "bare-cpu-s")
+			})
+		}
 	}
+}
+
+func playTitle(b *testing.B, source string, hasBackground bool) {
+	cluster := startCluster(b, filepath.Dir(source))
+	v := newViewer(b, cluster.Gateways[0], filepath.Base(source), benchmarkSession)
+	for index, isReady := 0, false; !isReady; index++ {
+		var windows []client.Window
+		if position := float64(2 * index); !hasBackground {
+			windows = []client.Window{
+				{Tier: "must", StartSeconds: position, EndSeconds: position + 4},
+				{Tier: "soon", StartSeconds: position + 4, EndSeconds: position + 60},
+			}
+		}
+		isReady = v.putDemand(b, index, windows).ReadyUntilSeconds >= v.title.DurationSeconds
+		v.fetchSegments(b, index)
+		time.Sleep(2 * time.Second)
+	}
+	require.NoError(b, cluster.Stop())
 }

@@ -25,6 +25,7 @@ type workerOptions struct {
 	contentFlags
 	archive      archive.Config
 	slots, cores int
+	usesBFrames  bool
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -50,6 +51,7 @@ func newWorkerCommand() *cobra.Command {
 	options.addFlags(flags)
 	flags.IntVar(&options.slots, "slots", runtime.GOMAXPROCS(0), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
+	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
 	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", archive.DefaultCacheBytes,
 		"size of a worker's cache of source bytes")
@@ -86,5 +88,5 @@ func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
 	if o.encoder.Name == encoder.NameFake {
 		return fake.Encoder{Settings: o.encoder}, nil
 	}
-	return ffmpeg.New(ffmpeg.Config{Logger: self.Logger})
+	return ffmpeg.New(ffmpeg.Config{Logger: self.Logger, UsesBFrames: o.usesBFrames})
 }

@@ -20,12 +20,18 @@ import (
 type Config struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// UsesBFrames gives the titles that this encoder probes B-frames, on every
+	// worker. They save 19% of the bytes. They are off because they cost 10% more
+	// CPU and make hls.js fetch one more segment after some seeks. Turn them on
+	// where storage or egress costs more than encoding: see journal/b-frames-and-stream-copy.md.
+	UsesBFrames bool
 }
 
 // Encoder implements encoder.Encoder with the ffmpeg and ffprobe programs on PATH.
 type Encoder struct {
-	logger *slog.Logger
-	runner *process.Runner
+	logger      *slog.Logger
+	runner      *process.Runner
+	usesBFrames bool
 }
 
 // New fails if ffmpeg is missing or unusable. The caller must Close the result.
@@ -34,7 +40,7 @@ func New(config Config) (*Encoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Encoder{logger: cmp.Or(config.Logger, slog.Default()), runner: runner}, nil
+	return &Encoder{logger: cmp.Or(config.Logger, slog.Default()), runner: runner, usesBFrames: config.UsesBFrames}, nil
 }
 
 // Encode implements encoder.Encoder.

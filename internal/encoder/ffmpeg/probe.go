@@ -25,9 +25,10 @@ import (
 
 // titleProbe is the state of one call of Encoder.Probe.
 type titleProbe struct {
-	runner *process.Runner
-	logger *slog.Logger
-	source *io.SectionReader
+	runner      *process.Runner
+	usesBFrames bool
+	logger      *slog.Logger
+	source      *io.SectionReader
 	// tables is nil unless the source is MP4.
 	tables *mp4.Tables
 	data   titleData
@@ -38,7 +39,7 @@ type titleProbe struct {
 func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
-		data: titleData{Format: titleDataFormat},
+		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
 	}
 	if err := p.describeSource(ctx); isDecodingFailure(err) {
 		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
@@ -96,7 +97,7 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	group, groupContext := errgroup.WithContext(ctx)
 	for offset := range tracks {
 		if track := &tracks[offset]; track.Track.Kind() == segment.KindVideo {
-			group.Go(func() error { return transcode.SetVideoInit(groupContext, p.runner, track) })
+			group.Go(func() error { return transcode.SetVideoInit(groupContext, p.runner, track, p.usesBFrames) })
 		}
 	}
 	var subtitleTracks []segment.TrackInfo

@@ -195,6 +195,30 @@ func (c timingCase) listExpectedFrames(seconds float64) (numbers []int) {
 	return numbers
 }
 
+func TestTitleKeepsItsBFramesOnAnyWorker(t *testing.T) {
+	t.Parallel()
+	testCase := commonTimingCases["mp4"]
+	title := probeTitle(t, testCase.generateSource(t))
+	prober, err := New(Config{UsesBFrames: true})
+	require.NoError(t, err)
+	defer prober.Close()
+	title.Probe, err = prober.Probe(t.Context(), segment.TitleRef{}, title.file)
+	require.NoError(t, err)
+	track := title.encodeTrack(t, segment.Track360p, 2)
+	requireContiguousTimestamps(t, track)
+	require.Equal(t, testCase.listExpectedFrames(signalSeconds), decodeFrameNumbers(t, track))
+	require.NotEmpty(t, runFFmpeg(t, track, "-i - -vf select='eq(pict_type,B)' -f rawvideo -"))
+}
+
+func TestSegmentMustMatchItsInitSegment(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=s=64x64:d=1"))
+	title.Manifest.Tracks[0].Width = 32
+	segments, err := title.encodeRun(t, segment.Track360p, 0, 1)
+	require.ErrorContains(t, err, "differs from its init segment")
+	require.Empty(t, segments)
+}
+
 func TestLastSegmentOfEveryTrackHasAFrame(t *testing.T) {
 	t.Parallel()
 	for frameCount, expectedSegmentCount := range map[int]uint32{1: 1, 60: 1, 61: 2} {

@@ -18,6 +18,8 @@ const (
 	trackID = 1
 	// minVideoTimescale gives players a fine enough unit for their own offsets.
 	minVideoTimescale = 10_000
+	// bFrameReorderDelay is the depth of x264's pyramid of B-frames.
+	bFrameReorderDelay = 2
 )
 
 // Clock is the timing of a track whose samples all have the same duration.
@@ -29,9 +31,19 @@ type Clock struct {
 }
 
 // NewVideoClock returns the clock in which every frame time at rate is exact.
-func NewVideoClock(rate segment.FrameRate, reorderDelay int64) Clock {
+func NewVideoClock(rate segment.FrameRate, hasBFrames bool) Clock {
 	factor := (minVideoTimescale + rate.Frames - 1) / rate.Frames
-	return Clock{Timescale: uint32(rate.Frames * factor), SampleDuration: uint32(rate.Seconds * factor), ReorderDelay: reorderDelay}
+	clock := Clock{Timescale: uint32(rate.Frames * factor), SampleDuration: uint32(rate.Seconds * factor)}
+	if hasBFrames {
+		clock.ReorderDelay = bFrameReorderDelay
+	}
+	return clock
+}
+
+// HasEditList reports whether an initialization segment was built for a clock with B-frames.
+func HasEditList(initSegment []byte) bool {
+	file, err := mp4.DecodeFile(bytes.NewReader(initSegment))
+	return err == nil && file.Moov != nil && file.Moov.Trak.Edts != nil
 }
 
 // Sample is one encoded frame.

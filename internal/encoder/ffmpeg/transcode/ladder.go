@@ -45,18 +45,18 @@ func scaleDimension(length, scale float64) int {
 }
 
 // SetVideoInit sets the codec and init segment of a rendition from the encode of one black frame.
-func SetVideoInit(ctx context.Context, runner *process.Runner, track *segment.TrackInfo) error {
+func SetVideoInit(ctx context.Context, runner *process.Runner, track *segment.TrackInfo, hasBFrames bool) error {
 	rate := track.FrameRate
 	picture := fmt.Sprintf("color=size=%dx%d:rate=%d/%d", track.Width, track.Height, rate.Frames, rate.Seconds)
 	command := (&Job{Job: encoder.Job{IsBlocking: true}, Runner: runner}).buildCommand(
 		process.Command{Arguments: []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"}},
-		outputFormatFilter, listX264Arguments(track.Track, "1"))
+		outputFormatFilter, listX264Arguments(track.Track, "1", hasBFrames))
 	return runner.Run(ctx, command, func(output io.Reader) (err error) {
 		packets := flv.NewReader(output)
 		if _, err := packets.ReadPacket(); err != nil {
 			return err
 		}
-		track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(fmp4.NewVideoClock(rate, reorderDelay), packets.Configuration)
+		track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(fmp4.NewVideoClock(rate, hasBFrames), packets.Configuration)
 		return err
 	})
 }

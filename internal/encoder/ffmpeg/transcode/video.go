@@ -18,12 +18,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// maxThreads is the most threads that ffmpeg's decoders accept without a warning.
-	maxThreads = 16
-	// reorderDelay is the reordering depth of x264's pyramid of B-frames.
-	reorderDelay = 2
-)
+// maxThreads is the most threads that ffmpeg's decoders accept without a warning.
+const maxThreads = 16
 
 // EncodeVideo encodes the segments of a video rendition in one process, so that each source frame is decoded once.
 func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
@@ -32,6 +28,7 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		Start: job.Origin + computeSamplingTime(video, job.computeFirstFrame(job.Segments.Start)),
 		End:   job.Origin + computeSamplingTime(video, job.computeFirstFrame(job.Segments.End)-1),
 	}
+	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
 	threads := strconv.Itoa(min(job.Threads, maxThreads))
 	return job.TryInputs(ctx, window, func(in input.Input) error {
 		firstFrame := job.computeFirstFrame(job.Segments.Start)
@@ -42,20 +39,24 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		in.Command.Arguments = append(decoderArguments, in.Command.Arguments...)
 		keyframes, isPeriodic := job.buildKeyframeExpression()
 		command := job.buildCommand(in.Command, filter,
-			append(listX264Arguments(job.Track, threads), "-forced-idr", "1", "-force_key_frames", "expr:"+keyframes))
+			append(listX264Arguments(job.Track, threads, hasBFrames), "-forced-idr", "1", "-force_key_frames", "expr:"+keyframes))
 		command.IsRecurring = command.IsRecurring && isPeriodic
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
-			return job.emitVideoSegments(flv.NewReader(output), firstFrame)
+			return job.emitVideoSegments(flv.NewReader(output), firstFrame, hasBFrames)
 		})
 	})
 }
 
 // listX264Arguments returns the output options of a rendition. With
 // stitchable=1 and chromaloc=0, the SPS and PPS do not depend on the source.
-func listX264Arguments(track segment.Track, threads string) []string {
+func listX264Arguments(track segment.Track, threads string, hasBFrames bool) []string {
 	bitsPerSecond := segment.Renditions[track.Ordinal()].BitsPerSecond
+	bFrameCount := "0"
+	if hasBFrames {
+		bFrameCount = "3"
+	}
 	return append([]string{
-		"-fps_mode", "passthrough", "-c:v", "libx264", "-threads", threads, "-preset", "veryfast", "-crf", "23",
+		"-fps_mode", "passthrough", "-c:v", "libx264", "-threads", threads, "-preset", "veryfast", "-crf", "23", "-bf", bFrameCount,
 		"-maxrate", strconv.Itoa(bitsPerSecond), "-bufsize", strconv.Itoa(2 * bitsPerSecond),
 		"-x264-params", "keyint=infinite:scenecut=0:stitchable=1:chromaloc=0",
 		"-bsf:v", "filter_units=remove_types=6",
@@ -79,9 +80,9 @@ func (j *Job) buildKeyframeExpression() (expression string, isPeriodic bool) {
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.
-func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64) error {
+func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64, hasBFrames bool) error {
 	track := j.getTrackInfo()
-	clock := fmp4.NewVideoClock(track.FrameRate, reorderDelay)
+	clock := fmp4.NewVideoClock(track.FrameRate, hasBFrames)
 	framesPerSecond := float64(track.FrameRate.Frames) / float64(track.FrameRate.Seconds)
 	for !j.Segments.IsEmpty() {
 		start, end := j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(j.Segments.Start+1)
