@@ -1,0 +1,45 @@
+# Any ordinary file: timestamps and colour
+
+## Problem
+Each segment is encoded by a process that has seen nothing else of the title, yet must continue the previous one to the frame
+and the sample. To find the failures, 115 generated sources (20 s, with a clock in the picture and a tone with markers) were
+encoded segment by segment and decoded again. The first version failed on 13 of them. The project's `TestTiming` keeps each kind.
+
+## Failures and fixes
+| Source | Symptom | Fix |
+|---|---|---|
+| TS or VOB with a jump or a splice (4 files) | 10.4 s title, or thousands of seconds of still picture | Shift PES timestamps while the source is read |
+| H.264 with B-frames in AVI (2) | Video 80 ms late | AVI has no PTS: subtract the reorder depth |
+| AC-3 in VOB | 64 ms dropout | One timestamp was a frame off. A small jump now needs a second frame to confirm it |
+| PQ | Filter error | `lutrgb` evaluates all 65,536 inputs of a 10-bit format: clamp |
+| 16 kHz WAV (found later) | Error of 0.45 at boundaries | After a seek, PCM frames start anywhere, so they must not be snapped to a grid |
+| TrueHD in Matroska (found later) | Phase steps | 40-sample frames are finer than the 1 ms time base: snap to the grid of sync frames |
+| MJPEG, DV | Every seek retried | The demuxer rounds to the nearest frame: seek 1 ms earlier |
+
+Three of the 13 were faults of the generated source (two fail the checker when played directly; one changes its level). Three remain:
+- PCM with irregular packet sizes in Matroska. Only counting from the start would recover sub-millisecond positions.
+- DVD LPCM as ffmpeg 5.1 writes it. Its timestamps drift by 0.3%, and some segments decode wrongly after a seek. The likely cause
+  is packets that split samples; a real disc was not available.
+- Matroska with negative block timestamps, which ffmpeg itself reports as unknown.
+
+## Discontinuities
+| Option | Result |
+|---|---|
+| ffmpeg's own correction | Needs sequential reading, and `-copyts` turns it off |
+| Serve each continuous range as its own file | A segment across a splice needs two inputs |
+| Patch timestamps in the byte stream | Chosen: probing, seeking and duration then need no special case |
+
+Jumps are found by sampling 33 offsets and bisecting ranges whose duration does not fit their size. Headers are recognized by start
+code and marker bits alone. The estimate of a false match was 2^-36 per audio byte, and the first 20 s file contained one: an AAC
+frame can end in `00 00 01 C0`, and the next ADTS header parses as an MPEG-1 packet. Compressed data is not random. A sync word
+in the length field now rejects the match.
+
+## Frame selection
+Rounding source timestamps to the nearest output frame puts every second frame of 60 fps video exactly on a tie, which Matroska's
+milliseconds then break at random. Each output frame instead shows the picture at the middle of its first source frame.
+Rates above 45 fps are divided to about 30, which halves the encode. Low rates are kept down to one frame per segment.
+
+## Tone mapping
+The usual `zscale` and `tonemap` chain is not available: conda-forge's ffmpeg has no `zscale`. A 3D LUT would need a file. The chain
+used has only built-in filters: scale first, a per-channel curve as a 10-bit `lutrgb`, then `colorspace` for the primaries. An orange
+patch encoded as BT.601, full range, BT.2020, PQ and HLG comes out within 3 of 255 levels of BT.709 with ffmpeg 5.1 and 9.0.
