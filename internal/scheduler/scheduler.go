@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -30,6 +32,8 @@ const (
 	drainPeriod     = 300 * time.Millisecond
 	maxQueuedInputs = 4096
 	inputsPerUpdate = 64
+	// defaultGCPercent trades memory for fewer collections, which cause the tail of the claim latency.
+	defaultGCPercent = 400
 	// maxStoreOutageTicks is the time without the store after which the shard refuses demand.
 	maxStoreOutageTicks = int(300 * time.Millisecond / claim.TickInterval)
 )
@@ -84,6 +88,9 @@ type server struct {
 
 // Run serves one shard until ctx is done, and then hands its demand over to the others.
 func Run(ctx context.Context, self *node.Node, config Config) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(defaultGCPercent)
+	}
 	lifetime, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	shard := &server{
 		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),

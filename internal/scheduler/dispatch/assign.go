@@ -4,13 +4,9 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
-
-// Runs end at multiples of runAlignment segments, where sources with a keyframe every 1, 2, 5 or 10 s have one.
-const runAlignment = 5
 
 // pushClaims hands out work, most urgent first, while a slot is free or can be preempted.
 func (d *Dispatcher) pushClaims() {
@@ -86,27 +82,10 @@ func (d *Dispatcher) grantClaim(holder *worker, first *cursor, slack time.Durati
 		Segments: segment.Range{Start: first.index, End: first.index + 1},
 		Slack:    slack, Cost: d.costs.estimateCost(first.track), IsBlocking: first.isBlocking(),
 	}
-	// The fake encoder has no start-up or seek cost for a run to save.
-	if holder.Settings.Name == encoder.NameFFmpeg && first.track.pending[first.index] == nil {
+	if d.usesRuns && first.track.pending[first.index] == nil {
 		granted.Segments.End = findRunEnd(first, slack, granted.Cost)
 	}
 	return d.sendClaim(holder, first.track, first.viewer, granted)
-}
-
-// findRunEnd returns the end of the run that starts at the segment of first. A run
-// grows with its slack, and holds only segments that it will finish in time.
-func findRunEnd(first *cursor, slack, cost time.Duration) uint32 {
-	length := uint32(min(runAlignment+max(slack, 0)/segment.Duration, claim.MaxSegmentCount))
-	limit := (first.index + length) / runAlignment * runAlignment
-	end := first.index + 1
-	for ; end < limit; end++ {
-		slack += first.viewer.computePlayTime(segment.Duration) - cost
-		if slack < 0 || first.track.pending[end] != nil || first.track.ready.Contains(end) ||
-			first.viewer.findTier(end) == demand.TierCount {
-			break
-		}
-	}
-	return end
 }
 
 func (d *Dispatcher) sendClaim(holder *worker, claimed *track, sponsor *viewer, granted claim.Claim) *lease {

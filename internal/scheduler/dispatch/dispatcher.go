@@ -68,6 +68,10 @@ type Dispatcher struct {
 	nextClaimID claim.ID
 	// slotCount is the number of slots that took claims at the last tick.
 	slotCount int
+	// hedgeCount is the number of leases that are hedges.
+	hedgeCount int
+	// usesRuns means that the workers' encoder has start-up costs that a run of segments saves.
+	usesRuns bool
 
 	background     backgroundState
 	storeAdmission demand.Admission

@@ -134,6 +134,24 @@ func TestRunsGrowWithSlackAndSplitAtASeek(t *testing.T) {
 	requireClaims(t, "a:36 a:37", h.requestClaims(2))
 }
 
+func TestSteadyPlaybackWithoutABackgroundWindowIsClaimedInRuns(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.encoderName = encoder.NameFFmpeg
+	var claims []claim.Claim
+	for index := range uint32(25) {
+		stated := newDemand("a", index, 2)
+		stated.SinceSeek = h.now
+		h.stateDemand(1, stated)
+		for _, granted := range h.requestClaims(10) {
+			for claims = append(claims, granted); !granted.Segments.IsEmpty(); granted.Segments.Start++ {
+				h.completeClaim(granted, time.Second)
+			}
+		}
+		h.now += segment.Duration
+	}
+	requireClaims(t, "a:0 a:1 a:2 a:3-4 a:5-9 a:10-19 a:20-30 a:31-40 a:41-50", claims)
+}
+
 func TestLookAheadFavoursSteadyViewersUntilTheOthersNeedIt(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
 	steady := newDemand("steady", 0, 2)

@@ -23,6 +23,8 @@ const (
 	overdueMargin    = 400 * time.Millisecond
 	// unknownCostTimeout applies before the first sample of a title, when an expensive source is likelier than a slow worker.
 	unknownCostTimeout = 5 * time.Second
+	// checkedLeasesPerSlot bounds the work of a tick while a slow store makes leases accumulate.
+	checkedLeasesPerSlot = 4
 	// slotsPerHedge bounds concurrent hedges, which would double the load when the store or the source is slow for all.
 	slotsPerHedge = 20
 )
@@ -31,7 +33,6 @@ const (
 func (d *Dispatcher) checkWorkers() {
 	var silentWorkers []*worker
 	var overdueLeases []*lease
-	hedgeCount := 0
 	d.slotCount = 0
 	for _, node := range d.targets {
 		checked := node.value
@@ -40,10 +41,9 @@ func (d *Dispatcher) checkWorkers() {
 			continue
 		}
 		d.slotCount += len(checked.slots)
-		for _, held := range checked.leases {
-			if held.isHedge {
-				hedgeCount++
-			} else if d.isOverdue(held) {
+		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {
+			checked.checkedOffset = (checked.checkedOffset + 1) % len(checked.leases)
+			if held := checked.leases[checked.checkedOffset]; !held.isHedge && d.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
 			}
 		}
@@ -52,8 +52,8 @@ func (d *Dispatcher) checkWorkers() {
 		d.expireLeases(silent)
 	}
 	for _, held := range overdueLeases {
-		if hedgeCount <= d.slotCount/slotsPerHedge && d.hedgeLease(held) {
-			hedgeCount++
+		if d.hedgeCount <= d.slotCount/slotsPerHedge {
+			d.hedgeLease(held)
 		}
 	}
 }
@@ -91,12 +91,12 @@ func (d *Dispatcher) isOverdue(held *lease) bool {
 }
 
 // hedgeLease pushes the first missing segment of held to a second worker, if that
-// segment is in a must window and has had no hedge. It reports whether it did.
-func (d *Dispatcher) hedgeLease(held *lease) bool {
+// segment is in a must window and has had no hedge.
+func (d *Dispatcher) hedgeLease(held *lease) {
 	index := held.track.ready.NextMissing(held.Segments.Start)
 	pending := held.track.pending[index]
 	if pending == nil || pending.viewerCount == 0 || pending.isHedged {
-		return false
+		return
 	}
 	// The best worker other than the holder is the root of the heap or one of its children.
 	var target *worker
@@ -110,11 +110,11 @@ func (d *Dispatcher) hedgeLease(held *lease) bool {
 	// A hedge is never more urgent than a new must segment, so it displaces no must work.
 	hedge.Slack = -hedge.Cost
 	if target == nil || !claim.CanPreempt(hedge.Slack, hedge.Cost, target.slots.GetMaxSlack()) {
-		return false
+		return
 	}
 	pending.isHedged = true
 	d.sendClaim(target, held.track, held.sponsor, hedge).isHedge = true
 	d.recordPush(target, hedge.Slack)
 	d.statistics.HedgeCount++
-	return true
+	d.hedgeCount++
 }

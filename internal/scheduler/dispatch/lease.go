@@ -73,6 +73,10 @@ func (d *Dispatcher) removeLease(held *lease) {
 	d.uncoverSegments(held, held.Segments.Start)
 	held.setSponsor(nil)
 	held.holder.leases = deleteLease(held.holder.leases, held)
+	if held.isHedge {
+		held.isHedge = false
+		d.hedgeCount--
+	}
 }
 
 func (d *Dispatcher) removeIfComplete(held *lease) {

@@ -46,7 +46,7 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 			current.index, current.entersAt, isFound = index, entersAt, true
 		}
 	}
-	if !isFound {
+	if !isFound || d.isAccumulatingRun(current) {
 		current.node.remove()
 		return
 	}

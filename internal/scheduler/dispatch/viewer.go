@@ -36,6 +36,8 @@ type viewer struct {
 	startedAt time.Duration
 	// playsAt is the time at which the playhead is expected to leave Position.
 	playsAt time.Duration
+	// isAdvancing means that the playhead is playing and has moved forward since the previous statement.
+	isAdvancing bool
 	// isAdmitted means that the segment at the playhead has been ready or claimed since the last seek.
 	isAdmitted bool
 	// admissionKey is the queue key of the claim that admitted the viewer at admittedAt.
@@ -108,7 +110,9 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 		d.detachViewer(current)
 	}
 	previousWindows := current.Windows
-	current.isAdmitted = current.isAdmitted && current.isContinuedBy(stated, statedAt)
+	isContinued := current.isContinuedBy(stated, statedAt)
+	current.isAdmitted = current.isAdmitted && isContinued
+	current.isAdvancing = isContinued && stated.Rate > 0 && stated.Position > current.Position
 	current.Demand, current.statedAt, current.playsAt = stated, statedAt, statedAt
 	current.startedAt = max(current.startedAt, statedAt-stated.SinceSeek)
 	if stated.Rate == 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 )
@@ -13,6 +14,8 @@ type worker struct {
 	claim.Registration
 	id     WorkerID
 	leases []*lease
+	// checkedOffset is the index in leases of the last one that was checked for being overdue.
+	checkedOffset int
 	// slots is the worker's last reported state, with unreportedPushes applied. It is empty while the worker is silent.
 	slots claim.Slots
 	// unreportedPushes holds the slack of each pushed claim that no report reflects yet.
@@ -65,7 +68,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration) *worker {
 	added := &worker{Registration: registration, id: id}
 	added.node.value, added.Claims = added, nil
-	d.workers[id] = added
+	d.workers[id], d.usesRuns = added, registration.Settings.Name == encoder.NameFFmpeg
 	for _, restated := range registration.Claims {
 		d.removeIfComplete(d.addLease(added, d.ensureTitle(restated.Title).ensureTrack(restated.Track), nil, restated))
 	}

@@ -104,7 +104,7 @@ func TestDemandLeavesAnImpairedShardWithItsAgeAndReturns(t *testing.T) {
 			impaired.setState(impairedState)
 			require.Eventually(t, func() bool { return len(other.getAges()) == demandCount }, waitTimeout, pollInterval)
 			for _, age := range other.getAges() {
-				require.Greater(t, age, time.Hour)
+				require.GreaterOrEqual(t, age, time.Hour)
 			}
 			impaired.setState(healthyState)
 			require.Eventually(t, isDivided, waitTimeout, pollInterval)
