@@ -247,7 +247,7 @@ components:
         subtitles: {type: string, description: A subtitle track.}
         position_s: {type: number, minimum: 0}
         rate: {type: number, minimum: 0, maximum: 16, default: 1, description: 0 is a pause. Rates above 4 count as 4.}
-        sequence: {type: integer, minimum: 0, description: A statement with a lower value than the one in force is ignored.}
+        sequence: {type: integer, minimum: 0, description: A statement with a lower value than a recent one is ignored.}
         windows:
           type: array
           maxItems: 32

@@ -56,12 +56,14 @@ func (s *server) writeObject(c *call, track segment.Track, object *storeview.Obj
 
 func serveConditionally(c *call, object *storeview.Object) error {
 	// http.ServeContent departs from RFC 9110, which ignores Range with another
-	// method or unit, and makes an empty suffix unsatisfiable.
-	if ranges := c.request.Header.Get("Range"); c.request.Method != http.MethodGet || !strings.HasPrefix(ranges, "bytes=") {
-		c.request.Header.Del("Range")
+	// method or unit, accepts the unit in any case, and makes an empty suffix unsatisfiable.
+	ranges := strings.ToLower(c.request.Header.Get("Range"))
+	if c.request.Method != http.MethodGet || !strings.HasPrefix(ranges, "bytes=") {
+		ranges = ""
 	} else if ranges == "bytes=-0" {
-		c.request.Header.Set("Range", "bytes="+object.ContentLength[0]+"-")
+		ranges = "bytes=" + object.ContentLength[0] + "-"
 	}
+	c.request.Header.Set("Range", ranges)
 	interceptor := &errorInterceptor{ResponseWriter: c.writer}
 	http.ServeContent(interceptor, c.request, "", time.Time{}, bytes.NewReader(object.Data))
 	if interceptor.errorStatus == 0 {

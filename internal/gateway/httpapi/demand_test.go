@@ -77,6 +77,9 @@ func TestDelayedStatementDoesNotUndoASeek(t *testing.T) {
 		require.Equal(h, 500*time.Second, h.requireOneDemand().Position)
 		h.putDemand(`"position_s": 502, "sequence": 2`)
 		require.Equal(h, 502*time.Second, h.requireOneDemand().Position)
+		h.sendRequest(http.MethodDelete, "/v1/sessions/s", "")
+		h.putDemand(`"position_s": 0, "sequence": 1`)
+		require.Empty(h, h.schedulers.listDemands())
 	})
 }
 

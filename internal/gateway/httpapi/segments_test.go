@@ -47,7 +47,7 @@ func TestRangesAndConditionals(t *testing.T) {
 			body    string
 		}{
 			{[]string{"Range", "bytes=1-3"}, 206, "egm"},
-			{[]string{"Range", "bytes=-3"}, 206, "t 0"},
+			{[]string{"Range", "BYTES=-3"}, 206, "t 0"},
 			{[]string{"Range", "bytes=8-99"}, 206, "0"},
 			{[]string{"Range", "frames=1-3"}, 200, "segment 0"},
 			{[]string{"Range", "bytes=1-3", "If-Range", segmentZeroTag}, 206, "egm"},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -115,8 +116,9 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 
 func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *http.Request) error {
 	if request.Method != route.method && (request.Method != http.MethodHead || route.method != http.MethodGet) {
-		writer.Header().Set("Allow", route.method)
-		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, route.method)
+		allowed := strings.Replace(route.method, http.MethodGet, "GET, HEAD", 1)
+		writer.Header().Set("Allow", allowed)
+		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, allowed)
 	}
 	c := &call{writer: writer, request: request, query: request.URL.Query()}
 	var err error

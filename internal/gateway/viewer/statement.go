@@ -30,9 +30,9 @@ type Statement struct {
 
 // StateDemand replaces the stated demand for TTL, and returns its intervals after
 // the caps. It changes nothing and reports isStale if a statement with a higher
-// sequence is in force.
+// sequence was made within TTL, even if that was withdrawn.
 func (v *Viewer) StateDemand(now time.Duration, statement Statement) (capped []Interval, isStale bool) {
-	if v.hasStatement(now) {
+	if now < v.stated.updatedAt+TTL {
 		if statement.Sequence = cmp.Or(statement.Sequence, v.statement.Sequence); statement.Sequence < v.statement.Sequence {
 			return nil, true
 		}
