@@ -21,6 +21,7 @@ import (
 )
 
 func TestClusterWithTokensAndMutualTLS(t *testing.T) {
+	t.Parallel()
 	archive, secrets := writeSampleArchive(t), t.TempDir()
 	tokenKeysFile, tlsDirectory := filepath.Join(secrets, "token.keys"), filepath.Join(secrets, "node")
 	runProgram(t, playheadPath, "keygen", "--kind", "token", tokenKeysFile)

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/launcher"
 )
 
 func requireBrowser(t *testing.T) {
@@ -28,23 +27,17 @@ func newBrowserTest(t *testing.T, name, gatewayURL string, environment ...string
 	return command
 }
 
+// This test is not parallel, because it requires real-time playback without a stall.
 func TestBrowserPlaysTheDemo(t *testing.T) {
 	requireBrowser(t)
 	directory := t.TempDir()
 	runProgram(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, filepath.Join(directory, "archive"))
-	startServer(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, "DEMO_LISTEN=127.0.0.1:0", "demo")
-	var gatewayURL string
-	require.Eventually(t, func() bool {
-		file, err := launcher.ReadClusterFile(filepath.Join(directory, "data"))
-		if err == nil {
-			gatewayURL = file.Gateways[0]
-		}
-		return err == nil
-	}, startTimeout, serverPollInterval)
-	require.NoError(t, newBrowserTest(t, "player", gatewayURL).Run())
+	startServer(t, newChildCommand(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, "DEMO_LISTEN=127.0.0.1:0", "demo"))
+	require.NoError(t, newBrowserTest(t, "player", waitForGatewayURL(t, filepath.Join(directory, "data"))).Run())
 }
 
 func TestBrowserHandlesTokensAndErrors(t *testing.T) {
+	t.Parallel()
 	requireBrowser(t)
 	source, keyFile := createFilmSource(t, 10*time.Second), filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, os.WriteFile(filepath.Join(source, "<b>notes.mp4"), []byte("not video"), 0o600))
@@ -58,6 +51,7 @@ func TestBrowserHandlesTokensAndErrors(t *testing.T) {
 }
 
 func TestBrowserShowsTheCluster(t *testing.T) {
+	t.Parallel()
 	requireBrowser(t)
 	cluster := startOperatorCluster(t, "--restart=false")
 	store, err := cluster.FindNode("store-2")
@@ -66,6 +60,7 @@ func TestBrowserShowsTheCluster(t *testing.T) {
 }
 
 func TestBrowserWithStockPlayerSurvivesABusyCluster(t *testing.T) {
+	t.Parallel()
 	requireBrowser(t)
 	source := createFilmSource(t, 2*time.Minute)
 	require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, "other.mp4")))

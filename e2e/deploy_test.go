@@ -55,12 +55,13 @@ func startNginx(t *testing.T, gateways []string) (baseURL string) {
 		http { access_log off; client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3;
 		uwsgi_temp_path t4; scgi_temp_path t5; ` + site + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
-	startServer(t, "nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf")
+	startServer(t, newChildCommand(t, "nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf"))
 	waitForStatusOK(t, "http://"+address+"/readyz")
 	return "http://" + address
 }
 
 func TestViewersShareTheCacheOfNginx(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "nginx")
 	source, identity := createFilmSource(t, 10*time.Second), filepath.Join(t.TempDir(), "identity.key")
 	runProgram(t, playheadPath, "keygen", identity)
@@ -100,8 +101,8 @@ func startPrometheus(t *testing.T, nodes []launcher.Node) (baseURL string) {
 	configPath := filepath.Join(directory, "prometheus.yaml")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, "global: {scrape_interval: 1s, evaluation_interval: 1s}\n"+
 		"rule_files: [%q]\nscrape_configs: [{job_name: nodes, static_configs: [%s]}]", rulesPath, strings.Join(targets, ",")), 0o600))
-	startServer(t, "prometheus", "--log.level=error", "--config.file="+configPath,
-		"--storage.tsdb.path="+directory, "--web.listen-address="+address)
+	startServer(t, newChildCommand(t, "prometheus", "--log.level=error", "--config.file="+configPath,
+		"--storage.tsdb.path="+directory, "--web.listen-address="+address))
 	waitForStatusOK(t, "http://"+address+"/-/ready")
 	return "http://" + address
 }
@@ -116,6 +117,7 @@ func waitForSeries(t *testing.T, prometheusURL, query string) {
 }
 
 func TestAlertRulesNameExistingMetricsAndDetectFaults(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "prometheus")
 	cluster := startOperatorCluster(t, "--restart=false")
 	nodes, err := cluster.ListNodes("")
@@ -148,5 +150,6 @@ func TestAlertRulesNameExistingMetricsAndDetectFaults(t *testing.T) {
 
 // Every command validates all keys of a configuration file, those of other commands too.
 func TestExampleConfigurationIsValid(t *testing.T) {
+	t.Parallel()
 	runProgram(t, playheadPath, "keygen", "--config", "../deploy/playhead.yaml", filepath.Join(t.TempDir(), "identity.key"))
 }

@@ -24,6 +24,7 @@ func waitUntilRequestsAreHeld(t *testing.T, cluster *localcluster.Cluster, expec
 }
 
 func TestStormIsReadOncePerGatewayAndNeedsNoSchedulerAfterwards(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, buildFakeArguments("--gateways", "2", "--schedulers", "1", "--workers", "1", "--restart=false")...)
 	gateways := []*client.Client{{BaseURL: cluster.Gateways[0]}, {BaseURL: cluster.Gateways[1]}}
 	path := findSegmentPath(t, gateways[0], 1, 100)
@@ -57,6 +58,7 @@ func TestStormIsReadOncePerGatewayAndNeedsNoSchedulerAfterwards(t *testing.T) {
 }
 
 func TestTerminatedGatewayServesItsHeldRequests(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, buildFakeArguments("--workers", "1", "--restart=false")...)
 	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
 	path := findSegmentPath(t, gateway, 1, 100)

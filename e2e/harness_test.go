@@ -3,29 +3,35 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 )
 
 const (
 	startTimeout = 2 * time.Minute
 	logTailBytes = 1500
+	// coresPerTest sets the default of -parallel. Each test runs a whole cluster.
+	coresPerTest = 4
 )
 
 // Paths of the programs under test.
 var playheadPath, benchPath string
 
 func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresPerTest, 1)))
 	os.Exit(buildAndRun(m))
 }
 
@@ -65,22 +71,39 @@ func startClusterIn(t testing.TB, dataDirectory string, arguments ...string) *lo
 	return cluster
 }
 
+func requireStartFailure(t *testing.T, expected, dataDirectory string, arguments ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, playheadPath, dataDirectory, arguments...)
+	if err == nil {
+		require.NoError(t, cluster.Stop())
+	}
+	require.ErrorContains(t, err, expected)
+	require.ErrorContains(t, err, "playhead up ended with exit status 1")
+	require.NoError(t, ctx.Err(), "the launcher must exit by itself")
+}
+
+// waitForGatewayURL waits until a cluster serves from dataDirectory.
+func waitForGatewayURL(t *testing.T, dataDirectory string) string {
+	t.Helper()
+	var gatewayURL string
+	require.Eventually(t, func() bool {
+		file, err := launcher.ReadClusterFile(dataDirectory)
+		if err == nil {
+			gatewayURL = file.Gateways[0]
+		}
+		return err == nil
+	}, startTimeout, serverPollInterval)
+	return gatewayURL
+}
+
 func printLogTails(t testing.TB, dataDirectory string) {
 	paths, _ := filepath.Glob(filepath.Join(dataDirectory, "logs", "*.log"))
 	for _, path := range paths {
 		log, _ := os.ReadFile(path)
 		t.Logf("%s:\n%s", filepath.Base(path), log[max(len(log)-logTailBytes, 0):])
 	}
-}
-
-// runProgram returns the standard output of a program that must succeed.
-func runProgram(t testing.TB, program string, arguments ...string) string {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), program, arguments...)
-	command.Stderr = t.Output()
-	output, err := command.Output()
-	require.NoError(t, err, "%s %v: %s", program, arguments, output)
-	return string(output)
 }
 
 type httpResult struct {
@@ -112,4 +135,12 @@ func writeSampleVideo(t *testing.T, path string, duration time.Duration) {
 		"-f", "lavfi", "-i", "testsrc2=s=640x360:r=25", "-f", "lavfi", "-i", "sine=f=440:r=48000",
 		"-t", fmt.Sprint(duration.Seconds()), "-c:v", "libx264", "-preset", "ultrafast", "-g", "50", "-threads", "2",
 		"-c:a", "aac", path)
+}
+
+// createFilmSource returns a source directory that holds the title film.mp4.
+func createFilmSource(t *testing.T, duration time.Duration) string {
+	t.Helper()
+	directory := t.TempDir()
+	writeSampleVideo(t, filepath.Join(directory, "film.mp4"), duration)
+	return directory
 }

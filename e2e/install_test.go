@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dimora/playhead/internal/localcluster"
 )
 
 func TestInstallFromReleaseArchive(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "make", "npm")
 	directory := t.TempDir()
 	runProgram(t, "make", "-C", "..", "dist", "VERSION=test",
@@ -24,6 +23,7 @@ func TestInstallFromReleaseArchive(t *testing.T) {
 }
 
 func TestInstallFromGitClone(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "make", "npm", "git")
 	checkout, err := filepath.Abs("..")
 	require.NoError(t, err)
@@ -40,14 +40,15 @@ func TestInstallFromGitClone(t *testing.T) {
 // requireInstallationPlays runs "executable up" outside the checkout, and decodes a whole title.
 func requireInstallationPlays(t *testing.T, executable string) {
 	t.Helper()
-	t.Chdir(createFilmSource(t, 6*time.Second))
-	cluster, err := localcluster.Start(t.Context(), executable, t.TempDir(), ".")
-	require.NoError(t, err)
-	defer func() { require.NoError(t, cluster.Stop()) }()
+	dataDirectory := t.TempDir()
+	command := newChildCommand(t, executable, "up", ".", "--listen", "127.0.0.1:0", "--data-dir", dataDirectory)
+	command.Dir = createFilmSource(t, 6*time.Second)
+	startServer(t, command)
+	gatewayURL := waitForGatewayURL(t, dataDirectory)
 	for _, path := range []string{"/", "/cluster", "/assets/player.js", "/assets/vendor/hls.js"} {
-		require.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, cluster.Gateways[0]+path, nil).Status, path)
+		require.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, gatewayURL+path, nil).Status, path)
 	}
-	require.Equal(t, 6*25, countDecodedFrames(t, cluster.Gateways[0]+"/v1/titles/film.mp4/playlist.m3u8"))
+	require.Equal(t, 6*25, countDecodedFrames(t, gatewayURL+"/v1/titles/film.mp4/playlist.m3u8"))
 }
 
 func countDecodedFrames(t *testing.T, playlistURL string) int {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"path/filepath"
 	"reflect"
 	"testing"
@@ -9,22 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/localcluster"
 )
 
-func requireStartFailure(t *testing.T, expected, dataDirectory string, arguments ...string) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
-	defer cancel()
-	cluster, err := localcluster.Start(ctx, playheadPath, dataDirectory, arguments...)
-	if err == nil {
-		require.NoError(t, cluster.Stop())
-	}
-	require.ErrorContains(t, err, expected)
-	require.NoError(t, ctx.Err(), "the launcher must exit by itself")
-}
-
 func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {
+	t.Parallel()
 	archive, dataDirectory := writeSampleArchive(t), t.TempDir()
 	playTitle := func(id string, arguments ...string) map[string][]byte {
 		cluster := startClusterIn(t, dataDirectory, arguments...)

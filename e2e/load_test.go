@@ -16,6 +16,7 @@ import (
 )
 
 func TestShardedLoadVerifiesClusterAndAccountsForReadySegments(t *testing.T) {
+	t.Parallel()
 	clusterFlags := []string{"--workers", "2", "--worker-slots", "1", "--fake-cost", "20ms"}
 	cluster := startCluster(t, append(clusterFlags, "--encoder", "fake", "--fake-segment-bytes", "4096", "--gateways", "2")...)
 	gatewayURLs, directory := strings.Join(cluster.Gateways, ","), t.TempDir()

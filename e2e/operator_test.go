@@ -12,20 +12,19 @@ import (
 	"github.com/dimora/playhead/internal/localcluster"
 )
 
-// startOperatorCluster starts two fake worker slots, and points the operator commands at them.
+// startOperatorCluster starts two fake worker slots.
 func startOperatorCluster(t *testing.T, arguments ...string) *localcluster.Cluster {
 	t.Helper()
-	cluster := startCluster(t, append([]string{
+	return startCluster(t, append([]string{
 		"--encoder", "fake", "--fake-cost", "50ms", "--fake-segment-bytes", "4096", "--workers", "2", "--worker-slots", "1",
 	}, arguments...)...)
-	t.Setenv("PLAYHEAD_GATEWAY", cluster.Gateways[0])
-	return cluster
 }
 
 func TestWarmEncodesExactlyItsRangeAtBackgroundPriority(t *testing.T) {
+	t.Parallel()
 	gateway := &client.Client{BaseURL: startOperatorCluster(t).Gateways[0]}
-	output, err := exec.CommandContext(t.Context(), playheadPath,
-		"warm", "--from", "1:01", "--to", "81", "--renditions", "360p,720p", "synthetic-1", "synthetic-2").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), playheadPath, "warm", "--gateway", gateway.BaseURL,
+		"--from", "1:01", "--to", "81", "--renditions", "360p,720p", "synthetic-1", "synthetic-2").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "44/44")
 
@@ -37,30 +36,33 @@ func TestWarmEncodesExactlyItsRangeAtBackgroundPriority(t *testing.T) {
 		require.Empty(t, timeline.Tracks[2].Ready)
 	}
 	require.Regexp(t, `Segment 35 .*(?s:.*)720p +ready.*\n1080p +undemanded`,
-		runProgram(t, playheadPath, "explain", "synthetic-1", "1:10"))
+		runProgram(t, playheadPath, "explain", "--gateway", gateway.BaseURL, "synthetic-1", "1:10"))
 
 	var status client.Status
-	require.NoError(t, json.Unmarshal([]byte(runProgram(t, playheadPath, "status", "--json")), &status))
+	require.NoError(t, json.Unmarshal([]byte(runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL, "--json")), &status))
 	require.Positive(t, status.EncodeTime.Background)
 	require.Zero(t, status.EncodeTime.Must+status.EncodeTime.Soon)
-	require.Regexp(t, `worker +2 of 2\nstore +3 of 3`, runProgram(t, playheadPath, "status"))
+	require.Regexp(t, `worker +2 of 2\nstore +3 of 3`, runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL))
 }
 
 func TestExplainShowsDeadlineRankAndClaim(t *testing.T) {
+	t.Parallel()
 	gateway := &client.Client{BaseURL: startOperatorCluster(t, "--fake-cost", "3s").Gateways[0]}
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		_, err := gateway.PutDemand(t.Context(), "viewer", client.Demand{Title: "synthetic-1", Rendition: "720p", Rate: 1})
 		require.NoError(collector, err)
 		require.Regexp(collector, `720p +encoding +tier must, viewers: 1; deadline .*; claimed by worker-\d`,
-			runProgram(t, playheadPath, "explain", "synthetic-1", "0"))
+			runProgram(t, playheadPath, "explain", "--gateway", gateway.BaseURL, "synthetic-1", "0"))
 	}, startTimeout, serverPollInterval)
 	require.Regexp(t, `720p +queued +tier soon, viewers: 1; deadline in [\d.]+s; rank [1-9]\d* on \S+`,
-		runProgram(t, playheadPath, "explain", "synthetic-1", "50"))
+		runProgram(t, playheadPath, "explain", "--gateway", gateway.BaseURL, "synthetic-1", "50"))
 }
 
 func TestOperatorCommandsNameAWrongArgument(t *testing.T) {
-	startOperatorCluster(t)
+	t.Parallel()
+	location := "--data-dir=" + startOperatorCluster(t).DataDirectory
 	for expected, arguments := range map[string][]string{
+		"Usage: playhead explain TITLE":      {"explain"},
 		"title_not_found":                    {"warm", "synthetic-1", "missing"},
 		`rendition "4k" is not one of`:       {"warm", "synthetic-1", "--renditions", "4k"},
 		"the title lasts 1200s":              {"warm", "synthetic-0", "--from", "1h"},
@@ -68,8 +70,6 @@ func TestOperatorCommandsNameAWrongArgument(t *testing.T) {
 		`position "1:75" is not a time`:      {"explain", "synthetic-0", "1:75"},
 		`--gateway is "8080"`:                {"status", "--gateway", "8080"},
 	} {
-		output, err := exec.CommandContext(t.Context(), playheadPath, arguments...).CombinedOutput()
-		require.Error(t, err, "%v", arguments)
-		require.Contains(t, string(output), expected)
+		require.Contains(t, runFailingProgram(t, append(arguments, location)...), expected)
 	}
 }

@@ -76,6 +76,7 @@ func isStoredInClear(t *testing.T, dataDirectory string, body []byte) (isFound b
 }
 
 func TestRestartKeepsSegmentsAndOnlyClearTitlesReachDiskInClear(t *testing.T) {
+	t.Parallel()
 	archive := writeSampleArchive(t)
 	for id, isClear := range map[string]bool{"clear.mp4": true, "sealed.mp4.age": false} {
 		t.Run(id, func(t *testing.T) {
@@ -112,6 +113,7 @@ func requireProblemCode(t *testing.T, expected string, err error) {
 }
 
 func TestBadInputGetsItsOwnErrorAndOtherTitlesPlay(t *testing.T) {
+	t.Parallel()
 	archive := writeSampleArchive(t)
 	foreignIdentityFile := filepath.Join(t.TempDir(), "foreign.key")
 	runProgram(t, playheadPath, "keygen", foreignIdentityFile)

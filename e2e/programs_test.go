@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -25,6 +24,24 @@ func requirePrograms(t *testing.T, programs ...string) {
 	}
 }
 
+// runProgram returns the standard output of a program that must succeed.
+func runProgram(t testing.TB, program string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), program, arguments...)
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	require.NoError(t, err, "%s %v: %s", program, arguments, output)
+	return string(output)
+}
+
+// runFailingProgram returns all output of a playhead command that must fail.
+func runFailingProgram(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), playheadPath, arguments...).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	return string(output)
+}
+
 // newChildCommand returns a command that writes to the test log and receives SIGTERM when the test ends.
 func newChildCommand(t *testing.T, program string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), program, arguments...)
@@ -34,18 +51,9 @@ func newChildCommand(t *testing.T, program string, arguments ...string) *exec.Cm
 	return command
 }
 
-// startServer runs program until the test ends.
-func startServer(t *testing.T, program string, arguments ...string) {
+// startServer runs command, a result of newChildCommand, until the test ends.
+func startServer(t *testing.T, command *exec.Cmd) {
 	t.Helper()
-	command := newChildCommand(t, program, arguments...)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-}
-
-// createFilmSource returns a source directory that holds the title film.mp4.
-func createFilmSource(t *testing.T, duration time.Duration) string {
-	t.Helper()
-	directory := t.TempDir()
-	writeSampleVideo(t, filepath.Join(directory, "film.mp4"), duration)
-	return directory
 }

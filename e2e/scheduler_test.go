@@ -25,8 +25,12 @@ var schedulingFaults = map[string]func(testing.TB) time.Duration{
 }
 
 func TestSchedulingRecovers(t *testing.T) {
+	t.Parallel()
 	for name, measureRecovery := range schedulingFaults {
-		t.Run(name, func(t *testing.T) { t.Log("recovery took", measureRecovery(t)) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			t.Log("recovery took", measureRecovery(t))
+		})
 	}
 }
 

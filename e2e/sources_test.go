@@ -59,6 +59,7 @@ func TestTitlesPlayFromS3(t *testing.T) {
 }
 
 func TestChunkedTitlesPlayAndNameASwappedChunk(t *testing.T) {
+	t.Parallel()
 	archive := writeSampleArchive(t)
 	runProgram(t, playheadPath, "manifest", "--identity", archive.identityFile,
 		"--aes-keys", writeGCMChunks(t, archive, "existing"), archive.getPath("existing.playhead"))

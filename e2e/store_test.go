@@ -3,7 +3,6 @@ package e2e
 import (
 	"net/http"
 	"os"
-	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,15 +12,8 @@ import (
 	"github.com/dimora/playhead/client"
 )
 
-// runFailingProgram returns all output of a playhead command that must fail.
-func runFailingProgram(t *testing.T, arguments ...string) string {
-	t.Helper()
-	output, err := exec.CommandContext(t.Context(), playheadPath, arguments...).CombinedOutput()
-	require.Error(t, err, "%s", output)
-	return string(output)
-}
-
 func TestPurgedTitlePlaysAgainUnderNewURLs(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, buildFakeArguments()...)
 	location, gateway := "--data-dir="+cluster.DataDirectory, &client.Client{BaseURL: cluster.Gateways[0]}
 	getStatus := func(path string) int { return sendRequest(t, http.MethodGet, gateway.BaseURL+path, nil).Status }
@@ -41,6 +33,7 @@ func TestPurgedTitlePlaysAgainUnderNewURLs(t *testing.T) {
 }
 
 func TestOperatorDeclaresAStoreNodeLostAndReplacesIt(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, buildFakeArguments("--restart=false", "--fake-segment-bytes=750000")...)
 	location := "--data-dir=" + cluster.DataDirectory
 	for index := range 5 {
@@ -67,6 +60,7 @@ func TestOperatorDeclaresAStoreNodeLostAndReplacesIt(t *testing.T) {
 }
 
 func TestStoreCommandsNameAWrongArgument(t *testing.T) {
+	t.Parallel()
 	for arguments, expected := range map[string]string{
 		"store --id 16":          "--id: node ID",
 		"store --id 1 --peers 1": "is not ID=HOST:PORT",

@@ -1,8 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
-	"os/exec"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -37,6 +38,7 @@ func waitUntilNodeIsReady(t *testing.T, node launcher.Node) {
 }
 
 func TestUpRestartsKilledNodesAndStopsAllOnSignal(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, buildFakeArguments()...)
 	killed, err := cluster.ListNodes("")
 	require.NoError(t, err)
@@ -61,6 +63,7 @@ func TestUpRestartsKilledNodesAndStopsAllOnSignal(t *testing.T) {
 }
 
 func TestArgvBringsBackANodeThatStaysDead(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, buildFakeArguments("--restart=false", "--workers=1", "--schedulers=1")...)
 	for index, name := range []string{"store-0", "scheduler-0", "worker-0", "gateway-0"} {
 		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
@@ -73,26 +76,42 @@ func TestArgvBringsBackANodeThatStaysDead(t *testing.T) {
 	}
 }
 
-func TestUpNamesWhatIsWrong(t *testing.T) {
-	requireFailure := func(dataDirectory, expected string, arguments ...string) {
-		t.Helper()
-		ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
-		defer cancel()
-		arguments = append([]string{"up", "--listen", "127.0.0.1:0", "--data-dir", dataDirectory}, arguments...)
-		output, err := exec.CommandContext(ctx, playheadPath, arguments...).CombinedOutput()
-		require.EqualError(t, err, "exit status 1")
-		require.Contains(t, string(output), expected)
+func TestUpGrowsTheStore(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, buildFakeArguments("--stores=1")...)
+	expected := fetchSyntheticSegment(t, cluster, 0)
+	require.NoError(t, cluster.Stop())
+	requireStartFailure(t, "--log-level", cluster.DataDirectory, buildFakeArguments("--stores=3", "--log-level=none")...)
+	cluster = startClusterIn(t, cluster.DataDirectory, buildFakeArguments()...)
+	require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", cluster.DataDirectory), "any 1 of 3 nodes",
+		"an interrupted growth resumes")
+	require.NoError(t, cluster.Stop())
+
+	cluster = startClusterIn(t, cluster.DataDirectory, buildFakeArguments("--stores=7", "--restart=false")...)
+	for _, name := range []string{"store-0", "store-1", "store-2"} {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
 	}
-	requireFailure(t.TempDir(), "SOURCE is missing")
-	requireFailure(t.TempDir(), "absent-directory", filepath.Join(t.TempDir(), "absent-directory"))
-	requireFailure(t.TempDir(), "--workers is 0", buildFakeArguments("--workers=0")...)
-	requireFailure(t.TempDir(), "--fake-slow-ratio is 2", buildFakeArguments("--fake-slow-ratio=2")...)
+	require.True(t, bytes.Equal(expected.Data, fetchSyntheticSegment(t, cluster, 0).Data), "the segment changed")
+}
+
+func TestUpNamesWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	requireStartFailure(t, "SOURCE is missing", t.TempDir())
+	requireStartFailure(t, "absent-directory", t.TempDir(), filepath.Join(t.TempDir(), "absent-directory"))
+	requireStartFailure(t, "--stores is 16", t.TempDir(), buildFakeArguments("--stores=16")...)
+	requireStartFailure(t, "--workers is 0", t.TempDir(), buildFakeArguments("--workers=0")...)
+	requireStartFailure(t, "--fake-slow-ratio is 2", t.TempDir(), buildFakeArguments("--fake-slow-ratio=2")...)
 
 	cluster := startCluster(t, buildFakeArguments()...)
 	gateway, err := cluster.FindNode("gateway-0")
 	require.NoError(t, err)
-	requireFailure(t.TempDir(), "address already in use", buildFakeArguments("--listen", gateway.Address)...)
-	requireFailure(cluster.DataDirectory, "in use by another cluster", buildFakeArguments()...)
+	requireStartFailure(t, "address already in use", t.TempDir(), buildFakeArguments("--listen", gateway.Address)...)
+	requireStartFailure(t, "in use by another cluster", cluster.DataDirectory, buildFakeArguments()...)
 	require.NoError(t, cluster.Stop())
-	requireFailure(cluster.DataDirectory, "a store of 3 nodes", buildFakeArguments("--stores=1")...)
+	requireStartFailure(t, "a store of 3 nodes", cluster.DataDirectory, buildFakeArguments("--stores=1")...)
+
+	keyFile := filepath.Join(cluster.DataDirectory, "segment.keys")
+	require.NoError(t, os.Remove(keyFile))
+	requireStartFailure(t, "segment.keys is missing", cluster.DataDirectory, buildFakeArguments()...)
+	require.NoFileExists(t, keyFile)
 }

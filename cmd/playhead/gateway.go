@@ -36,7 +36,7 @@ func newGatewayCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	content.addFlags(flags)
-	flags.StringVar(&config.Listen, "listen", "127.0.0.1:8080", "address of the viewer API and the web pages")
+	flags.StringVar(&config.Listen, "listen", defaultGatewayAddress, "address of the viewer API and the web pages")
 	flags.Uint64Var(&config.CacheBytes, "cache-bytes", 128<<20, "size of a gateway's segment cache")
 	flags.StringVar(&config.TokenKeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -15,11 +16,13 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/cli"
 	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
-	tokenVariable = cli.EnvironmentPrefix + "TOKEN"
+	defaultGatewayURL = "http://" + defaultGatewayAddress
+	tokenVariable     = cli.EnvironmentPrefix + "TOKEN"
 	// gatewayRequestTimeout exceeds the 8 s within which a gateway answers or refuses.
 	gatewayRequestTimeout = 15 * time.Second
 )
@@ -28,17 +31,26 @@ var clockPattern = regexp.MustCompile(`^\d{1,9}(:[0-5]\d){0,2}(\.\d+)?$`)
 
 // gatewayClientOptions holds the flags of the operator commands that call a gateway.
 type gatewayClientOptions struct {
-	gatewayURL, tokenFile string
+	gatewayURL, dataDirectory, tokenFile string
 }
 
 func (o *gatewayClientOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.gatewayURL, "gateway", "http://127.0.0.1:8080", "URL of any gateway")
+	flags.StringVar(&o.gatewayURL, "gateway", "", "URL of any gateway (default "+defaultGatewayURL+")")
+	flags.StringVar(&o.dataDirectory, "data-dir", "", "data directory of a running local cluster, instead of --gateway")
 	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds an operator token (default: the value of "+tokenVariable+")")
 }
 
 func (o *gatewayClientOptions) newClient() (*client.Client, error) {
+	if o.gatewayURL == "" && o.dataDirectory != "" {
+		cluster, err := launcher.ReadClusterFile(o.dataDirectory)
+		if err != nil {
+			return nil, err
+		}
+		o.gatewayURL = cluster.Gateways[0]
+	}
+	o.gatewayURL = cmp.Or(o.gatewayURL, defaultGatewayURL)
 	if parsed, err := url.Parse(o.gatewayURL); err != nil || parsed.Host == "" {
-		return nil, fmt.Errorf("--gateway is %q, expected a URL such as http://127.0.0.1:8080", o.gatewayURL)
+		return nil, fmt.Errorf("--gateway is %q, expected a URL such as %s", o.gatewayURL, defaultGatewayURL)
 	}
 	operatorToken := strings.TrimSpace(os.Getenv(tokenVariable))
 	if o.tokenFile != "" {

@@ -10,14 +10,17 @@ import (
 )
 
 func main() {
-	root := &cobra.Command{Use: "playhead", Short: "Encode video segments on demand, in deadline order"}
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use: "playhead", Short: "Encode video segments on demand, in deadline order", Example: "  playhead up ~/Videos",
+	}
 	cli.AddSettingSources(root)
-	root.AddCommand(newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
-	root.AddCommand(newSchedulerCommand())
-	root.AddCommand(newGatewayCommand())
-	root.AddCommand(newWorkerCommand())
-	root.AddCommand(newStatusCommand(), newExplainCommand(), newWarmCommand())
-	root.AddCommand(newStoreCommand(), newPurgeCommand(), newVerifyCommand())
-	root.AddCommand(newUpCommand(root))
+	roles := []*cobra.Command{newGatewayCommand(), newSchedulerCommand(), newWorkerCommand(), newStoreCommand()}
+	cli.AddCommandGroup(root, "Run a cluster on one machine:", newUpCommand(roles))
+	cli.AddCommandGroup(root, "Run one node:", roles...)
+	cli.AddCommandGroup(root, "Operate a cluster:",
+		newStatusCommand(), newExplainCommand(), newWarmCommand(), newPurgeCommand(), newVerifyCommand())
+	cli.AddCommandGroup(root, "Encrypt titles and control access:",
+		newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
 	os.Exit(cli.Execute(root))
 }

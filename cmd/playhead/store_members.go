@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,20 +38,22 @@ func withStoreClient(command *cobra.Command, run func(*cobra.Command, *storeclie
 			}
 			*addresses = cluster.ListAddresses(launcher.RoleStore)
 		}
-		transport, err := security.NewTransport()
+		store, err := connectToStore(security, *addresses)
 		if err != nil {
 			return err
-		}
-		store, err := storeclient.New(storeclient.Config{
-			Addresses: *addresses, Transport: transport, Logger: slog.New(slog.DiscardHandler),
-		})
-		if err != nil {
-			return fmt.Errorf("--stores: %w", err)
 		}
 		defer store.Close()
 		return run(command, store, arguments)
 	}
 	return command
+}
+
+func connectToStore(security rpc.Security, addresses []string) (*storeclient.Client, error) {
+	transport, err := security.NewTransport()
+	if err != nil {
+		return nil, err
+	}
+	return storeclient.New(storeclient.Config{Addresses: addresses, Transport: transport, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func newStoreAddCommand() *cobra.Command {
@@ -69,7 +72,7 @@ func newStoreAddCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Store node %d is a member.\n", id)
 		}
-		return waitForHealthyStore(command, store)
+		return waitForHealthyStore(command.Context(), command, store)
 	})
 }
 
@@ -101,13 +104,13 @@ func newStoreWaitCommand() *cobra.Command {
 		Short: "Wait until every store node is repaired, for example after replacing one",
 		Args:  cobra.NoArgs,
 	}, func(command *cobra.Command, store *storeclient.Client, _ []string) error {
-		return waitForHealthyStore(command, store)
+		return waitForHealthyStore(command.Context(), command, store)
 	})
 }
 
-func waitForHealthyStore(command *cobra.Command, store *storeclient.Client) error {
+func waitForHealthyStore(ctx context.Context, command *cobra.Command, store *storeclient.Client) error {
 	progress := rate.Sometimes{Interval: storeProgressInterval}
-	err := store.WaitHealthy(command.Context(), func(status storeclient.Status) {
+	err := store.WaitHealthy(ctx, func(status storeclient.Status) {
 		var causes []string
 		for _, member := range status.Members {
 			if member.State == storeclient.StateRepairing {

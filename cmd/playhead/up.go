@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -16,18 +17,16 @@ import (
 	"github.com/dimora/playhead/internal/cli"
 	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/index"
 )
 
 const (
-	defaultDataDirectory = "playhead-data"
-	segmentKeysFileName  = "segment.keys"
-	maxLocalNodes        = 1000
+	defaultGatewayAddress = "127.0.0.1:8080"
+	defaultDataDirectory  = "playhead-data"
+	segmentKeysFileName   = "segment.keys"
+	maxLocalNodes         = 1000
 )
-
-// perNodeFlags are the role flags that differ between nodes, so up sets them itself.
-var perNodeFlags = []string{
-	"name", "listen", "metrics-listen", "data-dir", "id", "peers", "stores", "schedulers", "slots", "source",
-}
 
 type upOptions struct {
 	config                                       launcher.Config
@@ -36,8 +35,8 @@ type upOptions struct {
 	roleFlags map[string][]*pflag.Flag
 }
 
-// newUpCommand returns the command that runs the role commands of root.
-func newUpCommand(root *cobra.Command) *cobra.Command {
+// newUpCommand returns the command that runs the commands in roles as child processes.
+func newUpCommand(roles []*cobra.Command) *cobra.Command {
 	options := upOptions{roleFlags: map[string][]*pflag.Flag{}}
 	command := &cobra.Command{
 		Use:   "up [SOURCE]",
@@ -49,36 +48,26 @@ func newUpCommand(root *cobra.Command) *cobra.Command {
 				return err
 			}
 			options.config.Output = command.OutOrStdout()
+			options.config.GrowStore = func(ctx context.Context, addresses []string) error {
+				return growStore(ctx, command, addresses)
+			}
 			return launcher.Run(command.Context(), options.config)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.config.DataDirectory, "data-dir", defaultDataDirectory, "directory of the store, keys and logs")
-	flags.StringVar(&options.config.Listen, "listen", "127.0.0.1:8080", "address of the first gateway; port 0 picks free ports")
+	flags.StringVar(&options.config.Listen, "listen", defaultGatewayAddress, "address of the first gateway; port 0 picks free ports")
 	flags.BoolVar(&options.config.ShouldRestart, "restart", true, "start a node again when it exits")
 	flags.IntVar(&options.gateways, "gateways", 1, "number of gateways")
 	flags.IntVar(&options.schedulers, "schedulers", 2, "number of schedulers")
-	flags.IntVar(&options.stores, "stores", launcher.DefaultStoreCount, "number of store nodes in a new data directory")
+	flags.IntVar(&options.stores, "stores", launcher.DefaultStoreCount,
+		"number of store nodes; a data directory remembers it, and can grow")
 	flags.IntVar(&options.workers, "workers", 2, "number of workers")
 	flags.IntVar(&options.slots, "worker-slots", 0, "concurrent encodes on each worker (default: cores / workers)")
-	for _, role := range root.Commands() {
-		if slices.Contains(launcher.Roles, role.Name()) {
-			options.adoptRoleFlags(flags, role)
-		}
+	for _, role := range roles {
+		options.roleFlags[role.Name()] = adoptRoleFlags(flags, role)
 	}
 	return command
-}
-
-func (o *upOptions) adoptRoleFlags(flags *pflag.FlagSet, role *cobra.Command) {
-	role.Flags().VisitAll(func(flag *pflag.Flag) {
-		if slices.Contains(perNodeFlags, flag.Name) {
-			return
-		}
-		if flags.Lookup(flag.Name) == nil {
-			flags.AddFlag(flag)
-		}
-		o.roleFlags[role.Name()] = append(o.roleFlags[role.Name()], flags.Lookup(flag.Name))
-	})
 }
 
 func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err error) {
@@ -123,8 +112,12 @@ func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error
 		launcher.RoleStore: o.stores, launcher.RoleWorker: o.workers,
 	}
 	for role, count := range counts {
-		if count < 1 || count > maxLocalNodes {
-			return nil, fmt.Errorf("--%ss is %d, expected 1 to %d", role, count, maxLocalNodes)
+		maxCount := maxLocalNodes
+		if role == launcher.RoleStore {
+			maxCount = index.MaxNodeCount
+		}
+		if count < 1 || count > maxCount {
+			return nil, fmt.Errorf("--%ss is %d, expected 1 to %d", role, count, maxCount)
 		}
 	}
 	if !flags.Changed("stores") {
@@ -139,45 +132,39 @@ func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error
 	return counts, nil
 }
 
-// provideSegmentKeys defaults --segment-keys to a file in dataDirectory, created on first use.
+// provideSegmentKeys defaults --segment-keys to a file in dataDirectory. It creates
+// that file only for a new store, which holds no segment sealed with another key.
 func provideSegmentKeys(flags *pflag.FlagSet, dataDirectory string) error {
 	if flags.Changed("segment-keys") {
 		return nil
 	}
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
-		return fmt.Errorf("--data-dir: %w", err)
-	}
 	path := filepath.Join(dataDirectory, segmentKeysFileName)
-	if err := keyring.Create(path); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+		if launcher.HasStore(dataDirectory) {
+			return fmt.Errorf("%[1]s is missing, but the data directory holds a store: restore the file or pass --segment-keys. "+
+				"If the keys are lost, run \"playhead keygen --kind segment %[1]s\" and purge the encrypted titles", path)
+		}
+		if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+			return fmt.Errorf("--data-dir: %w", err)
+		}
+		if err := keyring.Create(path); err != nil {
+			return err
+		}
 	}
 	return flags.Set("segment-keys", path)
 }
 
-// formatArguments returns the arguments that give a child process the value of flag.
-func formatArguments(flag *pflag.Flag, workingDirectory string) (arguments []string) {
-	if !flag.Changed {
-		return nil
+// growStore implements launcher.Config.GrowStore.
+func growStore(ctx context.Context, command *cobra.Command, addresses []string) error {
+	store, err := connectToStore(rpc.Security{TLSDirectory: command.Flag("tls-dir").Value.String()}, addresses)
+	if err != nil {
+		return err
 	}
-	values := []string{flag.Value.String()}
-	if list, isList := flag.Value.(pflag.SliceValue); isList {
-		values = list.GetSlice()
-	}
-	_, isFile := flag.Annotations[cobra.BashCompFilenameExt]
-	_, isDirectory := flag.Annotations[cobra.BashCompSubdirsInDir]
-	for _, value := range values {
-		if isFile || isDirectory {
-			value = resolvePath(workingDirectory, value)
+	defer store.Close()
+	for ordinal, address := range addresses {
+		if err := store.AddMember(ctx, index.NodeID(ordinal+1), address); err != nil {
+			return err
 		}
-		arguments = append(arguments, "--"+flag.Name+"="+value)
 	}
-	return arguments
-}
-
-// resolvePath makes a relative path absolute. It leaves an empty path or a URL unchanged.
-func resolvePath(workingDirectory, path string) string {
-	if path == "" || filepath.IsAbs(path) || strings.Contains(path, "://") {
-		return path
-	}
-	return filepath.Join(workingDirectory, path)
+	return waitForHealthyStore(ctx, command, store)
 }

@@ -22,6 +22,8 @@ const (
 type layout struct {
 	Format     int `json:"format"`
 	StoreCount int `json:"stores"`
+	// IsGrowing is true until all StoreCount nodes are members and hold their share of the old segments.
+	IsGrowing bool `json:"growing,omitempty"`
 }
 
 // lockDataDirectory creates directory and excludes other launchers until the result is closed.
@@ -39,21 +41,35 @@ func lockDataDirectory(directory string) (*os.File, error) {
 	return lock, nil
 }
 
-// resolveStoreCount returns the number of store nodes to run. A requested count
-// of zero selects the count that directory already has.
-func resolveStoreCount(directory string, requested int) (int, error) {
+// HasStore reports whether a cluster has been started in directory.
+func HasStore(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, layoutFileName))
+	return err == nil
+}
+
+// resolveLayout records and returns the layout to run. A requestedStoreCount of
+// zero selects the count that directory already has.
+func resolveLayout(directory string, requestedStoreCount int) (layout, error) {
 	path := filepath.Join(directory, layoutFileName)
 	var stored layout
 	switch err := readJSON(path, &stored); {
 	case errors.Is(err, fs.ErrNotExist):
-		stored = layout{Format: layoutFormat, StoreCount: cmp.Or(requested, DefaultStoreCount)}
-		return stored.StoreCount, writeJSON(path, stored)
+		stored = layout{Format: layoutFormat, StoreCount: cmp.Or(requestedStoreCount, DefaultStoreCount)}
 	case err != nil:
-		return 0, err
+		return stored, err
 	case stored.Format != layoutFormat:
-		return 0, fmt.Errorf("%s has format %d, expected %d", path, stored.Format, layoutFormat)
-	case requested != 0 && requested != stored.StoreCount:
-		return 0, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes", requested, directory, stored.StoreCount)
+		return stored, fmt.Errorf("%s has format %d, expected %d", path, stored.Format, layoutFormat)
+	case requestedStoreCount == 0 || requestedStoreCount == stored.StoreCount:
+		return stored, nil
+	case requestedStoreCount < stored.StoreCount:
+		return stored, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and a store cannot shrink",
+			requestedStoreCount, directory, stored.StoreCount)
+	default:
+		stored.StoreCount, stored.IsGrowing = requestedStoreCount, true
 	}
-	return stored.StoreCount, nil
+	return stored, writeLayout(directory, stored)
+}
+
+func writeLayout(directory string, current layout) error {
+	return writeJSON(filepath.Join(directory, layoutFileName), current)
 }

@@ -38,12 +38,16 @@ type Config struct {
 	Environment   []string
 	// ShouldRestart starts a node again whenever it exits.
 	ShouldRestart bool
+	// GrowStore makes the nodes at addresses, whose IDs count from 1, members of the
+	// store, and waits for the repair. It must be idempotent, and is retried if it fails.
+	GrowStore func(ctx context.Context, addresses []string) error
 	// Output receives messages for the operator.
 	Output io.Writer
 }
 
 type launcher struct {
 	config Config
+	layout layout
 	// failStartUp ends Run with the given cause.
 	failStartUp context.CancelCauseFunc
 
@@ -61,10 +65,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	config.NodeCounts = maps.Clone(config.NodeCounts)
-	if config.NodeCounts[RoleStore], err = resolveStoreCount(config.DataDirectory, config.NodeCounts[RoleStore]); err != nil {
+	storeLayout, err := resolveLayout(config.DataDirectory, config.NodeCounts[RoleStore])
+	if err != nil {
 		return err
 	}
+	config.NodeCounts = maps.Clone(config.NodeCounts)
+	config.NodeCounts[RoleStore] = storeLayout.StoreCount
 	var ports portAllocator
 	defer ports.close()
 	cluster, err := planCluster(config, &ports)
@@ -73,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	runContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	err = (&launcher{config: config, cluster: cluster, failStartUp: cancel}).runNodes(runContext)
+	err = (&launcher{config: config, layout: storeLayout, cluster: cluster, failStartUp: cancel}).runNodes(runContext)
 	if ctx.Err() != nil {
 		return err
 	}
@@ -85,9 +91,14 @@ func (l *launcher) runNodes(ctx context.Context) error {
 	if err := l.setServing(false); err != nil {
 		return err
 	}
-	nodes := slices.Clone(l.cluster.Nodes)
+	nodes, storeAddresses := slices.Clone(l.cluster.Nodes), l.cluster.ListAddresses(RoleStore)
 	for _, role := range Roles {
 		defer l.startRole(role, nodes)()
+	}
+	if l.layout.IsGrowing {
+		if err := l.growStore(ctx, storeAddresses); err != nil {
+			return err
+		}
 	}
 	for _, node := range nodes {
 		if !l.waitForNode(ctx, node) {
@@ -101,6 +112,24 @@ func (l *launcher) runNodes(ctx context.Context) error {
 		l.cluster.Gateways[0], len(nodes), filepath.Dir(nodes[0].LogFile))
 	<-ctx.Done()
 	return l.setServing(false)
+}
+
+// growStore retries Config.GrowStore, which fails while the old nodes are starting.
+// If ctx is done first, the next run resumes the growth.
+func (l *launcher) growStore(ctx context.Context, addresses []string) error {
+	l.printf("growing the store to %d nodes", len(addresses))
+	for reportedAt := time.Now(); ctx.Err() == nil; time.Sleep(readinessPollInterval) {
+		err := l.config.GrowStore(ctx, addresses)
+		if err == nil {
+			l.layout.IsGrowing = false
+			return writeLayout(l.config.DataDirectory, l.layout)
+		}
+		if time.Since(reportedAt) > progressInterval {
+			l.printf("waiting: %v", err)
+			reportedAt = time.Now()
+		}
+	}
+	return nil
 }
 
 // startRole supervises the nodes of role, and returns the function that stops them.
@@ -119,11 +148,12 @@ func (l *launcher) startRole(role string, nodes []Node) (stopRole func()) {
 }
 
 func (l *launcher) superviseNode(ctx context.Context, offset int, node Node) {
+	log := newNodeLog(node.LogFile)
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startedAt := time.Now()
 		err := os.MkdirAll(node.DataDir, 0o700)
 		if err == nil {
-			err = runProcess(ctx, node, l.config.Environment, func(pid int) { l.recordPID(offset, pid) })
+			err = runProcess(ctx, node, log, l.config.Environment, func(pid int) { l.recordPID(offset, pid) })
 		}
 		if ctx.Err() != nil || !l.reportExit(err) {
 			return

@@ -1,29 +1,19 @@
 package launcher
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"os"
 	"os/exec"
 	"runtime"
 	"syscall"
 	"time"
 )
 
-const (
-	// stopTimeout is longer than the drain of any role.
-	stopTimeout  = 7 * time.Second
-	logTailBytes = 1024
-)
+// stopTimeout is longer than the drain of any role.
+const stopTimeout = 7 * time.Second
 
 // runProcess runs node until it exits or ctx is done, and returns why it ended.
-func runProcess(ctx context.Context, node Node, environment []string, onStart func(pid int)) error {
-	log, err := os.OpenFile(node.LogFile, os.O_CREATE|os.O_APPEND|os.O_RDWR, 0o600)
-	if err != nil {
-		return err
-	}
+func runProcess(ctx context.Context, node Node, log nodeLog, environment []string, onStart func(pid int)) error {
 	defer log.Close()
 	command := exec.CommandContext(ctx, node.Argv[0], node.Argv[1:]...)
 	command.Env, command.Stdout, command.Stderr = environment, log, log
@@ -43,12 +33,5 @@ func runProcess(ctx context.Context, node Node, environment []string, onStart fu
 	}
 	onStart(command.Process.Pid)
 	_ = command.Wait()
-	return fmt.Errorf("%s ended (%s); last line of %s:\n%s", node.Name, command.ProcessState, node.LogFile, readLastLine(log))
-}
-
-func readLastLine(log *os.File) []byte {
-	size, _ := log.Seek(0, io.SeekEnd)
-	tail, _ := io.ReadAll(io.NewSectionReader(log, max(size-logTailBytes, 0), logTailBytes))
-	tail = bytes.TrimSpace(tail)
-	return tail[bytes.LastIndexByte(tail, '\n')+1:]
+	return fmt.Errorf("%s ended (%s); last line of %s:\n%s", node.Name, command.ProcessState, node.LogFile, log.readLastLine())
 }
