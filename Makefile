@@ -1,4 +1,5 @@
 GOLANGCI_LINT_VERSION := v2.16.0
+GOTESTSUM_VERSION := v1.13.0
 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64
@@ -9,6 +10,7 @@ DEMO_LISTEN ?= 127.0.0.1:8080
 TEST_FLAGS ?=
 
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+GOTESTSUM := .tools/$(GOTESTSUM_VERSION)/gotestsum
 NODE_MODULES := web/node_modules/.package-lock.json
 HLS_MODULE := web/assets/vendor/hls.js
 
@@ -28,10 +30,11 @@ demo: build $(DEMO_DIRECTORY)/archive
 		--data-dir $(DEMO_DIRECTORY)/data --listen $(DEMO_LISTEN)
 
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
-test: $(HLS_MODULE)
+# gotestsum ends with every skipped or failed test and its cause.
+test: $(HLS_MODULE) $(GOTESTSUM)
 	scripts/install-programs.sh ffmpeg chromium nginx weed prometheus
-	go test $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
-	go test -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
+	$(GOTESTSUM) --format-hide-empty-pkg -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
+	$(GOTESTSUM) --format testname -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
 
 lint: $(GOLANGCI_LINT) $(NODE_MODULES)
 	scripts/install-programs.sh shellcheck
@@ -57,3 +60,6 @@ $(NODE_MODULES): web/package-lock.json
 
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+$(GOTESTSUM):
+	GOBIN="$(CURDIR)/$(@D)" go install gotest.tools/gotestsum@$(GOTESTSUM_VERSION)

@@ -112,14 +112,10 @@ type httpResult struct {
 	Body   []byte
 }
 
-// sendRequest sends a request with headers given as name and value pairs.
-func sendRequest(t testing.TB, method, url string, body io.Reader, headers ...string) httpResult {
+func sendRequest(t testing.TB, method, url string, body io.Reader) httpResult {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, body)
 	require.NoError(t, err)
-	for offset := 0; offset < len(headers); offset += 2 {
-		request.Header.Set(headers[offset], headers[offset+1])
-	}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"net/http"
 	"path/filepath"
 	"reflect"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +42,28 @@ func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, reflect.DeepEqual(before, after), "segments sealed with the old key changed")
 	requireListedTitlesPlay(t, gateway, "clear.mp4", "sealed.mp4.age", "old-key.playhead", "new-key.mp4.age")
+}
+
+func TestSegmentKeysRotateByRollingRestart(t *testing.T) {
+	t.Parallel()
+	archive := writeSampleArchive(t)
+	cluster := startCluster(t, append(archive.getUpArguments(), "--gateways=2", "--restart=false")...)
+	title, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetTitle(t.Context(), "sealed.mp4.age")
+	require.NoError(t, err)
+	var paths []string
+	for _, step := range []string{"--add", "--promote"} {
+		runProgram(t, playheadPath, "keygen", step, "--kind", "segment", filepath.Join(cluster.DataDirectory, "segment.keys"))
+		for _, name := range []string{"worker-0", "gateway-0", "worker-1", "gateway-1"} {
+			require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGTERM))
+			node, err := cluster.StartNode(name)
+			require.NoError(t, err)
+			waitUntilNodeIsReady(t, node)
+			paths = append(paths, title.Renditions[0].FormatSegmentURL(len(paths)))
+			for _, path := range paths {
+				for _, gatewayURL := range cluster.Gateways {
+					require.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, gatewayURL+path, nil).Status, "%s %s", step, name)
+				}
+			}
+		}
+	}
 }

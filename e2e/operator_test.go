@@ -27,6 +27,7 @@ func TestWarmEncodesExactlyItsRangeAtBackgroundPriority(t *testing.T) {
 		"--from", "1:01", "--to", "81", "--renditions", "360p,720p", "synthetic-1", "synthetic-2").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "44/44")
+	require.NotContains(t, string(output), "\r", "a pipe gets lines, not redraws")
 
 	for _, title := range []string{"synthetic-1", "synthetic-2"} {
 		timeline, err := gateway.GetTimeline(t.Context(), title)
@@ -39,7 +40,8 @@ func TestWarmEncodesExactlyItsRangeAtBackgroundPriority(t *testing.T) {
 		runProgram(t, playheadPath, "explain", "--gateway", gateway.BaseURL, "synthetic-1", "1:10"))
 
 	var status client.Status
-	require.NoError(t, json.Unmarshal([]byte(runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL, "--json")), &status))
+	document := runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL, "--json")
+	require.NoError(t, json.Unmarshal([]byte(document), &status))
 	require.Positive(t, status.EncodeTime.Background)
 	require.Zero(t, status.EncodeTime.Must+status.EncodeTime.Soon)
 	require.Regexp(t, `worker +2 of 2\nstore +3 of 3`, runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL))

@@ -77,3 +77,20 @@ func TestChunkedTitlesPlayAndNameASwappedChunk(t *testing.T) {
 	requireProblemCode(t, "source_damaged", err)
 	require.ErrorContains(t, err, filepath.Base(chunks[middle])+`") is swapped`)
 }
+
+func TestManifestRefusesChunksWithoutTheFirstOrLast(t *testing.T) {
+	t.Parallel()
+	archive := writeSampleArchive(t)
+	arguments := []string{"manifest", "--force", "--identity", archive.identityFile,
+		"--aes-keys", writeGCMChunks(t, archive, "film"), archive.getPath("film.playhead")}
+	chunks, err := os.ReadDir(archive.getPath("film"))
+	require.NoError(t, err)
+	for index, expected := range map[int]string{0: "chunk 0 may be missing", len(chunks) - 1: "is the last chunk"} {
+		path := archive.getPath(fmt.Sprint("film/part", index))
+		require.NoError(t, os.Rename(path, archive.getPath("removed")))
+		require.Contains(t, runFailingProgram(t, arguments...), expected)
+		require.Contains(t, runFailingProgram(t, append(arguments, fmt.Sprint("--chunk-count=", len(chunks)))...), "but found")
+		runProgram(t, playheadPath, append(arguments, fmt.Sprint("--chunk-count=", len(chunks)-1))...)
+		require.NoError(t, os.Rename(archive.getPath("removed"), path))
+	}
+}

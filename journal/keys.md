@@ -26,6 +26,13 @@ Segment keys are recorded at start. Identities are recorded only once they have 
 mistake on the very first start would lock out the right key. The title also ends the requirement: a worker without the identity
 passes if it can open that title, or if the title is gone. The weakness is that one title stands for all titles of its key.
 
+That left a new cluster with the wrong identity running, and failing every title. So a worker none of whose identities is recorded also
+tries the first 100 titles, and stops only if all of them need another key. One plain or decryptable title passes, which avoids
+the objection in the table.
+
+`up` used to create `segment.keys` whenever it was absent. After a loss the nodes then stopped with `wrong key`, and a new file stood
+where the backup belonged. It now creates the file only for a new store.
+
 A worker waits for the check. A gateway runs it in the background, because it seals nothing and should serve committed segments while
 the store has no quorum. Running nodes do not repeat the check: a key promoted too early would then stop every gateway at once.
 

@@ -31,7 +31,10 @@ if ((${#apt_packages[@]} > 0)); then
   "${apt_get[@]}" install --no-install-recommends "${apt_packages[@]}"
 fi
 
-if ((${#conda_packages[@]} > 0)); then
+# Only tests use the conda-forge programs, so they are optional outside CI.
+if ((${#conda_packages[@]} > 0)) && [[ -z ${CI:-} ]] && ! command -v micromamba >/dev/null; then
+  echo "The tests that need ${conda_packages[*]} will be skipped. Install micromamba to run them." >&2
+elif ((${#conda_packages[@]} > 0)); then
   require_installer micromamba "${conda_packages[@]}"
   prefix=$(cd "$(dirname "$0")/.." && pwd)/.tools/conda
   subcommand=create

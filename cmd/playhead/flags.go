@@ -20,7 +20,7 @@ import (
 type contentFlags struct {
 	node            node.Config
 	encoder         encoder.Settings
-	location        string
+	archive         archive.Config
 	segmentKeysFile string
 	schedulers      []string
 	stores          []string
@@ -31,7 +31,9 @@ type contentFlags struct {
 func (f *contentFlags) addFlags(flags *pflag.FlagSet) {
 	f.node.AddFlags(flags)
 	f.encoder.AddFlags(flags)
-	flags.StringVar(&f.location, "source", "", "directory or s3:// URL of the titles")
+	flags.StringVar(&f.archive.Location, "source", "", "directory or s3:// URL of the titles")
+	flags.BoolVar(&f.archive.ShouldIgnoreChangeTime, "source-ignore-ctime", false,
+		"leave the change time out of a plain file's version, for a source that is copied to each machine")
 	flags.StringSliceVar(&f.schedulers, "schedulers", nil, "addresses of all schedulers")
 	flags.StringSliceVar(&f.stores, "stores", nil, "addresses of the store nodes")
 	flags.StringVar(&f.segmentKeysFile, "segment-keys", "", "file of the keys that seal the segments of encrypted titles")
@@ -48,7 +50,7 @@ func (f *contentFlags) validate() error {
 	if err := f.encoder.Validate(); err != nil {
 		return err
 	}
-	return validateSource(f.encoder.Name, f.location, "--source")
+	return validateSource(f.encoder.Name, f.archive.Location, "--source")
 }
 
 // validateSource checks that location, given as parameter, suits the encoder.
@@ -62,12 +64,12 @@ func validateSource(encoderName, location, parameter string) error {
 	return nil
 }
 
-func (f *contentFlags) openCatalog(self *node.Node, config archive.Config) (source.Catalog, error) {
+func (f *contentFlags) openCatalog(self *node.Node) (source.Catalog, error) {
 	if f.encoder.Name == encoder.NameFake {
 		return fake.Catalog{}, nil
 	}
-	config.Location, config.Metrics = f.location, self.Metrics
-	return archive.Open(config)
+	f.archive.Metrics = self.Metrics
+	return archive.Open(f.archive)
 }
 
 func (f *contentFlags) openStore(self *node.Node) (*storeclient.Client, error) {

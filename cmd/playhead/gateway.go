@@ -7,7 +7,6 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway"
 	"github.com/dimora/playhead/internal/node"
-	"github.com/dimora/playhead/internal/source/archive"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -21,7 +20,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			config.Schedulers, config.Profile = content.schedulers, content.encoder.Profile()
 			return node.Run(command.Context(), "gateway", content.node, func(ctx context.Context, self *node.Node) (err error) {
-				if config.Catalog, err = content.openCatalog(self, archive.Config{}); err != nil {
+				if config.Catalog, err = content.openCatalog(self); err != nil {
 					return err
 				}
 				if config.Store, err = content.openStore(self); err != nil {

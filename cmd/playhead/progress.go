@@ -1,16 +1,31 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
 )
 
+const (
+	terminalProgressInterval = 250 * time.Millisecond
+	logProgressInterval      = 10 * time.Second
+)
+
+var isStderrTerminal = term.IsTerminal(int(os.Stderr.Fd()))
+
+// newProgressBar returns a bar on standard error. In a file or pipe it prints occasional lines instead of redrawing.
 func newProgressBar(total int64, description string, unit progressbar.Option) *progressbar.ProgressBar {
+	output, interval := io.Writer(os.Stderr), terminalProgressInterval
+	if !isStderrTerminal {
+		output, interval = progressLineWriter{os.Stderr}, logProgressInterval
+	}
 	return progressbar.NewOptions64(total, unit, progressbar.OptionSetDescription(description),
-		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionThrottle(250*time.Millisecond),
+		progressbar.OptionSetWriter(output), progressbar.OptionThrottle(interval),
 		progressbar.OptionSetWidth(20), progressbar.OptionShowCount())
 }
 
@@ -20,6 +35,18 @@ func closeProgressBar(bar *progressbar.ProgressBar, result error) error {
 		_ = bar.Finish()
 	}
 	_ = bar.Exit()
-	fmt.Fprintln(os.Stderr)
+	if isStderrTerminal {
+		fmt.Fprintln(os.Stderr)
+	}
 	return result
+}
+
+// progressLineWriter turns each redraw of a bar into a line.
+type progressLineWriter struct{ output io.Writer }
+
+func (w progressLineWriter) Write(redraw []byte) (_ int, err error) {
+	if line := bytes.TrimSpace(redraw); len(line) > 0 {
+		_, err = fmt.Fprintf(w.output, "%s\n", line)
+	}
+	return len(redraw), err
 }

@@ -15,6 +15,7 @@ import (
 type manifestOptions struct {
 	sealOutputOptions
 	aesKeyFile string
+	chunkCount int
 }
 
 func newManifestCommand() *cobra.Command {
@@ -35,6 +36,8 @@ A chunk is an age file, or a 12-byte nonce, AES-256-GCM ciphertext and its tag.`
 	}
 	options.addFlags(command)
 	command.Flags().StringVar(&options.aesKeyFile, "aes-keys", "", "file of AES-256 keys in hexadecimal or base64, one per line")
+	command.Flags().IntVar(&options.chunkCount, "chunk-count", 0,
+		"expected number of chunks; required where the first or last could be missing")
 	return command
 }
 
@@ -62,11 +65,19 @@ func (o manifestOptions) writeManifest(ctx context.Context, location string, chu
 	if err != nil {
 		return err
 	}
+	if o.chunkCount != 0 && o.chunkCount != len(names) {
+		return fmt.Errorf("--chunk-count is %d, but found %d chunks, %q to %q", o.chunkCount, len(names), names[0], names[len(names)-1])
+	}
 	bar := newProgressBar(int64(len(names)), "verifying", progressbar.OptionSetItsString("chunks"))
 	inspector.OnChunkVerified = func() { _ = bar.Add(1) }
 	chunks, err := inspector.DescribeChunks(ctx, manifestName, names)
 	if closeProgressBar(bar, err) != nil {
 		return err
+	}
+	if o.chunkCount == 0 && len(chunkLocations) == 0 {
+		if err := sealed.CheckChunkEnds(chunks); err != nil {
+			return fmt.Errorf("%w: if the title is complete, pass --chunk-count %d", err, len(chunks))
+		}
 	}
 	return writer.WriteManifest(ctx, manifestName, chunks)
 }

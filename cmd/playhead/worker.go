@@ -23,7 +23,6 @@ const controlThreads = 2
 
 type workerOptions struct {
 	contentFlags
-	archive      archive.Config
 	slots, cores int
 	usesBFrames  bool
 }
@@ -61,7 +60,7 @@ func newWorkerCommand() *cobra.Command {
 
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	runtime.GOMAXPROCS(o.slots + controlThreads)
-	catalog, err := o.openCatalog(self, o.archive)
+	catalog, err := o.openCatalog(self)
 	if err != nil {
 		return err
 	}

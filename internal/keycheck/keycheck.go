@@ -6,6 +6,8 @@ package keycheck
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/problem"
@@ -13,7 +15,12 @@ import (
 	"github.com/dimora/playhead/internal/source/archive"
 )
 
-const segmentKeyLogName, identityLogName = "segment-keys", "identities"
+const (
+	segmentKeyLogName, identityLogName = "segment-keys", "identities"
+
+	sampleTitleCount = 100
+	sampleTimeout    = 15 * time.Second
+)
 
 // CheckSegmentKeys fails with problem.WrongKey unless keys lists every segment key
 // that the cluster has used, and then records its active key. A worker must pass
@@ -31,17 +38,37 @@ func CheckSegmentKeys(ctx context.Context, store Store, keys *keyring.Keyring) e
 
 // CheckIdentities fails with problem.WrongKey if catalog lacks an identity that
 // the cluster has used and cannot open the title recorded with it. An identity
-// is therefore no longer required once that title is resealed or deleted.
+// is therefore no longer required once that title is resealed or deleted. Until
+// the cluster has used one of its identities, catalog must also pass checkFirstTitles.
 func CheckIdentities(ctx context.Context, store Store, catalog *archive.Catalog) error {
 	log := recordLog{store: store, name: identityLogName}
-	return log.synchronize(ctx, record{}, func(used record) error {
+	err := log.synchronize(ctx, record{}, func(used record) error {
 		name, err := segment.DecodeTitleID(used.TitleID)
-		if err != nil || catalog.HasIdentity(used.KeyID) || problem.GetCode(openTitle(ctx, catalog, name)) != problem.WrongKey {
+		if err != nil || catalog.HasIdentity(used.KeyID) || !isWrongKey(ctx, catalog, name) {
 			return nil
 		}
 		return problem.Errorf(problem.WrongKey,
 			"wrong key: --identity does not decrypt %q, which this cluster decrypted with identity %s", name, used.KeyID)
 	})
+	isHeld := func(used record) bool { return catalog.HasIdentity(used.KeyID) }
+	if err != nil || !catalog.HasIdentities() || slices.ContainsFunc(log.records, isHeld) {
+		return err
+	}
+	return checkFirstTitles(ctx, catalog)
+}
+
+// checkFirstTitles fails with problem.WrongKey if all of the first titles need
+// another identity. An empty, slow or unavailable source passes.
+func checkFirstTitles(ctx context.Context, catalog *archive.Catalog) error {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	names, _, _ := catalog.List(ctx, "", sampleTitleCount)
+	isAccepted := func(name string) bool { return !isWrongKey(ctx, catalog, name) }
+	if len(names) == 0 || slices.ContainsFunc(names, isAccepted) {
+		return nil
+	}
+	return problem.Errorf(problem.WrongKey,
+		"wrong key: --identity decrypts no title of the source (tried %d, starting with %q)", len(names), names[0])
 }
 
 // RecordIdentities records each identity of catalog once it has decrypted a title,
@@ -61,10 +88,10 @@ func RecordIdentities(ctx context.Context, store Store, catalog *archive.Catalog
 	}
 }
 
-func openTitle(ctx context.Context, catalog *archive.Catalog, name string) error {
+func isWrongKey(ctx context.Context, catalog *archive.Catalog, name string) bool {
 	file, err := catalog.OpenObject(ctx, name)
-	if err != nil {
-		return err
+	if err == nil {
+		_ = file.Close()
 	}
-	return file.Close()
+	return problem.GetCode(err) == problem.WrongKey
 }

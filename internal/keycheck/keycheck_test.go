@@ -90,15 +90,17 @@ func TestIdentities(t *testing.T) {
 		require.NoError(t, err)
 		recipient, err := sealed.ParseRecipient(publicKey)
 		require.NoError(t, err)
-		objects, err := objectstore.Open(directory)
+		objects, err := objectstore.Open(objectstore.Config{Location: directory})
 		require.NoError(t, err)
 		writer := sealed.Writer{Store: objects, Recipients: []age.Recipient{recipient}}
 		require.NoError(t, writer.WriteAgeFile(t.Context(), name, strings.NewReader("video")))
 		return writeKeyFile(t, secretKey)
 	}
 	startWorker := func(identityFile string) error { return CheckIdentities(t.Context(), store, openCatalog(identityFile)) }
+	unusedFile := sealToNewIdentity("film.age")
 	rightFile, wrongFile := sealToNewIdentity("film.age"), sealToNewIdentity("foreign.age")
-	require.NoError(t, startWorker(wrongFile), "nothing is recorded yet")
+	require.ErrorContains(t, startWorker(unusedFile), "decrypts no title")
+	require.NoError(t, startWorker(wrongFile), "it decrypts a title, and nothing is recorded yet")
 
 	catalog := openCatalog(rightFile)
 	go func() { _ = RecordIdentities(t.Context(), store, catalog) }()

@@ -39,8 +39,9 @@ const (
 
 // Config selects an archive.
 type Config struct {
-	// Location is a directory or s3://BUCKET[/PREFIX].
-	Location string
+	// Location and ShouldIgnoreChangeTime are those of objectstore.Config.
+	Location               string
+	ShouldIgnoreChangeTime bool
 	// IdentityFiles hold age identities. Only Catalog.Open needs them.
 	IdentityFiles []string
 	// CacheBytes bounds the plaintext held in memory. Zero means DefaultCacheBytes.
@@ -69,14 +70,16 @@ type Catalog struct {
 
 // Open returns the catalog of an archive. It reads no title.
 func Open(config Config) (*Catalog, error) {
-	store, err := objectstore.Open(config.Location)
+	store, err := objectstore.Open(objectstore.Config{
+		Location: config.Location, ShouldIgnoreChangeTime: config.ShouldIgnoreChangeTime,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open the source: %w", err)
 	}
 	return New(store, config)
 }
 
-// New returns the catalog of store. It ignores config.Location.
+// New returns the catalog of store. It ignores the fields of config that select a store.
 func New(store objectstore.Store, config Config) (*Catalog, error) {
 	identities, err := sealed.LoadIdentities(config.IdentityFiles)
 	if err != nil {
@@ -134,6 +137,9 @@ func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File,
 	}
 	return opened, nil
 }
+
+// HasIdentities reports whether the catalog holds any identity.
+func (c *Catalog) HasIdentities() bool { return len(c.identities) > 0 }
 
 // HasIdentity reports whether the catalog holds the identity with the fingerprint id.
 func (c *Catalog) HasIdentity(id string) bool {

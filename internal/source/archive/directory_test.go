@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -64,7 +65,7 @@ func TestModificationDuringReadIsVersionGone(t *testing.T) {
 		"truncated": func(path string) error { return os.Truncate(path, 1000) },
 		"deleted":   os.Remove,
 		"same size and time": func(path string) error {
-			require.NoError(t, os.WriteFile(path, generateBytes(2, 1<<20), 0o600))
+			require.NoError(t, os.WriteFile(path, flipBit(original, 600_000), 0o600))
 			return os.Chtimes(path, modifiedTime, modifiedTime)
 		},
 	} {
@@ -74,13 +75,31 @@ func TestModificationDuringReadIsVersionGone(t *testing.T) {
 		require.NoError(t, os.Chtimes(path, modifiedTime, modifiedTime))
 		opened, err := f.openTitle(name)
 		require.NoError(t, err)
-		require.NoError(t, os.Chmod(path, 0o640))
 		_, err = opened.ReadAt(t.Context(), make([]byte, 10), 0)
-		require.NoError(t, err, "a change of mode keeps the revision")
+		require.NoError(t, err)
 		require.NoError(t, modify(path))
 		_, err = opened.ReadAt(t.Context(), make([]byte, 10), 600_000)
 		requireProblem(t, err, problem.VersionGone, name)
 	}
+}
+
+func TestCopiesShareARevisionIfSealedOrIfChangeTimeIsIgnored(t *testing.T) {
+	original, copied := newFixture(t, t.TempDir()), newFixture(t, t.TempDir())
+	original.writeTitle("film.mp4", []byte("video"))
+	original.writeTitle("film.mp4.age", []byte("video"))
+	time.Sleep(20 * time.Millisecond) // File times have the resolution of a kernel tick.
+	require.NoError(t, exec.Command("cp", "-a", original.config.Location+"/.", copied.config.Location).Run())
+	isRevisionShared := func(name string) bool {
+		revision, err := original.openCatalog().GetRevision(t.Context(), name)
+		require.NoError(t, err)
+		copiedRevision, err := copied.openCatalog().GetRevision(t.Context(), name)
+		require.NoError(t, err)
+		return revision == copiedRevision
+	}
+	require.True(t, isRevisionShared("film.mp4.age"))
+	require.False(t, isRevisionShared("film.mp4"))
+	original.config.ShouldIgnoreChangeTime, copied.config.ShouldIgnoreChangeTime = true, true
+	require.True(t, isRevisionShared("film.mp4"))
 }
 
 // createLinks fills a directory with hard links, which are cheaper than files.

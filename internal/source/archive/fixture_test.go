@@ -28,7 +28,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, location string) *fixture {
-	store, err := objectstore.Open(location)
+	store, err := objectstore.Open(objectstore.Config{Location: location})
 	require.NoError(t, err)
 	identityFile, recipient := createIdentity(t, false)
 	return &fixture{

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,20 +16,26 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 )
 
+// AgeMagic starts every age file.
+const AgeMagic = "age-encryption.org/"
+
 // sampleBytes is how much of each end of a file its revision covers.
 const sampleBytes = 4 << 10
 
 var errNotRegular = errors.New("it is not a regular file")
 
 // directoryStore is a Store on a file system. It holds no descriptor between calls.
-type directoryStore struct{ root *os.Root }
+type directoryStore struct {
+	root                   *os.Root
+	shouldIgnoreChangeTime bool
+}
 
-func openDirectory(location string) (Store, error) {
-	root, err := os.OpenRoot(location)
+func openDirectory(config Config) (Store, error) {
+	root, err := os.OpenRoot(config.Location)
 	if err != nil {
 		return nil, fmt.Errorf("expected a directory or an s3:// URL: %w", err)
 	}
-	return directoryStore{root: root}, nil
+	return directoryStore{root: root, shouldIgnoreChangeTime: config.ShouldIgnoreChangeTime}, nil
 }
 
 func (directoryStore) IsRemote() bool { return false }
@@ -39,7 +46,7 @@ func (s directoryStore) Stat(_ context.Context, name string) (Object, error) {
 		return Object{}, convertFileError(Object{Name: name}, err)
 	}
 	defer file.Close()
-	object, err := describeFile(file, name)
+	object, err := s.describeFile(file, name)
 	return object, convertFileError(object, err)
 }
 
@@ -53,7 +60,7 @@ func (s directoryStore) ReadRange(_ context.Context, object Object, buffer []byt
 	defer file.Close()
 	_, readErr := file.ReadAt(buffer, offset)
 	if object.Revision != "" {
-		current, err := describeFile(file, object.Name)
+		current, err := s.describeFile(file, object.Name)
 		if err != nil {
 			return convertFileError(object, err)
 		}
@@ -82,9 +89,9 @@ func (s directoryStore) checkRegularFile(name string) error {
 }
 
 // describeFile derives the revision from the size, the modification time and both
-// ends of the content. The inode and change time are left out, so that copies
-// of an archive on several machines have equal revisions.
-func describeFile(file *os.File, name string) (Object, error) {
+// ends of the content. These identify an age file, whose header authenticates the
+// rest. Any other file also needs its change time, which no program can set back.
+func (s directoryStore) describeFile(file *os.File, name string) (Object, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return Object{Name: name}, err
@@ -98,6 +105,9 @@ func describeFile(file *os.File, name string) (Object, error) {
 			return Object{Name: name}, err
 		}
 		hash.Write(sample[:count])
+		if offset == 0 && !s.shouldIgnoreChangeTime && !bytes.HasPrefix(sample[:count], []byte(AgeMagic)) {
+			fmt.Fprintln(hash, info.Sys().(*syscall.Stat_t).Ctim.Nano())
+		}
 	}
 	return Object{Name: name, Size: info.Size(), Revision: fmt.Sprintf("%.12x", hash.Sum(nil))}, nil
 }

@@ -57,12 +57,23 @@ type Entry struct {
 // IsDirectory reports whether the entry is a subdirectory.
 func (e Entry) IsDirectory() bool { return strings.HasSuffix(e.Name, "/") }
 
-// Open returns the store at location, a directory or s3://BUCKET[/PREFIX].
-func Open(location string) (Store, error) {
-	if bucketPath, isS3 := strings.CutPrefix(location, s3Scheme); isS3 {
+// Config selects a store.
+type Config struct {
+	// Location is a directory or s3://BUCKET[/PREFIX].
+	Location string
+	// ShouldIgnoreChangeTime gives a plain file the same revision after chmod and in
+	// copies on several machines. It is off because an edit that restores the
+	// modification time then mixes old and new video. Turn it on for copies that
+	// are never edited in place. See journal/source-range-reads.md.
+	ShouldIgnoreChangeTime bool
+}
+
+// Open returns the store that config selects.
+func Open(config Config) (Store, error) {
+	if bucketPath, isS3 := strings.CutPrefix(config.Location, s3Scheme); isS3 {
 		return openS3(bucketPath)
 	}
-	return openDirectory(location)
+	return openDirectory(config)
 }
 
 // OpenParent returns the store that holds the object at location, and the object's name in it.
@@ -74,7 +85,7 @@ func OpenParent(location string) (Store, string, error) {
 	if info, err := os.Stat(location); name == "" || name == "-" || (err == nil && !info.Mode().IsRegular()) {
 		return nil, "", fmt.Errorf("%q does not name a regular file", location)
 	}
-	store, err := Open(cmp.Or(parent, "."))
+	store, err := Open(Config{Location: cmp.Or(parent, ".")})
 	return store, name, err
 }
 

@@ -18,7 +18,6 @@ const (
 	// AgeExtension is the conventional suffix of an age file. Files are recognized by content.
 	AgeExtension = ".age"
 
-	ageMagic = "age-encryption.org/"
 	// maxHeaderBytes holds about 650 X25519 or 40 post-quantum recipients.
 	maxHeaderBytes = 64 << 10
 )
@@ -74,7 +73,8 @@ func readAgeHeader(ctx context.Context, store objectstore.Store, object objectst
 	case bytes.HasPrefix(head, []byte(armor.Header)):
 		return nil, nil, problem.Errorf(problem.UnsupportedMedia,
 			"%q is an ASCII-armored age file, which cannot be read by range: encrypt it without --armor", object.Name)
-	case !bytes.HasPrefix(head, []byte(ageMagic)) && !strings.HasSuffix(object.Name, AgeExtension) && !IsManifestName(object.Name):
+	case !bytes.HasPrefix(head, []byte(objectstore.AgeMagic)) &&
+		!strings.HasSuffix(object.Name, AgeExtension) && !IsManifestName(object.Name):
 		return nil, nil, ErrNotEncrypted
 	}
 	// The library's error is omitted because it quotes the file's content.

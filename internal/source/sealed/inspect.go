@@ -1,17 +1,12 @@
 package sealed
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"path"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,8 +15,6 @@ import (
 
 // verifyBlockBytes is the read size with which an existing age chunk is verified.
 const verifyBlockBytes = 128 * AgeUnitBytes
-
-var digitsPattern = regexp.MustCompile(`\d+`)
 
 // Inspector describes chunks that an archive already has, without changing them.
 // A chunk is an age file, or a 12-byte nonce, AES-256-GCM ciphertext and its tag.
@@ -42,50 +35,6 @@ func ParseGCMKey(line string) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("expected a key of %d bytes in hexadecimal or base64", gcmKeyBytes)
-}
-
-// ListChunkNames returns the visible files in the chunk directory of a manifest,
-// relative to the manifest and in natural order: "part-2" precedes "part-10".
-func ListChunkNames(ctx context.Context, store objectstore.Store, manifestName string) ([]string, error) {
-	directory := getChunkDirectory(manifestName)
-	var names []string
-	sortKeys := map[string]string{}
-	for entry, err := range store.ListDirectory(ctx, directory, objectstore.Entry{}) {
-		if err != nil {
-			return nil, err
-		}
-		if !entry.IsDirectory() && !strings.HasPrefix(entry.Name, ".") {
-			name := path.Join(path.Base(directory), entry.Name)
-			names = append(names, name)
-			sortKeys[name] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
-		}
-		if len(names) > MaxChunkCount {
-			return nil, fmt.Errorf("directory %q has more than %d chunks", directory, MaxChunkCount)
-		}
-	}
-	if len(names) == 0 {
-		return nil, fmt.Errorf("directory %q has no chunks", directory)
-	}
-	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
-	return names, checkNumbering(names)
-}
-
-// checkNumbering fails unless the first number in which neighbouring names differ
-// counts up from 0 or 1. A manifest over a gap or a stray file would play wrong video.
-func checkNumbering(names []string) error {
-	for index := 1; index < len(names); index++ {
-		previous, current := digitsPattern.FindAllString(names[index-1], -1), digitsPattern.FindAllString(names[index], -1)
-		var previousNumber, number int
-		for field := 0; field < min(len(previous), len(current)) && previousNumber == number; field++ {
-			previousNumber, _ = strconv.Atoi(previous[field])
-			number, _ = strconv.Atoi(current[field])
-		}
-		if number != previousNumber+1 || (number != index && number != index+1) {
-			return fmt.Errorf("chunks are not numbered consecutively from 0 or 1 at %q and %q: "+
-				"if none is missing, pass them in order as CHUNK arguments", names[index-1], names[index])
-		}
-	}
-	return nil
 }
 
 // DescribeChunks reads and authenticates every byte of the chunks, whose names are relative to the manifest.

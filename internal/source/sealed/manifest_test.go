@@ -22,7 +22,7 @@ const (
 )
 
 func createStore(t testing.TB) objectstore.Store {
-	store, err := objectstore.Open(t.TempDir())
+	store, err := objectstore.Open(objectstore.Config{Location: t.TempDir()})
 	require.NoError(t, err)
 	require.NoError(t, store.Put(t.Context(), "film/0", strings.NewReader(gcmObject), -1))
 	return store
