@@ -106,7 +106,8 @@ func TestUpNamesWhatIsWrong(t *testing.T) {
 	gateway, err := cluster.FindNode("gateway-0")
 	require.NoError(t, err)
 	requireStartFailure(t, "address already in use", t.TempDir(), buildFakeArguments("--listen", gateway.Address)...)
-	requireStartFailure(t, "in use by another cluster", cluster.DataDirectory, buildFakeArguments()...)
+	require.Contains(t, runFailingProgram(t, "up", "--encoder=fake", "--listen=127.0.0.1:0", "--data-dir", cluster.DataDirectory),
+		"in use by another cluster")
 	require.NoError(t, cluster.Stop())
 	requireStartFailure(t, "a store of 3 nodes", cluster.DataDirectory, buildFakeArguments("--stores=1")...)
 
