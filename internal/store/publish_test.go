@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -98,4 +100,15 @@ func TestSilentMinorityIsAvoidedAndItsShardsAreRecodedLater(t *testing.T) {
 	}
 	c.waitUntil(func() bool { return c.measureShardBytes() < sumSizes(entries)*19/10 }, "the replaced shards are freed")
 	c.requireReadable(entries)
+}
+
+func TestNodeWhoseWritesFailCausesNoRecodeLoop(t *testing.T) {
+	c := startCluster(t, 3)
+	require.NoError(t, os.Remove(filepath.Join(c.nodes[0].config.DataDirectory, store.ShardDirectoryName)))
+	entries := c.publishTitle("a", 1)
+	time.Sleep(2 * time.Second)
+	for _, n := range c.nodes {
+		require.Less(t, n.getCounter("playhead_store_repairs_total"), 8.0)
+	}
+	c.requireDurable(len(entries))
 }

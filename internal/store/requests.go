@@ -114,6 +114,7 @@ func (s *server) writeShard(key segment.Key, request *storepb.Request, respond f
 	s.shards.Append(getShardID(key, request), request.Data, request.Checksum, func(address shardlog.Address, err error) {
 		if err != nil {
 			s.metrics.shardWriteFailures.Inc()
+			s.lastWriteFailure.Store(new(time.Now()))
 			respond(s.newUnavailableFailure(err))
 			return
 		}

@@ -20,7 +20,9 @@ const (
 	// indexReserveBytes of the file system are never used for shards, so that the
 	// index can still commit a purge. The last watermark adds a proportional reserve.
 	indexReserveBytes = 1 << 30
-	shutdownReason    = "the node is shutting down"
+	// writeFailureBackoff is the time after a failed write for which coded uploads leave this node out.
+	writeFailureBackoff = 2 * time.Second
+	shutdownReason      = "the node is shutting down"
 )
 
 // watermarks holds the share of the capacity at which each storepb.DiskLevel above normal begins.
@@ -67,7 +69,9 @@ func (s *server) collectState() *storepb.NodeState {
 			state.DiskLevel++
 		}
 	}
-	state.AcceptsShards = status.CanWrite && state.DiskLevel != storepb.DiskLevel_DISK_FULL
+	failureTime := s.lastWriteFailure.Load()
+	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
+	state.AcceptsShards = status.CanWrite && !isDiskFailing && state.DiskLevel != storepb.DiskLevel_DISK_FULL
 	members := replicated.Members
 	if len(members) == 0 {
 		// Without members, a client could not show what a new cluster waits for.

@@ -88,18 +88,19 @@ type server struct {
 	storepb.UnimplementedStoreServiceServer
 	storepb.UnimplementedAdminServiceServer
 
-	config       Config
-	name         string
-	logger       *slog.Logger
-	metrics      *metrics
-	consensus    *consensus.Node
-	index        *index.Index
-	shards       *shardlog.Log
-	writer       upload.Writer
-	hub          *watch.Hub
-	repairer     *repair.Repairer
-	reclaimQueue reclaim.Queue
-	state        atomic.Pointer[storepb.NodeState]
+	config           Config
+	name             string
+	logger           *slog.Logger
+	metrics          *metrics
+	consensus        *consensus.Node
+	index            *index.Index
+	shards           *shardlog.Log
+	writer           upload.Writer
+	hub              *watch.Hub
+	repairer         *repair.Repairer
+	reclaimQueue     reclaim.Queue
+	state            atomic.Pointer[storepb.NodeState]
+	lastWriteFailure atomic.Pointer[time.Time]
 	// startIndex is the applied index that the node found on its disk.
 	startIndex       uint64
 	watchRecordMutex sync.Mutex

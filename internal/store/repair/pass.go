@@ -21,6 +21,8 @@ import (
 const (
 	maxConcurrentRepairs = 64
 	repairTimeout        = 10 * time.Second
+	// minStableTime keeps a node that fails intermittently from causing recodes that are degraded again.
+	minStableTime = 3 * time.Second
 )
 
 type defect uint8
@@ -49,7 +51,7 @@ func (r *Repairer) newPass() *pass {
 	return p
 }
 
-// canImproveCode reports whether every live node accepts shards.
+// canImproveCode reports whether every live node has accepted shards promptly for minStableTime.
 func (p *pass) canImproveCode() bool {
 	availableCount := 0
 	for _, member := range p.Writer.Pool.GetMembers() {
@@ -57,7 +59,10 @@ func (p *pass) canImproveCode() bool {
 			availableCount++
 		}
 	}
-	return availableCount >= p.membership.liveCount
+	if availableCount < p.membership.liveCount {
+		p.lastUnavailableTime = time.Now()
+	}
+	return time.Since(p.lastUnavailableTime) >= minStableTime
 }
 
 // findPlacementDefect returns noDefect unless this node is responsible for entry.

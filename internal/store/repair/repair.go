@@ -50,6 +50,8 @@ type Repairer struct {
 	limiter *rate.Limiter
 
 	restoredCount, recodedCount, failedCount prometheus.Counter
+	// lastUnavailableTime belongs to the goroutine of Run.
+	lastUnavailableTime time.Time
 
 	mutex sync.Mutex
 	// audited is the membership for which the last audit of the index completed.
