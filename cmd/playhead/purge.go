@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
@@ -41,6 +42,9 @@ func newPurgeCommand() *cobra.Command {
 			return err
 		}
 		titles = slices.DeleteFunc(titles, isKeyCheckLog)
+		if missing := listMissingTitles(ids, titles); missing != "" {
+			command.PrintErrln("Nothing to purge for", missing)
+		}
 		summary, err := printTitleUsage(command.OutOrStdout(), titles)
 		if err != nil {
 			return err
@@ -52,6 +56,7 @@ func newPurgeCommand() *cobra.Command {
 		if err := store.RetireTitles(command.Context(), titles); err != nil {
 			return err
 		}
+		// The wait also runs when no title matched, so that repeating the command completes an interrupted purge.
 		progress := rate.Sometimes{Interval: storeProgressInterval}
 		err = store.WaitReclaimed(command.Context(), func(cause error) {
 			progress.Do(func() { command.PrintErrln("Waiting:", cause) })
@@ -76,6 +81,13 @@ func resolveTitleIDs(titles []string) ([]string, error) {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), nil
+}
+
+// listMissingTitles returns, as text, those of ids that titles does not include.
+func listMissingTitles(ids []string, titles []*storepb.TitleUsage) string {
+	return strings.Join(slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		return slices.ContainsFunc(titles, func(title *storepb.TitleUsage) bool { return title.TitleId == id })
+	}), ", ")
 }
 
 // printTitleUsage writes a table of titles, and returns their totals as text.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -25,7 +26,14 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		audit, err := store.Verify(command.Context(), &storepb.TitleSelector{TitleIds: ids}, *sampleRatio)
+		selector := &storepb.TitleSelector{TitleIds: ids}
+		if len(ids) > 0 {
+			titles, err := store.ListTitles(command.Context(), selector)
+			if missing := listMissingTitles(ids, titles); err != nil || missing != "" {
+				return cmp.Or(err, fmt.Errorf("the store has no segment of %s", missing))
+			}
+		}
+		audit, err := store.Verify(command.Context(), selector, *sampleRatio)
 		if err != nil {
 			return err
 		}

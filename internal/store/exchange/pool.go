@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+
+	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/rpc"
@@ -39,6 +42,7 @@ type Pool struct {
 	goroutines            sync.WaitGroup
 	hasFrequentHeartbeats atomic.Bool
 	members               atomic.Pointer[[]Member]
+	lastStreamError       atomic.Pointer[error]
 	readLatency           LatencyEstimator
 
 	mutex sync.Mutex
@@ -76,6 +80,19 @@ func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) 
 
 // GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.
 func (p *Pool) GetMembers() []Member { return *p.members.Load() }
+
+// DescribeLastFailure returns why a stream last failed, for a pool that has reached no node.
+func (p *Pool) DescribeLastFailure() string {
+	err := p.lastStreamError.Load()
+	if err == nil {
+		return "no response"
+	}
+	cause := status.Convert(*err).Message()
+	if p.config.Transport.Credentials == nil && strings.Contains(cause, "server preface") {
+		return cause + "; pass --tls-dir if the cluster uses mutual TLS"
+	}
+	return cause
+}
 
 // FindMember returns the member with the given id.
 func (p *Pool) FindMember(id index.NodeID) (Member, bool) {

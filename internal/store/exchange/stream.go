@@ -19,7 +19,8 @@ const (
 	infrequentHeartbeatTicks = 10
 	silentTicks              = 4
 	disconnectTicks          = 20
-	reconnectDelay           = 25 * time.Millisecond
+	minReconnectDelay        = 25 * time.Millisecond
+	maxReconnectDelay        = 200 * time.Millisecond
 )
 
 // clientStream is one Exchange stream of a Connection.
@@ -35,13 +36,15 @@ type clientStream struct {
 
 // maintainStream keeps a stream open for connection until ctx is done.
 func (p *Pool) maintainStream(ctx context.Context, connection *Connection) {
-	for {
+	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		err := p.runStream(ctx, connection)
+		p.lastStreamError.Store(&err)
 		if connection.state.Swap(nil) != nil && ctx.Err() == nil {
+			delay = minReconnectDelay
 			p.config.Logger.Warn("lost the connection to a store node", "address", connection.Address, "error", err)
 		}
 		connection.setRequestQueue(nil)
-		if Sleep(ctx, reconnectDelay) != nil {
+		if Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -58,8 +61,7 @@ func (p *Pool) runStream(ctx context.Context, connection *Connection) error {
 	group, ctx := errgroup.WithContext(ctx)
 	client := &clientStream{pool: p, connection: connection, requests: newSendQueue[*storepb.Request]()}
 	group.Go(func() (err error) {
-		client.stream, err = storepb.NewStoreServiceClient(channel).Exchange(ctx,
-			grpc.WaitForReady(true), grpc.CallContentSubtype(codecName))
+		client.stream, err = storepb.NewStoreServiceClient(channel).Exchange(ctx, grpc.CallContentSubtype(codecName))
 		if err != nil {
 			return err
 		}

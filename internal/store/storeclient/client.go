@@ -56,6 +56,9 @@ func New(config Config) (*Client, error) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("store address %q is not HOST:PORT: %w", address, err)
 		}
+		if err := config.Transport.CheckAddress(address); err != nil {
+			return nil, err
+		}
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	pool := exchange.NewPool(exchange.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})

@@ -43,7 +43,7 @@ func (c *Client) CheckReadiness() error {
 }
 
 func (c *Client) findWritableNode() (exchange.Member, error) {
-	err := errNoNode
+	var err error
 	for _, member := range c.pool.GetMembers() {
 		state := member.GetReachableState()
 		if state == nil {
@@ -53,6 +53,9 @@ func (c *Client) findWritableNode() (exchange.Member, error) {
 			return member, nil
 		}
 		err = fmt.Errorf("store node %d: %s", member.ID, state.WaitingFor)
+	}
+	if err == nil {
+		err = fmt.Errorf("%w: %s", errNoNode, c.pool.DescribeLastFailure())
 	}
 	return exchange.Member{}, err
 }
@@ -97,7 +100,7 @@ func (c *Client) waitForMembers(ctx context.Context) ([]exchange.Member, error) 
 		members = c.pool.GetMembers()
 	}
 	if len(members) == 0 {
-		return nil, fmt.Errorf("%w at %s", errNoNode, strings.Join(c.config.Addresses, ", "))
+		return nil, fmt.Errorf("%w at %s: %s", errNoNode, strings.Join(c.config.Addresses, ", "), c.pool.DescribeLastFailure())
 	}
 	return members, nil
 }
