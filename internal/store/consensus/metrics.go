@@ -21,7 +21,7 @@ func newMetrics(node *Node) metrics {
 	addCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
-	addGauge("leader_id", "ID of the leader, or 0 if this node knows none.", func() uint64 { return uint64(node.GetStatus().Leader) })
+	addGauge("leader_id", "ID of the leader, or 0 if none is known.", func() uint64 { return uint64(node.GetStatus().Leader) })
 	addGauge("term", "Raft term. It rises with each election.", func() uint64 { return node.GetStatus().Term })
 	addGauge("commit_index", "Highest log index known to be committed.", func() uint64 { return node.GetStatus().CommitIndex })
 	addGauge("applied_index", "Highest log index in the index.", func() uint64 { return node.GetIndex().GetState().AppliedIndex })

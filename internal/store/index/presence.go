@@ -60,7 +60,7 @@ func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
 			}
 			var isCached bool
 			if c.current[block], isCached = c.previous[block]; !isCached {
-				misses = append(misses, blockRead{block: block})
+				misses = append(misses, blockRead{block: block, firstKey: encodeEntryKey(block)})
 			}
 		}
 	}
@@ -72,11 +72,14 @@ func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
 }
 
 type blockRead struct {
-	block segment.Key
+	block    segment.Key
+	firstKey []byte
 	presence
 }
 
 func readBlocks(db *pebble.DB, reads []blockRead) error {
+	// In key order, consecutive seeks reuse open tables.
+	slices.SortFunc(reads, func(left, right blockRead) int { return bytes.Compare(left.firstKey, right.firstKey) })
 	var readers errgroup.Group
 	for group := range slices.Chunk(reads, max(minBlocksPerGoroutine, len(reads)/maxLoadGoroutines+1)) {
 		readers.Go(func() error {
@@ -100,8 +103,8 @@ func (r *blockRead) readPresence(iterator *pebble.Iterator) error {
 	if r.isRetired = isAtTombstone(iterator); r.isRetired {
 		return nil
 	}
-	if firstKey := encodeEntryKey(r.block); bytes.Compare(iterator.Key(), firstKey) < 0 {
-		iterator.SeekPrefixGE(firstKey)
+	if bytes.Compare(iterator.Key(), r.firstKey) < 0 {
+		iterator.SeekPrefixGE(r.firstKey)
 	}
 	for ; iterator.Valid(); iterator.Next() {
 		key, err := decodeCurrentKey(iterator)
