@@ -49,6 +49,7 @@ func newChaosCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Patches, "patch", nil,
 		"build playhead from the source tree with these hooks or bugs: "+strings.Join(patch.ListNames(), ", "))
 	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for histories and logs (default: a new temporary one)")
+	addStartBufferFlag(command, &config.StartBuffer)
 	command.MarkFlagsMutuallyExclusive("playhead", "patch")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		err := cmp.Or(validateCount("runs", options.runCount, maxRunCount),

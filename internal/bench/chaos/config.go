@@ -33,6 +33,8 @@ type Config struct {
 	FaultKinds              []string
 	StoreCount, WorkerCount int
 	Duration                time.Duration
+	// StartBuffer is viewer.Player.StartBuffer.
+	StartBuffer time.Duration
 	// Encoder is set by Run, except for FakeCost.
 	Encoder encoder.Settings
 }

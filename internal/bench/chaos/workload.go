@@ -59,6 +59,7 @@ func (c Config) describeRemainingWorkers() report.Cluster {
 // replayTrace plays the viewers, and records their load on the remaining workers together with that of the probes.
 func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace) error {
 	replay := load.Config{Gateways: r.gateways, Trace: replayed, Logger: slog.New(slog.DiscardHandler)}
+	replay.Player.StartBuffer = r.config.StartBuffer
 	r.history.ObserveReplay(&replay)
 	measured, err := load.Run(ctx, replay)
 	if err != nil {
