@@ -47,7 +47,7 @@ func newLoadCommand() *cobra.Command {
 				return err
 			}
 			defer func() { err = errors.Join(err, recorded.Close()) }()
-			recorded.ObserveReplay(&config)
+			recorded.ObserveReplay(&config, config.Trace.ScoreStart())
 		}
 		measured, err := load.Run(command.Context(), config)
 		if err != nil {

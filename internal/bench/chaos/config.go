@@ -14,6 +14,7 @@ import (
 const (
 	gatewayCount, schedulerCount = 2, 2
 	maxStoreCount                = 15
+	maxLoad                      = 3
 	maxWorkerCount               = 200
 	minDuration, maxDuration     = 5 * time.Second, 2 * time.Hour
 	// The store keeps a small segment as whole copies, and a large one as erasure-coded shards.
@@ -29,10 +30,12 @@ type Config struct {
 	Patches []string
 	// Directory is an absolute path that does not exist yet. It receives the history and the logs.
 	Directory string
-	// FaultKinds restricts the faults of a random schedule.
+	// FaultKinds restricts the faults of a random schedule and of each-fault.
 	FaultKinds              []string
 	StoreCount, WorkerCount int
 	Duration                time.Duration
+	// Load is the must load on all workers but one.
+	Load float64
 	// StartBuffer is viewer.Player.StartBuffer.
 	StartBuffer time.Duration
 	// Encoder is set by Run, except for FakeCost.
@@ -47,7 +50,15 @@ func (c *Config) applyDefaults() error {
 	chosen := c.getScenario()
 	c.StoreCount = cmp.Or(c.StoreCount, []int{3, 5, 9}[c.Seed%3])
 	c.WorkerCount = cmp.Or(c.WorkerCount, chosen.workerCount, 3)
-	c.Duration = cmp.Or(c.Duration, chosen.duration)
+	if len(c.FaultKinds) == 0 {
+		c.FaultKinds = c.listRandomKinds()
+	}
+	if c.Duration = cmp.Or(c.Duration, chosen.duration); c.Duration == 0 {
+		c.Duration = warmUpTime + roundDelay
+		for _, planned := range chosen.planRounds(*c, nil) {
+			c.Duration += planned.delay + planned.faults[0].duration + time.Second
+		}
+	}
 	c.Encoder = encoder.Settings{
 		Name: encoder.NameFake, FakeCost: cmp.Or(c.Encoder.FakeCost, chosen.cost, 100*time.Millisecond),
 		FakeDeterministic: c.Seed%2 == 0,
@@ -71,6 +82,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--workers is %d, expected 2 to %d", c.WorkerCount, maxWorkerCount)
 	case c.Duration < minDuration || c.Duration > maxDuration:
 		return fmt.Errorf("--duration is %s, expected %s to %s", c.Duration, minDuration, maxDuration)
+	case !(c.Load > probeLoad && c.Load <= maxLoad):
+		return fmt.Errorf("--load is %g, expected more than %g and at most %d", c.Load, probeLoad, maxLoad)
 	case c.Encoder.FakeCost < time.Millisecond:
 		return fmt.Errorf("--fake-cost is %s, expected at least 1ms", c.Encoder.FakeCost)
 	case !c.hasPatch(required):

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +17,7 @@ const (
 	roundDelay    = 1500 * time.Millisecond
 )
 
-// scenario is a kind of run. Config.applyDefaults replaces a zero cost or workerCount.
+// scenario is a kind of run. Config.applyDefaults replaces a zero duration, cost or workerCount.
 type scenario struct {
 	planRounds     func(Config, *rand.Rand) []round
 	duration, cost time.Duration
@@ -28,6 +29,7 @@ type scenario struct {
 var scenarios = map[string]scenario{
 	"random":          {planRounds: planRandomFaults, duration: 20 * time.Second},
 	"random-minority": {planRounds: planMinorityFaults, duration: 20 * time.Second},
+	"each-fault":      {planRounds: planEachFault},
 	"soak":            {planRounds: planSoak, duration: 20 * time.Minute},
 	"no-faults":       {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
 	"destroy-minority": {
@@ -67,6 +69,18 @@ func planRandomFaults(config Config, random *rand.Rand) []round {
 func planMinorityFaults(config Config, random *rand.Rand) []round {
 	isOutage := func(planned round) bool { return len(planned.listOutageRoles(config)) > 0 }
 	return slices.DeleteFunc(planRandomFaults(config, random), isOutage)
+}
+
+// planEachFault applies each fault alone to each role, on as many nodes as P4 tolerates.
+func planEachFault(config Config, _ *rand.Rand) (rounds []round) {
+	for _, kind := range config.FaultKinds {
+		for _, role := range launcher.Roles {
+			if cmp.Or(faultKinds[kind].role, role) == role {
+				rounds = append(rounds, newRound(kind, role, 2*faultDuration, listOrdinals(0, config.countTolerated(role))...))
+			}
+		}
+	}
+	return rounds
 }
 
 // planSoak keeps one process of each role alive, because a restart would hide a leak.

@@ -67,9 +67,6 @@ func (c Config) listRandomKinds() []string {
 // It never ends the process of a node whose ordinal is below sparedCount.
 func planRandomRounds(config Config, random *rand.Rand, sparedCount int) (rounds []round) {
 	kinds := config.FaultKinds
-	if len(kinds) == 0 {
-		kinds = config.listRandomKinds()
-	}
 	for range 2 * config.Duration / time.Second {
 		planned := round{
 			delay: drawDuration(random, time.Second), isLeaderRelative: sparedCount == 0 && random.IntN(2) == 0, isOptional: true,

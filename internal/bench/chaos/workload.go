@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// Viewers and probes together load the workers that remain after the loss of one to 80%.
-	viewerLoad, probeLoad = 0.75, 0.05
-	// maxViewerPeakLoad keeps the total within the range of P4.
-	maxViewerPeakLoad = 0.9 - probeLoad
+	// probeLoad is the part of Config.Load that the probes cause.
+	probeLoad = 0.05
+	// maxPeakExcess keeps the peak of a run at 80% within the range of P4.
+	maxPeakExcess = 0.1
 	// probeCostRatio is the cost of a 360p segment over that of a 720p one.
 	probeCostRatio = 0.59
 	candidateCount = 24
@@ -27,12 +27,12 @@ func (c Config) computeProbeInterval() time.Duration {
 }
 
 // chooseTrace returns, of several scatter traces, the one whose mean load is nearest
-// to viewerLoad. With few workers, one viewer more or less changes the load by several percent.
+// to the target. With few workers, one viewer more or less changes the load by several percent.
 func chooseTrace(config Config) (best *trace.Trace, err error) {
-	bestDistance := math.Inf(1)
+	viewerLoad, bestDistance := config.Load-probeLoad, math.Inf(1)
 	for candidate := range uint64(candidateCount) {
 		generation := workload.Config{Name: "scatter", Duration: config.Duration, Seed: config.Seed*candidateCount + candidate}
-		peakLoad := viewerLoad + (maxViewerPeakLoad-viewerLoad)*float64(candidate%3)/2
+		peakLoad := viewerLoad + maxPeakExcess*float64(candidate%3)/2
 		if generation.ViewerCount, err = workload.FindViewerCount(generation, config.describeRemainingWorkers(), peakLoad); err != nil {
 			continue
 		}
@@ -60,7 +60,7 @@ func (c Config) describeRemainingWorkers() report.Cluster {
 func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace) error {
 	replay := load.Config{Gateways: r.gateways, Trace: replayed, Logger: slog.New(slog.DiscardHandler)}
 	replay.Player.StartBuffer = r.config.StartBuffer
-	r.history.ObserveReplay(&replay)
+	r.history.ObserveReplay(&replay, warmUpTime)
 	measured, err := load.Run(ctx, replay)
 	if err != nil {
 		return err

@@ -51,9 +51,9 @@ func (w *Writer) WriteEvent(event Event) {
 	w.err = cmp.Or(w.err, encodeErr, writeErr)
 }
 
-// ObserveReplay makes the replay of config record its requests.
-func (w *Writer) ObserveReplay(config *load.Config) {
-	config.OnStart = func(start time.Time) { w.scoreStart = start.Add(config.Trace.ScoreStart()) }
+// ObserveReplay makes the replay of config record its requests. P4 does not apply during its first unscoredTime.
+func (w *Writer) ObserveReplay(config *load.Config, unscoredTime time.Duration) {
+	config.OnStart = func(start time.Time) { w.scoreStart = start.Add(unscoredTime) }
 	config.Observer = func(exchange load.Exchange) {
 		if exchange.Method != http.MethodDelete {
 			w.WriteEvent(convertExchange(exchange))
