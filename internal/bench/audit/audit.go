@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -28,19 +29,25 @@ const (
 // Run fetches each ready segment of source once, from one of gateways, and writes the outcomes to output.
 // The gateways should have just started and have no other clients.
 func Run(ctx context.Context, gateways []*client.Client, source history.Source, output *history.Writer) error {
-	shares := make([][]history.Segment, len(gateways))
-	isListed := map[history.Segment]bool{}
+	readyByStream := map[history.Stream]segment.IndexSet{}
 	err := source(func(event *history.Event) {
-		for ready := range event.ListReadySegments() {
-			if !isListed[ready] {
-				isListed[ready] = true
-				index := len(isListed) % len(gateways)
-				shares[index] = append(shares[index], ready)
-			}
+		if stream, indexes := event.GetReadyRange(); !indexes.IsEmpty() {
+			ready := readyByStream[stream]
+			ready.AddRange(indexes)
+			readyByStream[stream] = ready
 		}
 	})
 	if err != nil {
 		return err
+	}
+	shares := make([][]history.Segment, len(gateways))
+	for stream, ready := range readyByStream {
+		for _, indexes := range ready {
+			for index := indexes.Start; index < indexes.End; index++ {
+				share := &shares[int(index)%len(shares)]
+				*share = append(*share, history.Segment{Stream: stream, Index: index})
+			}
+		}
 	}
 	var group errgroup.Group
 	for index, gateway := range gateways {

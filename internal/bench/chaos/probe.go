@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,8 +55,8 @@ func (p *prober) observeEvent(event *history.Event) {
 		sendIfPossible(p.coldReports, struct{}{})
 	}
 	if event.Demand != nil || event.Fetch != nil && event.Fetch.WasCold && event.Fetch.Client == history.ClientViewer {
-		if ready := slices.Collect(event.ListReadySegments()); len(ready) > 0 {
-			sendIfPossible(p.readBacks, ready[len(ready)-1])
+		if stream, ready := event.GetReadyRange(); !ready.IsEmpty() {
+			sendIfPossible(p.readBacks, history.Segment{Stream: stream, Index: ready.End - 1})
 		}
 	}
 }

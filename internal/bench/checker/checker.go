@@ -63,7 +63,7 @@ func (r *Result) ListViolatedPromises(isSafetyOnly bool) []string {
 type checker struct {
 	Result
 	start, scoreStart float64
-	segments          map[history.Segment]*segmentState
+	pages             map[history.Segment]*segmentPage
 	outages           []*history.Event
 	samples           []*history.Event
 	// longWaits holds the end of each wait that is longer than the deadline of P4.
@@ -74,7 +74,7 @@ type checker struct {
 func Check(source history.Source) (*Result, error) {
 	c := &checker{
 		Result: Result{Verdicts: map[string]*Verdict{}}, start: math.Inf(1),
-		segments: map[history.Segment]*segmentState{}, longWaits: map[waitID]float64{},
+		pages: map[history.Segment]*segmentPage{}, longWaits: map[waitID]float64{},
 	}
 	for _, promise := range Promises {
 		c.Verdicts[promise] = &Verdict{}
@@ -96,7 +96,7 @@ func Check(source history.Source) (*Result, error) {
 		c.Faults[index].Start -= c.start
 		c.Faults[index].End -= c.start
 	}
-	if c.ReadyCount = len(c.segments); c.ReadyCount == 0 && len(c.ListViolatedPromises(true)) == 0 {
+	if c.ReadyCount == 0 && len(c.ListViolatedPromises(true)) == 0 {
 		return nil, errors.New("the history reports no segment ready, so it proves nothing")
 	}
 	return &c.Result, nil

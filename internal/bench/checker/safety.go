@@ -12,23 +12,6 @@ import (
 // segment. Until then, an encode wait on another gateway does not imply a loss.
 const propagationSeconds = 10
 
-type segmentState struct {
-	// readyAt is the end of the first response that reported the segment ready.
-	readyAt float64
-	// digest is that of the first body in the history.
-	digest    string
-	isAudited bool
-}
-
-func (c *checker) collectReadyReports(event *history.Event) {
-	for ready := range event.ListReadySegments() {
-		if c.segments[ready] == nil {
-			c.segments[ready] = &segmentState{readyAt: event.End}
-		}
-		c.segments[ready].readyAt = min(c.segments[ready].readyAt, event.End)
-	}
-}
-
 func (c *checker) checkBytes(event *history.Event) {
 	fetch := event.Fetch
 	if fetch.Code == history.CodeWrongBytes {
@@ -38,7 +21,7 @@ func (c *checker) checkBytes(event *history.Event) {
 		return
 	}
 	c.Verdicts[Integrity].CheckedCount++
-	state := c.segments[fetch.Segment]
+	state := c.findReadySegment(fetch.Segment)
 	if state.digest == "" {
 		state.digest = fetch.Digest
 		return
@@ -51,7 +34,7 @@ func (c *checker) checkBytes(event *history.Event) {
 
 // checkDurability tests a fetch that began after its segment was reported ready.
 func (c *checker) checkDurability(event *history.Event) {
-	fetch, state := event.Fetch, c.segments[event.Fetch.Segment]
+	fetch, state := event.Fetch, c.findReadySegment(event.Fetch.Segment)
 	isAudit := fetch.Client == history.ClientAudit
 	if state == nil || event.Start < state.readyAt && !isAudit {
 		return

@@ -3,7 +3,6 @@ package history
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,7 +10,7 @@ import (
 )
 
 func readAllEvents(text string) (events []Event, err error) {
-	err = ReadEvents(strings.NewReader(text), func(event *Event) { events = append(events, *event) })
+	err = readEvents(strings.NewReader(text), func(event *Event) { events = append(events, *event) })
 	return events, err
 }
 
@@ -51,7 +50,8 @@ func FuzzReadEvents(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		events, _ := readAllEvents(text)
 		for _, event := range events {
-			require.Less(t, len(slices.Collect(event.ListReadySegments())), maxPositionSeconds)
+			_, ready := event.GetReadyRange()
+			require.Less(t, ready.Len(), maxPositionSeconds)
 		}
 	})
 }

@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"iter"
 	"math"
 	"os"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -22,26 +25,39 @@ const (
 // Source calls visit for each event of a history. It can be called more than once.
 type Source func(visit func(*Event)) error
 
-// OpenFiles returns the history that consists of the files at paths.
+// OpenFiles returns the history that consists of the files at paths. They are parsed in parallel, but visit runs serially.
 func OpenFiles(paths ...string) Source {
 	return func(visit func(*Event)) error {
+		var mutex sync.Mutex
+		var group errgroup.Group
+		group.SetLimit(runtime.GOMAXPROCS(0))
 		for _, path := range paths {
-			file, err := os.Open(path)
-			if err != nil {
-				return err
-			}
-			err = ReadEvents(file, visit)
-			_ = file.Close()
-			if err != nil {
-				return fmt.Errorf("read %s: %w", path, err)
-			}
+			group.Go(func() error {
+				return readFile(path, func(event *Event) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					visit(event)
+				})
+			})
 		}
-		return nil
+		return group.Wait()
 	}
 }
 
-// ReadEvents calls visit for each line of input. It accepts CRLF, a byte order mark and blank lines.
-func ReadEvents(input io.Reader, visit func(*Event)) error {
+func readFile(path string, visit func(*Event)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := readEvents(file, visit); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// readEvents calls visit for each line of input. It accepts CRLF, a byte order mark and blank lines.
+func readEvents(input io.Reader, visit func(*Event)) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(nil, maxLineBytes)
 	lineNumber := 1
@@ -74,26 +90,25 @@ func parseEvent(text []byte) (*Event, error) {
 		return nil, fmt.Errorf("end_s is %f, expected at least start_s, %f", event.End, event.Start)
 	case event.Header != nil && event.Header.Format != format:
 		return nil, fmt.Errorf("format is %d, expected %d", event.Header.Format, format)
+	case event.Fetch != nil && event.Fetch.Index > maxPositionSeconds:
+		return nil, fmt.Errorf("index is %d, expected at most %d", event.Fetch.Index, maxPositionSeconds)
 	case event.Demand != nil && (event.Demand.PositionSeconds < 0 || event.Demand.ReadyUntilSeconds > maxPositionSeconds):
 		return nil, fmt.Errorf("position_s and ready_until_s must be from 0 to %d", maxPositionSeconds)
 	}
 	return &event, nil
 }
 
-// ListReadySegments yields the segments that event reports ready, in index order.
-func (e *Event) ListReadySegments() iter.Seq[Segment] {
-	return func(yield func(Segment) bool) {
-		if e.Fetch != nil && e.Fetch.Digest != "" {
-			yield(e.Fetch.Segment)
-			return
+// GetReadyRange returns the segments that event reports ready. The range can be empty.
+func (e *Event) GetReadyRange() (Stream, segment.Range) {
+	switch {
+	case e.Fetch != nil && e.Fetch.Digest != "":
+		return e.Fetch.Stream, segment.Range{Start: e.Fetch.Index, End: e.Fetch.Index + 1}
+	case e.Demand != nil && e.Demand.ReadyUntilSeconds > e.Demand.PositionSeconds:
+		return e.Demand.Stream, segment.Range{
+			Start: uint32(e.Demand.PositionSeconds / segment.Duration.Seconds()),
+			End:   uint32(math.Ceil(e.Demand.ReadyUntilSeconds / segment.Duration.Seconds())),
 		}
-		if e.Demand == nil || e.Demand.ReadyUntilSeconds <= e.Demand.PositionSeconds {
-			return
-		}
-		index := uint32(e.Demand.PositionSeconds / segment.Duration.Seconds())
-		end := uint32(math.Ceil(e.Demand.ReadyUntilSeconds / segment.Duration.Seconds()))
-		for index < end && yield(Segment{Stream: e.Demand.Stream, Index: index}) {
-			index++
-		}
+	default:
+		return Stream{}, segment.Range{}
 	}
 }
