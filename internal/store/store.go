@@ -142,6 +142,9 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		return err
 	}
 	defer func() { err = errors.Join(err, s.consensus.Close()) }()
+	if err := syncAncestors(config.DataDirectory); err != nil {
+		return err
+	}
 	s.index = s.consensus.GetIndex()
 	s.shards, err = shardlog.Open(filepath.Join(config.DataDirectory, ShardDirectoryName))
 	if err != nil {
