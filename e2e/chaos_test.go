@@ -16,8 +16,8 @@ import (
 
 var shouldPlantBugs = flag.Bool("plant-bugs", false, "test that chaos runs catch bugs compiled into playhead; takes minutes")
 
-// runChaos makes one run on two workers, and returns its result and its directory.
-func runChaos(t *testing.T, arguments string) (result checker.Result, runDirectory string) {
+// runChaos makes one run on two workers.
+func runChaos(t *testing.T, arguments string) (result checker.Result) {
 	t.Helper()
 	probe := exec.CommandContext(t.Context(), "unshare", "-rnpf", "--mount-proc", "sh", "-c", ": <>/dev/fuse <>/dev/net/tun")
 	if output, err := probe.CombinedOutput(); err != nil {
@@ -33,7 +33,7 @@ func runChaos(t *testing.T, arguments string) (result checker.Result, runDirecto
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &result))
 	require.Equal(t, len(result.ListViolatedPromises(true)) > 0, runErr != nil, "the exit status must match the result")
-	return result, filepath.Dir(paths[0])
+	return result
 }
 
 func requireSafeRun(t *testing.T, result checker.Result) {
@@ -57,7 +57,7 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"paused-coordinator": "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook",
 	} {
 		t.Run(name, func(t *testing.T) {
-			result, _ := runChaos(t, arguments)
+			result := runChaos(t, arguments)
 			requireSafeRun(t, result)
 		})
 	}
@@ -78,7 +78,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	} {
 		t.Run(patch, func(t *testing.T) {
 			t.Parallel()
-			result, _ := runChaos(t, test.arguments+" --patch "+patch)
+			result := runChaos(t, test.arguments+" --patch "+patch)
 			require.Contains(t, result.ListViolatedPromises(true), test.promise)
 		})
 	}

@@ -128,7 +128,9 @@ func planSchedulerFaults(Config, *rand.Rand) (rounds []round) {
 }
 
 func planGatewayKills(Config, *rand.Rand) []round {
-	return []round{newRound("kill", launcher.RoleGateway, faultDuration, 0), newRound("kill", launcher.RoleGateway, faultDuration, 1)}
+	return []round{
+		newRound("kill", launcher.RoleGateway, faultDuration, 0), newRound("kill", launcher.RoleGateway, faultDuration, 1),
+	}
 }
 
 // planRollingRestart restarts each node as soon as the previous one is ready.

@@ -99,13 +99,14 @@ func TestDeadline(t *testing.T) {
 	requireVerdict(t, "", newWait(2, 5))
 	requireVerdict(t, "P4", newWait(2, 5.01))
 	requireVerdict(t, "P4", newWait(2, 5.01), newFault(1, 9, "store"))
-	abandonedRetry := history.Fetch{Client: history.ClientViewer, FirstStart: 2, Request: history.Request{Code: history.CodeCanceled}}
-	requireVerdict(t, "P4", newFetch(5, 6, 99, abandonedRetry))
+	abandoned := history.Fetch{Client: history.ClientViewer, FirstStart: 2, Request: history.Request{Code: history.CodeCanceled}}
+	requireVerdict(t, "P4", newFetch(5, 6, 99, abandoned))
 	requireVerdict(t, "", newFetch(2, 9, 99, history.Fetch{Client: history.ClientStock}))
 	requireVerdict(t, "", newWait(2, 9), history.Event{Load: &history.Load{PeakLoad: 0.91}})
 	requireVerdict(t, "", newWait(2, 9), history.Event{Interval: history.Interval{Start: 3, End: 30}, Load: &history.Load{}})
 	requireVerdict(t, "", newWait(2, 19), newOutage(1, 9, "store"))
 	requireVerdict(t, "P4", newWait(2, 19.01), newOutage(1, 9, "store"))
+	requireVerdict(t, "P4", newWait(20, 23.01), newOutage(1, 9, "store"), newOutage(24, 30, "store"))
 }
 
 func TestShedding(t *testing.T) {
