@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
 )
 
 // standardStream is the path that stands for standard input or output.
@@ -30,6 +31,14 @@ func readFile[T any](command *cobra.Command, path string, parse func(io.Reader) 
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return parsed, nil
+}
+
+func readTraceFile(command *cobra.Command, path string) (*trace.Trace, error) {
+	parsed, err := readFile(command, path, trace.Read)
+	if err == nil && parsed.Warning != "" {
+		command.PrintErrf("warning: %s: %s\n", path, parsed.Warning)
+	}
+	return parsed, err
 }
 
 func writeFile(command *cobra.Command, path string, write func(io.Writer) error) error {

@@ -83,7 +83,7 @@ func (c *clusterFlags) readTrace(command *cobra.Command, path string) (*trace.Tr
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
-	replayed, err := readFile(command, path, trace.Read)
+	replayed, err := readTraceFile(command, path)
 	if err != nil {
 		return nil, err
 	}

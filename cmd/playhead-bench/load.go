@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,7 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
 	"github.com/dimora/playhead/internal/bench/report"
-	"github.com/dimora/playhead/internal/bench/trace"
 )
 
 func newLoadCommand() *cobra.Command {
@@ -23,6 +23,8 @@ func newLoadCommand() *cobra.Command {
 	var config load.Config
 	flags := command.Flags()
 	flags.Var(&config.Shard, "shard", "play only this part of the viewers")
+	flags.DurationVar(&config.DemandTimeout, "demand-timeout", load.DefaultDemandTimeout,
+		"time without an answer to its demand after which a viewer leaves a gateway")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
 	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")
@@ -30,11 +32,14 @@ func newLoadCommand() *cobra.Command {
 		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath)); err != nil {
 			return err
 		}
+		if config.DemandTimeout <= 0 {
+			return fmt.Errorf("--demand-timeout is %s, expected more than 0", config.DemandTimeout)
+		}
 		if config.Gateways, err = gateways.openGateways(); err != nil {
 			return err
 		}
 		defer config.Gateways.Close()
-		if config.Trace, err = readFile(command, *tracePath, trace.Read); err != nil {
+		if config.Trace, err = readTraceFile(command, *tracePath); err != nil {
 			return err
 		}
 		if *startSeconds != 0 {
@@ -73,7 +78,7 @@ func newMergeCommand() *cobra.Command {
 	}
 	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		replayed, err := readFile(command, *tracePath, trace.Read)
+		replayed, err := readTraceFile(command, *tracePath)
 		if err != nil {
 			return err
 		}

@@ -110,7 +110,7 @@ func listFloodScenarios() (scenarios []scenario) {
 		var lines []trace.Line
 		for step := range traceDuration / session.seekInterval {
 			lines = append(lines, trace.Line{
-				AtSeconds: new((step * session.seekInterval).Seconds()), Viewer: new(int64(-1)), Title: fake.FormatTitleID(floodTitle),
+				AtSeconds: new((step * session.seekInterval).Seconds()), Viewer: new(-1.0), Title: fake.FormatTitleID(floodTitle),
 				PositionSeconds: new((workload.PopularDuration + step*seekDistance%coldLength).Seconds()), Rate: &session.rate,
 			})
 		}

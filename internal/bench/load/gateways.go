@@ -10,9 +10,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -96,13 +94,5 @@ func isBusy(err error) bool {
 func convertSettings(settings client.EncoderSettings) encoder.Settings {
 	return encoder.Settings{
 		Name: settings.Name, FakeCost: trace.ConvertSeconds(settings.FakeCostSeconds), FakeSlowRatio: settings.FakeSlowRatio,
-	}
-}
-
-func subtractEncodeTime(end, start client.EncodeTime) report.EncodeTime {
-	return report.EncodeTime{
-		demand.Must:       trace.ConvertSeconds(end.Must - start.Must),
-		demand.Soon:       trace.ConvertSeconds(end.Soon - start.Soon),
-		demand.Background: trace.ConvertSeconds(end.Background - start.Background),
 	}
 }

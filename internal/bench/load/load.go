@@ -2,6 +2,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -30,6 +31,9 @@ type Config struct {
 	Trace    *trace.Trace
 	Shard    trace.Shard
 	Player   viewer.Player
+	// DemandTimeout is the time without an answer to its demand after which a viewer
+	// leaves a gateway. Zero is DefaultDemandTimeout.
+	DemandTimeout time.Duration
 	// StartAt is the wall-clock time of trace time 0. Zero starts as soon as the titles are resolved.
 	StartAt time.Time
 	// IsExcluded, if set, selects titles whose waits and playback are not counted.
@@ -91,6 +95,7 @@ type replay struct {
 func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	requestCtx, cancelRequests := context.WithCancel(ctx)
 	defer cancelRequests()
+	config.DemandTimeout = cmp.Or(config.DemandTimeout, DefaultDemandTimeout)
 	r := &replay{
 		Config: config, ctx: requestCtx, runID: rand.Text()[:runIDLength],
 		recorder: report.NewRecorder(config.Trace, config.Shard, config.IsExcluded),
@@ -107,17 +112,19 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.requests.Go(func() {
+		encodeTime, err := r.Gateways.measureEncodeTime(requestCtx, initialStatus, r.start.Add(r.Trace.Duration))
+		if err != nil && ctx.Err() == nil {
+			r.Logger.Warn("played_encode_ratio is unknown", "error", err)
+		}
+		r.results <- func() { r.recorder.Cluster.EncodeTime = encodeTime }
+	})
 	r.playTrace()
 	defer time.AfterFunc(closeTimeout, cancelRequests).Stop()
 	go func() {
 		r.requests.Wait()
 		close(r.results)
 	}()
-	if status, err := config.Gateways.GetStatus(ctx); err == nil {
-		r.recorder.Cluster.EncodeTime = subtractEncodeTime(status.EncodeTime, initialStatus.EncodeTime)
-	} else if ctx.Err() == nil {
-		config.Logger.Warn("played_encode_ratio is unknown", "error", err)
-	}
 	for applyResult := range r.results {
 		applyResult()
 	}

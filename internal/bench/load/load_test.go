@@ -159,7 +159,7 @@ func TestRunDetectsEachKindOfViolation(t *testing.T) {
 }
 
 func TestViewerLeavesFailedGateway(t *testing.T) {
-	for cause, expectedMaxWait := range map[string]float64{"connection": 1, "timeout": demandTimeout.Seconds()} {
+	for cause, expectedMaxWait := range map[string]float64{"connection": 1, "timeout": DefaultDemandTimeout.Seconds()} {
 		cluster := testCluster{intercept: func(_ http.ResponseWriter, request *http.Request) (bool, error) {
 			if request.Host == "a" {
 				return false, nil
@@ -173,6 +173,22 @@ func TestViewerLeavesFailedGateway(t *testing.T) {
 		require.Positive(t, result.ErrorCounts[cause])
 		require.InDelta(t, expectedMaxWait, result.MustWait.Max, 0)
 		require.Zero(t, result.RebufferRatio)
+	}
+}
+
+func TestEncodeTimeIsUnknownAfterSchedulerRestart(t *testing.T) {
+	for uptime, expectedSeconds := range map[time.Duration]float64{time.Hour: 20.5, 8 * time.Second: 0} {
+		getStart := sync.OnceValue(time.Now)
+		cluster := testCluster{intercept: func(response http.ResponseWriter, request *http.Request) (bool, error) {
+			if request.URL.Path != "/v1/status" {
+				return false, nil
+			}
+			var status client.Status
+			status.EncodeTime.Must = (time.Since(getStart()) % uptime).Seconds()
+			status.EncodeTime.Total = status.EncodeTime.Must
+			return true, json.NewEncoder(response).Encode(status)
+		}}
+		require.InDelta(t, expectedSeconds, replayTrace(t, cluster, Config{}).SlotSeconds.Must, 0)
 	}
 }
 

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// demandTimeout is also how long a viewer takes to leave a silent gateway.
-	demandTimeout = viewer.RestateInterval
+	// DefaultDemandTimeout is long enough that a brief delay does not move all viewers of a gateway at once.
+	DefaultDemandTimeout = viewer.RestateInterval
 	// Delays before a retry, if the response names none.
 	transientRetryDelay = 100 * time.Millisecond
 	permanentRetryDelay = time.Second
@@ -41,7 +41,7 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 	}
 	r.startRequest(func() {
 		exchange := Exchange{Method: http.MethodPut, Demand: stated}
-		r.sendWithFailover(r.ctx, session, demandTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
+		r.sendWithFailover(r.ctx, session, r.DemandTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
 			exchange.DemandResult, err = gateway.PutDemand(ctx, session.id, *stated)
 			return err
 		})
@@ -63,7 +63,7 @@ func (r *replay) CloseSession(owner *viewer.Viewer) {
 	r.requests.Go(func() {
 		r.closeSemaphore <- struct{}{}
 		defer func() { <-r.closeSemaphore }()
-		r.sendWithFailover(r.ctx, session, demandTimeout, &Exchange{Method: http.MethodDelete},
+		r.sendWithFailover(r.ctx, session, r.DemandTimeout, &Exchange{Method: http.MethodDelete},
 			func(ctx context.Context, gateway *client.Client) error { return gateway.DeleteSession(ctx, session.id) })
 	})
 }
@@ -113,7 +113,7 @@ func (r *replay) fetchSegment(
 			if exchange.Segment, err = gateway.GetSegment(ctx, request); err != nil {
 				return err
 			}
-			return VerifyContent(exchange.Title.ID, id.Track.String(), id.Index, exchange.Segment.Data)
+			return VerifyContent(r.Trace.Titles[id.TitleIndex].ID, id.Track.String(), id.Index, exchange.Segment.Data)
 		})
 		if exchange.Err == nil {
 			*buffer = exchange.Segment.Data

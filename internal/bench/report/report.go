@@ -17,7 +17,7 @@ type Report struct {
 	*Work
 	// PlayedEncodeRatio is nil if Work is, or if the cluster reported no encode time.
 	PlayedEncodeRatio *float64               `json:"played_encode_ratio"`
-	SlotSeconds       client.ByTier[float64] `json:"slot_time_s"`
+	SlotSeconds       client.ByTier[float64] `json:"slot_time_s,omitzero"`
 
 	ViewerCount int `json:"viewer_count"`
 	WorkerSlots int `json:"worker_slots"`

@@ -3,6 +3,7 @@ package trace
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -79,8 +80,11 @@ func (b *builder) addText(text []byte) error {
 	var line Line
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&line); err != nil {
-		return err
+	if strictErr := decoder.Decode(&line); strictErr != nil {
+		if err := json.Unmarshal(text, &line); err != nil {
+			return err
+		}
+		b.trace.Warning = cmp.Or(b.trace.Warning, strictErr.Error()+" is ignored")
 	}
 	if int(decoder.InputOffset()) != len(text) {
 		return errors.New("unexpected text after the JSON object")
@@ -96,14 +100,15 @@ func (b *builder) addLine(line Line) error {
 	if event.At < b.trace.Duration {
 		return fmt.Errorf("at_s is %g after %g, expected lines sorted by at_s", *line.AtSeconds, b.trace.Duration.Seconds())
 	}
-	viewerIndex, isKnown := b.viewerIndexes[*line.Viewer]
+	viewerID := int64(*line.Viewer)
+	viewerIndex, isKnown := b.viewerIndexes[viewerID]
 	if !isKnown {
 		if line.Title == "" {
-			return fmt.Errorf("the first line of viewer %d has no title", *line.Viewer)
+			return fmt.Errorf("the first line of viewer %d has no title", viewerID)
 		}
 		viewerIndex = len(b.trace.ViewerIDs)
-		b.viewerIndexes[*line.Viewer] = viewerIndex
-		b.trace.ViewerIDs = append(b.trace.ViewerIDs, *line.Viewer)
+		b.viewerIndexes[viewerID] = viewerIndex
+		b.trace.ViewerIDs = append(b.trace.ViewerIDs, viewerID)
 	}
 	event.ViewerIndex = viewerIndex
 	if line.Title != "" {
@@ -157,6 +162,8 @@ func validateLine(line Line) error {
 		return errors.New("at_s is missing")
 	case line.Viewer == nil:
 		return errors.New("viewer is missing")
+	case *line.Viewer != math.Trunc(*line.Viewer) || math.Abs(*line.Viewer) >= 1<<53:
+		return fmt.Errorf("viewer is %g, expected an integer below 2^53", *line.Viewer)
 	case *line.AtSeconds < 0 || *line.AtSeconds > MaxSeconds:
 		return fmt.Errorf("at_s is %g, expected 0 to %d", *line.AtSeconds, MaxSeconds)
 	case line.PositionSeconds != nil && line.SkipSeconds != nil:

@@ -26,7 +26,7 @@ const (
 // Line is one line of a trace file. Omitted fields keep their previous values.
 type Line struct {
 	AtSeconds       *float64 `json:"at_s"`
-	Viewer          *int64   `json:"viewer"`
+	Viewer          *float64 `json:"viewer"`
 	Title           string   `json:"title,omitempty"`
 	Rendition       string   `json:"rendition,omitempty"`
 	PositionSeconds *float64 `json:"position_s,omitempty"`
@@ -110,6 +110,8 @@ type Trace struct {
 	ViewerIDs []int64
 	// Duration is the time of the last event, at which a replay ends.
 	Duration time.Duration
+	// Warning names the first unknown field of the file, which can be a misspelling.
+	Warning string
 }
 
 // ScoreStart returns the end of the first 10% of the trace, which is not scored.

@@ -48,7 +48,7 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		`{"at_s": 6, "viewer": 1, "position_s": 1, "skip_s": 1}`: "both set",
 		`{"at_s": 6, "viewer": 1, "rendition": "audio-0"}`:       `rendition is "audio-0"`,
 		`{"at_s": 6, "viewer": 1, "end": "quit"}`:                `end is "quit"`,
-		`{"at_s": 6, "viewer": 1, "position": 1}`:                `unknown field "position"`,
+		`{"at_s": 6, "viewer": 1.5}`:                             "viewer is 1.5",
 		`{"at_s": 6, "viewer": 1} {}`:                            "text after the JSON object",
 		strings.Repeat("[", 2*maxLineBytes):                      "longer than",
 	} {
@@ -58,6 +58,13 @@ func TestReadNamesLineAndCause(t *testing.T) {
 	}
 	_, err := Read(strings.NewReader("\n"))
 	require.ErrorContains(t, err, "no events")
+}
+
+func TestReadWarnsOfUnknownField(t *testing.T) {
+	parsed, err := Read(strings.NewReader(`{"at_s": 0, "position": 5, "viewer": 17.0, "title": "a"}`))
+	require.NoError(t, err)
+	require.Equal(t, []int64{17}, parsed.ViewerIDs)
+	require.Contains(t, parsed.Warning, `unknown field "position"`)
 }
 
 func TestShardParsesOnlyValidText(t *testing.T) {

@@ -250,7 +250,7 @@ func (s *slot) setRate(rate float64) {
 }
 
 func (s *slot) emit(line trace.Line) {
-	line.AtSeconds, line.Viewer = new(roundToMillisecond(s.now)), new(s.viewerID)
+	line.AtSeconds, line.Viewer = new(roundToMillisecond(s.now)), new(float64(s.viewerID))
 	s.lines = append(s.lines, line)
 }
 
