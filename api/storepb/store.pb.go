@@ -325,7 +325,9 @@ type Request struct {
 	Address uint64 `protobuf:"varint,9,opt,name=address,proto3" json:"address,omitempty"`
 	Size    uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
 	// The request and its response may wait briefly for others, to share one message.
-	IsBatched     bool `protobuf:"varint,11,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
+	IsBatched bool `protobuf:"varint,11,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
+	// Another node may already be coordinating this publish.
+	IsRepeated    bool `protobuf:"varint,12,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *Request) GetSize() uint32 {
 func (x *Request) GetIsBatched() bool {
 	if x != nil {
 		return x.IsBatched
+	}
+	return false
+}
+
+func (x *Request) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
 	}
 	return false
 }
@@ -1028,7 +1037,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"~\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xaf\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xd0\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1042,7 +1051,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x04size\x18\n" +
 	" \x01(\rR\x04size\x12\x1d\n" +
 	"\n" +
-	"is_batched\x18\v \x01(\bR\tisBatched\"\xdf\x01\n" +
+	"is_batched\x18\v \x01(\bR\tisBatched\x12\x1f\n" +
+	"\vis_repeated\x18\f \x01(\bR\n" +
+	"isRepeated\"\xdf\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +

@@ -41,16 +41,16 @@ func (s *server) commitObject(key segment.Key, request *storepb.Request) (index.
 		return index.Entry{}, errors.New("too many publishes are in progress")
 	}
 	defer s.publishBytes.Release(reservedBytes)
+	ctx, cancel := context.WithTimeout(s.requestContext, publishTimeout)
+	defer cancel()
 	getDigest := func() segment.Digest { return segment.ComputeDigest(request.Data) }
 	if len(request.Data) >= minLargeObjectBytes {
-		if entry, err := s.index.Lookup(key); !errors.Is(err, index.ErrNotFound) {
+		if entry, err := s.findEarlierCommit(ctx, key, request.IsRepeated); !errors.Is(err, index.ErrNotFound) {
 			return entry, err
 		}
 		getDigest = sync.OnceValue(getDigest)
 		go getDigest()
 	}
-	ctx, cancel := context.WithTimeout(s.requestContext, publishTimeout)
-	defer cancel()
 	written, err := s.writer.WriteShards(ctx, upload.Object{
 		Key: key, Upload: index.UploadID(request.Upload), Data: request.Data, Checksum: request.Checksum,
 	})
@@ -70,5 +70,20 @@ func (s *server) commitObject(key segment.Key, request *storepb.Request) (index.
 		return index.Entry{}, index.ErrRetired
 	default:
 		return index.Entry{}, fmt.Errorf("the outcome of the commit is %q", outcome)
+	}
+}
+
+// findEarlierCommit keeps the hedges that pile up during an election from each
+// writing the object again. The first barrier waits for a leader, and the second
+// for the commits that were waiting for it too.
+func (s *server) findEarlierCommit(ctx context.Context, key segment.Key, isRepeated bool) (index.Entry, error) {
+	for barrierCount := 0; ; barrierCount++ {
+		entry, err := s.index.Lookup(key)
+		if !errors.Is(err, index.ErrNotFound) || !isRepeated || barrierCount == 2 {
+			return entry, err
+		}
+		if _, err := s.consensus.Propose(ctx); err != nil {
+			return index.Entry{}, err
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -126,6 +127,9 @@ func BenchmarkFailure(b *testing.B) {
 				return content.publishObject(b.Context(), worker, number)
 			}))
 			runConcurrently(b, count, 8, func(number int) error { return content.getObject(b.Context(), worker, number) })
+			survivor, err := localcluster.ScrapeMetrics(b.Context(), c.nodes[(leader+len(c.nodes)-1)%len(c.nodes)])
+			require.NoError(b, err)
+			b.ReportMetric(survivor["playhead_store_shard_bytes"]/1e6, "MB/survivor")
 		})
 	}
 }

@@ -137,11 +137,13 @@ func (c *Client) requestEntry(
 ) (Entry, []byte, error) {
 	encodedKey := key.AppendTo(make([]byte, 0, segment.KeySize))
 	var last *storepb.Response
+	requestCount := 0
 	fanout := exchange.Fanout{
 		RequiredCount: 1,
 		NewRequest: func(int) *storepb.Request {
+			requestCount++
 			return &storepb.Request{
-				Operation: template.Operation, Key: encodedKey, IsBatched: template.IsBatched,
+				Operation: template.Operation, Key: encodedKey, IsBatched: template.IsBatched, IsRepeated: requestCount > 1,
 				Data: template.Data, Checksum: template.Checksum, IsSealed: template.IsSealed, Upload: template.Upload,
 			}
 		},
