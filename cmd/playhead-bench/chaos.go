@@ -64,6 +64,9 @@ func newChaosCommand() *cobra.Command {
 		if config.Program, err = options.provideProgram(command.Context()); err != nil {
 			return err
 		}
+		if config.Patches, err = patch.ListApplied(config.Program); err != nil {
+			return err
+		}
 		return options.executeRuns(command)
 	}
 	return command

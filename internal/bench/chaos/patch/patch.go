@@ -4,6 +4,7 @@ package patch
 
 import (
 	"context"
+	"debug/buildinfo"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -48,8 +49,24 @@ func BuildProgram(ctx context.Context, directory string, names []string) (string
 	if err := os.WriteFile(overlayPath, encoded, 0o600); err != nil {
 		return "", err
 	}
-	_, err := runGo(ctx, "build", "-overlay", overlayPath, "-o", programPath, modulePath+"/cmd/playhead")
+	// The tags select no file. They only record the names in the program.
+	_, err := runGo(ctx, "build", "-tags", strings.Join(names, ","), "-overlay", overlayPath, "-o", programPath,
+		modulePath+"/cmd/playhead")
 	return programPath, err
+}
+
+// ListApplied returns the patches that the program at programPath was built with.
+func ListApplied(programPath string) ([]string, error) {
+	info, err := buildinfo.ReadFile(programPath)
+	if err != nil {
+		return nil, err
+	}
+	for _, setting := range info.Settings {
+		if setting.Key == "-tags" {
+			return strings.Split(setting.Value, ","), nil
+		}
+	}
+	return nil, nil
 }
 
 func (e edit) addToOverlay(ctx context.Context, overlay map[string]string, directory string) error {
