@@ -13,7 +13,7 @@ import (
 
 const (
 	gatewayCount, schedulerCount = 2, 2
-	maxStoreCount                = 15
+	minStoreCount, maxStoreCount = 3, 15
 	maxLoad                      = 3
 	maxWorkerCount               = 200
 	minDuration, maxDuration     = 5 * time.Second, 2 * time.Hour
@@ -76,8 +76,8 @@ func (c *Config) validate() error {
 		}
 	}
 	switch required := c.getScenario().requiredPatch; {
-	case c.StoreCount < 3 || c.StoreCount > maxStoreCount:
-		return fmt.Errorf("--stores is %d, expected 3 to %d", c.StoreCount, maxStoreCount)
+	case c.StoreCount < minStoreCount || c.StoreCount > maxStoreCount:
+		return fmt.Errorf("--stores is %d, expected %d to %d", c.StoreCount, minStoreCount, maxStoreCount)
 	case c.WorkerCount < 2 || c.WorkerCount > maxWorkerCount:
 		return fmt.Errorf("--workers is %d, expected 2 to %d", c.WorkerCount, maxWorkerCount)
 	case c.Duration < minDuration || c.Duration > maxDuration:

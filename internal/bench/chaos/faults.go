@@ -52,6 +52,8 @@ var faultKinds = map[string]faultKind{
 	"full-disk":           {inject: fillDisks, role: launcher.RoleStore},
 	"slow-disk":           {inject: slowDisks, role: launcher.RoleStore},
 	"stalled-disk":        {inject: stallDisks, role: launcher.RoleStore},
+	"growth":              {inject: growStore, isScripted: true},
+	"declare-lost":        {inject: declareNodesLost, isScripted: true, isDestructive: true},
 	"pause-before-commit": {inject: pauseBeforeCommit, isScripted: true},
 	"pause-mid-encode":    {inject: pauseMidEncode, isScripted: true},
 	"pause-mid-publish":   {inject: pauseMidPublish, isScripted: true},
@@ -146,8 +148,10 @@ func listHosts(nodes []*node) (hosts []*virtualnet.Host) {
 }
 
 // listPeerHosts returns the hosts of all other nodes. It leaves out the viewers, who still reach a partitioned gateway.
-func (i *injection) listPeerHosts() []*virtualnet.Host {
-	return listHosts(slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool { return slices.Contains(i.targets, n) }))
+func (i *injection) listPeerHosts() []*virtualnet.Host { return listHosts(i.excludeTargets(i.nodes)) }
+
+func (i *injection) excludeTargets(nodes []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(i.targets, n) })
 }
 
 func (i *injection) dropBothWays(peers []*virtualnet.Host, lossRatio float64) (removeRules func()) {

@@ -91,11 +91,12 @@ func (p *prober) sendRequests(ctx context.Context, probeInterval time.Duration) 
 
 // findColdSegment returns the first segment of a new title, so that probes spread over the schedulers.
 func (p *prober) findColdSegment(ctx context.Context, gateway *client.Client, track string) (history.Segment, error) {
-	title, err := gateway.GetTitle(ctx, fake.FormatTitleID(firstProbeTitle+int(p.titleCount.Add(1))))
+	titleID := fake.FormatTitleID(firstProbeTitle + int(p.titleCount.Add(1)))
+	title, err := gateway.GetTitle(ctx, titleID)
 	if err != nil {
 		return history.Segment{}, err
 	}
-	return history.Segment{Stream: history.Stream{Title: title.ID, Version: title.Version, Track: track}}, nil
+	return history.Segment{Stream: history.Stream{Title: titleID, Version: title.Version, Track: track}}, nil
 }
 
 func (p *prober) fetchUntilReceived(ctx context.Context, gateway *client.Client, id history.Segment, clientName string) {

@@ -23,6 +23,8 @@ type scenario struct {
 	duration, cost time.Duration
 	workerCount    int
 	hasRealSizes   bool
+	// hasSpareStores starts the run with minStoreCount of the store nodes.
+	hasSpareStores bool
 	requiredPatch  string
 }
 
@@ -36,6 +38,8 @@ var scenarios = map[string]scenario{
 		planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
+	"growth":             {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
+	"declare-lost":       {planRounds: planLostNodes, duration: 25 * time.Second},
 	"paused-worker":      {planRounds: planWorkerPauses, duration: 90 * time.Second, cost: time.Second, workerCount: 9},
 	"paused-coordinator": {planRounds: planCoordinatorPause, duration: 45 * time.Second, requiredPatch: patch.CommitHook},
 	"scheduler-failover": {planRounds: planSchedulerFaults, duration: 50 * time.Second, cost: 25 * time.Millisecond},
@@ -61,6 +65,8 @@ func listOrdinals(start, count int) (ordinals []int) {
 	return ordinals
 }
 
+func (c Config) listTolerated(role string) []int { return listOrdinals(0, c.countTolerated(role)) }
+
 func planRandomFaults(config Config, random *rand.Rand) []round {
 	return planRandomRounds(config, random, 0)
 }
@@ -76,7 +82,7 @@ func planEachFault(config Config, _ *rand.Rand) (rounds []round) {
 	for _, kind := range config.FaultKinds {
 		for _, role := range launcher.Roles {
 			if cmp.Or(faultKinds[kind].role, role) == role {
-				rounds = append(rounds, newRound(kind, role, 2*faultDuration, listOrdinals(0, config.countTolerated(role))...))
+				rounds = append(rounds, newRound(kind, role, 2*faultDuration, config.listTolerated(role)...))
 			}
 		}
 	}
@@ -107,6 +113,20 @@ func planPowerLoss(config Config, _ *rand.Rand) []round {
 		newRound("power-loss", launcher.RoleStore, faultDuration, 0),
 		newRound("power-loss", launcher.RoleStore, time.Second, listOrdinals(0, config.StoreCount)...),
 	}
+}
+
+// planGrowth destroys a minority of the grown store, the original nodes first, as soon as the growth is reported complete.
+func planGrowth(config Config, _ *rand.Rand) []round {
+	ordinals := config.listTolerated(launcher.RoleStore)
+	return []round{
+		{delay: config.Duration / 3, faults: []fault{{kind: "growth", role: launcher.RoleStore}}},
+		{faults: []fault{{kind: "empty-disk", role: launcher.RoleStore, ordinals: ordinals, duration: faultDuration}}},
+	}
+}
+
+func planLostNodes(config Config, _ *rand.Rand) []round {
+	planned := newRound("declare-lost", launcher.RoleStore, time.Second, config.listTolerated(launcher.RoleStore)...)
+	return []round{planned, planned}
 }
 
 func planWorkerPauses(config Config, _ *rand.Rand) []round {

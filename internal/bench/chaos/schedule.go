@@ -38,7 +38,11 @@ type round struct {
 func (r round) listOutageRoles(config Config) []string {
 	nodeCounts := map[string]int{}
 	for _, planned := range r.faults {
-		if planned.kind != "clock-jump" {
+		switch planned.kind {
+		case "clock-jump":
+		case "declare-lost":
+			nodeCounts[planned.role] = config.StoreCount
+		default:
 			nodeCounts[planned.role] += len(planned.ordinals)
 		}
 	}

@@ -20,6 +20,9 @@ const (
 	// probeCostRatio is the cost of a 360p segment over that of a 720p one.
 	probeCostRatio = 0.59
 	candidateCount = 24
+	// demandTimeout and the 2 s between statements add up to less than the deadline of P4.
+	// With a longer one, a viewer of a paused gateway misses that deadline whatever the cluster does.
+	demandTimeout = 600 * time.Millisecond
 )
 
 func (c Config) computeProbeInterval() time.Duration {
@@ -58,7 +61,7 @@ func (c Config) describeRemainingWorkers() report.Cluster {
 
 // replayTrace plays the viewers, and records their load on the remaining workers together with that of the probes.
 func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace) error {
-	replay := load.Config{Gateways: r.gateways, Trace: replayed, Logger: slog.New(slog.DiscardHandler)}
+	replay := load.Config{Gateways: r.gateways, Trace: replayed, DemandTimeout: demandTimeout, Logger: slog.New(slog.DiscardHandler)}
 	replay.Player.StartBuffer = r.config.StartBuffer
 	r.history.ObserveReplay(&replay, warmUpTime)
 	measured, err := load.Run(ctx, replay)

@@ -12,6 +12,9 @@ import (
 // segment. Until then, an encode wait on another gateway does not imply a loss.
 const propagationSeconds = 10
 
+// faultCodes are the errors that are correct only during a fault.
+var faultCodes = []string{string(problem.StoreFull), "gateway_isolated"}
+
 func (c *checker) checkBytes(event *history.Event) {
 	fetch := event.Fetch
 	if fetch.Code == history.CodeWrongBytes {
@@ -55,7 +58,8 @@ func (c *checker) checkDurability(event *history.Event) {
 }
 
 func (c *checker) hasRecentFault(event *history.Event) bool {
-	return len(c.listFaults(history.Interval{Start: event.Start - propagationSeconds, End: event.End})) > 0
+	recent := history.Interval{Start: event.Start - propagationSeconds, End: event.End}
+	return len(c.listFaults(recent)) > 0 || len(c.listRecentOutages(event.Interval)) > 0
 }
 
 // checkRefusal tests an error response. Every request of a history is valid, so
@@ -70,7 +74,8 @@ func (c *checker) checkRefusal(event *history.Event, request history.Request) {
 		return
 	}
 	c.Verdicts[Shedding].CheckedCount++
-	if code := problem.Code(request.Code); code != problem.Busy && code != problem.StoreFull || !request.HasRetryAfter {
+	isCausedByFault := slices.Contains(faultCodes, request.Code) && c.hasRecentFault(event)
+	if request.Code != string(problem.Busy) && !isCausedByFault || !request.HasRetryAfter {
 		c.addViolation(Shedding, event.End, "%s answered %q, expected busy with Retry-After", request.Gateway, request.Error)
 	}
 }
