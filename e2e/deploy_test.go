@@ -131,7 +131,7 @@ func TestAlertRulesNameExistingMetricsAndDetectFaults(t *testing.T) {
 		waitForSeries(t, prometheusURL, selector[1])
 	}
 	waitForSeries(t, prometheusURL, `absent(ALERTS{promise!=""})`)
-	runProgram(t, playheadPath, "warm", "--to", "20", "synthetic-1")
+	runProgram(t, playheadPath, "warm", "--gateway", cluster.Gateways[0], "--to", "20", "synthetic-1")
 	waitForSeries(t, prometheusURL, "instance:playhead_store_time_until_full:seconds > 0")
 
 	for _, fault := range []struct{ nodes, alerts []string }{

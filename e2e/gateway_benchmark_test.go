@@ -99,7 +99,7 @@ func BenchmarkGatewayCachedSegment(b *testing.B) {
 	for _, segmentBytes := range []int{4096, 750_000} {
 		b.Run(strconv.Itoa(segmentBytes), func(b *testing.B) {
 			keysPath := filepath.Join(b.TempDir(), "token.keys")
-			require.NoError(b, token.Create(keysPath))
+			runProgram(b, playheadPath, "keygen", "--kind", "token", keysPath)
 			keys, err := token.Load(keysPath)
 			require.NoError(b, err)
 			playbackToken, err := keys.Mint(token.Grant{TitleID: fake.FormatTitleID(0), ExpiresAt: time.Now().Add(time.Hour)})

@@ -40,7 +40,7 @@ func TestOperatorDeclaresAStoreNodeLostAndReplacesIt(t *testing.T) {
 		fetchSyntheticSegment(t, cluster, index)
 	}
 	require.Regexp(t, `any 1 of 3 nodes\nAt risk +0`, runProgram(t, playheadPath, "verify", location))
-require.Contains(t, runFailingProgram(t, "verify", location, "synthetic-1", "typo.mp4"), "no segment of typo.mp4")
+	require.Contains(t, runFailingProgram(t, "verify", location, "synthetic-1", "typo.mp4"), "no segment of typo.mp4")
 	require.Contains(t, runFailingProgram(t, "store", "declare-lost", location, "1"), "is running")
 
 	destroyed, err := cluster.FindNode("store-0")

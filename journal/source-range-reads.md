@@ -51,9 +51,9 @@ once. A lone sequential reader pays for this: it fetches a 64 MiB chunk eight ti
 | Size and modification time | Misses a replacement of equal size by a tool that preserves times |
 | Plus inode and change time | Differs between copies on different machines; `chmod` or a restore would encode the archive again |
 | Hash of the content | Reads 40 GB |
-| Size, modification time, first and last 4 KiB | The first choice. Exact for an age file, since the header is random. A bit flipped in the middle of a plain file with its modification time restored kept the revision, so one version mixed old and new video |
+| **Size, modification time, first and last 4 KiB** | Chosen. Exact for an age file, since the header is random. It misses an edit in the middle of a plain file whose modification time is restored |
 | The same, plus the change time that each worker saw at open | A second or restarted worker sees only the new change time |
-| **The same, plus the change time for plain files only** | Chosen: a needless encode is better than wrong video. `--source-ignore-ctime` selects the first choice, for copies |
+| The same, plus the change time for plain files only | Detects that edit. It was briefly the default, but one `chmod -R` would orphan the whole store and give every playing viewer 410. It is the switch `--source-ctime` |
 
 It is checked after every block read. Holding a descriptor instead would survive a rename but not a write in place.
 

@@ -32,8 +32,8 @@ func (f *contentFlags) addFlags(flags *pflag.FlagSet) {
 	f.node.AddFlags(flags)
 	f.encoder.AddFlags(flags)
 	flags.StringVar(&f.archive.Location, "source", "", "directory or s3:// URL of the titles")
-	flags.BoolVar(&f.archive.ShouldIgnoreChangeTime, "source-ignore-ctime", false,
-		"leave the change time out of a plain file's version, for a source that is copied to each machine")
+	flags.BoolVar(&f.archive.ShouldUseChangeTime, "source-ctime", false,
+		"give a plain file a new version whenever its change time moves, by chmod too")
 	flags.StringSliceVar(&f.schedulers, "schedulers", nil, "addresses of all schedulers")
 	flags.StringSliceVar(&f.stores, "stores", nil, "addresses of the store nodes")
 	flags.StringVar(&f.segmentKeysFile, "segment-keys", "", "file of the keys that seal the segments of encrypted titles")

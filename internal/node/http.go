@@ -20,8 +20,8 @@ const (
 	maxHeaderBytes    = 32 << 10
 )
 
-// ServeHTTP serves handler on listener until ctx is done.
-func ServeHTTP(ctx context.Context, handler http.Handler, listener net.Listener) error {
+// serveHTTP serves handler on listener until ctx is done.
+func serveHTTP(ctx context.Context, handler http.Handler, listener net.Listener) error {
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 	}

@@ -84,7 +84,7 @@ func Run(ctx context.Context, role string, config Config, runRole func(context.C
 	}
 	node.Logger.Info("node started", "role", role, "metrics_address", listener.Addr().String())
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return ServeHTTP(groupContext, node.newAdminHandler(listener.Addr()), listener) })
+	group.Go(func() error { return serveHTTP(groupContext, node.newAdminHandler(listener.Addr()), listener) })
 	group.Go(func() error { return runRole(groupContext, node) })
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err

@@ -68,9 +68,6 @@ type Keys struct {
 // GenerateKey returns a new secret as a line of a key file.
 func GenerateKey() string { return KeyPrefix + rand.Text() + rand.Text() }
 
-// Create writes a key file with one new secret. It fails with fs.ErrExist if path exists.
-func Create(path string) error { return keyfile.Create(path, GenerateKey()) }
-
 // Load reads a key file. The text of each line is one HMAC secret.
 func Load(path string) (*Keys, error) {
 	secrets, err := keyfile.Parse(path, func(line string) (jwt.VerificationKey, error) {

@@ -9,12 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/keyfile"
 	"github.com/dimora/playhead/internal/token"
 )
 
 func requireTokens(t testing.TB) func(*Config) {
 	path := filepath.Join(t.TempDir(), "token.keys")
-	require.NoError(t, token.Create(path))
+	require.NoError(t, keyfile.Create(path, token.GenerateKey()))
 	keys, err := token.Load(path)
 	require.NoError(t, err)
 	return func(config *Config) { config.TokenKeys = keys }

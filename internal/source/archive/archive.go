@@ -39,9 +39,9 @@ const (
 
 // Config selects an archive.
 type Config struct {
-	// Location and ShouldIgnoreChangeTime are those of objectstore.Config.
-	Location               string
-	ShouldIgnoreChangeTime bool
+	// Location and ShouldUseChangeTime are those of objectstore.Config.
+	Location            string
+	ShouldUseChangeTime bool
 	// IdentityFiles hold age identities. Only Catalog.Open needs them.
 	IdentityFiles []string
 	// CacheBytes bounds the plaintext held in memory. Zero means DefaultCacheBytes.
@@ -71,7 +71,7 @@ type Catalog struct {
 // Open returns the catalog of an archive. It reads no title.
 func Open(config Config) (*Catalog, error) {
 	store, err := objectstore.Open(objectstore.Config{
-		Location: config.Location, ShouldIgnoreChangeTime: config.ShouldIgnoreChangeTime,
+		Location: config.Location, ShouldUseChangeTime: config.ShouldUseChangeTime,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the source: %w", err)

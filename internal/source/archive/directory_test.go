@@ -65,25 +65,33 @@ func TestModificationDuringReadIsVersionGone(t *testing.T) {
 		"truncated": func(path string) error { return os.Truncate(path, 1000) },
 		"deleted":   os.Remove,
 		"same size and time": func(path string) error {
+			require.NoError(t, os.WriteFile(path, generateBytes(2, 1<<20), 0o600))
+			return os.Chtimes(path, modifiedTime, modifiedTime)
+		},
+		"same size, time and ends": func(path string) error {
 			require.NoError(t, os.WriteFile(path, flipBit(original, 600_000), 0o600))
 			return os.Chtimes(path, modifiedTime, modifiedTime)
 		},
 	} {
 		f := newFixture(t, t.TempDir())
+		f.config.ShouldUseChangeTime = name == "same size, time and ends"
 		path := filepath.Join(f.config.Location, name)
 		f.writeObject(name, original)
 		require.NoError(t, os.Chtimes(path, modifiedTime, modifiedTime))
 		opened, err := f.openTitle(name)
 		require.NoError(t, err)
+		if !f.config.ShouldUseChangeTime {
+			require.NoError(t, os.Chmod(path, 0o640))
+		}
 		_, err = opened.ReadAt(t.Context(), make([]byte, 10), 0)
-		require.NoError(t, err)
+		require.NoError(t, err, "a change of mode keeps the revision")
 		require.NoError(t, modify(path))
 		_, err = opened.ReadAt(t.Context(), make([]byte, 10), 600_000)
 		requireProblem(t, err, problem.VersionGone, name)
 	}
 }
 
-func TestCopiesShareARevisionIfSealedOrIfChangeTimeIsIgnored(t *testing.T) {
+func TestCopiesShareARevisionUnlessPlainWithChangeTime(t *testing.T) {
 	original, copied := newFixture(t, t.TempDir()), newFixture(t, t.TempDir())
 	original.writeTitle("film.mp4", []byte("video"))
 	original.writeTitle("film.mp4.age", []byte("video"))
@@ -96,10 +104,10 @@ func TestCopiesShareARevisionIfSealedOrIfChangeTimeIsIgnored(t *testing.T) {
 		require.NoError(t, err)
 		return revision == copiedRevision
 	}
+	require.True(t, isRevisionShared("film.mp4"))
+	original.config.ShouldUseChangeTime, copied.config.ShouldUseChangeTime = true, true
 	require.True(t, isRevisionShared("film.mp4.age"))
 	require.False(t, isRevisionShared("film.mp4"))
-	original.config.ShouldIgnoreChangeTime, copied.config.ShouldIgnoreChangeTime = true, true
-	require.True(t, isRevisionShared("film.mp4"))
 }
 
 // createLinks fills a directory with hard links, which are cheaper than files.

@@ -26,8 +26,8 @@ var errNotRegular = errors.New("it is not a regular file")
 
 // directoryStore is a Store on a file system. It holds no descriptor between calls.
 type directoryStore struct {
-	root                   *os.Root
-	shouldIgnoreChangeTime bool
+	root                *os.Root
+	shouldUseChangeTime bool
 }
 
 func openDirectory(config Config) (Store, error) {
@@ -35,7 +35,7 @@ func openDirectory(config Config) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expected a directory or an s3:// URL: %w", err)
 	}
-	return directoryStore{root: root, shouldIgnoreChangeTime: config.ShouldIgnoreChangeTime}, nil
+	return directoryStore{root: root, shouldUseChangeTime: config.ShouldUseChangeTime}, nil
 }
 
 func (directoryStore) IsRemote() bool { return false }
@@ -90,7 +90,7 @@ func (s directoryStore) checkRegularFile(name string) error {
 
 // describeFile derives the revision from the size, the modification time and both
 // ends of the content. These identify an age file, whose header authenticates the
-// rest. Any other file also needs its change time, which no program can set back.
+// rest. For any other file, only the change time reveals every edit.
 func (s directoryStore) describeFile(file *os.File, name string) (Object, error) {
 	info, err := file.Stat()
 	if err != nil {
@@ -105,7 +105,7 @@ func (s directoryStore) describeFile(file *os.File, name string) (Object, error)
 			return Object{Name: name}, err
 		}
 		hash.Write(sample[:count])
-		if offset == 0 && !s.shouldIgnoreChangeTime && !bytes.HasPrefix(sample[:count], []byte(AgeMagic)) {
+		if offset == 0 && s.shouldUseChangeTime && !bytes.HasPrefix(sample[:count], []byte(AgeMagic)) {
 			fmt.Fprintln(hash, info.Sys().(*syscall.Stat_t).Ctim.Nano())
 		}
 	}

@@ -61,11 +61,11 @@ func (e Entry) IsDirectory() bool { return strings.HasSuffix(e.Name, "/") }
 type Config struct {
 	// Location is a directory or s3://BUCKET[/PREFIX].
 	Location string
-	// ShouldIgnoreChangeTime gives a plain file the same revision after chmod and in
-	// copies on several machines. It is off because an edit that restores the
-	// modification time then mixes old and new video. Turn it on for copies that
-	// are never edited in place. See journal/source-range-reads.md.
-	ShouldIgnoreChangeTime bool
+	// ShouldUseChangeTime gives a plain file a new revision even after an edit that
+	// restores its modification time. It is off because chmod, a link or a restore would
+	// then orphan the file's segments, and copies on several machines would disagree.
+	// Turn it on if a tool edits files that way. See journal/source-range-reads.md.
+	ShouldUseChangeTime bool
 }
 
 // Open returns the store that config selects.
