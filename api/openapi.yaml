@@ -191,6 +191,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+        isolated: {type: boolean, description: This gateway reaches no other node. Another gateway can succeed at once.}
         code:
           type: string
           enum: [

@@ -18,6 +18,8 @@ type Problem struct {
 	// Code identifies the cause. It is empty if the response came from a proxy.
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
+	// IsIsolated reports that this gateway is busy because it reaches no other node. Another gateway can succeed at once.
+	IsIsolated bool `json:"isolated,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or zero.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"syscall"
@@ -76,4 +77,23 @@ func TestTerminatedGatewayServesItsHeldRequests(t *testing.T) {
 	}, startTimeout, time.Millisecond)
 	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGCONT))
 	require.NoError(t, group.Wait())
+}
+
+func TestGatewayIsIsolatedOnlyWhileStoreAndSchedulersAreSilent(t *testing.T) {
+	cluster := startCluster(t, buildFakeArguments("--stores", "1", "--schedulers", "1", "--workers", "1")...)
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	isIsolated := func() bool {
+		_, err := gateway.PutDemand(t.Context(), "s", client.Demand{Title: "synthetic-1", Rendition: "360p"})
+		refusal, isRefused := errors.AsType[*client.Problem](err)
+		return isRefused && refusal.IsIsolated
+	}
+	require.False(t, isIsolated())
+	require.NoError(t, cluster.SignalNode("store-0", syscall.SIGSTOP))
+	require.Never(t, isIsolated, 2*time.Second, 100*time.Millisecond)
+	require.NoError(t, cluster.SignalNode("scheduler-0", syscall.SIGSTOP))
+	require.Eventually(t, isIsolated, startTimeout, 10*time.Millisecond)
+	require.Equal(t, http.StatusServiceUnavailable, sendRequest(t, http.MethodGet, gateway.BaseURL+"/readyz", nil).Status)
+	require.NoError(t, cluster.SignalNode("store-0", syscall.SIGCONT))
+	require.NoError(t, cluster.SignalNode("scheduler-0", syscall.SIGCONT))
+	require.Eventually(t, func() bool { return !isIsolated() }, startTimeout, 10*time.Millisecond)
 }

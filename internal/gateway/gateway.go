@@ -76,6 +76,10 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { table.Run(componentContext) })
 	resolver := titles.NewResolver(config.Catalog, config.Profile, view)
 	defer resolver.Close()
+	cluster := newConnectivity()
+	components.Go(func() {
+		cluster.monitorCluster(componentContext, func() bool { return isClusterReachable(componentContext, config.Store, router) })
+	})
 
 	mux := http.NewServeMux()
 	mux.Handle("/", web.NewHandler())
@@ -83,13 +87,13 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	httpapi.RegisterRoutes(mux, httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Store: config.Store, TokenKeys: tokenKeys,
-		MaxResponseBytes: max(minResponseBytes, int64(config.CacheBytes)),
+		MaxResponseBytes: max(minResponseBytes, int64(config.CacheBytes)), GetClusterContext: cluster.getContext,
 	})
 	listener, err := n.ListenHTTP(ctx, config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	n.SetReadinessCheck(newReadinessCheck(ctx, router, config.Store))
+	n.SetReadinessCheck(newReadinessCheck(ctx, cluster, router, config.Store))
 	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
 }
@@ -110,16 +114,18 @@ func loadTokenKeys(n *node.Node, config Config) (*token.Keys, error) {
 }
 
 // newReadinessCheck waits for the schedulers and the store only at start-up. A
-// later outage of theirs affects every gateway alike, and must not make a load
-// balancer remove gateways that still serve ready segments.
-func newReadinessCheck(ctx context.Context, router *schedulerclient.Router, store *storeclient.Client) func() error {
+// later outage of one of them affects every gateway alike, and must not make a load
+// balancer remove gateways that still serve ready segments. Isolation does.
+func newReadinessCheck(
+	ctx context.Context, cluster *connectivity, router *schedulerclient.Router, store *storeclient.Client,
+) func() error {
 	var wasReady atomic.Bool
 	return func() error {
 		switch {
 		case ctx.Err() != nil:
 			return errDraining
 		case wasReady.Load():
-			return nil
+			return context.Cause(cluster.getContext())
 		case !router.HasAcceptingShard():
 			return errors.New("no scheduler accepts demand")
 		}

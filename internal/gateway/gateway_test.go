@@ -7,12 +7,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/node"
 )
 
@@ -85,4 +88,22 @@ func TestDrainFinishesShortRequestsAndFailsLongOnes(t *testing.T) {
 	require.NoError(t, group.Wait())
 	require.Equal(t, "segment", string(bodies[0]))
 	require.Equal(t, errDraining.Error(), string(bodies[1]))
+}
+
+func TestIsolationIgnoresAShortOutageAndEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isReachable atomic.Bool
+		cluster := newConnectivity()
+		go cluster.monitorCluster(t.Context(), isReachable.Load)
+		time.Sleep(connectivityCheckInterval / 2)
+		for _, step := range []struct {
+			isReachable bool
+			checkCount  time.Duration
+			expected    error
+		}{{false, 2, nil}, {true, 1, nil}, {false, 2, nil}, {false, 1, httpapi.ErrIsolated}, {true, 1, nil}} {
+			isReachable.Store(step.isReachable)
+			time.Sleep(step.checkCount * connectivityCheckInterval)
+			require.Equal(t, step.expected, context.Cause(cluster.getContext()))
+		}
+	})
 }

@@ -24,6 +24,9 @@ const (
 	maxSessionNameBytes = 128
 )
 
+// ErrIsolated fails the requests that need another node while the gateway reaches none.
+var ErrIsolated = problem.Errorf(problem.Busy, "this gateway reaches no store node and no scheduler: try another gateway")
+
 var errRequestTimeout = problem.Errorf(problem.Busy, "the request could not be served within %s", requestTimeout)
 
 // Header values that all responses share.
@@ -41,8 +44,9 @@ type call struct {
 	titleID string
 	session sessions.ID
 
-	ctx    context.Context
-	cancel context.CancelFunc
+	cluster context.Context
+	ctx     context.Context
+	cancel  context.CancelFunc
 	// releaseDemand ends the demand of a held request.
 	releaseDemand func()
 	// needsGracePeriod is false if the windows of a session outlast the request anyway.
@@ -52,7 +56,14 @@ type call struct {
 // getContext starts the request timeout on first use: a cached segment needs no timer.
 func (c *call) getContext() context.Context {
 	if c.ctx == nil {
-		c.ctx, c.cancel = context.WithTimeoutCause(c.request.Context(), requestTimeout, errRequestTimeout)
+		ctx, cancel := context.WithCancelCause(c.request.Context())
+		timer := time.AfterFunc(requestTimeout, func() { cancel(errRequestTimeout) })
+		stopWatching := context.AfterFunc(c.cluster, func() { cancel(ErrIsolated) })
+		c.ctx, c.cancel = ctx, func() {
+			timer.Stop()
+			stopWatching()
+			cancel(nil)
+		}
 	}
 	return c.ctx
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -30,7 +31,7 @@ func (s *server) putDemand(c *call) error {
 		return err
 	}
 	title, manifest, err := s.resolveCurrentVersion(c)
-	if err != nil {
+	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
 		return err
 	}
 	statement, err := buildStatement(&document, title, manifest.Manifest)

@@ -82,6 +82,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 		GatewayName: "gateway-0", Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Catalog: h.catalog, Titles: titles.NewResolver(h.catalog, profile, view), View: view,
 		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, MaxResponseBytes: 1 << 30,
+		GetClusterContext: context.Background,
 	}
 	for _, option := range options {
 		option(&h.Config)

@@ -71,6 +71,7 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 		header.Set("WWW-Authenticate", "Bearer")
 	}
 	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(
-		client.Problem{Title: http.StatusText(status), Status: status, Code: string(code), Detail: detail})
+	_ = json.NewEncoder(writer).Encode(client.Problem{
+		Title: http.StatusText(status), Status: status, Code: string(code), Detail: detail, IsIsolated: errors.Is(err, ErrIsolated),
+	})
 }

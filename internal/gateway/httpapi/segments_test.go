@@ -194,3 +194,23 @@ func TestSlowClientsHoldABoundedNumberOfBytes(t *testing.T) {
 		require.Equal(h, 200, h.sendGet(formatTrackURL(film, "1.m4s")).Code)
 	}, func(config *Config) { config.MaxResponseBytes = 10 })
 }
+
+func TestIsolatedGatewayServesOnlyItsCache(t *testing.T) {
+	var cluster context.Context
+	runTest(t, func(h *harness) {
+		var isolateGateway context.CancelCauseFunc
+		cluster, isolateGateway = context.WithCancelCause(h.Context())
+		h.publishSegment(0)
+		h.sendGet(formatTrackURL(film, "0.m4s"))
+		startedAt, waitForHeld := time.Now(), h.startHeldGet(formatTrackURL(film, "1.m4s"))
+		isolateGateway(ErrIsolated)
+		for _, response := range []*httptest.ResponseRecorder{
+			waitForHeld(), h.sendGet(formatTrackURL(film, "2.m4s")), h.putDemand(`"position_s": 0`),
+		} {
+			h.requireProblem(response, 503, "busy")
+			require.Contains(h, response.Body.String(), `"isolated":true`)
+		}
+		require.Zero(h, time.Since(startedAt))
+		require.Equal(h, 200, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
+	}, func(config *Config) { config.GetClusterContext = func() context.Context { return cluster } })
+}

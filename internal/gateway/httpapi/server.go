@@ -48,6 +48,8 @@ type Config struct {
 	Sessions    *sessions.Table
 	Schedulers  Schedulers
 	Store       Store
+	// GetClusterContext returns a context that ends with cause ErrIsolated when the gateway reaches no other node.
+	GetClusterContext func() context.Context
 	// TokenKeys is nil if every request is allowed.
 	TokenKeys *token.Keys
 	// MaxResponseBytes bounds the total size of the distinct segments that are being sent.
@@ -120,7 +122,7 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 		writer.Header().Set("Allow", allowed)
 		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, allowed)
 	}
-	c := &call{writer: writer, request: request, query: request.URL.Query()}
+	c := &call{writer: writer, request: request, query: request.URL.Query(), cluster: s.GetClusterContext()}
 	var err error
 	if c.grant, err = s.authenticator.authenticateCall(c); err != nil {
 		return err
