@@ -37,3 +37,10 @@ list. It still cannot know that the last chunk, or chunk 0, is missing.
 
 Reading manifests while listing would need the source key on gateways. So the rule uses names only: `NAME.playhead` reserves the
 directory `NAME`. That costs at most one `Stat` for each directory.
+
+## A missing first or last chunk
+
+`playhead manifest` rejected a gap in the numbers, but accepted chunks 1 to 4 and chunks 0 to 3 of a title split into 0 to 4.
+Independently sealed chunks do not record their index or count. Probing the plaintext would not help either: a transport stream
+plays without its first chunk. Always requiring the count would burden the common case, so `--chunk-count` is required only
+where the chunks do not show both ends: a number 0, and a last size that differs from the uniform size of the others.
