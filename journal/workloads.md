@@ -57,3 +57,6 @@ The rows also differ in seek intervals and pauses, as the rows of the first tabl
   segment starts would have hidden that, and real viewers do not snap.
 - **A wait starts when it is due, not when the request leaves.** A slow generator then lengthens the
   reported waits, and `generator_lag_s` says by how much.
+- **`--start-buffer` is off by default.** With 1 s, as in ExoPlayer, the rebuffer ratio of `browse` at
+  89% falls from 0.036% to 0.0007%, and the p99 cold wait stays at 1.990 s. The report is defined for a
+  playhead that stops only at a missing segment, so the default stays and the target counts as missed.

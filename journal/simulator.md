@@ -1,0 +1,68 @@
+# The simulator and the rival policies
+
+## The problem
+
+Policies must be compared at 100 to 800 workers, and one machine has 32 cores. A separate model of the
+scheduler would drift from the code, so the simulator runs the production cores of the gateway's
+sessions, the shards and the workers, and replaces only their I/O. The first real run (6 workers,
+200 ms cost, 20 s) gave a p99 cold wait of 0.409 s against 0.397 s simulated, and 127 cold waits
+against 130, with no delay fitted.
+
+The simulator assumes that a worker gets a whole core. On a host that withheld 14% to 23% of the CPU,
+real p99 waits were 5% to 10% longer, and at 36% they were 23% longer. The number of cold waits is more
+sensitive: 5% to 95% higher, because less spare capacity means less look-ahead. On a machine with a load
+average of 90, a run at 82% was in overload (p99 14.3 s against 1.96 s). That run was discarded.
+
+## Speed
+
+The target is real time for 50,000 viewers on 800 workers. `archive` met it at once. `scatter`, with
+30,000 encodes a second, did not. Its profile was flat, with cache misses in heaps and maps everywhere,
+and about half of the time was in the production cores. No local change could give a factor of two.
+
+Wall time over simulated time, on 32 vCPUs:
+
+| Design | scatter | archive |
+|---|---|---|
+| One event loop (3 runs of 20 s) | 1.67, 1.78, 2.75 | 0.35, 0.43, 0.51 |
+| 8 loops, taken from a shared counter (3 runs, alternating with those) | 0.90, 1.17, 1.99 | 0.32, 0.33, 0.40 |
+| The same, on a busy machine (1 run of 12 s) | 1.01 | |
+| Each loop stays on one goroutine, which spins without yielding (same machine and trace): chosen | 0.70 | |
+| That, with steps twice as long (a 1 ms round trip) | 0.69 | |
+
+`GOGC=400` changed the single loop by 4%, within the noise. Loops advance in steps of one network
+delay and exchange messages between steps in a fixed order, so the result does not depend on the core
+count. The guess that the 4,000 barriers a second were the remaining cost was wrong: halving them
+gained nothing, while keeping each loop in one core's cache gained 30%. Spinning suffers when the host
+takes CPUs away (the 1.99), and wastes cores, so traces under about 6,000 viewers use one loop.
+
+## Treating the rivals fairly
+
+None of the peers has a queue across machines, so one had to be added. Every doubt was resolved in their
+favour: one perfect queue, merged demand, the shared store, immediate cancellation, and no polling delay
+or pre-roll. They pay the same two network hops.
+
+"Fetching in order" has two readings, so there are two policies. At 86% load on `browse`:
+
+| Reading | Shipped 30 s look-ahead | Best look-ahead |
+|---|---|---|
+| All requests queued at once (`fifo`) | 10.6 s | 1.990 s |
+| One request at a time (`fifo-serial`) | 6.4 s | 5.5 s |
+
+With only the second, `deadline` (1.990 s) would seem 2.8 times better than the tuned rival. It is level.
+The surprise under overload was that the strongest rival by stalled viewers is `fifo` with a long
+look-ahead: seeks queue behind everyone's prefetch, which is admission control by accident.
+
+## What the evaluation found
+
+Each round used seeds that the tuning had not seen.
+
+| Figure | First policy (3 seeds) | Final policy (5 seeds) |
+|---|---|---|
+| Rebuffer ratio, `browse` | 0.082% | 0.036% |
+| Stalled viewers under overload, over the best rival's | 0.84 | 0.49 |
+| Stalled viewers when workers vanish, over the best rival's | 1.00 | 0.86 |
+| Highest mean load with no late segment, 100 workers | 0.96 | 1.11 |
+| Played share of encode time at 145% load, over must-only `fifo` | 0.959 | 0.939 |
+
+One check was itself wrong. The flooding session played a title whose opening counts as warm, so the
+honest reference used 0.04 slots and every flooder "missed". It now plays past that stretch.
