@@ -21,7 +21,7 @@ type Config struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// UsesBFrames gives the titles that this encoder probes B-frames, on every
-	// worker. They save 19% of the bytes. They are off because they cost 10% more
+	// worker. They save 18% of the bytes. They are off because they cost 15% more
 	// CPU and make hls.js fetch one more segment after some seeks. Turn them on
 	// where storage or egress costs more than encoding: see journal/b-frames-and-stream-copy.md.
 	UsesBFrames bool

@@ -107,5 +107,6 @@ func TestFilesWithoutMediaOfTheirOwnAreUnsupported(t *testing.T) {
 		title := newTestTitle(t, []byte(content))
 		_, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
 		require.Equal(t, problem.UnsupportedMedia, problem.GetCode(err), "%s: %v", name, err)
+		require.NotRegexp(t, "http:|0x|whitelist", err.Error())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,7 +15,10 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 )
 
-const maxLogBytes = 300
+const maxLogBytes = 1024
+
+// logInternals matches the parts of a log that mean nothing to a viewer.
+var logInternals = regexp.MustCompile(`\[[^]]* @ \w+\] |http://\S+ |Format not on whitelist '.*'`)
 
 // child is a started process and the parent's ends of its pipes.
 type child struct {
@@ -57,7 +61,7 @@ func startChild(command Command, environment []string) (*child, error) {
 		defer close(c.exited)
 		// A process that a signal ended says nothing about the source, so it yields no ExitError.
 		if err := cmd.Wait(); cmd.ProcessState.ExitCode() > 0 && cmd.ProcessState.ExitCode() != exitCodeAfterSignal {
-			c.exitErr = &ExitError{Log: strings.TrimSpace(string(log))}
+			c.exitErr = &ExitError{Log: log.summarizeErrors()}
 		} else if err != nil {
 			c.exitErr = fmt.Errorf("run %s: %w", cmd.Args[0], err)
 		}
@@ -146,4 +150,10 @@ func (l *logTail) Write(data []byte) (int, error) {
 	*l = append(*l, data...)
 	*l = (*l)[max(len(*l)-maxLogBytes, 0):]
 	return len(data), nil
+}
+
+// summarizeErrors returns one short line that can be shown to a viewer.
+func (l *logTail) summarizeErrors() string {
+	text := strings.TrimSpace(logInternals.ReplaceAllString(string(*l), ""))
+	return fmt.Sprintf("%.200s", strings.ReplaceAll(text, "\n", "; "))
 }

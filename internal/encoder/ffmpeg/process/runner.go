@@ -47,7 +47,7 @@ type Command struct {
 
 // ExitError reports a process that failed by itself.
 type ExitError struct {
-	// Log is the end of the standard error stream.
+	// Log summarizes the standard error stream.
 	Log string
 }
 
