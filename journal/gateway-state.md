@@ -50,6 +50,9 @@ generation.
   ones last 87 s.
 - `/readyz` stays successful when schedulers or the store fail after start-up. Such an outage hits all gateways, and a load
   balancer would remove every one of them while they can still serve ready segments.
+- That first applied to every outage. A partition test showed the cost: a gateway cut off from all other nodes kept its viewers, and 57 of
+  1,430 segments were late. It now fails `/readyz` and its waiting requests when it reaches neither a store node nor a scheduler. Losing only
+  one of the two still looks like an outage of that role, so stock players on such a gateway wait until the partition ends.
 - A full session or title table evicts a random entry instead of refusing. Both are soft state, and refusal would let
   a client that invents session IDs lock out new viewers.
 - Tests against RFC 9110 found two departures in `http.ServeContent`: 416 for an unknown range unit, and 206 for `bytes=-0`.
