@@ -12,9 +12,6 @@ import (
 // segment. Until then, an encode wait on another gateway does not imply a loss.
 const propagationSeconds = 10
 
-// faultCodes are the errors that are correct only during a fault.
-var faultCodes = []string{string(problem.StoreFull), "gateway_isolated"}
-
 func (c *checker) checkBytes(event *history.Event) {
 	fetch := event.Fetch
 	if fetch.Code == history.CodeWrongBytes {
@@ -74,7 +71,7 @@ func (c *checker) checkRefusal(event *history.Event, request history.Request) {
 		return
 	}
 	c.Verdicts[Shedding].CheckedCount++
-	isCausedByFault := slices.Contains(faultCodes, request.Code) && c.hasRecentFault(event)
+	isCausedByFault := request.Code == string(problem.StoreFull) && c.hasRecentFault(event)
 	if request.Code != string(problem.Busy) && !isCausedByFault || !request.HasRetryAfter {
 		c.addViolation(Shedding, event.End, "%s answered %q, expected busy with Retry-After", request.Gateway, request.Error)
 	}

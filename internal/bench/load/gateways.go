@@ -91,6 +91,12 @@ func isBusy(err error) bool {
 	return isResponse && response.Code == string(problem.Busy)
 }
 
+// needsFailover is false for a refusal that every gateway would give.
+func needsFailover(err error) bool {
+	response, _ := errors.AsType[*client.Problem](err)
+	return !isBusy(err) || response.IsIsolated
+}
+
 func convertSettings(settings client.EncoderSettings) encoder.Settings {
 	return encoder.Settings{
 		Name: settings.Name, FakeCost: trace.ConvertSeconds(settings.FakeCostSeconds), FakeSlowRatio: settings.FakeSlowRatio,

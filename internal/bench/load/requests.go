@@ -125,8 +125,8 @@ func (r *replay) fetchSegment(
 	return client.Segment{}, false
 }
 
-// sendWithFailover calls send on the session's gateway. After any failure but a
-// busy response it moves the session on and tries again, at most once for each
+// sendWithFailover calls send on the session's gateway. After a failure that
+// needsFailover, it moves the session on and tries again, at most once for each
 // gateway. exchange describes the last attempt.
 func (r *replay) sendWithFailover(
 	ctx context.Context, session *session, timeout time.Duration, exchange *Exchange,
@@ -143,7 +143,7 @@ func (r *replay) sendWithFailover(
 		stopWatchingRoute()
 		cancel()
 		r.recordExchange(exchange)
-		if exchange.Err == nil || ctx.Err() != nil || isBusy(exchange.Err) || len(r.Gateways.clients) == 1 {
+		if exchange.Err == nil || ctx.Err() != nil || !needsFailover(exchange.Err) || len(r.Gateways.clients) == 1 {
 			return
 		}
 		session.failOver(route)
