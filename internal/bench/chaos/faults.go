@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 const (
 	packetLossRatio = 0.05
 	slowSyncDelay   = 300 * time.Millisecond
+	// maxUptime is about the time that a store node takes to recover.
+	maxUptime = 500 * time.Millisecond
 	// unsyncedTime is the time before a power loss during which no sync completes.
 	unsyncedTime = 40 * time.Millisecond
 )
@@ -38,6 +41,7 @@ var faultKinds = map[string]faultKind{
 	"kill":                {inject: killNodes, endsProcess: true},
 	"restart":             {inject: drainNodes, endsProcess: true},
 	"power-loss":          {inject: cutPower, endsProcess: true},
+	"crash-loop":          {inject: cutPowerRepeatedly, role: launcher.RoleStore, endsProcess: true},
 	"pause":               {inject: pauseNodes},
 	"clock-jump":          {inject: stepClocks, requiredPatch: patch.ClockHook},
 	"partition":           {inject: partitionNodes},
@@ -46,6 +50,7 @@ var faultKinds = map[string]faultKind{
 	"drop-incoming":       {inject: dropIncomingPackets},
 	"packet-loss":         {inject: dropRandomPackets},
 	"empty-disk":          {inject: eraseDisks, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
+	"interrupted-repair":  {inject: interruptRepair, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
 	"old-disk":            {inject: rollBackDisks, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
 	"torn-tail":           {inject: tearTails, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
 	"flipped-bits":        {inject: flipBits, role: launcher.RoleStore, isDestructive: true, endsProcess: true},
@@ -140,6 +145,17 @@ func cutPower(i *injection) error {
 	})
 }
 
+// cutPowerRepeatedly interrupts each node at random steps of its start-up and recovery.
+func cutPowerRepeatedly(i *injection) error {
+	return forEachNode(i.targets, func(target *node) (err error) {
+		random := i.newRandom(target)
+		for start := time.Now(); err == nil && time.Since(start) < i.duration && sleepFor(i.ctx, drawDuration(random, maxUptime)); {
+			err = cutPower(&injection{run: i.run, ctx: i.ctx, targets: []*node{target}, seed: random.Uint64()})
+		}
+		return err
+	})
+}
+
 func listHosts(nodes []*node) (hosts []*virtualnet.Host) {
 	for _, n := range nodes {
 		hosts = append(hosts, n.host)
@@ -197,6 +213,10 @@ func (i *injection) changeDisks(change func(*faultfs.Disk)) {
 
 func eraseDisks(i *injection) error {
 	return i.haltMachines(func(disk *faultfs.Disk, _ *rand.Rand) { disk.RestoreSnapshot(faultfs.Snapshot{}) })
+}
+
+func interruptRepair(i *injection) error {
+	return cmp.Or(eraseDisks(&injection{run: i.run, ctx: i.ctx, targets: i.targets}), cutPowerRepeatedly(i))
 }
 
 // rollBackDisks restarts at once, so that peers have had no time to notice.

@@ -144,7 +144,7 @@ func planSchedulerFaults(Config, *rand.Rand) (rounds []round) {
 	for index, kind := range []string{"kill", "pause", "partition", "drop-outgoing", "drop-incoming", "power-loss"} {
 		rounds = append(rounds, newRound(kind, launcher.RoleScheduler, faultDuration, index))
 	}
-	return append(rounds, newRound("kill", launcher.RoleScheduler, 0, listOrdinals(0, schedulerCount)...))
+	return append(rounds, newRound("kill", launcher.RoleScheduler, time.Second, listOrdinals(0, schedulerCount)...))
 }
 
 func planGatewayKills(Config, *rand.Rand) []round {

@@ -23,6 +23,8 @@ type FaultEffect struct {
 	history.Fault
 	// MaxWaitSeconds holds the longest wait for a segment, its encode included, by history.Fetch.Client.
 	MaxWaitSeconds map[string]float64 `json:"max_wait_s"`
+	// ResumeSeconds is the time from the end of the fault until the last probe that it delayed was served.
+	ResumeSeconds float64 `json:"resume_s"`
 	// LateCount counts the waits that violate P4 or P6.
 	LateCount int `json:"late_count"`
 	// ErrorCounts counts the failed requests of viewers, by code.
@@ -58,6 +60,9 @@ func (c *checker) measureWait(event *history.Event) {
 	seconds, effects := wait.End-wait.Start, c.listFaults(wait)
 	for _, effect := range effects {
 		effect.MaxWaitSeconds[fetch.Client] = max(effect.MaxWaitSeconds[fetch.Client], seconds)
+		if fetch.Client == history.ClientProbe {
+			effect.ResumeSeconds = max(effect.ResumeSeconds, event.End-effect.End)
+		}
 	}
 	// The other clients prefetch, or stay on a gateway that is down.
 	if fetch.Client != history.ClientViewer || c.PeakLoad > promisedLoad || fetch.FirstStart < c.scoreStart {
