@@ -18,7 +18,7 @@ import (
 )
 
 // DefaultCacheBytes is the default size of the block cache.
-const DefaultCacheBytes = 64 << 20
+const DefaultCacheBytes = 32 << 20
 
 const memTableBytes = 16 << 20
 
