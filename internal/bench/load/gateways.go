@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/client"
@@ -91,10 +92,16 @@ func isBusy(err error) bool {
 	return isResponse && response.Code == string(problem.Busy)
 }
 
-// needsFailover is false for a refusal that every gateway would give.
-func needsFailover(err error) bool {
-	response, _ := errors.AsType[*client.Problem](err)
-	return !isBusy(err) || response.IsIsolated
+// needsFailover reports whether another gateway may do better. Overload causes
+// neither an isolated response nor a busy must window.
+func (e *Exchange) needsFailover() bool {
+	if e.Err == nil {
+		return e.DemandResult != nil && slices.ContainsFunc(e.DemandResult.Windows, func(window client.WindowStatus) bool {
+			return window.Tier == client.TierMust && window.Status == client.StatusBusy
+		})
+	}
+	response, _ := errors.AsType[*client.Problem](e.Err)
+	return !isBusy(e.Err) || response.IsIsolated
 }
 
 func convertSettings(settings client.EncoderSettings) encoder.Settings {

@@ -125,7 +125,7 @@ func (r *replay) fetchSegment(
 	return client.Segment{}, false
 }
 
-// sendWithFailover calls send on the session's gateway. After a failure that
+// sendWithFailover calls send on the session's gateway. After an exchange that
 // needsFailover, it moves the session on and tries again, at most once for each
 // gateway. exchange describes the last attempt.
 func (r *replay) sendWithFailover(
@@ -143,7 +143,7 @@ func (r *replay) sendWithFailover(
 		stopWatchingRoute()
 		cancel()
 		r.recordExchange(exchange)
-		if exchange.Err == nil || ctx.Err() != nil || !needsFailover(exchange.Err) || len(r.Gateways.clients) == 1 {
+		if ctx.Err() != nil || !exchange.needsFailover() || len(r.Gateways.clients) == 1 {
 			return
 		}
 		session.failOver(route)
