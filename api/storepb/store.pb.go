@@ -37,6 +37,8 @@ const (
 	Operation_WRITE_SHARD Operation = 5
 	// Return the size bytes of the shard at address, if it matches key, upload and shard.
 	Operation_READ_SHARD Operation = 6
+	// REFRESH, with data if the node can read the object from its holders.
+	Operation_RELAY Operation = 7
 )
 
 // Enum value maps for Operation.
@@ -49,6 +51,7 @@ var (
 		4: "REFRESH",
 		5: "WRITE_SHARD",
 		6: "READ_SHARD",
+		7: "RELAY",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
@@ -58,6 +61,7 @@ var (
 		"REFRESH":               4,
 		"WRITE_SHARD":           5,
 		"READ_SHARD":            6,
+		"RELAY":                 7,
 	}
 )
 
@@ -1104,7 +1108,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0eretired_titles\x18\x03 \x03(\fR\rretiredTitles\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges*v\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\x81\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPUBLISH\x10\x01\x12\n" +
@@ -1114,7 +1118,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\aREFRESH\x10\x04\x12\x0f\n" +
 	"\vWRITE_SHARD\x10\x05\x12\x0e\n" +
 	"\n" +
-	"READ_SHARD\x10\x06*R\n" +
+	"READ_SHARD\x10\x06\x12\t\n" +
+	"\x05RELAY\x10\a*R\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\v\n" +

@@ -19,6 +19,7 @@ import (
 const (
 	// maxConcurrentReads bounds the threads that a slow disk can block.
 	maxConcurrentReads = 256
+	relayTimeout       = time.Second
 	barrierTimeout     = 2 * time.Second
 )
 
@@ -59,6 +60,8 @@ func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.R
 		go func() { complete(s.readShard(key, request)) }()
 	case storepb.Operation_LOOKUP, storepb.Operation_GET, storepb.Operation_REFRESH:
 		go func() { complete(s.lookupEntry(key, request.Operation)) }()
+	case storepb.Operation_RELAY:
+		go func() { complete(s.relayObject(key)) }()
 	default:
 		complete(storepb.NewFailure(storepb.Code_INVALID, "operation %d is unknown", request.Operation))
 	}
@@ -172,6 +175,18 @@ func (s *server) lookupEntry(key segment.Key, operation storepb.Operation) *stor
 			// Without data, the client reads from the other holders.
 			response.Data, _ = s.readRecord(record)
 		}
+	}
+	return response
+}
+
+// relayObject serves a client that cannot reach enough of the holders itself.
+func (s *server) relayObject(key segment.Key) *storepb.Response {
+	response := s.lookupEntry(key, storepb.Operation_REFRESH)
+	if entry, err := index.DecodeEntry(response.Entry); err == nil && s.publishBytes.TryAcquire(int64(entry.Size)) {
+		defer s.publishBytes.Release(int64(entry.Size))
+		ctx, cancel := context.WithTimeout(s.requestContext, relayTimeout)
+		defer cancel()
+		response.Data, _ = s.writer.Pool.ReadObject(ctx, entry)
 	}
 	return response
 }

@@ -98,9 +98,17 @@ func (c *Client) Read(ctx context.Context, entry Entry) (Object, error) {
 		if exchange.Sleep(ctx, delay) != nil {
 			return Object{}, fmt.Errorf("%w: %w", err, ctx.Err())
 		}
+		// A failure with a current placement may be due to this client's own links.
+		operation := storepb.Operation_RELAY
+		if delay == 0 {
+			operation = storepb.Operation_REFRESH
+		}
 		var refreshError error
-		if entry, _, refreshError = c.lookupEntry(ctx, entry.Key, storepb.Operation_REFRESH); refreshError != nil {
+		if entry, data, refreshError = c.lookupEntry(ctx, entry.Key, operation); refreshError != nil {
 			return Object{}, fmt.Errorf("%w: %w", err, refreshError)
+		}
+		if len(data) > 0 && segment.ComputeDigest(data) == entry.Digest {
+			return c.openObject(entry, data)
 		}
 	}
 }
