@@ -54,7 +54,9 @@ type call struct {
 	offset    int
 	startTime time.Time
 	isOverdue bool
-	response  *storepb.Response
+	// isAnswered belongs to the receiver of completed.
+	isAnswered bool
+	response   *storepb.Response
 	// completed has room for this call.
 	completed chan<- *call
 }

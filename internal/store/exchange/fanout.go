@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,24 +55,36 @@ type Fanout struct {
 	AcceptResponse func(offset int, response *storepb.Response) bool
 }
 
-// orderByResponsiveness returns the offsets of the members, responsive ones first.
+// orderByResponsiveness returns the offsets of the responsive members, then the
+// slow ones, then the silent ones. After an election every live member is slow.
 func (f *Fanout) orderByResponsiveness() []int {
 	offsets := make([]int, 0, len(f.Members))
-	var unresponsive []int
+	var slow, silent []int
 	for offset, member := range f.Members {
-		if member.IsResponsive() {
+		switch {
+		case member.IsResponsive():
 			offsets = append(offsets, offset)
-		} else {
-			unresponsive = append(unresponsive, offset)
+		case member.GetReachableState() != nil:
+			slow = append(slow, offset)
+		default:
+			silent = append(silent, offset)
 		}
 	}
-	return append(offsets, unresponsive...)
+	return append(append(offsets, slow...), silent...)
+}
+
+// hasReachableCall reports whether one of calls is unanswered at a member that is not silent.
+func (f *Fanout) hasReachableCall(calls []*call) bool {
+	return slices.ContainsFunc(calls, func(started *call) bool {
+		return !started.isAnswered && f.Members[started.offset].GetReachableState() != nil
+	})
 }
 
 // SendHedged calls RequiredCount members, one more after each rejected
 // response, and as many as are still required after each hedge delay. byteCount
 // is the payload of one call. It reports whether RequiredCount responses were
-// accepted before the members were exhausted or ctx ended.
+// accepted before the members were exhausted or ctx ended. After a rejection it
+// does not wait for silent members, so that the caller can retry the others.
 func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byteCount int) bool {
 	offsets := f.orderByResponsiveness()
 	completed := make(chan *call, len(offsets))
@@ -90,10 +103,14 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 		case <-ctx.Done():
 			return false
 		case <-hedgeTimer.C:
+			if len(calls) == len(offsets) && rejectedCount > 0 && !f.hasReachableCall(calls) {
+				return false
+			}
 			startCalls(f.RequiredCount - acceptedCount)
 			hedgeCount++
 			hedgeTimer.Reset(hedgeDelay << min(hedgeCount, maxHedgeDoublings))
 		case answered := <-completed:
+			answered.isAnswered = true
 			if !f.AcceptResponse(answered.offset, answered.response) {
 				rejectedCount++
 				startCalls(1)

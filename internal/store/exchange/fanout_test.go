@@ -87,3 +87,18 @@ func TestSendToAllAbandonsAStraggler(t *testing.T) {
 		require.True(t, fanout.Members[0].IsResponsive())
 	})
 }
+
+func TestSilentNodeComesAfterSlowOnesAndIsNotAwaitedAfterARejection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent, slow := &delayedNode{latency: time.Minute}, &delayedNode{}
+		fanout, startTime := newTestFanout(1, silent, slow), time.Now()
+		fanout.Members[0].isSilent.Store(true)
+		fanout.Members[1].penaltyEnd = startTime.Add(maxPenalty)
+		require.True(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 0))
+		require.Zero(t, silent.requestCount.Load())
+
+		slow.code = storepb.Code_UNAVAILABLE
+		require.False(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 0))
+		require.Equal(t, minHedgeDelay, time.Since(startTime))
+	})
+}

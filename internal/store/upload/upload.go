@@ -81,6 +81,8 @@ func (w *Writer) writeCoded(
 	members = slices.DeleteFunc(slices.Clone(members), func(member exchange.Member) bool { return !w.IsAvailable(member) })
 	for len(members)-faultTolerance > 1 && ctx.Err() == nil {
 		attempt := w.newAttempt(object, len(members)-faultTolerance, members, faultTolerance)
+		// Up to f of the members may be silent, so the straggler timeout starts after k receipts.
+		attempt.RequiredCount = min(attempt.RequiredCount, len(members)-faultTolerance)
 		attempt.SendToAll(ctx)
 		if len(attempt.upload.Receipts) == len(members) {
 			return attempt.upload, true
