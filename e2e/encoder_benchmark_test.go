@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/launcher"
 )
 
 // The benchmarks in this file compare a cluster with one bare ffmpeg process. docs/media.md gives their commands.
@@ -196,14 +197,17 @@ func BenchmarkSteadyPlayback(b *testing.B) {
 					runFFmpeg(b, "-filter_threads 1 -threads 1 -i %s %s -threads 1 -bf 0 -maxrate 3M -bufsize 6M -c:a aac -f null -",
 						source, referenceOptions)
 				}))
-				results.addValue("cluster-cpu-s", measureChildCPU(b, func() { playTitle(b, source, hasBackground) }))
+				results.addValue("cluster-cpu-s", measureChildCPU(b, func() {
+					results.addValue("of-which-nodes-cpu-s", playTitle(b, source, hasBackground))
+				}))
 				results.reportMedians(b, "cluster-cpu-s", "bare-cpu-s")
 			})
 		}
 	}
 }
 
-func playTitle(b *testing.B, source string, hasBackground bool) {
+// playTitle returns the CPU seconds of the nodes themselves, without their ffmpeg processes.
+func playTitle(b *testing.B, source string, hasBackground bool) (nodeSeconds float64) {
 	cluster := startCluster(b, filepath.Dir(source))
 	v := newViewer(b, cluster.Gateways[0], filepath.Base(source), benchmarkSession)
 	for index, isReady := 0, false; !isReady; index++ {
@@ -218,5 +222,11 @@ func playTitle(b *testing.B, source string, hasBackground bool) {
 		v.fetchSegments(b, index)
 		time.Sleep(2 * time.Second)
 	}
+	for _, role := range launcher.Roles {
+		seconds, err := cluster.SumMetric(b.Context(), role, "process_cpu_seconds_total")
+		require.NoError(b, err)
+		nodeSeconds += seconds
+	}
 	require.NoError(b, cluster.Stop())
+	return nodeSeconds
 }
