@@ -365,7 +365,10 @@ type Poll struct {
 	RetainIndex uint64 `protobuf:"varint,4,opt,name=retain_index,json=retainIndex,proto3" json:"retain_index,omitempty"`
 	// If set, requests the entries after this position, or those after
 	// commit_index if the receiver's log does not contain the position.
-	FetchAfter    *Position `protobuf:"bytes,5,opt,name=fetch_after,json=fetchAfter,proto3" json:"fetch_after,omitempty"`
+	FetchAfter *Position `protobuf:"bytes,5,opt,name=fetch_after,json=fetchAfter,proto3" json:"fetch_after,omitempty"`
+	// Bit mask of the nodes that the sender waits for. A lagging receiver may not
+	// know them all, and must still accept a declaration that one is lost.
+	PolledNodes   uint32 `protobuf:"varint,6,opt,name=polled_nodes,json=polledNodes,proto3" json:"polled_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +436,13 @@ func (x *Poll) GetFetchAfter() *Position {
 		return x.FetchAfter
 	}
 	return nil
+}
+
+func (x *Poll) GetPolledNodes() uint32 {
+	if x != nil {
+		return x.PolledNodes
+	}
+	return 0
 }
 
 // PollReply describes durable state that is at least as new as anything the
@@ -840,14 +850,15 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04body\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd7\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfa\x01\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x121\n" +
 	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12!\n" +
 	"\fretain_index\x18\x04 \x01(\x04R\vretainIndex\x12@\n" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
-	"fetchAfter\"\xe1\x03\n" +
+	"fetchAfter\x12!\n" +
+	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\"\xe1\x03\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +

@@ -37,6 +37,9 @@ func (r *Replica) DeclareLost(id index.NodeID, onDurable func()) error {
 	if r.recovery != nil {
 		known |= r.recovery.getPolledNodes()
 	}
+	for _, peer := range r.peers {
+		known |= index.NodeSet(peer.poll.GetPoll().GetPolledNodes())
+	}
 	if members == 0 {
 		members = known
 	}

@@ -34,7 +34,9 @@ func (c *recovery) iterateReplies() iter.Seq[*pollReply] {
 
 func (c *recovery) newPoll() *consensuspb.Message {
 	commitIndex := c.Storage.Log.GetMetadata().Commit
-	poll := &consensuspb.Poll{Round: c.round, CommitIndex: commitIndex, RetainIndex: commitIndex}
+	poll := &consensuspb.Poll{
+		Round: c.round, CommitIndex: commitIndex, RetainIndex: commitIndex, PolledNodes: uint32(c.getPolledNodes()),
+	}
 	if c.snapshot != nil {
 		poll.RetainIndex = max(commitIndex, c.snapshot.minAppliedIndex)
 	}

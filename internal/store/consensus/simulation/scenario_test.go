@@ -118,6 +118,30 @@ func TestScenarioOldDiskHoldsWithdrawnLostDeclaration(t *testing.T) {
 	require.NoError(t, violation)
 }
 
+func TestScenarioLaggingVoterDeclaresUnknownMemberLost(t *testing.T) {
+	_, violation := simulate(1, 3, discardLogger, func(w *world) {
+		nodes := w.listNodesFromLeader()
+		w.isolateNodes(newNodeSet(nodes[2]))
+		w.addNode(4)
+		added := w.nodes[3]
+		w.runFor(time.Second)
+		requireNoError(nodes[0].process.replica.ProposeMember(added.id, added.getAddress()))
+		w.waitUntilWritable([]*node{added})
+		added.crash()
+		for _, node := range nodes[:2] {
+			node.crash()
+			node.start()
+		}
+		w.healNetwork()
+		w.runFor(2 * time.Second)
+		for _, node := range nodes {
+			requireNoError(node.process.replica.DeclareLost(added.id, func() {}))
+		}
+		w.checkFinalState(nodes)
+	})
+	require.NoError(t, violation)
+}
+
 func TestScenarioLaggingFollowerCopiesSnapshotWithoutAQuorum(t *testing.T) {
 	w, violation := simulate(1, 3, discardLogger, func(w *world) {
 		nodes := w.listNodesFromLeader()
