@@ -82,6 +82,12 @@ func (c *Connection) IsResponsive() bool {
 	return c.overdueCount == 0 && c.penaltyEnd.IsZero()
 }
 
+func (c *Connection) hasOverdueCall() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.overdueCount > 0
+}
+
 // GetReachableState is GetState, but also returns nil while a heartbeat is overdue.
 func (c *Connection) GetReachableState() *storepb.NodeState {
 	if c.isSilent.Load() {

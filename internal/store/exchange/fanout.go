@@ -56,7 +56,7 @@ type Fanout struct {
 }
 
 // orderByResponsiveness returns the offsets of the responsive members, then the
-// slow ones, then the silent ones. After an election every live member is slow.
+// slow ones, then those that have not answered yet. After an election every live member is slow.
 func (f *Fanout) orderByResponsiveness() []int {
 	offsets := make([]int, 0, len(f.Members))
 	var slow, silent []int
@@ -64,7 +64,7 @@ func (f *Fanout) orderByResponsiveness() []int {
 		switch {
 		case member.IsResponsive():
 			offsets = append(offsets, offset)
-		case member.GetReachableState() != nil:
+		case member.GetReachableState() != nil && !member.hasOverdueCall():
 			slow = append(slow, offset)
 		default:
 			silent = append(silent, offset)

@@ -92,11 +92,12 @@ func TestSilentNodeComesAfterSlowOnesAndIsNotAwaitedAfterARejection(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		silent, slow := &delayedNode{latency: time.Minute}, &delayedNode{}
 		fanout, startTime := newTestFanout(1, silent, slow), time.Now()
-		fanout.Members[0].isSilent.Store(true)
+		fanout.Members[0].overdueCount = 1
 		fanout.Members[1].penaltyEnd = startTime.Add(maxPenalty)
 		require.True(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 0))
 		require.Zero(t, silent.requestCount.Load())
 
+		fanout.Members[0].isSilent.Store(true)
 		slow.code = storepb.Code_UNAVAILABLE
 		require.False(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 0))
 		require.Equal(t, minHedgeDelay, time.Since(startTime))
