@@ -206,6 +206,11 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 func (s *server) observeChanges(changes index.Changes) {
 	s.hub.PublishChanges(changes)
 	s.repairer.ObserveCommits(changes.Committed...)
+	for _, entry := range changes.Committed {
+		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
+			s.shards.MarkCommitted(record)
+		}
+	}
 	for _, entry := range changes.Removed {
 		s.scheduleReclamation(entry)
 	}

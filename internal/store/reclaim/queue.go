@@ -90,7 +90,7 @@ func (q *Queue) Run(ctx context.Context, config Config) {
 		if config.Consensus.GetStatus().Reason != "" {
 			continue
 		}
-		orphanCheck.Do(func() { q.AddFiles(config.Log.TakeModifiedFiles()...) })
+		orphanCheck.Do(func() { q.AddFiles(config.Log.TakeWastefulFiles()...) })
 		files, addedCount := q.takeFiles()
 		if len(files) == 0 {
 			continue

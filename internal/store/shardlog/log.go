@@ -32,8 +32,8 @@ type fileState struct {
 	allocatedBytes int64
 	// isOpen is set while a writer may append to the file.
 	isOpen bool
-	// isModified is set by a writer and cleared by TakeModifiedFiles.
-	isModified bool
+	// uncommittedBytes is the size of the records appended since the last TakeWastefulFiles, less those committed.
+	uncommittedBytes int64
 }
 
 // Log is the shard storage of one node. It is safe for concurrent use.

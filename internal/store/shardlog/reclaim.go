@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	blockBytes = 4096
+	blockBytes      = 4096
+	maxWastePercent = 2
 	// searchBytes is the read size of a search for the next header.
 	searchBytes = 16 << 10
 )
@@ -33,17 +34,26 @@ func (l *Log) ListFiles() []FileID {
 	return slices.Collect(maps.Keys(l.files))
 }
 
-// TakeModifiedFiles returns the files that were appended to or closed since the last call.
-func (l *Log) TakeModifiedFiles() (modified []FileID) {
+// MarkCommitted notes that the index has begun to reference record.
+func (l *Log) MarkCommitted(record Record) {
+	l.updateFile(record.Address.GetFile(), func(state *fileState) {
+		state.uncommittedBytes = max(state.uncommittedBytes-int64(headerSize+record.Size), 0)
+	})
+}
+
+// TakeWastefulFiles returns the files in which the uncommitted records since the
+// last call exceed maxWastePercent. Reclaim costs an index lookup for each record,
+// so other files are not worth it.
+func (l *Log) TakeWastefulFiles() (wasteful []FileID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for id, state := range l.files {
-		if state.isModified {
-			state.isModified = false
-			l.files[id], modified = state, append(modified, id)
+		if 100*state.uncommittedBytes > maxWastePercent*state.size {
+			state.uncommittedBytes = 0
+			l.files[id], wasteful = state, append(wasteful, id)
 		}
 	}
-	return modified
+	return wasteful
 }
 
 // GetExtent returns the records of a file that are synced now.

@@ -134,7 +134,8 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 	}
 	w.size = offset
 	w.log.updateFile(w.id, func(state *fileState) {
-		state.size, state.allocatedBytes, state.isModified = offset, info.Blocks*unix.S_BLKSIZE, true
+		state.size, state.allocatedBytes = offset, info.Blocks*unix.S_BLKSIZE
+		state.uncommittedBytes += byteCount
 	})
 	return nil
 }
@@ -156,5 +157,8 @@ func (w *writer) closeFile() {
 	// Every acknowledged record is already synced, so an error of Close loses nothing.
 	_ = w.file.Close()
 	w.file = nil
-	w.log.updateFile(w.id, func(state *fileState) { state.isOpen, state.isModified = false, true })
+	w.log.updateFile(w.id, func(state *fileState) { state.isOpen = false })
+	if w.size == 0 {
+		_ = os.Remove(w.log.getPath(w.id))
+	}
 }
