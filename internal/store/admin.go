@@ -39,7 +39,10 @@ func convertNodeID(id uint32) (index.NodeID, error) {
 
 // RecordWatchedTitles implements storepb.AdminServiceServer.
 func (s *server) RecordWatchedTitles(ctx context.Context, _ *storepb.Empty) (*storepb.Empty, error) {
-	return &storepb.Empty{}, s.recordWatchedTitles(ctx, true)
+	s.waitingPurgeCount.Add(1)
+	defer s.waitingPurgeCount.Add(-1)
+	_, err := s.recordWatchedTitles(ctx, true)
+	return &storepb.Empty{}, err
 }
 
 // RetireTitles implements storepb.AdminServiceServer.

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/store/exchange"
@@ -12,12 +11,15 @@ import (
 )
 
 const (
-	// Titles whose subscriptions changed are recorded after each watchRecordInterval,
-	// and all subscribed titles after each fullWatchRecordCount intervals.
-	watchRecordInterval  = time.Second
-	fullWatchRecordCount = 600
-	// maxCommandsPerProposal keeps a bulk operation from delaying publishes in the log.
-	maxCommandsPerProposal = 128
+	// The delay between two recordings of watched titles grows with their number, so
+	// that under load each title is recorded about once in maxWatchRecordDelay.
+	minWatchRecordDelay      = time.Second
+	maxWatchRecordDelay      = 10 * time.Minute
+	watchRecordDelayPerTitle = 50 * time.Millisecond
+	// Small, spaced proposals keep a recording from delaying publishes, unless a purge waits for it.
+	pacedTouchCount    = 16
+	pacedTouchInterval = 20 * time.Millisecond
+	urgentTouchCount   = 512
 )
 
 func (s *server) runReclamation(ctx context.Context) {
@@ -45,17 +47,24 @@ func (s *server) runScrubs(ctx context.Context) {
 }
 
 func (s *server) runWatchRecording(ctx context.Context) {
-	for count := 1; exchange.Sleep(ctx, watchRecordInterval) == nil; count++ {
+	lastFullTime := time.Now()
+	for delay := minWatchRecordDelay; exchange.Sleep(ctx, delay) == nil; {
 		if s.consensus.GetStatus().Reason != "" {
 			continue
 		}
-		if err := s.recordWatchedTitles(ctx, count%fullWatchRecordCount == 0); err != nil && ctx.Err() == nil {
+		includeCurrent := time.Since(lastFullTime) >= maxWatchRecordDelay
+		if includeCurrent {
+			lastFullTime = time.Now()
+		}
+		titleCount, err := s.recordWatchedTitles(ctx, includeCurrent)
+		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("could not record the watched titles", "error", err)
 		}
+		delay = min(minWatchRecordDelay+time.Duration(titleCount)*watchRecordDelayPerTitle, maxWatchRecordDelay)
 	}
 }
 
-func (s *server) recordWatchedTitles(ctx context.Context, includeCurrent bool) error {
+func (s *server) recordWatchedTitles(ctx context.Context, includeCurrent bool) (titleCount int, err error) {
 	// A purge must also wait for the titles that a concurrent call has taken.
 	s.watchRecordMutex.Lock()
 	defer s.watchRecordMutex.Unlock()
@@ -64,11 +73,17 @@ func (s *server) recordWatchedTitles(ctx context.Context, includeCurrent bool) e
 	for title, id := range titles {
 		commands = append(commands, index.TouchTitle{Title: title, TitleID: id, WatchedAt: time.Now()})
 	}
-	for chunk := range slices.Chunk(commands, maxCommandsPerProposal) {
-		if _, err := s.consensus.Propose(ctx, chunk...); err != nil {
-			s.hub.RestoreWatchedTitles(titles)
-			return err
+	for len(commands) > 0 {
+		count, delay := min(pacedTouchCount, len(commands)), pacedTouchInterval
+		if s.waitingPurgeCount.Load() > 0 {
+			count, delay = min(urgentTouchCount, len(commands)), 0
 		}
+		if _, err := s.consensus.Propose(ctx, commands[:count]...); err != nil {
+			s.hub.RestoreWatchedTitles(titles)
+			return 0, err
+		}
+		commands = commands[count:]
+		time.Sleep(delay)
 	}
-	return nil
+	return len(titles), nil
 }

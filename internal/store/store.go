@@ -102,8 +102,9 @@ type server struct {
 	state            atomic.Pointer[storepb.NodeState]
 	lastWriteFailure atomic.Pointer[time.Time]
 	// startIndex is the applied index that the node found on its disk.
-	startIndex       uint64
-	watchRecordMutex sync.Mutex
+	startIndex        uint64
+	watchRecordMutex  sync.Mutex
+	waitingPurgeCount atomic.Int32
 
 	// requestContext ends drainTimeout after the shutdown begins.
 	requestContext context.Context

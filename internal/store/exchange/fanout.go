@@ -55,22 +55,22 @@ type Fanout struct {
 	AcceptResponse func(offset int, response *storepb.Response) bool
 }
 
-// orderByResponsiveness returns the offsets of the responsive members, then the
+// sortByResponsiveness reorders offsets: first those of the responsive members, then the
 // slow ones, then those that have not answered yet. After an election every live member is slow.
-func (f *Fanout) orderByResponsiveness() []int {
-	offsets := make([]int, 0, len(f.Members))
+func (f *Fanout) sortByResponsiveness(offsets []int) {
+	responsive := offsets[:0]
 	var slow, silent []int
-	for offset, member := range f.Members {
-		switch {
+	for _, offset := range offsets {
+		switch member := f.Members[offset]; {
 		case member.IsResponsive():
-			offsets = append(offsets, offset)
+			responsive = append(responsive, offset)
 		case member.GetReachableState() != nil && !member.hasOverdueCall():
 			slow = append(slow, offset)
 		default:
 			silent = append(silent, offset)
 		}
 	}
-	return append(append(offsets, slow...), silent...)
+	copy(offsets[len(responsive):], append(slow, silent...))
 }
 
 // hasReachableCall reports whether one of calls is unanswered at a member that is not silent.
@@ -86,10 +86,14 @@ func (f *Fanout) hasReachableCall(calls []*call) bool {
 // accepted before the members were exhausted or ctx ended. After a rejection it
 // does not wait for silent members, so that the caller can retry the others.
 func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byteCount int) bool {
-	offsets := f.orderByResponsiveness()
+	offsets := make([]int, len(f.Members))
+	for offset := range offsets {
+		offsets[offset] = offset
+	}
 	completed := make(chan *call, len(offsets))
 	calls := make([]*call, 0, len(offsets))
 	startCalls := func(count int) {
+		f.sortByResponsiveness(offsets[len(calls):])
 		for _, offset := range offsets[len(calls):min(len(calls)+count, len(offsets))] {
 			calls = append(calls, f.Members[offset].startCall(f.NewRequest(offset), offset, completed))
 		}

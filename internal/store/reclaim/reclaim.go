@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxRecordsPerSecond limits header reads and index lookups to about one core.
-	maxRecordsPerSecond = 200_000
+	// maxRecordsPerSecond limits header reads and index lookups to about a third of a core.
+	maxRecordsPerSecond = 30_000
 	pollInterval        = 50 * time.Millisecond
 	// New records are checked for uploads that never committed after each orphanCheckFactor upload timeouts.
 	orphanCheckFactor = 10

@@ -19,7 +19,7 @@ import (
 	"github.com/dimora/playhead/internal/store/index"
 )
 
-const nodeCallTimeout = 5 * time.Second
+const nodeCallTimeout = time.Minute
 
 // AddMember makes the node that runs at address a member. Existing segments
 // tolerate the larger minority only once WaitHealthy returns.
