@@ -78,7 +78,8 @@ Notes:
   workloads have none, and the first viewer of a target leaves it ready for good.
 - **Runs** save nothing with the fake encoder and commit work too early. With ffmpeg they save process start and decoding.
   Distance from the keyframe is not in the cost model: the scheduler does not know the keyframes. Runs end at multiples of
-  10 s, and the title's factor absorbs the rest.
+  10 s, and the title's factor absorbs the rest. A viewer without a background window got one-segment runs at the end of
+  the soon window (1.84 times the CPU of a whole-file encode), so ten segments now accumulate there first.
 - **A rate limit for each viewer** in the scheduler was removed: the gateway has one, and it knows the session.
 
 ## Several shards as one queue
@@ -100,13 +101,18 @@ hints looked like the cause, so "limit" was built. It changed nothing. A log of 
 work at all: it held a suspended background job, resumed it whenever its slot was free, and lost the slot to whichever
 shard pushed first. A background job is now released after 5 s of suspension.
 
-Without the prefetched claim, 25 ms encodes and 3 ms round trips give a p99 of 334 ms instead of 73 ms.
+Without the prefetched claim, 25 ms encodes and 3 ms round trips give a p99 of 334 ms instead of 73 ms. Batched
+requests ([worker-overhead.md](worker-overhead.md)) leave the steady state at 73 to 75 ms, but cost latency while there is no
+look-ahead yet: in the first 10 s of a trace, p99 is 160 to 210 ms with 4 shards. With 8 shards on only 20 workers, p99
+over a 60 s trace rose from 74 ms to 366 ms. The simulator does not model the CPU time that batches save.
 
 ## Background admission
 
 Round robin gave a watched title a turn every 150 s at 100 workers, while its window was reported as accepted. The share
 cannot give 130 titles a turn every minute, so some must be told to wait. Sending gateways a list of titles would grow
 with the audience. Turns now follow the title hashes around a ring, so the waiting titles are one arc: eight bytes.
+An admitted title now waits at most 46 s, and any title 144 s. Repeating a turn whose claim was cancelled cut that to
+126 s, which did not justify the extra state.
 
 ## The rebuffer target is missed
 
