@@ -1,0 +1,57 @@
+# The gateway's serving path
+
+## Problem
+
+A cached segment should be served at 80% or more of the rate of a bare net/http server. Each gateway also takes thousands of
+demand statements and cold requests a second, and 15,000 viewers can wait for one segment.
+
+```sh
+go test ./e2e -run '^$' -bench 'Gateway(Cached|Demand|Storm|Cold)'
+```
+
+Servers have `GOMAXPROCS=4`, on a quiet 32-core AMD EPYC VM. The client uses 128 raw connections and 10,000 sessions. The bare
+server sets Content-Length and has no router. Ranges are over six runs of commit 680623f, before the last change below.
+
+| Measurement | Gateway | With tokens | Bare net/http |
+|---|---|---|---|
+| Cached 4 KiB segments/s | 66,000 to 75,400 (81 to 85%) | 59,500 to 73,700 (75 to 83%) | 78,500 to 88,800 |
+| Cached 750 kB segments/s | 10,600 to 11,900 (88 to 90%) | 10,300 to 11,700 (81 to 90%) | 11,800 to 13,300 |
+| Demand statements/s | 46,700 to 54,600 | | |
+| 15,000 waiters: first to last response | 225 to 295 ms | | About 180 ms at the rate above |
+| Cold wait at zero encode cost, p99, 4 KiB | 6.1 to 7.8 ms | | |
+| The same at 750 kB | 19.4 to 22.0 ms | | |
+
+The cold wait includes the look-up and subscriptions of a new title, and the generation of the fake segment's bytes.
+
+## What the first version already did
+
+These were not measured one by one. Header values are formatted once per cached segment. A request without Range or conditions
+skips `http.ServeContent`, which copies through a 32 KB buffer. The 8 s timer starts only when a request has to wait. Verified tokens are
+cached. Sessions and titles are in 256 shards, and the periodic update locks one shard at a time.
+
+## Profiles
+
+| Path | Largest items |
+|---|---|
+| Cached 4 KiB segment | Write system calls 36%, request parsing 11%, response headers 8%, session update 4%, routing 3% |
+| Demand statement | System calls 23%, title resolution 8%, JSON 7%, session and router 7%. Mutexes are under 3% |
+| 5,000 viewers of `scatter`, all cold | Go scheduler 16%, system calls 15%, shared fetches 6%, periodic session update 4% |
+
+Nothing in the gateway's own code is large enough to be worth a faster JSON library or a custom router. In the last profile, taken on a
+busy machine, the gateway used 2.6 cores and 834 MB. net/http's connection buffers were a third of the live heap, because a viewer has up
+to four connections.
+
+## One system call per response
+
+With tokens the 4 KiB figure missed the target, and writes were the largest item. net/http sends the first 4 KiB of a response, then the rest. The
+package `coalesce` defers the first write and sends both with one `writev`.
+
+This was measured only on a heavily loaded machine, so as CPU time per request: `GOMAXPROCS=1`, 4 KiB, no tokens, seven alternating rounds.
+
+| Server | Median | Range |
+|---|---|---|
+| Bare net/http | 40 µs | 35 to 51 µs |
+| Gateway before (a2557fa) | 58 µs | 52 to 66 µs |
+| Gateway after (0deee41) | 51 µs | 44 to 58 µs |
+
+It was cheaper in every round, by 2 to 20%. Under those conditions the gateway reaches 79% of the bare server, up from 69%.
