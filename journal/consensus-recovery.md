@@ -67,7 +67,7 @@ The first four came from the simulation's first runs, after the loopback tests h
 5. A power loss at every file operation of a snapshot install showed that pebble creates its manifest marker before the
    manifest's directory entry is synced. A file system that reorders the two leaves a database that cannot open.
    `database.markerOrderingFS` syncs between them.
-6. After 6,268 clean seeds: a lagging voter had never heard of a new member, so it refused to declare it lost, and the
+6. At seed 6269, a lagging voter had never heard of a new member, so it refused to declare it lost, and the
    poll waited for ever. Polls now list the nodes that they wait for.
 
 One bit flipped in each byte of each file of a small log and index (28 s; the test keeps every 23rd byte) never

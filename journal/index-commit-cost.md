@@ -55,8 +55,11 @@ whole earlier commit.
 - An idle commit takes 13 to 16 ms where the added delays account for 9 ms (forward to the leader, replicate, sync, learn
   of the commit). Timer rounding in the benchmark was the suspect, but exact sleeps saved only 1 ms. With no added delay a
   commit takes 3 to 4 ms on this machine, which is the rest.
+- Only `Commit` seemed worth tuning. On real machines, touching 50,000 watched titles at once held the serial apply step for
+  1.9 s, of which 1.3 s looked for tombstones: a filter of titles cannot exclude the tombstone of a title that has entries.
+  `TouchTitle` no longer looks, and the store paces its touches.
 
 ## What is left
-A quarter of the apply CPU is pebble's skiplist, which waits for memory. With random keys at 100 million, reading one block
+A fifth of the apply CPU is pebble's skiplist, which waits for memory. With random keys at 100 million, reading one block
 per level takes 58% of all CPU. Proposing only on the leader would save a publisher one round trip, but a watcher on another
 node only half of one, and would send every segment's bytes through one node.

@@ -119,10 +119,9 @@ func (c RetireTitle) apply(tx *transaction) Result {
 	return Result{Outcome: Applied}
 }
 
+// apply does not look for a tombstone, which would read a block in every level that
+// holds the title. The record of a retired title is never listed.
 func (c TouchTitle) apply(tx *transaction) Result {
-	if tx.isRetired(c.Title) {
-		return Result{Outcome: Retired}
-	}
 	title, err := getTitle(tx.batch, c.Title)
 	tx.recordError(err)
 	if c.WatchedAt.After(title.WatchedAt) {

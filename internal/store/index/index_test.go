@@ -190,6 +190,9 @@ func TestScansCrossPagesAndReportLastWatchedTime(t *testing.T) {
 	require.Len(t, titles, titleCount-int(testTitle.TitleHash))
 	require.Equal(t, index.Title{TitleVersion: testTitle, ID: "film", WatchedAt: time.Unix(200, 0)}, titles[0])
 	require.Zero(t, titles[1].WatchedAt)
+
+	x.applyAll(index.RetireTitle{Title: testTitle}, index.TouchTitle{Title: testTitle, WatchedAt: time.Unix(300, 0)})
+	require.Equal(t, titles[1:], collectRecords(t, x.ScanTitles(testTitle)))
 }
 
 func TestDiscardedIndexReportsNoMissUntilItHasCaughtUp(t *testing.T) {
