@@ -1,6 +1,6 @@
 package patch
 
-// The patches that add a hook. The others plant a bug.
+// The patches that faults depend on.
 const (
 	// ClockHook steps the wall clock of a process at each SIGUSR1, and leaves its monotonic clock, as settimeofday does.
 	ClockHook = "clock-hook"
@@ -63,6 +63,13 @@ var patches = map[string][]edit{
 	CommitHook: {
 		{storePath + "/upload/upload.go", `func \(w \*Writer\) WriteShards\([^{]*\{`, "$0 defer pauseIfSignaled()"},
 		{storePath + "/upload/hook.go", "", commitSignalSource},
+	},
+	// A short run then flushes and compacts the databases, rotates shard files, and recovers from snapshots of many chunks.
+	"small-buffers": {
+		{storePath + "/consensus/node.go", `(defaultCheckpointBytes +=).*`, "$1 4 << 10"},
+		{storePath + "/consensus/driver.go", `(chunkBytes +=).*`, "$1 2 << 10"},
+		{storePath + "/consensus/raftlog/log.go", `(memTableBytes +=).*`, "$1 32 << 10"},
+		{storePath + "/shardlog/writer.go", `> maxFileBytes`, "> 1 << 20"},
 	},
 	"last-write-wins": {
 		{storePath + "/index/apply.go", `known\.bitmap&bit != 0`, "false"},
