@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/dimora/playhead/api/storepb"
 )
 
 const (
@@ -59,12 +61,20 @@ type writer struct {
 	// headers and buffers are reused between batches.
 	headers []byte
 	buffers [][]byte
+	// aligned is the page-aligned buffer of a writer that bypasses the page cache.
+	aligned []byte
 }
 
 // runWriter commits whatever has queued up during the previous sync as one batch.
 func (l *Log) runWriter(queue <-chan pendingAppend) {
 	w := &writer{log: l, headers: make([]byte, 0, maxBatchAppends*headerSize)}
 	defer w.closeFile()
+	if queue == l.largeAppends {
+		// Only the pages that a batch touches take memory. Without the buffer, writes are buffered.
+		w.aligned, _ = unix.Mmap(-1, 0, 2*maxBatchBytes+storepb.MaxObjectBytes,
+			unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		defer func() { _ = unix.Munmap(w.aligned) }()
+	}
 	var batch []pendingAppend
 	for first := range queue {
 		var byteCount int
@@ -115,6 +125,14 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 	w.buffers = buffers
 	defer clear(buffers)
 	descriptor := int(w.file.Fd())
+	if w.aligned != nil {
+		joined := w.aligned[:0]
+		for _, buffer := range buffers {
+			joined = append(joined, buffer...)
+		}
+		joined = append(joined, make([]byte, -len(joined)&(blockBytes-1))...)
+		buffers, offset = [][]byte{joined}, w.size+int64(len(joined))
+	}
 	writtenCount, err := unix.Pwritev(descriptor, buffers, w.size)
 	if err == nil && int64(writtenCount) < byteCount {
 		err = io.ErrShortWrite
@@ -147,6 +165,10 @@ func (w *writer) createFile() (err error) {
 		return err
 	}
 	w.log.updateFile(w.id, func(state *fileState) { state.isOpen = true })
+	if w.aligned != nil {
+		// A file system without direct I/O refuses the flag and takes the same writes buffered.
+		_, _ = unix.FcntlInt(w.file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	}
 	return syncDirectory(w.log.directory)
 }
 
