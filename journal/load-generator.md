@@ -26,6 +26,24 @@ and 0.2 s). The profile is flat: net/http, system calls and the Go scheduler, wi
 6% in the viewer model. HTTP/2 saved no CPU and is not what players send to a plain listener. A connection
 limit would queue ready segments behind held ones in a storm.
 
+## Full rate
+
+Four generators with 4 cores each replayed 20 s of `archive` with 50,000 viewers against four gateways on
+the same 32-vCPU machine. The cluster was not warmed, so its load fell as the runs repeated.
+
+| Cluster load | Requests a second | p99 lag | Generator CPU |
+|---|---|---|---|
+| 1.48 | 35,500 | 5.8 s | 263 s |
+| 1.48 | 46,200 | 0.12 s | 194 s |
+| 1.12 | 49,500 | 0.17 s | 189 s |
+| 1.02 | 47,500 | 4.1 s | 246 s |
+| 0.52 | 50,600 | 0.10 s | 177 s |
+| 0.24 | 50,600 | 0.32 s | 185 s |
+
+The median lag was 0.4 ms in the four good runs. The two runs with seconds of lag had thousands of
+timeouts and connection errors, and two to three times the system time. Neither that collapse nor the
+tail of the good runs was profiled.
+
 ## Failures
 
 - Two generators with 25,000 viewers each, on that machine at a load average of 105, collapsed: a median

@@ -28,6 +28,7 @@ Wall time over simulated time, on 32 vCPUs:
 | The same, on a busy machine (1 run of 12 s) | 1.01 | |
 | Each loop stays on one goroutine, which spins without yielding (same machine and trace): chosen | 0.70 | |
 | That, with steps twice as long (a 1 ms round trip) | 0.69 | |
+| The chosen design with the tuned scheduler core, on a quiet machine (6 runs of 20 s) | 0.39 to 0.52 | 0.14 to 0.18 |
 
 `GOGC=400` changed the single loop by 4%, within the noise. Loops advance in steps of one network
 delay and exchange messages between steps in a fixed order, so the result does not depend on the core
