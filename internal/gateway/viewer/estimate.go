@@ -18,6 +18,7 @@ const (
 // requests for one kind of track.
 type estimate struct {
 	playhead
+	rateFilter rateFilter
 	// latestKey is the segment requested last, and requestedAt the time of the first attempt.
 	latestKey   segment.Key
 	requestedAt time.Duration
@@ -31,6 +32,12 @@ type estimate struct {
 func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
 	e := v.getEstimate(key.Track)
 	isSequential := key.Title == e.latestKey.Title && (key.Index == e.latestKey.Index || key.Index == e.latestKey.Index+1)
+	e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))
+	if hint.HasBufferLength || hint.HasRate {
+		e.rateFilter = rateFilter{}
+	} else if !isSequential {
+		e.rateFilter.observeSeek(key.Index, key.Title == e.latestKey.Title)
+	}
 	position, rate := segment.StartOf(key.Index), 1.0
 	if hint.HasRate {
 		rate = hint.Rate
@@ -61,11 +68,14 @@ func (v *Viewer) getEstimate(track segment.Track) *estimate {
 
 // estimatePosition assumes that playback continues up to the end of what was delivered.
 func (v *Viewer) estimatePosition(now time.Duration, e *estimate) time.Duration {
-	deliveredEnd := e.latestKey.Index
-	if v.findHeldRequest(e.latestKey) == nil {
-		deliveredEnd++
+	return min(e.extrapolatePosition(now), v.getDeliveredEnd(e))
+}
+
+func (v *Viewer) getDeliveredEnd(e *estimate) time.Duration {
+	if v.findHeldRequest(e.latestKey) != nil {
+		return segment.StartOf(e.latestKey.Index)
 	}
-	return min(e.extrapolatePosition(now), segment.StartOf(deliveredEnd))
+	return segment.StartOf(e.latestKey.Index + 1)
 }
 
 // buildEstimatedDemand returns the windows of the estimated playhead, from the latest request on.
@@ -83,8 +93,15 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	start := max(e.latestKey.Index, limits.start)
 	// A soon window beyond the request causes more stalls than it prevents (journal/stock-players.md).
 	limits.soonEnd = min(limits.soonEnd, start+1)
+	rankedPlayhead := e.playhead
+	if fastPosition, fastRate := e.rateFilter.estimatePlayhead(); fastRate > 1 && start >= limits.mustEnd && !e.isThrottled(now) {
+		// An inferred rate can be wrong, so it ranks and widens the soon window but never adds must work.
+		position, rankedPlayhead.rate = min(max(position, fastPosition), segment.StartOf(start)), fastRate
+		limits.soonEnd = max(start+1, computeIndexCaps(position, fastRate, e.demandTitle, false).mustEnd)
+	}
 	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: start + backgroundSegmentCount}}
-	return e.buildDemand(now, e.demandTitle, []segment.Track{e.latestKey.Track}, position, appendCappedWindows(nil, limits, ahead))
+	windows := appendCappedWindows(nil, limits, ahead)
+	return rankedPlayhead.buildDemand(now, e.demandTitle, []segment.Track{e.latestKey.Track}, position, windows)
 }
 
 func (v *Viewer) expireEstimates() {

@@ -57,6 +57,7 @@ func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key) {
 	if e := v.findEstimateAt(key); e != nil {
 		// Playback resumes now if it had stalled on this segment.
 		e.moveTo(now, e.title, v.estimatePosition(now, e), e.rate, false)
+		e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))
 		if now < e.expiresAt {
 			e.expiresAt = now + TTL
 		}
