@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // reportTimeout bounds the wait for another role's report: operators need an answer most when a node is silent.
@@ -54,7 +55,8 @@ func (s *server) addNodes(status *client.Status) {
 	}
 	for _, member := range status.Store.Members {
 		node := client.Node{
-			Name: cmp.Or(member.Name, member.Address), Role: "store", Address: member.Address, IsHealthy: member.State == "healthy",
+			Name: cmp.Or(member.Name, member.Address), Role: "store", Address: member.Address,
+			IsHealthy: member.State == storeclient.StateHealthy,
 		}
 		if !node.IsHealthy {
 			node.Detail = member.State

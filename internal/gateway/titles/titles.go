@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
@@ -24,6 +25,8 @@ const (
 	sourceTimeout           = 6 * time.Second
 	maxRevisionCount        = 100_000
 	manifestCacheBytes      = 64 << 20
+	// maxSourceCalls bounds the threads that a hung file system can block. The Go runtime aborts at 10,000.
+	maxSourceCalls = 512
 )
 
 // Manifest is a read-only manifest, and whether its title is encrypted.
@@ -35,17 +38,18 @@ type Manifest struct {
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	catalog   source.Catalog
-	profile   string
-	view      *storeview.View
-	revisions *otter.Cache[string, segment.TitleRef]
-	manifests *otter.Cache[segment.TitleVersion, Manifest]
+	catalog     source.Catalog
+	profile     string
+	view        *storeview.View
+	revisions   *otter.Cache[string, segment.TitleRef]
+	manifests   *otter.Cache[segment.TitleVersion, Manifest]
+	sourceCalls *semaphore.Weighted
 }
 
 // NewResolver returns a resolver for the titles of catalog, encoded with profile.
 func NewResolver(catalog source.Catalog, profile string, view *storeview.View) *Resolver {
 	return &Resolver{
-		catalog: catalog, profile: profile, view: view,
+		catalog: catalog, profile: profile, view: view, sourceCalls: semaphore.NewWeighted(maxSourceCalls),
 		revisions: otter.Must(&otter.Options[string, segment.TitleRef]{
 			MaximumSize:       maxRevisionCount,
 			ExpiryCalculator:  otter.ExpiryWriting[string, segment.TitleRef](revisionLifetime),
@@ -128,7 +132,7 @@ func (r *Resolver) GetManifest(
 // InvalidateRevision makes the next look-up of title id ask the source.
 func (r *Resolver) InvalidateRevision(id string) { r.revisions.Invalidate(id) }
 
-// reloadVersion waits in a select, because a read from a hung file system ignores its context.
+// reloadVersion shares one source call among concurrent requests, each of which waits only until its ctx is done.
 func (r *Resolver) reloadVersion(ctx context.Context, id string) (segment.TitleRef, error) {
 	select {
 	case result := <-r.revisions.Refresh(ctx, strings.Clone(id), otter.LoaderFunc[string, segment.TitleRef](r.loadRevision)):
@@ -149,11 +153,32 @@ func (r *Resolver) loadRevision(ctx context.Context, id string) (segment.TitleRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	revision, err := r.catalog.GetRevision(ctx, name)
+	revision, err := r.readRevision(ctx, name)
 	if err != nil && ctx.Err() != nil {
 		err = problem.Errorf(problem.Busy, "the source did not answer within %s", sourceTimeout)
 	}
 	return segment.NewTitleRef(id, revision, r.profile, 0), err
+}
+
+// readRevision returns when ctx is done, even though a call into a hung file system does not.
+func (r *Resolver) readRevision(ctx context.Context, name string) (string, error) {
+	err := r.sourceCalls.Acquire(ctx, 1)
+	if err != nil {
+		return "", err
+	}
+	var revision string
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer r.sourceCalls.Release(1)
+		revision, err = r.catalog.GetRevision(ctx, name)
+	}()
+	select {
+	case <-done:
+		return revision, err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
 }
 
 func (r *Resolver) skipPurgedGenerations(ctx context.Context, candidate segment.TitleRef) (segment.TitleRef, error) {
