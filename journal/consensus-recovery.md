@@ -63,7 +63,11 @@ The first four came from the simulation's first runs, after the loopback tests h
 3. An empty node could not reach members that were added after its `--peers` was written. Replies now carry addresses.
 4. After growth, all nodes in an old `--peers` can be a minority. With empty disks they founded a second cluster. A node
    now waits 400 ms for a message from an existing cluster. A partition at that moment defeats this, so the manual says
-   to extend `--peers`.
+   to extend `--peers`. A later review found that clients did not compare cluster IDs, so a running gateway or worker
+   would have read from and published to the second cluster. Clients now pin the cluster ID, and the second cluster's
+   nodes exit when the original leader reaches them. Pinning the first ID seen was rejected, because a node with a foreign
+   disk reports its ID before it exits; only a node that can commit pins. A client that starts inside the partition still
+   cannot tell the second cluster from a new installation. That needs an explicit command to create a cluster.
 5. A power loss at every file operation of a snapshot install showed that pebble creates its manifest marker before the
    manifest's directory entry is synced. A file system that reorders the two leaves a database that cannot open.
    `database.markerOrderingFS` syncs between them.

@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,4 +166,21 @@ func TestGrowthMakesOldSegmentsSurviveTheLargerMinority(t *testing.T) {
 	c.requireDurable(len(entries))
 	destroyNodes(c.nodes[:7]...)
 	c.requireReadable(entries)
+}
+
+func TestClientRefusesASecondClusterAtTheSameAddresses(t *testing.T) {
+	c := startCluster(t, 3)
+	key := c.publishTitle("a", 1)[0].Key
+	destroyNodes(c.nodes...)
+	startNodes(c.nodes...)
+	_, _, err := c.newClient(nil).Publish(c.ctx, key, []byte("second version"), false)
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	_, err = c.client.Get(ctx, key)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	c.waitUntil(func() bool {
+		return strings.Contains(fmt.Sprint(c.client.CheckReadiness()), "belongs to cluster")
+	}, "the client names the cause")
 }

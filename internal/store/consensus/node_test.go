@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,35 @@ func TestClusterGrowsFromThreeToFifteenNodes(t *testing.T) {
 		maps.DeleteFunc(config.Peers, func(id index.NodeID, _ string) bool { return id > 3 })
 	}
 	c.startNodes(1, 2, 3)
+	c.requireEntries(entries)
+}
+
+func TestSecondClusterStopsWhenTheOriginalLeaderReachesIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.startNodes(1)
+	for id := index.NodeID(2); id <= 3; id++ {
+		address := c.assignAddress(id)
+		c.startNodes(id)
+		require.NoError(t, c.nodes[1].AddMember(c.newContext(), id, address))
+	}
+	entries := c.commitTitle(1, 1)
+	c.stopNodes(1)
+
+	// On another port, node 1 is unreachable for nodes 2 and 3 while it founds the second cluster.
+	second := newCluster(t, 1)
+	second.startNodes(1)
+	second.commitTitle(1, 1)
+	second.stopNodes(1)
+	c.directory = second.directory
+	c.configure = func(config *consensus.Config) { config.Peers = map[index.NodeID]string{1: config.Peers[1]} }
+	c.startNodes(1)
+	c.waitForStatus(1, func(status consensus.Status) bool { return strings.Contains(status.Reason, "is not in --peers") })
+	require.ErrorIs(t, <-c.nodes[1].runErr, replica.ErrForeignDisk)
+	c.stopNodes(1)
+
+	c.directory, c.configure = t.TempDir(), func(*consensus.Config) {}
+	c.startNodes(1)
 	c.requireEntries(entries)
 }
 

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -48,6 +47,8 @@ type Pool struct {
 	mutex sync.Mutex
 	// connections is keyed by address. The local connection has localAddress.
 	connections map[string]*Connection
+	// pinnedState identifies the one cluster that a client uses. It is nil until a node can commit.
+	pinnedState *storepb.NodeState
 }
 
 const localAddress = "local"
@@ -124,7 +125,7 @@ func (p *Pool) UpdateMembers() {
 	connectionByID := map[uint32]*Connection{}
 	for _, connection := range p.connections {
 		state := connection.GetState()
-		if state == nil {
+		if state == nil || p.checkClusterLocked(state) != nil {
 			continue
 		}
 		if connectionByID[state.Id] == nil || p.isConfigured(connection) {
@@ -147,17 +148,6 @@ func (p *Pool) UpdateMembers() {
 	}
 	p.members.Store(&members)
 	p.closeUnusedLocked(members)
-}
-
-// checkCluster keeps a store node from counting a shard that a node of another cluster holds.
-func (p *Pool) checkCluster(remote *storepb.NodeState) error {
-	if p.config.Local == nil {
-		return nil
-	}
-	if local := p.config.Local.GetState().GetClusterId(); local != 0 && remote.ClusterId != 0 && remote.ClusterId != local {
-		return fmt.Errorf("the node belongs to cluster %016x, expected %016x", remote.ClusterId, local)
-	}
-	return nil
 }
 
 func (p *Pool) isConfigured(connection *Connection) bool {

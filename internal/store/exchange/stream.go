@@ -105,10 +105,11 @@ func (s *clientStream) receiveResponses() error {
 		s.unansweredTicks.Store(0)
 		s.connection.isSilent.Store(false)
 		if batch.State != nil {
-			if err := s.pool.checkCluster(batch.State); err != nil {
+			if err := s.pool.admitState(batch.State); err != nil {
 				return err
 			}
-			if s.connection.state.Load() == nil {
+			// A node without a cluster ID gets no requests, because it can join another cluster before its next state.
+			if s.connection.state.Load().GetClusterId() == 0 && batch.State.ClusterId != 0 {
 				s.connection.setRequestQueue(s.requests)
 			}
 			s.connection.state.Store(batch.State)

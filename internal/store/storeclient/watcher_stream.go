@@ -49,7 +49,7 @@ func (w *Watcher) selectNode(previousAddress string) (selected exchange.Member, 
 	bestScore := 0.0
 	for _, member := range w.client.pool.GetMembers() {
 		state := member.GetReachableState()
-		if state == nil {
+		if state.GetClusterId() == 0 {
 			continue
 		}
 		score := 1.0

@@ -40,7 +40,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 		"c.isPollComplete() && c.getNodesWithNewerLog() == 0:", "c.isPollComplete():"},
 	{"poll in a single round", "consensus/replica/poll.go",
 		"c.round++", ""},
-	{"poll reply before sync", "consensus/replica/donor.go",
+	{"poll reply before sync", "consensus/replica/responder.go",
 		"r.writer.addCallback(func() { r.answerPoll(message) })", "r.answerPoll(message)"},
 	{"one node declares another lost", "consensus/replica/poll.go",
 		"lost &= index.NodeSet(reply.GetLostNodes())", "_ = reply"},
