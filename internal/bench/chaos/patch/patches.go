@@ -64,11 +64,13 @@ var patches = map[string][]edit{
 		{storePath + "/upload/upload.go", `func \(w \*Writer\) WriteShards\([^{]*\{`, "$0 defer pauseIfSignaled()"},
 		{storePath + "/upload/hook.go", "", commitSignalSource},
 	},
-	// A short run then flushes and compacts the databases, rotates shard files, and recovers from snapshots of many chunks.
+	// A short run then fills every cache, compacts the databases, rotates shard files and recovers from snapshots.
 	"small-buffers": {
 		{storePath + "/consensus/node.go", `(defaultCheckpointBytes +=).*`, "$1 4 << 10"},
 		{storePath + "/consensus/driver.go", `(chunkBytes +=).*`, "$1 2 << 10"},
-		{storePath + "/consensus/raftlog/log.go", `(memTableBytes +=).*`, "$1 32 << 10"},
+		{storePath + "/consensus/raftlog/log.go", `(memTableBytes +=).*(\s+maxTailBytes +=).*`, "$1 32 << 10$2 32 << 10"},
+		{storePath + "/index/index.go", `(DefaultCacheBytes =).*(?s:(.*memTableBytes =)).*`, "$1 2 << 20$2 256 << 10"},
+		{storePath + "/index/presence.go", `(generationLength +=).*`, "$1 100"},
 		{storePath + "/shardlog/writer.go", `> maxFileBytes`, "> 1 << 20"},
 	},
 	"last-write-wins": {
