@@ -86,6 +86,9 @@ func TestSilentMinorityIsAvoidedAndItsShardsAreRecodedLater(t *testing.T) {
 	degraded := c.publishTitle("during", 10)
 	// k is 2 if a silent node, which still reaches itself, coordinated the publish.
 	require.Less(t, degraded[0].Placement.DataShardCount, uint8(3))
+	for _, entry := range degraded {
+		require.GreaterOrEqual(t, len(entry.Placement.Holders)-len(silent), int(entry.Placement.DataShardCount))
+	}
 	entries = append(entries, degraded...)
 	c.requireReadable(entries)
 

@@ -132,8 +132,8 @@ func TestContinuousReclamationNeverFreesACommittedShard(t *testing.T) {
 	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout, config.ScrubInterval = 0, time.Millisecond })
 	const size = 50_000
 	keyCount := 0
-	// Without an upload timeout, the share of attempts that commit depends on the machine, so the test runs for a fixed time.
-	for startTime := time.Now(); time.Since(startTime) < 4*time.Second; keyCount++ {
+	// Without an upload timeout, the share of attempts that commit depends on the machine, and so does the key count.
+	for startTime := time.Now(); time.Since(startTime) < 4*time.Second || keyCount < 20; keyCount++ {
 		var publishers sync.WaitGroup
 		// The losers of each race leave unreferenced shards between those of the winners.
 		for range 4 {
