@@ -44,7 +44,7 @@ all 7,500 frames, in 32 s, with the slots 83% busy.
 
 The last row gains 0.2 points for a second playhead per track, and is still 12 times the target, so it was left out.
 
-## Result
+## Result before rate inference
 
 | Workload | Player | p99 cold seek wait | Rebuffer ratio |
 |---|---|---|---|
@@ -68,3 +68,68 @@ Editing the traces confirms that these are the two causes (`browse`, load 0.82 t
 
 One viewer in 20 plays at rate 2. To serve them without knowing who they are takes rate 2 for everybody, which is about 150% load: the table
 above shows the seek waits that this costs. The remedy is CMCD or the demand API.
+
+## Second attempt: ranking and rate inference
+
+Each option alone, without CMCD, on tuning seeds 1 and 2. "Ranked" options change only the order of soon work, so every prefetch stays
+behind every seek. `t` is the time since the last seek.
+
+| Option | Rebuffer, `browse` | `scatter` | Worst p99 seek wait |
+|---|---|---|---|
+| Before: spare capacity gives all viewers equal buffers | 1.60, 1.49% | 2.06, 1.76% | 2.03 s |
+| No background window | 1.60, 1.46% | 2.02, 1.78% | 2.03 s |
+| Ranked as rate 1.15 | 1.39, 1.37% | 1.99, 1.65% | 2.01 s |
+| Ranked as rate 1.3 | 1.37, 1.40% | 1.99, 1.68% | 2.09 s |
+| The same, with two segments as soon | 1.40, 1.54% | 2.18, 1.70% | 2.67 s |
+| Ranked as rate 1.5 | 1.27, 1.48% | 2.51, 2.00% | 2.05 s |
+| Ranked as rate 2 for the first 12 s | 1.54, 1.47% | 2.02, 1.78% | 2.03 s |
+| Ranked as rate 2, 1.2 and 1 for 360p, 720p and 1080p | 1.64, 1.68% | 2.45, 2.09% | 2.60 s |
+| Ranked by buffer / (`t` + 15 s) | 1.36, 1.45% | 1.99, 1.66% | 2.04 s |
+| Rate inferred from skips, which also sizes the must window | 1.07, 0.77% | 1.27, 1.27% | 2.01 s |
+| Its prototype, with a threshold of 0.2 instead of 0.25 | 1.23, 0.78% | 1.26, 1.27% | 2.02 s |
+| Threshold 0.35 | 1.09, 1.04% | 1.26, 1.39% | 2.03 s |
+| Threshold 0.6 | 1.34, 0.99% | 1.79, 1.51% | 2.03 s |
+| Threshold 0.35, and skips as multiples of 5 s | 1.37, 1.17% | 1.89, 1.67% | 2.03 s |
+| **Rate inferred from skips, for soon work only (chosen)** | 1.36, 0.80% | 1.27, 1.35% | 2.01 s |
+
+The statement above, that requests contain no information, was partly wrong. A skip that leaves the buffer reveals its target, and skip
+buttons usually move by a multiple of 10 s. `rateFilter` tracks one position for each of five rates and weights those that fit the target.
+
+The workloads skip by exactly 10 or 30 s, and the filter's prior is their mix of rates, so this is its best case. Real players also keep
+a back buffer, which hides backward skips. As the worst case, a uniform error of up to 5 s was added to every skip of seeds 11 to 13.
+Rebuffering then ranged from 9% lower to 12% higher than without the filter, 4% higher on average. The variant that sizes the must window
+had a p99 seek wait of 2.58 s on one of those six traces, which is why it was rejected; the chosen one had at most 2.04 s.
+
+Result on seeds 21 to 23, which were used for nothing else. Every p99 seek wait is between 1.98 and 2.03 s.
+
+| Rebuffer ratio | `browse` | `scatter` |
+|---|---|---|
+| Demand API | 0.03 to 0.05% | 0.02% |
+| CMCD, identical before and after | 0.04 to 0.07% | 0.03 to 0.04% |
+| No CMCD, before | 1.45 to 1.70% | 1.68 to 2.22% |
+| **No CMCD, with the filter** | **0.84 to 1.18%** | **1.22 to 1.47%** |
+| Oracle: the true rate, from a session's first visible skip on | 0.46 to 0.81% | 0.76 to 0.95% |
+| Oracle: the true rate with every request | 0.13 to 0.17% | 0.06 to 0.07% |
+
+The gain is smaller in `playhead-bench compare stock --seeds 1011,1012,1013,1014,1015`: from 1.61 to 1.25%, and from 1.72 to 1.51%.
+With CMCD, `browse` seed 12 has 0.105% before and after, so that target has little margin.
+
+| Load, seed 21, with the filter | 0.41 | 0.51 | 0.61 | 0.70 | 0.81 |
+|---|---|---|---|---|---|
+| `browse` | 0.14% | 0.14% | 0.35% | 0.63% | 1.18% |
+| `scatter` | 0.08% | 0.07% | 0.29% | 0.52% | 1.47% |
+
+## A bound for policies that do not know the rate
+
+This is a fluid model, in which every seek lands on cold segments. It favours the policy: all slots are always busy, only the first
+segment has an encode latency, and the policy knows when each viewer will seek next.
+
+1. Viewers play for T between seeks: 20.0 s in `browse` and 37.7 s in `scatter`, at a mean rate of 1.08. The must work of one such interval
+   is `1.08 * (T + 4) + 2` seconds of media, and the capacity at load L is that over L.
+2. A policy that delivers x seconds of media per second uses `x * (T - 1) + 1`. At L = 0.8, the mean of x is at most 1.78 and 1.57.
+3. A viewer at rate r stalls for at least `1 - x / r` of the time. One viewer in 20 has rate 2, so x = 1.5 gives 1.25% overall.
+4. The best allocation gives all viewers x = 1.5, and then raises the cheapest rendition to 2 first.
+
+The result is **0.4% for `browse` and 0.9% for `scatter`**. A ratio of 0.1% needs a mean x of 1.93, and so a load of at most 0.74 and 0.65.
+Inference is outside this bound, but a session reveals nothing before its first visible skip, and an oracle from that moment on
+still measures 5 to 9 times the target.
