@@ -26,7 +26,7 @@ const (
 	codeRangeNotSatisfiable problem.Code = "range_not_satisfiable"
 )
 
-// statusByCode gives a 5xx status exactly to the codes that are worth a retry, because players retry only those.
+// statusByCode gives a 5xx status exactly to the retryable codes, because players retry only those.
 var statusByCode = map[problem.Code]int{
 	codeInvalidRequest:        http.StatusBadRequest,
 	codeInvalidDemand:         http.StatusBadRequest,

@@ -143,7 +143,7 @@ func (t *Table) updateShard(owner *shard) {
 	}
 }
 
-// evictSessionsLocked makes room for one session, by removing random ones. A
+// evictSessionsLocked removes random sessions until the shard is below its limit. A
 // session that is still in use is rebuilt by its next request.
 func (t *Table) evictSessionsLocked(owner *shard, now time.Duration) {
 	for id := range owner.sessions {

@@ -161,7 +161,7 @@ func (v *View) sweepShard(owner *shard) {
 	}
 }
 
-// evictTitlesLocked makes room for one title, by removing random ones.
+// evictTitlesLocked removes random titles until the shard is below its limit.
 func (v *View) evictTitlesLocked(owner *shard) {
 	for version := range owner.titles {
 		if len(owner.titles) < maxTitlesPerShard {

@@ -18,7 +18,7 @@ const (
 	maxMustLead = demand.MustHorizon + 500*time.Millisecond
 )
 
-// heldRequest stands for the requests that wait for one segment. An element with no requests is free.
+// heldRequest represents the requests that wait for one segment. An element with no requests is free.
 type heldRequest struct {
 	title        segment.TitleRef
 	key          segment.Key

@@ -85,9 +85,7 @@ type Node struct {
 	metrics metrics
 	status  atomic.Pointer[Status]
 	// driver is replaced when a damaged database forces a new recovery.
-	driver atomic.Pointer[driver]
-	// applied is closed and replaced after each change of the index.
-	applied       atomic.Pointer[chan struct{}]
+	driver        atomic.Pointer[driver]
 	proposalBytes *semaphore.Weighted
 	transport     *transport
 }
@@ -111,7 +109,6 @@ func Open(config Config) (*Node, error) {
 		proposalBytes: semaphore.NewWeighted(maxPendingProposalBytes),
 	}
 	node.status.Store(&Status{IsRecovering: true, Reason: "starting"})
-	node.applied.Store(new(make(chan struct{})))
 	node.metrics = newMetrics(node)
 	node.driver.Store(newDriver(node))
 	return node, nil
@@ -176,21 +173,5 @@ func (n *Node) publishChanges(changes index.Changes) {
 	}
 	if n.config.OnChanges != nil {
 		n.config.OnChanges(changes)
-	}
-	close(*n.applied.Swap(new(make(chan struct{}))))
-}
-
-// WaitApplied blocks until the local index has applied logIndex.
-func (n *Node) WaitApplied(ctx context.Context, logIndex uint64) error {
-	for {
-		applied := *n.applied.Load()
-		if n.GetIndex().GetState().AppliedIndex >= logIndex {
-			return nil
-		}
-		select {
-		case <-applied:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
 	}
 }

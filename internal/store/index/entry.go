@@ -2,7 +2,6 @@ package index
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -25,15 +24,6 @@ type Placement struct {
 	Upload         UploadID
 	DataShardCount uint8
 	Holders        []Holder
-}
-
-// FindHolder returns the shard that node holds.
-func (p Placement) FindHolder(node NodeID) (Holder, bool) {
-	offset := slices.IndexFunc(p.Holders, func(holder Holder) bool { return holder.Node == node })
-	if offset < 0 {
-		return Holder{}, false
-	}
-	return p.Holders[offset], true
 }
 
 // IsDurable reports whether the object survives the loss of any faultTolerance nodes.

@@ -37,7 +37,7 @@ type Log struct {
 	// tail caches the newest entries. It is empty or ends at metadata.Last.
 	tail      []*raftpb.Entry
 	tailBytes uint64
-	// damage is set by a failed read. It prevents writes, which might rest on that read.
+	// damage is set by a failed read. It prevents writes, which might depend on that read.
 	damage error
 }
 

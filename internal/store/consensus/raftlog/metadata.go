@@ -51,8 +51,8 @@ func (m Metadata) GetAddedNodes() (nodes index.NodeSet) {
 	return nodes
 }
 
-// forgetAdditions removes the additions by entries at and after firstIndex.
-func (m *Metadata) forgetAdditions(firstIndex uint64) {
+// removeAdditions removes the additions by entries at and after firstIndex.
+func (m *Metadata) removeAdditions(firstIndex uint64) {
 	for id, logIndex := range m.AdditionIndexes {
 		if logIndex >= firstIndex {
 			m.AdditionIndexes[id] = 0

@@ -59,7 +59,7 @@ func (l *Log) compact(batch *pebble.Batch, through Position) error {
 	if !isContained {
 		endKey = metadataKey
 		l.metadata.Last, l.tail, l.tailBytes = through, nil, 0
-		l.metadata.forgetAdditions(l.metadata.Commit + 1)
+		l.metadata.removeAdditions(l.metadata.Commit + 1)
 	}
 	return batch.DeleteRange(startKey, endKey, nil)
 }
@@ -67,7 +67,7 @@ func (l *Log) compact(batch *pebble.Batch, through Position) error {
 func appendEntry(batch *pebble.Batch, metadata *Metadata, entry *raftpb.Entry) error {
 	key := encodeKey(entry.GetIndex())
 	if entry.GetIndex() <= metadata.Last.Index {
-		metadata.forgetAdditions(entry.GetIndex())
+		metadata.removeAdditions(entry.GetIndex())
 		if err := batch.DeleteRange(key, encodeKey(metadata.Last.Index+1), nil); err != nil {
 			return err
 		}

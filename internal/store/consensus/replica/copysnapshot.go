@@ -56,7 +56,7 @@ func (c *recovery) continueSnapshot() {
 	case snapshot.isBusy:
 	case chunk.GetSnapshotId() != 0 && c.isSnapshotUseful(chunk.GetMinAppliedIndex()):
 		c.storeChunk(chunk)
-	case chunk != nil || c.tick-c.peers[snapshot.source].heardTick > snapshotSilenceTicks:
+	case chunk != nil || c.tick-c.peers[snapshot.source].lastMessageTick > snapshotSilenceTicks:
 		c.Logger.Warn("abandoning a partial index snapshot", "source", snapshot.source)
 		snapshot.isBusy = true
 		c.Environment.StartJob(snapshot.closeWriter, func() { c.snapshot = nil })

@@ -21,7 +21,7 @@ const (
 	// maxCampaignBackoff limits the doubling of the timeout after failed elections,
 	// which lets elections finish on disks that take seconds to sync a vote.
 	maxCampaignBackoff = 5
-	// slowWriteTicks is the duration of a log write that makes a node unfit to lead.
+	// slowWriteTicks is the duration of a log write after which a leader transfers leadership.
 	slowWriteTicks = ticksPerSecond / 4
 )
 
@@ -104,9 +104,9 @@ func (v *voter) observeSoftState(softState *raft.SoftState) {
 	}
 }
 
-// transferLeadershipIfUnfit hands over when the node drains, or when a majority
+// transferLeadershipIfNeeded acts when the node drains, or when a majority
 // has synced entries for which the leader's own disk is still stalled.
-func (v *voter) transferLeadershipIfUnfit() {
+func (v *voter) transferLeadershipIfNeeded() {
 	status := v.raft.BasicStatus()
 	isStalled := v.writer.isBusy && v.tick-v.writer.startTick >= slowWriteTicks &&
 		status.GetCommit() > v.Storage.Log.GetMetadata().Last.Index
@@ -116,7 +116,7 @@ func (v *voter) transferLeadershipIfUnfit() {
 	var successor, successorMatch uint64
 	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := v.peers[id]
-		isVoting := v.tick-peer.heardTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks
+		isVoting := v.tick-peer.lastMessageTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks
 		if isVoting && progress.Match > successorMatch {
 			successor, successorMatch = id, progress.Match
 		}

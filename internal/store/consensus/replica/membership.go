@@ -26,7 +26,7 @@ func (r *Replica) getKnownNodes() index.NodeSet {
 }
 
 func (r *Replica) isReachable(id index.NodeID) bool {
-	return id == r.ID || r.tick-r.peers[id].heardTick < silenceTicks
+	return id == r.ID || r.tick-r.peers[id].lastMessageTick < silenceTicks
 }
 
 // DeclareLost records that the process of a node is not running, and calls

@@ -33,7 +33,7 @@ func (r *Replica) admitMessage(message *consensuspb.Message) bool {
 		r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
 		return false
 	}
-	r.peers[from].heardTick, r.peers[from].address = r.tick, message.GetAddress()
+	r.peers[from].lastMessageTick, r.peers[from].address = r.tick, message.GetAddress()
 	if r.clusterID == 0 && message.GetClusterId() != 0 && r.recovery != nil {
 		r.recovery.callerNodes |= index.NewNodeSet(from)
 	}

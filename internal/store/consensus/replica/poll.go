@@ -95,7 +95,7 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 	}
 }
 
-// removeInvalidReplies forgets the nodes of other clusters and those declared lost.
+// removeInvalidReplies deletes the replies of nodes of other clusters and those declared lost.
 func (c *recovery) removeInvalidReplies() {
 	for reply := range c.iterateReplies() {
 		if c.isForeign(reply.clusterID) || c.writer.next.HardState.Lost.Contains(reply.from) {

@@ -18,12 +18,12 @@ const bootstrapDelayTicks = 2 * ticksPerSecond / 5
 //     log through that entry.
 //   - Poll: every node reports its term and log, and it adopts the greatest of each.
 //
-// Both adopt the highest term in the replies and spend the vote of that term.
+// Both adopt the highest term in the replies and record a vote for this node in it, so that it cannot vote twice.
 type recovery struct {
 	*Replica
 	startTick int
 	// resumeIndex is set if a voter has left Raft only to copy a snapshot. It has
-	// forgotten nothing, and resumes once it has applied this index.
+	// lost no state, and resumes once it has applied this index.
 	resumeIndex uint64
 
 	round        uint64

@@ -26,7 +26,7 @@ const (
 	ticksPerSecond = int(time.Second / TickInterval)
 	// silenceTicks without a message make a peer count as unreachable.
 	silenceTicks = ticksPerSecond
-	// firstTick makes the zero heardTick of every peer expired.
+	// firstTick makes the zero lastMessageTick of every peer expired.
 	firstTick = silenceTicks
 )
 
@@ -67,8 +67,8 @@ type Config struct {
 }
 
 type peer struct {
-	address   string
-	heardTick int
+	address         string
+	lastMessageTick int
 	// poll is the latest poll, received at pollTick.
 	poll     *consensuspb.Message
 	pollTick int

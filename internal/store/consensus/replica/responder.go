@@ -28,7 +28,7 @@ func (r *Replica) handlePoll(message *consensuspb.Message) {
 		r.voter.proposeBarrier(getProcess(message), message.GetPoll().GetPreviousIncarnation())
 	}
 	// A leader replicates entries before it has synced them. The poller may have
-	// acknowledged and forgotten those, so the reply must cover them.
+	// acknowledged and then lost those, so the reply must cover them.
 	r.writer.addCallback(func() { r.answerPoll(message) })
 }
 

@@ -59,7 +59,7 @@ func (r *Replica) startVoter() {
 func (v *voter) handleTick() {
 	if v.isLeader() {
 		v.raft.Tick()
-		v.transferLeadershipIfUnfit()
+		v.transferLeadershipIfNeeded()
 	} else {
 		v.advanceElection()
 	}

@@ -102,7 +102,7 @@ func (w *world) checkFinalState(nodes []*node) {
 				continue
 			}
 			checkProperty(err == nil && entry.Digest == digest, "node %d lost key %s: %v", node.id, key, err)
-			_, isHolder := entry.Placement.FindHolder(node.id)
+			isHolder := hasHolder(entry, node.id)
 			_, hasShard := node.shards[shardID{key, entry.Placement.Upload}]
 			checkProperty(hasShard || !isHolder, "node %d lacks its shard of %s", node.id, key)
 		}

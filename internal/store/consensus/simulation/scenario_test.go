@@ -77,7 +77,7 @@ func TestScenarioRepliesFromDisksDamagedAtDifferentTimes(t *testing.T) {
 	require.NoError(t, violation)
 }
 
-func TestScenarioFollowerForgetsEntryThatLeaderHasNotSynced(t *testing.T) {
+func TestScenarioFollowerLosesEntryThatLeaderHasNotSynced(t *testing.T) {
 	_, violation := simulate(1, 3, discardLogger, func(w *world) {
 		nodes := w.listNodesFromLeader()
 		nodes[0].diskStallEndTime = w.now + 240*time.Millisecond

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -106,7 +107,7 @@ func (p *process) collectShards() {
 	abortIndex, shardCount := p.storage.Index.GetState().AbortIndex, len(p.shards)
 	maps.DeleteFunc(p.shards, func(shard shardID, writeIndex uint64) bool {
 		entry, _ := p.storage.Index.Lookup(shard.key)
-		_, isHolder := entry.Placement.FindHolder(p.id)
+		isHolder := hasHolder(entry, p.id)
 		return writeIndex < abortIndex && (entry.Placement.Upload != shard.upload || !isHolder)
 	})
 	p.coverage["collected shard"] += shardCount - len(p.shards)
@@ -115,8 +116,12 @@ func (p *process) collectShards() {
 // repairShards is the single scan that follows the start of an incarnation.
 func (p *process) repairShards() {
 	for _, entry := range p.listEntries() {
-		if _, isHolder := entry.Placement.FindHolder(p.id); isHolder {
+		if hasHolder(entry, p.id) {
 			p.shards[shardID{entry.Key, entry.Placement.Upload}] = 0
 		}
 	}
+}
+
+func hasHolder(entry index.Entry, id index.NodeID) bool {
+	return slices.ContainsFunc(entry.Placement.Holders, func(holder index.Holder) bool { return holder.Node == id })
 }
