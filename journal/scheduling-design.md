@@ -53,7 +53,7 @@ the claim, which costs one round trip. A worker with a free slot asks the shard 
 long encode the worker tells and polls all shards. Around a short one it does neither, because the news would be stale
 on arrival and the message rate would grow with the number of shards.
 
-**Leases.** A claim lasts while its worker sends heartbeats (every 100 ms). After 400 ms of silence its urgent claims go
+**Leases.** A claim lasts while its worker sends heartbeats (every 100 ms, later 200 ms). After 400 ms of silence its urgent claims go
 to other workers, and after 1.2 s all do. The worst case for a 720p segment is a pause at the end of a 1.2 s encode:
 1.2 + 0.45 + 1.2 = 2.85 s, inside the 3 s promise. Silence is counted in ticks, so a node that was itself paused suspects
 nobody. A wrong expiry costs one duplicate encode.

@@ -114,6 +114,24 @@ with the audience. Turns now follow the title hashes around a ring, so the waiti
 An admitted title now waits at most 46 s, and any title 144 s. Repeating a turn whose claim was cancelled cut that to
 126 s, which did not justify the extra state.
 
+## On a real cluster
+
+Ten single-slot workers, 4,096-byte segments and 120 s traces of seed 2001, on a 32-core machine that other work kept
+oversubscribed. That lengthens encodes, so the real load is above the stated one. The faults were a worker paused for 30 s, a
+shard killed, the other paused for 10 s, both killed, and SIGTERM for a shard and a worker.
+
+| Run | Load average of the machine | Late | Cold must wait p99 | Rebuffer | Stalled viewers |
+|---|---|---|---|---|---|
+| `scatter` 0.8, simulated without faults | | 0 | 2.02 s | 0.008% | 1 |
+| real, with faults | 46 | 0 | 2.25 s | 0.001% | 1 |
+| real, with faults | 82 | 10 | 3.13 s | 0.011% | not recorded |
+| `overload` 1.5, simulated | | 72 | 13.2 s | 0.113% | 3 |
+| real | 46 | 96 | 19.8 s | 0.116% | 3 |
+| real | 82 | 146 | 20.1 s | 0.180% | 4 |
+
+At a load average of 82, segments were also late in the unscored seconds before the first fault. In overload the stalls agree
+with the simulator and the wait does not. It was not repeated on a quiet machine.
+
 ## The rebuffer target is missed
 
 The target is 0.01%; `browse` gives about 0.03% and `scatter` 0.02%. The viewer model starts to play as soon as the segment
