@@ -3,7 +3,7 @@
 ## Problem
 Each segment is encoded by a process that has seen nothing else of the title, yet must continue the previous one to the frame
 and the sample. To find the failures, 115 generated sources (20 s, with a clock in the picture and a tone with markers) were
-encoded segment by segment and decoded again. The first version failed on 13 of them. The project's `TestTiming` keeps each kind.
+encoded segment by segment and decoded again. The first version failed on 14 of them. The project's `TestTiming` keeps each kind.
 
 ## Failures and fixes
 | Source | Symptom | Fix |
@@ -16,7 +16,7 @@ encoded segment by segment and decoded again. The first version failed on 13 of 
 | TrueHD in Matroska (found later) | Phase steps | 40-sample frames are finer than the 1 ms time base: snap to the grid of sync frames |
 | MJPEG, DV | Every seek retried | The demuxer rounds to the nearest frame: seek 1 ms earlier |
 
-Three of the 13 were faults of the generated source (two fail the checker when played directly; one changes its level). Three remain:
+Three of the 14 were faults of the generated source (two fail the checker when played directly; one changes its level). Three remain:
 - PCM with irregular packet sizes in Matroska. Only counting from the start would recover sub-millisecond positions.
 - DVD LPCM as ffmpeg 5.1 writes it. Its timestamps drift by 0.3%, and some segments decode wrongly after a seek. The likely cause
   is packets that split samples; a real disc was not available.
@@ -28,6 +28,8 @@ Three of the 13 were faults of the generated source (two fail the checker when p
 | ffmpeg's own correction | Needs sequential reading, and `-copyts` turns it off |
 | Serve each continuous range as its own file | A segment across a splice needs two inputs |
 | Patch timestamps in the byte stream | Chosen: probing, seeking and duration then need no special case |
+
+Where two recordings were joined, their audio overlaps by the priming and still clicks once at the join.
 
 Jumps are found by sampling 33 offsets and bisecting ranges whose duration does not fit their size. Headers are recognized by start
 code and marker bits alone. The estimate of a false match was 2^-36 per audio byte, and the first 20 s file contained one: an AAC
