@@ -106,7 +106,7 @@ func (r *run) requireRecovery(ctx context.Context, needsRepair bool) error {
 func (r *run) runRound(ctx context.Context, current round) error {
 	// P1 covers a minority of damaged disks at a time.
 	isDestructive := current.countDamagedDisks() > 0
-	if err := r.requireRecovery(ctx, isDestructive && r.hasDamage); err != nil {
+	if err := r.requireRecovery(ctx, r.hasDamage && (isDestructive || r.config.getScenario().waitsForRepair)); err != nil {
 		return err
 	}
 	r.hasDamage = r.hasDamage || isDestructive

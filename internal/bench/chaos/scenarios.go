@@ -23,6 +23,8 @@ type scenario struct {
 	duration, cost time.Duration
 	workerCount    int
 	hasRealSizes   bool
+	// waitsForRepair starts no round while a damaged node, which counts among the f, is being repaired.
+	waitsForRepair bool
 	// hasSpareStores starts the run with minStoreCount of the store nodes.
 	hasSpareStores bool
 	requiredPatch  string
@@ -30,8 +32,8 @@ type scenario struct {
 
 var scenarios = map[string]scenario{
 	"random":          {planRounds: planRandomFaults, duration: 20 * time.Second},
-	"random-minority": {planRounds: planMinorityFaults, duration: 20 * time.Second},
-	"each-fault":      {planRounds: planEachFault},
+	"random-minority": {planRounds: planMinorityFaults, duration: 20 * time.Second, waitsForRepair: true},
+	"each-fault":      {planRounds: planEachFault, waitsForRepair: true},
 	"soak":            {planRounds: planSoak, duration: 20 * time.Minute},
 	"no-faults":       {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
 	"destroy-minority": {
