@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -43,7 +44,7 @@ func (d *Dispatcher) checkWorkers() {
 		d.slotCount += len(checked.slots)
 		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {
 			checked.checkedOffset = (checked.checkedOffset + 1) % len(checked.leases)
-			if held := checked.leases[checked.checkedOffset]; !held.isHedge && d.isOverdue(held) {
+			if held := checked.leases[checked.checkedOffset]; d.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
 			}
 		}
@@ -52,7 +53,11 @@ func (d *Dispatcher) checkWorkers() {
 		d.expireLeases(silent)
 	}
 	for _, held := range overdueLeases {
-		if d.hedgeCount <= d.slotCount/slotsPerHedge {
+		switch {
+		case held.isHedge && len(held.holder.slots) == 0:
+			// The holder cannot publish either, and its lease would prevent another hedge until the publish timeout.
+			d.revokeLease(held, held.Segments.End)
+		case !held.isHedge && d.hedgeCount <= d.slotCount/slotsPerHedge:
 			d.hedgeLease(held)
 		}
 	}
@@ -91,11 +96,11 @@ func (d *Dispatcher) isOverdue(held *lease) bool {
 }
 
 // hedgeLease pushes the first missing segment of held to a second worker, if that
-// segment is in a must window and has had no hedge.
+// segment is in a must window, has no other lease and is not within a retry delay.
 func (d *Dispatcher) hedgeLease(held *lease) {
 	index := held.track.ready.NextMissing(held.Segments.Start)
 	pending := held.track.pending[index]
-	if pending == nil || pending.viewerCount == 0 || pending.isHedged {
+	if pending == nil || pending.viewerCount == 0 || len(pending.leases) > 1 || pending.failure.getRetryTime(demand.Must) > d.now {
 		return
 	}
 	// The best worker other than the holder is the root of the heap or one of its children.
@@ -112,7 +117,6 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 	if target == nil || !claim.CanPreempt(hedge.Slack, hedge.Cost, target.slots.GetMaxSlack()) {
 		return
 	}
-	pending.isHedged = true
 	d.sendClaim(target, held.track, held.sponsor, hedge).isHedge = true
 	d.recordPush(target, hedge.Slack)
 	d.statistics.HedgeCount++

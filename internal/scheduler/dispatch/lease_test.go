@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,30 @@ func TestAnOverduePublishIsHedgedOnceAndTheLoserCancelled(t *testing.T) {
 	require.EqualValues(t, 2, h.holders[hedges[0].ID])
 	h.reportOutcome(first, claim.Outcome{Kind: claim.Published})
 	require.Equal(t, []claim.Truncation{{ID: hedges[0].ID, End: segmentCount - 1}}, h.truncations)
+}
+
+func TestALostHedgeIsReplaced(t *testing.T) {
+	reportKind := func(kind claim.OutcomeKind, err error) func(*shardHarness, claim.Claim) {
+		return func(h *shardHarness, hedge claim.Claim) { h.reportOutcome(hedge, claim.Outcome{Kind: kind, Err: err}) }
+	}
+	for name, loseHedge := range map[string]func(*shardHarness, claim.Claim){
+		"released":       reportKind(claim.Released, nil),
+		"failed":         reportKind(claim.Failed, errors.New("read timed out")),
+		"cannot publish": reportKind(claim.Encoded, nil),
+		"disconnected":   func(h *shardHarness, hedge claim.Claim) { h.RemoveWorker(h.now, h.holders[hedge.ID]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, first := claimLastSegment(t)
+			h.reportOutcome(first, claim.Outcome{Kind: claim.Encoded})
+			loseHedge(h, requireClaims(t, "a:199", h.advanceTime(time.Second, func() []claim.Claim {
+				return append(h.reportSlots(1), h.reportSlots(2, claim.IdleSlack)...)
+			}))[0])
+			replacement := requireClaims(t, "a:199", h.advanceTime(time.Second, func() []claim.Claim {
+				return slices.Concat(h.reportSlots(1), h.reportSlots(2), h.reportSlots(3, claim.IdleSlack))
+			}))[0]
+			require.EqualValues(t, 3, h.holders[replacement.ID])
+		})
+	}
 }
 
 func TestReleasedAndDisconnectedClaimsAreRequeued(t *testing.T) {

@@ -54,7 +54,6 @@ type pendingSegment struct {
 	viewerCount int
 	enteredAt   time.Duration
 	leases      []*lease
-	isHedged    bool
 	failure     *failure
 }
 
