@@ -11,13 +11,13 @@ import (
 	"github.com/dimora/playhead/internal/bench/policy"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/simulator"
+	"github.com/dimora/playhead/internal/worker"
 )
 
 const (
-	maxShardCount     = 64
-	maxSlotsPerWorker = 1024
-	maxDelay          = time.Second
-	maxLookAhead      = 24 * time.Hour
+	maxShardCount = 64
+	maxDelay      = time.Second
+	maxLookAhead  = 24 * time.Hour
 	// minConcurrentEventsPerRoundTrip is the rate of trace events of about 6,000 viewers at the default round trip.
 	minConcurrentEventsPerRoundTrip = 0.15
 )
@@ -85,5 +85,5 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 		return fmt.Errorf("--stock needs the gateway's playhead estimator, which --policy %s lacks", selected.Name)
 	}
 	return cmp.Or(validateCount("schedulers", selected.ShardCount, maxShardCount),
-		validateCount("worker-slots", config.SlotsPerWorker, maxSlotsPerWorker))
+		validateCount("worker-slots", config.SlotsPerWorker, worker.MaxSlots))
 }

@@ -34,8 +34,11 @@ func newWorkerCommand() *cobra.Command {
 		Short: "Run a worker, which encodes and publishes segments",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.slots < 1 || options.cores < 1 {
-				return fmt.Errorf("--slots is %d and --encode-threads is %d, expected at least 1", options.slots, options.cores)
+			if options.slots < 1 || options.slots > worker.MaxSlots {
+				return fmt.Errorf("--slots is %d, expected 1 to %d", options.slots, worker.MaxSlots)
+			}
+			if options.cores < 1 {
+				return fmt.Errorf("--encode-threads is %d, expected at least 1", options.cores)
 			}
 			if options.archive.CacheBytes < archive.MinCacheBytes {
 				return fmt.Errorf("--source-cache-bytes is %d, expected at least %d", options.archive.CacheBytes, archive.MinCacheBytes)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -25,7 +24,8 @@ import (
 const (
 	// drainTimeout bounds the time in which a stopping worker finishes its segments.
 	drainTimeout = 4 * time.Second
-	maxSlots     = 1024
+	// MaxSlots is the upper limit of Config.Slots.
+	MaxSlots = 1024
 )
 
 // Executor runs claims. It follows executor.Executor.
@@ -37,7 +37,7 @@ type Executor interface {
 type Config struct {
 	// Schedulers lists the address of every shard.
 	Schedulers []string
-	// Slots is the number of concurrent encodes.
+	// Slots is the number of concurrent encodes, from 1 to MaxSlots.
 	Slots int
 	// Cores is the number of cores that one urgent encode may use.
 	Cores    int
@@ -67,13 +67,8 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	if len(config.Schedulers) == 0 {
 		return errors.New("--schedulers lists no address")
 	}
-	if config.Slots < 1 || config.Slots > maxSlots {
-		return fmt.Errorf("--slots is %d, expected 1 to %d", config.Slots, maxSlots)
-	}
 	if config.Settings.Name == encoder.NameFake {
 		config.Cores = 1
-		// Fake encodes occupy Go's processors. Without a spare one, each message would wait 10 ms for a preemption.
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), config.Slots+1))
 	}
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	running := newWorker(lifetime, self, config)

@@ -27,7 +27,7 @@ func (m *Manager) computeBatchLength() int {
 	return min(max(int(batchCost/m.meanCost), 1), maxBatchLength)
 }
 
-// recordCost follows a long claim at once and short ones gradually, so that long claims are not batched.
+// recordCost updates meanCost. A cost above shortCost replaces the average, so that long claims are not batched.
 func (m *Manager) recordCost(received claim.Claim) {
 	cost := received.Cost * time.Duration(received.Segments.Len())
 	if cost > shortCost || m.meanCost == 0 {
@@ -36,7 +36,7 @@ func (m *Manager) recordCost(received claim.Claim) {
 	m.meanCost += (cost - m.meanCost) / 16
 }
 
-// shouldBatchPublish exempts must claims, unless their shard has no time to spare.
+// shouldBatchPublish exempts must claims, unless their shard's queue slack is at most batchCost.
 func (m *Manager) shouldBatchPublish(received claim.Claim, assignment claim.Assignment) bool {
 	isExempt := received.Tier == demand.Must && assignment.QueueSlack > batchCost
 	return assignment.IsAnswer && m.computeBatchLength() > 1 && !isExempt
