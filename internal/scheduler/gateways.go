@@ -53,7 +53,7 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 
 func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) error {
 	s.update(func(now time.Duration) {
-		// Any batch is answered, so a shard that works through a backlog is not taken for dead.
+		// Any batch is answered, so a shard with a backlog does not miss heartbeats.
 		if sender.silentTicks > 0 {
 			s.sendStateLocked(sender)
 		}

@@ -107,7 +107,7 @@ func (e *Encode) SetSuspended(isSuspended bool) {
 	e.updateProgress()
 }
 
-// Stop ends the encode for good. The publish of a complete encode continues.
+// Stop cancels the encode. The publish of a complete encode continues.
 func (e *Encode) Stop() {
 	m := e.machine
 	offset := slices.Index(m.encodes, e)

@@ -60,7 +60,7 @@ func (v *Viewer) resizeBuffer(extent segment.Range) {
 	if len(v.buffer) == extent.Len() && v.buffer[0].segment.Index == extent.Start {
 		return
 	}
-	resized := v.population.spareBuffer[:0]
+	resized := v.population.scratchBuffer[:0]
 	stream := trace.Stream{TitleIndex: v.Title.Index, Track: v.Track}
 	for index := extent.Start; index < extent.End; index++ {
 		resized = append(resized, bufferEntry{segment: trace.SegmentID{Stream: stream, Index: index}})
@@ -69,15 +69,15 @@ func (v *Viewer) resizeBuffer(extent segment.Range) {
 		if entry := &v.buffer[offset]; extent.Contains(entry.segment.Index) {
 			resized[entry.segment.Index-extent.Start] = *entry
 		} else {
-			v.abandon(entry)
+			v.abandonEntry(entry)
 		}
 	}
-	v.buffer, v.population.spareBuffer = resized, v.buffer
+	v.buffer, v.population.scratchBuffer = resized, v.buffer
 }
 
 func (v *Viewer) clearBuffer() {
 	for offset := range v.buffer {
-		v.abandon(&v.buffer[offset])
+		v.abandonEntry(&v.buffer[offset])
 	}
 	v.buffer = nil
 }
@@ -86,12 +86,12 @@ func (v *Viewer) switchTrack(track segment.Track) {
 	v.Track = track
 	for offset := range v.buffer {
 		entry := &v.buffer[offset]
-		v.abandon(entry)
+		v.abandonEntry(entry)
 		entry.segment.Track, entry.isReceived, entry.isSeekTarget = track, false, false
 	}
 }
 
-func (v *Viewer) abandon(entry *bufferEntry) {
+func (v *Viewer) abandonEntry(entry *bufferEntry) {
 	v.leaveMustWindow(entry)
 	v.cancelFetch(entry)
 }
@@ -148,7 +148,7 @@ func (v *Viewer) cancelFetch(entry *bufferEntry) {
 	}
 }
 
-func (v *Viewer) receive(fetch *Fetch, isCold bool) {
+func (v *Viewer) receiveSegment(fetch *Fetch, isCold bool) {
 	for offset := range v.buffer {
 		if entry := &v.buffer[offset]; entry.fetch == fetch {
 			v.movePlayhead()

@@ -77,8 +77,8 @@ type Population struct {
 	viewers []*Viewer
 	// timers can hold superseded entries: only the one at Viewer.wakeAt counts.
 	timers eventqueue.Queue[*Viewer]
-	// spareBuffer is the allocation that the next resizeBuffer reuses.
-	spareBuffer []bufferEntry
+	// scratchBuffer is the allocation that the next resizeBuffer reuses.
+	scratchBuffer []bufferEntry
 }
 
 // NewPopulation returns the population at time 0, before any event.
@@ -114,7 +114,7 @@ func (p *Population) AdvanceTo(now time.Duration) {
 }
 
 // Deliver completes fetch at the time of the last AdvanceTo. It ignores a cancelled fetch.
-func (p *Population) Deliver(fetch *Fetch, isCold bool) { fetch.Viewer.receive(fetch, isCold) }
+func (p *Population) Deliver(fetch *Fetch, isCold bool) { fetch.Viewer.receiveSegment(fetch, isCold) }
 
 // Finish advances to the end of the trace and closes the remaining sessions.
 func (p *Population) Finish() {

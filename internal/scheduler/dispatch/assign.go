@@ -88,11 +88,11 @@ func (d *Dispatcher) grantClaim(holder *worker, first *cursor, slack time.Durati
 	return d.sendClaim(holder, first.track, first.viewer, granted)
 }
 
-func (d *Dispatcher) sendClaim(holder *worker, claimed *track, sponsor *viewer, granted claim.Claim) *lease {
+func (d *Dispatcher) sendClaim(holder *worker, claimed *track, owner *viewer, granted claim.Claim) *lease {
 	granted.ID = d.nextClaimID
 	d.nextClaimID++
 	assignment := d.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, granted)
 	claimed.title.lastWorker = holder
-	return d.addLease(holder, claimed, sponsor, granted)
+	return d.addLease(holder, claimed, owner, granted)
 }

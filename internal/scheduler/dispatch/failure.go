@@ -13,7 +13,7 @@ const (
 	maxAttempts = 3
 	// attemptDelay precedes the last attempt. The second one follows the first at once.
 	attemptDelay = 250 * time.Millisecond
-	// A segment that has failed for good is tried once more after mustRetryDelay if it
+	// A segment whose failure is final is tried once more after mustRetryDelay if it
 	// is in a must window, and after farRetryDelay otherwise.
 	mustRetryDelay = 5 * time.Second
 	farRetryDelay  = 5 * time.Minute

@@ -32,7 +32,7 @@ func getFirstKey(granted claim.Claim) segment.Key {
 	return granted.Title.Key(granted.Track, granted.Segments.Start)
 }
 
-// shardHarness drives one dispatcher by hand and records its effects.
+// shardHarness drives one dispatcher directly and records its effects.
 type shardHarness struct {
 	*dispatch.Dispatcher
 	now         time.Duration

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -10,15 +9,6 @@ import (
 )
 
 const (
-	// urgentLeaseTicks is the silence after which a worker loses its urgent claims and receives no new ones.
-	urgentLeaseTicks = int(400 * time.Millisecond / claim.TickInterval)
-	// idleTimeoutTicks is the same for a worker without claims, which sends heartbeats less often.
-	idleTimeoutTicks = int(650 * time.Millisecond / claim.TickInterval)
-	// leaseTicks is the silence after which a worker loses all claims.
-	leaseTicks = int(1200 * time.Millisecond / claim.TickInterval)
-	// urgentSlack is the slack of a replacement encode below which a claim is urgent.
-	urgentSlack = time.Second
-
 	// An encode is overdue after overdueCostRatio times its estimate plus overdueMargin, and a publish after overdueMargin.
 	overdueCostRatio = 1.5
 	overdueMargin    = 400 * time.Millisecond
@@ -63,25 +53,6 @@ func (d *Dispatcher) checkWorkers() {
 	}
 }
 
-func (w *worker) isSilent() bool {
-	return w.silentTicks > idleTimeoutTicks || w.silentTicks-w.idleSilentTicks > urgentLeaseTicks && len(w.leases) > 0
-}
-
-// expireLeases requeues the claims of a silent worker. If the worker resumes, it
-// finishes their current segments, and the store keeps whichever version is first.
-func (d *Dispatcher) expireLeases(silent *worker) {
-	silent.slots = nil
-	d.rankWorker(silent)
-	for _, held := range slices.Backward(silent.leases) {
-		if silent.silentTicks > leaseTicks || d.isUrgent(held) {
-			d.revokeLease(held, held.nextIndex+1)
-			d.statistics.ExpiredLeaseCount++
-		}
-	}
-}
-
-func (d *Dispatcher) isUrgent(held *lease) bool { return held.dueAt-held.Cost-d.now < urgentSlack }
-
 func (d *Dispatcher) isOverdue(held *lease) bool {
 	switch overrun := d.now - held.progressedAt - overdueMargin; {
 	case overrun <= 0:
@@ -117,7 +88,7 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 	if target == nil || !claim.CanPreempt(hedge.Slack, hedge.Cost, target.slots.GetMaxSlack()) {
 		return
 	}
-	d.sendClaim(target, held.track, held.sponsor, hedge).isHedge = true
+	d.sendClaim(target, held.track, held.owner, hedge).isHedge = true
 	d.recordPush(target, hedge.Slack)
 	d.statistics.HedgeCount++
 	d.hedgeCount++

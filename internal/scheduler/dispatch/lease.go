@@ -16,8 +16,8 @@ type lease struct {
 	claim.Claim
 	holder *worker
 	track  *track
-	// sponsor is a viewer who needs the claim. It is nil for a restated claim until a cursor passes it.
-	sponsor *viewer
+	// owner is a viewer who needs the claim. It is nil for a restated claim until a cursor passes it.
+	owner *viewer
 	// nextIndex is the segment being encoded, since progressedAt. Those before it are being published.
 	nextIndex    uint32
 	progressedAt time.Duration
@@ -30,12 +30,12 @@ func deleteLease(leases []*lease, deleted *lease) []*lease {
 	return slices.DeleteFunc(leases, func(held *lease) bool { return held == deleted })
 }
 
-func (l *lease) setSponsor(sponsor *viewer) {
-	if l.sponsor != nil {
-		l.sponsor.leases = deleteLease(l.sponsor.leases, l)
+func (l *lease) setOwner(owner *viewer) {
+	if l.owner != nil {
+		l.owner.leases = deleteLease(l.owner.leases, l)
 	}
-	if l.sponsor = sponsor; sponsor != nil {
-		sponsor.leases = append(sponsor.leases, l)
+	if l.owner = owner; owner != nil {
+		owner.leases = append(owner.leases, l)
 	}
 }
 
@@ -50,7 +50,7 @@ func (d *Dispatcher) uncoverSegments(held *lease, start uint32) {
 	}
 }
 
-func (d *Dispatcher) addLease(holder *worker, claimed *track, sponsor *viewer, granted claim.Claim) *lease {
+func (d *Dispatcher) addLease(holder *worker, claimed *track, owner *viewer, granted claim.Claim) *lease {
 	added := &lease{
 		Claim: granted, holder: holder, track: claimed,
 		nextIndex: granted.Segments.Start, progressedAt: d.now, dueAt: d.now + granted.Slack + granted.Cost,
@@ -59,7 +59,7 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, sponsor *viewer, g
 		holder.idleSilentTicks = holder.silentTicks
 	}
 	holder.leases = append(holder.leases, added)
-	added.setSponsor(sponsor)
+	added.setOwner(owner)
 	for index := granted.Segments.Start; index < granted.Segments.End; index++ {
 		if !claimed.ready.Contains(index) {
 			pending := claimed.ensurePending(index)
@@ -71,7 +71,7 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, sponsor *viewer, g
 
 func (d *Dispatcher) removeLease(held *lease) {
 	d.uncoverSegments(held, held.Segments.Start)
-	held.setSponsor(nil)
+	held.setOwner(nil)
 	held.holder.leases = deleteLease(held.holder.leases, held)
 	if held.isHedge {
 		held.isHedge = false
@@ -147,8 +147,8 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 		d.truncateLease(held, index)
 		return
 	}
-	if held.sponsor == nil {
-		held.setSponsor(urgent.viewer)
+	if held.owner == nil {
+		held.setOwner(urgent.viewer)
 	}
 	if dueAt < held.dueAt-minPromotion && held.dueAt > d.now {
 		held.dueAt = dueAt
@@ -157,20 +157,20 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 	}
 }
 
-// cancelAbandonedLeases finds a new sponsor for each claim that previous no longer needs, or cancels it.
+// cancelAbandonedLeases finds a new owner for each claim that previous no longer needs, or cancels it.
 func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 	for _, held := range slices.Backward(previous.leases) {
 		if held.isNeededBy(previous) {
 			continue
 		}
-		held.setSponsor(nil)
+		held.setOwner(nil)
 		if held.nextIndex >= held.Segments.End {
 			continue
 		}
 		viewers := previous.title.viewers
 		switch offset := slices.IndexFunc(viewers, held.isNeededBy); {
 		case offset >= 0:
-			held.setSponsor(viewers[offset])
+			held.setOwner(viewers[offset])
 		case previous.isHandedOver:
 			d.truncateLease(held, held.nextIndex+1)
 		default:

@@ -13,7 +13,7 @@ type queueClass int
 // The classes are in the order in which a cursor passes through them.
 const (
 	// classStarting holds work for viewers who wait after a play or seek. Its floor is
-	// admission control: they start only as fast as the playing viewers leave room.
+	// admission control: they start only with the capacity that playing viewers do not use.
 	classStarting queueClass = iota
 	// classPlaying holds work for viewers whose playback would stall without it. It has no floor.
 	classPlaying
@@ -31,8 +31,8 @@ const (
 	// viewers in order across shards, and ends every wait.
 	ageingDivisor = 64
 	// viewerCredit is the waiting time that each further viewer of a segment is worth.
-	viewerCredit      = 4 * time.Second
-	maxAudienceCredit = time.Minute
+	viewerCredit    = 4 * time.Second
+	maxViewerCredit = time.Minute
 
 	// overloadWait is the queueing time of a must segment that indicates overload, and backlogWait sustained overload.
 	overloadWait = 2 * time.Second
@@ -75,9 +75,9 @@ func (d *Dispatcher) limitUrgency(class queueClass, slack time.Duration) time.Du
 	return floor + (slack-floor)/ageingDivisor
 }
 
-// computeAudienceCredit favours a must segment for which several viewers wait.
-func computeAudienceCredit(current *cursor) time.Duration {
-	return min(time.Duration(current.track.pending[current.index].viewerCount-1)*viewerCredit, maxAudienceCredit)
+// computeViewerCredit favours a must segment for which several viewers wait.
+func computeViewerCredit(current *cursor) time.Duration {
+	return min(time.Duration(current.track.pending[current.index].viewerCount-1)*viewerCredit, maxViewerCredit)
 }
 
 // admitViewer records a claim for the cursor's segment, made with the given slack.

@@ -54,7 +54,7 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 	class := classifyCursor(current)
 	switch discount := computeSeekDiscount(current.viewer, key-d.now); {
 	case class == classStarting:
-		key -= computeAudienceCredit(current)
+		key -= computeViewerCredit(current)
 	case class == classPlaying && current.entersAt <= current.viewer.admittedAt:
 		// The rest of the must window follows the admitting claim at the same urgency.
 		key = current.viewer.admissionKey + current.computeOrderOffset()

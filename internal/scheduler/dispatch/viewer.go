@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// distantPast precedes every time, and leaves room for arithmetic.
+	// distantPast precedes every time, and does not overflow in arithmetic.
 	distantPast = time.Duration(math.MinInt64 / 4)
 	// expectedPause is the time after which a paused viewer is assumed to resume.
 	expectedPause = 10 * time.Second

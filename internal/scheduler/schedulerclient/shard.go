@@ -19,7 +19,7 @@ import (
 const (
 	heartbeatInterval = 100 * time.Millisecond
 	// maxMissedHeartbeats is counted in ticks, not in elapsed time, so that a
-	// gateway that was itself paused does not declare every shard dead.
+	// gateway that was itself paused does not mark every shard unreachable.
 	maxMissedHeartbeats = 6
 	reconnectDelay      = 50 * time.Millisecond
 	maxBatchChanges     = 256
@@ -186,10 +186,10 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
 	s.slotCount = state.GetSlotCount()
 	// A partition that leaves a shard only a few workers must not confine its titles to them.
-	isOutnumbered := slices.ContainsFunc(s.router.shards, func(other *shard) bool {
+	hasFewSlots := slices.ContainsFunc(s.router.shards, func(other *shard) bool {
 		return other.availability == accepting && other.slotCount > 2*s.slotCount
 	})
-	if state.GetIsRefusing() || isOutnumbered {
+	if state.GetIsRefusing() || hasFewSlots {
 		s.router.setAvailabilityLocked(s, refusing)
 	} else {
 		s.router.setAvailabilityLocked(s, accepting)

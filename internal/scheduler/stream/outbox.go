@@ -10,7 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
-// maxQueuedMessages is the backlog at which a peer counts as dead.
+// maxQueuedMessages is the backlog at which the outbox closes.
 const maxQueuedMessages = 1 << 16
 
 // Outbox queues the messages to one peer. It is safe for concurrent use.

@@ -22,7 +22,7 @@ import (
 
 const (
 	// publishQueueBytes bounds the finished segments held in memory. When the
-	// queue is full, encodes wait, which slows claims down to the store's pace.
+	// queue is full, encodes wait, which limits claims to the store's throughput.
 	publishQueueBytes = 64 << 20
 	// minPublishWeight bounds the queue to 256 small segments.
 	minPublishWeight = publishQueueBytes / 256
@@ -171,7 +171,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, file source.File) 
 	})
 }
 
-// enqueuePublish waits for room in the queue, then runs publish in the background.
+// enqueuePublish waits for capacity in the queue, then runs publish in the background.
 func (e *Executor) enqueuePublish(
 	ctx context.Context, task Task, index uint32, size int, publish func(context.Context) error,
 ) error {

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
@@ -28,7 +27,7 @@ func (d *Dispatcher) BuildStatus(yield func()) client.Status {
 	}
 	status.EncodeTime.ByTier, status.EncodeTime.Wasted = convertByTier(seconds), d.statistics.WastedTime.Seconds()
 	for _, listed := range d.workers {
-		status.Nodes = append(status.Nodes, listed.describe())
+		status.Nodes = append(status.Nodes, listed.describeNode())
 		status.Encoder = client.EncoderSettings{
 			Name: listed.Settings.Name, FakeCostSeconds: listed.Settings.FakeCost.Seconds(),
 			FakeSegmentBytes: listed.Settings.FakeSegmentBytes, FakeSlowRatio: listed.Settings.FakeSlowRatio,
@@ -54,7 +53,7 @@ func convertByTier[Value any](values [demand.TierCount]Value) client.ByTier[Valu
 	return client.ByTier[Value]{Must: values[demand.Must], Soon: values[demand.Soon], Background: values[demand.Background]}
 }
 
-func (w *worker) describe() client.Node {
+func (w *worker) describeNode() client.Node {
 	node := client.Node{
 		Name: w.Name, Role: "worker", IsHealthy: len(w.slots) > 0,
 		Slots: w.SlotCount, BusySlots: len(w.slots) - w.slots.CountAtLeast(claim.IdleSlack),
@@ -145,70 +144,4 @@ func convertIndexSet(indexes segment.IndexSet) []client.IndexRange {
 		converted[offset] = client.IndexRange(indexRange)
 	}
 	return converted
-}
-
-// ExplainSegment returns the scheduling state of one segment.
-func (d *Dispatcher) ExplainSegment(now time.Duration, key segment.Key) client.SegmentExplanation {
-	d.now = now
-	explanation := client.SegmentExplanation{Track: key.Track.String(), State: client.StateUndemanded, Claims: []client.Claim{}}
-	if d.titles[key.Title] == nil || d.titles[key.Title].findTrack(key.Track) == nil {
-		return explanation
-	}
-	current := d.titles[key.Title].findTrack(key.Track)
-	if current.ready.Contains(key.Index) {
-		explanation.State = client.StateReady
-		return explanation
-	}
-	d.explainDemand(current, key.Index, &explanation)
-	pending := current.pending[key.Index]
-	if pending == nil {
-		return explanation
-	}
-	if pending.failure != nil {
-		explanation.Failure = pending.failure.err.Error()
-		if pending.failure.isFinal {
-			explanation.State = client.StateFailed
-		}
-	}
-	for _, held := range pending.leases {
-		explanation.State, explanation.Rank = client.StateEncoding, 0
-		explanation.Claims = append(explanation.Claims,
-			client.Claim{Worker: held.holder.Name, AgeSeconds: (now - held.progressedAt).Seconds()})
-	}
-	return explanation
-}
-
-// explainDemand fills in the tier, viewers, deadline and rank of a missing segment.
-func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *client.SegmentExplanation) {
-	tier, entersAt := demand.Background, d.now+claim.IdleSlack
-	for _, candidate := range current.title.viewers {
-		if candidate.findTier(index) < demand.TierCount && slices.Contains(candidate.Tracks, current.id) {
-			explanation.ViewerCount++
-			tier = min(tier, candidate.findTier(index))
-			entersAt = min(entersAt, (&cursor{viewer: candidate, track: current}).computeEntry(index))
-		}
-	}
-	if explanation.ViewerCount == 0 {
-		return
-	}
-	explanation.State, explanation.Tier = client.StateQueued, tier.String()
-	explanation.DeadlineSeconds = (entersAt + demand.MustDeadline - d.now).Seconds()
-	key := entersAt - d.costs.estimateCost(current)
-	for _, queue := range d.queues {
-		for _, node := range queue {
-			explanation.Rank += node.value.countSegmentsBefore(key)
-		}
-	}
-}
-
-// countSegmentsBefore estimates the number of segments that the cursor hands out before its key reaches key.
-func (c *cursor) countSegmentsBefore(key time.Duration) int {
-	count := 0
-	for index := c.index; c.viewer.findTier(index) <= demand.Soon; index = c.track.ready.NextMissing(index + 1) {
-		if c.node.key+c.computeEntry(index)-c.entersAt >= key {
-			break
-		}
-		count++
-	}
-	return count
 }

@@ -1,0 +1,77 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// ExplainSegment returns the scheduling state of one segment.
+func (d *Dispatcher) ExplainSegment(now time.Duration, key segment.Key) client.SegmentExplanation {
+	d.now = now
+	explanation := client.SegmentExplanation{Track: key.Track.String(), State: client.StateUndemanded, Claims: []client.Claim{}}
+	if d.titles[key.Title] == nil || d.titles[key.Title].findTrack(key.Track) == nil {
+		return explanation
+	}
+	current := d.titles[key.Title].findTrack(key.Track)
+	if current.ready.Contains(key.Index) {
+		explanation.State = client.StateReady
+		return explanation
+	}
+	d.explainDemand(current, key.Index, &explanation)
+	pending := current.pending[key.Index]
+	if pending == nil {
+		return explanation
+	}
+	if pending.failure != nil {
+		explanation.Failure = pending.failure.err.Error()
+		if pending.failure.isFinal {
+			explanation.State = client.StateFailed
+		}
+	}
+	for _, held := range pending.leases {
+		explanation.State, explanation.Rank = client.StateEncoding, 0
+		explanation.Claims = append(explanation.Claims,
+			client.Claim{Worker: held.holder.Name, AgeSeconds: (now - held.progressedAt).Seconds()})
+	}
+	return explanation
+}
+
+// explainDemand fills in the tier, viewers, deadline and rank of a missing segment.
+func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *client.SegmentExplanation) {
+	tier, entersAt := demand.Background, d.now+claim.IdleSlack
+	for _, candidate := range current.title.viewers {
+		if candidate.findTier(index) < demand.TierCount && slices.Contains(candidate.Tracks, current.id) {
+			explanation.ViewerCount++
+			tier = min(tier, candidate.findTier(index))
+			entersAt = min(entersAt, (&cursor{viewer: candidate, track: current}).computeEntry(index))
+		}
+	}
+	if explanation.ViewerCount == 0 {
+		return
+	}
+	explanation.State, explanation.Tier = client.StateQueued, tier.String()
+	explanation.DeadlineSeconds = (entersAt + demand.MustDeadline - d.now).Seconds()
+	key := entersAt - d.costs.estimateCost(current)
+	for _, queue := range d.queues {
+		for _, node := range queue {
+			explanation.Rank += node.value.countSegmentsBefore(key)
+		}
+	}
+}
+
+// countSegmentsBefore estimates the number of segments that the cursor hands out before its key reaches key.
+func (c *cursor) countSegmentsBefore(key time.Duration) int {
+	count := 0
+	for index := c.index; c.viewer.findTier(index) <= demand.Soon; index = c.track.ready.NextMissing(index + 1) {
+		if c.node.key+c.computeEntry(index)-c.entersAt >= key {
+			break
+		}
+		count++
+	}
+	return count
+}
