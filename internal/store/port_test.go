@@ -3,11 +3,13 @@ package store_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 // testPort keeps a node's address reserved while the node is stopped, and can make the node silent.
@@ -16,6 +18,9 @@ type testPort struct {
 	current  atomic.Pointer[portListener]
 	// isSilent delays everything that the node sends on accepted connections.
 	isSilent atomic.Bool
+	// inboundLimiter, if set, limits the bytes per second of all accepted connections together.
+	inboundLimiter atomic.Pointer[rate.Limiter]
+	inboundBytes   atomic.Int64
 }
 
 func openPort(t *testing.T) *testPort {
@@ -85,4 +90,17 @@ func (c portConnection) Write(data []byte) (int, error) {
 		time.Sleep(pollInterval)
 	}
 	return c.Conn.Write(data)
+}
+
+func (c portConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.port.inboundBytes.Add(int64(byteCount))
+	if limiter := c.port.inboundLimiter.Load(); limiter != nil {
+		var delay time.Duration
+		for chunk := range slices.Chunk(buffer[:byteCount], limiter.Burst()) {
+			delay = limiter.ReserveN(time.Now(), len(chunk)).Delay()
+		}
+		time.Sleep(delay)
+	}
+	return byteCount, err
 }

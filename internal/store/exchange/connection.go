@@ -82,10 +82,35 @@ func (c *Connection) IsResponsive() bool {
 	return c.overdueCount == 0 && c.penaltyEnd.IsZero()
 }
 
-func (c *Connection) hasOverdueCall() bool {
+// isStalled reports whether the node is unreachable or has an overdue call.
+func (c *Connection) isStalled() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.overdueCount > 0
+	return c.overdueCount > 0 || c.GetReachableState() == nil
+}
+
+func (c *Connection) hasCallBefore(cutoff time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pending := range c.calls {
+		if pending.startTime.Before(cutoff) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckPublish returns the failure that a publish gets without being sent, or nil
+// if the node answers heartbeats and its last state says that it can commit.
+func (c *Connection) CheckPublish() *storepb.Response {
+	state := c.GetReachableState()
+	if state == nil {
+		return c.newUnreachableFailure()
+	}
+	if state.WaitingFor != "" {
+		return storepb.NewFailure(storepb.Code_UNAVAILABLE, "store node %d: %s", state.Id, state.WaitingFor)
+	}
+	return nil
 }
 
 // GetReachableState is GetState, but also returns nil while a heartbeat is overdue.
@@ -100,6 +125,12 @@ func (c *Connection) GetReachableState() *storepb.NodeState {
 // to completed exactly once, with code UNAVAILABLE if the stream fails.
 func (c *Connection) startCall(request *storepb.Request, offset int, completed chan<- *call) *call {
 	started := &call{offset: offset, startTime: time.Now(), completed: completed}
+	if request.Operation == storepb.Operation_PUBLISH {
+		if started.response = c.CheckPublish(); started.response != nil {
+			completed <- started
+			return started
+		}
+	}
 	c.mutex.Lock()
 	c.lastID++
 	started.id, request.Id = c.lastID, c.lastID

@@ -23,13 +23,15 @@ const (
 
 // LatencyEstimator derives a hedge delay from the latencies of one kind of
 // request, as TCP derives its retransmission timeout. When all nodes slow down
-// the delay grows, so hedging does not amplify overload. The zero value is ready.
+// the delay grows, and until it has, a budget limits the hedges. The zero value is ready.
 type LatencyEstimator struct {
 	mutex           sync.Mutex
 	mean, deviation time.Duration
+	budget          hedgeBudget
 }
 
 func (e *LatencyEstimator) recordLatency(latency time.Duration) {
+	e.budget.recordSuccess()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.deviation += ((latency - e.mean).Abs() - e.deviation) / 16
@@ -64,7 +66,7 @@ func (f *Fanout) sortByResponsiveness(offsets []int) {
 		switch member := f.Members[offset]; {
 		case member.IsResponsive():
 			responsive = append(responsive, offset)
-		case member.GetReachableState() != nil && !member.hasOverdueCall():
+		case !member.isStalled():
 			slow = append(slow, offset)
 		default:
 			silent = append(silent, offset)
@@ -73,16 +75,30 @@ func (f *Fanout) sortByResponsiveness(offsets []int) {
 	copy(offsets[len(responsive):], append(slow, silent...))
 }
 
-// hasReachableCall reports whether one of calls is unanswered at a member that is not silent.
-func (f *Fanout) hasReachableCall(calls []*call) bool {
+// hasReachableCall reports whether one of calls has the given isAnswered and a member that is not silent.
+func (f *Fanout) hasReachableCall(calls []*call, isAnswered bool) bool {
 	return slices.ContainsFunc(calls, func(started *call) bool {
-		return !started.isAnswered && f.Members[started.offset].GetReachableState() != nil
+		return started.isAnswered == isAnswered && f.Members[started.offset].GetReachableState() != nil
 	})
 }
 
+// countHedges returns how many of missingCount responses to request again. The
+// replacement of a call to a stalled member is free. Other hedges are taken from budget.
+func (f *Fanout) countHedges(calls []*call, missingCount int, budget *hedgeBudget) int {
+	freeCount := missingCount
+	for _, started := range calls {
+		if freeCount > 0 && !started.isAnswered && !f.Members[started.offset].isStalled() {
+			freeCount--
+		}
+	}
+	hedgeCount := min(missingCount, len(f.Members)-len(calls))
+	freeCount = min(freeCount, hedgeCount)
+	return freeCount + budget.acquireHedges(hedgeCount-freeCount)
+}
+
 // SendHedged calls RequiredCount members, one more after each rejected
-// response, and as many as are still required after each hedge delay. byteCount
-// is the payload of one call. It reports whether RequiredCount responses were
+// response, and as many as are still required after each hedge delay, within the hedge
+// budget. byteCount is the payload of one call. It reports whether RequiredCount responses were
 // accepted before the members were exhausted or ctx ended. After a rejection it
 // does not wait for silent members, so that the caller can retry the others.
 func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byteCount int) bool {
@@ -107,12 +123,19 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 		case <-ctx.Done():
 			return false
 		case <-hedgeTimer.C:
-			if len(calls) == len(offsets) && rejectedCount > 0 && !f.hasReachableCall(calls) {
+			if len(calls) == len(offsets) && rejectedCount > 0 && f.hasReachableCall(calls, true) && !f.hasReachableCall(calls, false) {
 				return false
 			}
-			startCalls(f.RequiredCount - acceptedCount)
+			missingCount := f.RequiredCount - acceptedCount
+			allowedCount := f.countHedges(calls, missingCount, &latency.budget)
+			startCalls(allowedCount)
 			hedgeCount++
-			hedgeTimer.Reset(hedgeDelay << min(hedgeCount, maxHedgeDoublings))
+			delay := hedgeDelay << min(hedgeCount, maxHedgeDoublings)
+			if allowedCount < missingCount {
+				// The next heartbeat can show that a member is stalled.
+				delay = min(delay, TickInterval)
+			}
+			hedgeTimer.Reset(delay)
 		case answered := <-completed:
 			answered.isAnswered = true
 			if !f.AcceptResponse(answered.offset, answered.response) {

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -101,5 +102,30 @@ func TestSilentNodeComesAfterSlowOnesAndIsNotAwaitedAfterARejection(t *testing.T
 		slow.code = storepb.Code_UNAVAILABLE
 		require.False(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 0))
 		require.Equal(t, minHedgeDelay, time.Since(startTime))
+	})
+}
+
+func sendConcurrently(t *testing.T, fanout *Fanout, count int) {
+	var latency LatencyEstimator
+	var requests sync.WaitGroup
+	for range count {
+		requests.Go(func() { fanout.SendHedged(t.Context(), &latency, 0) })
+	}
+	requests.Wait()
+}
+
+func TestSuddenSlowdownOfAllNodesStaysWithinTheHedgeBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := &delayedNode{latency: 990 * time.Millisecond}
+		sendConcurrently(t, newTestFanout(1, slow, slow, slow, slow, slow), 200)
+		require.LessOrEqual(t, slow.requestCount.Load(), int32(200+maxHedgeBurst+hedgesPerSecond))
+	})
+}
+
+func TestAllCallsLeaveAPausedNodeOnceOneHedgeSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		sendConcurrently(t, newTestFanout(1, &delayedNode{latency: time.Minute}, &delayedNode{latency: time.Millisecond}), 200)
+		require.Less(t, time.Since(startTime), 4*minHedgeDelay)
 	})
 }

@@ -44,7 +44,7 @@ func (p *Pool) maintainStream(ctx context.Context, connection *Connection) {
 			p.config.Logger.Warn("lost the connection to a store node", "address", connection.Address, "error", err)
 		}
 		connection.setRequestQueue(nil)
-		if Sleep(ctx, delay) != nil {
+		if Sleep(ctx, AddJitter(delay)) != nil {
 			return
 		}
 	}
@@ -135,7 +135,8 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 			s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
 		}
 		isRecovering := s.connection.GetState().GetWaitingFor() != ""
-		if isRecovering || s.pool.hasFrequentHeartbeats.Load() || tick%infrequentHeartbeatTicks == 0 {
+		if isRecovering || s.pool.hasFrequentHeartbeats.Load() || tick%infrequentHeartbeatTicks == 0 ||
+			(ticks == 0 && s.connection.hasCallBefore(time.Now().Add(-TickInterval))) {
 			s.requestHeartbeat()
 		}
 	}

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,9 @@ func (s Signal) Notify() {
 	default:
 	}
 }
+
+// AddJitter returns between 0.5 and 1.5 times delay, so that clients that failed together do not retry together.
+func AddJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay+1) }
 
 // Sleep waits for duration. It returns the error of ctx if that ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {

@@ -43,6 +43,7 @@ type Client struct {
 	creationTime time.Time
 	// coordinatorSeed spreads the batches of different clients over the nodes.
 	coordinatorSeed uint32
+	publishWindow   *exchange.Window
 
 	publishLatency, lookupLatency exchange.LatencyEstimator
 }
@@ -62,7 +63,9 @@ func New(config Config) (*Client, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	pool := exchange.NewPool(exchange.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})
-	return &Client{config: config, pool: pool, creationTime: time.Now(), coordinatorSeed: rand.Uint32()}, nil
+	return &Client{
+		config: config, pool: pool, creationTime: time.Now(), coordinatorSeed: rand.Uint32(), publishWindow: exchange.NewWindow(),
+	}, nil
 }
 
 // Close closes the connections. Watchers are closed separately.
@@ -95,7 +98,7 @@ func (c *Client) Read(ctx context.Context, entry Entry) (Object, error) {
 		if err == nil {
 			return c.openObject(entry, data)
 		}
-		if exchange.Sleep(ctx, delay) != nil {
+		if exchange.Sleep(ctx, exchange.AddJitter(delay)) != nil {
 			return Object{}, fmt.Errorf("%w: %w", err, ctx.Err())
 		}
 		// A failure with a current placement may be due to this client's own links.
@@ -134,14 +137,15 @@ func (c *Client) openObject(entry Entry, stored []byte) (Object, error) {
 func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (Entry, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return c.requestEntry(ctx, key, key, &c.lookupLatency, &storepb.Request{Operation: operation})
+	return c.requestEntry(ctx, key, key, &c.lookupLatency, retryWithBackoff, &storepb.Request{Operation: operation})
 }
 
 // requestEntry sends copies of template for key until a node gives a definite
 // response or ctx ends. It returns the entry and the data of that response.
 // routingKey selects the node that is asked first.
 func (c *Client) requestEntry(
-	ctx context.Context, key, routingKey segment.Key, latency *exchange.LatencyEstimator, template *storepb.Request,
+	ctx context.Context, key, routingKey segment.Key, latency *exchange.LatencyEstimator,
+	retry retryPolicy, template *storepb.Request,
 ) (Entry, []byte, error) {
 	encodedKey := key.AppendTo(make([]byte, 0, segment.KeySize))
 	var last *storepb.Response
@@ -160,16 +164,27 @@ func (c *Client) requestEntry(
 			return response.Code != storepb.Code_UNAVAILABLE
 		},
 	}
-	for delay := minRetryDelay; ; delay = increaseDelay(delay) {
+	err := retry(ctx, func() bool {
 		fanout.Members = exchange.RotateByKey(c.pool.GetMembers(), routingKey)
-		if fanout.SendHedged(ctx, latency, len(template.Data)) {
-			entry, err := decodeResponse(key, last)
-			return entry, last.Data, err
-		}
-		if err := exchange.Sleep(ctx, delay); err != nil {
-			return Entry{}, nil, fmt.Errorf("the store is unavailable: %s: %w", cmp.Or(last.GetMessage(), "no node responds"), err)
+		return fanout.SendHedged(ctx, latency, len(template.Data))
+	})
+	if err != nil {
+		return Entry{}, nil, fmt.Errorf("the store is unavailable: %s: %w", cmp.Or(last.GetMessage(), "no node responds"), err)
+	}
+	entry, err := decodeResponse(key, last)
+	return entry, last.Data, err
+}
+
+// retryPolicy calls send until it returns true. It returns the error of ctx if that ends first.
+type retryPolicy func(ctx context.Context, send func() bool) error
+
+func retryWithBackoff(ctx context.Context, send func() bool) error {
+	for delay := minRetryDelay; !send(); delay = increaseDelay(delay) {
+		if err := exchange.Sleep(ctx, exchange.AddJitter(delay)); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func decodeResponse(key segment.Key, response *storepb.Response) (Entry, error) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
@@ -11,8 +13,13 @@ import (
 	"github.com/dimora/playhead/internal/store/index"
 )
 
-// maxBatchedBytes is the size above which an object fills enough packets by itself.
-const maxBatchedBytes = 16 << 10
+const (
+	// maxBatchedBytes is the size above which an object fills enough packets by itself.
+	maxBatchedBytes = 16 << 10
+	// The resend delays apply to a retry that transfers the object again.
+	minResendDelay = 100 * time.Millisecond
+	maxResendDelay = 400 * time.Millisecond
+)
 
 // Publish makes data the object of key unless the key already has one, and
 // returns the entry that holds the key. It retries until ctx ends, except after
@@ -21,26 +28,27 @@ const maxBatchedBytes = 16 << 10
 func (c *Client) Publish(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
 ) (winner Entry, isWinner bool, err error) {
-	return c.publishThrough(ctx, key, key, data, isSealed)
+	return c.publishThrough(ctx, key, key, data, isSealed, true)
 }
 
 // PublishBatched is Publish, but a small object waits up to exchange.TickInterval.
 // All that wait together go to one node in one message, which costs less CPU at both ends.
+// While the store is overloaded, an object of any size also waits for the calls of Publish.
 func (c *Client) PublishBatched(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
 ) (winner Entry, isWinner bool, err error) {
 	if len(data) > maxBatchedBytes {
-		return c.Publish(ctx, key, data, isSealed)
+		return c.publishThrough(ctx, key, key, data, isSealed, false)
 	}
 	tick, err := exchange.WaitForTick(ctx)
 	if err != nil {
 		return Entry{}, false, err
 	}
-	return c.publishThrough(ctx, key, segment.Key{Index: c.coordinatorSeed + tick}, data, isSealed)
+	return c.publishThrough(ctx, key, segment.Key{Index: c.coordinatorSeed + tick}, data, isSealed, false)
 }
 
 func (c *Client) publishThrough(
-	ctx context.Context, key, routingKey segment.Key, data []byte, isSealed bool,
+	ctx context.Context, key, routingKey segment.Key, data []byte, isSealed, isUrgent bool,
 ) (winner Entry, isWinner bool, err error) {
 	if isSealed {
 		if c.config.Sealer == nil {
@@ -54,7 +62,10 @@ func (c *Client) publishThrough(
 		return Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
 	}
 	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
-	winner, _, err = c.requestEntry(ctx, key, routingKey, &c.publishLatency, &storepb.Request{
+	retry := func(ctx context.Context, send func() bool) error {
+		return c.retryPublish(ctx, isUrgent, len(data), send)
+	}
+	winner, _, err = c.requestEntry(ctx, key, routingKey, &c.publishLatency, retry, &storepb.Request{
 		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: isSealed, Upload: upload,
 		IsBatched: routingKey != key,
 	})
@@ -63,4 +74,28 @@ func (c *Client) publishThrough(
 		return winner, winner.Digest == segment.ComputeDigest(data), nil
 	}
 	return winner, err == nil && winner.Placement.Upload == index.UploadID(upload), err
+}
+
+// retryPublish keeps the window slot during the backoff, so that the window also limits the rate of failed attempts.
+func (c *Client) retryPublish(ctx context.Context, isUrgent bool, byteCount int, send func() bool) error {
+	var delay time.Duration
+	attempt := func() bool {
+		if send() {
+			return true
+		}
+		if slices.ContainsFunc(c.pool.GetMembers(), func(member exchange.Member) bool { return member.CheckPublish() == nil }) {
+			delay = min(max(2*delay, minResendDelay), maxResendDelay)
+		} else {
+			// No object is sent until a heartbeat changes a state.
+			delay = exchange.TickInterval / 4
+		}
+		_ = exchange.Sleep(ctx, exchange.AddJitter(delay))
+		return false
+	}
+	// A client that is still connecting has seen no overload.
+	err := retryWithBackoff(ctx, func() bool { return len(c.pool.GetMembers()) > 0 })
+	for err == nil && !c.publishWindow.RunAttempt(ctx, isUrgent, byteCount, attempt) {
+		err = ctx.Err()
+	}
+	return err
 }

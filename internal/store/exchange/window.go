@@ -1,0 +1,107 @@
+package exchange
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+// The values are chosen in journal/store-overload.md.
+const (
+	minWindowSize     = 4
+	initialWindowSize = 32
+	// minWindowGrowth is the least growth for each success, so that a large window recovers in few round trips.
+	minWindowGrowth = 1.0 / 32
+	// maxQueueingDelay is well below the 500 ms of silence that start an election.
+	maxQueueingDelay = 150 * time.Millisecond
+)
+
+// Window is a congestion window that limits the requests in flight. It halves when
+// one fails or its latency shows a queue, and grows while it delays requests that are answered promptly.
+type Window struct {
+	mutex         sync.Mutex
+	size          float64
+	inFlightCount int
+	minLatency    time.Duration
+	// decreaseTime is zero until the first decrease. Until then size doubles in each round trip.
+	decreaseTime time.Time
+	// The lists hold one Signal for each waiting request, oldest first.
+	urgentWaiters, otherWaiters list.List
+}
+
+// NewWindow returns a Window with no request in flight.
+func NewWindow() *Window { return &Window{size: initialWindowSize} }
+
+// RunAttempt calls attempt once the window has room, and returns whether it succeeded. It returns
+// false if ctx ends first. byteCount is the payload. Urgent attempts are admitted first.
+func (w *Window) RunAttempt(ctx context.Context, isUrgent bool, byteCount int, attempt func() bool) bool {
+	if w.acquireSlot(ctx, isUrgent) != nil {
+		return false
+	}
+	startTime := time.Now()
+	isSuccess := attempt()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if ctx.Err() == nil {
+		w.resizeLocked(startTime, byteCount, isSuccess)
+	}
+	w.releaseSlotLocked()
+	return isSuccess
+}
+
+func (w *Window) acquireSlot(ctx context.Context, isUrgent bool) error {
+	w.mutex.Lock()
+	if w.inFlightCount < int(w.size) {
+		w.inFlightCount++
+		w.mutex.Unlock()
+		return nil
+	}
+	waiters, admitted := &w.otherWaiters, NewSignal()
+	if isUrgent {
+		waiters = &w.urgentWaiters
+	}
+	element := waiters.PushBack(admitted)
+	w.mutex.Unlock()
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if waiters.Remove(element); len(admitted) > 0 {
+		w.releaseSlotLocked()
+	}
+	return ctx.Err()
+}
+
+func (w *Window) releaseSlotLocked() {
+	w.inFlightCount--
+	for _, waiters := range []*list.List{&w.urgentWaiters, &w.otherWaiters} {
+		for waiters.Len() > 0 && w.inFlightCount < int(w.size) {
+			w.inFlightCount++
+			waiters.Remove(waiters.Front()).(Signal).Notify()
+		}
+	}
+}
+
+func (w *Window) resizeLocked(startTime time.Time, byteCount int, isSuccess bool) {
+	latency := time.Since(startTime)
+	if isSuccess {
+		w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
+	}
+	switch {
+	case startTime.Before(w.decreaseTime):
+		// The outcome is that of the previous size.
+	case !isSuccess || latency > 2*w.minLatency+maxQueueingDelay+time.Duration(byteCount)*transferTimePerByte:
+		w.size, w.decreaseTime = max(w.size/2, minWindowSize), time.Now()
+	case w.inFlightCount < int(w.size):
+		// Only a full window shows that the store sustains this size.
+	case w.decreaseTime.IsZero():
+		w.size++
+	default:
+		w.size += max(1/w.size, minWindowGrowth)
+	}
+}
