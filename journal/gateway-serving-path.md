@@ -55,3 +55,16 @@ This was measured only on a heavily loaded machine, so as CPU time per request: 
 | Gateway after (0deee41) | 51 µs | 44 to 58 µs |
 
 It was cheaper in every round, by 2 to 20%. Under those conditions the gateway reaches 79% of the bare server, up from 69%.
+
+Three runs of commit 1693fd7, which includes this change, on the quiet machine:
+
+| Measurement | Gateway | With tokens | Bare net/http |
+|---|---|---|---|
+| Cached 4 KiB segments/s | 76,000 to 86,400 (87 to 94%) | 67,400 to 82,600 (77 to 94%) | 84,500 to 91,600 |
+| Cached 750 kB segments/s | 12,000 to 13,300 (92 to 102%) | 12,100 to 12,800 (90 to 99%) | 12,300 to 13,400 |
+| Demand statements/s | 41,100 to 50,500 | | |
+| 15,000 waiters: first to last response | 204 to 276 ms | | About 170 ms at the rate above |
+| Cold wait at zero encode cost, p99, 4 KiB | 6.3 to 7.8 ms | | |
+| The same at 750 kB | 23.9 to 24.9 ms | | |
+
+Demand statements and the 750 kB cold wait are worse than in the first table. Other commits lie between the two, and the cause was not isolated.

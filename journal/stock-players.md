@@ -133,3 +133,5 @@ segment has an encode latency, and the policy knows when each viewer will seek n
 The result is **0.4% for `browse` and 0.9% for `scatter`**. A ratio of 0.1% needs a mean x of 1.93, and so a load of at most 0.74 and 0.65.
 Inference is outside this bound, but a session reveals nothing before its first visible skip, and an oracle from that moment on
 still measures 5 to 9 times the target.
+
+[A real cluster](../docs/benchmarks.md#stock-players-on-a-real-cluster) shows the same seek waits and the same miss.
