@@ -1,0 +1,87 @@
+# Checking the promises from outside
+
+## The problem
+
+Each package's tests were written with its code and share its assumptions. This check was written separately, from the
+promises and the manual, and judges by what clients sent and received. Three things make a naive fault test pass on a broken system:
+
+- A killed process keeps its page cache, so a missing sync never shows.
+- A fetch of a lost segment succeeds, from a cache or a new encode. With a deterministic encoder the bytes are even equal.
+- Most ready segments are never fetched. They are only covered by a `ready_until_s`.
+
+So each store node gets a disk that forgets unsynced writes, the history includes ready reports, and the audit runs with no
+workers, new gateways and f store nodes dead.
+
+## Injecting the faults
+
+Only the bold options were built.
+
+| Need | Options |
+|---|---|
+| Partitions | TCP proxies cannot drop one packet, and hide the kernel's retransmission backoff. The kernel had no netem. **A namespace and a TUN device for each node, routed in user space** |
+| Power loss | ext4 on a loop device needs root, and any fsync commits all names. A wrapper inside the store is not outside. **FUSE, promising only what POSIX does** |
+| Clock jumps | Time namespaces leave the wall clock alone, and Go does not call libc. **A build overlay on `time.Now`** |
+
+The price is CPU: a run with nine store nodes needs about 8 cores. One mistake: the FUSE library opens `/dev/fuse` without
+`O_CLOEXEC`, so nodes inherited the descriptor of their own disk, and could not be killed after the harness had exited.
+
+## Bugs found in the system
+
+| Bug | Evidence | Fix |
+|---|---|---|
+| The store never synced a new data directory into its parent | The first power loss of all nodes lost every segment, and the nodes founded a new cluster. The run on real machines had passed, since any fsync there saves all names | Sync every ancestor at start |
+| A gateway cut off from the cluster stayed ready, and held each request for 8 s | 57 of 1,430 waits late, up to 9 s, beside a healthy gateway | It reports `isolated`, and viewers move: at most 1.6 s |
+| Coded segments were unreadable with one of three nodes down and one link of the gateway cut | `random-minority` seeds 807 and 1014: ready segments took 3.5 s, with the quorum intact | A node relays the read |
+| Viewers stayed on a gateway that reached the store but no scheduler | `random` seed 1509: 3.5 s | Viewers move on a busy must window. Failing held requests early was rejected: it would slow the recovery from a restart of all schedulers |
+
+Before the last three fixes and the shorter demand timeout below, 12 of 54 `random-minority` runs had a late wait. Afterwards 1
+of 100 had. The four changes were not measured apart, and the first runs shared each machine in pairs.
+
+## Errors in the check itself
+
+- It flagged busy must windows while all schedulers were down. That is the correct answer.
+- Viewers left a silent gateway after 2 s without an answer, and state demand every 2 s. That client cannot meet 3 s with any
+  server: waits reached 3.9 s. The timeout in these runs is 0.6 s, and the guarantees state it as a condition.
+- `each-fault` killed f nodes while f others were being repaired. 39 fetches waited up to 9 s for the killed nodes, and nothing
+  was lost. A repairing node counts among the f, so the scenarios that promise a minority now wait for repairs. `random` does not.
+  Both seeds then passed that pair of faults. The other 145 faults of the three runs made no segment late.
+- The planted missing sync was first "caught" only because of the real directory bug. It was run again after that fix.
+- Over 200 runs copied an index snapshot once: a 20 s run never reaches a 64 MiB threshold. With the `small-buffers` patch 16
+  runs copied 61. 60 such runs of disk faults, power losses and partitions had no safety violation.
+
+## A busy machine or a real delay?
+
+With a load average of 90 on 32 cores, `scheduler-failover` had waits of 28 s. Each node's run-queue delay is therefore in the
+history, and is printed beside each late wait. It never excuses one: the seed is run again with enough cores.
+
+| Run | Short of CPU | With enough |
+|---|---|---|
+| `scheduler-failover` seed 1 | 352 late | 0 late, at most 1.0 s |
+| `destroy-minority` seed 5, N = 9 | 8 cores, run queue 0.52: 3 late, probe 3.9 s | 32 cores, 0.04: 0 late, 2.0 s |
+| `growth` seed 3, to N = 15 | 8 cores, run queue 0.30 and over 1 during the growth: 4 late, probe 6.7 s | 32 cores, 0.03: 0 late, 2.2 s |
+
+The last figure is still high. Twelve additions raise f six times, and each rise starts a recode of every segment. Delaying
+the recode until the last addition was not tried.
+
+## What remains
+
+Three waits in the 200 runs were late, by at most 0.44 s (`random` seed 53, `random-minority` seed 160). Each request was sent
+to a gateway whose machine was off for 2 s, and was answered at the client's next TCP retransmission. Its demand had already
+succeeded on the restarted gateway, so the viewer did not move. Only a client that hedges its requests can avoid this.
+
+The runs use plaintext connections and the fake encoder, and make no purge.
+
+## Soaks that failed
+
+The soak allows the last quarter's median to exceed the second's by 10% and a small constant. It passed at its defaults, the
+store narrowly. Three soaks with cheaper encodes, on the shared machine, failed. No limit was changed for them.
+
+| Soak | Store's resident MB by quarter | Other failure |
+|---|---|---|
+| Seed 7, 40 ms, load average up to 125 | 72, 103, 172, 205 | A repair of 2 GB missed the 90 s limit, with 3 to 4 threads waiting for a CPU |
+| The same, with enough CPU | 84, 131, 173, 197 | A repair of 4 GB missed it. `--repair-rate` alone needs 60 s, and earlier repairs had grown from 28 to 84 s with the data |
+| Seed 1, 60 ms, `small-buffers` | 66, 79, 91, 101 | The gateway's memory rose from 67 to 158 MB: 4 KiB segments take the whole run to fill its cache |
+
+The store's growth is probably its block cache and memtables filling, which takes most of 20 minutes at this rate. Heap
+profiles show no leak: with `small-buffers` and 8 ms encodes, the live heap moved between 8 and 22 MB for 7 minutes, with
+pebble's pooled buffers. Its resident memory still rose, by 23 MB. A plateau has not been shown; that needs a soak of hours.
