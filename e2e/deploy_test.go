@@ -66,7 +66,7 @@ func TestViewersShareTheCacheOfNginx(t *testing.T) {
 	source, identity := createFilmSource(t, 10*time.Second), filepath.Join(t.TempDir(), "identity.key")
 	runProgram(t, playheadPath, "keygen", identity)
 	runProgram(t, playheadPath, "seal", "-i", identity, filepath.Join(source, "film.mp4"), filepath.Join(source, "sealed.age"))
-	cluster := startCluster(t, source, "--identity", identity, "--gateways", "2", "--restart=false")
+	cluster := startCluster(t, source, "--identity", identity, "--gateways", "2", "--workers", "2", "--restart=false")
 	proxy := &client.Client{BaseURL: startNginx(t, cluster.Gateways)}
 	// playTitle plays in a new session, and returns the total of segments that the gateways have served.
 	playTitle := func(id string) float64 {

@@ -47,7 +47,7 @@ func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {
 func TestSegmentKeysRotateByRollingRestart(t *testing.T) {
 	t.Parallel()
 	archive := writeSampleArchive(t)
-	cluster := startCluster(t, append(archive.getUpArguments(), "--gateways=2", "--restart=false")...)
+	cluster := startCluster(t, append(archive.getUpArguments(), "--gateways=2", "--workers=2", "--restart=false")...)
 	title, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetTitle(t.Context(), "sealed.mp4.age")
 	require.NoError(t, err)
 	var paths []string

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dimora/playhead/internal/cli"
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
@@ -62,7 +63,7 @@ func newUpCommand(roles []*cobra.Command) *cobra.Command {
 	flags.IntVar(&options.schedulers, "schedulers", 2, "number of schedulers")
 	flags.IntVar(&options.stores, "stores", launcher.DefaultStoreCount,
 		"number of store nodes; a data directory remembers it, and can grow")
-	flags.IntVar(&options.workers, "workers", 2, "number of workers")
+	flags.IntVar(&options.workers, "workers", 0, "number of workers (default: 1, or 2 with the fake encoder)")
 	flags.IntVar(&options.slots, "worker-slots", 0, "concurrent encodes on each worker (default: cores / workers)")
 	for _, role := range roles {
 		options.roleFlags[role.Name()] = adoptRoleFlags(flags, role)
@@ -107,6 +108,9 @@ func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err e
 }
 
 func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error) {
+	if !flags.Changed("workers") {
+		o.workers = getDefaultWorkerCount(flags.Lookup("encoder").Value.String())
+	}
 	counts := map[string]int{
 		launcher.RoleGateway: o.gateways, launcher.RoleScheduler: o.schedulers,
 		launcher.RoleStore: o.stores, launcher.RoleWorker: o.workers,
@@ -130,6 +134,15 @@ func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error
 		return nil, fmt.Errorf("--worker-slots is %d, expected at least 1", o.slots)
 	}
 	return counts, nil
+}
+
+// getDefaultWorkerCount returns 1 for an encoder that uses the CPU, because a
+// second worker encodes look-ahead on the cores that the urgent segment needs.
+func getDefaultWorkerCount(encoderName string) int {
+	if encoderName == encoder.NameFake {
+		return 2
+	}
+	return 1
 }
 
 // provideSegmentKeys defaults --segment-keys to a file in dataDirectory. It creates
