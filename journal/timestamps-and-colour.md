@@ -16,11 +16,16 @@ encoded segment by segment and decoded again. The first version failed on 14 of 
 | TrueHD in Matroska (found later) | Phase steps | 40-sample frames are finer than the 1 ms time base: snap to the grid of sync frames |
 | MJPEG, DV | Every seek retried | The demuxer rounds to the nearest frame: seek 1 ms earlier |
 
-Three of the 14 were faults of the generated source (two fail the checker when played directly; one changes its level). Three remain:
-- PCM with irregular packet sizes in Matroska. Only counting from the start would recover sub-millisecond positions.
-- DVD LPCM as ffmpeg 5.1 writes it. Its timestamps drift by 0.3%, and some segments decode wrongly after a seek. The likely cause
-  is packets that split samples; a real disc was not available.
-- Matroska with negative block timestamps, which ffmpeg itself reports as unknown.
+Three of the 14 were faults of the generated source (two fail the checker when played directly; one changes its level). Three took longer:
+
+| Source | Cause | Fix |
+|---|---|---|
+| Matroska with negative block timestamps | ffmpeg reports them as unknown and counts the audio from 0, so it was up to 3 s out of sync | The index reads the starts from the first blocks, and shifts each excerpt by whole seconds |
+| Irregular PCM in Matroska | Timestamps are rounded to 1 ms, and there is no frame grid to snap to | Subtract the byte count from each timestamp in the window plus 2 s on each side, and take the middle of the range of residuals |
+| DVD LPCM | A PTS belongs to the first frame that starts in the packet, up to 500 samples after its first byte. 24-bit packets also split sample blocks, so a seek decodes noise | Demultiplex in Go. The packet with the smallest residual within 6 s starts with a frame, which gives both time and alignment |
+
+Two first guesses were wrong: that only counting from the start recovers sub-millisecond positions, and that LPCM timestamps drift
+by 0.3%. The error is a sawtooth, with a period of 5.3 s for 16-bit stereo, which sets the 6 s margin. A real disc was not available.
 
 ## Discontinuities
 | Option | Result |

@@ -25,6 +25,7 @@ func FuzzContainers(f *testing.F) {
 		f.Add(data)
 		f.Add(bytes.Repeat(data, 2))
 	}
+	f.Add(generateFile(f, "vob", "-f lavfi -i sine=r=48000:d=0.1 -c:a pcm_dvd"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 		spans, err := mpeg.FindSpans(source)
@@ -33,8 +34,11 @@ func FuzzContainers(f *testing.F) {
 		require.NoError(t, err)
 		require.Len(t, shifted, len(data))
 
-		err = feedIndexedVideo(container.NewReader(source))
-		require.True(t, err == nil || isDecodingFailure(err) || problem.GetCode(err) == problem.SourceDamaged, "%v", err)
+		const firstLPCMStreamID = 0xA0
+		_, lpcmErr := mpeg.BuildLPCMInput(container.NewReader(source), input.Window{Stream: &probe.Stream{ID: firstLPCMStreamID}})
+		for _, err := range []error{lpcmErr, feedIndexedVideo(container.NewReader(source))} {
+			require.True(t, err == nil || isDecodingFailure(err) || problem.GetCode(err) == problem.SourceDamaged, "%v", err)
+		}
 	})
 }
 

@@ -70,10 +70,12 @@ func removeVUI(t *testing.T, data []byte) []byte {
 }
 
 const (
-	mpeg2Options = "-c:v mpeg2video -q:v 3 -g 15 -bf 2 "
-	vp8Options   = "-c:v libvpx -deadline realtime -b:v 500k -g 37 "
-	hevcOptions  = "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=37:pools=1 "
-	jumpFilter   = "setpts='PTS+gte(T,3.2)*5000/TB'"
+	mpeg2Options         = "-c:v mpeg2video -q:v 3 -g 15 -bf 2 "
+	dvdOptions           = mpeg2Options + "-b:v 2M -minrate 2M -maxrate 2M -bufsize 1M "
+	vp8Options           = "-c:v libvpx -deadline realtime -b:v 500k -g 37 "
+	hevcOptions          = "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=37:pools=1 "
+	negativeStartOptions = " -avoid_negative_ts disabled -output_ts_offset "
+	jumpFilter           = "setpts='PTS+gte(T,3.2)*5000/TB'"
 )
 
 var commonTimingCases = map[string]timingCase{
@@ -91,6 +93,9 @@ var commonTimingCases = map[string]timingCase{
 		extension: "mkv", frameRate: 60, options: mainOptions + "-x264opts open-gop=1 -output_ts_offset 1007.3",
 	}},
 	"mkv_irregular_runs": {signal: signal{extension: "mkv", frameRate: 12.25}, runLength: 3},
+	"mkv_negative_start": {signal: signal{extension: "mkv", options: mainOptions + negativeStartOptions + "-3"}},
+	"mkv_irregular_pcm":  {signal: signal{extension: "mkv", options: h264Options + "-c:a pcm_s16le -ar 44100"}},
+	"vob_lpcm_24_bit":    {signal: signal{extension: "vob", options: dvdOptions + "-c:a pcm_dvd"}},
 	"webm_without_cues":  newCase("webm", vp8Options+"-c:a libopus -b:a 160k -live 1", 0),
 	"ts_wraparound":      newCase("ts", mainOptions+"-output_ts_offset 95439", 0),
 	"ts_forward_jump":    {signal: signal{extension: "ts", videoFilter: jumpFilter, audioFilter: "a" + jumpFilter}},
@@ -123,11 +128,19 @@ var rareTimingCases = map[string]timingCase{
 	"mkv_av1_flac":         newCase("mkv", "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 37 -c:a flac", 96000),
 	"mkv_truehd":           newCase("mkv", h264Options+"-c:a truehd -strict -2", 0),
 	"mkv_8khz":             newCase("mkv", h264Options+"-c:a pcm_s16le", 8000),
+	"mkv_negative_gop":     {signal: signal{extension: "mkv", options: mainOptions + negativeStartOptions + "-0.5"}},
+	"mkv_negative_pcm":     newCase("mkv", h264Options+"-c:a pcm_s24le -ar 48000"+negativeStartOptions+"-2.3", 44100),
+	"mkv_all_negative":     newCase("mkv", mainOptions+negativeStartOptions+"-20", 0),
+	"webm_negative_opus":   newCase("webm", vp8Options+"-c:a libopus -b:a 160k"+negativeStartOptions+"-3", 0),
+	"vob_lpcm_16_bit":      newCase("vob", dvdOptions+"-c:a pcm_dvd -sample_fmt s16", 0),
+	"vob_lpcm_96khz":       newCase("vob", mpeg2Options+"-c:a pcm_dvd -f dvd", 96000),
+	"vob_lpcm_raw":         newCase("vob", mpeg2Options+"-c:a pcm_s16be -f dvd", 0),
+	"mpg_lpcm":             newCase("mpg", mpeg2Options+"-c:a pcm_s16be", 0),
 	"webm_vorbis":          newCase("webm", "-c:v libvpx-vp9 -deadline realtime -g 37 -c:a libvorbis -q:a 8", 44100),
 	"ts_gaps":              newGapCase("ts", interval{1, 4.6}, interval{1.5, 4.5}),
 	"ts_interlaced":        newCase("ts", mpeg2Options+"-flags +ilme+ildct -c:a mp2", 0),
 	"m2ts":                 newCase("m2ts", hevcOptions+"-c:a eac3", 0),
-	"vob":                  newCase("vob", mpeg2Options+"-b:v 2M -minrate 2M -maxrate 2M -bufsize 1M -c:a ac3", 0),
+	"vob":                  newCase("vob", dvdOptions+"-c:a ac3", 0),
 	"mpg":                  newCase("mpg", "-c:v mpeg1video -q:v 3 -c:a mp2", 44100),
 	"avi_mpeg4":            newCase("avi", "-c:v mpeg4 -q:v 3 -bf 2 -c:a libmp3lame -q:a 0", 44100),
 	"avi_mjpeg":            newCase("avi", "-c:v mjpeg -pix_fmt yuvj422p -c:a adpcm_ms", 0),

@@ -44,6 +44,10 @@ func (d *titleData) getIndex() container.Index {
 	return d.MP4
 }
 
+func (d *titleData) isDVDLPCM(stream *probe.Stream) bool {
+	return d.Description.Format == probe.FormatMPEGPS && stream.Codec == probe.CodecDVDLPCM
+}
+
 // titleReader reads the source of one job.
 type titleReader struct {
 	data     titleData
@@ -69,7 +73,7 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 
 // tryInputs implements transcode.Job.TryInputs. It tries the index first, and then lets ffmpeg seek.
 func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attempt func(input.Input) error) (err error) {
-	if r.data.getIndex().HasStream(window.Stream.Index) {
+	if r.data.getIndex().HasStream(window.Stream.Index) || r.data.isDVDLPCM(window.Stream) {
 		if err = r.tryIndexedInput(window, attempt); !isDecodingFailure(err) {
 			return err
 		}
@@ -86,6 +90,13 @@ func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attemp
 
 func (r *titleReader) tryIndexedInput(window input.Window, attempt func(input.Input) error) error {
 	reader := container.NewReader(r.source)
+	if r.data.isDVDLPCM(window.Stream) {
+		in, err := mpeg.BuildLPCMInput(reader, window)
+		if err != nil {
+			return err
+		}
+		return attempt(in)
+	}
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
 	if err != nil {
 		return err

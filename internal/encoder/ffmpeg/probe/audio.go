@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -15,11 +16,18 @@ const (
 	trueHDSyncFrameCount = 8
 )
 
+// MoveStart sets Start, and moves the frame grid by the same distance.
+func (a *Audio) MoveStart(start time.Duration) {
+	a.FramePhase += int64(math.Round((start - a.Start).Seconds() * float64(a.SampleRate)))
+	a.Start = start
+}
+
 func describeAudio(report *streamReport) *Audio {
 	audio := &Audio{Stream: describeStream(report), SampleRate: report.SampleRate}
 	samplesPerTick := report.TimeBase.getValue() * float64(report.SampleRate)
 	// A seek in PCM with exact timestamps can start a frame at any sample.
-	if len(report.frames) < minGridFrameCount || strings.HasPrefix(report.Codec, "pcm_") && math.Round(samplesPerTick) <= 1 {
+	if len(report.frames) < minGridFrameCount || report.Codec == CodecDVDLPCM ||
+		strings.HasPrefix(report.Codec, "pcm_") && math.Round(samplesPerTick) <= 1 {
 		return audio
 	}
 	var step, sampleCount int64

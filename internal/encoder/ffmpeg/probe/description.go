@@ -14,6 +14,9 @@ const (
 	FormatMPEGPS   = "mpeg"
 )
 
+// CodecDVDLPCM is the value of Stream.Codec for the PCM of DVDs.
+const CodecDVDLPCM = "pcm_dvd"
+
 // Description holds what the encodes of a source need to know about it. Its
 // JSON form is stored. Instants are source timestamps as ffmpeg reports them.
 type Description struct {
@@ -91,6 +94,17 @@ func (d *Description) ListMediaStreams() []*Stream {
 		streams = append(streams, &audio.Stream)
 	}
 	return streams
+}
+
+// SetOrigin derives Origin from the starts of the media streams, of which there must be one.
+func (d *Description) SetOrigin() {
+	streams := d.ListMediaStreams()
+	d.Origin = streams[0].Start
+	for _, stream := range streams {
+		if stream.Start < d.Origin-maxDiscardedAudio {
+			d.Origin = stream.Start
+		}
+	}
 }
 
 // IsMPEG reports whether the source is an MPEG transport or program stream.

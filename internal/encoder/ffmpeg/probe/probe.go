@@ -60,16 +60,10 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 			description.Audio = append(description.Audio, describeAudio(&stream))
 		}
 	}
-	streams := description.ListMediaStreams()
-	if len(streams) == 0 {
+	if len(description.ListMediaStreams()) == 0 {
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
-	description.Origin = streams[0].Start
-	for _, stream := range streams {
-		if stream.Start < description.Origin-maxDiscardedAudio {
-			description.Origin = stream.Start
-		}
-	}
+	description.SetOrigin()
 	return description, nil
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// blockTimestampBytes lie between the track number and the flags of a block.
 	blockTimestampBytes = 2
+	// flagsBytes precede the payload of a sample.
+	flagsBytes = 1
 	// searchBytes is the size of one read in search of a cluster, and the range at which bisection ends.
 	searchBytes = 256 << 10
 	// maxClusterPrefixBytes covers the header, checksum and timestamp of a cluster.

@@ -27,7 +27,7 @@ type metadata struct {
 }
 
 // BuildIndex indexes the streams of description and sets their probe.Stream.End.
-// It reads the header, the cues and the last clusters.
+// It corrects negative starts. It reads the header, the cues and the first and last clusters.
 func BuildIndex(reader *container.Reader, description *probe.Description, pages *container.Pages) (*Index, error) {
 	file, err := readMetadata(reader)
 	if err != nil {
@@ -53,6 +53,14 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 				Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry)),
 			}
 		}
+	}
+	for _, audio := range description.Audio {
+		track := index.Tracks[audio.Index]
+		track.PCM = describePCMTrack(audio, entries[audio.Index], pages)
+		index.Tracks[audio.Index] = track
+	}
+	if err := index.correctNegativeStarts(reader, description, entries); err != nil {
+		return nil, err
 	}
 	if page := file.encodeCues(index.Tracks[streams[0].Index].Number, reader.Size()); len(page) > 0 {
 		index.CuePage = new(pages.AddPages(page))
@@ -127,6 +135,35 @@ func (m *metadata) encodeCues(trackNumber, fileSize int64) []byte {
 	return encoder.Page
 }
 
+// correctNegativeStarts sets the start of each stream whose first keyframe has
+// a negative timestamp, which ffmpeg discards. entries holds the TrackEntry of each stream.
+func (i *Index) correctNegativeStarts(reader *container.Reader, description *probe.Description, entries []element) error {
+	video, starts := description.Video, map[int64]time.Duration{}
+	nonNegativeCount := 0
+	err := scanBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
+		isDecodable := sample.IsKeyframe || video == nil || trackNumber != i.Tracks[video.Index].Number
+		if sample.PTS >= 0 {
+			nonNegativeCount++
+		} else if isDecodable && starts[trackNumber] == 0 && len(starts) < len(entries) {
+			starts[trackNumber] = i.Timescale.ConvertToDuration(sample.PTS)
+		}
+		return nonNegativeCount < container.MaxReorderDistance
+	})
+	if err != nil {
+		return err
+	}
+	if video != nil {
+		video.Start = cmp.Or(starts[i.Tracks[video.Index].Number], video.Start)
+	}
+	for _, audio := range description.Audio {
+		if start, isNegative := starts[i.Tracks[audio.Index].Number]; isNegative {
+			audio.MoveStart(start - time.Duration(entries[audio.Index].getInteger(idCodecDelay)))
+		}
+	}
+	description.SetOrigin()
+	return nil
+}
+
 // measureEnds scans the last clusters. The declared duration can be missing, or exceed an interrupted recording.
 func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoader, description *probe.Description) error {
 	offset, err := i.findCluster(reader, loadPage, math.MaxInt64)
@@ -135,7 +172,7 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 	}
 	lastSamples := map[int64]container.Sample{}
 	err = scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
-		if sample.PTS >= lastSamples[trackNumber].PTS {
+		if last, exists := lastSamples[trackNumber]; !exists || sample.PTS >= last.PTS {
 			lastSamples[trackNumber] = sample
 		}
 		return true

@@ -26,6 +26,10 @@ const (
 	idTrackNumber        = 0xD7
 	idTrackType          = 0x83
 	idCodecID            = 0x86
+	idCodecDelay         = 0x56AA
+	idAudio              = 0xE1
+	idChannels           = 0x9F
+	idBitDepth           = 0x6264
 	idContentEncodings   = 0x6D80
 	idCues               = 0x1C53BB6B
 	idCuePoint           = 0xBB

@@ -2,7 +2,7 @@
 package matroska
 
 import (
-	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +32,7 @@ type Track struct {
 	Number int64
 	// HeaderPage holds the header for the muxer.
 	HeaderPage uint32
+	PCM        *PCMTrack `json:",omitempty"`
 }
 
 // HasStream implements container.Index.
@@ -42,10 +43,37 @@ func (i *Index) FindExcerpt(
 	reader *container.Reader, loadPage container.PageLoader, window input.Window,
 ) (*container.Excerpt, error) {
 	track := i.Tracks[window.Stream.Index]
-	fileHeader, err := loadPage(track.HeaderPage)
+	if track.PCM != nil {
+		window.Start, window.End = window.Start-pcmMargin, window.End+pcmMargin
+	}
+	samples, err := i.findSamples(reader, loadPage, window)
 	if err != nil {
 		return nil, err
 	}
+	excerpt := &container.Excerpt{Samples: samples, Timescale: i.Timescale, PayloadOffset: flagsBytes}
+	headerPage := track.HeaderPage
+	if track.PCM != nil {
+		if isLaced, err := hasLacing(reader, samples); err != nil {
+			return nil, err
+		} else if !isLaced {
+			track.PCM.refineTimestamps(excerpt)
+			headerPage = track.PCM.HeaderPage
+		}
+	}
+	for _, sample := range samples {
+		// ffmpeg discards negative timestamps. A shift by whole seconds adds no rounding error.
+		seconds := math.Floor(excerpt.Timescale.ConvertToDuration(sample.PTS).Seconds())
+		excerpt.TickOffset = min(excerpt.TickOffset, int64(math.Floor(seconds*float64(excerpt.Timescale))))
+	}
+	fileHeader, err := loadPage(headerPage)
+	excerpt.Muxer = muxer{header: fileHeader, trackNumber: track.Number, tickOffset: excerpt.TickOffset, samples: samples}
+	return excerpt, err
+}
+
+// findSamples scans from further and further before window until it finds a keyframe in time.
+func (i *Index) findSamples(
+	reader *container.Reader, loadPage container.PageLoader, window input.Window,
+) ([]container.Sample, error) {
 	margin := time.Duration(0)
 	if window.Kind == segment.KindSubtitles {
 		margin = subtitleLookBehind
@@ -63,10 +91,7 @@ func (i *Index) FindExcerpt(
 		isExhausted := offset == i.FirstCluster || window.Start-margin < -input.MaxInterleaveError ||
 			window.Kind == segment.KindSubtitles || window.Kind == segment.KindAudio && margin > input.MaxInterleaveError
 		if startsInTime || isExhausted {
-			return &container.Excerpt{
-				Samples: samples, Timescale: i.Timescale, PayloadOffset: 1,
-				Muxer: muxer{header: fileHeader, trackNumber: track.Number, samples: samples},
-			}, nil
+			return samples, nil
 		}
 	}
 }
@@ -92,7 +117,7 @@ func (i *Index) selectSamples(reader *container.Reader, offset int64, window inp
 	scanEnd := i.Timescale.ConvertToTicks(window.End + input.MaxInterleaveError)
 	if window.Kind == segment.KindSubtitles {
 		// Cues can overlap, so a later one does not make an earlier one unnecessary.
-		selection.Start, scanEnd = -1, i.Timescale.ConvertToTicks(window.End+subtitleLookAhead)
+		selection.Start, scanEnd = math.MinInt64, i.Timescale.ConvertToTicks(window.End+subtitleLookAhead)
 	}
 	expectedNumber := i.Tracks[window.Stream.Index].Number
 	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
@@ -107,6 +132,7 @@ func (i *Index) selectSamples(reader *container.Reader, offset int64, window inp
 type muxer struct {
 	header      []byte
 	trackNumber int64
+	tickOffset  int64
 	samples     []container.Sample
 }
 
@@ -114,9 +140,9 @@ func (m muxer) BuildHeader() []byte { return slices.Clone(m.header) }
 
 func (m muxer) BuildSampleHeader(index int) []byte {
 	sample := m.samples[index]
-	blockPrefix := binary.BigEndian.AppendUint16(buildVarint(m.trackNumber), uint16(min(sample.PTS, 0)))
+	blockPrefix := append(buildVarint(m.trackNumber), make([]byte, blockTimestampBytes)...)
 	children := slices.Concat(
-		buildElement(idTimestamp, buildInteger(max(sample.PTS, 0))),
+		buildElement(idTimestamp, buildInteger(sample.PTS-m.tickOffset)),
 		buildElementHeader(idSimpleBlock, int64(len(blockPrefix))+sample.Size), blockPrefix)
 	return append(buildElementHeader(idCluster, int64(len(children))+sample.Size), children...)
 }

@@ -1,5 +1,6 @@
 // Package mpeg removes timestamp discontinuities from MPEG transport and
 // program streams, in which ffmpeg can seek only if timestamps are continuous.
+// It also demultiplexes DVD LPCM.
 package mpeg
 
 import (

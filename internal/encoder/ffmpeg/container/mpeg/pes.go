@@ -11,6 +11,8 @@ const (
 	timestampBytes = 5
 	// maxHeaderBytes reaches from a start code to the end of its timestamps.
 	maxHeaderBytes = 34
+
+	privateStreamID, extendedStreamID = 0xBD, 0xFD
 )
 
 var startCodePrefix = []byte{0, 0, 1}
@@ -47,21 +49,15 @@ func listHeaders(data []byte, offset int64) iter.Seq[header] {
 
 // findTimestampFields returns nil unless packet starts with a video, audio or private PES header that has timestamps.
 func findTimestampFields(packet []byte) []byte {
-	const privateStreamID, extendedStreamID = 0xBD, 0xFD
 	if id := packet[3]; id != privateStreamID && id != extendedStreamID && (id < 0xC0 || id > 0xEF) {
 		return nil
 	}
-	fields := packet[6:]
-	for len(fields) > 0 && fields[0] == 0xFF { // MPEG-1 stuffing.
-		fields = fields[1:]
-	}
+	fields := skipMPEG1Prefix(packet[packetPrefixBytes:])
 	switch {
 	case packet[6]>>6 == 2 && packet[7]>>6 == packet[9]>>4: // MPEG-2 flags and header length.
 		fields = packet[9:]
 	case packet[4] == 0xFF: // An audio frame that ends in a start code, and the sync word of the next.
 		return nil
-	case len(fields) > 2 && fields[0]>>6 == 1: // MPEG-1 buffer size.
-		fields = fields[2:]
 	}
 	hasField := func(index int, prefix byte) bool {
 		field := fields[min(index*timestampBytes, len(fields)):]
@@ -75,6 +71,17 @@ func findTimestampFields(packet []byte) []byte {
 	default:
 		return nil
 	}
+}
+
+// skipMPEG1Prefix removes the stuffing and the buffer size from the start of a packet body.
+func skipMPEG1Prefix(body []byte) []byte {
+	for len(body) > 0 && body[0] == 0xFF {
+		body = body[1:]
+	}
+	if len(body) > 2 && body[0]>>6 == 1 {
+		return body[2:]
+	}
+	return body
 }
 
 func parseTimestamp(field []byte) int64 {

@@ -1,0 +1,70 @@
+package matroska
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+const (
+	// pcmTick is the timestamp scale of a PCM excerpt. It is shorter than a sample.
+	pcmTick = time.Microsecond
+	// pcmMargin widens a window, so that its timestamps cover the range of rounding errors.
+	pcmMargin = 2 * time.Second
+	// maxPCMJitter is the largest spread of timestamp errors that is not a gap.
+	maxPCMJitter = 12 * time.Millisecond
+	lacingFlags  = 0x06
+)
+
+// PCMTrack describes PCM whose packet sizes follow no grid that could correct their rounded timestamps.
+type PCMTrack struct {
+	SampleRate, BytesPerSecond int64
+	// HeaderPage holds a header with the timestamp scale pcmTick.
+	HeaderPage uint32
+}
+
+// describePCMTrack returns nil unless audio, whose TrackEntry is entry, is such PCM.
+func describePCMTrack(audio *probe.Audio, entry element, pages *container.Pages) *PCMTrack {
+	format := entry.findChild(idAudio)
+	bytesPerSecond := max(format.getInteger(idChannels), 1) * format.getInteger(idBitDepth) / 8 * audio.SampleRate
+	if !strings.HasPrefix(audio.Codec, "pcm_") || audio.FrameStep > 0 || bytesPerSecond <= 0 ||
+		entry.findChild(idContentEncodings) != nil {
+		return nil
+	}
+	return &PCMTrack{
+		SampleRate: audio.SampleRate, BytesPerSecond: bytesPerSecond,
+		HeaderPage: pages.AddPages(buildFileHeader(int64(pcmTick), entry)),
+	}
+}
+
+// hasLacing reports whether the size of any of samples includes a lacing header.
+func hasLacing(reader *container.Reader, samples []container.Sample) (bool, error) {
+	for _, sample := range samples {
+		if flags, err := reader.ReadRange(sample.Offset, flagsBytes); err != nil || flags[0]&lacingFlags != 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// refineTimestamps converts excerpt to pcmTick and removes the rounding errors of its timestamps.
+func (t *PCMTrack) refineTimestamps(excerpt *container.Excerpt) {
+	var elapsedSeconds, residuals []float64
+	var byteCount int64
+	for index, sample := range excerpt.Samples {
+		elapsedSeconds = append(elapsedSeconds, float64(byteCount)/float64(t.BytesPerSecond))
+		residuals = append(residuals, excerpt.Timescale.ConvertToDuration(sample.PTS).Seconds()-elapsedSeconds[index])
+		byteCount += sample.Size - flagsBytes
+	}
+	excerpt.Timescale = container.Timescale(time.Second / pcmTick)
+	rate := float64(t.SampleRate)
+	for run := range container.ListPCMRuns(residuals, maxPCMJitter.Seconds()) {
+		startSeconds := math.Round((residuals[run.MinIndex]+residuals[run.MaxIndex])/2*rate) / rate
+		for index := run.Start; index < run.End; index++ {
+			excerpt.Samples[index].PTS = int64(math.Round((startSeconds + elapsedSeconds[index]) / pcmTick.Seconds()))
+		}
+	}
+}
