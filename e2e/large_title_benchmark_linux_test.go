@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -38,6 +42,48 @@ func openForWriting(b *testing.B, path string) *os.File {
 	return file
 }
 
+// sampleResidentMemory updates peakBytes, by role, for nodes. "worker+ffmpeg" adds the children of the workers.
+func sampleResidentMemory(b *testing.B, nodes []launcher.Node, peakBytes map[string]int) {
+	processes, err := procfs.AllProcs()
+	assert.NoError(b, err)
+	treeBytes := map[int]int{}
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil { // The process can have exited.
+			treeBytes[stat.PID] += stat.ResidentMemory()
+			treeBytes[stat.PPID] += stat.ResidentMemory()
+		}
+	}
+	for _, node := range nodes {
+		process, err := procfs.NewProc(node.PID)
+		assert.NoError(b, err)
+		status, err := process.NewStatus()
+		assert.NoError(b, err)
+		peakBytes[node.Role] = max(peakBytes[node.Role], int(status.VmHWM))
+		if node.Role == launcher.RoleWorker {
+			peakBytes["worker+ffmpeg"] = max(peakBytes["worker+ffmpeg"], treeBytes[node.PID])
+		}
+	}
+}
+
+// watchResidentMemory samples the memory of nodes until reportPeaks is called.
+func watchResidentMemory(b *testing.B, nodes []launcher.Node) (reportPeaks func()) {
+	var sampler sync.WaitGroup
+	ctx, cancel := context.WithCancel(b.Context())
+	peakBytes := map[string]int{}
+	sampler.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			sampleResidentMemory(b, nodes, peakBytes)
+		}
+	})
+	return func() {
+		cancel()
+		sampler.Wait()
+		for role, byteCount := range peakBytes {
+			b.ReportMetric(float64(byteCount)/1e6, role+"-peak-MB")
+		}
+	}
+}
+
 // BenchmarkLargeTitle alternates cold seeks in an encrypted 3-hour title and a
 // clear 270 s title of the same bitrate. Neither starts in the page cache.
 func BenchmarkLargeTitle(b *testing.B) {
@@ -57,6 +103,9 @@ func BenchmarkLargeTitle(b *testing.B) {
 		return byteCount / 1e6
 	}
 	unix.Sync()
+	nodes, err := cluster.ListNodes("")
+	require.NoError(b, err)
+	defer watchResidentMemory(b, nodes)()
 	results, viewers := measurements{}, map[string]viewer{}
 	for _, size := range []string{"small", "large"} {
 		file := openForWriting(b, filepath.Join(directory, names[size]))
@@ -64,7 +113,7 @@ func BenchmarkLargeTitle(b *testing.B) {
 		info, err := file.Stat()
 		require.NoError(b, err)
 		readBefore, start := countReadMegabytes(), time.Now()
-		viewers[size] = newViewer(b, cluster.Gateways[0], names[size], "")
+		viewers[size] = newViewer(b, cluster.Gateways[0], names[size], "viewer-"+size)
 		probeMilliseconds := measureMilliseconds(start)
 		milliseconds, _ := viewers[size].measureSeek(b, 0)
 		results.addValue(size+"-GB", float64(info.Size())/1e9)
@@ -74,8 +123,10 @@ func BenchmarkLargeTitle(b *testing.B) {
 	const seekCount = 11
 	for seek := range seekCount {
 		for size, v := range viewers {
+			readBefore := countReadMegabytes()
 			milliseconds, _ := v.measureSeek(b, v.listColdIndexes(seekCount)[seek])
 			results.addValue(size+"-seek-ms", milliseconds)
+			results.addValue(size+"-seek-MB", countReadMegabytes()-readBefore)
 		}
 	}
 	results.reportMedians(b, "large-seek-ms", "small-seek-ms")
