@@ -26,6 +26,8 @@ Three of the 14 were faults of the generated source (two fail the checker when p
 
 Two first guesses were wrong: that only counting from the start recovers sub-millisecond positions, and that LPCM timestamps drift
 by 0.3%. The error is a sawtooth, with a period of 5.3 s for 16-bit stereo, which sets the 6 s margin. A real disc was not available.
+A 36 s source then showed noise from 8 s on in 24-bit mono: every packet but the first starts in the middle of a sample pair, which
+no timestamp reveals. There the alignment with the smoother high byte is chosen.
 
 ## Discontinuities
 | Option | Result |

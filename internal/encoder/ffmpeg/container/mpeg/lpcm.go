@@ -20,6 +20,8 @@ const (
 	lpcmHeaderBytes = 7
 	// samplesPerBlock samples of each channel are a whole number of blocks in every sample format.
 	samplesPerBlock = 4
+	// mono24SampleBytes is the size of a 24-bit sample of one channel.
+	mono24SampleBytes = 3
 	// outputDelay keeps the timestamps of the rewritten packets positive.
 	outputDelay = time.Minute
 )
@@ -78,6 +80,20 @@ func BuildLPCMInput(reader *container.Reader, window input.Window) (input.Input,
 	}, nil
 }
 
+// startsInsideMonoPair reports whether 24-bit mono samples start in the middle of
+// a pair, which holds two high words and then two low bytes. Timestamps cannot
+// show this if all packets do, but the high byte of a pair varies less than a low one.
+func startsInsideMonoPair(samples []byte) bool {
+	const pairBytes = 2 * mono24SampleBytes
+	sumVariation := func(offset int) (sum float64) {
+		for ; offset+pairBytes < len(samples); offset += pairBytes {
+			sum += math.Abs(float64(int8(samples[offset+pairBytes] - samples[offset])))
+		}
+		return sum
+	}
+	return sumVariation(mono24SampleBytes) < sumVariation(0)
+}
+
 // appendAlignedPackets appends the samples of run to stream. The packet at anchorIndex starts with an audio frame.
 func appendAlignedPackets(stream []byte, run []lpcmPacket, anchorIndex int) []byte {
 	const blocksPerPacket = 128
@@ -93,6 +109,9 @@ func appendAlignedPackets(stream []byte, run []lpcmPacket, anchorIndex int) []by
 	blockBytes, bytesPerSecond := anchor.getFormat()
 	partialBytes := -position % blockBytes
 	samples, position = samples[partialBytes:], position+partialBytes
+	if blockBytes == samplesPerBlock*mono24SampleBytes && startsInsideMonoPair(samples) {
+		samples = samples[mono24SampleBytes:] // The frame starts one sample after the anchor.
+	}
 	for chunk := range slices.Chunk(samples[:len(samples)-len(samples)%blockBytes], blocksPerPacket*blockBytes) {
 		seconds := outputDelay.Seconds() + anchor.seconds + float64(position)/bytesPerSecond
 		extension := []byte{0x80, 0x80, timestampBytes, 0x21, 0, 0, 0, 0} // MPEG-2 flags and a PTS.
