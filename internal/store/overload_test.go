@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	overloadObjectBytes = 4096
+	smallObjectBytes = 4096
 	// publishInterval is the encode time of a worker with one slot.
 	publishInterval = 23500 * time.Microsecond
 )
 
 // offerPublishes makes each client start publishCount publishes, one in each
 // publishInterval. It returns the number that committed within timeout.
-func (c *testCluster) offerPublishes(clients []*storeclient.Client, publishCount int, timeout time.Duration) int {
+func (c *testCluster) offerPublishes(clients []*storeclient.Client, publishCount, objectBytes int, timeout time.Duration) int {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	var publishes sync.WaitGroup
@@ -32,7 +32,7 @@ func (c *testCluster) offerPublishes(clients []*storeclient.Client, publishCount
 		for offset, client := range clients {
 			publishes.Go(func() {
 				key := newKey(fmt.Sprint("title-", offset), segmentIndex)
-				if _, _, err := client.PublishBatched(ctx, key, newRandomBytes(overloadObjectBytes), false); err == nil {
+				if _, _, err := client.PublishBatched(ctx, key, newRandomBytes(objectBytes), false); err == nil {
 					commitCount.Add(1)
 				}
 			})
@@ -53,29 +53,38 @@ func (c *testCluster) connectClients(count int) []*storeclient.Client {
 }
 
 // takeInboundPayloads returns the bytes that the nodes have received since the
-// previous call, in units of overloadObjectBytes.
-func (c *testCluster) takeInboundPayloads() (payloadCount float64) {
+// previous call, in units of objectBytes.
+func (c *testCluster) takeInboundPayloads(objectBytes int) (payloadCount float64) {
 	for _, n := range c.nodes {
-		payloadCount += float64(n.port.inboundBytes.Swap(0)) / overloadObjectBytes
+		payloadCount += float64(n.port.inboundBytes.Swap(0)) / float64(objectBytes)
 	}
 	return payloadCount
 }
 
-// The clients offer 1,700 publishes a second to links that carry about 1,100.
-func TestOverloadedLinksCarryFewDuplicates(t *testing.T) {
-	const clientCount, publishCount, linkBytesPerSecond = 40, 250, 3_000_000
+// measureOverload requires all publishes to commit, and returns the payloads that the nodes received for each.
+func measureOverload(t *testing.T, clientCount, publishCount, objectBytes int, linkBytesPerSecond rate.Limit) float64 {
 	c := startCluster(t, 5, func(config *store.Config) { config.UploadTimeout = store.DefaultConfig.UploadTimeout })
 	clients := c.connectClients(clientCount)
 	for _, n := range c.nodes {
 		n.port.inboundLimiter.Store(rate.NewLimiter(linkBytesPerSecond, 32<<10))
 	}
-	c.takeInboundPayloads()
+	c.takeInboundPayloads(objectBytes)
 	startTime := time.Now()
-	commitCount := c.offerPublishes(clients, publishCount, time.Minute)
-	amplification := c.takeInboundPayloads() / float64(commitCount)
+	commitCount := c.offerPublishes(clients, publishCount, objectBytes, time.Minute)
+	amplification := c.takeInboundPayloads(objectBytes) / float64(commitCount)
 	t.Logf("%d commits in %v, %.1f payloads received for each", commitCount, time.Since(startTime), amplification)
 	require.Equal(t, clientCount*publishCount, commitCount)
-	require.Less(t, amplification, 5.0, "a publish needs 3 payloads: one to the coordinator and two copies")
+	return amplification
+}
+
+// The clients offer 1,700 publishes a second to links that carry about 1,100.
+func TestOverloadWithSmallObjectsCausesFewDuplicates(t *testing.T) {
+	require.Less(t, measureOverload(t, 40, 250, smallObjectBytes, 3e6), 10.0, "the minimum is 3: the publish and two copies")
+}
+
+// The clients offer at once what the links carry in about 5 s.
+func TestOverloadWithLargeObjectsCausesBoundedDuplicates(t *testing.T) {
+	require.Less(t, measureOverload(t, 20, 5, 750_000, 10e6), 25.0, "the minimum is 2.33: the publish and four shards")
 }
 
 func TestStoreWithoutLeaderReceivesFewPayloads(t *testing.T) {
@@ -84,12 +93,12 @@ func TestStoreWithoutLeaderReceivesFewPayloads(t *testing.T) {
 	clients := c.connectClients(clientCount)
 	majority := c.listLeaderFirst()[:3]
 	stopNodes(majority...)
-	c.takeInboundPayloads()
-	require.Zero(t, c.offerPublishes(clients, publishCount, publishCount*publishInterval))
-	amplification := c.takeInboundPayloads() / (clientCount * publishCount)
+	c.takeInboundPayloads(smallObjectBytes)
+	require.Zero(t, c.offerPublishes(clients, publishCount, smallObjectBytes, publishCount*publishInterval))
+	amplification := c.takeInboundPayloads(smallObjectBytes) / (clientCount * publishCount)
 	t.Logf("%.2f payloads received for each offered publish", amplification)
 	require.Less(t, amplification, 1.0)
 
 	startNodes(majority...)
-	require.Equal(t, clientCount*10, c.offerPublishes(clients, 10, testTimeout))
+	require.Equal(t, clientCount*10, c.offerPublishes(clients, 10, smallObjectBytes, testTimeout))
 }

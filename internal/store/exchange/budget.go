@@ -20,19 +20,20 @@ type hedgeBudget struct {
 	refillTime time.Time
 }
 
-// acquireHedges returns how many of count hedges may be sent now.
-func (b *hedgeBudget) acquireHedges(count int) int {
+// acquireHedges returns how many of count hedges may be sent now. Each costs the weight of byteCount.
+func (b *hedgeBudget) acquireHedges(count, byteCount int) (acquiredCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.spent = max(b.spent-hedgesPerSecond*time.Since(b.refillTime).Seconds(), 0)
 	b.refillTime = time.Now()
-	count = min(count, int(maxHedgeBurst-b.spent))
-	b.spent += float64(count)
-	return count
+	for ; acquiredCount < count && b.spent+1 <= maxHedgeBurst; acquiredCount++ {
+		b.spent += float64(getWeight(byteCount))
+	}
+	return acquiredCount
 }
 
-func (b *hedgeBudget) recordSuccess() {
+func (b *hedgeBudget) recordSuccess(byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.spent = max(b.spent-hedgesPerSuccess, 0)
+	b.spent = max(b.spent-hedgesPerSuccess*float64(getWeight(byteCount)), 0)
 }

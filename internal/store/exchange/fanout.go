@@ -31,7 +31,6 @@ type LatencyEstimator struct {
 }
 
 func (e *LatencyEstimator) recordLatency(latency time.Duration) {
-	e.budget.recordSuccess()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.deviation += ((latency - e.mean).Abs() - e.deviation) / 16
@@ -84,7 +83,7 @@ func (f *Fanout) hasReachableCall(calls []*call, isAnswered bool) bool {
 
 // countHedges returns how many of missingCount responses to request again. The
 // replacement of a call to a stalled member is free. Other hedges are taken from budget.
-func (f *Fanout) countHedges(calls []*call, missingCount int, budget *hedgeBudget) int {
+func (f *Fanout) countHedges(calls []*call, missingCount, byteCount int, budget *hedgeBudget) int {
 	freeCount := missingCount
 	for _, started := range calls {
 		if freeCount > 0 && !started.isAnswered && !f.Members[started.offset].isStalled() {
@@ -93,7 +92,7 @@ func (f *Fanout) countHedges(calls []*call, missingCount int, budget *hedgeBudge
 	}
 	hedgeCount := min(missingCount, len(f.Members)-len(calls))
 	freeCount = min(freeCount, hedgeCount)
-	return freeCount + budget.acquireHedges(hedgeCount-freeCount)
+	return freeCount + budget.acquireHedges(hedgeCount-freeCount, byteCount)
 }
 
 // SendHedged calls RequiredCount members, one more after each rejected
@@ -127,7 +126,7 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 				return false
 			}
 			missingCount := f.RequiredCount - acceptedCount
-			allowedCount := f.countHedges(calls, missingCount, &latency.budget)
+			allowedCount := f.countHedges(calls, missingCount, byteCount, &latency.budget)
 			startCalls(allowedCount)
 			hedgeCount++
 			delay := hedgeDelay << min(hedgeCount, maxHedgeDoublings)
@@ -144,6 +143,7 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 				continue
 			}
 			if acceptedCount++; acceptedCount == f.RequiredCount {
+				latency.budget.recordSuccess(byteCount)
 				latency.recordLatency(time.Since(answered.startTime))
 				f.markOverdueCalls(calls, answered.startTime.Add(-hedgeDelay/2))
 				return true

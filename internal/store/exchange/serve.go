@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,6 +15,8 @@ const (
 	maxPendingBytes = 4 * storepb.MaxObjectBytes
 	// requestOverheadBytes allows for the goroutine and the messages of one request.
 	requestOverheadBytes = 16 << 10
+	// maxUnacknowledgedBytes of request data make the node send its state without a heartbeat.
+	maxUnacknowledgedBytes = 64 << 10
 )
 
 // pendingResponse holds the share of maxPendingBytes that its request acquired.
@@ -74,12 +77,19 @@ func (s *serverStream) sendBatch() error {
 }
 
 func (s *serverStream) receiveRequests() error {
+	unacknowledgedBytes, heartbeatTime := 0, time.Now()
 	for {
 		batch, err := s.stream.Recv()
 		if err != nil {
 			return err
 		}
-		if batch.IsHeartbeat {
+		for _, request := range batch.Requests {
+			unacknowledgedBytes += len(request.Data)
+		}
+		// On a full link a heartbeat waits behind other batches. Without a response to
+		// those, the client would disconnect and send them all again.
+		if batch.IsHeartbeat || (unacknowledgedBytes >= maxUnacknowledgedBytes && time.Since(heartbeatTime) >= TickInterval) {
+			unacknowledgedBytes, heartbeatTime = 0, time.Now()
 			s.isHeartbeatDue.Store(true)
 			s.responses.nonEmpty.Notify()
 		}

@@ -41,7 +41,7 @@ func TestWindowAdmitsUrgentAttemptsFirstAndRemovesCanceledOnes(t *testing.T) {
 		require.Equal(t, time.Second, time.Since(startTime))
 		time.Sleep(3 * time.Second)
 		synctest.Wait()
-		require.Zero(t, window.inFlightCount)
+		require.Zero(t, window.inFlightWeight)
 		require.Zero(t, window.otherWaiters.Len())
 	})
 }
