@@ -43,10 +43,33 @@ Each was worse than a slow p99, because the tier stayed down.
 3. **A tick that scanned every lease.** With store events delayed, leases accumulated, and looking for overdue ones took 4.1 s
    of every 6 s under the mutex. An election in the store would do the same. A tick now checks four leases per slot.
 
+## The tail is mostly garbage collection
+
+It shrinks with the heap (5.7 ms with 50,000 viewers and 25,000 claims/s), and stays at 23 to 39 ms with half the claims and the
+same viewers. To test the cause, one shard of the two-shard configuration ran alternately with and without its collector. The
+machine was oversubscribed (load average 35 to 53), so only the differences count.
+
+```sh
+GOGC=400 GODEBUG=gctrace=1 taskset -c 4-11 playhead-bench scheduler --shards 1 --shard-cores 4 \
+    --workers 500 --viewers 100000 --claims-per-second 30000 --duration 12s
+```
+
+| `GOGC` | p50, two runs | p99 | p99.9 | Memory after 20 s |
+|---|---|---|---|---|
+| 400 | 1.8 ms, 2.4 ms | 365 ms, 250 ms | 478 ms, 487 ms | 0.8 GB |
+| off | 8.4 ms, 1.4 ms | 91 ms, 28 ms | 125 ms, 66 ms | 2.0 GB |
+
+- The shard allocates 100 MB/s over a live heap of 145 MB. Every 5.3 s it marks for 194 to 346 ms: about 5% of the time, so the
+  p99 falls inside a mark phase.
+- Stop-the-world pauses are at most 4 ms. Most of the marking is assists, 318 to 568 ms of CPU a cycle, which run on the
+  goroutines that allocate, and so on the claim path.
+- The load generator also marks, for 10 to 55 ms every 5.3 s, and its delays count in the latency. These runs cannot separate that
+  from the other work on the machine, so they do not show that the tier would meet 10 ms without collections.
+
+No setting is a safe fix. Marking for under 1% of the time needs five times the interval, or about 3 GB a shard, and would only
+move the same delays to p99.9.
+
 ## What remains
 
-The tail is most likely garbage collection: it shrinks with the heap (5.7 ms with 50,000 viewers and 25,000 claims/s), stays at
-23 to 39 ms with half the claims and the same viewers, and fell to 14 ms in the best run with `GOGC=800`. No execution trace
-confirms it. Each viewer here has its own title, in about ten small objects with pointers. Marking them competes with a tier that
-already uses 6 of its 8 cores. The next steps would be index-based storage for viewers and titles, decoding demand without
-allocation, and a plain framed TCP stream for workers. None was tried.
+Each viewer here has its own title, in about ten small objects with pointers. The next steps would be index-based storage for
+viewers and titles, decoding demand without allocation, and a plain framed TCP stream for workers. None was tried.

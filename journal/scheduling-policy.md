@@ -114,6 +114,14 @@ with the audience. Turns now follow the title hashes around a ring, so the waiti
 An admitted title now waits at most 46 s, and any title 144 s. Repeating a turn whose claim was cancelled cut that to
 126 s, which did not justify the extra state.
 
+## One hedge at a time, not one in all
+
+A segment first had a flag that allowed one hedge. Reading the code showed the fault: if that hedge was released, failed, lost
+its worker or could not publish, the segment depended on its first claim again. A worker that is cut off from the store still sends
+heartbeats, so that claim lasts until the 60 s publish timeout. `TestALostHedgeIsReplaced` failed in all four cases. Now a segment
+with one lease can always be hedged. Simulated storms still make at most two attempts at a segment. Over five seeds, stalled
+viewers went from 64 to 69 when workers vanish and from 108 to 116 under overload. Whether that is noise was not tested.
+
 ## On a real cluster
 
 Ten single-slot workers, 4,096-byte segments and 120 s traces of seed 2001, on a 32-core machine that other work kept
