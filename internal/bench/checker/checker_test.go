@@ -118,6 +118,11 @@ func TestShedding(t *testing.T) {
 	requireVerdict(t, "P5", newWindows(5, accepted, busy, accepted))
 	requireVerdict(t, "P5", newWindows(5, busy, busy, busy))
 	requireVerdict(t, "", newWindows(5, busy, busy, busy), newFault(4, 6, "scheduler"))
+	requireVerdict(t, "", newWindows(5, busy, busy, busy), newOutage(4, 6, "worker"))
+	requireVerdict(t, "P5", newWindows(5, busy, busy, busy), newFault(4, 6, "worker"))
+	clockJump := newFault(4, 6, "scheduler")
+	clockJump.Fault.Kind = "clock-jump"
+	requireVerdict(t, "P5", newWindows(5, busy, busy, busy), clockJump)
 }
 
 func TestResumption(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -54,9 +55,14 @@ func (c *checker) checkDurability(event *history.Event) {
 	}
 }
 
+// hasRecentFault reports whether a fault can explain a refusal or a missed ready event.
+// A clock jump cannot, nor can a worker's fault that is not an outage.
 func (c *checker) hasRecentFault(event *history.Event) bool {
 	recent := history.Interval{Start: event.Start - propagationSeconds, End: event.End}
-	return len(c.listFaults(recent)) > 0 || len(c.listRecentOutages(event.Interval)) > 0
+	isCause := func(effect *FaultEffect) bool {
+		return effect.Role != launcher.RoleWorker && effect.Kind != "clock-jump"
+	}
+	return slices.ContainsFunc(c.listFaults(recent), isCause) || len(c.listRecentOutages(event.Interval)) > 0
 }
 
 // checkRefusal tests an error response. Every request of a history is valid, so
