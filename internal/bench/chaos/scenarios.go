@@ -39,6 +39,9 @@ var scenarios = map[string]scenario{
 	"destroy-minority": {
 		planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
+	"stall-minority": {
+		planRounds: planStoreStalls, duration: 40 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
+	},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
 	"growth":             {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
 	"declare-lost":       {planRounds: planLostNodes, duration: 25 * time.Second},
@@ -108,6 +111,17 @@ func planDestruction(config Config, _ *rand.Rand) []round {
 		{faults: []fault{absence}}, {faults: []fault{destruction}}, withLeader, withLeader,
 		{delay: roundDelay, faults: []fault{absence, overlapping}},
 	}
+}
+
+// planStoreStalls makes f store nodes slow without breaking their connections, so that clients depend on hedges.
+func planStoreStalls(config Config, _ *rand.Rand) (rounds []round) {
+	for _, kind := range []string{"stalled-disk", "partial-partition", "pause"} {
+		for firstOrdinal := range 2 {
+			ordinals := listOrdinals(firstOrdinal, config.countTolerated(launcher.RoleStore))
+			rounds = append(rounds, newRound(kind, launcher.RoleStore, faultDuration, ordinals...))
+		}
+	}
+	return rounds
 }
 
 func planPowerLoss(config Config, _ *rand.Rand) []round {
