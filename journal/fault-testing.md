@@ -85,3 +85,25 @@ store narrowly. Three soaks with cheaper encodes, on the shared machine, failed.
 The store's growth is probably its block cache and memtables filling, which takes most of 20 minutes at this rate. Heap
 profiles show no leak: with `small-buffers` and 8 ms encodes, the live heap moved between 8 and 22 MB for 7 minutes, with
 pebble's pooled buffers. Its resident memory still rose, by 23 MB. A plateau has not been shown; that needs a soak of hours.
+
+## A second review of the check
+
+Three of the corrections above followed a failure, so they were reviewed independently of the system and the check.
+
+| Correction | Verdict |
+|---|---|
+| Demand timeout of 0.6 s | **Justified, but weaker.** 2 s to the next statement plus a 2 s timeout exceeds 3 s with any server. But a viewer also leaves a gateway that is only slow, and no shipped client has this timeout: `load` defaults to 2 s, the player has one gateway URL, and `deploy/nginx.conf` waits 9 s. P4 during a silent gateway is shown for the test's client alone. The guarantees now say so |
+| Busy must windows during a fault | **Right, but too wide.** Any fault excused them for 10 s, even a clock jump or one worker's. Those two no longer do. The wait itself was always subject to P4 |
+| Waiting for repairs | **Right.** f dead and f repairing nodes are not a minority. `random` still overlaps them, and the audit is unchanged. The guarantees had left out the 39 late waits of `each-fault`, and now have a row for it |
+
+What `check` does not cover:
+
+| Promise | Gap | Covered by |
+|---|---|---|
+| P1 | It passes a history with no audit, and only prints the audited count | `chaos` always audits |
+| P4 | Only viewers that state demand | Stock players in the simulation |
+| P5 | The order and form of refusals, but not that near work is no slower | The simulation, against a must-only policy |
+| P6 | Repeated encodes of segments that were never reported ready | `TestSchedulingRecovers` |
+| Seek storm, starvation | Not checked | The simulation, `TestStormIsReadOncePerGatewayAndNeedsNoSchedulerAfterwards`, and the dispatcher's tests |
+
+The last round of `destroy-minority` starts after its 45 s of viewers have ended, so only probes load it.
