@@ -20,20 +20,20 @@ type hedgeBudget struct {
 	refillTime time.Time
 }
 
-// acquireHedges returns how many of count hedges may be sent now. Each costs the weight of byteCount.
-func (b *hedgeBudget) acquireHedges(count, byteCount int) (acquiredCount int) {
+// acquireHedges returns how many of count hedges may be sent now. The weight of byteCount divides
+// the refill rate but not the burst, because a request of any size can meet f stalled nodes in a row.
+func (b *hedgeBudget) acquireHedges(count, byteCount int) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.spent = max(b.spent-hedgesPerSecond*time.Since(b.refillTime).Seconds(), 0)
+	b.spent = max(b.spent-hedgesPerSecond*time.Since(b.refillTime).Seconds()/float64(getWeight(byteCount)), 0)
 	b.refillTime = time.Now()
-	for ; acquiredCount < count && b.spent+1 <= maxHedgeBurst; acquiredCount++ {
-		b.spent += float64(getWeight(byteCount))
-	}
-	return acquiredCount
+	count = min(count, int(maxHedgeBurst-b.spent))
+	b.spent += float64(count)
+	return count
 }
 
-func (b *hedgeBudget) recordSuccess(byteCount int) {
+func (b *hedgeBudget) recordSuccess() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.spent = max(b.spent-hedgesPerSuccess*float64(getWeight(byteCount)), 0)
+	b.spent = max(b.spent-hedgesPerSuccess, 0)
 }

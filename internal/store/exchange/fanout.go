@@ -143,7 +143,7 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 				continue
 			}
 			if acceptedCount++; acceptedCount == f.RequiredCount {
-				latency.budget.recordSuccess(byteCount)
+				latency.budget.recordSuccess()
 				latency.recordLatency(time.Since(answered.startTime))
 				f.markOverdueCalls(calls, answered.startTime.Add(-hedgeDelay/2))
 				return true

@@ -129,3 +129,12 @@ func TestAllCallsLeaveAPausedNodeOnceOneHedgeSucceeds(t *testing.T) {
 		require.Less(t, time.Since(startTime), 4*minHedgeDelay)
 	})
 }
+
+func TestLargeRequestPassesAStalledMinorityWithinTheHedgeBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stalled, startTime := &delayedNode{latency: time.Minute}, time.Now()
+		fanout := newTestFanout(1, stalled, stalled, stalled, stalled, &delayedNode{latency: time.Millisecond})
+		require.True(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 750_000))
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
