@@ -107,3 +107,19 @@ What `check` does not cover:
 | Seek storm, starvation | Not checked | The simulation, `TestStormIsReadOncePerGatewayAndNeedsNoSchedulerAfterwards`, and the dispatcher's tests |
 
 The last round of `destroy-minority` starts after its 45 s of viewers have ended, so only probes load it.
+Seeds 3 and 4 with `--duration 80s` have viewers throughout, and no violation.
+
+## The hedge budget delayed large segments
+
+The [overload fix](store-overload.md) charged a hedge of 750 KB 12 units of a burst of 8. A node with a stalled disk still answers
+heartbeats, so passing it takes a paid hedge: the second waited 2.5 s and each later one 6 s. No scenario would have shown
+this, since only `destroy-minority` had real sizes and its nodes go silent. `stall-minority` was written for it.
+
+| Hedge budget | Longest must wait with f stalled disks, N = 5 and 9 | Overload with 750 KB objects |
+|---|---|---|
+| Size multiplies the cost | 3.18 s (2 late), 2.03 s | 6.2x to 7.8x |
+| Hedges cost nothing | 0.32 s, 0.94 s | Not run |
+| **Size divides the refill rate only** | 0.56 s, 1.75 s | 8.0x to 8.1x, 3 runs |
+
+The waits are from one run each on the shared machine, which was less busy for the second row. In a unit test, passing four
+stalled nodes took 14.6 s, and now takes under 1 s.
