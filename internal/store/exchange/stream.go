@@ -136,7 +136,7 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 		}
 		isRecovering := s.connection.GetState().GetWaitingFor() != ""
 		if isRecovering || s.pool.hasFrequentHeartbeats.Load() || tick%infrequentHeartbeatTicks == 0 ||
-			(ticks == 0 && s.connection.hasCallBefore(time.Now().Add(-TickInterval))) {
+			(ticks == 0 && s.connection.hasCallBefore(time.Now().Add(-maxQueueingDelay))) {
 			s.requestHeartbeat()
 		}
 	}

@@ -12,12 +12,12 @@ import (
 const (
 	// A request has a weight of 1, plus 1 for each bytesPerWeight of its payload. Sizes are sums of weights.
 	bytesPerWeight    = 64 << 10
-	minWindowSize     = 4
+	minWindowSize     = 12
 	initialWindowSize = 32
 	// minWindowGrowth is the least growth for each success, so that a large window recovers in few round trips.
 	minWindowGrowth = 1.0 / 32
-	// maxQueueingDelay is well below the 500 ms of silence that start an election.
-	maxQueueingDelay = 150 * time.Millisecond
+	// maxQueueingDelay is below the 500 ms of silence that start an election.
+	maxQueueingDelay = 300 * time.Millisecond
 )
 
 // Window is a congestion window that limits the requests in flight. It halves when
