@@ -33,7 +33,7 @@ func (c *Client) Publish(
 
 // PublishBatched is Publish, but a small object waits up to exchange.TickInterval.
 // All that wait together go to one node in one message, which costs less CPU at both ends.
-// While the store is overloaded, an object of any size also waits for the calls of Publish.
+// While the store is overloaded, a larger object waits for the calls of Publish.
 func (c *Client) PublishBatched(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
 ) (winner Entry, isWinner bool, err error) {
@@ -91,6 +91,10 @@ func (c *Client) retryPublish(ctx context.Context, isUrgent bool, byteCount int,
 		}
 		_ = exchange.Sleep(ctx, exchange.AddJitter(delay))
 		return false
+	}
+	if !isUrgent && byteCount <= maxBatchedBytes {
+		// A full window would split each batch into single messages, which adds load when the store is slow.
+		return retryWithBackoff(ctx, attempt)
 	}
 	// A client that is still connecting has seen no overload.
 	err := retryWithBackoff(ctx, func() bool { return len(c.pool.GetMembers()) > 0 })
