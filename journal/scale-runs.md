@@ -24,6 +24,7 @@ worker processes on 160 cores at a 3.3 to 3.5 ms cost, which gives the 35,000 pu
 - **p99 jumped to 1 or 2 s after 30 s** in the last two rows. The profile showed two periodic jobs: the orphan check looked up
   every new record (15% of the CPU), and recording 50,000 watched titles ran inside the serial apply step. The first now skips
   files whose bytes are all committed, and the second is paced. The 100 s run below has no such jump at 30, 60 or 90 s.
+  One of two later rehearsals did, so another cause may remain.
 
 ## All-cold, at its real cost
 

@@ -76,11 +76,28 @@ The last two were rejected, because an overloaded client would stay on a paused 
 The last row is lower in two of three pairs, but the machine's noise is as large as the difference.
 `playhead-bench chaos --scenario destroy-minority` reports no violation.
 
+## On real machines the first window was a regression
+
+The full-rate rehearsal of [scale-runs.md](scale-runs.md), one run each. Letters name sets of machines, which differ in speed.
+
+| Version | Machines | Cold wait p99 | Late |
+|---|---|---|---|
+| Before this fix | B | 1.15 s | 0 |
+| Window of at least 4, halved at 150 ms | A | 9.35 s | 353,237 |
+| Window of at least 12, halved at 300 ms; heartbeat after 300 ms | B | 4.40 s | 56,121 |
+| That, and small batched publishes bypass the window (**chosen**) | C | 0.39 s | 0 |
+
+A worker publishes 40 segments a second at a latency of about 150 ms, so a window of 4 starved it. A full window also admits
+publishes one at a time, which undoes their batching and adds packets when the network is already full. The loopback tests limit
+bytes, not packets, so they showed neither. With the chosen version and the final hedge budget they give 6.4x, 8.0x and 0.33x.
+
+With the window of 4, 1,000 restarted workers and 62,500 viewers no longer stopped the store: it committed 26,500 segments a second.
+
 ## Open
 
-- The fix was not measured with packet loss, or on the real machines.
+- The chosen version was not overloaded on real machines, and none was measured with packet loss.
 - Large objects still cost about three times the minimum under overload. The probable cause is that a full link makes a node
   look silent, which makes hedges free.
-- The window cannot tell a queue from a lasting rise in latency, such as slow disks on a majority. A client then has 4 small
+- The window cannot tell a queue from a lasting rise in latency, such as slow disks on a majority. A client then has 12 small
   publishes or 1 large one in flight.
 - Reads have the budget and jitter, but no window and no overload test.
