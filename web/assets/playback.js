@@ -69,6 +69,22 @@ function startEngine(title, signal) {
 }
 
 /**
+ * Calls listener for each seek, except those that hls.js makes to end a stall.
+ * @param {() => void} listener
+ * @param {AbortSignal} signal
+ */
+function addSeekListener(listener, signal) {
+  let lastPosition = 0;
+  video.addEventListener("timeupdate", () => {
+    if (!video.seeking) lastPosition = video.currentTime;
+  }, { signal });
+  video.addEventListener("seeking", () => {
+    if (Math.abs(video.currentTime - lastPosition) > MAX_NUDGE_SECONDS) listener();
+    lastPosition = video.currentTime;
+  }, { signal });
+}
+
+/**
  * Returns a function that shows an error from the end of the buffered media until the next seek.
  * @param {AbortSignal} signal
  */
@@ -80,10 +96,10 @@ function createLoadErrorHandler(signal) {
     if (pendingError && !canPlay && !signal.aborted) showError(errorOverlay, pendingError);
   };
   video.addEventListener("waiting", updateOverlay, { signal });
-  video.addEventListener("seeking", () => {
+  addSeekListener(() => {
     pendingError = undefined;
     errorOverlay.replaceChildren();
-  }, { signal });
+  }, signal);
   return (/** @type {Error} */ error) => {
     pendingError = error;
     updateOverlay();
@@ -107,15 +123,10 @@ function measureWaits(signal) {
   /** @type {number | undefined} */
   let waitStartMs = performance.now();
   let stallCount = 0;
-  let lastPosition = 0;
   setTexts({ "stall-count": "0" });
-  video.addEventListener("timeupdate", () => {
-    if (!video.seeking) lastPosition = video.currentTime;
-  }, { signal });
-  video.addEventListener("seeking", () => {
-    if (Math.abs(video.currentTime - lastPosition) > MAX_NUDGE_SECONDS) waitStartMs = performance.now();
-    lastPosition = video.currentTime;
-  }, { signal });
+  addSeekListener(() => {
+    waitStartMs = performance.now();
+  }, signal);
   video.addEventListener("canplay", () => {
     if (waitStartMs !== undefined) setTexts({ "seek-wait": formatSeconds((performance.now() - waitStartMs) / 1000) });
     waitStartMs = undefined;
