@@ -48,3 +48,6 @@ Each row includes those above it. Load is 0.855, except 0.848 in the first row.
 These machines carry about 86.5% must load, beside the 2.2% that background work is guaranteed. A cold wait under
 250 ms needs the load a point or two below that. Claims of more than 62 ms are never batched, so none of this touches
 real video.
+
+Batching has a price where round trips are cheap. It raised the simulated all-cold p99 from 0.06 s to 0.17 s until look-ahead builds
+up, and it is the likely cause of 0.93 s against the baseline's 0.87 s in a 15 s run of 12 workers on one machine.
