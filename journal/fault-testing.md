@@ -94,7 +94,7 @@ Three of the corrections above followed a failure, so they were reviewed indepen
 |---|---|
 | Demand timeout of 0.6 s | **Justified, but weaker.** 2 s to the next statement plus a 2 s timeout exceeds 3 s with any server. But a viewer also leaves a gateway that is only slow, and no shipped client has this timeout: `load` defaults to 2 s, the player has one gateway URL, and `deploy/nginx.conf` waits 9 s. P4 during a silent gateway is shown for the test's client alone. The guarantees now say so |
 | Busy must windows during a fault | **Right, but too wide.** Any fault excused them for 10 s, even a clock jump or one worker's. Those two no longer do. The wait itself was always subject to P4 |
-| Waiting for repairs | **Right.** f dead and f repairing nodes are not a minority. `random` still overlaps them, and the audit is unchanged. The guarantees had left out the 39 late waits of `each-fault`, and now have a row for it |
+| Waiting for repairs | **Right.** f dead and f repairing nodes are not a minority. `random` still overlaps them, and the audit is unchanged. The guarantees had left out `each-fault` and its 39 late waits. They now have a row for its repeat below |
 
 What `check` does not cover:
 
@@ -123,3 +123,20 @@ this, since only `destroy-minority` had real sizes and its nodes go silent. `sta
 
 The waits are from one run each on the shared machine, which was less busy for the second row. In a unit test, passing four
 stalled nodes took 14.6 s, and now takes under 1 s.
+
+## The repeat after the overload fixes
+
+The same seeds and scenarios ran on 868e721 with the stricter check, plus `stall-minority`: 259 runs and 1,867 faults. All
+199,376 ready segments were audited, with no violation of P1, P2, P3, P5 or P6. `each-fault` was split in two by `--faults` to
+fit the time, so its repairs had less data. 70 runs were pinned to 8 cores each of a shared machine, at times beside other
+tests, which disturbed their timing; none had a violation. The soak was not repeated: its figures predate the overload fixes.
+
+| P4 miss | Before | Now | Cause |
+|---|---|---|---|
+| `random` seed 53, `random-minority` seed 160 | 3 late, 3.44 s | The same | A gateway without power for 2 s, as above |
+| `destroy-minority`, N = 9 | Seed 5: 3 late | Seed 2: 6 late, 3.54 s | The repair of four nodes, with run queue 0.51. On 32 cores: 0 late, 1.3 s |
+| `growth` seed 3, to N = 15 | 4 late, probe 6.7 s | 9 late, 8.03 s, probe 6.5 s | Run queue over 1 during the growth. On 32 cores: 0 late, 2.4 s. One run each cannot show whether the fixes made it worse |
+| `paused-worker` seed 4 | At most 2.95 s | The paused segment took 3.34 s | Not found. The check applies P4 only to viewers, so it passed the run, and the history was not kept |
+
+The check should apply P4 to the paused segment's request too. One viewer also stalled in the nine rolling restarts, where none
+had before; no wait during a restart exceeded 0.62 s, and runs without faults have such stalls too. That cause was not found either.
