@@ -62,13 +62,12 @@ func (c *Client) publishThrough(
 		return Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
 	}
 	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
-	retry := func(ctx context.Context, send func() bool) error {
-		return c.retryPublish(ctx, isUrgent, len(data), send)
-	}
-	winner, _, err = c.requestEntry(ctx, key, routingKey, &c.publishLatency, retry, &storepb.Request{
+	request := &storepb.Request{
 		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: isSealed, Upload: upload,
 		IsBatched: routingKey != key,
-	})
+	}
+	retry := func(ctx context.Context, send func() bool) error { return c.retryPublish(ctx, request, isUrgent, send) }
+	winner, _, err = c.requestEntry(ctx, key, routingKey, &c.publishLatency, retry, request)
 	if winner.Revision > 0 {
 		// A recode between two attempts has replaced the upload ID.
 		return winner, winner.Digest == segment.ComputeDigest(data), nil
@@ -77,7 +76,7 @@ func (c *Client) publishThrough(
 }
 
 // retryPublish keeps the window slot during the backoff, so that the window also limits the rate of failed attempts.
-func (c *Client) retryPublish(ctx context.Context, isUrgent bool, byteCount int, send func() bool) error {
+func (c *Client) retryPublish(ctx context.Context, request *storepb.Request, isUrgent bool, send func() bool) error {
 	var delay time.Duration
 	attempt := func() bool {
 		if send() {
@@ -92,13 +91,13 @@ func (c *Client) retryPublish(ctx context.Context, isUrgent bool, byteCount int,
 		_ = exchange.Sleep(ctx, exchange.AddJitter(delay))
 		return false
 	}
-	if !isUrgent && byteCount <= maxBatchedBytes {
+	if request.IsBatched {
 		// A full window would split each batch into single messages, which adds load when the store is slow.
 		return retryWithBackoff(ctx, attempt)
 	}
 	// A client that is still connecting has seen no overload.
 	err := retryWithBackoff(ctx, func() bool { return len(c.pool.GetMembers()) > 0 })
-	for err == nil && !c.publishWindow.RunAttempt(ctx, isUrgent, byteCount, attempt) {
+	for err == nil && !c.publishWindow.RunAttempt(ctx, isUrgent, len(request.Data), attempt) {
 		err = ctx.Err()
 	}
 	return err
