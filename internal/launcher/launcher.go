@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/dimora/playhead/internal/freeport"
 )
 
 const (
@@ -71,8 +73,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.NodeCounts = maps.Clone(config.NodeCounts)
 	config.NodeCounts[RoleStore] = storeLayout.StoreCount
-	var ports portAllocator
-	defer ports.close()
+	var ports freeport.Allocator
+	defer ports.Close()
 	cluster, err := planCluster(config, &ports)
 	if err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/dimora/playhead/internal/freeport"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 var Roles = []string{RoleStore, RoleScheduler, RoleWorker, RoleGateway}
 
 // planCluster assigns every node its addresses, directories and command line.
-func planCluster(config Config, ports *portAllocator) (*ClusterFile, error) {
+func planCluster(config Config, ports *freeport.Allocator) (*ClusterFile, error) {
 	cluster := &ClusterFile{Format: clusterFileFormat}
 	for _, role := range Roles {
 		for ordinal := range config.NodeCounts[role] {
@@ -39,8 +41,8 @@ func planCluster(config Config, ports *portAllocator) (*ClusterFile, error) {
 	return cluster, nil
 }
 
-func planNode(config Config, ports *portAllocator, role string, ordinal int) (Node, error) {
-	metricsAddress, err := ports.allocateAddress(loopbackHost)
+func planNode(config Config, ports *freeport.Allocator, role string, ordinal int) (Node, error) {
+	metricsAddress, err := ports.AllocateAddress(loopbackHost)
 	if err != nil {
 		return Node{}, err
 	}
@@ -57,7 +59,7 @@ func planNode(config Config, ports *portAllocator, role string, ordinal int) (No
 	case RoleGateway:
 		node.Address, err = allocateGatewayAddress(config.Listen, ports, ordinal)
 	default:
-		node.Address, err = ports.allocateAddress(loopbackHost)
+		node.Address, err = ports.AllocateAddress(loopbackHost)
 	}
 	node.Argv = append(node.Argv, "--listen", node.Address)
 	if role == RoleStore {
@@ -67,14 +69,14 @@ func planNode(config Config, ports *portAllocator, role string, ordinal int) (No
 }
 
 // allocateGatewayAddress gives gateways consecutive ports from that of listen, or free ports if it is 0.
-func allocateGatewayAddress(listen string, ports *portAllocator, ordinal int) (string, error) {
+func allocateGatewayAddress(listen string, ports *freeport.Allocator, ordinal int) (string, error) {
 	host, portText, splitErr := net.SplitHostPort(listen)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	if splitErr != nil || portErr != nil {
 		return "", fmt.Errorf("--listen is %q, expected HOST:PORT", listen)
 	}
 	if port == 0 {
-		return ports.allocateAddress(host)
+		return ports.AllocateAddress(host)
 	}
 	return net.JoinHostPort(host, strconv.Itoa(int(port)+ordinal)), nil
 }

@@ -3,7 +3,7 @@ package s3test
 
 import (
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +15,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/freeport"
 )
 
 const (
@@ -69,13 +71,14 @@ func SetEnvironment(t testing.TB, endpointURL string) {
 }
 
 func allocatePorts(t testing.TB) (arguments []string, s3Address string) {
+	var ports freeport.Allocator
+	t.Cleanup(ports.Close)
 	for _, service := range []string{"master", "volume", "filer", "s3"} {
 		for _, flag := range []string{"port.grpc", "port"} {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			address, err := ports.AllocateAddress("127.0.0.1")
 			require.NoError(t, err)
-			defer listener.Close() // All ports stay open until the end, so that they differ.
-			arguments = append(arguments, fmt.Sprintf("-%s.%s=%d", service, flag, listener.Addr().(*net.TCPAddr).Port))
-			s3Address = listener.Addr().String()
+			arguments = append(arguments, fmt.Sprintf("-%s.%s=%d", service, flag, netip.MustParseAddrPort(address).Port()))
+			s3Address = address
 		}
 	}
 	return arguments, s3Address

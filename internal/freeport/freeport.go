@@ -1,4 +1,5 @@
-package launcher
+// Package freeport finds TCP ports for child processes to listen on.
+package freeport
 
 import (
 	"fmt"
@@ -15,23 +16,25 @@ const (
 	maxPortAttempts = 200
 )
 
-// portAllocator finds free TCP ports. It holds the UDP port of the same number
-// until it is closed, which reserves the number among the launchers on a machine.
-type portAllocator struct {
+// Allocator finds free TCP ports. It holds the UDP port of the same number
+// until it is closed, which reserves the number among the allocators on a machine.
+type Allocator struct {
 	reservations []net.PacketConn
 }
 
-func (a *portAllocator) allocateAddress(host string) (address string, err error) {
+// AllocateAddress reserves a free port on host and returns its address.
+func (a *Allocator) AllocateAddress(host string) (address string, err error) {
 	for range maxPortAttempts {
 		address = net.JoinHostPort(host, strconv.Itoa(firstPort+rand.IntN(portCount)))
-		if err = a.reserveAddress(address); err == nil {
+		if err = a.ReserveAddress(address); err == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("find a free port on %s: %w", host, err)
 }
 
-func (a *portAllocator) reserveAddress(address string) error {
+// ReserveAddress reserves address. It fails if the port is reserved or in use.
+func (a *Allocator) ReserveAddress(address string) error {
 	reservation, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return err
@@ -44,7 +47,8 @@ func (a *portAllocator) reserveAddress(address string) error {
 	return listener.Close()
 }
 
-func (a *portAllocator) close() {
+// Close releases all reservations.
+func (a *Allocator) Close() {
 	for _, reservation := range a.reservations {
 		_ = reservation.Close()
 	}
