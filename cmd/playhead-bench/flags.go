@@ -63,6 +63,7 @@ func addClusterFlags(command *cobra.Command) *clusterFlags {
 	flags := command.Flags()
 	flags.IntVar(&cluster.WorkerSlots, "workers", 100, "number of workers")
 	flags.DurationVar(&cluster.Encoder.FakeCost, "fake-cost", time.Second, "CPU time of one fake 720p segment")
+	cluster.Encoder.AddGOPsFlag(flags)
 	flags.Float64Var(&cluster.Encoder.FakeSlowRatio, "fake-slow-ratio", 0, "share of titles that cost 2.5 times as much")
 	return cluster
 }

@@ -66,7 +66,7 @@ func validateSource(encoderName, location, parameter string) error {
 
 func (f *contentFlags) openCatalog(self *node.Node) (source.Catalog, error) {
 	if f.encoder.Name == encoder.NameFake {
-		return fake.Catalog{}, nil
+		return fake.Catalog{GOPs: f.encoder.FakeGOPs}, nil
 	}
 	f.archive.Metrics = self.Metrics
 	return archive.Open(f.archive)

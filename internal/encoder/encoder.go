@@ -20,6 +20,8 @@ type Encoder interface {
 	// Encode calls emit once for each segment of the job, in order, as soon as
 	// that segment is complete and its timing is validated. emit owns data.
 	Encode(ctx context.Context, job Job, emit func(index uint32, data []byte) error) error
+	// JoinParts returns the one segment of the job, from what Encode emitted for each of its parts, in order.
+	JoinParts(job Job, parts [][]byte) ([]byte, error)
 	// Close releases the encoder's processes and sockets.
 	Close() error
 }
@@ -40,6 +42,8 @@ type Job struct {
 	LoadIndexPage func(ctx context.Context, page uint32) ([]byte, error)
 	Track         segment.Track
 	Segments      segment.Range
+	// Part is whole unless Segments is one video segment. What is emitted for a part is only input to JoinParts.
+	Part segment.Part
 	// Tier is the urgency at the start of the job. IsBlocking means that a viewer waits for its first segment.
 	Tier       demand.Tier
 	IsBlocking bool

@@ -2,9 +2,12 @@ package encoder
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // Values of Settings.Name.
@@ -31,6 +34,8 @@ type Settings struct {
 	FakeSegmentBytes int
 	// FakeSlowRatio is the share of titles that cost 2.5 times as much.
 	FakeSlowRatio float64
+	// FakeGOPs holds the keyframe intervals that the synthetic titles have in turn. Empty means one segment.
+	FakeGOPs []time.Duration
 	// FakeDeterministic makes two encodes of one segment identical.
 	FakeDeterministic bool
 }
@@ -41,7 +46,14 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&s.FakeCost, "fake-cost", time.Second, "CPU time of one fake 720p segment")
 	flags.IntVar(&s.FakeSegmentBytes, "fake-segment-bytes", 0, "size of every fake segment (0: the rendition's bitrate)")
 	flags.Float64Var(&s.FakeSlowRatio, "fake-slow-ratio", 0, "share of synthetic titles that cost 2.5 times as much")
+	s.AddGOPsFlag(flags)
 	flags.BoolVar(&s.FakeDeterministic, "fake-deterministic", false, "make two fake encodes of one segment identical")
+}
+
+// AddGOPsFlag registers only FakeGOPs.
+func (s *Settings) AddGOPsFlag(flags *pflag.FlagSet) {
+	flags.DurationSliceVar(&s.FakeGOPs, "fake-gops", []time.Duration{segment.Duration},
+		"keyframe intervals that the synthetic titles have in turn")
 }
 
 // Validate returns an error that names the first invalid flag.
@@ -56,6 +68,8 @@ func (s *Settings) Validate() error {
 			s.FakeSegmentBytes, minFakeSegmentBytes, maxFakeSegmentBytes)
 	case !(s.FakeSlowRatio >= 0 && s.FakeSlowRatio <= 1):
 		return fmt.Errorf("--fake-slow-ratio is %g, expected 0 to 1", s.FakeSlowRatio)
+	case slices.ContainsFunc(s.FakeGOPs, func(interval time.Duration) bool { return interval <= 0 }):
+		return fmt.Errorf("--fake-gops is %v, expected positive durations", s.FakeGOPs)
 	}
 	return nil
 }

@@ -17,6 +17,8 @@ type Manifest struct {
 	Duration time.Duration `json:"duration_ns"`
 	// Tracks lists video renditions, lowest first, then audio, then subtitles.
 	Tracks []TrackInfo `json:"tracks"`
+	// SourceCosts has one element for each segment, or none if the source's keyframes are unknown.
+	SourceCosts SourceCosts `json:"source_costs,omitempty"`
 	// EncoderData is private to the encoder that probed the title.
 	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -18,7 +19,9 @@ const (
 	// Revision is the source revision of every synthetic title.
 	Revision = "synthetic"
 
-	titlePrefix = "synthetic-"
+	titlePrefix        = "synthetic-"
+	maxTitleDuration   = 3 * time.Hour
+	sourceSegmentBytes = 1 << 20
 )
 
 // FormatTitleID returns the ID, which is also the name, of synthetic title number.
@@ -40,7 +43,10 @@ func ComputeTitleDuration(number int) time.Duration {
 }
 
 // Catalog is the source.Catalog of the synthetic titles.
-type Catalog struct{}
+type Catalog struct {
+	// GOPs is encoder.Settings.FakeGOPs.
+	GOPs []time.Duration
+}
 
 // List implements source.Catalog. The cursor is the name of the last title returned.
 func (Catalog) List(_ context.Context, cursor string, limit int) (names []string, nextCursor string, err error) {
@@ -73,12 +79,29 @@ func (Catalog) Open(_ context.Context, name, _ string) (source.File, error) {
 }
 
 // Describe implements source.Describer.
-func (Catalog) Describe(name string) (*segment.Manifest, error) {
+func (c Catalog) Describe(name string) (*segment.Manifest, error) {
 	number, err := ParseTitleID(name)
 	if err != nil {
 		return nil, err
 	}
-	return &segment.Manifest{Duration: ComputeTitleDuration(number), Tracks: syntheticTracks}, nil
+	manifest := &segment.Manifest{Duration: ComputeTitleDuration(number), Tracks: syntheticTracks}
+	manifest.SourceCosts = getSourceCosts(getKeyframeInterval(c.GOPs, number)).Slice(segment.Range{End: manifest.SegmentCount()})
+	return manifest, nil
+}
+
+// sourceCostsByInterval maps a keyframe interval to the segment.SourceCosts of the longest title.
+var sourceCostsByInterval sync.Map
+
+// getSourceCosts gives all segments one size, because their complexity is unknown to the scheduler.
+func getSourceCosts(keyframeInterval time.Duration) (costs segment.SourceCosts) {
+	if cached, isFound := sourceCostsByInterval.Load(keyframeInterval); isFound {
+		return cached.(segment.SourceCosts)
+	}
+	for index := range segment.CountSegments(maxTitleDuration) {
+		costs = costs.Append(segment.SourceCost{Preroll: segment.StartOf(index) % keyframeInterval, Bytes: sourceSegmentBytes})
+	}
+	sourceCostsByInterval.Store(keyframeInterval, costs)
+	return costs
 }
 
 var syntheticTracks = func() (tracks []segment.TrackInfo) {

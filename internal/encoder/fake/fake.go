@@ -3,6 +3,8 @@
 package fake
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -18,8 +20,8 @@ type Encoder struct {
 }
 
 // Probe implements encoder.Encoder.
-func (Encoder) Probe(_ context.Context, title segment.TitleRef, _ source.File) (encoder.Probe, error) {
-	manifest, err := Catalog{}.Describe(title.ID)
+func (e Encoder) Probe(_ context.Context, title segment.TitleRef, _ source.File) (encoder.Probe, error) {
+	manifest, err := Catalog{GOPs: e.Settings.FakeGOPs}.Describe(title.ID)
 	return encoder.Probe{Manifest: manifest}, err
 }
 
@@ -31,8 +33,9 @@ func (e Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index ui
 	}
 	for index := job.Segments.Start; index < job.Segments.End; index++ {
 		var body []byte
-		err := consumeCPU(ctx, ComputeCost(e.Settings, number, job.Track, index), job.Suspension, func() (err error) {
-			body, err = e.buildSegment(number, job.Track, index)
+		step := Step{Track: job.Track, Index: index, Part: job.Part, IsContinuation: index > job.Segments.Start}
+		err := consumeCPU(ctx, ComputeStepCost(e.Settings, number, step), job.Suspension, func() (err error) {
+			body, err = e.buildSegment(number, job.Track, index, job.Part)
 			return err
 		})
 		if err != nil {
@@ -45,17 +48,44 @@ func (e Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index ui
 	return nil
 }
 
+// JoinParts implements encoder.Encoder. Like a real joined segment, the result depends on the attempt of every part.
+func (e Encoder) JoinParts(job encoder.Job, parts [][]byte) ([]byte, error) {
+	number, err := ParseTitleID(job.Title.ID)
+	if err != nil {
+		return nil, err
+	}
+	joined := NewHeader(number, job.Track, job.Segments.Start, 0)
+	for partIndex, part := range parts {
+		body, hasPosition := bytes.CutSuffix(part, []byte{byte(partIndex), byte(len(parts))})
+		header, err := ParseHeader(body)
+		if err != nil {
+			return nil, err
+		}
+		if !hasPosition || header != NewHeader(number, job.Track, job.Segments.Start, header.Attempt) {
+			return nil, fmt.Errorf("input %d is not part %d of %d of segment %d", partIndex, partIndex, len(parts), joined.Index)
+		}
+		joined.Attempt ^= header.Attempt
+	}
+	return BuildBody(joined, e.computeSize(job.Track, joined))
+}
+
 // Close implements encoder.Encoder.
 func (Encoder) Close() error { return nil }
 
-func (e Encoder) buildSegment(number int, track segment.Track, index uint32) ([]byte, error) {
+// buildSegment returns a segment, or a part: a shorter segment followed by the part's index and count.
+func (e Encoder) buildSegment(number int, track segment.Track, index uint32, part segment.Part) ([]byte, error) {
 	header := NewHeader(number, track, index, 0)
 	if !e.Settings.FakeDeterministic {
 		header.Attempt = rand.Uint64N(1 << 53)
 	}
-	size := e.Settings.FakeSegmentBytes
-	if size == 0 {
-		size = int(float64(segment.Renditions[track.Ordinal()].BitsPerSecond) * header.DurationSeconds / 8)
+	if part.IsWhole() {
+		return BuildBody(header, e.computeSize(track, header))
 	}
-	return BuildBody(header, size)
+	body, err := BuildBody(header, e.computeSize(track, header)/int(part.Count))
+	return append(body, part.Index, part.Count), err
+}
+
+func (e Encoder) computeSize(track segment.Track, header Header) int {
+	return cmp.Or(e.Settings.FakeSegmentBytes,
+		int(float64(segment.Renditions[track.Ordinal()].BitsPerSecond)*header.DurationSeconds/8))
 }

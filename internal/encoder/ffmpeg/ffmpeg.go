@@ -6,6 +6,7 @@ package ffmpeg
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -81,6 +82,9 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 		return r.encodeSubtitles(job)
 	}
 }
+
+// JoinParts implements encoder.Encoder.
+func (e *Encoder) JoinParts(encoder.Job, [][]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
 
 // Close implements encoder.Encoder.
 func (e *Encoder) Close() error {
