@@ -16,7 +16,7 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/admin"
 )
 
 func newPurgeCommand() *cobra.Command {
@@ -28,7 +28,7 @@ func newPurgeCommand() *cobra.Command {
 	}
 	unwatchedFor := command.Flags().Duration("unwatched-for", 0, "select titles unwatched for at least this long, such as 720h")
 	isDryRun := command.Flags().Bool("dry-run", false, "list the titles without deleting them")
-	return withStoreClient(command, func(command *cobra.Command, store *storeclient.Client, arguments []string) error {
+	return withStoreClient(command, func(command *cobra.Command, store *admin.Client, arguments []string) error {
 		ids, err := resolveTitleIDs(arguments)
 		if err != nil {
 			return err

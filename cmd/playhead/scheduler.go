@@ -8,6 +8,7 @@ import (
 
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/scheduler"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -53,6 +54,6 @@ func (f *schedulerFlags) runScheduler(ctx context.Context, self *node.Node) erro
 	}
 	return scheduler.Run(ctx, self, scheduler.Config{
 		Listener: listener, Store: store, BackgroundBytesPerSecond: f.backgroundBytesPerSecond,
-		NewWatcher: func(onEvent func(storeclient.Event)) scheduler.Watcher { return store.NewWatcher(onEvent) },
+		NewWatcher: func(onEvent func(model.Event)) scheduler.Watcher { return store.NewWatcher(onEvent) },
 	})
 }

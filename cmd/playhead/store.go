@@ -16,7 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 func newStoreCommand() *cobra.Command {
@@ -57,16 +57,16 @@ func newStoreCommand() *cobra.Command {
 	return command
 }
 
-func parseNodeID(text string) (index.NodeID, error) {
+func parseNodeID(text string) (model.NodeID, error) {
 	id, err := strconv.Atoi(text)
-	if err != nil || id < 1 || id > index.MaxNodeCount {
-		return 0, fmt.Errorf("node ID is %q, expected 1 to %d", text, index.MaxNodeCount)
+	if err != nil || id < 1 || id > model.MaxNodeCount {
+		return 0, fmt.Errorf("node ID is %q, expected 1 to %d", text, model.MaxNodeCount)
 	}
-	return index.NodeID(id), nil
+	return model.NodeID(id), nil
 }
 
-func parsePeers(pairs []string) (map[index.NodeID]string, error) {
-	peers := map[index.NodeID]string{}
+func parsePeers(pairs []string) (map[model.NodeID]string, error) {
+	peers := map[model.NodeID]string{}
 	for _, pair := range pairs {
 		idText, address, _ := strings.Cut(strings.TrimSpace(pair), "=")
 		if _, _, err := net.SplitHostPort(address); err != nil {

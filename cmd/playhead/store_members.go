@@ -16,13 +16,14 @@ import (
 
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 const storeProgressInterval = 2 * time.Second
 
 // withStoreClient adds the flags that locate the store to command, and makes it call run with a client.
-func withStoreClient(command *cobra.Command, run func(*cobra.Command, *storeclient.Client, []string) error) *cobra.Command {
+func withStoreClient(command *cobra.Command, run func(*cobra.Command, *admin.Client, []string) error) *cobra.Command {
 	var security rpc.Security
 	security.AddFlags(command.Flags())
 	addresses := command.Flags().StringSlice("stores", nil, "HOST:PORT of one or more store nodes")
@@ -48,12 +49,12 @@ func withStoreClient(command *cobra.Command, run func(*cobra.Command, *storeclie
 	return command
 }
 
-func connectToStore(security rpc.Security, addresses []string) (*storeclient.Client, error) {
+func connectToStore(security rpc.Security, addresses []string) (*admin.Client, error) {
 	transport, err := security.NewTransport()
 	if err != nil {
 		return nil, err
 	}
-	return storeclient.New(storeclient.Config{Addresses: addresses, Transport: transport, Logger: slog.New(slog.DiscardHandler)})
+	return admin.New(storeclient.Config{Addresses: addresses, Transport: transport, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func newStoreAddCommand() *cobra.Command {
@@ -61,7 +62,7 @@ func newStoreAddCommand() *cobra.Command {
 		Use:   "add ID=HOST:PORT...",
 		Short: "Add running nodes to the store, and wait until old segments survive the larger minority",
 		Args:  cobra.MinimumNArgs(1),
-	}, func(command *cobra.Command, store *storeclient.Client, arguments []string) error {
+	}, func(command *cobra.Command, store *admin.Client, arguments []string) error {
 		peers, err := parsePeers(arguments)
 		if err != nil {
 			return err
@@ -81,7 +82,7 @@ func newStoreDeclareLostCommand() *cobra.Command {
 		Use:   "declare-lost ID",
 		Short: "Stop waiting for a node whose disk is gone, and move its shards to the other nodes",
 		Args:  cobra.ExactArgs(1),
-	}, func(command *cobra.Command, store *storeclient.Client, arguments []string) error {
+	}, func(command *cobra.Command, store *admin.Client, arguments []string) error {
 		id, err := parseNodeID(arguments[0])
 		if err != nil {
 			return err
@@ -103,12 +104,12 @@ func newStoreWaitCommand() *cobra.Command {
 		Use:   "wait",
 		Short: "Wait until every store node is repaired, for example after replacing one",
 		Args:  cobra.NoArgs,
-	}, func(command *cobra.Command, store *storeclient.Client, _ []string) error {
+	}, func(command *cobra.Command, store *admin.Client, _ []string) error {
 		return waitForHealthyStore(command.Context(), command, store)
 	})
 }
 
-func waitForHealthyStore(ctx context.Context, command *cobra.Command, store *storeclient.Client) error {
+func waitForHealthyStore(ctx context.Context, command *cobra.Command, store *admin.Client) error {
 	progress := rate.Sometimes{Interval: storeProgressInterval}
 	err := store.WaitHealthy(ctx, func(status storeclient.Status) {
 		var causes []string

@@ -19,7 +19,7 @@ import (
 	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -118,7 +118,7 @@ func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error
 	for role, count := range counts {
 		maxCount := maxLocalNodes
 		if role == launcher.RoleStore {
-			maxCount = index.MaxNodeCount
+			maxCount = model.MaxNodeCount
 		}
 		if count < 1 || count > maxCount {
 			return nil, fmt.Errorf("--%ss is %d, expected 1 to %d", role, count, maxCount)
@@ -175,7 +175,7 @@ func growStore(ctx context.Context, command *cobra.Command, addresses []string) 
 	}
 	defer store.Close()
 	for ordinal, address := range addresses {
-		if err := store.AddMember(ctx, index.NodeID(ordinal+1), address); err != nil {
+		if err := store.AddMember(ctx, model.NodeID(ordinal+1), address); err != nil {
 			return err
 		}
 	}

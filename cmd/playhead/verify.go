@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/admin"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -18,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	sampleRatio := command.Flags().Float64("sample", 1, "share of the segments to check, chosen at random")
 	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
-	return withStoreClient(command, func(command *cobra.Command, store *storeclient.Client, arguments []string) error {
+	return withStoreClient(command, func(command *cobra.Command, store *admin.Client, arguments []string) error {
 		if !(*sampleRatio > 0 && *sampleRatio <= 1) {
 			return fmt.Errorf("--sample is %v, expected more than 0 and at most 1", *sampleRatio)
 		}
@@ -45,7 +45,7 @@ func newVerifyCommand() *cobra.Command {
 	})
 }
 
-func describeAudit(text *report, audit storeclient.Audit) {
+func describeAudit(text *report, audit admin.Audit) {
 	text.addRow("Checked", fmt.Sprintf("%d segments, %s", audit.CheckedCount, humanize.Bytes(uint64(audit.CheckedBytes))))
 	text.addRow("Durable", fmt.Sprintf("%d survive the loss of any %d of %d nodes",
 		audit.CheckedCount-audit.AtRiskCount-audit.UnreadableCount, audit.FaultTolerance, audit.NodeCount))

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/token"
 	"github.com/dimora/playhead/web"
@@ -62,7 +63,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	defer stopComponents()
 	view := storeview.New(storeview.Config{
 		Store: config.Store, CacheBytes: config.CacheBytes,
-		NewWatcher: func(onEvent func(storeclient.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
+		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
 	})
 	components.Go(func() { view.Run(componentContext) })
 	router, err := schedulerclient.NewRouter(schedulerclient.Config{

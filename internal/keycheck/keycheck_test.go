@@ -19,6 +19,7 @@ import (
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -33,19 +34,19 @@ func (s *memoryStore) Get(ctx context.Context, key segment.Key) (object storecli
 		err, s.getErrors = s.getErrors[0], s.getErrors[1:]
 		return object, err
 	}
-	return s.Read(ctx, storeclient.Entry{Key: key})
+	return s.Read(ctx, model.Entry{Key: key})
 }
 
-func (s *memoryStore) Read(_ context.Context, entry storeclient.Entry) (storeclient.Object, error) {
+func (s *memoryStore) Read(_ context.Context, entry model.Entry) (storeclient.Object, error) {
 	if data, ok := s.objects.Load(entry.Key); ok {
 		return storeclient.Object{Data: data.([]byte)}, nil
 	}
-	return storeclient.Object{}, storeclient.ErrNotFound
+	return storeclient.Object{}, model.ErrNotFound
 }
 
-func (s *memoryStore) Publish(_ context.Context, key segment.Key, data []byte, _ bool) (storeclient.Entry, bool, error) {
+func (s *memoryStore) Publish(_ context.Context, key segment.Key, data []byte, _ bool) (model.Entry, bool, error) {
 	_, existed := s.objects.LoadOrStore(key, data)
-	return storeclient.Entry{Key: key}, !existed, nil
+	return model.Entry{Key: key}, !existed, nil
 }
 
 func writeKeyFile(t *testing.T, lines ...string) string {
@@ -66,7 +67,7 @@ func TestSegmentKeys(t *testing.T) {
 
 	require.NoError(t, startNode(oldKey))
 	require.ErrorContains(t, startNode(wrongKey), "wrong key")
-	store.getErrors = []error{errors.New("unavailable"), storeclient.ErrNotFound}
+	store.getErrors = []error{errors.New("unavailable"), model.ErrNotFound}
 	require.ErrorContains(t, startNode(wrongKey), "wrong key", "after an outage and a stale miss")
 	require.NoError(t, startNode(oldKey, newKey))
 	require.NoError(t, startNode(oldKey), "an added key is not required until it is promoted")
@@ -74,7 +75,7 @@ func TestSegmentKeys(t *testing.T) {
 	require.ErrorContains(t, startNode(oldKey), loadKeyring(newKey).GetActiveID())
 	require.ErrorContains(t, startNode(newKey), loadKeyring(oldKey).GetActiveID())
 	require.NoError(t, startNode(newKey, "lost "+loadKeyring(oldKey).GetActiveID()))
-	store.getErrors = []error{storeclient.ErrRetired}
+	store.getErrors = []error{model.ErrRetired}
 	require.NoError(t, startNode(newKey), "a purged log starts again")
 }
 

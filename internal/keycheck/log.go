@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -26,8 +27,8 @@ const (
 // Store is the part of storeclient.Client that the checks use.
 type Store interface {
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
-	Read(ctx context.Context, entry storeclient.Entry) (storeclient.Object, error)
-	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (storeclient.Entry, bool, error)
+	Read(ctx context.Context, entry model.Entry) (storeclient.Object, error)
+	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
 }
 
 // IsLogTitle reports whether the store keeps key records, and not segments, under title.
@@ -57,7 +58,7 @@ type recordLog struct {
 func (l *recordLog) synchronize(ctx context.Context, own record, check func(record) error) error {
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := l.readAndAppend(ctx, own, check)
-		if errors.Is(err, storeclient.ErrRetired) {
+		if errors.Is(err, model.ErrRetired) {
 			l.generation, l.records = l.generation+1, nil
 		} else if problem.GetCode(err) == problem.WrongKey {
 			err = backoff.Permanent(err)
@@ -72,7 +73,7 @@ func (l *recordLog) readAndAppend(ctx context.Context, own record, check func(re
 	for {
 		key := title.Key(segment.TrackSourceIndex, uint32(len(l.records)))
 		object, err := l.store.Get(ctx, key)
-		if errors.Is(err, storeclient.ErrNotFound) {
+		if errors.Is(err, model.ErrNotFound) {
 			if own.KeyID == "" || slices.ContainsFunc(l.records, func(seen record) bool { return seen.KeyID == own.KeyID }) {
 				return nil
 			}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/freeport"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -151,7 +152,7 @@ func (l *launcher) startRole(role string, nodes []Node) (stopRole func()) {
 
 func (l *launcher) superviseNode(ctx context.Context, offset int, node Node) {
 	log := newNodeLog(node.LogFile)
-	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+	for backoff := wait.NewBackoff(minRestartDelay, maxRestartDelay); ctx.Err() == nil; _ = backoff.Sleep(ctx) {
 		startedAt := time.Now()
 		err := os.MkdirAll(node.DataDir, 0o700)
 		if err == nil {
@@ -161,12 +162,7 @@ func (l *launcher) superviseNode(ctx context.Context, offset int, node Node) {
 			return
 		}
 		if time.Since(startedAt) > maxRestartDelay {
-			delay = minRestartDelay
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return
+			backoff.Reset()
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const readinessPollInterval = 20 * time.Millisecond
@@ -21,9 +23,7 @@ func (n Node) WaitUntilReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(readinessPollInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, readinessPollInterval) != nil {
 			return fmt.Errorf("%s is not ready: %w", n.Name, err)
 		}
 	}

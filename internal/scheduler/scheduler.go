@@ -21,7 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/scheduler/stream"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -57,7 +57,7 @@ type Config struct {
 	Listener net.Listener
 	Store    Store
 	// NewWatcher follows storeclient.Client.NewWatcher.
-	NewWatcher func(onEvent func(storeclient.Event)) Watcher
+	NewWatcher func(onEvent func(model.Event)) Watcher
 	// BackgroundBytesPerSecond is dispatch.Config.BackgroundBytesPerSecond.
 	BackgroundBytesPerSecond int64
 }
@@ -99,7 +99,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	}
 	shard.dispatcher = dispatch.New(
 		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, shard)
-	shard.Watcher = config.NewWatcher(func(event storeclient.Event) {
+	shard.Watcher = config.NewWatcher(func(event model.Event) {
 		shard.enqueueInput(func(now time.Duration) { shard.dispatcher.ApplyStoreEvent(now, event) })
 	})
 	defer shard.Close()

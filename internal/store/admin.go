@@ -8,8 +8,9 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/erasure"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/data/erasure"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // AddMember implements storepb.AdminServiceServer.
@@ -30,11 +31,11 @@ func (s *server) DeclareLost(ctx context.Context, request *storepb.DeclareLostRe
 	return &storepb.Empty{}, s.consensus.DeclareLost(ctx, id)
 }
 
-func convertNodeID(id uint32) (index.NodeID, error) {
-	if id < 1 || id > index.MaxNodeCount {
-		return 0, fmt.Errorf("node ID is %d, expected 1 to %d", id, index.MaxNodeCount)
+func convertNodeID(id uint32) (model.NodeID, error) {
+	if id < 1 || id > model.MaxNodeCount {
+		return 0, fmt.Errorf("node ID is %d, expected 1 to %d", id, model.MaxNodeCount)
 	}
-	return index.NodeID(id), nil
+	return model.NodeID(id), nil
 }
 
 // RecordWatchedTitles implements storepb.AdminServiceServer.
@@ -74,7 +75,7 @@ func (s *server) WaitReclaimed(ctx context.Context, _ *storepb.Empty) (*storepb.
 func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.AdminService_ListTitlesServer) error {
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
 		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID}
-		err := s.visitEntries(title.TitleVersion, func(entry index.Entry) error {
+		err := s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
 			usage.EntryCount++
 			usage.ShardBytes += int64(len(entry.Placement.Holders) * erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount)))
 			return nil
@@ -89,7 +90,7 @@ func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.Admi
 // ListEntries implements storepb.AdminServiceServer.
 func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.AdminService_ListEntriesServer) error {
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
-		return s.visitEntries(title.TitleVersion, func(entry index.Entry) error {
+		return s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
 			return stream.Send(&storepb.EncodedEntry{Entry: entry.AppendTo(nil)})
 		})
 	})
@@ -137,7 +138,7 @@ func (s *server) visitVersions(id string, visit func(index.Title) error) error {
 	return nil
 }
 
-func (s *server) visitEntries(title segment.TitleVersion, visit func(index.Entry) error) error {
+func (s *server) visitEntries(title segment.TitleVersion, visit func(model.Entry) error) error {
 	for entry, err := range s.index.ScanEntries(segment.Key{Title: title}) {
 		if err != nil || entry.Key.Title != title {
 			return err

@@ -15,7 +15,8 @@ import (
 
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -34,7 +35,7 @@ type testCluster struct {
 	logger *slog.Logger
 	config store.Config
 	nodes  []*testNode
-	client *storeclient.Client
+	client *admin.Client
 }
 
 // startCluster returns a healthy cluster. The configure functions adjust the configuration of all nodes.
@@ -59,7 +60,7 @@ func startCluster(t *testing.T, nodeCount int, configure ...func(*store.Config))
 func (c *testCluster) startNewNodes(count int) []*testNode {
 	for range count {
 		n := &testNode{cluster: c, config: c.config, port: openPort(c.t)}
-		n.config.ID, n.config.DataDirectory = index.NodeID(len(c.nodes)+1), c.t.TempDir()
+		n.config.ID, n.config.DataDirectory = model.NodeID(len(c.nodes)+1), c.t.TempDir()
 		c.nodes = append(c.nodes, n)
 	}
 	added := c.nodes[len(c.nodes)-count:]
@@ -68,12 +69,12 @@ func (c *testCluster) startNewNodes(count int) []*testNode {
 	return added
 }
 
-func (c *testCluster) newClient(sealer storeclient.Sealer) *storeclient.Client {
+func (c *testCluster) newClient(sealer storeclient.Sealer) *admin.Client {
 	config := storeclient.Config{Sealer: sealer, Logger: c.logger}
 	for _, n := range c.nodes {
 		config.Addresses = append(config.Addresses, n.getAddress())
 	}
-	client, err := storeclient.New(config)
+	client, err := admin.New(config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(client.Close)
 	return client
@@ -133,7 +134,7 @@ func (n *testNode) getAddress() string { return n.port.listener.Addr().String() 
 
 func startNodes(nodes ...*testNode) {
 	for _, n := range nodes {
-		n.config.Peers = map[index.NodeID]string{}
+		n.config.Peers = map[model.NodeID]string{}
 		for _, peer := range n.cluster.nodes {
 			n.config.Peers[peer.config.ID] = peer.getAddress()
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/dimora/playhead/internal/store/index/database"
+	"github.com/dimora/playhead/internal/store/metadata/database"
 )
 
 // syncAncestors makes every name on the path to directory durable. If one of them

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/dimora/playhead/internal/store/exchange"
-	"github.com/dimora/playhead/internal/store/index"
-	"github.com/dimora/playhead/internal/store/reclaim"
+	"github.com/dimora/playhead/internal/store/data/reclaim"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -30,7 +30,7 @@ func (s *server) runReclamation(ctx context.Context) {
 
 func (s *server) runScrubs(ctx context.Context) {
 	cursorPath := filepath.Join(s.config.DataDirectory, scrubCursorName)
-	for delay := stateRefreshInterval; exchange.Sleep(ctx, delay) == nil; {
+	for delay := stateRefreshInterval; wait.Sleep(ctx, delay) == nil; {
 		// Until the audit ends, a scrub would only report the shards that the audit is restoring.
 		if delay = stateRefreshInterval; s.GetState().Repair.ScannedRatio < 1 {
 			continue
@@ -48,7 +48,7 @@ func (s *server) runScrubs(ctx context.Context) {
 
 func (s *server) runWatchRecording(ctx context.Context) {
 	lastFullTime := time.Now()
-	for delay := minWatchRecordDelay; exchange.Sleep(ctx, delay) == nil; {
+	for delay := minWatchRecordDelay; wait.Sleep(ctx, delay) == nil; {
 		if s.consensus.GetStatus().Reason != "" {
 			continue
 		}

@@ -13,7 +13,8 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // segmentSizes are those of 2 s of 720p, subtitles, 360p, audio and 1080p.
@@ -32,9 +33,9 @@ func newRandomBytes(size int) []byte {
 }
 
 // publishTitle publishes the first count segments of a title, at real sizes.
-func (c *testCluster) publishTitle(titleID string, count int) []storeclient.Entry {
+func (c *testCluster) publishTitle(titleID string, count int) []model.Entry {
 	c.t.Helper()
-	entries := make([]storeclient.Entry, count)
+	entries := make([]model.Entry, count)
 	var publishes errgroup.Group
 	publishes.SetLimit(4)
 	for offset := range entries {
@@ -52,7 +53,7 @@ func (c *testCluster) publishTitle(titleID string, count int) []storeclient.Entr
 }
 
 // requireReadable reads each object both by its key and by its possibly stale entry.
-func (c *testCluster) requireReadable(entries []storeclient.Entry) {
+func (c *testCluster) requireReadable(entries []model.Entry) {
 	c.t.Helper()
 	for _, entry := range entries {
 		byKey, err := c.client.Get(c.ctx, entry.Key)
@@ -64,7 +65,7 @@ func (c *testCluster) requireReadable(entries []storeclient.Entry) {
 	}
 }
 
-func (c *testCluster) verifyStore() storeclient.Audit {
+func (c *testCluster) verifyStore() admin.Audit {
 	c.t.Helper()
 	audit, err := c.client.Verify(c.ctx, &storepb.TitleSelector{}, 1)
 	require.NoError(c.t, err)
@@ -96,7 +97,7 @@ func (c *testCluster) measureShardBytes() (byteCount int) {
 	return byteCount
 }
 
-func sumSizes(entries []storeclient.Entry) (byteCount int) {
+func sumSizes(entries []model.Entry) (byteCount int) {
 	for _, entry := range entries {
 		byteCount += entry.Size
 	}

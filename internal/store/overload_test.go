@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/internal/store"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/admin"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 
 // offerPublishes makes each client start publishCount publishes, one in each
 // publishInterval. It returns the number that committed within timeout.
-func (c *testCluster) offerPublishes(clients []*storeclient.Client, publishCount, objectBytes int, timeout time.Duration) int {
+func (c *testCluster) offerPublishes(clients []*admin.Client, publishCount, objectBytes int, timeout time.Duration) int {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	var publishes sync.WaitGroup
@@ -43,8 +43,8 @@ func (c *testCluster) offerPublishes(clients []*storeclient.Client, publishCount
 	return int(commitCount.Load())
 }
 
-func (c *testCluster) connectClients(count int) []*storeclient.Client {
-	clients := make([]*storeclient.Client, count)
+func (c *testCluster) connectClients(count int) []*admin.Client {
+	clients := make([]*admin.Client, count)
 	for offset := range clients {
 		clients[offset] = c.newClient(nil)
 		c.waitUntil(func() bool { return clients[offset].CheckReadiness() == nil }, "the client is connected")

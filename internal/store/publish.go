@@ -9,8 +9,9 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/index"
-	"github.com/dimora/playhead/internal/store/upload"
+	"github.com/dimora/playhead/internal/store/data/upload"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -35,55 +36,55 @@ func (s *server) publishObject(key segment.Key, request *storepb.Request) *store
 	return response
 }
 
-func (s *server) commitObject(key segment.Key, request *storepb.Request) (index.Entry, error) {
+func (s *server) commitObject(key segment.Key, request *storepb.Request) (model.Entry, error) {
 	reservedBytes := int64(len(request.Data) + publishOverheadBytes)
 	if !s.publishBytes.TryAcquire(reservedBytes) {
-		return index.Entry{}, errors.New("too many publishes are in progress")
+		return model.Entry{}, errors.New("too many publishes are in progress")
 	}
 	defer s.publishBytes.Release(reservedBytes)
 	ctx, cancel := context.WithTimeout(s.requestContext, publishTimeout)
 	defer cancel()
 	getDigest := func() segment.Digest { return segment.ComputeDigest(request.Data) }
 	if len(request.Data) >= minLargeObjectBytes {
-		if entry, err := s.findEarlierCommit(ctx, key, request.IsRepeated); !errors.Is(err, index.ErrNotFound) {
+		if entry, err := s.findEarlierCommit(ctx, key, request.IsRepeated); !errors.Is(err, model.ErrNotFound) {
 			return entry, err
 		}
 		getDigest = sync.OnceValue(getDigest)
 		go getDigest()
 	}
 	written, err := s.writer.WriteShards(ctx, upload.Object{
-		Key: key, Upload: index.UploadID(request.Upload), Data: request.Data, Checksum: request.Checksum,
+		Key: key, Upload: model.UploadID(request.Upload), Data: request.Data, Checksum: request.Checksum,
 	})
 	if err != nil {
-		return index.Entry{}, err
+		return model.Entry{}, err
 	}
 	results, err := s.consensus.Propose(ctx, index.Commit{
 		Key: key, Digest: getDigest(), Size: len(request.Data), IsSealed: request.IsSealed, Upload: written,
 	})
 	if err != nil {
-		return index.Entry{}, fmt.Errorf("commit: %w", err)
+		return model.Entry{}, fmt.Errorf("commit: %w", err)
 	}
 	switch outcome := results[0].Outcome; outcome {
 	case index.Applied, index.Conflict:
 		return results[0].Entry, nil
 	case index.Retired:
-		return index.Entry{}, index.ErrRetired
+		return model.Entry{}, model.ErrRetired
 	default:
-		return index.Entry{}, fmt.Errorf("the outcome of the commit is %q", outcome)
+		return model.Entry{}, fmt.Errorf("the outcome of the commit is %q", outcome)
 	}
 }
 
 // findEarlierCommit keeps the hedges that pile up during an election from each
 // writing the object again. The first barrier waits for a leader, and the second
 // for the commits that were waiting for it too.
-func (s *server) findEarlierCommit(ctx context.Context, key segment.Key, isRepeated bool) (index.Entry, error) {
+func (s *server) findEarlierCommit(ctx context.Context, key segment.Key, isRepeated bool) (model.Entry, error) {
 	for barrierCount := 0; ; barrierCount++ {
 		entry, err := s.index.Lookup(key)
-		if !errors.Is(err, index.ErrNotFound) || !isRepeated || barrierCount == 2 {
+		if !errors.Is(err, model.ErrNotFound) || !isRepeated || barrierCount == 2 {
 			return entry, err
 		}
 		if _, err := s.consensus.Propose(ctx); err != nil {
-			return index.Entry{}, err
+			return model.Entry{}, err
 		}
 	}
 }

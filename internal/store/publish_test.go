@@ -17,13 +17,14 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 func TestRacingPublishesAgreeOnOneVersion(t *testing.T) {
 	c := startCluster(t, 3)
 	for segmentIndex := range 20 {
-		winners := make([]storeclient.Entry, 6)
+		winners := make([]model.Entry, 6)
 		var winnerCount atomic.Int32
 		var publishes sync.WaitGroup
 		for offset := range winners {
@@ -50,10 +51,10 @@ func TestObjectSizeLimits(t *testing.T) {
 		require.ErrorContains(t, err, "expected 1 to")
 	}
 	_, err := c.client.Get(c.ctx, newKey("a", 0))
-	require.ErrorIs(t, err, storeclient.ErrNotFound)
+	require.ErrorIs(t, err, model.ErrNotFound)
 	entry, _, err := c.client.Publish(c.ctx, newKey("a", 0), newRandomBytes(storepb.MaxObjectBytes), false)
 	require.NoError(t, err)
-	c.requireReadable([]storeclient.Entry{entry})
+	c.requireReadable([]model.Entry{entry})
 }
 
 func TestSealedPlaintextReachesNoDisk(t *testing.T) {

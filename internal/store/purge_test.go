@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/store"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -41,9 +42,9 @@ func TestPurgeWaitsForEveryNodeAndFreesDiskSpace(t *testing.T) {
 	require.Less(t, c.measureShardBytes(), 4*sumSizes(kept))
 	c.requireReadable(kept)
 	_, err := c.client.Read(c.ctx, purged[0])
-	require.ErrorIs(t, err, storeclient.ErrRetired)
+	require.ErrorIs(t, err, model.ErrRetired)
 	_, _, err = c.client.Publish(c.ctx, newKey("purged", 99), []byte("late"), false)
-	require.ErrorIs(t, err, storeclient.ErrRetired)
+	require.ErrorIs(t, err, model.ErrRetired)
 }
 
 func TestPurgeFreesDiskSpaceDespiteARestart(t *testing.T) {
@@ -64,7 +65,7 @@ func TestSubscriptionCountsAsWatching(t *testing.T) {
 	for _, titleID := range []string{"watched", "abandoned"} {
 		c.publishTitle(titleID, 2)
 		watcher.SubscribeRef(newTitle(titleID))
-		c.receiveEvent(events, storeclient.EventSnapshot)
+		c.receiveEvent(events, model.EventSnapshot)
 	}
 	watcher.Unsubscribe(newTitle("abandoned").TitleVersion)
 	listUnwatched := func(duration time.Duration) []*storepb.TitleUsage {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -31,7 +32,7 @@ func TestClientThatReachesOneNodeReadsCodedObjects(t *testing.T) {
 	cluster := startCluster(t, 3)
 	cluster.waitHealthy()
 	link := singleLink{insecure.NewCredentials(), cluster.listLeaderFirst()[1].getAddress()}
-	client, err := storeclient.New(
+	client, err := admin.New(
 		storeclient.Config{Addresses: []string{link.address}, Transport: rpc.Transport{Credentials: link}})
 	require.NoError(t, err)
 	defer client.Close()

@@ -10,10 +10,10 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/exchange"
-	"github.com/dimora/playhead/internal/store/index"
-	"github.com/dimora/playhead/internal/store/shardlog"
-	"github.com/dimora/playhead/internal/store/upload"
+	"github.com/dimora/playhead/internal/store/data/shardlog"
+	"github.com/dimora/playhead/internal/store/data/upload"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // Exchange implements storepb.StoreServiceServer.
 func (s *server) Exchange(stream storepb.StoreService_ExchangeServer) error {
-	return exchange.Serve(stream, s)
+	return transport.Serve(stream, s)
 }
 
 // Watch implements storepb.StoreServiceServer.
@@ -36,7 +36,7 @@ func (s *server) Watch(stream storepb.StoreService_WatchServer) error {
 	return s.hub.Serve(stream, s.index)
 }
 
-// HandleRequest implements exchange.Handler.
+// HandleRequest implements transport.Handler.
 func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.Response)) {
 	key, err := segment.DecodeKey(request.Key)
 	if err != nil {
@@ -71,13 +71,13 @@ func (s *server) newUnavailableFailure(cause any) *storepb.Response {
 	return storepb.NewFailure(storepb.Code_UNAVAILABLE, "store node %d: %v", s.config.ID, cause)
 }
 
-func (s *server) newEntryResponse(entry index.Entry, err error) *storepb.Response {
+func (s *server) newEntryResponse(entry model.Entry, err error) *storepb.Response {
 	switch {
 	case err == nil:
 		return &storepb.Response{Entry: entry.AppendTo(make([]byte, 0, storepb.TypicalEntryBytes))}
-	case errors.Is(err, index.ErrNotFound):
+	case errors.Is(err, model.ErrNotFound):
 		return &storepb.Response{Code: storepb.Code_NOT_FOUND}
-	case errors.Is(err, index.ErrRetired):
+	case errors.Is(err, model.ErrRetired):
 		return &storepb.Response{Code: storepb.Code_RETIRED}
 	case errors.Is(err, upload.ErrFull):
 		return storepb.NewFailure(storepb.Code_FULL, "%v", err)
@@ -162,7 +162,7 @@ func (s *server) lookupEntry(key segment.Key, operation storepb.Operation) *stor
 		return s.newUnavailableFailure(current.Reason)
 	}
 	entry, err := s.index.Lookup(key)
-	isMiss := errors.Is(err, index.ErrNotFound)
+	isMiss := errors.Is(err, model.ErrNotFound)
 	if (isMiss && operation != storepb.Operation_LOOKUP) || (operation == storepb.Operation_REFRESH && current.Reason == "") {
 		if err := s.waitForBarrier(s.requestContext); err != nil {
 			return s.newUnavailableFailure(err)
@@ -182,7 +182,7 @@ func (s *server) lookupEntry(key segment.Key, operation storepb.Operation) *stor
 // relayObject serves a client that cannot reach enough of the holders itself.
 func (s *server) relayObject(key segment.Key) *storepb.Response {
 	response := s.lookupEntry(key, storepb.Operation_REFRESH)
-	if entry, err := index.DecodeEntry(response.Entry); err == nil && s.publishBytes.TryAcquire(int64(entry.Size)) {
+	if entry, err := model.DecodeEntry(response.Entry); err == nil && s.publishBytes.TryAcquire(int64(entry.Size)) {
 		defer s.publishBytes.Release(int64(entry.Size))
 		ctx, cancel := context.WithTimeout(s.requestContext, relayTimeout)
 		defer cancel()

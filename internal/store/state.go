@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/store/exchange"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -39,7 +39,7 @@ func (s *server) checkReadiness() error {
 }
 
 func (s *server) runStateRefresh(ctx context.Context) {
-	for exchange.Sleep(ctx, stateRefreshInterval) == nil {
+	for wait.Sleep(ctx, stateRefreshInterval) == nil {
 		s.refreshState()
 	}
 	state := s.collectState()
@@ -76,7 +76,7 @@ func (s *server) collectState() *storepb.NodeState {
 	if len(members) == 0 {
 		// Without members, a client could not show what a new cluster waits for.
 		for _, id := range slices.Sorted(maps.Keys(s.config.Peers)) {
-			members = append(members, index.Member{ID: id})
+			members = append(members, model.Member{ID: id})
 		}
 	}
 	for _, member := range members {

@@ -22,14 +22,15 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/rpc"
-	"github.com/dimora/playhead/internal/store/consensus"
-	"github.com/dimora/playhead/internal/store/exchange"
-	"github.com/dimora/playhead/internal/store/index"
-	"github.com/dimora/playhead/internal/store/reclaim"
-	"github.com/dimora/playhead/internal/store/repair"
-	"github.com/dimora/playhead/internal/store/shardlog"
-	"github.com/dimora/playhead/internal/store/upload"
-	"github.com/dimora/playhead/internal/store/watch"
+	"github.com/dimora/playhead/internal/store/data/reclaim"
+	"github.com/dimora/playhead/internal/store/data/repair"
+	"github.com/dimora/playhead/internal/store/data/shardlog"
+	"github.com/dimora/playhead/internal/store/data/upload"
+	"github.com/dimora/playhead/internal/store/metadata/consensus"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/metadata/watch"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
 const (
@@ -43,9 +44,9 @@ const (
 
 // Config configures a store node. Start from DefaultConfig.
 type Config struct {
-	ID index.NodeID
+	ID model.NodeID
 	// Peers holds the address of every node, this one included.
-	Peers         map[index.NodeID]string
+	Peers         map[model.NodeID]string
 	Listen        string
 	DataDirectory string
 	// CapacityBytes limits the space for shards. Zero means the free space of the file system.
@@ -156,7 +157,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	peers := maps.Clone(config.Peers)
 	delete(peers, config.ID)
 	s.writer.Index, s.writer.MaxCopyBytes = s.index, config.MaxCopyBytes
-	s.writer.Pool = exchange.NewPool(exchange.Config{
+	s.writer.Pool = transport.NewPool(transport.Config{
 		Addresses: slices.Collect(maps.Values(peers)), Transport: environment.Transport, Logger: s.logger, Local: s,
 	})
 	defer s.writer.Pool.Close()
@@ -227,7 +228,7 @@ func (s *server) observeChanges(changes index.Changes) {
 	}
 }
 
-func (s *server) scheduleReclamation(entry index.Entry) {
+func (s *server) scheduleReclamation(entry model.Entry) {
 	if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
 		s.reclaimQueue.AddFiles(record.Address.GetFile())
 	}

@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-func (c *testCluster) startWatcher() (*storeclient.Watcher, <-chan storeclient.Event) {
-	events := make(chan storeclient.Event, 1000)
-	watcher := c.client.NewWatcher(func(event storeclient.Event) {
+func (c *testCluster) startWatcher() (*storeclient.Watcher, <-chan model.Event) {
+	events := make(chan model.Event, 1000)
+	watcher := c.client.NewWatcher(func(event model.Event) {
 		select {
 		case events <- event:
 		case <-c.ctx.Done():
@@ -24,7 +25,7 @@ func (c *testCluster) startWatcher() (*storeclient.Watcher, <-chan storeclient.E
 }
 
 // receiveEvent returns the next event that has one of kinds.
-func (c *testCluster) receiveEvent(events <-chan storeclient.Event, kinds ...storeclient.EventKind) storeclient.Event {
+func (c *testCluster) receiveEvent(events <-chan model.Event, kinds ...model.EventKind) model.Event {
 	c.t.Helper()
 	for {
 		select {
@@ -43,19 +44,19 @@ func TestWatchReportsSnapshotsCommitsAndRetirement(t *testing.T) {
 	watcher, events := c.startWatcher()
 	title := newTitle("a").TitleVersion
 	watcher.Subscribe(title)
-	require.Empty(t, c.receiveEvent(events, storeclient.EventSnapshot).Ready)
+	require.Empty(t, c.receiveEvent(events, model.EventSnapshot).Ready)
 	published := c.publishTitle("a", 1)
-	require.Equal(t, published[0], c.receiveEvent(events, storeclient.EventReady).Entry)
+	require.Equal(t, published[0], c.receiveEvent(events, model.EventReady).Entry)
 
 	watcher.Unsubscribe(title)
 	watcher.Subscribe(title)
 	expected := map[segment.Track]segment.IndexSet{segment.Track720p: {{Start: 0, End: 1}}}
-	require.Equal(t, expected, c.receiveEvent(events, storeclient.EventSnapshot).Ready)
+	require.Equal(t, expected, c.receiveEvent(events, model.EventSnapshot).Ready)
 
 	c.retireTitle("a")
-	require.Equal(t, title, c.receiveEvent(events, storeclient.EventRetired).Title)
+	require.Equal(t, title, c.receiveEvent(events, model.EventRetired).Title)
 	watcher.Subscribe(title)
-	require.Equal(t, storeclient.EventRetired, c.receiveEvent(events, storeclient.EventSnapshot, storeclient.EventRetired).Kind)
+	require.Equal(t, model.EventRetired, c.receiveEvent(events, model.EventSnapshot, model.EventRetired).Kind)
 }
 
 func TestWatchMissesNothingWhileEachNodeInTurnIsSilent(t *testing.T) {
@@ -68,7 +69,7 @@ func TestWatchMissesNothingWhileEachNodeInTurnIsSilent(t *testing.T) {
 		_, _, err := c.client.Publish(c.ctx, key, []byte("data"), false)
 		require.NoError(t, err)
 		for isReady := false; !isReady; {
-			event := c.receiveEvent(events, storeclient.EventSnapshot, storeclient.EventReady)
+			event := c.receiveEvent(events, model.EventSnapshot, model.EventReady)
 			isReady = event.Entry.Key == key || event.Ready[key.Track].Contains(key.Index)
 		}
 		n.port.isSilent.Store(false)
@@ -85,8 +86,8 @@ func TestWatchHoldsFiftyThousandSubscriptions(t *testing.T) {
 		watcher.Subscribe(title)
 	}
 	for len(pending) > 0 {
-		delete(pending, c.receiveEvent(events, storeclient.EventSnapshot).Title)
+		delete(pending, c.receiveEvent(events, model.EventSnapshot).Title)
 	}
 	published := c.publishTitle("49999", 1)
-	require.Equal(t, published[0], c.receiveEvent(events, storeclient.EventReady).Entry)
+	require.Equal(t, published[0], c.receiveEvent(events, model.EventReady).Entry)
 }

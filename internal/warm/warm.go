@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -162,9 +163,7 @@ func (p *Plan) runSession(ctx context.Context, demand client.Demand, onProgress 
 				return err
 			}
 		}
-		select {
-		case <-time.After(restateInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, restateInterval) != nil {
 			return ctx.Err()
 		}
 	}

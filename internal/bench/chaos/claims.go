@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // This file holds the faults that pause a node at a chosen step of one segment's work.
@@ -39,7 +40,7 @@ func (i *injection) claimProbe() (readBack func(), err error) {
 			return func() {
 				request.Wait()
 				// This leaves the worker the time to finish its encode and to publish.
-				sleepFor(i.ctx, 2*i.config.Encoder.FakeCost+2*time.Second)
+				_ = wait.Sleep(i.ctx, 2*i.config.Encoder.FakeCost+2*time.Second)
 				for _, gateway := range gateways {
 					i.prober.fetchUntilReceived(i.ctx, gateway, probe, history.ClientReadBack)
 				}
@@ -51,7 +52,7 @@ func (i *injection) claimProbe() (readBack func(), err error) {
 
 // findClaimHolder returns nil if probe became ready before a claim was seen.
 func (i *injection) findClaimHolder(probe history.Segment) *node {
-	for sleepFor(i.ctx, pollInterval) {
+	for wait.Sleep(i.ctx, pollInterval) == nil {
 		explanation, err := i.gateways.ListClients()[0].ExplainPosition(i.ctx, probe.Title, 0)
 		if err != nil {
 			return nil
@@ -76,7 +77,7 @@ func pauseMidEncode(i *injection) error {
 		return err
 	}
 	defer readBack()
-	sleepFor(i.ctx, i.config.Encoder.FakeCost/2)
+	_ = wait.Sleep(i.ctx, i.config.Encoder.FakeCost/2)
 	return pauseNodes(i)
 }
 
@@ -89,7 +90,7 @@ func pauseMidPublish(i *injection) error {
 	}
 	defer readBack()
 	defer i.dropBothWays(listHosts(i.listNodes(launcher.RoleStore)), 1)()
-	sleepFor(i.ctx, i.config.Encoder.FakeCost*5/4)
+	_ = wait.Sleep(i.ctx, i.config.Encoder.FakeCost*5/4)
 	return pauseNodes(i)
 }
 
@@ -97,7 +98,7 @@ func pauseMidPublish(i *injection) error {
 func pauseBeforeCommit(i *injection) error {
 	i.signalTargets(syscall.SIGUSR2)
 	for start := time.Now(); !i.targets[0].isStopped(); {
-		if !sleepFor(i.ctx, pollInterval) || time.Since(start) > recoveryTimeout {
+		if wait.Sleep(i.ctx, pollInterval) != nil || time.Since(start) > recoveryTimeout {
 			return fmt.Errorf("%s coordinated no publish within %s", i.targets[0].Name, recoveryTimeout)
 		}
 	}

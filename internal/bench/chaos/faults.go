@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/chaos/patch"
 	"github.com/dimora/playhead/internal/bench/chaos/virtualnet"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -80,7 +81,7 @@ type injection struct {
 
 // holdFault waits for the duration of the fault, and then calls removeFault.
 func (i *injection) holdFault(removeFault func()) error {
-	sleepFor(i.ctx, i.duration)
+	_ = wait.Sleep(i.ctx, i.duration)
 	removeFault()
 	return i.ctx.Err()
 }
@@ -111,7 +112,7 @@ func (i *injection) restartTargets(signal syscall.Signal, downtime time.Duration
 				return err
 			}
 		}
-		sleepFor(i.ctx, downtime)
+		_ = wait.Sleep(i.ctx, downtime)
 		return target.start()
 	})
 }
@@ -138,7 +139,7 @@ func (i *injection) haltMachines(changeDisk diskChange) error {
 
 func cutPower(i *injection) error {
 	i.changeDisks(func(disk *faultfs.Disk) { disk.SetSyncDelay(time.Hour) })
-	sleepFor(i.ctx, unsyncedTime)
+	_ = wait.Sleep(i.ctx, unsyncedTime)
 	return i.haltMachines(func(disk *faultfs.Disk, random *rand.Rand) {
 		disk.CutPower(random)
 		disk.SetSyncDelay(0)
@@ -149,7 +150,8 @@ func cutPower(i *injection) error {
 func cutPowerRepeatedly(i *injection) error {
 	return forEachNode(i.targets, func(target *node) (err error) {
 		random := i.newRandom(target)
-		for start := time.Now(); err == nil && time.Since(start) < i.duration && sleepFor(i.ctx, drawDuration(random, maxUptime)); {
+		for start := time.Now(); err == nil && time.Since(start) < i.duration &&
+			wait.Sleep(i.ctx, drawDuration(random, maxUptime)) == nil; {
 			err = cutPower(&injection{run: i.run, ctx: i.ctx, targets: []*node{target}, seed: random.Uint64()})
 		}
 		return err
@@ -223,7 +225,7 @@ func interruptRepair(i *injection) error {
 func rollBackDisks(i *injection) error {
 	snapshots := map[*faultfs.Disk]faultfs.Snapshot{}
 	i.changeDisks(func(disk *faultfs.Disk) { snapshots[disk] = disk.TakeSnapshot() })
-	sleepFor(i.ctx, i.duration)
+	_ = wait.Sleep(i.ctx, i.duration)
 	return i.restartTargets(syscall.SIGKILL, 0, func(disk *faultfs.Disk, _ *rand.Rand) { disk.RestoreSnapshot(snapshots[disk]) })
 }
 
@@ -236,7 +238,7 @@ func flipBits(i *injection) error {
 	for _, target := range i.targets {
 		target.disk.FlipBits(i.newRandom(target))
 	}
-	sleepFor(i.ctx, i.duration)
+	_ = wait.Sleep(i.ctx, i.duration)
 	return i.restartTargets(syscall.SIGKILL, 0, nil)
 }
 

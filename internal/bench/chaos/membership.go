@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // This file holds the operator's procedures that change the set of store nodes.
@@ -50,7 +51,7 @@ func declareNodesLost(i *injection) error {
 		store.stop(syscall.SIGKILL)
 	}
 	err := i.startNodes(i.excludeTargets(stores))
-	sleepFor(i.ctx, i.duration)
+	_ = wait.Sleep(i.ctx, i.duration)
 	for _, target := range i.targets {
 		i.runStoreCommand("declare-lost", fmt.Sprint(slices.Index(stores, target)+1))
 	}

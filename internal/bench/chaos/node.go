@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -144,7 +145,7 @@ func (n *node) scrapeMetrics(ctx context.Context) map[string]float64 {
 
 func (n *node) waitForRepair(ctx context.Context) error {
 	// The health gauge can be older than the end of the scrub, so only a later reading counts.
-	for isScrubbed := false; sleepFor(ctx, 10*pollInterval); {
+	for isScrubbed := false; wait.Sleep(ctx, 10*pollInterval) == nil; {
 		values := n.scrapeMetrics(ctx)
 		if isScrubbed && values["playhead_store_healthy"] == 1 {
 			return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -104,7 +105,7 @@ func (p *prober) fetchUntilReceived(ctx context.Context, gateway *client.Client,
 		event, _ := audit.FetchSegment(ctx, gateway, id, clientName)
 		event.Fetch.FirstStart = firstStart
 		p.history.WriteEvent(event)
-		if event.Fetch.Digest != "" || !sleepFor(ctx, probeRetryDelay) {
+		if event.Fetch.Digest != "" || wait.Sleep(ctx, probeRetryDelay) != nil {
 			return
 		}
 	}

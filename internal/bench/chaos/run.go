@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // warmUpTime passes between the start of the load and the first fault.
@@ -78,7 +79,7 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 	group.Go(func() error { return r.replayTrace(ctx, replayed) })
 	group.Go(func() error {
 		end := time.Now().Add(r.config.Duration - time.Second)
-		sleepFor(ctx, warmUpTime)
+		_ = wait.Sleep(ctx, warmUpTime)
 		for index := 0; index < len(rounds) && (time.Now().Before(end) || !rounds[index].isOptional); index++ {
 			if err := r.runRound(ctx, rounds[index]); err != nil {
 				return err
@@ -99,7 +100,7 @@ func (r *run) requireRecovery(ctx context.Context, needsRepair bool) error {
 	for _, n := range r.nodes {
 		n.dumpGoroutines()
 	}
-	sleepFor(ctx, time.Second)
+	_ = wait.Sleep(ctx, time.Second)
 	return errNotRecovered
 }
 
@@ -110,7 +111,7 @@ func (r *run) runRound(ctx context.Context, current round) error {
 		return err
 	}
 	r.hasDamage = r.hasDamage || isDestructive
-	sleepFor(ctx, current.delay)
+	_ = wait.Sleep(ctx, current.delay)
 	start, leaderOrdinal := time.Now(), 0
 	if current.isLeaderRelative {
 		leaderOrdinal = r.findLeaderOrdinal(ctx)
@@ -135,7 +136,7 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 		}
 		injection.targets = append(injection.targets, candidates[ordinal%len(candidates)])
 	}
-	sleepFor(ctx, planned.offset)
+	_ = wait.Sleep(ctx, planned.offset)
 	r.prober.waitForReadyReport()
 	start := time.Now()
 	err := faultKinds[planned.kind].inject(injection)
@@ -175,14 +176,4 @@ func forEachNode(nodes []*node, action func(*node) error) error {
 		group.Go(func() error { return action(n) })
 	}
 	return group.Wait()
-}
-
-// sleepFor reports whether delay passed before ctx was done.
-func sleepFor(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // tells a slow node from a machine that had no CPU for it.
 func (n *node) recordSamples(ctx context.Context) {
 	previousDelays := readRunQueueDelays(n.process.Load().Process.Pid)
-	for count, start := 1, time.Now(); sleepFor(ctx, sampleInterval); count, start = count+1, time.Now() {
+	for count, start := 1, time.Now(); wait.Sleep(ctx, sampleInterval) == nil; count, start = count+1, time.Now() {
 		sample := &history.Sample{Node: n.Name, PID: n.process.Load().Process.Pid}
 		if count%samplesPerScrape == 0 {
 			sample.Gauges = n.scrapeMetrics(ctx)

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const statusPollInterval = time.Second
@@ -19,7 +20,7 @@ const statusPollInterval = time.Second
 func (g *Gateways) measureEncodeTime(ctx context.Context, initial *client.Status, end time.Time) (report.EncodeTime, error) {
 	latest := initial
 	for isLast := false; !isLast; {
-		sleepFor(ctx, min(statusPollInterval, time.Until(end)))
+		_ = wait.Sleep(ctx, min(statusPollInterval, time.Until(end)))
 		isLast = !time.Now().Before(end)
 		status, err := g.GetStatus(ctx)
 		if err != nil {

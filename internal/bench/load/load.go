@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -137,7 +138,7 @@ func (r *replay) waitForStart(ctx context.Context) (*client.Status, error) {
 		if delay < 0 {
 			return nil, fmt.Errorf("--start-at passed %s before the titles were resolved", -delay.Round(time.Millisecond))
 		}
-		sleepFor(ctx, delay-statusLeadTime)
+		_ = wait.Sleep(ctx, delay-statusLeadTime)
 	}
 	status, err := r.Gateways.GetStatus(ctx)
 	if err != nil {
@@ -148,7 +149,7 @@ func (r *replay) waitForStart(ctx context.Context) (*client.Status, error) {
 	if r.start = time.Now(); !r.StartAt.IsZero() {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))
 	}
-	sleepFor(ctx, time.Until(r.start))
+	_ = wait.Sleep(ctx, time.Until(r.start))
 	r.Logger.Info("replay started", "duration", r.Trace.Duration, "shard", r.Shard, "worker_slots", status.WorkerSlots)
 	if r.OnStart != nil {
 		r.OnStart(r.start)
@@ -187,11 +188,4 @@ func (r *replay) startRequest(send func()) {
 		send()
 		r.results <- func() { r.recorder.GeneratorLag.Add(lag) }
 	})
-}
-
-func sleepFor(ctx context.Context, delay time.Duration) {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -124,7 +125,7 @@ func WarmPopularStretches(ctx context.Context, gateways *Gateways, logger *slog.
 				if !isBusy(err) {
 					return err
 				}
-				sleepFor(groupCtx, computeRetryDelay(err))
+				_ = wait.Sleep(groupCtx, computeRetryDelay(err))
 			}
 		})
 	}

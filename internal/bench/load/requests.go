@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -120,7 +121,7 @@ func (r *replay) fetchSegment(
 			return client.Segment{Digest: exchange.Segment.Digest, WasCold: exchange.Segment.WasCold || wasRefused}, true
 		}
 		wasRefused = wasRefused || isBusy(exchange.Err)
-		sleepFor(ctx, computeRetryDelay(exchange.Err))
+		_ = wait.Sleep(ctx, computeRetryDelay(exchange.Err))
 	}
 	return client.Segment{}, false
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -92,8 +93,8 @@ func findFreeAddresses(b *testing.B, count int) (addresses []string) {
 	return addresses
 }
 
-func (c *cluster) newClient() *storeclient.Client {
-	client, err := storeclient.New(storeclient.Config{Addresses: c.addresses, Logger: slog.New(slog.DiscardHandler)})
+func (c *cluster) newClient() *admin.Client {
+	client, err := admin.New(storeclient.Config{Addresses: c.addresses, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(c.b, err)
 	c.b.Cleanup(client.Close)
 	require.Eventually(c.b, func() bool { return client.CheckReadiness() == nil }, time.Minute, time.Millisecond)

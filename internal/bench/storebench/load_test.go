@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/admin"
 )
 
 // titleCount spreads consecutive publishes over the key space, as scattered viewers do.
@@ -37,7 +37,7 @@ func newPayload(size int) payload {
 	return payload{data, segment.ComputeDigest(data)}
 }
 
-func (p payload) publishObject(ctx context.Context, client *storeclient.Client, number int) error {
+func (p payload) publishObject(ctx context.Context, client *admin.Client, number int) error {
 	entry, _, err := client.Publish(ctx, getKey(number), p.data, false)
 	if err == nil && entry.Digest != p.digest {
 		return fmt.Errorf("%s was committed with digest %s, expected %s", entry.Key, entry.Digest, p.digest)
@@ -45,7 +45,7 @@ func (p payload) publishObject(ctx context.Context, client *storeclient.Client, 
 	return err
 }
 
-func (p payload) getObject(ctx context.Context, client *storeclient.Client, number int) error {
+func (p payload) getObject(ctx context.Context, client *admin.Client, number int) error {
 	object, err := client.Get(ctx, getKey(number))
 	if err == nil && !bytes.Equal(object.Data, p.data) {
 		return fmt.Errorf("%s has wrong bytes", getKey(number))

@@ -15,6 +15,8 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -43,8 +45,8 @@ func BenchmarkThroughput(b *testing.B) {
 	runMatrix(b, func(b *testing.B, c *cluster, content payload) {
 		size := len(content.data)
 		count, concurrency := maxTotalBytes/size, min(2048, 48_000_000/size)
-		clients := []*storeclient.Client{c.newClient(), c.newClient(), c.newClient(), c.newClient()}
-		measure := func(name string, operation func(context.Context, *storeclient.Client, int) error) time.Duration {
+		clients := []*admin.Client{c.newClient(), c.newClient(), c.newClient(), c.newClient()}
+		measure := func(name string, operation func(context.Context, *admin.Client, int) error) time.Duration {
 			startSeconds, startTime := c.sumMetric("process_cpu_seconds_total"), time.Now()
 			runConcurrently(b, count, concurrency, func(number int) error {
 				return operation(b.Context(), clients[number%len(clients)], number)
@@ -67,8 +69,8 @@ func BenchmarkThroughput(b *testing.B) {
 func BenchmarkIdleLatency(b *testing.B) {
 	runMatrix(b, func(b *testing.B, c *cluster, content payload) {
 		worker, gateway := c.newClient(), c.newClient()
-		events := make(chan storeclient.Event, 1024)
-		watcher := gateway.NewWatcher(func(event storeclient.Event) { events <- event })
+		events := make(chan model.Event, 1024)
+		watcher := gateway.NewWatcher(func(event model.Event) { events <- event })
 		defer watcher.Close()
 		watcher.Subscribe(getKey(0).Title)
 		<-events
@@ -84,7 +86,7 @@ func BenchmarkIdleLatency(b *testing.B) {
 func BenchmarkWorkerFleet(b *testing.B) {
 	const perSecond, count = 25_000, 250_000
 	c, content := startCluster(b), newPayload(smallSize)
-	clients := make([]*storeclient.Client, 800)
+	clients := make([]*admin.Client, 800)
 	for offset := range clients {
 		clients[offset] = c.newClient()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -20,7 +21,7 @@ type fakeStore struct {
 	objects    map[segment.Key]storeclient.Object
 	retired    map[segment.TitleVersion]bool
 	subscribed map[segment.TitleVersion]bool
-	onEvent    func(storeclient.Event)
+	onEvent    func(model.Event)
 	admission  demand.Admission
 }
 
@@ -28,14 +29,14 @@ func (s *fakeStore) publishObject(key segment.Key, data []byte, isSealed bool) {
 	s.mutex.Lock()
 	s.objects[key] = storeclient.Object{Data: data, Digest: segment.ComputeDigest(data), IsSealed: isSealed}
 	s.mutex.Unlock()
-	s.onEvent(storeclient.Event{Kind: storeclient.EventReady, Title: key.Title, Entry: storeclient.Entry{Key: key}})
+	s.onEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
 }
 
 func (s *fakeStore) purgeVersion(title segment.TitleVersion) {
 	s.mutex.Lock()
 	s.retired[title] = true
 	s.mutex.Unlock()
-	s.onEvent(storeclient.Event{Kind: storeclient.EventRetired, Title: title})
+	s.onEvent(model.Event{Kind: model.EventRetired, Title: title})
 }
 
 func (s *fakeStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
@@ -43,14 +44,14 @@ func (s *fakeStore) Get(_ context.Context, key segment.Key) (storeclient.Object,
 	defer s.mutex.Unlock()
 	object, isReady := s.objects[key]
 	if s.retired[key.Title] {
-		return object, storeclient.ErrRetired
+		return object, model.ErrRetired
 	} else if !isReady {
-		return object, storeclient.ErrNotFound
+		return object, model.ErrNotFound
 	}
 	return object, nil
 }
 
-func (s *fakeStore) Read(ctx context.Context, entry storeclient.Entry) (storeclient.Object, error) {
+func (s *fakeStore) Read(ctx context.Context, entry model.Entry) (storeclient.Object, error) {
 	return s.Get(ctx, entry.Key)
 }
 
@@ -58,9 +59,9 @@ func (s *fakeStore) SubscribeRef(title segment.TitleRef) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.subscribed[title.TitleVersion] = true
-	event := storeclient.Event{Title: title.TitleVersion, Ready: map[segment.Track]segment.IndexSet{}}
+	event := model.Event{Title: title.TitleVersion, Ready: map[segment.Track]segment.IndexSet{}}
 	if s.retired[title.TitleVersion] {
-		event.Kind = storeclient.EventRetired
+		event.Kind = model.EventRetired
 	}
 	for key := range s.objects {
 		if ready := event.Ready[key.Track]; key.Title == title.TitleVersion {

@@ -23,6 +23,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -73,7 +74,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 	}
 	view := storeview.New(storeview.Config{
 		Store: h.store, CacheBytes: 1 << 30,
-		NewWatcher: func(onEvent func(storeclient.Event)) storeview.Watcher {
+		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher {
 			h.store.onEvent = onEvent
 			return h.store
 		},

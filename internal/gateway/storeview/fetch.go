@@ -6,6 +6,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -24,7 +25,7 @@ type sharedFetch struct {
 
 // fetchSignal ends the wait of a fetch. Without err the object is ready, and entry saves its look-up.
 type fetchSignal struct {
-	entry *storeclient.Entry
+	entry *model.Entry
 	err   error
 }
 
@@ -61,7 +62,7 @@ func (t *Title) Fetch(ctx context.Context, key segment.Key, onMissing func() err
 // confirmMissing returns cause, unless that is final and the store has the object after all.
 func (t *Title) confirmMissing(ctx context.Context, key segment.Key, cause error) (*Object, error) {
 	if problem.GetCode(cause).IsPermanent() {
-		if object, err := t.readObject(ctx, key, nil); !errors.Is(err, storeclient.ErrNotFound) {
+		if object, err := t.readObject(ctx, key, nil); !errors.Is(err, model.ErrNotFound) {
 			return object, err
 		}
 	}
@@ -121,7 +122,7 @@ func (t *Title) runFetch(ctx context.Context, key segment.Key, fetch *sharedFetc
 	close(fetch.done)
 }
 
-func (t *Title) readObject(ctx context.Context, key segment.Key, entry *storeclient.Entry) (*Object, error) {
+func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.Entry) (*Object, error) {
 	if object := t.GetCached(key); object != nil {
 		return object, nil
 	}
@@ -142,7 +143,7 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *storecli
 		object := NewObject(stored)
 		t.view.cache.Set(key, object)
 		return object, nil
-	case errors.Is(err, storeclient.ErrRetired):
+	case errors.Is(err, model.ErrRetired):
 		return nil, ErrPurged
 	case problem.GetCode(err) == problem.Internal:
 		return nil, problem.Errorf(problem.Busy, "read from the store: %w", err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // Title is the state of one subscribed title version. Readiness can lag behind
@@ -83,17 +83,17 @@ func (t *Title) GetCached(key segment.Key) *Object {
 	return object
 }
 
-func (t *Title) applyEvent(event storeclient.Event) {
+func (t *Title) applyEvent(event model.Event) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch event.Kind {
-	case storeclient.EventReady:
+	case model.EventReady:
 		t.markReadyLocked(event.Entry.Key)
 		if fetch := t.fetches[event.Entry.Key]; fetch != nil {
 			fetch.sendSignal(fetchSignal{entry: new(event.Entry)})
 		}
 		return
-	case storeclient.EventSnapshot:
+	case model.EventSnapshot:
 		for track, ranges := range event.Ready {
 			t.addRangesLocked(track, ranges...)
 		}
@@ -102,12 +102,12 @@ func (t *Title) applyEvent(event storeclient.Event) {
 				fetch.sendSignal(fetchSignal{})
 			}
 		}
-	case storeclient.EventRetired:
+	case model.EventRetired:
 		t.retireLocked(event.Title)
 	}
 	if !t.isSynchronized {
 		t.isSynchronized = true
-		t.isLive.Store(event.Kind == storeclient.EventSnapshot)
+		t.isLive.Store(event.Kind == model.EventSnapshot)
 		close(t.synchronized)
 	}
 }

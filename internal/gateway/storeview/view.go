@@ -14,6 +14,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -32,7 +33,7 @@ var ErrPurged = problem.Errorf(problem.VersionGone, "this version of the title w
 // Store reads ready objects, as storeclient.Client does.
 type Store interface {
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
-	Read(ctx context.Context, entry storeclient.Entry) (storeclient.Object, error)
+	Read(ctx context.Context, entry model.Entry) (storeclient.Object, error)
 }
 
 // Watcher selects the titles whose events are delivered, as storeclient.Watcher does.
@@ -45,7 +46,7 @@ type Watcher interface {
 // Config configures a View.
 type Config struct {
 	Store      Store
-	NewWatcher func(onEvent func(storeclient.Event)) Watcher
+	NewWatcher func(onEvent func(model.Event)) Watcher
 	// CacheBytes bounds the cache of verified objects.
 	CacheBytes uint64
 }
@@ -76,7 +77,7 @@ func New(config Config) *View {
 	for offset := range view.shards {
 		view.shards[offset].titles = map[segment.TitleVersion]*Title{}
 	}
-	view.watcher = config.NewWatcher(func(event storeclient.Event) {
+	view.watcher = config.NewWatcher(func(event model.Event) {
 		if title := view.findTitle(event.Title); title != nil {
 			title.applyEvent(event)
 		}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 type subscriptionSet map[segment.TitleVersion]bool
@@ -17,7 +17,7 @@ func (s subscriptionSet) Close()                                 {}
 
 func TestEvictionBoundsSubscriptionsAndKeepsTitlesInUse(t *testing.T) {
 	subscriptions := subscriptionSet{}
-	view := New(Config{CacheBytes: 1, NewWatcher: func(func(storeclient.Event)) Watcher { return subscriptions }})
+	view := New(Config{CacheBytes: 1, NewWatcher: func(func(model.Event)) Watcher { return subscriptions }})
 	inUse := segment.TitleVersion{Version: 1}
 	defer view.AcquireTitle("film", inUse).Release()
 	for number := range uint64(2 * shardCount * maxTitlesPerShard) {

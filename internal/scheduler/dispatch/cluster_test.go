@@ -16,7 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/worker/slots"
 )
 
@@ -199,7 +199,7 @@ func (s *clusterShard) SendAssignment(id dispatch.WorkerID, assignment claim.Ass
 func (*clusterShard) SendFailure(dispatch.GatewayID, segment.Key, error) {}
 
 func (s *clusterShard) Subscribe(title segment.TitleVersion) {
-	snapshot := storeclient.Event{Kind: storeclient.EventSnapshot, Title: title, Ready: map[segment.Track]segment.IndexSet{}}
+	snapshot := model.Event{Kind: model.EventSnapshot, Title: title, Ready: map[segment.Track]segment.IndexSet{}}
 	for key := range s.cluster.ready {
 		if indexes := snapshot.Ready[key.Track]; key.Title == title {
 			indexes.Add(key.Index)
@@ -212,7 +212,7 @@ func (s *clusterShard) Subscribe(title segment.TitleVersion) {
 
 func (s *clusterShard) Unsubscribe(segment.TitleVersion) { s.isSubscribed = false }
 
-func (s *clusterShard) queueStoreEvent(event storeclient.Event) {
+func (s *clusterShard) queueStoreEvent(event model.Event) {
 	s.storeEvents = append(s.storeEvents, func() { s.ApplyStoreEvent(s.cluster.now, event) })
 }
 
@@ -258,7 +258,7 @@ func (w *clusterWorker) finishSegment(running *clusterJob) {
 		}
 		c.ready[key] = true
 		for _, receiver := range c.shards {
-			receiver.queueStoreEvent(storeclient.Event{Kind: storeclient.EventReady, Title: key.Title, Entry: storeclient.Entry{Key: key}})
+			receiver.queueStoreEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
 		}
 		w.HandlePublished(c.now, running.ID, key.Index, nil)
 	})

@@ -15,7 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // requireClaims compares claims with a list of TITLE:INDEX, or TITLE:FIRST-LAST for a run.
@@ -39,7 +39,7 @@ func TestNothingIsClaimedBeforeTheSnapshot(t *testing.T) {
 	h.reportSlots(1, claim.IdleSlack, claim.IdleSlack)
 	require.Empty(t, h.stateDemand(1, newDemand("a", 0, 3)))
 	require.Empty(t, h.requestClaims(1))
-	h.ApplyStoreEvent(h.now, storeclient.Event{
+	h.ApplyStoreEvent(h.now, model.Event{
 		Title: newTitle("a").TitleVersion, Ready: map[segment.Track]segment.IndexSet{segment.Track720p: {{Start: 1, End: 9}}},
 	})
 	requireClaims(t, "a:0 a:9", h.flush())

@@ -9,7 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -79,7 +79,7 @@ func (h *shardHarness) Unsubscribe(segment.TitleVersion) {}
 // flush returns the claims made since its last call.
 func (h *shardHarness) flush() (claims []claim.Claim) {
 	for ; !h.isStoreSilent && len(h.awaitedSnapshots) > 0; h.awaitedSnapshots = h.awaitedSnapshots[1:] {
-		h.ApplyStoreEvent(h.now, storeclient.Event{Kind: storeclient.EventSnapshot, Title: h.awaitedSnapshots[0]})
+		h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventSnapshot, Title: h.awaitedSnapshots[0]})
 	}
 	h.Flush(h.now)
 	claims, h.claims = h.claims, nil

@@ -12,7 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // claimLastSegment gives worker 1 the only demanded segment.
@@ -127,7 +127,7 @@ func TestAFailingTitleBacksOff(t *testing.T) {
 
 func TestAPurgeCancelsClaimsAndFailsDemand(t *testing.T) {
 	h, first := claimLastSegment(t)
-	h.ApplyStoreEvent(h.now, storeclient.Event{Kind: storeclient.EventRetired, Title: first.Title.TitleVersion})
+	h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventRetired, Title: first.Title.TitleVersion})
 	h.stateDemand(2, newDemand("a", 0, 3))
 	require.Empty(t, h.requestClaims(1))
 	require.Equal(t, []claim.Truncation{{ID: first.ID}}, h.truncations)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // titleRetention is the time for which a title without viewers keeps its
@@ -140,20 +140,20 @@ func (d *Dispatcher) rescanTitles() {
 }
 
 // ApplyStoreEvent records what the store reports about a subscribed title.
-func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event storeclient.Event) {
+func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event model.Event) {
 	d.now = now
 	changed := d.titles[event.Title]
 	if changed == nil {
 		return
 	}
 	switch event.Kind {
-	case storeclient.EventSnapshot:
+	case model.EventSnapshot:
 		d.applySnapshot(changed, event.Ready)
-	case storeclient.EventReady:
+	case model.EventReady:
 		key := event.Entry.Key
 		d.costs.recordSize(key.Track, event.Entry.Size)
 		d.markReady(changed.ensureTrack(key.Track), key.Index)
-	case storeclient.EventRetired:
+	case model.EventRetired:
 		changed.isRetired = true
 		d.cancelTitleLeases(changed)
 		for _, current := range changed.viewers {

@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // Config configures a Router.
@@ -57,7 +58,7 @@ func NewRouter(config Config) (*Router, error) {
 		}
 		router.shards = append(router.shards, &shard{
 			router: router, address: address, connection: connection,
-			changedIDs: map[demand.ID]bool{}, hasChanges: make(chan struct{}, 1),
+			changedIDs: map[demand.ID]bool{}, hasChanges: wait.NewSignal(),
 		})
 	}
 	return router, nil

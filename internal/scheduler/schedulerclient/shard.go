@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -42,7 +43,7 @@ type shard struct {
 	router     *Router
 	address    string
 	connection *grpc.ClientConn
-	hasChanges chan struct{}
+	hasChanges wait.Signal
 
 	missedHeartbeats atomic.Int32
 
@@ -61,14 +62,7 @@ type shard struct {
 func (s *shard) markChangedLocked(id demand.ID) {
 	if s != nil && !s.changedIDs[id] {
 		s.changedIDs[id], s.changeQueue = true, append(s.changeQueue, id)
-		s.wakeSender()
-	}
-}
-
-func (s *shard) wakeSender() {
-	select {
-	case s.hasChanges <- struct{}{}:
-	default:
+		s.hasChanges.Notify()
 	}
 }
 
@@ -83,10 +77,7 @@ func (s *shard) run(ctx context.Context) {
 		clear(s.changedIDs)
 		s.changeQueue = nil
 		s.router.mutex.Unlock()
-		select {
-		case <-time.After(reconnectDelay):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, reconnectDelay)
 	}
 }
 
@@ -107,7 +98,7 @@ func (s *shard) runStream(ctx context.Context) error {
 
 func (s *shard) monitorHeartbeats(ctx context.Context) error {
 	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= maxMissedHeartbeats; {
-		s.wakeSender()
+		s.hasChanges.Notify()
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -148,7 +139,7 @@ func (s *shard) takeBatch() *schedulerpb.DemandBatch {
 		}
 	}
 	if s.changeQueue = s.changeQueue[count:]; len(s.changeQueue) > 0 {
-		s.wakeSender()
+		s.hasChanges.Notify()
 	}
 	return batch
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // Store is one shard's view of a store that is always ready and admits every tier.
@@ -17,12 +17,12 @@ type Store struct {
 	GetSnapshot func(title segment.TitleVersion) map[segment.Track]segment.IndexSet
 
 	mutex   sync.Mutex
-	onEvent func(storeclient.Event)
+	onEvent func(model.Event)
 }
 
 // BuildConfig returns the configuration of a shard that uses the store.
 func (s *Store) BuildConfig(listener net.Listener) scheduler.Config {
-	return scheduler.Config{Listener: listener, Store: s, NewWatcher: func(onEvent func(storeclient.Event)) scheduler.Watcher {
+	return scheduler.Config{Listener: listener, Store: s, NewWatcher: func(onEvent func(model.Event)) scheduler.Watcher {
 		s.setHandler(onEvent)
 		return s
 	}}
@@ -30,13 +30,13 @@ func (s *Store) BuildConfig(listener net.Listener) scheduler.Config {
 
 // ReportReady tells the shard that key is ready.
 func (s *Store) ReportReady(key segment.Key) {
-	s.sendEvent(storeclient.Event{Kind: storeclient.EventReady, Title: key.Title, Entry: storeclient.Entry{Key: key}})
+	s.sendEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
 }
 
 // Subscribe implements scheduler.Watcher.
 func (s *Store) Subscribe(title segment.TitleVersion) {
 	go func() {
-		s.sendEvent(storeclient.Event{Kind: storeclient.EventSnapshot, Title: title, Ready: s.GetSnapshot(title)})
+		s.sendEvent(model.Event{Kind: model.EventSnapshot, Title: title, Ready: s.GetSnapshot(title)})
 	}()
 }
 
@@ -52,13 +52,13 @@ func (s *Store) GetAdmission() demand.Admission { return demand.Admission{} }
 // CheckReadiness implements scheduler.Store.
 func (s *Store) CheckReadiness() error { return nil }
 
-func (s *Store) setHandler(onEvent func(storeclient.Event)) {
+func (s *Store) setHandler(onEvent func(model.Event)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.onEvent = onEvent
 }
 
-func (s *Store) sendEvent(event storeclient.Event) {
+func (s *Store) sendEvent(event model.Event) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.onEvent != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // maxQueuedMessages is the backlog at which the outbox closes.
@@ -17,7 +18,7 @@ const maxQueuedMessages = 1 << 16
 type Outbox[Message any] struct {
 	lifetime    context.Context
 	cancel      context.CancelCauseFunc
-	hasMessages chan struct{}
+	hasMessages wait.Signal
 
 	mutex    sync.Mutex
 	messages []Message
@@ -26,7 +27,7 @@ type Outbox[Message any] struct {
 // NewOutbox returns an outbox that closes when ctx is done.
 func NewOutbox[Message any](ctx context.Context) *Outbox[Message] {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &Outbox[Message]{lifetime: ctx, cancel: cancel, hasMessages: make(chan struct{}, 1)}
+	return &Outbox[Message]{lifetime: ctx, cancel: cancel, hasMessages: wait.NewSignal()}
 }
 
 // Enqueue queues message without blocking. If the queue is full, it closes the
@@ -40,7 +41,7 @@ func (o *Outbox[Message]) Enqueue(message Message) {
 	}
 	o.messages = append(o.messages, message)
 	if len(o.messages) == 1 {
-		o.hasMessages <- struct{}{}
+		o.hasMessages.Notify()
 	}
 }
 

@@ -14,8 +14,10 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/exchange"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
+	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -38,14 +40,13 @@ type Config struct {
 
 // Client is a connection to the store. It is safe for concurrent use.
 type Client struct {
-	config       Config
-	pool         *exchange.Pool
-	creationTime time.Time
+	config Config
+	pool   *transport.Pool
 	// coordinatorSeed spreads the batches of different clients over the nodes.
 	coordinatorSeed uint32
-	publishWindow   *exchange.Window
+	publishWindow   *transport.Window
 
-	publishLatency, lookupLatency exchange.LatencyEstimator
+	publishLatency, lookupLatency transport.LatencyEstimator
 }
 
 // New returns a client that connects in the background.
@@ -62,18 +63,27 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	pool := exchange.NewPool(exchange.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})
+	pool := transport.NewPool(transport.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})
 	return &Client{
-		config: config, pool: pool, creationTime: time.Now(), coordinatorSeed: rand.Uint32(), publishWindow: exchange.NewWindow(),
+		config: config, pool: pool, coordinatorSeed: rand.Uint32(), publishWindow: transport.NewWindow(),
 	}, nil
 }
 
 // Close closes the connections. Watchers are closed separately.
 func (c *Client) Close() { c.pool.Close() }
 
+// GetPool returns the connections to the nodes.
+func (c *Client) GetPool() *transport.Pool { return c.pool }
+
 // Lookup returns the entry of key from one node. ErrNotFound is only a hint, since that node may lag.
-func (c *Client) Lookup(ctx context.Context, key segment.Key) (Entry, error) {
+func (c *Client) Lookup(ctx context.Context, key segment.Key) (model.Entry, error) {
 	entry, _, err := c.lookupEntry(ctx, key, storepb.Operation_LOOKUP)
+	return entry, err
+}
+
+// RefreshEntry returns the entry of key with its current placement.
+func (c *Client) RefreshEntry(ctx context.Context, key segment.Key) (model.Entry, error) {
+	entry, _, err := c.lookupEntry(ctx, key, storepb.Operation_REFRESH)
 	return entry, err
 }
 
@@ -90,21 +100,18 @@ func (c *Client) Get(ctx context.Context, key segment.Key) (Object, error) {
 }
 
 // Read returns the object of entry, even if its shards have moved since entry was obtained.
-func (c *Client) Read(ctx context.Context, entry Entry) (Object, error) {
+func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	for delay := time.Duration(0); ; delay = increaseDelay(delay) {
+	backoff := wait.NewBackoff(minRetryDelay, maxRetryDelay)
+	// A failure with a current placement may be due to this client's own links, so later attempts request a relay.
+	for operation := storepb.Operation_REFRESH; ; operation = storepb.Operation_RELAY {
 		data, err := c.pool.ReadObject(ctx, entry)
 		if err == nil {
 			return c.openObject(entry, data)
 		}
-		if exchange.Sleep(ctx, exchange.AddJitter(delay)) != nil {
+		if operation == storepb.Operation_RELAY && backoff.Sleep(ctx) != nil {
 			return Object{}, fmt.Errorf("%w: %w", err, ctx.Err())
-		}
-		// A failure with a current placement may be due to this client's own links.
-		operation := storepb.Operation_RELAY
-		if delay == 0 {
-			operation = storepb.Operation_REFRESH
 		}
 		var refreshError error
 		if entry, data, refreshError = c.lookupEntry(ctx, entry.Key, operation); refreshError != nil {
@@ -116,11 +123,7 @@ func (c *Client) Read(ctx context.Context, entry Entry) (Object, error) {
 	}
 }
 
-func increaseDelay(delay time.Duration) time.Duration {
-	return min(max(2*delay, minRetryDelay), maxRetryDelay)
-}
-
-func (c *Client) openObject(entry Entry, stored []byte) (Object, error) {
+func (c *Client) openObject(entry model.Entry, stored []byte) (Object, error) {
 	if !entry.IsSealed {
 		return Object{Data: stored, Digest: entry.Digest}, nil
 	}
@@ -134,7 +137,7 @@ func (c *Client) openObject(entry Entry, stored []byte) (Object, error) {
 	return Object{Data: plaintext, Digest: segment.ComputeDigest(plaintext), IsSealed: true}, nil
 }
 
-func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (Entry, []byte, error) {
+func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (model.Entry, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	return c.requestEntry(ctx, key, key, &c.lookupLatency, retryWithBackoff, &storepb.Request{Operation: operation})
@@ -144,13 +147,13 @@ func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation sto
 // response or ctx ends. It returns the entry and the data of that response.
 // routingKey selects the node that is asked first.
 func (c *Client) requestEntry(
-	ctx context.Context, key, routingKey segment.Key, latency *exchange.LatencyEstimator,
+	ctx context.Context, key, routingKey segment.Key, latency *transport.LatencyEstimator,
 	retry retryPolicy, template *storepb.Request,
-) (Entry, []byte, error) {
+) (model.Entry, []byte, error) {
 	encodedKey := key.AppendTo(make([]byte, 0, segment.KeySize))
 	var last *storepb.Response
 	requestCount := 0
-	fanout := exchange.Fanout{
+	fanout := transport.Fanout{
 		RequiredCount: 1,
 		NewRequest: func(int) *storepb.Request {
 			requestCount++
@@ -165,11 +168,11 @@ func (c *Client) requestEntry(
 		},
 	}
 	err := retry(ctx, func() bool {
-		fanout.Members = exchange.RotateByKey(c.pool.GetMembers(), routingKey)
+		fanout.Members = placement.RotateByKey(c.pool.GetMembers(), routingKey)
 		return fanout.SendHedged(ctx, latency, len(template.Data))
 	})
 	if err != nil {
-		return Entry{}, nil, fmt.Errorf("the store is unavailable: %s: %w", cmp.Or(last.GetMessage(), "no node responds"), err)
+		return model.Entry{}, nil, fmt.Errorf("the store is unavailable: %s: %w", cmp.Or(last.GetMessage(), "no node responds"), err)
 	}
 	entry, err := decodeResponse(key, last)
 	return entry, last.Data, err
@@ -179,25 +182,20 @@ func (c *Client) requestEntry(
 type retryPolicy func(ctx context.Context, send func() bool) error
 
 func retryWithBackoff(ctx context.Context, send func() bool) error {
-	for delay := minRetryDelay; !send(); delay = increaseDelay(delay) {
-		if err := exchange.Sleep(ctx, exchange.AddJitter(delay)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return wait.NewBackoff(minRetryDelay, maxRetryDelay).Retry(ctx, send)
 }
 
-func decodeResponse(key segment.Key, response *storepb.Response) (Entry, error) {
+func decodeResponse(key segment.Key, response *storepb.Response) (model.Entry, error) {
 	switch response.Code {
 	case storepb.Code_OK:
-		return index.DecodeEntry(response.Entry)
+		return model.DecodeEntry(response.Entry)
 	case storepb.Code_NOT_FOUND:
-		return Entry{}, ErrNotFound
+		return model.Entry{}, model.ErrNotFound
 	case storepb.Code_RETIRED:
-		return Entry{}, problem.Errorf(problem.VersionGone, "%w", ErrRetired)
+		return model.Entry{}, problem.Errorf(problem.VersionGone, "%w", model.ErrRetired)
 	case storepb.Code_FULL:
-		return Entry{}, problem.Errorf(problem.StoreFull, "%s", response.Message)
+		return model.Entry{}, problem.Errorf(problem.StoreFull, "%s", response.Message)
 	default:
-		return Entry{}, fmt.Errorf("the store rejected the request for %s: %s", key, response.Message)
+		return model.Entry{}, fmt.Errorf("the store rejected the request for %s: %s", key, response.Message)
 	}
 }

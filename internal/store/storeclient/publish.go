@@ -9,8 +9,9 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/exchange"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -27,39 +28,39 @@ const (
 // because a hedged request may still be queued.
 func (c *Client) Publish(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
-) (winner Entry, isWinner bool, err error) {
+) (winner model.Entry, isWinner bool, err error) {
 	return c.publishThrough(ctx, key, key, data, isSealed, true)
 }
 
-// PublishBatched is Publish, but a small object waits up to exchange.TickInterval.
+// PublishBatched is Publish, but a small object waits up to transport.TickInterval.
 // All that wait together go to one node in one message, which costs less CPU at both ends.
 // While the store is overloaded, a larger object waits for the calls of Publish.
 func (c *Client) PublishBatched(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
-) (winner Entry, isWinner bool, err error) {
+) (winner model.Entry, isWinner bool, err error) {
 	if len(data) > maxBatchedBytes {
 		return c.publishThrough(ctx, key, key, data, isSealed, false)
 	}
-	tick, err := exchange.WaitForTick(ctx)
+	tick, err := transport.WaitForTick(ctx)
 	if err != nil {
-		return Entry{}, false, err
+		return model.Entry{}, false, err
 	}
 	return c.publishThrough(ctx, key, segment.Key{Index: c.coordinatorSeed + tick}, data, isSealed, false)
 }
 
 func (c *Client) publishThrough(
 	ctx context.Context, key, routingKey segment.Key, data []byte, isSealed, isUrgent bool,
-) (winner Entry, isWinner bool, err error) {
+) (winner model.Entry, isWinner bool, err error) {
 	if isSealed {
 		if c.config.Sealer == nil {
-			return Entry{}, false, fmt.Errorf("no segment key is configured to seal %s", key)
+			return model.Entry{}, false, fmt.Errorf("no segment key is configured to seal %s", key)
 		}
 		if data, err = c.config.Sealer.Seal(key, data); err != nil {
-			return Entry{}, false, fmt.Errorf("seal %s: %w", key, err)
+			return model.Entry{}, false, fmt.Errorf("seal %s: %w", key, err)
 		}
 	}
 	if err := storepb.CheckObjectSize(len(data)); err != nil {
-		return Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
+		return model.Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
 	}
 	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
 	request := &storepb.Request{
@@ -72,23 +73,23 @@ func (c *Client) publishThrough(
 		// A recode between two attempts has replaced the upload ID.
 		return winner, winner.Digest == segment.ComputeDigest(data), nil
 	}
-	return winner, err == nil && winner.Placement.Upload == index.UploadID(upload), err
+	return winner, err == nil && winner.Placement.Upload == model.UploadID(upload), err
 }
 
 // retryPublish keeps the window slot during the backoff, so that the window also limits the rate of failed attempts.
 func (c *Client) retryPublish(ctx context.Context, request *storepb.Request, isUrgent bool, send func() bool) error {
-	var delay time.Duration
+	backoff := wait.NewBackoff(minResendDelay, maxResendDelay)
 	attempt := func() bool {
 		if send() {
 			return true
 		}
-		if slices.ContainsFunc(c.pool.GetMembers(), func(member exchange.Member) bool { return member.CheckPublish() == nil }) {
-			delay = min(max(2*delay, minResendDelay), maxResendDelay)
+		if slices.ContainsFunc(c.pool.GetMembers(), func(member transport.Member) bool { return member.CheckPublish() == nil }) {
+			_ = backoff.Sleep(ctx)
 		} else {
 			// No object is sent until a heartbeat changes a state.
-			delay = exchange.TickInterval / 4
+			backoff.Reset()
+			_ = wait.Sleep(ctx, transport.TickInterval/4)
 		}
-		_ = exchange.Sleep(ctx, exchange.AddJitter(delay))
 		return false
 	}
 	if request.IsBatched {

@@ -2,27 +2,16 @@ package storeclient
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/store/exchange"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
-const (
-	admissionRetryAfter = 10 * time.Second
-	// connectTimeout is the time that a new client allows for its first heartbeats.
-	connectTimeout = time.Second
-	// statusPollInterval is longer than the age of a state with frequent heartbeats.
-	statusPollInterval = 250 * time.Millisecond
-)
-
-var errNoNode = errors.New("no store node is reachable")
+const admissionRetryAfter = 10 * time.Second
 
 // Status describes the store as this client sees it.
 type Status = client.StoreStatus
@@ -38,26 +27,8 @@ const (
 
 // CheckReadiness returns nil if publishes can commit, and otherwise what the store waits for. It does not block.
 func (c *Client) CheckReadiness() error {
-	_, err := c.findWritableNode()
+	_, err := c.pool.FindWritableNode()
 	return err
-}
-
-func (c *Client) findWritableNode() (exchange.Member, error) {
-	var err error
-	for _, member := range c.pool.GetMembers() {
-		state := member.GetReachableState()
-		if state == nil {
-			continue
-		}
-		if state.WaitingFor == "" {
-			return member, nil
-		}
-		err = fmt.Errorf("store node %d: %s", member.ID, state.WaitingFor)
-	}
-	if err == nil {
-		err = fmt.Errorf("%w: %s", errNoNode, c.pool.DescribeLastFailure())
-	}
-	return exchange.Member{}, err
 }
 
 // GetAdmission returns the tiers that the store refuses. It does not block.
@@ -78,7 +49,7 @@ func (c *Client) GetAdmission() demand.Admission {
 		return admission
 	}
 	slices.Sort(levels)
-	faultTolerance := exchange.GetFaultTolerance(members)
+	faultTolerance := transport.GetFaultTolerance(members)
 	hasFewDataShards := 2*(len(levels)-faultTolerance) <= len(members)-faultTolerance
 	admission.IsBusy[demand.Background] = hasFewDataShards || slices.Max(levels) >= storepb.DiskLevel_DISK_REFUSES_BACKGROUND
 	admission.IsBusy[demand.Soon] = levels[min(faultTolerance, len(levels)-1)] >= storepb.DiskLevel_DISK_REFUSES_SOON
@@ -88,31 +59,14 @@ func (c *Client) GetAdmission() demand.Admission {
 	return admission
 }
 
-// waitForMembers blocks only while a new client waits for its first heartbeats.
-func (c *Client) waitForMembers(ctx context.Context) ([]exchange.Member, error) {
-	c.pool.EnableFrequentHeartbeats()
-	members := c.pool.GetMembers()
-	isUnreachable := func(member exchange.Member) bool { return member.GetReachableState() == nil }
-	for time.Since(c.creationTime) < connectTimeout && (len(members) == 0 || slices.ContainsFunc(members, isUnreachable)) {
-		if err := exchange.Sleep(ctx, minRetryDelay); err != nil {
-			return nil, err
-		}
-		members = c.pool.GetMembers()
-	}
-	if len(members) == 0 {
-		return nil, fmt.Errorf("%w at %s: %s", errNoNode, strings.Join(c.config.Addresses, ", "), c.pool.DescribeLastFailure())
-	}
-	return members, nil
-}
-
 // GetStatus returns the state that each node reported in its last heartbeat.
 // Each member that is down or not yet repaired lowers FaultTolerance by one.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	members, err := c.waitForMembers(ctx)
+	members, err := c.pool.WaitForMembers(ctx)
 	if err != nil {
 		return Status{}, err
 	}
-	status := Status{IsWritable: true, FaultTolerance: exchange.GetFaultTolerance(members)}
+	status := Status{IsWritable: true, FaultTolerance: transport.GetFaultTolerance(members)}
 	if err := c.CheckReadiness(); err != nil {
 		status.IsWritable, status.WaitingFor = false, err.Error()
 	}
@@ -134,7 +88,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return status, nil
 }
 
-func describeHealth(member exchange.Member, state *storepb.NodeState, memberCount int) string {
+func describeHealth(member transport.Member, state *storepb.NodeState, memberCount int) string {
 	switch {
 	case state == nil && member.IsLost:
 		return StateLost
@@ -147,4 +101,9 @@ func describeHealth(member exchange.Member, state *storepb.NodeState, memberCoun
 	default:
 		return StateHealthy
 	}
+}
+
+// IsPending reports whether member is neither healthy nor declared lost.
+func IsPending(member client.StoreMember) bool {
+	return member.State != StateHealthy && member.State != StateLost
 }

@@ -8,18 +8,18 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/exchange"
-	"github.com/dimora/playhead/internal/store/index"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // Watcher reports the readiness of the subscribed title versions. It follows one
 // node at a time, and moves to another when that node fails, falls silent or lags.
 type Watcher struct {
 	client     *Client
-	onEvent    func(Event)
+	onEvent    func(model.Event)
 	cancel     context.CancelFunc
 	goroutine  sync.WaitGroup
-	hasChanges exchange.Signal
+	hasChanges wait.Signal
 
 	mutex sync.Mutex
 	// hasSnapshot has an element for each subscription.
@@ -30,11 +30,11 @@ type Watcher struct {
 
 // NewWatcher returns a watcher without subscriptions. onEvent is called from one
 // goroutine with no lock held. It may call any method except Close.
-func (c *Client) NewWatcher(onEvent func(Event)) *Watcher {
+func (c *Client) NewWatcher(onEvent func(model.Event)) *Watcher {
 	c.pool.EnableFrequentHeartbeats()
 	ctx, cancel := context.WithCancel(context.Background())
 	watcher := &Watcher{
-		client: c, onEvent: onEvent, cancel: cancel, hasChanges: exchange.NewSignal(),
+		client: c, onEvent: onEvent, cancel: cancel, hasChanges: wait.NewSignal(),
 		hasSnapshot: map[segment.TitleVersion]bool{}, unsent: map[segment.TitleVersion]string{},
 	}
 	watcher.goroutine.Go(func() { watcher.followNodes(ctx) })
@@ -111,37 +111,37 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 		if err := errors.Join(err, rangeError); err != nil {
 			return err
 		}
-		w.deliverEvent(Event{Kind: EventSnapshot, Title: title, Ready: ready})
+		w.deliverEvent(model.Event{Kind: model.EventSnapshot, Title: title, Ready: ready})
 	}
 	for _, encoded := range response.ReadyEntries {
-		entry, err := index.DecodeEntry(encoded)
+		entry, err := model.DecodeEntry(encoded)
 		if err != nil {
 			return err
 		}
-		w.deliverEvent(Event{Kind: EventReady, Title: entry.Key.Title, Entry: entry})
+		w.deliverEvent(model.Event{Kind: model.EventReady, Title: entry.Key.Title, Entry: entry})
 	}
 	for _, encoded := range response.RetiredTitles {
 		title, err := segment.DecodeTitleVersion(encoded)
 		if err != nil {
 			return err
 		}
-		w.deliverEvent(Event{Kind: EventRetired, Title: title})
+		w.deliverEvent(model.Event{Kind: model.EventRetired, Title: title})
 	}
 	return nil
 }
 
 // deliverEvent drops events that belong to an earlier subscription of the title.
 // The snapshot of the current one includes them.
-func (w *Watcher) deliverEvent(event Event) {
+func (w *Watcher) deliverEvent(event model.Event) {
 	w.mutex.Lock()
 	hasSnapshot, isSubscribed := w.hasSnapshot[event.Title]
-	if isSubscribed && event.Kind == EventSnapshot {
+	if isSubscribed && event.Kind == model.EventSnapshot {
 		w.hasSnapshot[event.Title] = true
-	} else if event.Kind == EventRetired {
+	} else if event.Kind == model.EventRetired {
 		delete(w.hasSnapshot, event.Title)
 	}
 	w.mutex.Unlock()
-	if isSubscribed && (hasSnapshot || event.Kind != EventReady) {
+	if isSubscribed && (hasSnapshot || event.Kind != model.EventReady) {
 		w.onEvent(event)
 	}
 }

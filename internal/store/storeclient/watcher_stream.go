@@ -12,7 +12,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/store/exchange"
+	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -28,11 +29,10 @@ const (
 
 func (w *Watcher) followNodes(ctx context.Context) {
 	previousAddress, warnings := "", rate.Sometimes{Interval: time.Second}
-	for delay := time.Duration(0); exchange.Sleep(ctx, delay) == nil; {
+	for backoff := wait.NewBackoff(failoverDelay, maxRetryDelay); ctx.Err() == nil; _ = backoff.Sleep(ctx) {
 		w.resendSubscriptions()
 		member, ok := w.selectNode(previousAddress)
 		if !ok {
-			delay = increaseDelay(delay)
 			continue
 		}
 		if err := w.followNode(ctx, member); ctx.Err() == nil {
@@ -40,12 +40,13 @@ func (w *Watcher) followNodes(ctx context.Context) {
 				w.client.config.Logger.Warn("the watch moves to another store node", "address", member.Address, "error", err)
 			})
 		}
-		previousAddress, delay = member.Address, failoverDelay
+		previousAddress = member.Address
+		backoff.Reset()
 	}
 }
 
 // selectNode returns a random one of the best reachable nodes.
-func (w *Watcher) selectNode(previousAddress string) (selected exchange.Member, ok bool) {
+func (w *Watcher) selectNode(previousAddress string) (selected transport.Member, ok bool) {
 	bestScore := 0.0
 	for _, member := range w.client.pool.GetMembers() {
 		state := member.GetReachableState()
@@ -66,9 +67,9 @@ func (w *Watcher) selectNode(previousAddress string) (selected exchange.Member, 
 	return selected, bestScore > 0
 }
 
-func (w *Watcher) followNode(ctx context.Context, member exchange.Member) error {
+func (w *Watcher) followNode(ctx context.Context, member transport.Member) error {
 	// A connection of its own keeps events from queueing behind shard reads.
-	channel, err := w.client.config.Transport.Dial(member.Address)
+	channel, err := w.client.pool.Dial(member.Address)
 	if err != nil {
 		return err
 	}
@@ -112,10 +113,10 @@ func (w *Watcher) sendRequests(ctx context.Context, stream storepb.StoreService_
 }
 
 // monitorNode returns an error once member lags or its stream is silent.
-func (w *Watcher) monitorNode(ctx context.Context, member exchange.Member, idleCheckCount *atomic.Int32) error {
+func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idleCheckCount *atomic.Int32) error {
 	var highestIndexes [lagCheckCount]uint64
 	for check := 0; ; check++ {
-		if err := exchange.Sleep(ctx, lagCheckInterval); err != nil {
+		if err := wait.Sleep(ctx, lagCheckInterval); err != nil {
 			return err
 		}
 		if idleCheckCount.Add(1) > silentCheckCount {

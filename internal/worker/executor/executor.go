@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -33,8 +34,8 @@ const (
 
 // Store is the part of storeclient.Client that the executor uses.
 type Store interface {
-	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (storeclient.Entry, bool, error)
-	PublishBatched(ctx context.Context, key segment.Key, data []byte, isSealed bool) (storeclient.Entry, bool, error)
+	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
+	PublishBatched(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
 }
 

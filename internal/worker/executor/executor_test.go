@@ -13,7 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const testProfile = "fake-1"
@@ -28,7 +28,7 @@ type blockingStore struct {
 	keys      []segment.Key
 }
 
-func (s *blockingStore) Publish(ctx context.Context, key segment.Key, _ []byte, _ bool) (storeclient.Entry, bool, error) {
+func (s *blockingStore) Publish(ctx context.Context, key segment.Key, _ []byte, _ bool) (model.Entry, bool, error) {
 	select {
 	case <-s.unblocked:
 	case <-ctx.Done():
@@ -36,7 +36,7 @@ func (s *blockingStore) Publish(ctx context.Context, key segment.Key, _ []byte, 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.keys = append(s.keys, key)
-	return storeclient.Entry{}, true, ctx.Err()
+	return model.Entry{}, true, ctx.Err()
 }
 
 type indexingEncoder struct{ fake.Encoder }

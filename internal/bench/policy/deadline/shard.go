@@ -10,7 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const claimIDsPerShard = 1 << 48
@@ -73,7 +73,7 @@ func (*shard) SendFailure(dispatch.GatewayID, segment.Key, error) {}
 func (s *shard) Subscribe(version segment.TitleVersion) {
 	subscribed, simulation := s.cluster.titlesByVersion[version], s.cluster.simulation
 	s.RunAfter(simulation.RoundTrip, func() {
-		snapshot := storeclient.Event{Kind: storeclient.EventSnapshot, Title: version, Ready: map[segment.Track]segment.IndexSet{}}
+		snapshot := model.Event{Kind: model.EventSnapshot, Title: version, Ready: map[segment.Track]segment.IndexSet{}}
 		for _, rendition := range segment.Renditions {
 			if ready := simulation.GetReadyIndexes(trace.Stream{TitleIndex: subscribed.index, Track: rendition.Track}); len(ready) > 0 {
 				snapshot.Ready[rendition.Track] = slices.Clone(ready)
@@ -92,8 +92,8 @@ func (c *cluster) HandleReady(id trace.SegmentID) {
 	changed := c.titles[id.TitleIndex]
 	changed.shard.sendInput(c.simulation.Loop, func(now time.Duration) {
 		if changed.isSubscribed {
-			changed.shard.core.ApplyStoreEvent(now, storeclient.Event{
-				Kind: storeclient.EventReady, Title: changed.TitleVersion, Entry: storeclient.Entry{Key: changed.Key(id.Track, id.Index)},
+			changed.shard.core.ApplyStoreEvent(now, model.Event{
+				Kind: model.EventReady, Title: changed.TitleVersion, Entry: model.Entry{Key: changed.Key(id.Track, id.Index)},
 			})
 		}
 	})

@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/data/erasure"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
+)
+
+const (
+	shardReadTimeout  = 8 * time.Second
+	verifyConcurrency = 16
+	maxListedFindings = 100
+)
+
+// Audit is the result of Verify.
+type Audit struct {
+	NodeCount      int   `json:"node_count"`
+	FaultTolerance int   `json:"fault_tolerance"`
+	CheckedCount   int64 `json:"checked_count"`
+	CheckedBytes   int64 `json:"checked_bytes"`
+	// AtRiskCount objects are readable, but the loss of some minority would destroy them.
+	AtRiskCount     int64 `json:"at_risk_count"`
+	UnreadableCount int64 `json:"unreadable_count"`
+	// Findings describes up to maxListedFindings of the objects that are at risk or unreadable.
+	Findings []Finding `json:"findings"`
+}
+
+// Finding describes one object that fails the audit.
+type Finding struct {
+	Key        string `json:"key"`
+	IsReadable bool   `json:"readable"`
+	// IntactNodes lists the nodes that returned a correct shard. There must be RequiredCount of them.
+	IntactNodes   []int `json:"intact_nodes"`
+	RequiredCount int   `json:"required_count"`
+}
+
+// Verify checks that each selected object survives the loss of any minority. It
+// trusts no node's own account: it fetches every shard, and compares it with the
+// encoding of bytes that match the digest. It checks a random sampleRatio of the objects.
+func (c *Client) Verify(ctx context.Context, selector *storepb.TitleSelector, sampleRatio float64) (Audit, error) {
+	members, err := c.pool.WaitForMembers(ctx)
+	if err != nil {
+		return Audit{}, err
+	}
+	v := &verifier{client: c, audit: Audit{
+		NodeCount: len(members), FaultTolerance: transport.GetFaultTolerance(members), Findings: []Finding{},
+	}}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(verifyConcurrency)
+	err = c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+		stream, err := admin.ListEntries(ctx, selector)
+		if err != nil {
+			return err
+		}
+		return receiveAll(stream, func(encoded *storepb.EncodedEntry) error {
+			entry, err := model.DecodeEntry(encoded.Entry)
+			if err == nil && rand.Float64() < sampleRatio {
+				checks.Go(func() error { return v.checkEntry(ctx, entry) })
+			}
+			return err
+		})
+	})
+	err = cmp.Or(checks.Wait(), err)
+	return v.audit, err
+}
+
+type verifier struct {
+	client *Client
+	mutex  sync.Mutex
+	audit  Audit
+}
+
+func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
+	finding := v.inspectShards(ctx, entry)
+	if len(finding.IntactNodes) < finding.RequiredCount {
+		// A recode or a purge may have freed the shards since the entry was listed.
+		current, err := v.client.RefreshEntry(ctx, entry.Key)
+		switch {
+		case errors.Is(err, model.ErrRetired):
+			return nil
+		case err != nil:
+			return err
+		case current.Placement.Upload != entry.Placement.Upload:
+			return v.checkEntry(ctx, current)
+		}
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.audit.CheckedCount++
+	v.audit.CheckedBytes += int64(entry.Size)
+	switch {
+	case len(finding.IntactNodes) >= finding.RequiredCount:
+		return nil
+	case finding.IsReadable:
+		v.audit.AtRiskCount++
+	default:
+		v.audit.UnreadableCount++
+	}
+	if len(v.audit.Findings) < maxListedFindings {
+		v.audit.Findings = append(v.audit.Findings, finding)
+	}
+	return nil
+}
+
+func (v *verifier) inspectShards(ctx context.Context, entry model.Entry) Finding {
+	ctx, cancel := context.WithTimeout(ctx, shardReadTimeout)
+	defer cancel()
+	dataShardCount := int(entry.Placement.DataShardCount)
+	finding := Finding{Key: entry.Key.String(), IntactNodes: []int{}, RequiredCount: dataShardCount + v.audit.FaultTolerance}
+	shards := v.client.pool.ReadAllShards(ctx, entry)
+	data, err := erasure.Decode(slices.Clone(shards), dataShardCount, entry.Size)
+	if err == nil && segment.ComputeDigest(data) != entry.Digest {
+		data, err = v.client.pool.ReadObject(ctx, entry)
+	}
+	if finding.IsReadable = err == nil; !finding.IsReadable {
+		return finding
+	}
+	expectedShards := erasure.Encode(data, dataShardCount, len(shards))
+	for _, holder := range entry.Placement.Holders {
+		if bytes.Equal(shards[holder.Shard], expectedShards[holder.Shard]) {
+			finding.IntactNodes = append(finding.IntactNodes, int(holder.Node))
+		}
+	}
+	return finding
+}

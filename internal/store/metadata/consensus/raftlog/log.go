@@ -1,0 +1,139 @@
+// Package raftlog stores the Raft log in pebble, whose write-ahead log supplies
+// checksums and discards a torn tail.
+package raftlog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dimora/playhead/internal/store/metadata/database"
+)
+
+const (
+	memTableBytes = 4 << 20
+	maxTailBytes  = 4 << 20
+	// entryOverheadBytes approximates the memory of a decoded entry without its data.
+	entryOverheadBytes = 128
+)
+
+// metadataKey sorts after every entry key, so that flushed tables overlap few older ones.
+var metadataKey = []byte{0xff}
+
+// Log implements the log methods of raft.Storage. Reads are safe from any
+// goroutine and see only durable writes.
+type Log struct {
+	config database.Config
+	db     *pebble.DB
+
+	mutex    sync.Mutex
+	metadata Metadata
+	// tail caches the newest entries. It is empty or ends at metadata.Last.
+	tail      []*raftpb.Entry
+	tailBytes uint64
+	// damage is set by a failed read. It prevents writes, which might depend on that read.
+	damage error
+}
+
+// Open opens or creates the log. The error wraps database.ErrDamaged if its files are corrupt.
+func Open(config database.Config) (*Log, error) {
+	db, err := config.Open(&pebble.Options{
+		MemTableSize: memTableBytes, MemTableStopWritesThreshold: 8, CacheSize: 3 * memTableBytes, L0StopWritesThreshold: 1000,
+	})
+	if err != nil {
+		return nil, err
+	}
+	metadata, _, err := database.Get(db, metadataKey, decodeMetadata)
+	if err != nil {
+		db.Close()
+		return nil, config.DescribeDamage(err)
+	}
+	return &Log{config: config, db: db, metadata: metadata}, nil
+}
+
+// Close closes the log.
+func (l *Log) Close() error { return l.db.Close() }
+
+// GetMetadata returns the durable metadata.
+func (l *Log) GetMetadata() Metadata {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.metadata
+}
+
+// FirstIndex implements raft.Storage.
+func (l *Log) FirstIndex() (uint64, error) { return l.GetMetadata().Compacted.Index + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (l *Log) LastIndex() (uint64, error) { return l.GetMetadata().Last.Index, nil }
+
+// Contains reports whether position is in the log or is its compaction point.
+func (l *Log) Contains(position Position) bool {
+	term, err := l.Term(position.Index)
+	return err == nil && term == position.Term
+}
+
+// Term implements raft.Storage.
+func (l *Log) Term(logIndex uint64) (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if logIndex == l.metadata.Compacted.Index {
+		return l.metadata.Compacted.Term, nil
+	}
+	entry, err := l.readEntryLocked(logIndex)
+	return entry.GetTerm(), err
+}
+
+// Entries implements raft.Storage.
+func (l *Log) Entries(startIndex, endIndex, maxBytes uint64) (entries []*raftpb.Entry, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var totalBytes uint64
+	for logIndex := startIndex; logIndex < endIndex; logIndex++ {
+		entry, err := l.readEntryLocked(logIndex)
+		if err != nil {
+			return nil, err
+		}
+		if totalBytes += measureEntry(entry); totalBytes > maxBytes && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (l *Log) readEntryLocked(logIndex uint64) (*raftpb.Entry, error) {
+	switch {
+	case logIndex <= l.metadata.Compacted.Index:
+		return nil, raft.ErrCompacted
+	case logIndex > l.metadata.Last.Index:
+		return nil, raft.ErrUnavailable
+	case len(l.tail) > 0 && logIndex >= l.tail[0].GetIndex():
+		return l.tail[logIndex-l.tail[0].GetIndex()], nil
+	}
+	entry, isFound, err := database.Get(l.db, encodeKey(logIndex), DecodeEntry)
+	if isFound {
+		return entry, nil
+	}
+	l.damage = l.config.DescribeDamage(fmt.Errorf("read log entry %d: %w", logIndex, cmp.Or(err, pebble.ErrNotFound)))
+	l.config.OnDamage(l.damage)
+	return nil, l.damage
+}
+
+// DecodeEntry parses the protobuf encoding of an entry.
+func DecodeEntry(encoded []byte) (*raftpb.Entry, error) {
+	entry := &raftpb.Entry{}
+	return entry, proto.Unmarshal(encoded, entry)
+}
+
+func encodeKey(logIndex uint64) []byte { return binary.BigEndian.AppendUint64(nil, logIndex) }
+
+func measureEntry(entry *raftpb.Entry) uint64 {
+	return entryOverheadBytes + uint64(len(entry.GetData()))
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// maxApplyBytes bounds the committed entries that are in memory and not yet applied.
+const maxApplyBytes = 1 << 20
+
+// applier runs one apply job while the entries of the next accumulate.
+type applier struct {
+	entries   []*raftpb.Entry
+	callbacks []func()
+	isBusy    bool
+}
+
+func (r *Replica) startApply() {
+	entries, callbacks := r.applier.entries, r.applier.callbacks
+	if r.applier.isBusy || len(entries) == 0 {
+		return
+	}
+	r.applier = applier{isBusy: true}
+	var (
+		ids     []batchID
+		results [][]index.Result
+	)
+	r.Environment.StartJob(func() (err error) {
+		ids, results, err = r.applyEntries(entries)
+		return err
+	}, func() {
+		r.applier.isBusy = false
+		r.refreshState()
+		for offset, id := range ids {
+			if id.nonce == r.nonce {
+				r.proposals.completeBatch(id.sequence, results[offset])
+			}
+		}
+		runCallbacks(callbacks)
+	})
+}
+
+// applyEntries runs in a job, so it uses only the configuration.
+func (c *Config) applyEntries(entries []*raftpb.Entry) ([]batchID, [][]index.Result, error) {
+	ids := make([]batchID, len(entries))
+	decoded := make([]index.LogEntry, len(entries))
+	for offset, entry := range entries {
+		id, commands, err := decodeCommands(entry)
+		if err != nil {
+			return nil, nil, fmt.Errorf("decode log entry %d, which a newer version may have written: %w", entry.GetIndex(), err)
+		}
+		ids[offset], decoded[offset] = id, index.LogEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Commands: commands}
+	}
+	results, changes, err := c.Storage.Index.Apply(decoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("apply log entries from %d: %w", entries[0].GetIndex(), err)
+	}
+	c.OnChanges(changes)
+	return ids, results, c.Storage.RecordClusterID()
+}
+
+// refreshState reacts to the state that a finished job has left in the index.
+func (r *Replica) refreshState() {
+	previous := r.state
+	r.state = r.Storage.Index.GetState()
+	r.clusterID = cmp.Or(r.clusterID, r.state.ClusterID)
+	if self, _ := r.state.FindMember(r.ID); self.Nonce == r.nonce {
+		r.incarnation = self.Incarnation
+	} else if r.incarnation > 0 {
+		r.err = ErrSuperseded
+	}
+	if r.voter == nil {
+		return
+	}
+	for _, member := range r.state.Members {
+		if old, wasMember := previous.FindMember(member.ID); !wasMember {
+			r.voter.raft.ApplyConfChange(newConfChange(index.Process{Node: member.ID}))
+		} else if old.Incarnation != member.Incarnation {
+			r.writer.next.HardState.Lost &^= model.NewNodeSet(member.ID)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// requestTimeoutTicks is the time after which a log slice or a snapshot chunk is requested again.
+// It allows for chunks of 1 MiB on a link of 5 Mbit/s.
+const requestTimeoutTicks = 2 * ticksPerSecond
+
+// logFetch is the progress of copying the log.
+type logFetch struct {
+	// cursor is the end of the last slice.
+	cursor raftlog.Position
+	// source has been asked for the next slice, and has until timeoutTick to set reply.
+	source      model.NodeID
+	timeoutTick int
+	reply       *pollReply
+}
+
+// hasMissingEntries reports whether the replier is reachable and has a newer log or commit index.
+func (c *recovery) hasMissingEntries(reply *pollReply) bool {
+	metadata := c.Storage.Log.GetMetadata()
+	return c.isRecent(reply) && (reply.getLast().Compare(metadata.Last) > 0 || reply.GetCommitIndex() > metadata.Commit)
+}
+
+func (c *recovery) copyLog() {
+	if reply := c.fetch.reply; reply != nil {
+		c.fetch = logFetch{}
+		c.appendSlice(reply)
+		return
+	}
+	if c.tick < c.fetch.timeoutTick && c.isReachable(c.fetch.source) {
+		return
+	}
+	metadata := c.Storage.Log.GetMetadata()
+	var source *pollReply
+	for reply := range c.iterateReplies() {
+		if c.hasMissingEntries(reply) && reply.GetCompactedIndex() <= metadata.Commit && (source == nil ||
+			cmp.Or(reply.getLast().Compare(source.getLast()), cmp.Compare(reply.GetCommitIndex(), source.GetCommitIndex())) > 0) {
+			source = reply
+		}
+	}
+	if source == nil {
+		c.startSnapshot()
+		return
+	}
+	c.fetch.source, c.fetch.timeoutTick = source.from, c.tick+requestTimeoutTicks
+	poll := c.newPoll()
+	poll.GetPoll().FetchAfter = encodePosition(cmp.Or(c.fetch.cursor, metadata.Last))
+	c.sendMessage(source.from, poll)
+}
+
+// appendSlice merges a slice into the log. A conflicting local entry is replaced
+// only by a committed entry or by one from a more up-to-date log. In both cases
+// the local entry can never be committed.
+func (c *recovery) appendSlice(reply *pollReply) {
+	log, slice := c.Storage.Log, reply.GetSlice()
+	cursor := decodePosition(slice.GetPrevious())
+	if slice.GetPrevious() == nil || !log.Contains(cursor) || c.isForeign(reply.clusterID) {
+		return
+	}
+	isNewerLog := reply.getLast().Compare(log.GetMetadata().Last) > 0
+	var missing []*raftpb.Entry
+	for _, encoded := range slice.GetEntries() {
+		entry, err := raftlog.DecodeEntry(encoded)
+		if err != nil {
+			c.err = fmt.Errorf("decode a log entry from store node %d: %w", reply.from, err)
+			return
+		}
+		if !isNewerLog && entry.GetIndex() > reply.GetCommitIndex() {
+			break
+		}
+		cursor = raftlog.GetPosition(entry)
+		if len(missing) > 0 || !log.Contains(cursor) {
+			missing = append(missing, entry)
+		}
+	}
+	c.fetch.cursor = cursor
+	c.writer.appendEntries(missing)
+	hardState := &c.writer.next.HardState
+	hardState.Term = max(hardState.Term, reply.GetTerm())
+	hardState.Commit = max(hardState.Commit, min(reply.GetCommitIndex(), cursor.Index))
+}

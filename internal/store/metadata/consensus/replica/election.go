@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+const (
+	heartbeatTicks = ticksPerSecond / 20
+	// leaderTimeoutTicks of silence make a follower grant pre-votes. A leader is
+	// replaced only if a majority has missed it for this long.
+	leaderTimeoutTicks = ticksPerSecond / 2
+	// campaignSlotTicks exceeds an election's two round trips and two syncs.
+	campaignSlotTicks  = 3
+	campaignRetryTicks = ticksPerSecond / 8
+	// maxCampaignBackoff limits the doubling of the timeout after failed elections,
+	// which lets elections finish on disks that take seconds to sync a vote.
+	maxCampaignBackoff = 5
+	// slowWriteTicks is the duration of a log write after which a leader transfers leadership.
+	slowWriteTicks = ticksPerSecond / 4
+)
+
+// electionTimer replaces Raft's own, which draws from crypto/rand and spreads
+// timeouts over [T, 2T). Only a leader's RawNode is ticked.
+type electionTimer struct {
+	leader model.NodeID
+	// contactTick is the time of the last message from the leader.
+	contactTick  int
+	campaignTick int
+	// electionCount is the number of candidacies and votes since there was a leader.
+	electionCount int
+}
+
+// ReportDisconnect states that the connection from a peer has closed, as it does
+// when the process is killed. It starts an election without the leader timeout.
+func (r *Replica) ReportDisconnect(id model.NodeID) {
+	if r.voter != nil && id != r.ID && r.voter.getLeader() == id {
+		r.voter.suspectLeader()
+	}
+}
+
+// Drain makes the replica hand over leadership and stop campaigning.
+func (r *Replica) Drain() { r.isDraining = true }
+
+// suspectLeader gives each follower its own time slot, in the order of IDs after
+// the old leader. With f nodes down every vote is needed, so two candidates both fail.
+func (v *voter) suspectLeader() {
+	ids := v.state.GetMemberSet().ListIDs()
+	slot := (slices.Index(ids, v.ID) - slices.Index(ids, v.getLeader()) + len(ids)) % len(ids)
+	v.election.campaignTick = v.tick + slot*campaignSlotTicks
+	_ = v.raft.ForgetLeader() // Always nil.
+}
+
+func (v *voter) postponeCampaign() {
+	minTicks := campaignRetryTicks << min(max(v.election.electionCount-1, 0), maxCampaignBackoff)
+	v.election.campaignTick = v.tick + minTicks + v.Random.IntN(minTicks)
+}
+
+func (v *voter) advanceElection() {
+	switch {
+	case v.getLeader() != 0:
+		if v.tick-v.election.contactTick >= leaderTimeoutTicks {
+			v.suspectLeader()
+		}
+	case v.writer.isBusy: // A vote is not sent until it is durable.
+		v.election.campaignTick++
+	case v.tick >= v.election.campaignTick && !v.isDraining:
+		_ = v.raft.Campaign() // Always nil.
+		v.postponeCampaign()
+	}
+}
+
+func (v *voter) observeMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if model.NodeID(message.GetFrom()) == v.election.leader {
+			v.election.contactTick = v.tick
+		}
+	case raftpb.MsgVote:
+		if v.raft.BasicStatus().GetVote() == message.GetFrom() {
+			v.election.electionCount++
+			v.postponeCampaign()
+		}
+	default:
+	}
+}
+
+func (v *voter) observeSoftState(softState *raft.SoftState) {
+	if softState.RaftState == raft.StateCandidate {
+		v.election.electionCount++
+		v.postponeCampaign()
+	}
+	if leader := model.NodeID(softState.Lead); leader != v.election.leader {
+		v.Logger.Info("store leader changed", "leader", leader, "term", v.raft.BasicStatus().GetTerm())
+		v.election.leader, v.election.contactTick = leader, v.tick
+		if leader != 0 {
+			v.election.electionCount = 0
+		}
+	}
+}
+
+// transferLeadershipIfNeeded acts when the node drains, or when a majority
+// has synced entries for which the leader's own disk is still stalled.
+func (v *voter) transferLeadershipIfNeeded() {
+	status := v.raft.BasicStatus()
+	isStalled := v.writer.isBusy && v.tick-v.writer.startTick >= slowWriteTicks &&
+		status.GetCommit() > v.Storage.Log.GetMetadata().Last.Index
+	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || (!v.isDraining && !isStalled) {
+		return
+	}
+	var successor, successorMatch uint64
+	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		peer := v.peers[id]
+		isVoting := v.tick-peer.lastMessageTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks
+		if isVoting && progress.Match > successorMatch {
+			successor, successorMatch = id, progress.Match
+		}
+	})
+	if successor != raft.None {
+		v.raft.TransferLeader(successor)
+	}
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// admitMessage checks the sender's identity and records that it is alive.
+func (r *Replica) admitMessage(message *consensuspb.Message) bool {
+	from := getSender(message)
+	if message.GetTo() != uint32(r.ID) || message.GetFrom() > model.MaxNodeCount || from == 0 || from == r.ID {
+		return false
+	}
+	if message.GetRefusal() != nil {
+		r.handleRefusal(message)
+		return false
+	}
+	if r.isForeign(message.GetClusterId()) && !r.getKnownNodes().Contains(from) && isLeaderHeartbeat(message) {
+		// This node has founded a second cluster from an empty disk and a --peers that predates a growth.
+		r.err = fmt.Errorf("%w: it has cluster ID %016x, but this node is a member of cluster %016x, whose leader %d at %s "+
+			"is not in --peers; list all members in --peers and start with an empty directory",
+			ErrForeignDisk, r.clusterID, message.GetClusterId(), from, message.GetAddress())
+	}
+	member, _ := r.state.FindMember(from)
+	if r.isForeign(message.GetClusterId()) || (message.GetIncarnation() > 0 && message.GetIncarnation() < member.Incarnation) {
+		refusal := &consensuspb.Refusal{RefusedNonce: message.GetNonce()}
+		r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
+		return false
+	}
+	r.peers[from].lastMessageTick, r.peers[from].address = r.tick, message.GetAddress()
+	if r.clusterID == 0 && message.GetClusterId() != 0 && r.recovery != nil {
+		r.recovery.callerNodes |= model.NewNodeSet(from)
+	}
+	r.writer.next.HardState.Lost &^= model.NewNodeSet(from)
+	return !r.writer.isBacklogged()
+}
+
+func (r *Replica) isForeign(clusterID uint64) bool {
+	return clusterID != 0 && r.clusterID != 0 && clusterID != r.clusterID
+}
+
+func (r *Replica) handleRefusal(message *consensuspb.Message) {
+	switch {
+	case message.GetRefusal().GetRefusedNonce() != r.nonce:
+	case !r.isForeign(message.GetClusterId()):
+		r.err = ErrSuperseded
+	case r.recovery != nil:
+		r.recovery.foreignNodes |= model.NewNodeSet(getSender(message))
+		if r.recovery.foreignNodes.HasMajorityOf(r.getConfiguredNodes()) {
+			r.err = fmt.Errorf("%w: it has cluster ID %016x, but store node %d has %016x; start with this node's own "+
+				"directory or an empty one", ErrForeignDisk, r.clusterID, message.GetFrom(), message.GetClusterId())
+		}
+	}
+}
+
+func isLeaderHeartbeat(message *consensuspb.Message) bool {
+	var decoded raftpb.Message
+	return proto.Unmarshal(message.GetRaft(), &decoded) == nil && decoded.GetType() == raftpb.MsgHeartbeat
+}
+
+func getSender(message *consensuspb.Message) model.NodeID { return model.NodeID(message.GetFrom()) }
+
+func (r *Replica) sendMessage(to model.NodeID, message *consensuspb.Message) {
+	r.sendToAddress(to, r.getAddress(to), message)
+}
+
+func (r *Replica) getAddress(id model.NodeID) string {
+	member, _ := r.state.FindMember(id)
+	return cmp.Or(r.peers[id].address, member.Address)
+}
+
+func (r *Replica) sendReply(request, reply *consensuspb.Message) {
+	r.sendToAddress(getSender(request), request.GetAddress(), reply)
+}
+
+func (r *Replica) sendToAddress(to model.NodeID, address string, message *consensuspb.Message) {
+	if address == "" {
+		return
+	}
+	message.From, message.To, message.Address = uint32(r.ID), uint32(to), r.Peers[r.ID]
+	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
+	r.Environment.Send(address, message)
+}

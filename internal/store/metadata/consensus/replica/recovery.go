@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// bootstrapDelayTicks lets an existing cluster reconnect before a new one is
+// created. After growth, all nodes in an outdated configuration may be a minority.
+const bootstrapDelayTicks = 2 * ticksPerSecond / 5
+
+// recovery is the state of a replica that does not take part in Raft. A node
+// cannot tell an old or empty disk from an ordinary restart, so before it votes
+// it regains everything that it may have acknowledged, in one of two ways:
+//
+//   - Barrier: the other nodes commit an entry with its nonce, and it copies the
+//     log through that entry.
+//   - Poll: every node reports its term and log, and it adopts the greatest of each.
+//
+// Both adopt the highest term in the replies and record a vote for this node in it, so that it cannot vote twice.
+type recovery struct {
+	*Replica
+	startTick int
+	// resumeIndex is set if a voter has left Raft only to copy a snapshot. It has
+	// lost no state, and resumes once it has applied this index.
+	resumeIndex uint64
+
+	round        uint64
+	nextPollTick int
+	replies      [model.MaxNodeCount + 1]*pollReply
+	foreignNodes model.NodeSet
+	// callerNodes have a cluster ID and contacted this node while it had none.
+	callerNodes model.NodeSet
+
+	fetch       logFetch
+	snapshot    *incomingSnapshot
+	isFinishing bool
+}
+
+func newRecovery(r *Replica, resumeIndex uint64) *recovery {
+	// The first round exceeds every round of an earlier recovery with the same nonce.
+	return &recovery{Replica: r, startTick: r.tick, resumeIndex: resumeIndex, round: uint64(r.tick) << 16}
+}
+
+func (c *recovery) handleTick() {
+	if c.tick >= c.nextPollTick {
+		c.broadcastPoll()
+	}
+}
+
+// advance takes the next step. Steps do not overlap, so each sees a log and an
+// index that reflect all earlier ones.
+func (c *recovery) advance() {
+	metadata := c.Storage.Log.GetMetadata()
+	c.writer.isCommitDue = true
+	if c.isFinishing || c.writer.isBusy || c.writer.needsWrite(metadata.HardState) ||
+		c.applier.isBusy || len(c.applier.entries) > 0 || c.checkpoint.isBusy {
+		return
+	}
+	if c.snapshot != nil {
+		c.continueSnapshot()
+		return
+	}
+	if appliedIndex := c.state.AppliedIndex; metadata.Compacted.Index <= appliedIndex && appliedIndex < metadata.Commit {
+		c.applier.entries, c.err = c.Storage.Log.Entries(appliedIndex+1, metadata.Commit+1, maxApplyBytes)
+		return
+	}
+	switch {
+	case !c.resolveClusterID():
+	case c.state.AppliedIndex < metadata.Compacted.Index: // The index was discarded.
+		c.startSnapshot()
+	default:
+		c.canRead = c.canRead || c.hasCaughtUpWithMajority()
+		if method := c.findCompletedMethod(); method != "" {
+			c.finish(method)
+		} else if c.isNewCluster() {
+			c.bootstrapCluster()
+		} else {
+			c.copyLog()
+		}
+	}
+}
+
+func (c *recovery) hasCaughtUpWithMajority() bool {
+	ahead := c.selectRepliers(func(reply *pollReply) bool {
+		return c.isRecent(reply) && reply.GetCommitIndex() > c.state.AppliedIndex
+	})
+	return ahead == 0 && (c.selectRepliers(c.isRecent) | model.NewNodeSet(c.ID)).HasMajorityOf(c.state.GetMemberSet())
+}
+
+// getNodesWithNewerLog returns the repliers whose log is more up to date than this node's.
+func (c *recovery) getNodesWithNewerLog() model.NodeSet {
+	last := c.Storage.Log.GetMetadata().Last
+	return c.selectRepliers(func(reply *pollReply) bool { return reply.getLast().Compare(last) > 0 })
+}
+
+// findCompletedMethod names the way in which the recovery is complete, or returns "".
+func (c *recovery) findCompletedMethod() string {
+	switch {
+	case c.resumeIndex > 0:
+		hasNoSource := c.tick-c.startTick > silenceTicks && c.selectRepliers(c.hasMissingEntries) == 0
+		if c.state.AppliedIndex >= c.resumeIndex || hasNoSource {
+			return "snapshot"
+		}
+	// Each replier has durably withdrawn any declaration that this node is lost,
+	// and one of f+1 keeps its disk.
+	case c.incarnation > 0 && (c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
+		return "barrier"
+	case c.state.GetMemberSet().Contains(c.ID) && c.isPollComplete() && c.getNodesWithNewerLog() == 0:
+		return "poll"
+	}
+	return ""
+}
+
+func (c *recovery) adoptHighestTerm() {
+	hardState := &c.writer.next.HardState
+	for reply := range c.iterateReplies() {
+		hardState.Term = max(hardState.Term, reply.GetTerm())
+	}
+	hardState.Vote = uint64(c.ID)
+}
+
+func (c *recovery) finish(method string) {
+	c.Logger.Info("store recovery is complete", "method", method, "applied_index", c.state.AppliedIndex)
+	c.adoptHighestTerm()
+	c.writer.next.HardState.Lost = c.getAgreedLostNodes()
+	c.isFinishing = true
+	c.writer.addCallback(c.startVoter)
+}
+
+// isNewCluster reports whether all nodes are new and are configured with the same members.
+func (c *recovery) isNewCluster() bool {
+	return c.clusterID == 0 && c.Storage.Log.GetMetadata().Last.Index == 0 && c.tick-c.startTick >= bootstrapDelayTicks &&
+		c.isPollComplete() && c.getNodesWithNewerLog() == 0 && c.getMisconfiguredNodes()|c.callerNodes == 0
+}
+
+func (c *recovery) getMisconfiguredNodes() model.NodeSet {
+	return c.selectRepliers(func(reply *pollReply) bool { return model.NodeSet(reply.GetKnownNodes()) != c.getConfiguredNodes() })
+}
+
+// bootstrapCluster writes the first log entry, which is identical on all nodes that do so.
+func (c *recovery) bootstrapCluster() {
+	var members []index.Process
+	for _, id := range c.getConfiguredNodes().ListIDs() {
+		members = append(members, index.Process{Node: id})
+	}
+	c.writer.appendEntries([]*raftpb.Entry{{
+		Term: new(uint64(1)), Index: new(uint64(1)),
+		Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(newConfChange(members...)),
+	}})
+	c.writer.next.HardState.Term, c.writer.next.HardState.Commit = max(c.writer.next.HardState.Term, 1), 1
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// This file answers recovering peers. A node does so even while it is recovering itself.
+
+// outgoingSnapshot is a snapshot that one peer is copying.
+type outgoingSnapshot struct {
+	id              uint64
+	minAppliedIndex uint64
+	// view is opened by the first job, and belongs to the job while isBusy.
+	view        *index.Snapshot
+	requestTick int
+	isBusy      bool
+}
+
+func (r *Replica) handlePoll(message *consensuspb.Message) {
+	from := getSender(message)
+	r.peers[from].poll, r.peers[from].pollTick = message, r.tick
+	if r.voter != nil && r.voter.isLeader() {
+		r.voter.raft.ReportUnreachable(uint64(from))
+		r.voter.proposeBarrier(getProcess(message), message.GetPoll().GetPreviousIncarnation())
+	}
+	// A leader replicates entries before it has synced them. The poller may have
+	// acknowledged and then lost those, so the reply must cover them.
+	r.writer.addCallback(func() { r.answerPoll(message) })
+}
+
+func getProcess(message *consensuspb.Message) index.Process {
+	return index.Process{Node: getSender(message), Nonce: message.GetNonce(), Address: message.GetAddress()}
+}
+
+func (r *Replica) answerPoll(message *consensuspb.Message) {
+	poll, metadata := message.GetPoll(), r.Storage.Log.GetMetadata()
+	poller, _ := r.state.FindMember(getSender(message))
+	reply := &consensuspb.PollReply{
+		PollNonce:         message.GetNonce(),
+		Round:             poll.GetRound(),
+		Term:              metadata.Term,
+		Last:              encodePosition(metadata.Last),
+		CommitIndex:       max(metadata.Commit, r.state.AppliedIndex),
+		AppliedIndex:      r.state.AppliedIndex,
+		CompactedIndex:    metadata.Compacted.Index,
+		PollerIncarnation: poller.Incarnation,
+		MemberNodes:       uint32(r.state.GetMemberSet()),
+		KnownNodes:        uint32(r.getKnownNodes()),
+		LostNodes:         uint32(metadata.Lost),
+	}
+	for id := range r.peers {
+		reply.Addresses = append(reply.Addresses, r.getAddress(model.NodeID(id)))
+	}
+	if poll.GetFetchAfter() != nil {
+		reply.Slice = r.readLogSlice(poll, metadata.Last)
+	}
+	r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_PollReply{PollReply: reply}})
+}
+
+func (r *Replica) readLogSlice(poll *consensuspb.Poll, last raftlog.Position) *consensuspb.LogSlice {
+	log, previous := r.Storage.Log, decodePosition(poll.GetFetchAfter())
+	if !log.Contains(previous) {
+		term, err := log.Term(poll.GetCommitIndex())
+		if err != nil {
+			return &consensuspb.LogSlice{}
+		}
+		previous = raftlog.Position{Term: term, Index: poll.GetCommitIndex()}
+	}
+	entries, err := log.Entries(previous.Index+1, last.Index+1, uint64(r.ChunkBytes))
+	if err != nil {
+		r.err = err
+	}
+	slice := &consensuspb.LogSlice{Previous: encodePosition(previous)}
+	for _, entry := range entries {
+		slice.Entries = append(slice.Entries, mustMarshal(entry))
+	}
+	return slice
+}
+
+func (r *Replica) handleSnapshotRequest(message *consensuspb.Message) {
+	peer, request := &r.peers[getSender(message)], message.GetSnapshotRequest()
+	if peer.snapshot != nil && peer.snapshot.isBusy {
+		return
+	}
+	if request.GetSnapshotId() == 0 {
+		peer.closeSnapshot()
+		peer.snapshot = &outgoingSnapshot{id: generateID(r.Random), minAppliedIndex: r.state.AppliedIndex}
+	}
+	snapshot, chunk := peer.snapshot, &consensuspb.SnapshotChunk{Request: request}
+	reply := &consensuspb.Message{Body: &consensuspb.Message_SnapshotChunk{SnapshotChunk: chunk}}
+	if request.GetSnapshotId() != 0 && (snapshot == nil || snapshot.id != request.GetSnapshotId()) {
+		r.sendReply(message, reply)
+		return
+	}
+	snapshot.isBusy = true
+	r.Environment.StartJob(func() error { return r.fillChunk(snapshot, chunk) }, func() {
+		snapshot.isBusy, snapshot.requestTick = false, r.tick
+		r.sendReply(message, reply)
+	})
+}
+
+// fillChunk leaves chunk.SnapshotId 0 if the index was replaced under the snapshot.
+func (c *Config) fillChunk(snapshot *outgoingSnapshot, chunk *consensuspb.SnapshotChunk) (err error) {
+	if snapshot.view == nil {
+		if snapshot.view, err = c.Storage.Index.OpenSnapshot(); err != nil {
+			return err
+		}
+	}
+	chunk.Records, chunk.NextCursor, err = snapshot.view.ReadChunk(chunk.GetRequest().GetCursor(), c.ChunkBytes)
+	if errors.Is(err, index.ErrUnavailable) {
+		return nil
+	}
+	chunk.SnapshotId, chunk.MinAppliedIndex = snapshot.id, snapshot.minAppliedIndex
+	return err
+}
+
+func (r *Replica) expireSnapshots() {
+	for id := range r.peers {
+		if snapshot := r.peers[id].snapshot; snapshot != nil && !snapshot.isBusy && r.tick-snapshot.requestTick > retentionTicks {
+			r.peers[id].closeSnapshot()
+		}
+	}
+}
+
+func (p *peer) closeSnapshot() {
+	if p.snapshot != nil && p.snapshot.view != nil {
+		p.snapshot.view.Close()
+	}
+	p.snapshot = nil
+}

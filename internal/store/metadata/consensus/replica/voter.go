@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// Limits on the entries that a leader holds in memory or has in flight to one follower.
+const (
+	maxUncommittedBytes = 16 << 20
+	maxInflightBytes    = 4 << 20
+	maxInflightMessages = 1024
+)
+
+// voter is the state of a replica that takes part in Raft.
+type voter struct {
+	*Replica
+	raft     *raft.RawNode
+	election electionTimer
+	// barrierTicks holds, by node, the tick before which no further barrier is proposed.
+	barrierTicks [model.MaxNodeCount + 1]int
+}
+
+// startVoter ends the recovery. The hard state is durable and no job is running.
+func (r *Replica) startVoter() {
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.ID),
+		ElectionTick:              leaderTimeoutTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   raftStorage{Log: r.Storage.Log, replica: r},
+		Applied:                   r.state.AppliedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             uint64(r.ChunkBytes),
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		// Raft logs every vote and rejection. processReady logs the changes of leader.
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		r.err = err
+		return
+	}
+	r.recovery, r.voter, r.canRead = nil, &voter{Replica: r, raft: rawNode}, true
+	r.voter.suspectLeader()
+}
+
+func (v *voter) handleTick() {
+	if v.isLeader() {
+		v.raft.Tick()
+		v.transferLeadershipIfNeeded()
+	} else {
+		v.advanceElection()
+	}
+	if v.incarnation == 0 { // The recovery ended by poll.
+		self, _ := v.state.FindMember(v.ID)
+		v.proposeBarrier(index.Process{Node: v.ID, Nonce: v.nonce, Address: v.Peers[v.ID]}, self.Incarnation)
+	}
+}
+
+func (v *voter) getLeader() model.NodeID { return model.NodeID(v.raft.BasicStatus().Lead) }
+
+func (v *voter) isLeader() bool { return v.getLeader() == v.ID }
+
+func (v *voter) proposeBarrier(process index.Process, previousIncarnation uint64) {
+	member, isMember := v.state.FindMember(process.Node)
+	if !isMember || member.Nonce == process.Nonce || member.Incarnation != previousIncarnation {
+		return
+	}
+	barrier := index.StartIncarnation{Process: process, PreviousIncarnation: previousIncarnation}
+	if v.tick >= v.barrierTicks[process.Node] && v.raft.Propose(encodePayload(batchID{}, barrier)) == nil {
+		v.barrierTicks[process.Node] = v.tick + 4*pollTicks
+	}
+}
+
+func (v *voter) handleMessage(encoded []byte) {
+	message := &raftpb.Message{}
+	if err := proto.Unmarshal(encoded, message); err != nil {
+		v.Logger.Warn("dropping a malformed Raft message", "error", err)
+		return
+	}
+	// MsgSnap carries no data: it tells the follower to leave Raft and copy the index.
+	if snapshotIndex := message.GetSnapshot().GetMetadata().GetIndex(); message.GetType() == raftpb.MsgSnap &&
+		snapshotIndex > v.raft.BasicStatus().GetCommit() {
+		v.Logger.Info("the leader has compacted entries that this node lacks", "compacted_index", snapshotIndex)
+		v.voter, v.recovery = nil, newRecovery(v.Replica, snapshotIndex)
+		return
+	}
+	_ = v.raft.Step(message) // Senders repeat dropped proposals and messages.
+	v.observeMessage(message)
+}
+
+func (v *voter) processReady() {
+	for v.raft.HasReady() {
+		ready := v.raft.Ready()
+		if ready.SoftState != nil {
+			v.observeSoftState(ready.SoftState)
+		}
+		for _, message := range ready.Messages {
+			v.routeMessage(message)
+		}
+	}
+}
+
+func (v *voter) routeMessage(message *raftpb.Message) {
+	switch to := message.GetTo(); to {
+	case raft.LocalAppendThread:
+		if hardState := &v.writer.next.HardState; message.GetTerm() > 0 {
+			hardState.Term, hardState.Vote, hardState.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+		}
+		v.writer.appendEntries(message.GetEntries())
+		v.writer.addCallback(func() { v.routeResponses(message) })
+	case raft.LocalApplyThread:
+		v.applier.entries = append(v.applier.entries, message.GetEntries()...)
+		v.applier.callbacks = append(v.applier.callbacks, func() { v.routeResponses(message) })
+	case uint64(v.ID):
+		_ = v.raft.Step(message) // A local response cannot be refused.
+	default:
+		v.sendMessage(model.NodeID(to), &consensuspb.Message{Body: &consensuspb.Message_Raft{Raft: mustMarshal(message)}})
+		if message.GetType() == raftpb.MsgSnap {
+			v.raft.ReportSnapshot(to, raft.SnapshotFinish) // Probe the follower when it next answers a heartbeat.
+		}
+	}
+}
+
+func (v *voter) routeResponses(storageMessage *raftpb.Message) {
+	if v.voter != v {
+		return // The replica has left Raft since the job started.
+	}
+	for _, response := range storageMessage.GetResponses() {
+		v.routeMessage(response)
+	}
+}
+
+// raftStorage completes raft.Storage with the membership, which the index holds.
+type raftStorage struct {
+	*raftlog.Log
+	replica *Replica
+}
+
+func (s raftStorage) getConfState() *raftpb.ConfState {
+	confState := &raftpb.ConfState{}
+	for _, member := range s.replica.state.Members {
+		confState.Voters = append(confState.Voters, uint64(member.ID))
+	}
+	return raftpb.EnsureConfState(confState)
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hardState := s.GetMetadata().HardState
+	return &raftpb.HardState{Term: &hardState.Term, Vote: &hardState.Vote, Commit: &hardState.Commit}, s.getConfState(), nil
+}
+
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	compacted := s.GetMetadata().Compacted
+	metadata := &raftpb.SnapshotMetadata{Index: &compacted.Index, Term: &compacted.Term, ConfState: s.getConfState()}
+	return &raftpb.Snapshot{Metadata: metadata}, nil
+}

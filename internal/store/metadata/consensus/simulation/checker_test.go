@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// checker remembers everything that any process has ever made visible.
+type checker struct {
+	leaders map[uint64]*process
+	log     map[uint64]*raftpb.Entry
+	digests map[segment.Key]segment.Digest
+	retired map[segment.TitleVersion]bool
+	// acknowledgedIndex is the highest applied index at which a proposal has returned.
+	acknowledgedIndex uint64
+}
+
+func newChecker() *checker {
+	return &checker{
+		leaders: map[uint64]*process{}, log: map[uint64]*raftpb.Entry{},
+		digests: map[segment.Key]segment.Digest{}, retired: map[segment.TitleVersion]bool{},
+	}
+}
+
+func checkProperty(isSatisfied bool, format string, arguments ...any) {
+	if !isSatisfied {
+		panic("safety: " + fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *checker) checkLeader(p *process) {
+	other := c.leaders[p.status.Term]
+	checkProperty(other == nil || other == p, "node %d is the second leader of term %d", p.id, p.status.Term)
+	c.leaders[p.status.Term] = p
+}
+
+func (c *checker) checkVersion(entry model.Entry) {
+	digest, isKnown := c.digests[entry.Key]
+	checkProperty(!isKnown || digest == entry.Digest, "key %s has two versions", entry.Key)
+	c.digests[entry.Key] = entry.Digest
+}
+
+// checkChanges verifies that all processes apply the same log and see the same versions.
+func (p *process) checkChanges(changes index.Changes) {
+	state := p.storage.Index.GetState()
+	if changes.IsReset {
+		p.coverage["snapshot"]++
+		p.checkedIndex = state.AppliedIndex
+	}
+	firstIndex := max(p.checkedIndex, p.storage.Log.GetMetadata().Compacted.Index) + 1
+	entries, err := p.storage.Log.Entries(firstIndex, state.AppliedIndex+1, math.MaxUint64)
+	requireNoError(err)
+	for _, entry := range entries {
+		other := p.checker.log[entry.GetIndex()]
+		checkProperty(other == nil || proto.Equal(entry, other), "node %d applied a second log entry %d", p.id, entry.GetIndex())
+		p.checker.log[entry.GetIndex()] = entry
+	}
+	p.checkedIndex = state.AppliedIndex
+	for _, entry := range changes.Committed {
+		p.checker.checkVersion(entry)
+	}
+	for _, title := range changes.Retired {
+		p.checker.retired[title] = true
+	}
+}
+
+func (p *process) listEntries() (entries []model.Entry) {
+	for entry, err := range p.storage.Index.ScanEntries(segment.Key{}) {
+		requireNoError(err)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// checkFinalState requires that nodes can commit, and then that they hold identical
+// indexes with every version that was ever visible, and every shard that those name.
+func (w *world) checkFinalState(nodes []*node) {
+	w.waitUntilWritable(nodes)
+	for _, node := range nodes {
+		w.commitBarrier(node)
+	}
+	w.requireProgress("equal index states", func() bool {
+		return countNodes(nodes, func(n *node) bool {
+			return !reflect.DeepEqual(n.process.storage.Index.GetState(), nodes[0].process.storage.Index.GetState())
+		}) == 0
+	})
+	expected := nodes[0].process.listEntries()
+	for _, node := range nodes {
+		checkProperty(reflect.DeepEqual(node.process.listEntries(), expected), "node %d has different entries", node.id)
+		for key, digest := range w.checker.digests {
+			entry, err := node.process.storage.Index.Lookup(key)
+			if w.checker.retired[key.Title] {
+				checkProperty(errors.Is(err, model.ErrRetired), "retired key %s is visible", key)
+				continue
+			}
+			checkProperty(err == nil && entry.Digest == digest, "node %d lost key %s: %v", node.id, key, err)
+			isHolder := hasHolder(entry, node.id)
+			_, hasShard := node.shards[shardID{key, entry.Placement.Upload}]
+			checkProperty(hasShard || !isHolder, "node %d lacks its shard of %s", node.id, key)
+		}
+	}
+}
+
+func countNodes(nodes []*node, isCounted func(*node) bool) (count int) {
+	for _, node := range nodes {
+		if isCounted(node) {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) waitUntilWritable(nodes []*node) {
+	w.requireProgress("writable nodes", func() bool {
+		return countNodes(nodes, func(n *node) bool { return n.getStatus().Reason != "" }) == 0
+	})
+}
+
+// commitBarrier returns once node has applied a new log entry.
+func (w *world) commitBarrier(node *node) {
+	isApplied := false
+	node.propose(func([]index.Result) { isApplied = true })
+	w.requireProgress("a commit", func() bool { return isApplied })
+}

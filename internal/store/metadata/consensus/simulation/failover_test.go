@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// measureFailover injects a fault into the leader and f-1 other nodes, and
+// returns the simulated time until every remaining node has committed.
+func measureFailover(w *world, inject func(*node)) time.Duration {
+	nodes := w.listNodesFromLeader()
+	w.scheduleRepeatedly(20*time.Millisecond, time.Hour, w.runOperation)
+	w.runFor(300*time.Millisecond + w.drawDuration(200*time.Millisecond))
+	faultTolerance, startTime := (len(nodes)-1)/2, w.now
+	for _, node := range nodes[:faultTolerance] {
+		inject(node)
+	}
+	for _, node := range nodes[faultTolerance:] {
+		w.commitBarrier(node)
+	}
+	duration := w.now - startTime
+	w.requireProgress("a healthy leader", func() bool { return slices.Contains(nodes[faultTolerance:], w.findLeader()) })
+	return duration
+}
+
+func TestCommitsResumeAfterFailureOfLeaderAndMinority(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		timeout time.Duration
+		inject  func(*node)
+	}{
+		{"kill", 600 * time.Millisecond, (*node).kill},
+		{"pause", time.Second, func(n *node) { n.process.pauseEndTime = time.Hour }},
+		{"cannot send", time.Second, func(n *node) { n.blockLinks(model.NewNodeSet(n.id), ^model.NodeSet(0)) }},
+		{"cannot receive", 2 * time.Second, func(n *node) { n.blockLinks(^model.NodeSet(0), model.NewNodeSet(n.id)) }},
+		{"stalled disk", 200 * time.Millisecond, func(n *node) { n.diskStallEndTime = time.Hour }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			var durations []time.Duration
+			for seed := range *seedCount/3 + 1 {
+				_, violation := simulate(seed, []int{3, 5, 9}[seed%3], discardLogger, func(w *world) {
+					durations = append(durations, measureFailover(w, test.inject))
+				})
+				require.NoError(t, violation)
+			}
+			slices.Sort(durations)
+			t.Logf("median %s, maximum %s", durations[len(durations)/2], slices.Max(durations))
+			require.Less(t, slices.Max(durations), test.timeout)
+		})
+	}
+}
+
+func TestReturningFollowerCausesNoElection(t *testing.T) {
+	w, violation := simulate(1, 3, discardLogger, func(w *world) {
+		nodes := w.listNodesFromLeader()
+		leader, follower := nodes[0], nodes[1]
+		w.blockLinks(model.NewNodeSet(leader.id), model.NewNodeSet(follower.id))
+		w.runFor(5 * time.Second)
+		w.healNetwork()
+		follower.process.pauseEndTime = w.now + 3*time.Second
+		w.runFor(5 * time.Second)
+		follower.kill()
+		follower.start()
+		w.checkFinalState(w.nodes)
+	})
+	require.NoError(t, violation)
+	require.Len(t, w.checker.leaders, 1)
+}
+
+func TestElectionFinishesWhenEverySyncTakesHalfASecond(t *testing.T) {
+	for seed := range *seedCount/10 + 1 {
+		_, violation := simulate(seed, 5, discardLogger, func(w *world) {
+			w.waitUntilWritable(w.nodes)
+			w.scheduleRepeatedly(5*time.Millisecond, time.Hour, func() {
+				for _, node := range w.nodes {
+					node.diskStallEndTime = w.now + 500*time.Millisecond
+				}
+			})
+			leader := w.findLeader()
+			leader.crash()
+			w.commitBarrier(w.nodes[leader.id%5])
+		})
+		require.NoError(t, violation)
+	}
+}

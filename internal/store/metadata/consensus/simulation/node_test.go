@@ -1,0 +1,153 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/storage"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+const dataDirectory = "/data"
+
+// node is one machine.
+type node struct {
+	*world
+	id    model.NodeID
+	peers map[model.NodeID]string
+	disk  *vfs.MemFS
+	// backups holds earlier contents of disk.
+	backups []*vfs.MemFS
+	// shards maps each stored shard to its write index.
+	shards  map[shardID]uint64
+	process *process
+	// isDamaged holds from a loss of durable data until the next recovery completes.
+	isDamaged        bool
+	diskStallEndTime time.Duration
+	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
+	ignoredRepliers model.NodeSet
+}
+
+// process is one start of a node, and the replica.Environment of its replica.
+type process struct {
+	*node
+	storage      *storage.Storage
+	replica      *replica.Replica
+	status       replica.Status
+	checkedIndex uint64
+	pauseEndTime time.Duration
+}
+
+func formatAddress(id model.NodeID) string { return fmt.Sprint("node-", id) }
+
+// addNode starts the next node, with nodes 1 to peerCount as its peers.
+func (w *world) addNode(peerCount int) {
+	n := &node{world: w, id: model.NodeID(len(w.nodes) + 1), peers: map[model.NodeID]string{}, shards: map[shardID]uint64{}}
+	for id := range model.NodeID(peerCount) {
+		n.peers[id+1] = formatAddress(id + 1)
+	}
+	n.disk, w.nodes = vfs.NewCrashableMem(), append(w.nodes, n)
+	n.start()
+}
+
+func (n *node) getAddress() string { return n.peers[n.id] }
+
+func (n *node) getStatus() replica.Status {
+	if n.process == nil {
+		return replica.Status{IsRecovering: true, Reason: "not running"}
+	}
+	return n.process.status
+}
+
+func (n *node) start() {
+	if n.process != nil {
+		return
+	}
+	logger := n.logger.With("node", n.id)
+	opened, err := storage.Open(storage.Config{ID: n.id, FS: n.disk, Directory: dataDirectory, Logger: logger})
+	requireNoError(err)
+	p := &process{node: n, storage: opened}
+	p.replica = replica.New(replica.Config{
+		ID: n.id, Peers: n.peers, Storage: opened, Environment: p, Logger: logger,
+		Random:    rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+		OnChanges: p.checkChanges, CheckpointBytes: n.checkpointBytes, ChunkBytes: pickOne(n.world, 1<<10, 16<<10),
+	})
+	n.process, p.status = p, p.replica.GetStatus()
+	p.scheduleTick(n.drawDuration(replica.TickInterval))
+}
+
+// crash stops the process and drops everything that it has not synced.
+func (n *node) crash() {
+	if p := n.process; p != nil {
+		n.process, n.disk = nil, cloneDisk(n.disk)
+		requireNoError(errors.Join(p.replica.Close(), p.storage.Close()))
+	}
+}
+
+// kill is a crash that closes the node's connections, normally after their last messages.
+func (n *node) kill() {
+	n.crash()
+	for _, peer := range n.nodes {
+		if p := peer.process; p != nil {
+			n.schedule(2*time.Millisecond+n.drawLatency(), func() { p.execute(func() { p.replica.ReportDisconnect(n.id) }) })
+		}
+	}
+}
+
+// replaceDisk crashes the node and loses all its shards.
+func (n *node) replaceDisk(disk *vfs.MemFS) {
+	n.crash()
+	n.disk, n.isDamaged = disk, true
+	clear(n.shards)
+}
+
+func cloneDisk(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (p *process) scheduleTick(delay time.Duration) {
+	p.schedule(delay, func() {
+		p.execute(func() {
+			p.replica.Tick()
+			p.scheduleTick(replica.TickInterval)
+		})
+	})
+}
+
+// execute runs call as the replica's owner, once the process is not paused.
+func (p *process) execute(call func()) {
+	if p.process != p {
+		return
+	}
+	if p.now < p.pauseEndTime {
+		p.schedule(p.pauseEndTime-p.now, func() { p.execute(call) })
+		return
+	}
+	call()
+	p.replica.Flush()
+	requireNoError(p.replica.Err())
+	couldWrite := p.status.CanWrite
+	p.status = p.replica.GetStatus()
+	p.isDamaged = p.isDamaged && p.status.IsRecovering
+	if p.status.Leader == p.id {
+		p.checker.checkLeader(p)
+	}
+	if p.status.CanWrite && !couldWrite {
+		p.repairShards()
+	}
+}
+
+func (p *process) Send(address string, message *consensuspb.Message) { p.transmit(address, message) }
+
+func (p *process) StartJob(work func() error, onDone func()) {
+	p.schedule(max(p.diskStallEndTime-p.now, 0)+p.drawLatency(), func() {
+		if p.process == p {
+			requireNoError(work())
+			p.schedule(p.drawLatency(), func() { p.execute(onDone) })
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// The workload models the store above the index: uploads that race for few keys,
+// commits that arrive seconds late, aborts, shard collection and repair.
+
+type shardID struct {
+	key    segment.Key
+	upload model.UploadID
+}
+
+// propose also checks that the proposal is a read barrier.
+func (n *node) propose(onApplied func([]index.Result), commands ...index.Command) {
+	p, minIndex, abandonTime := n.process, n.checker.acknowledgedIndex, n.now+20*time.Second
+	if p == nil {
+		return
+	}
+	if len(commands) > 0 {
+		abandonTime = n.now + n.drawDuration(2*time.Second)
+	}
+	proposal := replica.Proposal{
+		Commands: index.AppendCommands(nil, commands...), CommandCount: len(commands),
+		IsAbandoned: func() bool { return n.now > abandonTime },
+		OnApplied: func(results []index.Result) {
+			appliedIndex := p.storage.Index.GetState().AppliedIndex
+			checkProperty(appliedIndex > minIndex, "proposal returned at index %d, after one at %d", appliedIndex, minIndex)
+			n.checker.acknowledgedIndex = max(n.checker.acknowledgedIndex, appliedIndex)
+			onApplied(results)
+		},
+	}
+	p.execute(func() { p.replica.Propose(proposal) })
+}
+
+func (w *world) runOperation() {
+	title := segment.TitleVersion{TitleHash: uint64(w.now/time.Second) + w.random.Uint64N(2)}
+	key, node := title.Key(segment.Track720p, w.random.Uint32N(12)), pickOne(w, w.nodes...)
+	if !node.getStatus().CanWrite {
+		return
+	}
+	switch choice := w.random.IntN(100); {
+	case choice < 70:
+		w.publishObject(key)
+	case choice < 80:
+		if entry, err := node.process.storage.Index.Lookup(key); err == nil {
+			upload, faultTolerance := w.writeShards(key)
+			w.submitUpload(key, faultTolerance, index.ReplacePlacement{Key: key, ExpectedRevision: entry.Revision, Upload: upload})
+		}
+	case choice < 86:
+		node.propose(func([]index.Result) {}, index.AbortUploads{BeforeIndex: node.process.storage.Index.GetState().AppliedIndex})
+	case choice < 99:
+		node.process.collectShards()
+	default:
+		node.propose(func([]index.Result) {}, index.RetireTitle{Title: title})
+	}
+}
+
+func (w *world) publishObject(key segment.Key) {
+	upload, faultTolerance := w.writeShards(key)
+	digest := segment.ComputeDigest(fmt.Append(nil, upload.ID))
+	w.submitUpload(key, faultTolerance, index.Commit{Key: key, Digest: digest, Upload: upload})
+}
+
+func (w *world) writeShards(key segment.Key) (upload model.Upload, faultTolerance int) {
+	upload.ID = model.UploadID(w.random.Uint64())
+	for _, node := range w.nodes {
+		if node.getStatus().CanWrite {
+			state := node.process.storage.Index.GetState()
+			node.shards[shardID{key, upload.ID}] = state.AppliedIndex
+			holder := model.Holder{Node: node.id, Shard: uint8(len(upload.Receipts))}
+			upload.Receipts = append(upload.Receipts, model.Receipt{Holder: holder, WriteIndex: state.AppliedIndex})
+			faultTolerance = max(faultTolerance, state.GetFaultTolerance())
+		}
+	}
+	upload.DataShardCount = uint8(max(len(upload.Receipts)-faultTolerance-w.random.IntN(2), 1))
+	return upload, faultTolerance
+}
+
+// submitUpload proposes command once or twice, sometimes after a long pause.
+func (w *world) submitUpload(key segment.Key, faultTolerance int, command index.Command) {
+	checkResult := func(results []index.Result) {
+		outcome, entry := results[0].Outcome, results[0].Entry
+		w.coverage[fmt.Sprintf("%T %s", command, outcome)]++
+		if outcome == index.Applied || outcome == index.Conflict {
+			checkProperty(entry.Key == key, "proposal for %s got the result for %s", key, entry.Key)
+			w.checker.checkVersion(entry)
+		}
+		spareCount := len(entry.Placement.Holders) - int(entry.Placement.DataShardCount)
+		checkProperty(outcome != index.Applied || spareCount >= faultTolerance, "key %s has %d spare shards", key, spareCount)
+	}
+	for range pickOne(w, 1, 1, 2) {
+		w.schedule(w.drawDuration(pickOne(w, 0, 0, 0, time.Second)), func() { pickOne(w, w.nodes...).propose(checkResult, command) })
+	}
+}
+
+// collectShards deletes shards by the rule that index.AbortUploads states.
+func (p *process) collectShards() {
+	abortIndex, shardCount := p.storage.Index.GetState().AbortIndex, len(p.shards)
+	maps.DeleteFunc(p.shards, func(shard shardID, writeIndex uint64) bool {
+		entry, _ := p.storage.Index.Lookup(shard.key)
+		isHolder := hasHolder(entry, p.id)
+		return writeIndex < abortIndex && (entry.Placement.Upload != shard.upload || !isHolder)
+	})
+	p.coverage["collected shard"] += shardCount - len(p.shards)
+}
+
+// repairShards is the single scan that follows the start of an incarnation.
+func (p *process) repairShards() {
+	for _, entry := range p.listEntries() {
+		if hasHolder(entry, p.id) {
+			p.shards[shardID{entry.Key, entry.Placement.Upload}] = 0
+		}
+	}
+}
+
+func hasHolder(entry model.Entry, id model.NodeID) bool {
+	return slices.ContainsFunc(entry.Placement.Holders, func(holder model.Holder) bool { return holder.Node == id })
+}

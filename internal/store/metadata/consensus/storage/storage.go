@@ -1,0 +1,162 @@
+// Package storage owns a node's consensus directory: its identity, its Raft log
+// and its index. It replaces a damaged database with an empty one, which the
+// recovery protocol then fills from peers.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// Config configures a Storage.
+type Config struct {
+	ID        model.NodeID
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// CacheBytes is passed to index.Config.
+	CacheBytes int64
+	// CanDiscardLog states that the cluster tolerates the loss of a node. If it is
+	// false, a damaged log is an error, because it may hold the only copy of a commit.
+	CanDiscardLog bool
+}
+
+// Storage is an open directory. The index is never ahead of the log.
+type Storage struct {
+	// Log is replaced by Repair. Index is not.
+	Log   *raftlog.Log
+	Index *index.Index
+
+	config                 Config
+	lock                   io.Closer
+	clusterID              atomic.Uint64
+	logDamage, indexDamage atomic.Pointer[error]
+}
+
+// Open opens or creates the directory.
+func Open(config Config) (*Storage, error) {
+	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, which another store process may be using: %w", config.Directory, err)
+	}
+	storage := &Storage{config: config, lock: lock}
+	syncParent := func() error { return database.SyncParent(config.FS, config.Directory) }
+	for _, step := range []func() error{syncParent, storage.loadIdentity, storage.openLog, storage.openIndex, storage.alignLog} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, storage.Close())
+		}
+	}
+	return storage, nil
+}
+
+func (s *Storage) configureDatabase(name string, damage *atomic.Pointer[error]) database.Config {
+	return database.Config{
+		FS: s.config.FS, Directory: s.config.Directory, Logger: s.config.Logger,
+		OnDamage: func(err error) { damage.Store(&err) },
+	}.Join(name)
+}
+
+func (s *Storage) configureLog() database.Config { return s.configureDatabase("log", &s.logDamage) }
+
+func (s *Storage) openIndex() (err error) {
+	s.Index, err = index.Open(index.Config{Config: s.configureDatabase("index", &s.indexDamage), CacheBytes: s.config.CacheBytes})
+	if err != nil {
+		return err
+	}
+	if s.Index.GetState().AppliedIndex == 0 {
+		s.indexDamage.Store(nil) // index.Open has quarantined the damaged files.
+	}
+	return s.RecordClusterID()
+}
+
+func (s *Storage) openLog() (err error) {
+	if s.Log, err = raftlog.Open(s.configureLog()); errors.Is(err, database.ErrDamaged) {
+		return s.discardLog(err)
+	}
+	return err
+}
+
+func (s *Storage) discardLog(cause error) (err error) {
+	config := s.configureLog()
+	if !s.config.CanDiscardLog {
+		return fmt.Errorf("%w; a store of fewer than 3 nodes may have no other copy: restore %s from a backup, "+
+			"or delete it and lose the newest commits", cause, config.Directory)
+	}
+	if s.Log != nil {
+		cause, s.Log = errors.Join(cause, s.Log.Close()), nil
+	}
+	if err := config.Quarantine(cause); err != nil {
+		return err
+	}
+	s.logDamage.Store(nil)
+	s.Log, err = raftlog.Open(config)
+	return err
+}
+
+func (s *Storage) alignLog() error {
+	update := raftlog.Update{HardState: s.Log.GetMetadata().HardState}
+	s.AlignUpdate(&update)
+	return s.Log.Save(update)
+}
+
+// AlignUpdate extends update so that the log contains and commits the index's
+// applied position. The index is ahead after a snapshot or the loss of the log.
+func (s *Storage) AlignUpdate(update *raftlog.Update) {
+	state := s.Index.GetState()
+	applied := raftlog.Position{Term: state.AppliedTerm, Index: state.AppliedIndex}
+	if applied.Index > s.Log.GetMetadata().Compacted.Index && !s.Log.Contains(applied) && s.logDamage.Load() == nil {
+		update.CompactThrough = applied
+	}
+	update.HardState.Term = max(update.HardState.Term, applied.Term)
+	update.HardState.Commit = max(update.HardState.Commit, applied.Index)
+}
+
+// CheckDamage returns the corruption that was found since Open or Repair, or nil.
+func (s *Storage) CheckDamage() error {
+	for _, damage := range []*error{s.logDamage.Load(), s.indexDamage.Load()} {
+		if damage != nil {
+			return *damage
+		}
+	}
+	return nil
+}
+
+// Repair replaces each damaged database with an empty one. Only index reads may run concurrently.
+func (s *Storage) Repair() error {
+	if damage := s.logDamage.Load(); damage != nil {
+		if err := s.discardLog(*damage); err != nil {
+			return err
+		}
+	}
+	if damage := s.indexDamage.Load(); damage != nil {
+		if err := s.Index.Discard(*damage); err != nil {
+			return err
+		}
+		s.indexDamage.Store(nil)
+	}
+	return s.alignLog()
+}
+
+// Close closes the directory without flushing the index.
+func (s *Storage) Close() (err error) {
+	if s.Index != nil {
+		err = s.Index.Close()
+	}
+	if s.Log != nil {
+		err = errors.Join(err, s.Log.Close())
+	}
+	return errors.Join(err, s.lock.Close())
+}

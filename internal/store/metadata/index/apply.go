@@ -1,0 +1,160 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/model/codec"
+)
+
+func (c Commit) apply(tx *transaction) Result {
+	block, bit := locateInBlock(c.Key)
+	known := tx.presence.current[block]
+	if known.isRetired || tx.presence.retired[c.Key.Title] {
+		return Result{Outcome: Retired}
+	}
+	if known.bitmap&bit != 0 {
+		winner, _ := tx.getEntry(c.Key)
+		if winner.Placement.Upload == c.Upload.ID && winner.Digest == c.Digest {
+			return Result{Outcome: Applied, Entry: winner}
+		}
+		return Result{Outcome: Conflict, Entry: winner}
+	}
+	placement, _ := tx.mergeReceipts(nil, c.Upload)
+	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
+		return Result{Outcome: NotDurable}
+	}
+	entry := model.Entry{Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Placement: placement}
+	tx.putEntry(entry)
+	tx.presence.current[block] = presence{bitmap: known.bitmap | bit}
+	tx.state.EntryCount++
+	tx.changes.Committed = append(tx.changes.Committed, entry)
+	return Result{Outcome: Applied, Entry: entry}
+}
+
+// mergeReceipts returns the placement of holders and the current receipts of
+// upload, sorted by shard. A receipt overrides a holder with its node or shard.
+func (tx *transaction) mergeReceipts(holders []model.Holder, upload model.Upload) (placement model.Placement, staleCount int) {
+	holders = append(make([]model.Holder, 0, len(tx.state.Members)), holders...)
+	for _, receipt := range upload.Receipts {
+		if !tx.state.IsCurrent(receipt) {
+			staleCount++
+			continue
+		}
+		holders = slices.DeleteFunc(holders, func(holder model.Holder) bool {
+			return holder.Node == receipt.Node || holder.Shard == receipt.Shard
+		})
+		holders = append(holders, receipt.Holder)
+	}
+	slices.SortFunc(holders, func(left, right model.Holder) int { return cmp.Compare(left.Shard, right.Shard) })
+	return model.Placement{Upload: upload.ID, DataShardCount: upload.DataShardCount, Holders: holders}, staleCount
+}
+
+func (c ReplacePlacement) apply(tx *transaction) Result {
+	old, isFound := tx.getEntry(c.Key)
+	if !isFound {
+		if tx.isRetired(c.Key.Title) {
+			return Result{Outcome: Retired}
+		}
+		return Result{Outcome: NotFound}
+	}
+	placement, outcome := c.computePlacement(tx, old)
+	isUnchanged := placement.Upload == old.Placement.Upload && slices.Equal(placement.Holders, old.Placement.Holders)
+	if outcome != Applied || isUnchanged {
+		return Result{Outcome: outcome, Entry: old}
+	}
+	entry := old
+	entry.Placement, entry.Revision = placement, old.Revision+1
+	tx.putEntry(entry)
+	tx.changes.Replaced = append(tx.changes.Replaced, Replacement{Old: old, New: entry})
+	return Result{Outcome: Applied, Entry: entry}
+}
+
+func (c ReplacePlacement) computePlacement(tx *transaction, old model.Entry) (model.Placement, Outcome) {
+	isSameUpload := c.Upload.ID == old.Placement.Upload
+	if isSameUpload && c.Upload.DataShardCount == old.Placement.DataShardCount {
+		// After growth a placement may need several merges to become durable, so a
+		// merge only has to keep the number of holders.
+		placement, staleCount := tx.mergeReceipts(old.Placement.Holders, c.Upload)
+		if staleCount > 0 || len(placement.Holders) < len(old.Placement.Holders) {
+			return placement, NotDurable
+		}
+		return placement, Applied
+	}
+	if isSameUpload || c.ExpectedRevision != old.Revision {
+		return model.Placement{}, Conflict
+	}
+	placement, _ := tx.mergeReceipts(nil, c.Upload)
+	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
+		return placement, NotDurable
+	}
+	return placement, Applied
+}
+
+func (c AbortUploads) apply(tx *transaction) Result {
+	tx.state.AbortIndex = max(tx.state.AbortIndex, min(c.BeforeIndex, tx.state.AppliedIndex))
+	return Result{Outcome: Applied}
+}
+
+func (c RetireTitle) apply(tx *transaction) Result {
+	if tx.isRetired(c.Title) {
+		return Result{Outcome: Applied}
+	}
+	tx.recordError(useIterator(tx.batch, nil, func(iterator *pebble.Iterator) error {
+		for iterator.SeekPrefixGE(encodeTombstoneKey(c.Title)); iterator.Valid(); iterator.Next() {
+			entry, err := decodeCurrentEntry(iterator)
+			if err != nil {
+				return err
+			}
+			tx.state.EntryCount--
+			tx.changes.Removed = append(tx.changes.Removed, entry)
+			tx.recordError(tx.batch.Delete(encodeEntryKey(entry.Key), nil))
+		}
+		return nil
+	}))
+	tx.recordError(tx.batch.Delete(encodeWatchedKey(c.Title), nil))
+	tx.put(encodeTombstoneKey(c.Title), nil)
+	tx.presence.retired[c.Title] = true
+	tx.changes.Retired = append(tx.changes.Retired, c.Title)
+	return Result{Outcome: Applied}
+}
+
+// apply does not look for a tombstone, which would read a block in every level that
+// holds the title. The record of a retired title is never listed.
+func (c TouchTitle) apply(tx *transaction) Result {
+	title, err := getTitle(tx.batch, c.Title)
+	tx.recordError(err)
+	if c.WatchedAt.After(title.WatchedAt) {
+		title.WatchedAt = c.WatchedAt
+	}
+	tx.put(encodeWatchedKey(c.Title), appendTime(codec.AppendString(nil, cmp.Or(c.TitleID, title.ID)), title.WatchedAt))
+	return Result{Outcome: Applied}
+}
+
+func (c StartIncarnation) apply(tx *transaction) Result {
+	member, isFound := tx.state.FindMember(c.Node)
+	switch {
+	case !isFound:
+		return Result{Outcome: NotFound}
+	case member.Nonce == c.Nonce:
+		return Result{Outcome: Applied}
+	case member.Incarnation != c.PreviousIncarnation:
+		return Result{Outcome: Conflict}
+	}
+	member.Incarnation, member.Nonce, member.Address = tx.state.AppliedIndex, c.Nonce, c.Address
+	tx.state.PutMember(member)
+	tx.state.ClusterID = cmp.Or(tx.state.ClusterID, c.Nonce)
+	return Result{Outcome: Applied}
+}
+
+func (c AddMember) apply(tx *transaction) Result {
+	if _, isFound := tx.state.FindMember(c.Node); isFound {
+		return Result{Outcome: Applied}
+	}
+	tx.state.PutMember(model.Member{ID: c.Node, Address: c.Address})
+	tx.state.GrowthIndex = tx.state.AppliedIndex
+	return StartIncarnation{Process: c.Process}.apply(tx)
+}

@@ -1,0 +1,110 @@
+package index
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/model/codec"
+)
+
+// The values are part of the log format.
+const (
+	tagCommit byte = iota + 1
+	tagReplacePlacement
+	tagAbortUploads
+	tagRetireTitle
+	tagTouchTitle
+	tagStartIncarnation
+	tagAddMember
+)
+
+// AppendCommands appends the binary encoding of commands. Encodings concatenate.
+func AppendCommands(buffer []byte, commands ...Command) []byte {
+	for _, command := range commands {
+		buffer = command.appendTo(buffer)
+	}
+	return buffer
+}
+
+// DecodeCommands reverses AppendCommands. The result does not alias encoded.
+func DecodeCommands(encoded []byte) ([]Command, error) {
+	var commands []Command
+	input := codec.NewDecoder(encoded)
+	for input.Len() > 0 {
+		commands = append(commands, readCommand(input))
+	}
+	if err := input.Finish("command list"); err != nil {
+		return nil, err
+	}
+	return commands, nil
+}
+
+func readCommand(input *codec.Decoder) Command {
+	switch input.ReadUint8() {
+	case tagCommit:
+		return Commit{
+			Key: input.ReadKey(), Digest: input.ReadDigest(), Size: int(input.ReadUint32()), IsSealed: input.ReadBool(),
+			Upload: model.ReadUpload(input),
+		}
+	case tagReplacePlacement:
+		return ReplacePlacement{Key: input.ReadKey(), ExpectedRevision: input.ReadUint32(), Upload: model.ReadUpload(input)}
+	case tagAbortUploads:
+		return AbortUploads{BeforeIndex: input.ReadUvarint()}
+	case tagRetireTitle:
+		return RetireTitle{Title: input.ReadTitle()}
+	case tagTouchTitle:
+		return TouchTitle{Title: input.ReadTitle(), TitleID: input.ReadString(), WatchedAt: readTime(input)}
+	case tagStartIncarnation:
+		return StartIncarnation{Process: readProcess(input), PreviousIncarnation: input.ReadUvarint()}
+	case tagAddMember:
+		return AddMember{Process: readProcess(input)}
+	default:
+		input.Fail()
+		return nil
+	}
+}
+
+func readTime(input *codec.Decoder) time.Time { return time.Unix(int64(input.ReadUvarint()), 0) }
+
+func appendTime(buffer []byte, value time.Time) []byte {
+	return binary.AppendUvarint(buffer, uint64(value.Unix()))
+}
+
+func (c Commit) appendTo(buffer []byte) []byte {
+	buffer = append(c.Key.AppendTo(append(buffer, tagCommit)), c.Digest[:]...)
+	return c.Upload.AppendTo(codec.AppendBool(binary.AppendUvarint(buffer, uint64(uint32(c.Size))), c.IsSealed))
+}
+
+func (c ReplacePlacement) appendTo(buffer []byte) []byte {
+	buffer = c.Key.AppendTo(append(buffer, tagReplacePlacement))
+	return c.Upload.AppendTo(binary.AppendUvarint(buffer, uint64(c.ExpectedRevision)))
+}
+
+func (c AbortUploads) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(append(buffer, tagAbortUploads), c.BeforeIndex)
+}
+
+func (c RetireTitle) appendTo(buffer []byte) []byte {
+	return c.Title.AppendTo(append(buffer, tagRetireTitle))
+}
+
+func (c TouchTitle) appendTo(buffer []byte) []byte {
+	return appendTime(codec.AppendString(c.Title.AppendTo(append(buffer, tagTouchTitle)), c.TitleID), c.WatchedAt)
+}
+
+func (c StartIncarnation) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(appendProcess(append(buffer, tagStartIncarnation), c.Process), c.PreviousIncarnation)
+}
+
+func (c AddMember) appendTo(buffer []byte) []byte {
+	return appendProcess(append(buffer, tagAddMember), c.Process)
+}
+
+func appendProcess(buffer []byte, process Process) []byte {
+	return codec.AppendString(binary.AppendUvarint(append(buffer, byte(process.Node)), process.Nonce), process.Address)
+}
+
+func readProcess(input *codec.Decoder) Process {
+	return Process{Node: model.NodeID(input.ReadUint8()), Nonce: input.ReadUvarint(), Address: input.ReadString()}
+}

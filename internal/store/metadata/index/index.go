@@ -1,0 +1,156 @@
+// Package index is the store's replicated state machine: a write-once map from
+// segment keys to digests and shard placements, held in pebble.
+//
+// The same commands in the same order produce the same index on every node. The
+// database has no write-ahead log, because the Raft log replays what a crash loses.
+package index
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// DefaultCacheBytes is the default size of the block cache.
+const DefaultCacheBytes = 32 << 20
+
+const memTableBytes = 16 << 20
+
+// Subdirectories. A received snapshot moves through all three in this order.
+const (
+	incomingDirectory = "incoming"
+	completeDirectory = "complete"
+	currentDirectory  = "current"
+)
+
+var (
+	// ErrUnavailable means that the index is closed or is being rebuilt.
+	ErrUnavailable = errors.New("index is closed or being rebuilt")
+)
+
+// Config configures an Index.
+type Config struct {
+	database.Config
+	// CacheBytes is the size of the block cache. 0 selects DefaultCacheBytes.
+	CacheBytes int64
+}
+
+// Index is one replica of the state machine. Reads are safe from any goroutine,
+// and never reflect less than a State that GetState returned earlier. Apply,
+// Discard and SnapshotWriter.Install must not run concurrently with each other.
+type Index struct {
+	config Config
+	state  atomic.Pointer[model.State]
+
+	// mutex is held exclusively only to close or replace db.
+	mutex sync.RWMutex
+	db    *pebble.DB
+	// presence belongs to Apply.
+	presence presenceCache
+	// minReadableIndex is the highest applied index of a discarded database.
+	minReadableIndex uint64
+	// snapshots is the set of open *pebble.Snapshot, which must close before db.
+	snapshots sync.Map
+}
+
+// Open opens or creates the index. A damaged index is quarantined and replaced by an empty one.
+func Open(config Config) (*Index, error) {
+	index := &Index{config: config}
+	if err := config.FS.RemoveAll(config.Join(incomingDirectory).Directory); err != nil {
+		return nil, err
+	}
+	err := index.openLocked()
+	if errors.Is(err, database.ErrDamaged) {
+		err = index.Discard(err)
+	}
+	return index, err
+}
+
+func (x *Index) newOptions() *pebble.Options {
+	options := &pebble.Options{
+		Comparer:   titleComparer,
+		DisableWAL: true,
+		// Pebble charges memtables to the cache.
+		CacheSize:                   cmp.Or(x.config.CacheBytes, DefaultCacheBytes) + 2*memTableBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	return options
+}
+
+// openLocked first completes the installation of a snapshot, if one is pending.
+func (x *Index) openLocked() (err error) {
+	current, complete := x.config.Join(currentDirectory), x.config.Join(completeDirectory)
+	if _, err := x.config.FS.Stat(complete.Directory); err == nil {
+		if err := complete.MoveTo(current.Directory); err != nil {
+			return err
+		}
+	}
+	if x.db, err = current.Open(x.newOptions()); err != nil {
+		return err
+	}
+	state, _, err := database.Get(x.db, []byte{prefixState}, model.DecodeState)
+	if err != nil {
+		return current.DescribeDamage(err)
+	}
+	x.state.Store(cmp.Or(state, &model.State{}))
+	return nil
+}
+
+// GetState returns the current state without blocking.
+func (x *Index) GetState() *model.State { return x.state.Load() }
+
+// Flush makes everything applied so far durable.
+func (x *Index) Flush() error { return x.useDatabase((*pebble.DB).Flush) }
+
+// Discard quarantines the damaged database and continues with an empty one.
+// Reads return ErrUnavailable until it has caught up with the discarded one.
+func (x *Index) Discard(cause error) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if state := x.GetState(); state != nil {
+		x.minReadableIndex = max(x.minReadableIndex, state.AppliedIndex)
+	}
+	if err := x.config.Join(currentDirectory).Quarantine(errors.Join(cause, x.closeLocked())); err != nil {
+		return err
+	}
+	return x.openLocked()
+}
+
+// Close closes the index without flushing it.
+func (x *Index) Close() error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.closeLocked()
+}
+
+func (x *Index) closeLocked() error {
+	if x.db == nil {
+		return nil
+	}
+	for snapshot := range x.snapshots.Range {
+		x.closeSnapshot(snapshot.(*pebble.Snapshot))
+	}
+	db := x.db
+	x.db, x.presence = nil, presenceCache{}
+	return db.Close()
+}
+
+func (x *Index) useDatabase(use func(*pebble.DB) error) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.db == nil {
+		return ErrUnavailable
+	}
+	return use(x.db)
+}

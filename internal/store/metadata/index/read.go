@@ -1,0 +1,181 @@
+package index
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/model/codec"
+)
+
+// scanPageLength is the number of records that a scan reads under one lock.
+const scanPageLength = 512
+
+// Title describes a title version that has entries.
+type Title struct {
+	segment.TitleVersion
+	// ID and WatchedAt are zero until a TouchTitle sets them.
+	ID        string
+	WatchedAt time.Time
+}
+
+// Lookup returns the entry of key, ErrNotFound or ErrRetired.
+func (x *Index) Lookup(key segment.Key) (entry model.Entry, err error) {
+	err = x.read(func(db *pebble.DB) (err error) {
+		var isFound bool
+		if entry, isFound, err = getEntry(db, key); isFound || err != nil {
+			return err
+		}
+		if err := checkNotRetired(db, key.Title); err != nil {
+			return err
+		}
+		return model.ErrNotFound
+	})
+	return entry, err
+}
+
+// GetReadySets returns the committed indexes of each track of title, or ErrRetired.
+func (x *Index) GetReadySets(title segment.TitleVersion) (map[segment.Track]segment.IndexSet, error) {
+	readySets := map[segment.Track]segment.IndexSet{}
+	return readySets, x.read(func(db *pebble.DB) error {
+		return useIterator(db, titleIterOptions, func(iterator *pebble.Iterator) error {
+			if iterator.SeekPrefixGE(encodeTombstoneKey(title)) && isAtTombstone(iterator) {
+				return model.ErrRetired
+			}
+			for ; iterator.Valid(); iterator.Next() {
+				key, err := decodeCurrentKey(iterator)
+				if err != nil {
+					return err
+				}
+				readySet := readySets[key.Track]
+				readySet.Add(key.Index)
+				readySets[key.Track] = readySet
+			}
+			return nil
+		})
+	})
+}
+
+// ScanEntries yields the entries at and after from in key order. It includes
+// every entry that exists throughout the scan, and holds no resources while the
+// loop body runs. An error ends the sequence.
+func (x *Index) ScanEntries(from segment.Key) iter.Seq2[model.Entry, error] {
+	return scanPages(x, encodeEntryKey(from), func(_ *pebble.DB, iterator *pebble.Iterator) (model.Entry, error) {
+		defer iterator.Next()
+		return decodeCurrentEntry(iterator)
+	})
+}
+
+// ScanTitles yields the title versions at and after from, under the contract of ScanEntries.
+func (x *Index) ScanTitles(from segment.TitleVersion) iter.Seq2[Title, error] {
+	return scanPages(x, encodeTombstoneKey(from), func(db *pebble.DB, iterator *pebble.Iterator) (Title, error) {
+		key, err := decodeCurrentKey(iterator)
+		if err != nil {
+			return Title{}, err
+		}
+		iterator.SeekGE(encodeTitleEnd(key.Title))
+		return getTitle(db, key.Title)
+	})
+}
+
+// scanPages iterates over the entry keys from start. readRecord must advance the iterator.
+func scanPages[T any](x *Index, start []byte, readRecord func(*pebble.DB, *pebble.Iterator) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for cursor := start; cursor != nil; {
+			page, next, err := readPage(x, cursor, readRecord)
+			if err != nil {
+				var zero T
+				yield(zero, err)
+				return
+			}
+			for _, record := range page {
+				if !yield(record, nil) {
+					return
+				}
+			}
+			cursor = next
+		}
+	}
+}
+
+func readPage[T any](
+	x *Index, cursor []byte, readRecord func(*pebble.DB, *pebble.Iterator) (T, error),
+) (page []T, next []byte, err error) {
+	bounds := &pebble.IterOptions{LowerBound: cursor, UpperBound: []byte{prefixEntry + 1}}
+	err = x.read(func(db *pebble.DB) error {
+		return useIterator(db, bounds, func(iterator *pebble.Iterator) error {
+			for iterator.First(); iterator.Valid() && len(page) < scanPageLength; {
+				if isAtTombstone(iterator) {
+					iterator.Next()
+					continue
+				}
+				record, err := readRecord(db, iterator)
+				if err != nil {
+					return err
+				}
+				page = append(page, record)
+			}
+			if iterator.Valid() {
+				next = slices.Clone(iterator.Key())
+			}
+			return nil
+		})
+	})
+	return page, next, err
+}
+
+func (x *Index) read(use func(*pebble.DB) error) error {
+	return x.useDatabase(func(db *pebble.DB) error {
+		if x.GetState().AppliedIndex < x.minReadableIndex {
+			return ErrUnavailable
+		}
+		return use(db)
+	})
+}
+
+// useIterator also returns the error that ended the iteration, if any.
+func useIterator(reader pebble.Reader, options *pebble.IterOptions, use func(*pebble.Iterator) error) error {
+	iterator, err := reader.NewIter(options)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(use(iterator), iterator.Close())
+}
+
+func decodeCurrentEntry(iterator *pebble.Iterator) (model.Entry, error) {
+	key, err := decodeCurrentKey(iterator)
+	if err != nil {
+		return model.Entry{}, err
+	}
+	return model.DecodeEntryValue(key, iterator.Value())
+}
+
+func getEntry(reader pebble.Reader, key segment.Key) (model.Entry, bool, error) {
+	return database.Get(reader, encodeEntryKey(key), func(value []byte) (model.Entry, error) {
+		return model.DecodeEntryValue(key, value)
+	})
+}
+
+func getTitle(reader pebble.Reader, version segment.TitleVersion) (Title, error) {
+	title, _, err := database.Get(reader, encodeWatchedKey(version), func(value []byte) (Title, error) {
+		input := codec.NewDecoder(value)
+		title := Title{ID: input.ReadString(), WatchedAt: readTime(input)}
+		return title, input.Finish("title")
+	})
+	title.TitleVersion = version
+	return title, err
+}
+
+func checkNotRetired(reader pebble.Reader, title segment.TitleVersion) error {
+	_, isRetired, err := database.Get(reader, encodeTombstoneKey(title), func([]byte) (any, error) { return nil, nil })
+	if isRetired {
+		return model.ErrRetired
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package index
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// LogEntry is one committed entry of the Raft log.
+type LogEntry struct {
+	Index, Term uint64
+	Commands    []Command
+}
+
+// Apply atomically applies consecutive log entries, and returns the results of
+// the commands of each.
+func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, err error) {
+	err = x.useDatabase(func(db *pebble.DB) (err error) {
+		defer func() {
+			if err != nil {
+				x.presence = presenceCache{}
+			}
+		}()
+		if err := x.presence.loadBlocks(db, entries); err != nil {
+			return err
+		}
+		tx := &transaction{batch: db.NewIndexedBatch(), state: *x.GetState(), presence: &x.presence}
+		defer tx.batch.Close()
+		for _, entry := range entries {
+			results = append(results, tx.applyEntry(entry))
+		}
+		tx.put([]byte{prefixState}, tx.state.AppendTo(nil))
+		if tx.err != nil {
+			return tx.err
+		}
+		if err := tx.batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		x.state.Store(new(tx.state))
+		changes = tx.changes
+		return nil
+	})
+	return results, changes, err
+}
+
+// transaction is the state of one call of Apply. Its methods record the first
+// I/O error in err, which discards the transaction.
+type transaction struct {
+	batch *pebble.Batch
+	state model.State
+	// presence covers the key of every Commit.
+	presence *presenceCache
+	changes  Changes
+	err      error
+}
+
+func (tx *transaction) applyEntry(entry LogEntry) []Result {
+	tx.state.AppliedIndex, tx.state.AppliedTerm = entry.Index, entry.Term
+	results := make([]Result, len(entry.Commands))
+	for offset, command := range entry.Commands {
+		results[offset] = command.apply(tx)
+		results[offset].LogIndex = entry.Index
+	}
+	return results
+}
+
+func (tx *transaction) recordError(err error) { tx.err = cmp.Or(tx.err, err) }
+
+func (tx *transaction) put(key, value []byte) {
+	tx.recordError(tx.batch.Set(key, value, nil))
+}
+
+func (tx *transaction) putEntry(entry model.Entry) {
+	tx.put(encodeEntryKey(entry.Key), entry.AppendValue(make([]byte, 0, 256)))
+}
+
+func (tx *transaction) getEntry(key segment.Key) (model.Entry, bool) {
+	entry, isFound, err := getEntry(tx.batch, key)
+	tx.recordError(err)
+	return entry, isFound
+}
+
+func (tx *transaction) isRetired(title segment.TitleVersion) bool {
+	err := checkNotRetired(tx.batch, title)
+	if errors.Is(err, model.ErrRetired) {
+		return true
+	}
+	tx.recordError(err)
+	return false
+}

@@ -1,0 +1,105 @@
+// Package model defines the types that the store's nodes and clients share. It performs no I/O.
+package model
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model/codec"
+)
+
+var (
+	// ErrNotFound means that the queried node has applied no commit of the key.
+	ErrNotFound = errors.New("key is not in the index")
+	// ErrRetired means that the title version was purged.
+	ErrRetired = errors.New("title version is retired")
+)
+
+// UploadID names one set of shards of one object. It is random, and unique
+// together with the object's key.
+type UploadID uint64
+
+// Holder states that Node stores the shard with index Shard.
+type Holder struct {
+	Node  NodeID
+	Shard uint8
+	// Address locates the shard on the node. The index does not interpret it.
+	Address uint64
+}
+
+// Placement locates the shards of an object. Any DataShardCount of the holders
+// reconstruct it. No node and no shard index appears twice.
+type Placement struct {
+	Upload         UploadID
+	DataShardCount uint8
+	Holders        []Holder
+}
+
+// IsDurable reports whether the object survives the loss of any faultTolerance nodes.
+func (p Placement) IsDurable(faultTolerance int) bool {
+	return p.DataShardCount > 0 && len(p.Holders)-faultTolerance >= int(p.DataShardCount)
+}
+
+// Entry is the record of a ready object. Only Placement and Revision ever change.
+type Entry struct {
+	Key segment.Key
+	// Digest and Size describe the stored bytes, which are ciphertext if IsSealed.
+	Digest   segment.Digest
+	Size     int
+	IsSealed bool
+	// Revision counts the replacements of Placement.
+	Revision  uint32
+	Placement Placement
+}
+
+// AppendTo appends the binary encoding of the entry, for use on the wire.
+func (e Entry) AppendTo(buffer []byte) []byte { return e.AppendValue(e.Key.AppendTo(buffer)) }
+
+// DecodeEntry reverses Entry.AppendTo. The result does not alias encoded.
+func DecodeEntry(encoded []byte) (Entry, error) {
+	input := codec.NewDecoder(encoded)
+	entry := readEntry(input, input.ReadKey())
+	return entry, input.Finish("entry")
+}
+
+// AppendValue appends the binary encoding of the entry without its key.
+func (e Entry) AppendValue(buffer []byte) []byte {
+	buffer = append(buffer, e.Digest[:]...)
+	buffer = binary.AppendUvarint(buffer, uint64(e.Size))
+	buffer = codec.AppendBool(buffer, e.IsSealed)
+	buffer = binary.AppendUvarint(buffer, uint64(e.Revision))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(e.Placement.Upload))
+	buffer = append(buffer, e.Placement.DataShardCount, byte(len(e.Placement.Holders)))
+	for _, holder := range e.Placement.Holders {
+		buffer = holder.appendTo(buffer)
+	}
+	return buffer
+}
+
+func readEntry(input *codec.Decoder, key segment.Key) Entry {
+	entry := Entry{
+		Key: key, Digest: input.ReadDigest(), Size: int(input.ReadUint32()), IsSealed: input.ReadBool(), Revision: input.ReadUint32(),
+		Placement: Placement{Upload: UploadID(input.ReadFixed64()), DataShardCount: input.ReadUint8()},
+	}
+	entry.Placement.Holders = make([]Holder, input.ReadUint8())
+	for offset := range entry.Placement.Holders {
+		entry.Placement.Holders[offset] = readHolder(input)
+	}
+	return entry
+}
+
+func (h Holder) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(append(buffer, byte(h.Node), h.Shard), h.Address)
+}
+
+func readHolder(input *codec.Decoder) Holder {
+	return Holder{Node: NodeID(input.ReadUint8()), Shard: input.ReadUint8(), Address: input.ReadUvarint()}
+}
+
+// DecodeEntryValue reverses Entry.AppendValue.
+func DecodeEntryValue(key segment.Key, value []byte) (Entry, error) {
+	input := codec.NewDecoder(value)
+	entry := readEntry(input, key)
+	return entry, input.Finish("entry")
+}

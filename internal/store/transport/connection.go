@@ -1,0 +1,205 @@
+// Package transport carries requests to store nodes over one batched stream for
+// each node, tracks which nodes are responsive, and hedges requests across them.
+// Clients and store nodes both use it.
+package transport
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+)
+
+const (
+	// A node is avoided while it has an overdue call. If it had answered fewer than
+	// minPromptCalls since its previous stall, it is then avoided for penaltyFactor
+	// times that call's latency, up to maxPenalty. So a node that stays slow delays
+	// only a small share of requests, and an isolated stall costs nothing more.
+	minPromptCalls = 100
+	penaltyFactor  = 4
+	maxPenalty     = 2 * time.Second
+)
+
+// Connection is the link to one store node.
+type Connection struct {
+	// Address is the node's HOST:PORT.
+	Address string
+
+	// local is set if the node is this process.
+	local Handler
+	// state is nil while there is no stream.
+	state atomic.Pointer[storepb.NodeState]
+	// isSilent is set while a heartbeat is overdue.
+	isSilent atomic.Bool
+	// stop ends the goroutine that maintains the stream.
+	stop func()
+
+	mutex sync.Mutex
+	// requests is nil while there is no stream.
+	requests     *sendQueue[*storepb.Request]
+	calls        map[uint64]*call
+	lastID       uint64
+	overdueCount int
+	// promptCount counts the calls that were answered in time since the last stall.
+	promptCount int
+	penaltyEnd  time.Time
+}
+
+// call is one request in flight. Its connection's mutex guards isOverdue.
+type call struct {
+	id        uint64
+	offset    int
+	startTime time.Time
+	isOverdue bool
+	// isAnswered belongs to the receiver of completed.
+	isAnswered bool
+	response   *storepb.Response
+	// completed has room for this call.
+	completed chan<- *call
+}
+
+// GetState returns the node's last reported state, or nil if it is disconnected.
+func (c *Connection) GetState() *storepb.NodeState {
+	if c.local != nil {
+		return c.local.GetState()
+	}
+	return c.state.Load()
+}
+
+// IsResponsive reports whether the node is connected and has recently answered as quickly as others.
+func (c *Connection) IsResponsive() bool {
+	if c.GetReachableState() == nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.penaltyEnd.IsZero() && time.Until(c.penaltyEnd) <= 0 {
+		c.penaltyEnd = time.Time{}
+	}
+	return c.overdueCount == 0 && c.penaltyEnd.IsZero()
+}
+
+// isStalled reports whether the node is unreachable or has an overdue call.
+func (c *Connection) isStalled() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.overdueCount > 0 || c.GetReachableState() == nil
+}
+
+func (c *Connection) hasCallBefore(cutoff time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pending := range c.calls {
+		if pending.startTime.Before(cutoff) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckPublish returns the failure that a publish gets without being sent, or nil
+// if the node answers heartbeats and its last state says that it can commit.
+func (c *Connection) CheckPublish() *storepb.Response {
+	state := c.GetReachableState()
+	if state == nil {
+		return c.newUnreachableFailure()
+	}
+	if state.WaitingFor != "" {
+		return storepb.NewFailure(storepb.Code_UNAVAILABLE, "store node %d: %s", state.Id, state.WaitingFor)
+	}
+	return nil
+}
+
+// GetReachableState is GetState, but also returns nil while a heartbeat is overdue.
+func (c *Connection) GetReachableState() *storepb.NodeState {
+	if c.isSilent.Load() {
+		return nil
+	}
+	return c.GetState()
+}
+
+// startCall sends request, which it takes ownership of. The call is delivered
+// to completed exactly once, with code UNAVAILABLE if the stream fails.
+func (c *Connection) startCall(request *storepb.Request, offset int, completed chan<- *call) *call {
+	started := &call{offset: offset, startTime: time.Now(), completed: completed}
+	if request.Operation == storepb.Operation_PUBLISH {
+		if started.response = c.CheckPublish(); started.response != nil {
+			completed <- started
+			return started
+		}
+	}
+	c.mutex.Lock()
+	c.lastID++
+	started.id, request.Id = c.lastID, c.lastID
+	c.calls[started.id] = started
+	requests := c.requests
+	c.mutex.Unlock()
+	switch {
+	case c.local != nil:
+		c.local.HandleRequest(request, func(response *storepb.Response) { c.completeCall(started.id, response) })
+	case requests != nil:
+		delay, _ := getBatchDelays(request)
+		requests.push(request, delay)
+	default:
+		c.completeCall(started.id, c.newUnreachableFailure())
+	}
+	return started
+}
+
+func (c *Connection) newUnreachableFailure() *storepb.Response {
+	return storepb.NewFailure(storepb.Code_UNAVAILABLE, "store node at %s is unreachable", c.Address)
+}
+
+func (c *Connection) completeCall(id uint64, response *storepb.Response) {
+	c.mutex.Lock()
+	completed, ok := c.calls[id]
+	delete(c.calls, id)
+	if ok {
+		c.updateHealthLocked(completed)
+	}
+	c.mutex.Unlock()
+	if ok {
+		completed.response = response
+		completed.completed <- completed
+	}
+}
+
+func (c *Connection) updateHealthLocked(completed *call) {
+	if !completed.isOverdue {
+		if c.overdueCount == 0 {
+			c.promptCount++
+		}
+		return
+	}
+	if c.overdueCount--; c.overdueCount > 0 {
+		return
+	}
+	if c.promptCount < minPromptCalls {
+		c.penaltyEnd = time.Now().Add(min(penaltyFactor*time.Since(completed.startTime), maxPenalty))
+	}
+	c.promptCount = 0
+}
+
+// markOverdue makes the node unresponsive until it has answered overdue.
+func (c *Connection) markOverdue(overdue *call) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, ok := c.calls[overdue.id]; ok && !overdue.isOverdue {
+		overdue.isOverdue = true
+		c.overdueCount++
+	}
+}
+
+// setRequestQueue directs new calls to requests, and fails the calls of the previous stream.
+func (c *Connection) setRequestQueue(requests *sendQueue[*storepb.Request]) {
+	c.mutex.Lock()
+	c.requests = requests
+	ids := slices.Collect(maps.Keys(c.calls))
+	c.mutex.Unlock()
+	for _, id := range ids {
+		c.completeCall(id, c.newUnreachableFailure())
+	}
+}

@@ -1,0 +1,173 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// Config configures a Pool.
+type Config struct {
+	// Addresses lists some of the store nodes. The pool learns the others from them.
+	Addresses []string
+	Transport rpc.Transport
+	Logger    *slog.Logger
+	// Local is set on a store node. It receives the node's requests to itself.
+	Local Handler
+}
+
+// Member is a store node with its connection.
+type Member struct {
+	ID     model.NodeID
+	IsLost bool
+	*Connection
+}
+
+// Pool holds a connection to every member of the store.
+type Pool struct {
+	config                Config
+	creationTime          time.Time
+	ctx                   context.Context
+	cancel                context.CancelFunc
+	goroutines            sync.WaitGroup
+	hasFrequentHeartbeats atomic.Bool
+	members               atomic.Pointer[[]Member]
+	lastStreamError       atomic.Pointer[error]
+	readLatency           LatencyEstimator
+
+	mutex sync.Mutex
+	// connections is keyed by address. The local connection has localAddress.
+	connections map[string]*Connection
+	// pinnedState identifies the one cluster that a client uses. It is nil until a node can commit.
+	pinnedState *storepb.NodeState
+}
+
+const localAddress = "local"
+
+// NewPool starts to connect in the background.
+func NewPool(config Config) *Pool {
+	pool := &Pool{config: config, creationTime: time.Now(), connections: map[string]*Connection{}}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	pool.members.Store(new([]Member))
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if config.Local != nil {
+		pool.connections[localAddress] = &Connection{Address: localAddress, local: config.Local, calls: map[uint64]*call{}}
+	}
+	for _, address := range config.Addresses {
+		pool.connectLocked(address)
+	}
+	return pool
+}
+
+// Close fails the calls in flight and closes the connections.
+func (p *Pool) Close() {
+	p.cancel()
+	p.goroutines.Wait()
+}
+
+// EnableFrequentHeartbeats refreshes node states every 100 ms instead of every
+// second. Workers do without, because hundreds of them would load the nodes.
+func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) }
+
+// GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.
+func (p *Pool) GetMembers() []Member { return *p.members.Load() }
+
+// DescribeLastFailure returns why a stream last failed, for a pool that has reached no node.
+func (p *Pool) DescribeLastFailure() string {
+	err := p.lastStreamError.Load()
+	if err == nil {
+		return "no response"
+	}
+	cause := status.Convert(*err).Message()
+	if p.config.Transport.Credentials == nil && strings.Contains(cause, "server preface") {
+		return cause + "; pass --tls-dir if the cluster uses mutual TLS"
+	}
+	return cause
+}
+
+// Dial opens a separate channel to address. The caller closes it.
+func (p *Pool) Dial(address string) (*grpc.ClientConn, error) {
+	return p.config.Transport.Dial(address)
+}
+
+// FindMember returns the member with the given id.
+func (p *Pool) FindMember(id model.NodeID) (Member, bool) {
+	members := p.GetMembers()
+	if offset := slices.IndexFunc(members, func(member Member) bool { return member.ID == id }); offset >= 0 {
+		return members[offset], true
+	}
+	return Member{}, false
+}
+
+// GetFaultTolerance returns f, the size of the largest minority of members.
+func GetFaultTolerance(members []Member) int { return (len(members) - 1) / 2 }
+
+// UpdateMembers adopts the membership of the reachable node with the highest applied index.
+func (p *Pool) UpdateMembers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var newest *storepb.NodeState
+	connectionByID := map[uint32]*Connection{}
+	for _, connection := range p.connections {
+		state := connection.GetState()
+		if state == nil || p.checkClusterLocked(state) != nil {
+			continue
+		}
+		if connectionByID[state.Id] == nil || p.isConfigured(connection) {
+			connectionByID[state.Id] = connection
+		}
+		if len(state.Members) > 0 && (newest == nil || state.AppliedIndex > newest.AppliedIndex) {
+			newest = state
+		}
+	}
+	if newest == nil {
+		return
+	}
+	members := make([]Member, len(newest.Members))
+	for offset, member := range newest.Members {
+		connection := connectionByID[member.Id]
+		if connection == nil {
+			connection = p.connectLocked(member.Address)
+		}
+		members[offset] = Member{ID: model.NodeID(member.Id), IsLost: member.IsLost, Connection: connection}
+	}
+	p.members.Store(&members)
+	p.closeUnusedLocked(members)
+}
+
+func (p *Pool) isConfigured(connection *Connection) bool {
+	return connection.local != nil || slices.Contains(p.config.Addresses, connection.Address)
+}
+
+func (p *Pool) closeUnusedLocked(members []Member) {
+	for address, connection := range p.connections {
+		isMember := slices.ContainsFunc(members, func(member Member) bool { return member.Connection == connection })
+		if !isMember && !p.isConfigured(connection) {
+			connection.stop()
+			delete(p.connections, address)
+		}
+	}
+}
+
+func (p *Pool) connectLocked(address string) *Connection {
+	if connection, ok := p.connections[address]; ok {
+		return connection
+	}
+	ctx, cancel := context.WithCancel(p.ctx)
+	connection := &Connection{Address: address, stop: cancel, calls: map[uint64]*call{}}
+	p.connections[address] = connection
+	p.goroutines.Go(func() { p.maintainStream(ctx, connection) })
+	return connection
+}

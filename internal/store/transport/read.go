@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/data/erasure"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// ReadObject returns the stored bytes of entry, verified against its digest.
+func (p *Pool) ReadObject(ctx context.Context, entry model.Entry) ([]byte, error) {
+	holders := entry.Placement.Holders
+	// A shard that was corrupted before its checksum was computed shows only in
+	// the digest. One of the rotations leaves that shard out.
+	for first := range holders {
+		data, err := p.decodeObject(ctx, entry, slices.Concat(holders[first:], holders[:first]))
+		if err != nil || segment.ComputeDigest(data) == entry.Digest {
+			return data, err
+		}
+	}
+	return nil, fmt.Errorf("the shards of %s do not match digest %s", entry.Key, entry.Digest)
+}
+
+// ReadAllShards returns the shards of entry from all holders, indexed
+// by shard. A shard that its holder did not return is nil.
+func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) [][]byte {
+	read := p.newShardRead(entry, entry.Placement.Holders)
+	read.RequiredCount = len(read.Members)
+	read.SendToAll(ctx)
+	return read.shards
+}
+
+// decodeObject decodes entry from the first of holders that answer.
+func (p *Pool) decodeObject(ctx context.Context, entry model.Entry, holders []model.Holder) ([]byte, error) {
+	read := p.newShardRead(entry, holders)
+	if !read.SendHedged(ctx, &p.readLatency, read.shardSize) {
+		return nil, fmt.Errorf("fewer than %d of the %d shards of %s are readable: %s",
+			read.RequiredCount, len(holders), entry.Key, read.lastFailure)
+	}
+	return erasure.Decode(read.shards, read.RequiredCount, entry.Size)
+}
+
+// shardRead requests the shard of holders[i] from Members[i].
+type shardRead struct {
+	Fanout
+	holders     []model.Holder
+	encodedKey  [segment.KeySize]byte
+	upload      model.UploadID
+	shardSize   int
+	shards      [][]byte
+	lastFailure string
+}
+
+func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder) *shardRead {
+	dataShardCount := int(entry.Placement.DataShardCount)
+	shardCount := dataShardCount
+	for _, holder := range entry.Placement.Holders {
+		shardCount = max(shardCount, int(holder.Shard)+1)
+	}
+	r := &shardRead{
+		upload: entry.Placement.Upload, shardSize: erasure.GetShardSize(entry.Size, dataShardCount),
+		shards: make([][]byte, shardCount), lastFailure: "no response",
+	}
+	entry.Key.AppendTo(r.encodedKey[:0])
+	r.Fanout = Fanout{RequiredCount: dataShardCount, NewRequest: r.newRequest, AcceptResponse: r.acceptResponse}
+	for _, holder := range holders {
+		if member, ok := p.FindMember(holder.Node); ok {
+			r.Members, r.holders = append(r.Members, member), append(r.holders, holder)
+		}
+	}
+	return r
+}
+
+func (r *shardRead) newRequest(offset int) *storepb.Request {
+	return &storepb.Request{
+		Operation: storepb.Operation_READ_SHARD, Key: r.encodedKey[:], Upload: uint64(r.upload),
+		Shard: uint32(r.holders[offset].Shard), Address: r.holders[offset].Address, Size: uint32(r.shardSize),
+	}
+}
+
+func (r *shardRead) acceptResponse(offset int, response *storepb.Response) bool {
+	if response.Code != storepb.Code_OK || len(response.Data) != r.shardSize {
+		r.lastFailure = response.Message
+		return false
+	}
+	r.shards[r.holders[offset].Shard] = response.Data
+	return true
+}

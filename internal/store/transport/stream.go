@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// TickInterval is the heartbeat interval of a pool with frequent heartbeats.
+	TickInterval = 100 * time.Millisecond
+	// Timeouts count ticks, so that a pause of this process does not expire them.
+	infrequentHeartbeatTicks = 10
+	silentTicks              = 4
+	disconnectTicks          = 20
+	minReconnectDelay        = 25 * time.Millisecond
+	maxReconnectDelay        = 200 * time.Millisecond
+)
+
+// clientStream is one Exchange stream of a Connection.
+type clientStream struct {
+	pool           *Pool
+	connection     *Connection
+	stream         storepb.StoreService_ExchangeClient
+	requests       *sendQueue[*storepb.Request]
+	isHeartbeatDue atomic.Bool
+	// unansweredTicks counts the ticks since the first heartbeat that no batch has followed.
+	unansweredTicks atomic.Int32
+}
+
+// maintainStream keeps a stream open for connection until ctx is done.
+func (p *Pool) maintainStream(ctx context.Context, connection *Connection) {
+	backoff := wait.NewBackoff(minReconnectDelay, maxReconnectDelay)
+	for {
+		err := p.runStream(ctx, connection)
+		p.lastStreamError.Store(&err)
+		if connection.state.Swap(nil) != nil && ctx.Err() == nil {
+			backoff.Reset()
+			p.config.Logger.Warn("lost the connection to a store node", "address", connection.Address, "error", err)
+		}
+		connection.setRequestQueue(nil)
+		if backoff.Sleep(ctx) != nil {
+			return
+		}
+	}
+}
+
+// runStream dials anew each time, because after a partition the old TCP
+// connection stays in retransmission backoff long after the network has healed.
+func (p *Pool) runStream(ctx context.Context, connection *Connection) error {
+	channel, err := p.config.Transport.Dial(connection.Address)
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	client := &clientStream{pool: p, connection: connection, requests: newSendQueue[*storepb.Request]()}
+	group.Go(func() (err error) {
+		client.stream, err = storepb.NewStoreServiceClient(channel).Exchange(ctx, grpc.CallContentSubtype(codecName))
+		if err != nil {
+			return err
+		}
+		client.requestHeartbeat()
+		group.Go(func() error { return client.sendRequests(ctx) })
+		group.Go(func() error { return client.monitorHeartbeats(ctx) })
+		return client.receiveResponses()
+	})
+	return group.Wait()
+}
+
+func (s *clientStream) requestHeartbeat() {
+	s.unansweredTicks.CompareAndSwap(0, 1)
+	s.isHeartbeatDue.Store(true)
+	s.requests.nonEmpty.Notify()
+}
+
+func (s *clientStream) sendRequests(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.requests.nonEmpty:
+		}
+		batch := &storepb.RequestBatch{Requests: s.requests.popBatch(), IsHeartbeat: s.isHeartbeatDue.Swap(false)}
+		if len(batch.Requests) == 0 && !batch.IsHeartbeat {
+			continue
+		}
+		if err := s.stream.Send(batch); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *clientStream) receiveResponses() error {
+	for {
+		batch, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		s.unansweredTicks.Store(0)
+		s.connection.isSilent.Store(false)
+		if batch.State != nil {
+			if err := s.pool.admitState(batch.State); err != nil {
+				return err
+			}
+			// A node without a cluster ID gets no requests, because it can join another cluster before its next state.
+			if s.connection.state.Load().GetClusterId() == 0 && batch.State.ClusterId != 0 {
+				s.connection.setRequestQueue(s.requests)
+			}
+			s.connection.state.Store(batch.State)
+			s.pool.UpdateMembers()
+		}
+		for _, response := range batch.Responses {
+			s.connection.completeCall(response.Id, response)
+		}
+	}
+}
+
+func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
+	for tick := 1; ; tick++ {
+		if _, err := WaitForTick(ctx); err != nil {
+			return err
+		}
+		ticks := s.unansweredTicks.Load()
+		if ticks >= disconnectTicks {
+			return fmt.Errorf("no heartbeat response for %v", disconnectTicks*TickInterval)
+		}
+		s.connection.isSilent.Store(ticks >= silentTicks)
+		if ticks > 0 {
+			s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
+		}
+		isRecovering := s.connection.GetState().GetWaitingFor() != ""
+		if isRecovering || s.pool.hasFrequentHeartbeats.Load() || tick%infrequentHeartbeatTicks == 0 ||
+			(ticks == 0 && s.connection.hasCallBefore(time.Now().Add(-maxQueueingDelay))) {
+			s.requestHeartbeat()
+		}
+	}
+}
+
+var tickOrigin = time.Now()
+
+// WaitForTick waits for the next multiple of TickInterval and returns its number.
+// All callers in a process wake together, which interrupts an encode only once.
+func WaitForTick(ctx context.Context) (uint32, error) {
+	elapsed := time.Since(tickOrigin)
+	return uint32(elapsed/TickInterval) + 1, wait.Sleep(ctx, TickInterval-elapsed%TickInterval)
+}
