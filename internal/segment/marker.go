@@ -1,0 +1,18 @@
+package segment
+
+import "errors"
+
+// Metadata tracks that record how a version relates to its source. The values are part of the store's key format.
+const (
+	// TrackSuperseded has an object at index 0 once the next generation has replaced the
+	// version. Its ready segments stay, and its missing ones are never encoded.
+	TrackSuperseded Track = 0x010
+	// TrackSourceCopies holds the records of package provenance.
+	TrackSourceCopies Track = 0x011
+	// TrackDeletions gains an object whenever the title is deleted from the source, and whenever it returns.
+	TrackDeletions Track = 0x012
+)
+
+// ErrSuperseded means that new segments would not match the stored ones of a version.
+// A worker whose task fails with it publishes TrackSuperseded.
+var ErrSuperseded = errors.New("the title needs a new version")
