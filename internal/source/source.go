@@ -44,7 +44,11 @@ type File interface {
 
 // Sidecar is a subtitle file stored beside a title.
 type Sidecar struct {
-	// Suffix is the file name after the title's stem, such as ".it.srt".
+	// Name is the file name without its directory.
+	Name string
+	// Suffix holds the tags and the extension of Name, such as ".it.srt".
 	Suffix string
 	Data   []byte
+	// Err is the permanent cause for which the file has no Data.
+	Err error
 }

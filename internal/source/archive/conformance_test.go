@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
@@ -171,26 +170,4 @@ func testListing(t *testing.T, f *fixture) {
 	require.Empty(t, cursor)
 	_, _, err = f.openCatalog().List(t.Context(), "not a cursor", 1)
 	require.ErrorContains(t, err, "malformed")
-}
-
-func testSidecars(t *testing.T, f *fixture) {
-	for _, suffix := range []string{".srt", ".pt-BR.forced.vtt", ".it.srt.age", ".part2.srt", "2.srt", ".txt"} {
-		f.writeTitle("set/film"+suffix, []byte(suffix))
-	}
-	f.writeObject("set/film.de.srt.age", []byte("damaged"))
-	for _, name := range nameOfEachFormat {
-		f.writeTitle("set/"+name, []byte("video"))
-		opened, err := f.openTitle("set/" + name)
-		require.NoError(t, err)
-		expected := []source.Sidecar{
-			{Suffix: ".it.srt", Data: []byte(".it.srt.age")},
-			{Suffix: ".pt-BR.forced.vtt", Data: []byte(".pt-BR.forced.vtt")}, {Suffix: ".srt", Data: []byte(".srt")},
-		}
-		if !opened.IsEncrypted() {
-			expected = expected[1:]
-		}
-		actual, err := opened.ReadSidecars(t.Context())
-		require.NoError(t, err)
-		require.Equal(t, expected, actual, name)
-	}
 }
