@@ -221,6 +221,10 @@ components:
         renditions: {type: array, description: "Video tracks, lowest first.", items: {$ref: "#/components/schemas/Track"}}
         audio_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         subtitle_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+        warnings:
+          type: array
+          description: The streams and subtitle files that have no track, each with its cause. Untrusted text.
+          items: {type: string}
 
     Track:
       type: object
@@ -236,7 +240,12 @@ components:
         height: {type: integer}
         language: {type: string}
         label: {type: string, description: Untrusted text from the source file.}
+        display_name: {type: string, description: The distinct name of an audio or subtitle track in the playlist. Untrusted text.}
         default: {type: boolean}
+        forced: {type: boolean, description: Subtitles that cover only foreign speech and signs.}
+        commentary: {type: boolean}
+        description: {type: boolean, description: The track describes the picture.}
+        hearing_impaired: {type: boolean}
 
     Demand:
       type: object

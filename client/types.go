@@ -42,6 +42,8 @@ type Title struct {
 	Renditions     []Track `json:"renditions"`
 	AudioTracks    []Track `json:"audio_tracks"`
 	SubtitleTracks []Track `json:"subtitle_tracks"`
+	// Warnings name the streams and subtitle files that have no track, each with its cause. They are untrusted text.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Track is one sequence of segments: a video rendition, an audio track or a subtitle track.
@@ -59,8 +61,16 @@ type Track struct {
 	Height        int    `json:"height,omitempty"`
 	Language      string `json:"language,omitempty"`
 	// Label is text from the source file, and is untrusted.
-	Label     string `json:"label,omitempty"`
-	IsDefault bool   `json:"default,omitempty"`
+	Label string `json:"label,omitempty"`
+	// DisplayName is the distinct name of an audio or subtitle track in the playlist. It can contain Label.
+	DisplayName string `json:"display_name,omitempty"`
+	IsDefault   bool   `json:"default,omitempty"`
+	// IsForced marks subtitles that cover only foreign speech and signs.
+	IsForced     bool `json:"forced,omitempty"`
+	IsCommentary bool `json:"commentary,omitempty"`
+	// IsDescription marks a track that describes the picture.
+	IsDescription        bool `json:"description,omitempty"`
+	IsForHearingImpaired bool `json:"hearing_impaired,omitempty"`
 }
 
 // FormatSegmentURL returns the URL of the segment at index.

@@ -19,6 +19,8 @@ type Manifest struct {
 	Tracks []TrackInfo `json:"tracks"`
 	// SourceCosts has one element for each segment, or none if the source's keyframes are unknown.
 	SourceCosts SourceCosts `json:"source_costs,omitempty"`
+	// Warnings name the parts of the source that have no track, each with its cause. They hold untrusted text.
+	Warnings []string `json:"warnings,omitempty"`
 	// EncoderData is private to the encoder that probed the title.
 	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
 }
@@ -28,7 +30,7 @@ type TrackInfo struct {
 	Track Track `json:"track"`
 	// Codec is the RFC 6381 codec string. It is empty for subtitles.
 	Codec string `json:"codec,omitempty"`
-	// BitsPerSecond is the peak bitrate.
+	// BitsPerSecond is the nominal bitrate. One segment can exceed it: see RateBufferDuration.
 	BitsPerSecond int `json:"bits_per_second,omitempty"`
 	Width         int `json:"width,omitempty"`
 	Height        int `json:"height,omitempty"`
@@ -38,6 +40,7 @@ type TrackInfo struct {
 	// Label is text from the source file, and is untrusted.
 	Label     string `json:"label,omitempty"`
 	IsDefault bool   `json:"is_default,omitempty"`
+	Roles     Roles  `json:"roles,omitzero"`
 	// InitSegment is the fMP4 initialization segment, if the track has one.
 	InitSegment []byte `json:"init_segment,omitempty"`
 }

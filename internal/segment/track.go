@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // TrackKind classifies a Track.
@@ -46,6 +47,20 @@ var Renditions = [...]Rendition{
 	{Track360p, "360p", 640, 360, 800_000},
 	{Track720p, "720p", 1280, 720, 3_000_000},
 	{Track1080p, "1080p", 1920, 1080, 5_000_000},
+}
+
+// RateBufferDuration is the size of the video encoder's rate control buffer. A
+// segment of duration d has at most BitsPerSecond * (d + RateBufferDuration) bits.
+const RateBufferDuration = 2 * time.Second
+
+// Roles marks an audio or subtitle track that serves a special purpose. The zero value is a main track.
+type Roles struct {
+	// IsForced marks subtitles that cover only foreign speech and signs.
+	IsForced     bool `json:"is_forced,omitempty"`
+	IsCommentary bool `json:"is_commentary,omitempty"`
+	// IsDescription marks a track that describes the picture.
+	IsDescription        bool `json:"is_description,omitempty"`
+	IsForHearingImpaired bool `json:"is_for_hearing_impaired,omitempty"`
 }
 
 var kindNames = [...]string{"metadata", "video", "audio", "subtitles"}

@@ -61,6 +61,7 @@ func (s *server) getTitle(c *call) error {
 		Renditions:     describeTracks(title, manifest.Manifest, segment.KindVideo),
 		AudioTracks:    describeTracks(title, manifest.Manifest, segment.KindAudio),
 		SubtitleTracks: describeTracks(title, manifest.Manifest, segment.KindSubtitles),
+		Warnings:       manifest.Warnings,
 	}
 	return c.writeJSON(document)
 }
@@ -73,7 +74,13 @@ func summarizeTitle(id string) client.TitleSummary {
 
 func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind segment.TrackKind) []client.Track {
 	tracks := []client.Track{}
-	for offset, info := range manifest.Tracks {
+	displayNames := map[segment.Track]string{}
+	if kind != segment.KindVideo {
+		for _, alternative := range playlist.ListAlternatives(manifest, kind) {
+			displayNames[alternative.Track] = alternative.Name
+		}
+	}
+	for _, info := range manifest.Tracks {
 		if info.Track.Kind() != kind {
 			continue
 		}
@@ -82,7 +89,9 @@ func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind seg
 			Name: info.Track.String(), SegmentCount: int(manifest.SegmentCount()),
 			SegmentURLTemplate: directory + "{index}" + playlist.GetSegmentExtension(info.Track),
 			Codec:              info.Codec, BitsPerSecond: info.BitsPerSecond, Width: info.Width, Height: info.Height,
-			Language: info.Language, Label: info.Label, IsDefault: &manifest.Tracks[offset] == playlist.FindDefaultAudio(manifest),
+			Language: info.Language, Label: info.Label, DisplayName: displayNames[info.Track], IsDefault: info.IsDefault,
+			IsForced: info.Roles.IsForced, IsCommentary: info.Roles.IsCommentary, IsDescription: info.Roles.IsDescription,
+			IsForHearingImpaired: info.Roles.IsForHearingImpaired,
 		}
 		if len(info.InitSegment) > 0 {
 			track.InitURL = directory + playlist.InitFileName

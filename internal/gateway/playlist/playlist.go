@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -22,9 +21,14 @@ const (
 	InitFileName = "init.mp4"
 )
 
+const header = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
+
 const (
-	header        = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
-	maxLabelRunes = 100
+	// peakVideoRatio is the peak segment bitrate of a rendition over its nominal one. The
+	// margin covers MP4 framing and a short last segment, which starts with a full buffer.
+	peakVideoRatio = 1.1 * float64(segment.Duration+segment.RateBufferDuration) / float64(segment.Duration)
+	// peakAudioBitsPerSecond is the limit of stereo AAC at 48 kHz. The encoder has no lower one.
+	peakAudioBitsPerSecond = 576_000
 )
 
 // GetSegmentExtension returns what follows the index in the file name of a segment of track.
@@ -33,18 +37,6 @@ func GetSegmentExtension(track segment.Track) string {
 		return ".vtt"
 	}
 	return ".m4s"
-}
-
-// FindDefaultAudio returns the audio track that plays unless the viewer selects another, or nil.
-func FindDefaultAudio(manifest *segment.Manifest) *segment.TrackInfo {
-	var selected *segment.TrackInfo
-	for offset := range manifest.Tracks {
-		track := &manifest.Tracks[offset]
-		if track.Track.Kind() == segment.KindAudio && (selected == nil || track.IsDefault && !selected.IsDefault) {
-			selected = track
-		}
-	}
-	return selected
 }
 
 func filterTracks(manifest *segment.Manifest, kind segment.TrackKind) []segment.TrackInfo {
@@ -57,20 +49,21 @@ func WriteMultivariant(writer io.Writer, manifest *segment.Manifest, version seg
 	output := bufio.NewWriter(writer)
 	fmt.Fprint(output, header)
 	formatURI := func(track segment.Track) string { return fmt.Sprintf("%s/%s/%s%s", version, track, FileName, query) }
-	variants, audioTracks := filterTracks(manifest, segment.KindVideo), filterTracks(manifest, segment.KindAudio)
+	variants, audioTracks := filterTracks(manifest, segment.KindVideo), ListAlternatives(manifest, segment.KindAudio)
 	audio := cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{})
 	var groups string
 	if len(audioTracks) > 1 || len(audioTracks) == 1 && len(variants) > 0 {
-		groups += writeGroup(output, "AUDIO", audioTracks, audio.Track, formatURI)
+		groups += writeGroup(output, "AUDIO", audioTracks, formatURI)
 	}
-	if subtitles := filterTracks(manifest, segment.KindSubtitles); len(subtitles) > 0 {
-		groups += writeGroup(output, "SUBTITLES", subtitles, segment.TrackManifest, formatURI)
+	if subtitles := ListAlternatives(manifest, segment.KindSubtitles); len(subtitles) > 0 {
+		groups += writeGroup(output, "SUBTITLES", subtitles, formatURI)
 	}
 	if len(variants) == 0 {
 		variants = []segment.TrackInfo{{Track: audio.Track}}
 	}
 	for _, variant := range variants {
-		fmt.Fprintf(output, "#EXT-X-STREAM-INF:BANDWIDTH=%d", variant.BitsPerSecond+audio.BitsPerSecond)
+		fmt.Fprintf(output, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
+			computePeakBitrate(&variant)+computePeakBitrate(audio), variant.BitsPerSecond+audio.BitsPerSecond)
 		if codecs := strings.Trim(variant.Codec+","+audio.Codec, ","); codecs != "" {
 			fmt.Fprintf(output, `,CODECS="%s"`, sanitizeText(codecs))
 		}
@@ -83,46 +76,12 @@ func WriteMultivariant(writer io.Writer, manifest *segment.Manifest, version seg
 	return output.Flush()
 }
 
-// writeGroup writes one group of alternative renditions, and returns the attribute that refers to it.
-func writeGroup(
-	output io.Writer, mediaType string, tracks []segment.TrackInfo, defaultTrack segment.Track, formatURI func(segment.Track) string,
-) string {
-	groupID := strings.ToLower(mediaType)
-	usedNames := map[string]bool{}
-	for _, track := range tracks {
-		language := sanitizeText(track.Language)
-		name := cmp.Or(sanitizeText(track.Label), language, track.Track.String())
-		for usedNames[name] {
-			name += " (" + track.Track.String() + ")"
-		}
-		usedNames[name] = true
-		fmt.Fprintf(output, `#EXT-X-MEDIA:TYPE=%s,GROUP-ID="%s",NAME="%s"`, mediaType, groupID, name)
-		if language != "" {
-			fmt.Fprintf(output, `,LANGUAGE="%s"`, language)
-		}
-		if track.Track == defaultTrack {
-			fmt.Fprint(output, ",DEFAULT=YES")
-		}
-		fmt.Fprintf(output, ",AUTOSELECT=YES,URI=\"%s\"\n", formatURI(track.Track))
+// computePeakBitrate returns an upper bound of the peak segment bit rate of RFC 8216.
+func computePeakBitrate(track *segment.TrackInfo) int {
+	if track.Track.Kind() == segment.KindAudio && track.BitsPerSecond > 0 {
+		return peakAudioBitsPerSecond
 	}
-	return fmt.Sprintf(`,%s="%s"`, mediaType, groupID)
-}
-
-// sanitizeText makes untrusted text the content of a quoted string. HLS has no
-// escape sequences, but ffmpeg reads a backslash as one.
-func sanitizeText(text string) string {
-	return strings.TrimSpace(strings.Map(func(char rune) rune {
-		switch {
-		case char == '"':
-			return '\''
-		case char == '\\':
-			return '/'
-		case unicode.In(char, unicode.Cc, unicode.Zl, unicode.Zp):
-			return ' '
-		}
-		return char
-		// "{$" starts a variable reference, and an undefined variable is a fatal error in players.
-	}, strings.ReplaceAll(fmt.Sprintf("%.*s", maxLabelRunes, text), "{$", "{ $")))
+	return int(float64(track.BitsPerSecond) * peakVideoRatio)
 }
 
 // WriteMedia writes the playlist that lists every segment of track. query is as for WriteMultivariant.

@@ -34,21 +34,46 @@ func formatMultivariant(t *testing.T, tracks ...segment.TrackInfo) string {
 	return strings.ReplaceAll(output.String(), "000000000000000a", "V")
 }
 
-func TestMultivariantListsEveryTrack(t *testing.T) {
+func TestMultivariantListsEveryTrackWithTheDefaultFirst(t *testing.T) {
 	require.Equal(t, header+
-		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="it",LANGUAGE="it",AUTOSELECT=YES,URI="V/audio-0/playlist.m3u8?q"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="it (audio-1)",LANGUAGE="it",DEFAULT=YES,AUTOSELECT=YES,`+
+		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="Italian 2",LANGUAGE="it",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",`+
 		`URI="V/audio-1/playlist.m3u8?q"
-#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="subtitles-0",AUTOSELECT=YES,URI="V/subtitles-0/playlist.m3u8?q"
-#EXT-X-STREAM-INF:BANDWIDTH=928,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=29.970,`+
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="Italian",LANGUAGE="it",CHANNELS="2",URI="V/audio-0/playlist.m3u8?q"
+#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="Subtitles",AUTOSELECT=YES,URI="V/subtitles-0/playlist.m3u8?q"
+#EXT-X-STREAM-INF:BANDWIDTH=577760,AVERAGE-BANDWIDTH=928,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=29.970,`+
 		`CLOSED-CAPTIONS=NONE,AUDIO="audio",SUBTITLES="subtitles"
 V/360p/playlist.m3u8?q
 `, formatMultivariant(t, video, newAudio(0, ""), newAudio(1, ""), subtitles))
 }
 
 func TestAudioOnlyTitleHasAnAudioVariant(t *testing.T) {
-	require.Equal(t, header+"#EXT-X-STREAM-INF:BANDWIDTH=128,CODECS=\"mp4a.40.2\"\nV/audio-0/playlist.m3u8?q\n",
+	require.Equal(t,
+		header+"#EXT-X-STREAM-INF:BANDWIDTH=576000,AVERAGE-BANDWIDTH=128,CODECS=\"mp4a.40.2\"\nV/audio-0/playlist.m3u8?q\n",
 		formatMultivariant(t, newAudio(0, "")))
+}
+
+func TestRolesAreAttributesAndFollowMainTracks(t *testing.T) {
+	tracks := []segment.TrackInfo{video}
+	addTrack := func(kind segment.TrackKind, label string, roles segment.Roles) {
+		track := segment.NewTrack(kind, uint8(len(tracks)))
+		tracks = append(tracks, segment.TrackInfo{Track: track, Language: "en", Label: label, Roles: roles})
+	}
+	addTrack(segment.KindAudio, "Director's commentary", segment.Roles{IsCommentary: true})
+	addTrack(segment.KindAudio, "Stereo", segment.Roles{IsDescription: true})
+	addTrack(segment.KindAudio, "Stereo", segment.Roles{})
+	addTrack(segment.KindSubtitles, "", segment.Roles{IsForced: true})
+	addTrack(segment.KindSubtitles, "", segment.Roles{IsForHearingImpaired: true})
+	addTrack(segment.KindSubtitles, "British English", segment.Roles{})
+	require.Equal(t, []string{
+		`NAME="English (Stereo)",LANGUAGE="en",AUTOSELECT=YES,CHANNELS="2",URI`,
+		`NAME="English (Director's commentary)",LANGUAGE="en",CHANNELS="2",URI`,
+		`NAME="English (Stereo, Description)",LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",` +
+			`AUTOSELECT=YES,CHANNELS="2",URI`,
+		`NAME="British English",LANGUAGE="en",AUTOSELECT=YES,URI`,
+		`NAME="English (Hard of hearing)",LANGUAGE="en",CHARACTERISTICS="public.accessibility.transcribes-spoken-dialog,` +
+			`public.accessibility.describes-music-and-sound",AUTOSELECT=YES,URI`,
+		`NAME="English (Forced)",LANGUAGE="en",FORCED=YES,AUTOSELECT=YES,URI`,
+	}, regexp.MustCompile(`NAME=.*URI`).FindAllString(formatMultivariant(t, tracks...), -1))
 }
 
 func FuzzLabelStaysOneQuotedString(f *testing.F) {

@@ -1,0 +1,115 @@
+package playlist
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Alternative is an audio or subtitle track as a player offers it.
+type Alternative struct {
+	segment.TrackInfo
+	// Name is readable, distinct among the tracks of its kind, and safe in a quoted string.
+	Name string
+}
+
+// FindDefaultAudio returns the audio track that plays unless the viewer selects another, or nil.
+func FindDefaultAudio(manifest *segment.Manifest) *segment.TrackInfo {
+	var selected *segment.TrackInfo
+	for offset := range manifest.Tracks {
+		track := &manifest.Tracks[offset]
+		if track.Track.Kind() == segment.KindAudio && (selected == nil || rankTrack(track) < rankTrack(selected)) {
+			selected = track
+		}
+	}
+	return selected
+}
+
+// ListAlternatives returns the tracks of one kind in playlist order. Players
+// take the first track, or the first in the viewer's language, whatever its attributes.
+func ListAlternatives(manifest *segment.Manifest, kind segment.TrackKind) []Alternative {
+	var alternatives []Alternative
+	isNameUsed := map[string]bool{}
+	for _, track := range filterTracks(manifest, kind) {
+		baseName := formatTrackName(&track)
+		name := baseName
+		for number := 2; isNameUsed[name]; number++ {
+			name = fmt.Sprint(baseName, " ", number)
+		}
+		isNameUsed[name] = true
+		alternatives = append(alternatives, Alternative{TrackInfo: track, Name: name})
+	}
+	slices.SortStableFunc(alternatives, func(a, b Alternative) int {
+		return cmp.Compare(rankTrack(&a.TrackInfo), rankTrack(&b.TrackInfo))
+	})
+	return alternatives
+}
+
+// rankTrack orders tracks by how well they serve a viewer who states only a language.
+func rankTrack(track *segment.TrackInfo) int {
+	switch roles := track.Roles; {
+	case track.IsDefault && !roles.IsForced:
+		return 0
+	case roles == segment.Roles{}:
+		return 1
+	case roles == segment.Roles{IsForHearingImpaired: true}:
+		return 2
+	default:
+		return 3
+	}
+}
+
+// writeGroup writes one group of alternative renditions, and returns the attribute that refers to it.
+func writeGroup(output io.Writer, mediaType string, tracks []Alternative, formatURI func(segment.Track) string) string {
+	groupID := strings.ToLower(mediaType)
+	isSelectorUsed := map[string]bool{}
+	hasDefault := false
+	for _, track := range tracks {
+		selector := formatSelector(&track.TrackInfo)
+		fmt.Fprintf(output, `#EXT-X-MEDIA:TYPE=%s,GROUP-ID="%s",NAME="%s"%s`, mediaType, groupID, track.Name, selector)
+		isDefault := track.IsDefault && !hasDefault
+		if isDefault {
+			fmt.Fprint(output, ",DEFAULT=YES")
+			hasDefault = true
+		}
+		// RFC 8216 asks that the tracks which a player can select by itself have distinct selectors.
+		if isDefault || !track.Roles.IsCommentary && !isSelectorUsed[selector] {
+			fmt.Fprint(output, ",AUTOSELECT=YES")
+			isSelectorUsed[selector] = true
+		}
+		if track.Track.Kind() == segment.KindAudio {
+			fmt.Fprint(output, `,CHANNELS="2"`)
+		}
+		fmt.Fprintf(output, ",URI=\"%s\"\n", formatURI(track.Track))
+	}
+	return fmt.Sprintf(`,%s="%s"`, mediaType, groupID)
+}
+
+// formatSelector returns the attributes that a player compares with the viewer's preferences.
+func formatSelector(track *segment.TrackInfo) (attributes string) {
+	if language := sanitizeText(track.Language); language != "" {
+		attributes += `,LANGUAGE="` + language + `"`
+	}
+	isSubtitles := track.Track.Kind() == segment.KindSubtitles
+	if track.Roles.IsForced && isSubtitles {
+		attributes += ",FORCED=YES"
+	}
+	const prefix = "public.accessibility."
+	var characteristics []string
+	if track.Roles.IsDescription {
+		characteristics = append(characteristics, prefix+"describes-video")
+	}
+	if track.Roles.IsForHearingImpaired && isSubtitles {
+		characteristics = append(characteristics, prefix+"transcribes-spoken-dialog", prefix+"describes-music-and-sound")
+	} else if track.Roles.IsForHearingImpaired {
+		characteristics = append(characteristics, prefix+"enhances-speech-intelligibility")
+	}
+	if len(characteristics) > 0 {
+		attributes += `,CHARACTERISTICS="` + strings.Join(characteristics, ",") + `"`
+	}
+	return attributes
+}
