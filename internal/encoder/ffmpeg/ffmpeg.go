@@ -6,7 +6,6 @@ package ffmpeg
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -26,6 +25,8 @@ type Config struct {
 	// CPU and make hls.js fetch one more segment after some seeks. Turn them on
 	// where storage or egress costs more than encoding: see journal/b-frames-and-stream-copy.md.
 	UsesBFrames bool
+	// SpareThreadCounts holds Job.Threads for each process that is started ahead of the first jobs.
+	SpareThreadCounts []int
 }
 
 // Encoder implements encoder.Encoder with the ffmpeg and ffprobe programs on PATH.
@@ -40,6 +41,9 @@ func New(config Config) (*Encoder, error) {
 	runner, err := process.NewRunner()
 	if err != nil {
 		return nil, err
+	}
+	for _, threadCount := range config.SpareThreadCounts {
+		transcode.AddSpare(runner, threadCount)
 	}
 	return &Encoder{logger: cmp.Or(config.Logger, slog.Default()), runner: runner, usesBFrames: config.UsesBFrames}, nil
 }
@@ -84,7 +88,9 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 }
 
 // JoinParts implements encoder.Encoder.
-func (e *Encoder) JoinParts(encoder.Job, [][]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
+func (e *Encoder) JoinParts(job encoder.Job, parts [][]byte) ([]byte, error) {
+	return transcode.JoinParts(job, parts)
+}
 
 // Close implements encoder.Encoder.
 func (e *Encoder) Close() error {

@@ -104,14 +104,17 @@ func probeTitle(t testing.TB, data []byte, sidecars ...source.Sidecar) *testTitl
 	return title
 }
 
-// encodeRun returns the segments that one job emits.
-func (title *testTitle) encodeRun(t testing.TB, track segment.Track, start, end uint32) (segments [][]byte, err error) {
-	job := encoder.Job{
+func (title *testTitle) newJob(track segment.Track, start, end uint32) encoder.Job {
+	return encoder.Job{
 		Manifest: title.Manifest, File: title.file, Track: track, Segments: segment.Range{Start: start, End: end},
 		Threads:       cmp.Or(title.threadCount, 1+int(start%2)),
 		LoadIndexPage: func(_ context.Context, page uint32) ([]byte, error) { return title.IndexPages[page], nil },
 	}
-	err = title.encoder.Encode(t.Context(), job, func(index uint32, data []byte) error {
+}
+
+// encodeRun returns the segments that one job emits.
+func (title *testTitle) encodeRun(t testing.TB, track segment.Track, start, end uint32) (segments [][]byte, err error) {
+	err = title.encoder.Encode(t.Context(), title.newJob(track, start, end), func(index uint32, data []byte) error {
 		require.Equal(t, start+uint32(len(segments)), index)
 		segments = append(segments, data)
 		return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/problem"
@@ -54,4 +55,20 @@ func computeDuration(description *probe.Description, tracks []segment.TrackInfo)
 		duration = max(duration, transcode.ComputeFrameTime(track.FrameRate, track.FrameRate.FirstFrame(lastIndex)+1))
 	}
 	return min(duration, segment.StartOf(lastIndex+1)), nil
+}
+
+// computeSourceCosts returns Manifest.SourceCosts of a title that lasts duration.
+func (p *titleProbe) computeSourceCosts(duration time.Duration) segment.SourceCosts {
+	video, origin := p.data.Description.Video, p.data.Description.Origin
+	if video == nil {
+		return nil
+	}
+	firstFrameTimes := make([]time.Duration, segment.CountSegments(duration))
+	for index := range firstFrameTimes {
+		// The millisecond covers the rounding of a keyframe's timestamp.
+		firstFrame := video.FrameRate.FirstFrame(uint32(index))
+		firstFrameTimes[index] = origin + transcode.ComputeFrameTime(video.FrameRate, firstFrame) + time.Millisecond
+	}
+	extents := p.data.getIndex().ListExtents(p.pages, &video.Stream, p.source.Size())
+	return container.ComputeSourceCosts(extents, origin, firstFrameTimes)
 }

@@ -115,5 +115,8 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 		return nil, err
 	}
 	encoderData, err := json.Marshal(p.data)
-	return &segment.Manifest{Duration: duration, Tracks: append(tracks, subtitleTracks...), EncoderData: encoderData}, err
+	return &segment.Manifest{
+		Duration: duration, Tracks: append(tracks, subtitleTracks...), SourceCosts: p.computeSourceCosts(duration),
+		EncoderData: encoderData,
+	}, err
 }

@@ -6,11 +6,12 @@ package container
 import (
 	"errors"
 	"io"
+	"iter"
 	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -23,6 +24,8 @@ type Index interface {
 	HasStream(streamIndex int) bool
 	// FindExcerpt returns the packets needed to decode window.
 	FindExcerpt(reader *Reader, loadPage PageLoader, window input.Window) (*Excerpt, error)
+	// ListExtents iterates over the packets of the video stream, in any order, without reading the source.
+	ListExtents(pages Pages, stream *probe.Stream, sourceSize int64) iter.Seq[Extent]
 }
 
 // Sample locates one packet. Times are in the ticks of its track.
@@ -121,14 +124,8 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 		}
 		return nil
 	}
-	// Stream analysis would decode the first frames twice, the first time on one thread.
-	// Strict decoding replaces it for H.264 that does not declare its reorder depth.
-	arguments := []string{
-		"-nofind_stream_info", "-strict", "1",
-		"-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0",
-	}
 	return input.Input{
-		Command:         process.Command{Arguments: arguments, Feed: feed, IsRecurring: true},
+		Command:         input.NewPipedCommand(feed),
 		TimestampOffset: e.Timescale.ConvertToDuration(e.TickOffset),
 		// A keyframe can be a recovery point, after which the decoder withholds frames.
 		MayStartLate: window.Kind == segment.KindVideo && len(e.Samples) > 0 &&

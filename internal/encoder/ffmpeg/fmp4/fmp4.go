@@ -9,6 +9,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/aac"
 	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -111,8 +112,37 @@ func BuildSegment(clock Clock, index uint32, samples []Sample) ([]byte, error) {
 	return encodeBoxes(fragment)
 }
 
-func encodeBoxes(boxes interface{ Encode(io.Writer) error }) ([]byte, error) {
-	var buffer bytes.Buffer
-	err := boxes.Encode(&buffer)
+// ParseSegment reverses BuildSegment. The samples refer to data, which can be empty.
+func ParseSegment(clock Clock, data []byte) ([]Sample, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	box, err := mp4.DecodeBoxSR(0, bits.NewFixedSliceReader(data))
+	fragment, _ := box.(*mp4.MoofBox)
+	if err != nil || fragment == nil || fragment.Traf == nil || fragment.Traf.Tfdt == nil || fragment.Traf.Trun == nil {
+		return nil, errors.Join(errors.New("the data does not start with a complete moof box"), err)
+	}
+	var samples []Sample
+	decodeTime, offset := int64(fragment.Traf.Tfdt.BaseMediaDecodeTime()), int64(fragment.Traf.Trun.DataOffset)
+	for _, sample := range fragment.Traf.Trun.Samples {
+		end := offset + int64(sample.Size)
+		if offset < 0 || end > int64(len(data)) {
+			return nil, fmt.Errorf("sample %d is at bytes %d to %d, expected 0 to %d", len(samples), offset, end, len(data))
+		}
+		number := (decodeTime+int64(sample.CompositionTimeOffset))/int64(clock.SampleDuration) - clock.ReorderDelay
+		samples = append(samples, Sample{Data: data[offset:end], FrameNumber: number, IsKeyframe: sample.IsSync()})
+		decodeTime, offset = decodeTime+int64(sample.Dur), end
+	}
+	return samples, nil
+}
+
+type boxSequence interface {
+	Size() uint64
+	Encode(io.Writer) error
+}
+
+func encodeBoxes(boxes boxSequence) ([]byte, error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, boxes.Size()))
+	err := boxes.Encode(buffer)
 	return buffer.Bytes(), err
 }

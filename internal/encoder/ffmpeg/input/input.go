@@ -33,6 +33,17 @@ type Input struct {
 	MayStartBetweenKeyframes bool
 }
 
+// NewPipedCommand returns the command of an input to which feed writes an MP4 or Matroska file with one stream.
+func NewPipedCommand(feed func(io.Writer) error) process.Command {
+	// Stream analysis would decode the first frames twice, the first time on one thread.
+	// Strict decoding replaces it for H.264 that does not declare its reorder depth.
+	arguments := []string{
+		"-nofind_stream_info", "-strict", "1",
+		"-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0",
+	}
+	return process.Command{Arguments: arguments, Feed: feed, IsRecurring: true}
+}
+
 // NewEmptyAudioInput returns an audio input without samples.
 func NewEmptyAudioInput() Input {
 	return Input{Command: process.Command{Arguments: []string{"-f", "f32le", "-i", "pipe:0"}}}

@@ -22,9 +22,9 @@ var logInternals = regexp.MustCompile(`\[[^]]* @ \w+\] |http://\S+ |Format not o
 
 // child is a started process and the parent's ends of its pipes.
 type child struct {
-	arguments             []string
-	process               *os.Process
-	stdin, filter, stdout *os.File
+	arguments                      []string
+	process                        *os.Process
+	stdin, filter, options, stdout *os.File
 	// exitErr is valid once exited is closed.
 	exitErr error
 	exited  chan struct{}
@@ -33,8 +33,9 @@ type child struct {
 func startChild(command Command, environment []string) (*child, error) {
 	stdinReader, stdinWriter, stdinErr := os.Pipe()
 	filterReader, filterWriter, filterErr := os.Pipe()
+	optionsReader, optionsWriter, optionsErr := os.Pipe()
 	stdoutReader, stdoutWriter, stdoutErr := os.Pipe()
-	defer closeFiles(stdinReader, filterReader, stdoutWriter)
+	defer closeFiles(stdinReader, filterReader, optionsReader, stdoutWriter)
 
 	cmd := exec.Command("ffmpeg", "-nostdin")
 	if command.IsProbe {
@@ -43,19 +44,20 @@ func startChild(command Command, environment []string) (*child, error) {
 	var log logTail
 	cmd.Args = slices.Concat(cmd.Args, []string{"-v", "error"}, command.Arguments)
 	cmd.Env = slices.Concat(listLoaderEnvironment(), environment)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = stdinReader, stdoutWriter, &log, []*os.File{filterReader}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdinReader, stdoutWriter, &log
+	cmd.ExtraFiles = []*os.File{filterReader, optionsReader}
 	cmd.SysProcAttr = newProcessAttributes()
-	err := errors.Join(stdinErr, filterErr, stdoutErr)
+	err := errors.Join(stdinErr, filterErr, optionsErr, stdoutErr)
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
-		closeFiles(stdinWriter, filterWriter, stdoutReader)
+		closeFiles(stdinWriter, filterWriter, optionsWriter, stdoutReader)
 		return nil, fmt.Errorf("start %s: %w", cmd.Args[0], err)
 	}
 	c := &child{
 		arguments: command.Arguments, process: cmd.Process, exited: make(chan struct{}),
-		stdin: stdinWriter, filter: filterWriter, stdout: stdoutReader,
+		stdin: stdinWriter, filter: filterWriter, options: optionsWriter, stdout: stdoutReader,
 	}
 	go func() {
 		defer close(c.exited)
@@ -83,11 +85,13 @@ func listLoaderEnvironment() []string {
 
 // writeInputs leaves the standard input open if command.Feed fails.
 func (c *child) writeInputs(command Command) error {
-	_, err := c.filter.WriteString(command.Filter)
+	// A write fails only if the process has exited, which the reader of its output reports.
+	_, _ = c.options.WriteString(strings.Join(command.EncoderOptions, "\n"))
+	closeFiles(c.options)
+	_, _ = c.filter.WriteString(command.Filter)
 	closeFiles(c.filter)
-	if err == nil && command.Feed != nil {
-		err = command.Feed(feedWriter{c.stdin})
-		if err != nil && !errors.Is(err, errStdinClosed) {
+	if command.Feed != nil {
+		if err := command.Feed(feedWriter{c.stdin}); err != nil && !errors.Is(err, errStdinClosed) {
 			return err
 		}
 	}
@@ -129,7 +133,7 @@ func (c *child) supervise(ctx context.Context, suspension *encoder.Suspension) {
 
 func (c *child) kill() {
 	_ = c.process.Kill() // Fails only if the process has exited.
-	closeFiles(c.stdin, c.filter, c.stdout)
+	closeFiles(c.stdin, c.filter, c.options, c.stdout)
 }
 
 func (c *child) waitForExit() error {

@@ -3,30 +3,35 @@ package process
 import (
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 )
 
-// maxSpareCount bounds the idle processes of a worker. Each holds about 12 MB of private memory.
-const maxSpareCount = 6
+const (
+	// maxSpareCount bounds the idle processes of a worker. Each holds about 12 MB of private memory.
+	maxSpareCount = 8
+	// refillDelay lets the worker send the result of an urgent command before spares compete for the core.
+	refillDelay = 50 * time.Millisecond
+)
 
 // pool holds spare processes: ones that have loaded their libraries and wait
-// for input. That takes ffmpeg about 100 ms, which a later command with the
-// same arguments need not wait for.
+// for input. That takes ffmpeg about 100 ms of CPU, which a later command with
+// the same arguments need not wait for. No spare loads while an urgent command runs.
 type pool struct {
 	mutex sync.Mutex
 	// spares are ordered from oldest to newest.
-	spares   []*child
-	isClosed bool
+	spares []*child
+	// requests holds a command for each spare that is yet to be started.
+	requests    []Command
+	urgentCount int
+	isClosed    bool
 }
 
-func (p *pool) findSpareLocked(command Command) int {
-	return slices.IndexFunc(p.spares, func(spare *child) bool { return slices.Equal(spare.arguments, command.Arguments) })
-}
-
-// takeChild returns the spare for command, or starts a process.
+// takeChild returns the oldest spare for command, or starts a process.
 func (p *pool) takeChild(command Command) (*child, error) {
 	var spare *child
 	p.mutex.Lock()
-	if index := p.findSpareLocked(command); index >= 0 {
+	if index := slices.IndexFunc(p.spares, command.canUse); index >= 0 {
 		spare = p.spares[index]
 		p.spares = slices.Delete(p.spares, index, index+1)
 	}
@@ -42,20 +47,54 @@ func (p *pool) takeChild(command Command) (*child, error) {
 	return startChild(command, nil)
 }
 
-// addSpare starts a spare for command unless there is one, and evicts the oldest.
-func (p *pool) addSpare(command Command) {
+func (c Command) canUse(spare *child) bool { return slices.Equal(spare.arguments, c.Arguments) }
+
+// requestSpare adds a spare for command as soon as no urgent command runs.
+func (p *pool) requestSpare(command Command) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosed || p.findSpareLocked(command) >= 0 {
+	p.requests = append(p.requests, Command{Arguments: command.Arguments})
+	p.requests = p.requests[max(len(p.requests)-maxSpareCount, 0):]
+	p.refillLocked()
+}
+
+// pauseRefill stops the spares that are still loading, until refillDelay after the call of resume.
+func (p *pool) pauseRefill() (resume func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.urgentCount++
+	p.signalSparesLocked(syscall.SIGSTOP)
+	return func() {
+		time.AfterFunc(refillDelay, func() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.urgentCount--
+			p.refillLocked()
+		})
+	}
+}
+
+// refillLocked starts the requested spares and evicts the oldest.
+func (p *pool) refillLocked() {
+	if p.isClosed || p.urgentCount > 0 {
 		return
 	}
-	spare, err := startChild(command, nil)
-	if err != nil {
-		return // takeChild reports the error if it persists.
+	p.signalSparesLocked(syscall.SIGCONT)
+	for _, command := range p.requests {
+		// takeChild reports an error if it persists.
+		if spare, err := startChild(command, nil); err == nil {
+			p.spares = append(p.spares, spare)
+		}
 	}
-	if p.spares = append(p.spares, spare); len(p.spares) > maxSpareCount {
+	p.requests = nil
+	for ; len(p.spares) > maxSpareCount; p.spares = slices.Delete(p.spares, 0, 1) {
 		p.spares[0].kill()
-		p.spares = slices.Delete(p.spares, 0, 1)
+	}
+}
+
+func (p *pool) signalSparesLocked(signal syscall.Signal) {
+	for _, spare := range p.spares {
+		_ = spare.process.Signal(signal) // Fails only if the process has exited.
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 const (
 	libavformatOfFFmpeg5 = 59
 	libavformatOfFFmpeg7 = 61
+	libavformatOfFFmpeg8 = 62
 )
 
 var libavformatVersion = regexp.MustCompile(`libavformat +(\d+)\.`)
@@ -33,13 +34,17 @@ type Command struct {
 	Arguments []string
 	// Source is the file that sourceproxy.ListInputArguments refers to.
 	Source *io.SectionReader
-	// Filter is the filter graph that Runner.ListFilterArguments refers to.
-	Filter string
+	// Filter is the filter graph, and EncoderOptions holds codec options as
+	// name=value. Runner.ListDeferredArguments applies both.
+	Filter         string
+	EncoderOptions []string
 	// Feed writes the standard input. If it fails, the process is killed before
 	// it can take the failure for the end of the stream.
 	Feed func(io.Writer) error
 	// IsRecurring means that a command with Feed and the same Arguments is likely to follow.
 	IsRecurring bool
+	// IsUrgent keeps spare processes from loading while the command runs.
+	IsUrgent bool
 	// Niceness is from 0 to 19. It is ignored if the parent lacks the privilege to set it.
 	Niceness   int
 	Suspension *encoder.Suspension
@@ -55,8 +60,8 @@ func (e *ExitError) Error() string { return fmt.Sprintf("ffmpeg failed: %q", e.L
 
 // Runner starts processes. It is safe for concurrent use.
 type Runner struct {
-	filterOption string
-	pool         pool
+	libavformatVersion int
+	pool               pool
 }
 
 // NewRunner checks that PATH has a usable ffmpeg and ffprobe.
@@ -76,20 +81,34 @@ func NewRunner() (*Runner, error) {
 	if majorVersion < libavformatOfFFmpeg5 || !strings.Contains(string(output), "--enable-libx264") {
 		return nil, fmt.Errorf("%s: found %.40q", requirement, output)
 	}
-	runner := &Runner{filterOption: "-filter_script"}
-	if majorVersion >= libavformatOfFFmpeg7 {
-		runner.filterOption = "-/filter"
-	}
-	return runner, nil
+	return &Runner{libavformatVersion: majorVersion}, nil
 }
 
-// ListFilterArguments returns the output options that apply Command.Filter.
-func (r *Runner) ListFilterArguments() []string { return []string{r.filterOption, "pipe:3"} }
+// ListDeferredArguments returns the output options that apply command.Filter and command.EncoderOptions.
+// ffmpeg reads both from pipes after it has opened its input, so one spare process can serve any of them.
+func (r *Runner) ListDeferredArguments(command Command) []string {
+	arguments := []string{"-/filter", "pipe:3"}
+	if r.libavformatVersion < libavformatOfFFmpeg7 {
+		arguments[0] = "-filter_script"
+	}
+	if r.libavformatVersion < libavformatOfFFmpeg8 {
+		return append(arguments, "-fpre", "/dev/fd/4")
+	}
+	// ffmpeg 8.1 and later ignore the codec options of a preset file.
+	for _, option := range command.EncoderOptions {
+		name, value, _ := strings.Cut(option, "=")
+		arguments = append(arguments, "-"+name, value)
+	}
+	return arguments
+}
 
 // Run passes the standard output of command to consume. The process is killed
 // when consume returns, so its exit status counts only if consume read up to
 // io.EOF. The cause of ctx and an error of command.Feed take precedence.
 func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reader) error) error {
+	if command.IsUrgent {
+		defer r.pool.pauseRefill()()
+	}
 	if command.Source != nil {
 		return sourceproxy.Serve(ctx, command.Source, func(ctx context.Context, environment []string) error {
 			child, err := startChild(command, environment)
@@ -104,10 +123,13 @@ func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reade
 		return err
 	}
 	if command.Feed != nil && command.IsRecurring {
-		defer r.pool.addSpare(command)
+		r.AddSpare(command)
 	}
 	return runChild(ctx, child, command, consume)
 }
+
+// AddSpare starts a process for a later command with the same Arguments, once no urgent command runs.
+func (r *Runner) AddSpare(command Command) { r.pool.requestSpare(command) }
 
 // Close ends the spare processes.
 func (r *Runner) Close() { r.pool.close() }

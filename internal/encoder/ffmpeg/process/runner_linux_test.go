@@ -30,7 +30,7 @@ func newRunner(t *testing.T) *Runner {
 
 // newFilterCommand returns a command that passes "abcd" through an audio filter, and whose feed ends with feedErr.
 func newFilterCommand(runner *Runner, filter string, feedErr error) Command {
-	arguments := append(strings.Fields("-f u8 -i pipe:0"), runner.ListFilterArguments()...)
+	arguments := append(strings.Fields("-f u8 -i pipe:0"), runner.ListDeferredArguments(Command{})...)
 	return Command{
 		Arguments: append(arguments, "-f", "u8", "pipe:1"), Filter: filter, IsRecurring: true,
 		Feed: func(stdin io.Writer) error {
@@ -70,6 +70,27 @@ func TestSpareRunsTheNextCommandWithItsOwnFilter(t *testing.T) {
 	spare = runner.pool.spares[0]
 	runner.Close()
 	waitForState(t, spare.process.Pid, "X")
+}
+
+func TestNoSpareLoadsDuringAnUrgentCommand(t *testing.T) {
+	runner := newRunner(t)
+	command := newFilterCommand(runner, "anull", nil)
+	runner.AddSpare(command)
+	runner.AddSpare(command)
+	countSpares := func() int {
+		runner.pool.mutex.Lock()
+		defer runner.pool.mutex.Unlock()
+		return len(runner.pool.spares)
+	}
+	otherPID := runner.pool.spares[1].process.Pid
+	command.IsUrgent = true
+	require.NoError(t, runner.Run(t.Context(), command, func(io.Reader) error {
+		waitForState(t, otherPID, "T")
+		require.Equal(t, 1, countSpares())
+		return nil
+	}))
+	waitForState(t, otherPID, "RS")
+	require.Equal(t, 2, countSpares())
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {

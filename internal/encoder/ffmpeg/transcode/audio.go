@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strconv"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
@@ -32,8 +30,7 @@ var (
 	audioClock = fmp4.Clock{Timescale: outputSampleRate, SampleDuration: samplesPerPacket}
 	// audioConfiguration is the start of the AudioSpecificConfig of stereo AAC-LC at 48 kHz.
 	audioConfiguration = []byte{0x11, 0x90}
-	aacArguments       = slices.Concat(
-		[]string{"-c:a", "aac", "-b:a", strconv.Itoa(audioBitsPerSecond), "-flags", "+bitexact"}, flvArguments)
+	aacOptions         = []string{fmt.Sprint("b:a=", audioBitsPerSecond), "flags=+bitexact"}
 )
 
 // DescribeAudioTrack returns the properties that all audio tracks share.
@@ -78,13 +75,9 @@ func EncodeAudio(ctx context.Context, job *Job, audio *probe.Audio) error {
 	return err
 }
 
-func (j *Job) buildAudioCommand(command process.Command, filter string, outputArguments []string) process.Command {
-	command.Arguments = append([]string{"-filter_threads", "1", "-threads", "1"}, command.Arguments...)
-	return j.buildCommand(command, filter, outputArguments)
-}
-
 func (j *Job) encodeAudioPackets(ctx context.Context, command process.Command, filter string) (packets [][]byte, err error) {
-	err = j.Runner.Run(ctx, j.buildAudioCommand(command, filter, aacArguments), func(output io.Reader) error {
+	command.EncoderOptions = aacOptions
+	err = j.Runner.Run(ctx, j.buildCommand(command, filter, encoderArguments), func(output io.Reader) error {
 		for reader := flv.NewReader(output); ; {
 			packet, err := reader.ReadPacket()
 			switch {
@@ -107,7 +100,7 @@ func (j *Job) encodeAudioPackets(ctx context.Context, command process.Command, f
 func (j *Job) decodeSeparately(ctx context.Context, span audioSpan, in input.Input) process.Command {
 	in.MayStartLate = false // The caller has seen that the input starts in time.
 	filter := fmt.Sprintf("%s,aresample=%d:%s", span.buildTimestampFilter(in), span.audio.SampleRate, downmixOptions)
-	decoder := j.buildAudioCommand(in.Command, filter, []string{"-c:a", "pcm_f32le", "-f", "nut"})
+	decoder := j.buildCommand(in.Command, filter, []string{"-c:a", "pcm_f32le", "-f", "nut"})
 	return process.Command{
 		Arguments: []string{"-f", "nut", "-i", "pipe:0"},
 		Feed: func(stdin io.Writer) error {

@@ -48,9 +48,11 @@ func scaleDimension(length, scale float64) int {
 func SetVideoInit(ctx context.Context, runner *process.Runner, track *segment.TrackInfo, hasBFrames bool) error {
 	rate := track.FrameRate
 	picture := fmt.Sprintf("color=size=%dx%d:rate=%d/%d", track.Width, track.Height, rate.Frames, rate.Seconds)
-	command := (&Job{Job: encoder.Job{IsBlocking: true}, Runner: runner}).buildCommand(
-		process.Command{Arguments: []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"}},
-		outputFormatFilter, listX264Arguments(track.Track, "1", hasBFrames))
+	job := &Job{Job: encoder.Job{Track: track.Track, IsBlocking: true, Threads: 1}, Runner: runner}
+	command := job.buildCommand(process.Command{
+		Arguments: []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"},
+		EncoderOptions: job.listX264Options(hasBFrames, "infinite"),
+	}, outputFormatFilter, encoderArguments)
 	return runner.Run(ctx, command, func(output io.Reader) (err error) {
 		packets := flv.NewReader(output)
 		if _, err := packets.ReadPacket(); err != nil {

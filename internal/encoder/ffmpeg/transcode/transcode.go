@@ -7,10 +7,8 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
@@ -46,6 +44,11 @@ func (j *Job) computeFirstFrame(index uint32) int64 {
 	return max(int64(frameCount), rate.FirstFrame(index-1)+1)
 }
 
+// computeFrameRange returns the frames of the job's part of the segments from j.Segments.Start up to endIndex.
+func (j *Job) computeFrameRange(endIndex uint32) (firstFrame, endFrame int64) {
+	return j.Part.Select(j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(endIndex))
+}
+
 // EmitNextSegment emits the first of j.Segments and removes it from the job.
 func (j *Job) EmitNextSegment(data []byte) error {
 	if err := j.Emit(j.Segments.Start, data); err != nil {
@@ -61,34 +64,6 @@ func (j *Job) emitSamples(clock fmp4.Clock, samples []fmp4.Sample) error {
 		return err
 	}
 	return j.EmitNextSegment(data)
-}
-
-// computeNiceness orders the encodes that compete for a core, also those of
-// different workers on one machine. The range is moderate, because a job can
-// become urgent while it runs and an unprivileged process cannot lower niceness.
-func (j *Job) computeNiceness() int {
-	switch {
-	case j.IsBlocking:
-		return 0
-	case j.Tier == demand.Must:
-		return 10
-	default:
-		return 14
-	}
-}
-
-// buildCommand completes the command of an input with a filter graph and output options.
-func (j *Job) buildCommand(command process.Command, filter string, outputArguments []string) process.Command {
-	command.Arguments = slices.Concat(
-		[]string{"-copyts"}, command.Arguments, j.Runner.ListFilterArguments(),
-		[]string{"-map_metadata", "-1", "-map_chapters", "-1"}, outputArguments, []string{"pipe:1"})
-	command.Filter, command.Suspension, command.Niceness = filter, j.Suspension, j.computeNiceness()
-	return command
-}
-
-// flvArguments select an output that flv.Reader can read while it is written, with unshifted timestamps.
-var flvArguments = []string{
-	"-f", "flv", "-flvflags", "no_duration_filesize+no_metadata", "-avoid_negative_ts", "disabled", "-flush_packets", "1",
 }
 
 // ComputeFrameTime returns the media time at which a frame starts.

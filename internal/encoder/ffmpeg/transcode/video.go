@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
@@ -18,55 +17,56 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// maxThreads is the most threads that ffmpeg's decoders accept without a warning.
-const maxThreads = 16
+// minKeyframeInterval is the smallest keyint that leaves x264's profile, B-frames and lookahead as they are.
+const minKeyframeInterval = 16
 
 // EncodeVideo encodes the segments of a video rendition in one process, so that each source frame is decoded once.
+// For a part it emits a fragment with the frames of that part, or no bytes if the part has no frame.
 func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
+	firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
+	if firstFrame == endFrame {
+		return job.EmitNextSegment(nil)
+	}
 	window := input.Window{
 		Stream: &video.Stream, Kind: segment.KindVideo,
-		Start: job.Origin + computeSamplingTime(video, job.computeFirstFrame(job.Segments.Start)),
-		End:   job.Origin + computeSamplingTime(video, job.computeFirstFrame(job.Segments.End)-1),
+		Start: job.Origin + computeSamplingTime(video, firstFrame), End: job.Origin + computeSamplingTime(video, endFrame-1),
 	}
 	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
-	threads := strconv.Itoa(min(job.Threads, maxThreads))
 	return job.TryInputs(ctx, window, func(in input.Input) error {
-		firstFrame := job.computeFirstFrame(job.Segments.Start)
-		filter := buildTimingFilter(video, in, job.Origin, firstFrame, job.computeFirstFrame(job.Segments.End)) +
-			"," + buildPictureFilter(video, job.getTrackInfo())
-		// The filter graph is kept when the resolution changes, because it counts frames.
-		decoderArguments := []string{"-filter_threads", threads, "-threads", threads, "-noautorotate", "-reinit_filter", "0"}
-		in.Command.Arguments = append(decoderArguments, in.Command.Arguments...)
-		keyframes, isPeriodic := job.buildKeyframeExpression()
-		command := job.buildCommand(in.Command, filter,
-			append(listX264Arguments(job.Track, threads, hasBFrames), "-forced-idr", "1", "-force_key_frames", "expr:"+keyframes))
-		command.IsRecurring = command.IsRecurring && isPeriodic
+		// An earlier attempt can have emitted segments.
+		firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
+		filter := buildTimingFilter(video, in, job.Origin, firstFrame, endFrame) + "," + buildPictureFilter(video, job.getTrackInfo())
+		keyframeInterval, keyframeArguments := job.planKeyframes()
+		in.Command.EncoderOptions = job.listX264Options(hasBFrames, keyframeInterval)
+		command := job.buildCommand(in.Command, filter, slices.Concat(encoderArguments, keyframeArguments))
+		command.IsRecurring = command.IsRecurring && keyframeArguments == nil
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
 			return job.emitVideoSegments(flv.NewReader(output), firstFrame, hasBFrames)
 		})
 	})
 }
 
-// listX264Arguments returns the output options of a rendition. With
-// stitchable=1 and chromaloc=0, the SPS and PPS do not depend on the source.
-func listX264Arguments(track segment.Track, threads string, hasBFrames bool) []string {
-	bitsPerSecond := segment.Renditions[track.Ordinal()].BitsPerSecond
-	bFrameCount := "0"
+// listX264Options returns the encoder options of a job. With stitchable=1 and
+// chromaloc=0, the SPS and PPS do not depend on the source.
+func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string {
+	bitsPerSecond := segment.Renditions[j.Track.Ordinal()].BitsPerSecond
+	// The parts of a segment share its rate buffer, so that they have the same peak together.
+	bufferBits := int(segment.RateBufferDuration.Seconds()*float64(bitsPerSecond)) / int(max(j.Part.Count, 1))
+	bFrameCount := 0
 	if hasBFrames {
-		bFrameCount = "3"
+		bFrameCount = 3
 	}
-	return append([]string{
-		"-fps_mode", "passthrough", "-c:v", "libx264", "-threads", threads, "-preset", "veryfast", "-crf", "23", "-bf", bFrameCount,
-		"-maxrate", strconv.Itoa(bitsPerSecond), "-bufsize", strconv.Itoa(2 * bitsPerSecond),
-		"-x264-params", "keyint=infinite:scenecut=0:stitchable=1:chromaloc=0",
-		"-bsf:v", "filter_units=remove_types=6",
-	}, flvArguments...)
+	return []string{
+		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countThreads()), fmt.Sprint("bf=", bFrameCount),
+		fmt.Sprint("maxrate=", bitsPerSecond), fmt.Sprint("bufsize=", bufferBits),
+		"x264-params=scenecut=0:stitchable=1:chromaloc=0:keyint=" + keyframeInterval,
+	}
 }
 
-// buildKeyframeExpression returns an expression that is true for the first
-// frame of each segment. isPeriodic means that it depends only on the frame rate.
-func (j *Job) buildKeyframeExpression() (expression string, isPeriodic bool) {
-	period, isPeriodic := j.getTrackInfo().FrameRate.FirstFrame(1), true
+// planKeyframes returns the keyint of x264 and the output arguments that make the first frame of
+// each segment a keyframe. Arguments are needed only if those frames are not evenly spaced.
+func (j *Job) planKeyframes() (interval string, arguments []string) {
+	period, isPeriodic := max(j.getTrackInfo().FrameRate.FirstFrame(1), minKeyframeInterval), true
 	var terms []string
 	for index := j.Segments.Start; index < j.Segments.End; index++ {
 		distance := j.computeFirstFrame(index) - j.computeFirstFrame(j.Segments.Start)
@@ -74,9 +74,9 @@ func (j *Job) buildKeyframeExpression() (expression string, isPeriodic bool) {
 		terms = append(terms, fmt.Sprintf("eq(n,%d)", distance))
 	}
 	if isPeriodic {
-		return fmt.Sprintf("eq(mod(n,%d),0)", period), true
+		return fmt.Sprint(period), nil
 	}
-	return strings.Join(terms, "+"), false
+	return "infinite", []string{"-forced-idr", "1", "-force_key_frames", "expr:" + strings.Join(terms, "+")}
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.
@@ -85,22 +85,20 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64, hasBFrame
 	clock := fmp4.NewVideoClock(track.FrameRate, hasBFrames)
 	framesPerSecond := float64(track.FrameRate.Frames) / float64(track.FrameRate.Seconds)
 	for !j.Segments.IsEmpty() {
-		start, end := j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(j.Segments.Start+1)
+		start, end := j.computeFrameRange(j.Segments.Start + 1)
 		var samples []fmp4.Sample
 		for range end - start {
 			packet, err := packets.ReadPacket()
 			if errors.Is(err, io.EOF) {
-				return fmt.Errorf("%w: %d video frames, expected %d", ErrWrongFrames, len(samples), end-start)
+				break
 			} else if err != nil {
 				return err
 			}
 			number := firstFrame + int64(math.Round(packet.PresentationTime.Seconds()*framesPerSecond))
-			isDuplicate := slices.ContainsFunc(samples, func(sample fmp4.Sample) bool { return sample.FrameNumber == number })
-			if number < start || number >= end || isDuplicate || len(samples) == 0 && (number != start || !packet.IsKeyframe) {
-				return fmt.Errorf("%w: packet %d is frame %d, expected frames %d to %d starting with a keyframe",
-					ErrWrongFrames, len(samples), number, start, end-1)
-			}
 			samples = append(samples, fmp4.Sample{Data: packet.Data, FrameNumber: number, IsKeyframe: packet.IsKeyframe})
+		}
+		if err := validateSamples(samples, start, end); err != nil {
+			return err
 		}
 		initSegment, _, err := fmp4.BuildVideoInit(clock, packets.Configuration)
 		if err != nil {
@@ -112,6 +110,23 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64, hasBFrame
 		if err := j.emitSamples(clock, samples); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// validateSamples checks that samples hold each frame from start up to end once, and that the first is a keyframe.
+func validateSamples(samples []fmp4.Sample, start, end int64) error {
+	if int64(len(samples)) != end-start {
+		return fmt.Errorf("%w: %d video frames, expected %d", ErrWrongFrames, len(samples), end-start)
+	}
+	isSeen := make([]bool, len(samples))
+	for offset, sample := range samples {
+		number := sample.FrameNumber
+		if number < start || number >= end || isSeen[number-start] || offset == 0 && (number != start || !sample.IsKeyframe) {
+			return fmt.Errorf("%w: packet %d is frame %d, expected frames %d to %d starting with a keyframe",
+				ErrWrongFrames, offset, number, start, end-1)
+		}
+		isSeen[number-start] = true
 	}
 	return nil
 }

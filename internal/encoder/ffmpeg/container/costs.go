@@ -1,0 +1,44 @@
+package container
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Extent is one or more consecutive video packets, which are presented from Start up to End.
+type Extent struct {
+	Start, End         time.Duration
+	Bytes              int64
+	StartsWithKeyframe bool
+}
+
+// ComputeSourceCosts returns the cost of each segment of a title whose media time 0 is the timestamp origin.
+// firstFrameTimes holds the timestamp that the first frame of each segment shows. Without a keyframe the result is empty.
+func ComputeSourceCosts(extents iter.Seq[Extent], origin time.Duration, firstFrameTimes []time.Duration) segment.SourceCosts {
+	var keyframeTimes []time.Duration
+	byteCounts := make([]float64, len(firstFrameTimes))
+	for extent := range extents {
+		if extent.StartsWithKeyframe {
+			keyframeTimes = append(keyframeTimes, extent.Start)
+		}
+		start, end := extent.Start-origin, max(extent.End, extent.Start+1)-origin
+		for index := segment.IndexAt(start); int(index) < len(byteCounts) && segment.StartOf(index) < end; index++ {
+			overlap := min(end, segment.StartOf(index+1)) - max(start, segment.StartOf(index))
+			byteCounts[index] += float64(extent.Bytes) * float64(overlap) / float64(end-start)
+		}
+	}
+	if len(keyframeTimes) == 0 {
+		return nil
+	}
+	slices.Sort(keyframeTimes)
+	var costs segment.SourceCosts
+	for index, frameTime := range firstFrameTimes {
+		laterKeyframe, _ := slices.BinarySearch(keyframeTimes, frameTime+1)
+		preroll := frameTime - keyframeTimes[max(laterKeyframe-1, 0)]
+		costs = costs.Append(segment.SourceCost{Preroll: preroll, Bytes: int64(byteCounts[index])})
+	}
+	return costs
+}

@@ -1,0 +1,97 @@
+package ffmpeg
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// encodeParts returns what Encode emits for each of partCount parts of the 360p segment at index.
+func (title *testTitle) encodeParts(t testing.TB, index uint32, partCount uint8) (parts [][]byte) {
+	job := title.newJob(segment.Track360p, index, index+1)
+	for partIndex := range partCount {
+		job.Part = segment.Part{Index: partIndex, Count: partCount}
+		require.NoError(t, title.encoder.Encode(t.Context(), job, func(emittedIndex uint32, data []byte) error {
+			require.Equal(t, index, emittedIndex)
+			parts = append(parts, data)
+			return nil
+		}))
+	}
+	return parts
+}
+
+func (title *testTitle) joinParts(index uint32, parts [][]byte) ([]byte, error) {
+	return title.encoder.JoinParts(title.newJob(segment.Track360p, index, index+1), parts)
+}
+
+func TestJoinedPartsAreFrameExact(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]timingCase{
+		"indexed": commonTimingCases["mp4"], "b_frames": commonTimingCases["mkv_60fps_open_gop"],
+		"not_indexed": commonTimingCases["ts_wraparound"], "empty_parts": rareTimingCases["mp4_1fps"],
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := newTestTitle(t, testCase.generateSource(t))
+			title.encoder.usesBFrames = name == "b_frames"
+			var err error
+			title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+			require.NoError(t, err)
+			track := title.Manifest.FindTrack(segment.Track360p).InitSegment
+			for index, partCount := range []uint8{2, 5, 1, 3} {
+				joined, err := title.joinParts(uint32(index), title.encodeParts(t, uint32(index), partCount))
+				require.NoError(t, err)
+				track = slices.Concat(track, joined)
+			}
+			requireContiguousTimestamps(t, track)
+			require.Equal(t, testCase.listExpectedFrames(title.Manifest.Duration.Seconds()), decodeFrameNumbers(t, track))
+			require.Empty(t, title.warnings.String())
+		})
+	}
+}
+
+func TestJoinRefusesWrongParts(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=64x64:d=4"))
+	parts := title.encodeParts(t, 0, 2)
+	for name, wrongParts := range map[string][][]byte{
+		"none": nil, "missing": parts[:1], "empty": {parts[0], nil}, "swapped": {parts[1], parts[0]},
+		"repeated": {parts[0], parts[0]}, "truncated": {parts[0], parts[1][:len(parts[1])-1]},
+	} {
+		_, err := title.joinParts(0, wrongParts)
+		require.Error(t, err, name)
+	}
+	_, err := title.joinParts(1, parts)
+	require.Error(t, err, "parts of another segment")
+}
+
+func TestNoiseStaysUnderThePeakBitRate(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=gray:s=480x270:d=2,noise=alls=80:allf=t -preset ultrafast"))
+	for _, partCount := range []uint8{1, segment.MaxPartCount} {
+		joined, err := title.joinParts(0, title.encodeParts(t, 0, partCount))
+		require.NoError(t, err)
+		rate := float64(8*len(joined)) / segment.Duration.Seconds() / float64(segment.Renditions[0].BitsPerSecond)
+		require.InDelta(t, 1.4, rate, 0.6, "bit rate of %d parts, relative to that of the rendition", partCount)
+	}
+}
+
+func TestSourceCostsFollowKeyframesAndSizes(t *testing.T) {
+	t.Parallel()
+	for _, extension := range []string{"mp4", "mkv"} {
+		data := generateFile(t, extension, "-f lavfi -i color=gray:s=96x96:r=30000/1001:d=12,noise=alls=80:allf=t:enable='gte(t,6)' "+
+			"-preset veryfast -g 90 -sc_threshold 0 -output_ts_offset 7.3")
+		costs := probeTitle(t, data).Manifest.SourceCosts
+		var prerolls []time.Duration
+		for index := range costs.Len() {
+			prerolls = append(prerolls, costs.Get(index).Preroll)
+			require.InDelta(t, int(index/3)*len(data)/3, costs.Get(index).Bytes, float64(len(data))/20, "%s, segment %d", extension, index)
+		}
+		require.Equal(t, "[0s 2s 1s 0s 2s 1s]", fmt.Sprint(prerolls), extension)
+	}
+}

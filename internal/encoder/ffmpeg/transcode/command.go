@@ -1,0 +1,64 @@
+package transcode
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// maxThreads is the most threads that ffmpeg's decoders accept without a warning.
+const maxThreads = 16
+
+// encoderArguments select the encoder for either kind of track, and an output
+// that flv.Reader can read while it is written, with unshifted timestamps.
+var encoderArguments = []string{
+	"-c:a", "aac", "-c:v", "libx264", "-fps_mode", "passthrough", "-bsf:v", "filter_units=remove_types=6",
+	"-f", "flv", "-flvflags", "no_duration_filesize+no_metadata", "-avoid_negative_ts", "disabled", "-flush_packets", "1",
+}
+
+// AddSpare starts a process that can serve a job with threadCount threads, for any track of any indexed source.
+func AddSpare(runner *process.Runner, threadCount int) {
+	job := &Job{Job: encoder.Job{Track: segment.Track720p, Threads: threadCount}, Runner: runner}
+	runner.AddSpare(job.buildCommand(input.NewPipedCommand(nil), "", encoderArguments))
+}
+
+// countThreads returns the number of threads of each of the decoder, the filters and the encoder.
+func (j *Job) countThreads() int {
+	if j.Track.Kind() != segment.KindVideo {
+		return 1
+	}
+	return min(j.Threads, maxThreads)
+}
+
+// buildCommand completes the command of an input with a filter graph and output options.
+// The arguments are the same for most jobs, so that they can share spare processes.
+func (j *Job) buildCommand(command process.Command, filter string, outputArguments []string) process.Command {
+	command.Filter, command.Suspension, command.Niceness = filter, j.Suspension, j.computeNiceness()
+	command.IsUrgent = j.IsBlocking || j.Tier == demand.Must
+	threads := strconv.Itoa(j.countThreads())
+	command.Arguments = slices.Concat(
+		// The video filter graph is kept when the resolution changes, because it counts frames.
+		[]string{"-copyts", "-filter_threads", threads, "-threads", threads, "-noautorotate", "-reinit_filter:v", "0"},
+		command.Arguments, j.Runner.ListDeferredArguments(command),
+		[]string{"-map_metadata", "-1", "-map_chapters", "-1"}, outputArguments, []string{"pipe:1"})
+	return command
+}
+
+// computeNiceness orders the encodes that compete for a core, also those of
+// different workers on one machine. The range is moderate, because a job can
+// become urgent while it runs and an unprivileged process cannot lower niceness.
+func (j *Job) computeNiceness() int {
+	switch {
+	case j.IsBlocking:
+		return 0
+	case j.Tier == demand.Must:
+		return 10
+	default:
+		return 14
+	}
+}
