@@ -12,15 +12,15 @@ const manifestFormat = 1
 // Manifest is the result of probing a title version. It is published once,
 // under TrackManifest, and is enough to write every playlist.
 type Manifest struct {
-	// Duration is the media time of the title. Every track has
-	// CountSegments(Duration) segments, none of them empty.
+	// Duration is the media time of the title. No segment is empty.
 	Duration time.Duration `json:"duration_ns"`
-	// Tracks lists video renditions, lowest first, then audio, then subtitles.
+	// Tracks lists the encoded tracks: video renditions, lowest first, then audio, then subtitles.
 	Tracks []TrackInfo `json:"tracks"`
 	// SourceCosts has one element for each segment, or none if the source's keyframes are unknown.
 	SourceCosts SourceCosts `json:"source_costs,omitempty"`
 	// Warnings name the parts of the source that have no track, each with its cause. They hold untrusted text.
 	Warnings []string `json:"warnings,omitempty"`
+	Original    Original    `json:"original,omitzero"`
 	// EncoderData is private to the encoder that probed the title.
 	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
 }
@@ -41,6 +41,8 @@ type TrackInfo struct {
 	Label     string `json:"label,omitempty"`
 	IsDefault bool   `json:"is_default,omitempty"`
 	Roles     Roles  `json:"roles,omitzero"`
+	// Starts is nil for a track on the grid.
+	Starts SegmentStarts `json:"start_intervals_us,omitempty"`
 	// InitSegment is the fMP4 initialization segment, if the track has one.
 	InitSegment []byte `json:"init_segment,omitempty"`
 }
@@ -57,14 +59,39 @@ func (r FrameRate) FirstFrame(index uint32) int64 {
 	return (int64(StartOf(index)/time.Second)*r.Frames + r.Seconds - 1) / r.Seconds
 }
 
-// SegmentCount returns the number of segments in each track.
+// FindFrameFrom returns the number of the first frame that starts at or after
+// instant, which may have been rounded up by a millisecond.
+func (r FrameRate) FindFrameFrom(instant time.Duration) int64 {
+	divisor := r.Seconds * time.Second.Microseconds()
+	return (max(instant-time.Millisecond, 0).Microseconds()*r.Frames + divisor - 1) / divisor
+}
+
+// FindSegment returns the index of the segment on the grid that holds a frame.
+func (r FrameRate) FindSegment(frameNumber int64) uint32 {
+	return IndexAt(time.Duration(frameNumber*r.Seconds/r.Frames) * time.Second)
+}
+
+// GetTimeline returns the timeline of one of the title's tracks.
+func (m *Manifest) GetTimeline(track *TrackInfo) Timeline {
+	return Timeline{Starts: track.Starts, End: m.Duration}
+}
+
+// SegmentCount returns the number of segments in each track on the grid.
 func (m *Manifest) SegmentCount() uint32 { return CountSegments(m.Duration) }
 
 // FindTrack returns the description of track, or nil if the title lacks it.
 func (m *Manifest) FindTrack(track Track) *TrackInfo {
-	for offset := range m.Tracks {
-		if m.Tracks[offset].Track == track {
-			return &m.Tracks[offset]
+	tracks := m.Tracks
+	if track.IsCopied() {
+		tracks = m.Original.Tracks
+	}
+	for offset := range tracks {
+		if info := &tracks[offset]; info.Track == track {
+			return info
+		} else if m.Original.HasAlignedRenditions && track.IsAligned() && info.Track == track.ToEncoded() {
+			aligned := *info
+			aligned.Track, aligned.Starts = track, m.FindTrack(TrackOriginal).Starts
+			return &aligned
 		}
 	}
 	return nil

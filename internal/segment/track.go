@@ -32,6 +32,19 @@ const (
 	Track360p  Track = 0x100
 	Track720p  Track = 0x101
 	Track1080p Track = 0x102
+	// TrackOriginal holds the source's own video packets.
+	TrackOriginal = Track360p | copiedFlag
+)
+
+// Flags in the ordinal of a video or audio track.
+const (
+	copiedFlag  Track = 0x80
+	alignedFlag Track = 0x40
+)
+
+const (
+	originalName  = "original"
+	alignedSuffix = "-aligned"
 )
 
 // Rendition describes one step of the video bitrate ladder.
@@ -74,9 +87,40 @@ func (t Track) Kind() TrackKind { return TrackKind(t >> 8) }
 // Ordinal returns the zero-based number of the track within its kind.
 func (t Track) Ordinal() int { return int(t & 0xff) }
 
+// IsCopied reports whether the track holds packets of the source. Its segments are remuxed on request, and never scheduled.
+func (t Track) IsCopied() bool {
+	return t == TrackOriginal || t.Kind() == KindAudio && t&copiedFlag != 0
+}
+
+// IsAligned reports whether the track is an encoded rendition on the timeline of
+// TrackOriginal. Its segments are never stored: gateways join them from those of ToEncoded.
+func (t Track) IsAligned() bool {
+	return t >= Track360p.ToAligned() && t < Track360p.ToAligned()+Track(len(Renditions))
+}
+
+// ToCopied returns the copied form of an encoded audio track.
+func (t Track) ToCopied() Track { return t | copiedFlag }
+
+// ToAligned returns the aligned form of an encoded rendition.
+func (t Track) ToAligned() Track { return t | alignedFlag }
+
+// ToEncoded reverses ToCopied and ToAligned. It returns any other track unchanged.
+func (t Track) ToEncoded() Track {
+	if t.IsAligned() || t.Kind() == KindAudio && t.IsCopied() {
+		return t &^ (copiedFlag | alignedFlag)
+	}
+	return t
+}
+
 // String returns the name used in URLs, such as "720p", "audio-0" or "subtitles-1".
 func (t Track) String() string {
 	switch {
+	case t == TrackOriginal:
+		return originalName
+	case t.IsCopied():
+		return originalName + "-" + (t &^ copiedFlag).String()
+	case t.IsAligned():
+		return t.ToEncoded().String() + alignedSuffix
 	case t.Kind() == KindVideo && t.Ordinal() < len(Renditions):
 		return Renditions[t.Ordinal()].Name
 	case int(t.Kind()) < len(kindNames):
@@ -88,18 +132,23 @@ func (t Track) String() string {
 
 // ParseTrack reverses Track.String for video, audio and subtitle tracks.
 func ParseTrack(name string) (Track, error) {
+	if name == originalName {
+		return TrackOriginal, nil
+	}
 	for _, rendition := range Renditions {
-		if rendition.Name == name {
+		if suffix, hasPrefix := strings.CutPrefix(name, rendition.Name); hasPrefix && suffix == "" {
 			return rendition.Track, nil
+		} else if hasPrefix && suffix == alignedSuffix {
+			return rendition.Track.ToAligned(), nil
 		}
 	}
-	_, suffix, _ := strings.Cut(name, "-")
-	if ordinal, err := strconv.ParseUint(suffix, 10, 8); err == nil {
-		for _, kind := range []TrackKind{KindAudio, KindSubtitles} {
-			if track := NewTrack(kind, uint8(ordinal)); track.String() == name {
+	if ordinal, err := strconv.ParseUint(name[strings.LastIndexByte(name, '-')+1:], 10, 8); err == nil {
+		audio := NewTrack(KindAudio, uint8(ordinal))
+		for _, track := range [...]Track{audio, audio.ToCopied(), NewTrack(KindSubtitles, uint8(ordinal))} {
+			if track.String() == name {
 				return track, nil
 			}
 		}
 	}
-	return 0, fmt.Errorf("track %.40q is not 360p, 720p, 1080p, audio-N or subtitles-N", name)
+	return 0, fmt.Errorf("track %.40q is not 360p, 720p, 1080p, original, audio-N, original-audio-N or subtitles-N", name)
 }

@@ -133,7 +133,7 @@ func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key) (err 
 		c.releaseDemand()
 	}
 	c.needsGracePeriod = c.session.Name == "" || key.Track == segment.TrackManifest
-	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key)
+	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, 0)
 	return err
 }
 

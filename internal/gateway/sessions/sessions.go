@@ -98,13 +98,14 @@ func (t *Table) UseViewer(id ID, use func(now time.Duration, v *viewer.Viewer)) 
 }
 
 // HoldRequest makes a request for the missing object at key demand, until release is called.
-func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key) (release func(), err error) {
+// The response also needs the extraCount segments after key.
+func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCount uint32) (release func(), err error) {
 	if t.heldCount.Load() >= maxHeldRequests {
 		return nil, problem.Errorf(problem.Busy, "the gateway already holds its limit of %d requests", maxHeldRequests)
 	}
 	if id.Name == "" {
 		demandID := t.allocateDemandIDs()
-		t.sink.SetDemand(demandID, viewer.BuildRequestDemand(title.TitleRef, key, demand.Must, 0))
+		t.sink.SetDemand(demandID, viewer.BuildRequestDemand(title.TitleRef, key, extraCount, demand.Must, 0))
 		t.heldCount.Add(1)
 		return func() {
 			t.sink.WithdrawDemand(demandID)
@@ -112,7 +113,7 @@ func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key) (release
 		}, nil
 	}
 	var isHeld bool
-	t.UseViewer(id, func(now time.Duration, v *viewer.Viewer) { isHeld = v.HoldRequest(now, title, key) })
+	t.UseViewer(id, func(now time.Duration, v *viewer.Viewer) { isHeld = v.HoldJoinedRequest(now, title, key, extraCount) })
 	if !isHeld {
 		return nil, problem.Errorf(problem.Busy, "the session already waits for its limit of %d segments", viewer.MaxHeldSegments)
 	}

@@ -20,11 +20,11 @@ func (s demandSet) WithdrawDemand(id demand.ID)             { delete(s, id) }
 func TestEvictionBoundsSessionsAndTheirDemand(t *testing.T) {
 	demands := demandSet{}
 	table, title := NewTable(demands), viewer.Title{TitleRef: segment.NewTitleRef("film", "", "", 0), Duration: time.Second}
-	release, err := table.HoldRequest(ID{Name: "held"}, title, title.Key(segment.Track360p, 0))
+	release, err := table.HoldRequest(ID{Name: "held"}, title, title.Key(segment.Track360p, 0), 0)
 	require.NoError(t, err)
 	for number := range shardCount * maxSessionsPerShard * 5 / 4 {
 		table.UseViewer(ID{Name: strconv.Itoa(number)}, func(now time.Duration, v *viewer.Viewer) {
-			v.StateDemand(now, viewer.Statement{Title: title})
+			v.StateDemand(now, viewer.Statement{Title: title, Tracks: []segment.Track{segment.Track720p}})
 		})
 	}
 	release()

@@ -22,6 +22,8 @@ type estimate struct {
 	// latestKey is the segment requested last, and requestedAt the time of the first attempt.
 	latestKey   segment.Key
 	requestedAt time.Duration
+	// extraCount is the number of segments after latestKey that the same response holds.
+	extraCount uint32
 	// The estimate is demand for demandTitle until expiresAt. Only a request for a missing segment starts that.
 	demandTitle Title
 	expiresAt   time.Duration
@@ -30,8 +32,13 @@ type estimate struct {
 // ObserveRequest updates the estimated playhead. It is called for every segment
 // request, whether or not the segment is ready, and before HoldRequest.
 func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
+	v.ObserveJoinedRequest(now, key, 0, hint)
+}
+
+// ObserveJoinedRequest is ObserveRequest for a response that is joined from key and the extraCount segments after it.
+func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraCount uint32, hint Hint) {
 	e := v.getEstimate(key.Track)
-	isSequential := key.Title == e.latestKey.Title && (key.Index == e.latestKey.Index || key.Index == e.latestKey.Index+1)
+	isSequential := key.Title == e.latestKey.Title && key.Index >= e.latestKey.Index && key.Index <= e.latestKey.Index+e.extraCount+1
 	e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))
 	if hint.HasBufferLength || hint.HasRate {
 		e.rateFilter = rateFilter{}
@@ -59,7 +66,7 @@ func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
 	if !isSequential || key.Index != e.latestKey.Index {
 		e.requestedAt = now
 	}
-	e.latestKey = key
+	e.latestKey, e.extraCount = key, extraCount
 }
 
 func (v *Viewer) getEstimate(track segment.Track) *estimate {
@@ -75,7 +82,7 @@ func (v *Viewer) getDeliveredEnd(e *estimate) time.Duration {
 	if v.findHeldRequest(e.latestKey) != nil {
 		return segment.StartOf(e.latestKey.Index)
 	}
-	return segment.StartOf(e.latestKey.Index + 1)
+	return segment.StartOf(e.latestKey.Index + e.extraCount + 1)
 }
 
 // buildEstimatedDemand returns the windows of the estimated playhead, from the latest request on.

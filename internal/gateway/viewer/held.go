@@ -20,8 +20,10 @@ const (
 
 // heldRequest represents the requests that wait for one segment. An element with no requests is free.
 type heldRequest struct {
-	title        segment.TitleRef
-	key          segment.Key
+	title segment.TitleRef
+	key   segment.Key
+	// extraCount is the number of segments after key that the response also needs.
+	extraCount   uint32
 	requestCount int
 	requestedAt  time.Duration
 }
@@ -29,6 +31,11 @@ type heldRequest struct {
 // HoldRequest makes a request for a missing segment or manifest demand until
 // ReleaseRequest. It returns false, and holds nothing, beyond MaxHeldSegments.
 func (v *Viewer) HoldRequest(now time.Duration, title Title, key segment.Key) bool {
+	return v.HoldJoinedRequest(now, title, key, 0)
+}
+
+// HoldJoinedRequest is HoldRequest for a response that is joined from key and the extraCount segments after it.
+func (v *Viewer) HoldJoinedRequest(now time.Duration, title Title, key segment.Key, extraCount uint32) bool {
 	held := v.findHeldRequest(key)
 	if held == nil {
 		offset := slices.IndexFunc(v.held, func(held heldRequest) bool { return held.requestCount == 0 })
@@ -42,6 +49,7 @@ func (v *Viewer) HoldRequest(now time.Duration, title Title, key segment.Key) bo
 		*held = heldRequest{title: title.TitleRef, key: key, requestedAt: now}
 	}
 	held.requestCount++
+	held.extraCount = max(held.extraCount, extraCount)
 	if e := v.findEstimateAt(key); e != nil {
 		held.requestedAt = e.requestedAt
 		if !v.hasStatement(now) {
@@ -97,8 +105,8 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 	extraMustCount := 0
 	for offset := range v.held {
 		var own demand.Demand
-		if held := &v.held[offset]; held.requestCount > 0 && !v.isCovered(held.key, demand.Must) {
-			lead, isStatedTrack := v.computeLead(now, held.key)
+		if held := &v.held[offset]; held.requestCount > 0 && !v.isCovered(held, demand.Must) {
+			lead, isStatedTrack := v.computeLead(now, held.key, held.extraCount)
 			// A request that keeps failing becomes urgent before the player stops retrying.
 			lead = max(min(lead, demand.SoonHorizon-(now-held.requestedAt)), 0)
 			if lead <= maxMustLead && !isStatedTrack {
@@ -107,9 +115,9 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 				}
 			}
 			if lead <= maxMustLead {
-				own = BuildRequestDemand(held.title, held.key, demand.Must, min(lead, demand.MustHorizon))
-			} else if !v.isCovered(held.key, demand.Soon) {
-				own = BuildRequestDemand(held.title, held.key, demand.Soon, lead)
+				own = BuildRequestDemand(held.title, held.key, held.extraCount, demand.Must, min(lead, demand.MustHorizon))
+			} else if !v.isCovered(held, demand.Soon) {
+				own = BuildRequestDemand(held.title, held.key, held.extraCount, demand.Soon, lead)
 			}
 		}
 		v.sendIfChanged(firstHeldSlot+offset, own)
@@ -118,13 +126,13 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 
 // computeLead returns the playback time until the viewer needs key, and whether
 // key is ahead of a stated playhead in one of the stated tracks.
-func (v *Viewer) computeLead(now time.Duration, key segment.Key) (lead time.Duration, isStatedTrack bool) {
+func (v *Viewer) computeLead(now time.Duration, key segment.Key, extraCount uint32) (lead time.Duration, isStatedTrack bool) {
 	if key.Track == segment.TrackManifest {
 		return 0, false
 	}
 	if v.hasStatement(now) {
 		// After a seek to just past a boundary, hls.js waits for the previous segment first.
-		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index+1 < segment.IndexAt(v.stated.position) {
+		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index+extraCount+1 < segment.IndexAt(v.stated.position) {
 			return demand.SoonHorizon, false
 		}
 		distance := segment.StartOf(key.Index) - v.stated.extrapolatePosition(now)
@@ -137,19 +145,24 @@ func (v *Viewer) computeLead(now time.Duration, key segment.Key) (lead time.Dura
 	return scaleDuration(segment.StartOf(key.Index)-v.estimatePosition(now, e), 1/e.getWindowRate()), false
 }
 
-// isCovered reports whether the stated or estimated demand has key at tier or a more urgent one.
-func (v *Viewer) isCovered(key segment.Key, tier demand.Tier) bool {
+// isCovered reports whether the stated or estimated demand has the segments of held at tier or a more urgent one.
+func (v *Viewer) isCovered(held *heldRequest, tier demand.Tier) bool {
+	key := held.key
 	return slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool {
 		return sent != nil && sent.Title.TitleVersion == key.Title && slices.Contains(sent.Tracks, key.Track) &&
-			slices.ContainsFunc(sent.Windows, func(window demand.Window) bool { return window.Tier <= tier && window.Contains(key.Index) })
+			slices.ContainsFunc(sent.Windows, func(window demand.Window) bool {
+				return window.Tier <= tier && window.Contains(key.Index) && window.Contains(key.Index+held.extraCount)
+			})
 	})
 }
 
-// BuildRequestDemand returns demand for the one object at key, which a playhead reaches after lead.
+// BuildRequestDemand returns demand for the object at key, which a playhead reaches after lead, and for the next extraCount.
 // Near the start of a title, that playhead has a negative position.
-func BuildRequestDemand(title segment.TitleRef, key segment.Key, tier demand.Tier, lead time.Duration) demand.Demand {
+func BuildRequestDemand(
+	title segment.TitleRef, key segment.Key, extraCount uint32, tier demand.Tier, lead time.Duration,
+) demand.Demand {
 	return demand.Demand{
 		Title: title, Tracks: []segment.Track{key.Track}, Position: segment.StartOf(key.Index) - lead, Rate: 1,
-		Windows: []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + 1}}},
+		Windows: []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + extraCount + 1}}},
 	}
 }

@@ -108,9 +108,9 @@ func (v *Viewer) sendIfChanged(slot int, next demand.Demand) {
 	}
 }
 
-// sendDemand replaces the demand of slot. Demand without windows is a withdrawal.
+// sendDemand replaces the demand of slot. Demand without windows or tracks is a withdrawal.
 func (v *Viewer) sendDemand(slot int, next demand.Demand) {
-	if len(next.Windows) > 0 {
+	if len(next.Windows) > 0 && len(next.Tracks) > 0 {
 		if v.sent[slot] == nil {
 			v.sent[slot] = new(demand.Demand)
 		}

@@ -1,0 +1,39 @@
+package segment
+
+// Original describes the tracks of a title that are copied from the source instead of encoded.
+type Original struct {
+	// Tracks is empty, or lists TrackOriginal and then the audio tracks that can be copied.
+	Tracks []TrackInfo `json:"tracks,omitempty"`
+	// HasAlignedRenditions means that encoded video has a keyframe at each segment start of TrackOriginal.
+	// It is set if those segments are too long for a player to switch between them and the grid.
+	HasAlignedRenditions bool `json:"has_aligned_renditions,omitempty"`
+	// Refusals holds the reason for each copied track that the title lacks.
+	Refusals map[Track]string `json:"refusals,omitempty"`
+}
+
+// MaxUnalignedDuration is the longest segment of TrackOriginal that one playlist can offer beside segments on the grid.
+// A longer one that overlaps the playhead after a switch freezes the picture: see journal/originals.md.
+const MaxUnalignedDuration = Duration * 5 / 4
+
+// PreferCopy returns the copied form of an audio track if the title has one, and otherwise track.
+func (m *Manifest) PreferCopy(track Track) Track {
+	if track.Kind() == KindAudio && m.FindTrack(track.ToCopied()) != nil {
+		return track.ToCopied()
+	}
+	return track
+}
+
+// ListAlignedKeyframes returns the frames in [start, end) of an encoded rendition
+// that must be keyframes, because a segment of its aligned track starts there.
+func (m *Manifest) ListAlignedKeyframes(track Track, start, end int64) (frames []int64) {
+	aligned := m.FindTrack(track.ToAligned())
+	if aligned == nil {
+		return nil
+	}
+	for _, instant := range aligned.Starts {
+		if frame := aligned.FrameRate.FindFrameFrom(instant); start <= frame && frame < end {
+			frames = append(frames, frame)
+		}
+	}
+	return frames
+}
