@@ -10,6 +10,7 @@ for program in "$@"; do
   case $program in
     weed) conda_packages+=(seaweedfs) ;;
     prometheus) conda_packages+=(prometheus) ;;
+    xz) apt_packages+=(xz-utils) ;;
     *) apt_packages+=("$program") ;;
   esac
 done

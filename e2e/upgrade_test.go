@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"encoding/json"
+	"flag"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/framecode"
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/localcluster"
+)
+
+const releaseFixturePath = "testdata/release-3212737.tar.xz"
+
+var releasedProgram = flag.String("released-program", "", "path of a released playhead, with which to rewrite its fixture")
+
+func TestReleasedDataDirectoryOpensUnchanged(t *testing.T) {
+	t.Parallel()
+	if *releasedProgram != "" {
+		writeReleaseFixture(t, *releasedProgram, releaseFixturePath)
+	}
+	fixture := &releaseFixture{directory: t.TempDir()}
+	runProgram(t, "tar", "-xJf", releaseFixturePath, "-C", fixture.directory)
+	encoded, err := os.ReadFile(fixture.getPath("expected.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, fixture))
+
+	cluster := startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...)
+	fixture.requireSameResponses(t, cluster)
+	for number := range fixture.Titles {
+		fixture.encodeMissingSegments(t, &client.Client{BaseURL: cluster.Gateways[0]}, number)
+	}
+	runProgram(t, playheadPath, "store", "wait", "--data-dir", cluster.DataDirectory)
+	require.Regexp(t, `any 2 of 5 nodes\nAt risk +0`, runProgram(t, playheadPath, "verify", "--data-dir", cluster.DataDirectory))
+	require.NoError(t, cluster.Stop())
+
+	// The second start reads whatever the first has migrated.
+	fixture.requireSameResponses(t, startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...))
+}
+
+func (f *releaseFixture) requireSameResponses(t *testing.T, cluster *localcluster.Cluster) {
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	for _, expected := range f.Titles {
+		title, err := gateway.GetTitle(t.Context(), expected.ID)
+		require.NoError(t, err, expected.ID)
+		require.Equal(t, expected.Version, title.Version, expected.ID)
+		require.Len(t, title.SubtitleTracks, len(expected.SubtitleTracks), expected.ID)
+	}
+	for url, digest := range f.Digests {
+		received, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: url})
+		require.NoError(t, err, url)
+		require.Equal(t, digest, formatDigest(received.Data), url)
+	}
+	for _, url := range f.PurgedURLs {
+		require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, gateway.BaseURL+url, nil).Status, url)
+	}
+	encodeCount, err := cluster.SumMetric(t.Context(), launcher.RoleWorker, encodesStartedMetric)
+	require.NoError(t, err)
+	require.Zero(t, encodeCount, "stored segments were encoded again")
+}
+
+// encodeMissingSegments fetches a whole title through the URLs that the release
+// gave out, checks its frames, and adds the new segments to f.Digests.
+func (f *releaseFixture) encodeMissingSegments(t *testing.T, gateway *client.Client, number int) {
+	title, coldCount := f.Titles[number], 0
+	fetchBody := func(url string) []byte {
+		received, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: url})
+		require.NoError(t, err, url)
+		if f.Digests[url] = formatDigest(received.Data); received.WasCold {
+			coldCount++
+		}
+		return received.Data
+	}
+	for _, track := range slices.Concat(title.Renditions, title.AudioTracks) {
+		fetched := framecode.Track{InitSegment: fetchBody(track.InitURL), Segments: map[uint32][]byte{}, IsAudio: track.Width == 0}
+		for index := range fixtureSegmentCount {
+			fetched.Segments[uint32(index)] = fetchBody(track.FormatSegmentURL(index))
+		}
+		require.NoError(t, framecode.Video{Number: number}.VerifyTrack(t.Context(), fetched), track.SegmentURLTemplate)
+	}
+	require.Positive(t, coldCount, "%s had no missing segment", title.ID)
+	for _, track := range title.SubtitleTracks {
+		require.Contains(t, string(fetchBody(track.FormatSegmentURL(fixtureSegmentCount-1))), fixtureCueText)
+	}
+}
