@@ -12,6 +12,9 @@ import (
 // MaxObjectBytes is the size limit of one stored object.
 const MaxObjectBytes = 32 << 20
 
+// MaxProvenanceBytes is the size limit of Request.Provenance.
+const MaxProvenanceBytes = 64 << 10
+
 // MaxRetiredTitles is the length limit of RetireTitlesRequest.Titles.
 const MaxRetiredTitles = 128
 
@@ -28,10 +31,13 @@ func NewFailure(code Code, format string, arguments ...any) *Response {
 	return &Response{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// CheckObjectSize returns an error unless the store accepts an object of size bytes.
-func CheckObjectSize(size int) error {
-	if size < 1 || size > MaxObjectBytes {
+// CheckSizes returns an error unless the store accepts the sizes of Data and Provenance.
+func (r *Request) CheckSizes() error {
+	if size := len(r.Data); size < 1 || size > MaxObjectBytes {
 		return fmt.Errorf("size is %d bytes, expected 1 to %d", size, MaxObjectBytes)
+	}
+	if size := len(r.Provenance); size > MaxProvenanceBytes {
+		return fmt.Errorf("provenance has %d bytes, expected at most %d", size, MaxProvenanceBytes)
 	}
 	return nil
 }

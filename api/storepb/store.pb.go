@@ -331,7 +331,8 @@ type Request struct {
 	// The request and its response may wait briefly for others, to share one message.
 	IsBatched bool `protobuf:"varint,11,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	// Another node may already be coordinating this publish.
-	IsRepeated    bool `protobuf:"varint,12,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsRepeated    bool   `protobuf:"varint,12,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	Provenance    []byte `protobuf:"bytes,13,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +449,13 @@ func (x *Request) GetIsRepeated() bool {
 		return x.IsRepeated
 	}
 	return false
+}
+
+func (x *Request) GetProvenance() []byte {
+	if x != nil {
+		return x.Provenance
+	}
+	return nil
 }
 
 type Response struct {
@@ -1041,7 +1049,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"~\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xd0\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xf0\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1057,7 +1065,10 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"is_batched\x18\v \x01(\bR\tisBatched\x12\x1f\n" +
 	"\vis_repeated\x18\f \x01(\bR\n" +
-	"isRepeated\"\xdf\x01\n" +
+	"isRepeated\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\r \x01(\fR\n" +
+	"provenance\"\xdf\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +

@@ -59,7 +59,8 @@ func (s *server) commitObject(key segment.Key, request *storepb.Request) (model.
 		return model.Entry{}, err
 	}
 	results, err := s.consensus.Propose(ctx, index.Commit{
-		Key: key, Digest: getDigest(), Size: len(request.Data), IsSealed: request.IsSealed, Upload: written,
+		Key: key, Digest: getDigest(), Size: len(request.Data), IsSealed: request.IsSealed,
+		Provenance: request.Provenance, Upload: written,
 	})
 	if err != nil {
 		return model.Entry{}, fmt.Errorf("commit: %w", err)

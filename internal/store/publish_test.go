@@ -116,3 +116,18 @@ func TestNodeWhoseWritesFailCausesNoRecodeLoop(t *testing.T) {
 	}
 	c.requireDurable(len(entries))
 }
+
+func TestProvenanceIsCommittedWithTheEntryAndSurvivesARecode(t *testing.T) {
+	c := startCluster(t, 3)
+	content := storeclient.Content{Data: newRandomBytes(200_000), Provenance: newRandomBytes(storepb.MaxProvenanceBytes)}
+	_, _, err := c.client.PublishContent(c.ctx, newKey("a", 0), content)
+	require.NoError(t, err)
+	c.publishTitle("other", 1)
+	destroyNodes(c.nodes[2])
+	c.declareLost(c.nodes[2])
+	c.waitHealthy()
+	entries, err := c.client.ListEntries(c.ctx, "a")
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	require.Equal(t, content.Provenance, entries[0].Provenance)
+}

@@ -88,7 +88,7 @@ func (s *server) newEntryResponse(entry model.Entry, err error) *storepb.Respons
 
 // checkWrite returns the failure of a request that carries data, or nil if it may proceed.
 func (s *server) checkWrite(request *storepb.Request) *storepb.Response {
-	if err := storepb.CheckObjectSize(len(request.Data)); err != nil {
+	if err := request.CheckSizes(); err != nil {
 		return storepb.NewFailure(storepb.Code_INVALID, "%v", err)
 	}
 	if current := s.consensus.GetStatus(); !current.CanWrite {

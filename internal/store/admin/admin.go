@@ -3,13 +3,9 @@ package admin
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -40,30 +36,6 @@ func New(config storeclient.Config) (*Client, error) {
 	return &Client{Client: store, pool: store.GetPool()}, nil
 }
 
-func (c *Client) callNode(member transport.Member, call func(storepb.AdminServiceClient) error) error {
-	channel, err := c.pool.Dial(member.Address)
-	if err != nil {
-		return err
-	}
-	defer channel.Close()
-	err = call(storepb.NewAdminServiceClient(channel))
-	if failure, isRemote := status.FromError(err); err != nil && isRemote {
-		return fmt.Errorf("store node %d: %s", member.ID, failure.Message())
-	}
-	return err
-}
-
-func (c *Client) callWritableNode(ctx context.Context, call func(storepb.AdminServiceClient) error) error {
-	if _, err := c.pool.WaitForMembers(ctx); err != nil {
-		return err
-	}
-	member, err := c.pool.FindWritableNode()
-	if err != nil {
-		return err
-	}
-	return c.callNode(member, call)
-}
-
 // callAllNodes ignores the last heartbeats, which can miss a node that has just
 // started. It returns the nodes that did not answer.
 func (c *Client) callAllNodes(
@@ -76,7 +48,7 @@ func (c *Client) callAllNodes(
 	var calls errgroup.Group
 	for offset, member := range members {
 		calls.Go(func() error {
-			return c.callNode(member, func(admin storepb.AdminServiceClient) error {
+			return c.pool.CallNode(member, func(admin storepb.AdminServiceClient) error {
 				err := call(ctx, admin)
 				if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 					isUnreachable[offset] = true
@@ -93,19 +65,4 @@ func (c *Client) callAllNodes(
 		}
 	}
 	return unreachable, err
-}
-
-// receiveAll passes each message of stream to visit.
-func receiveAll[Message any](stream grpc.ServerStreamingClient[Message], visit func(*Message) error) error {
-	for {
-		message, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := visit(message); err != nil {
-			return err
-		}
-	}
 }

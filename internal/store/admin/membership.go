@@ -14,7 +14,7 @@ import (
 // AddMember makes the node that runs at address a member. Existing segments
 // tolerate the larger minority only once WaitHealthy returns.
 func (c *Client) AddMember(ctx context.Context, id model.NodeID, address string) error {
-	err := c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+	err := c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
 		_, err := admin.AddMember(ctx, &storepb.AddMemberRequest{Id: uint32(id), Address: address})
 		return err
 	})

@@ -20,12 +20,12 @@ func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector
 		}
 	}
 	var titles []*storepb.TitleUsage
-	err := c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+	err := c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
 		stream, err := admin.ListTitles(ctx, selector)
 		if err != nil {
 			return err
 		}
-		return receiveAll(stream, func(title *storepb.TitleUsage) error {
+		return transport.ReceiveAll(stream, func(title *storepb.TitleUsage) error {
 			titles = append(titles, title)
 			return nil
 		})
@@ -52,7 +52,7 @@ func (c *Client) recordWatchedTitles(ctx context.Context) error {
 
 // RetireTitles deletes the entries of titles for good. WaitReclaimed completes the purge.
 func (c *Client) RetireTitles(ctx context.Context, titles []*storepb.TitleUsage) error {
-	return c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+	return c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
 		for len(titles) > 0 {
 			request := &storepb.RetireTitlesRequest{}
 			var entryCount int64
@@ -88,7 +88,7 @@ func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
 func (c *Client) waitNodeReclaimed(ctx context.Context, member transport.Member) error {
 	switch {
 	case member.GetReachableState() != nil:
-		return c.callNode(member, func(admin storepb.AdminServiceClient) error {
+		return c.pool.CallNode(member, func(admin storepb.AdminServiceClient) error {
 			_, err := admin.WaitReclaimed(ctx, &storepb.Empty{})
 			return err
 		})

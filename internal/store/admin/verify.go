@@ -60,18 +60,10 @@ func (c *Client) Verify(ctx context.Context, selector *storepb.TitleSelector, sa
 	}}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(verifyConcurrency)
-	err = c.callWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
-		stream, err := admin.ListEntries(ctx, selector)
-		if err != nil {
-			return err
+	err = c.VisitEntries(ctx, selector, func(entry model.Entry) {
+		if rand.Float64() < sampleRatio {
+			checks.Go(func() error { return v.checkEntry(ctx, entry) })
 		}
-		return receiveAll(stream, func(encoded *storepb.EncodedEntry) error {
-			entry, err := model.DecodeEntry(encoded.Entry)
-			if err == nil && rand.Float64() < sampleRatio {
-				checks.Go(func() error { return v.checkEntry(ctx, entry) })
-			}
-			return err
-		})
 	})
 	err = cmp.Or(checks.Wait(), err)
 	return v.audit, err

@@ -48,6 +48,8 @@ type Entry struct {
 	Digest   segment.Digest
 	Size     int
 	IsSealed bool
+	// Provenance is the publisher's record of what the object was made from. The store does not interpret it.
+	Provenance []byte
 	// Revision counts the replacements of Placement.
 	Revision  uint32
 	Placement Placement
@@ -67,7 +69,7 @@ func DecodeEntry(encoded []byte) (Entry, error) {
 func (e Entry) AppendValue(buffer []byte) []byte {
 	buffer = append(buffer, e.Digest[:]...)
 	buffer = binary.AppendUvarint(buffer, uint64(e.Size))
-	buffer = codec.AppendBool(buffer, e.IsSealed)
+	buffer = AppendAttributes(buffer, e.IsSealed, e.Provenance)
 	buffer = binary.AppendUvarint(buffer, uint64(e.Revision))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(e.Placement.Upload))
 	buffer = append(buffer, e.Placement.DataShardCount, byte(len(e.Placement.Holders)))
@@ -78,15 +80,43 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 }
 
 func readEntry(input *codec.Decoder, key segment.Key) Entry {
-	entry := Entry{
-		Key: key, Digest: input.ReadDigest(), Size: int(input.ReadUint32()), IsSealed: input.ReadBool(), Revision: input.ReadUint32(),
-		Placement: Placement{Upload: UploadID(input.ReadFixed64()), DataShardCount: input.ReadUint8()},
-	}
+	entry := Entry{Key: key, Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
+	entry.IsSealed, entry.Provenance = ReadAttributes(input)
+	entry.Revision = input.ReadUint32()
+	entry.Placement = Placement{Upload: UploadID(input.ReadFixed64()), DataShardCount: input.ReadUint8()}
 	entry.Placement.Holders = make([]Holder, input.ReadUint8())
 	for offset := range entry.Placement.Holders {
 		entry.Placement.Holders[offset] = readHolder(input)
 	}
 	return entry
+}
+
+// An optional field of an entry has a flag, so that entries without it keep their encoding.
+const (
+	flagSealed = 1 << iota
+	flagProvenance
+	allFlags = 1<<iota - 1
+)
+
+// AppendAttributes appends the flags of an entry and the optional fields that they announce.
+func AppendAttributes(buffer []byte, isSealed bool, provenance []byte) []byte {
+	var flags byte
+	if isSealed {
+		flags |= flagSealed
+	}
+	if len(provenance) == 0 {
+		return append(buffer, flags)
+	}
+	return codec.AppendString(append(buffer, flags|flagProvenance), string(provenance))
+}
+
+// ReadAttributes reverses AppendAttributes.
+func ReadAttributes(input *codec.Decoder) (isSealed bool, provenance []byte) {
+	flags := input.ReadAtMost(allFlags)
+	if flags&flagProvenance != 0 {
+		provenance = []byte(input.ReadString())
+	}
+	return flags&flagSealed != 0, provenance
 }
 
 func (h Holder) appendTo(buffer []byte) []byte {

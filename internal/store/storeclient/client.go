@@ -160,6 +160,7 @@ func (c *Client) requestEntry(
 			return &storepb.Request{
 				Operation: template.Operation, Key: encodedKey, IsBatched: template.IsBatched, IsRepeated: requestCount > 1,
 				Data: template.Data, Checksum: template.Checksum, IsSealed: template.IsSealed, Upload: template.Upload,
+				Provenance: template.Provenance,
 			}
 		},
 		AcceptResponse: func(_ int, response *storepb.Response) bool {

@@ -29,7 +29,7 @@ const (
 func (c *Client) Publish(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
 ) (winner model.Entry, isWinner bool, err error) {
-	return c.publishThrough(ctx, key, key, data, isSealed, true)
+	return c.PublishContent(ctx, key, Content{Data: data, IsSealed: isSealed})
 }
 
 // PublishBatched is Publish, but a small object waits up to transport.TickInterval.
@@ -38,20 +38,28 @@ func (c *Client) Publish(
 func (c *Client) PublishBatched(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
 ) (winner model.Entry, isWinner bool, err error) {
-	if len(data) > maxBatchedBytes {
-		return c.publishThrough(ctx, key, key, data, isSealed, false)
+	return c.PublishContent(ctx, key, Content{Data: data, IsSealed: isSealed, IsDeferrable: true})
+}
+
+// PublishContent is Publish with all options.
+func (c *Client) PublishContent(
+	ctx context.Context, key segment.Key, content Content,
+) (winner model.Entry, isWinner bool, err error) {
+	if len(content.Data) > maxBatchedBytes || !content.IsDeferrable {
+		return c.publishThrough(ctx, key, key, content)
 	}
 	tick, err := transport.WaitForTick(ctx)
 	if err != nil {
 		return model.Entry{}, false, err
 	}
-	return c.publishThrough(ctx, key, segment.Key{Index: c.coordinatorSeed + tick}, data, isSealed, false)
+	return c.publishThrough(ctx, key, segment.Key{Index: c.coordinatorSeed + tick}, content)
 }
 
 func (c *Client) publishThrough(
-	ctx context.Context, key, routingKey segment.Key, data []byte, isSealed, isUrgent bool,
+	ctx context.Context, key, routingKey segment.Key, content Content,
 ) (winner model.Entry, isWinner bool, err error) {
-	if isSealed {
+	data := content.Data
+	if content.IsSealed {
 		if c.config.Sealer == nil {
 			return model.Entry{}, false, fmt.Errorf("no segment key is configured to seal %s", key)
 		}
@@ -59,14 +67,15 @@ func (c *Client) publishThrough(
 			return model.Entry{}, false, fmt.Errorf("seal %s: %w", key, err)
 		}
 	}
-	if err := storepb.CheckObjectSize(len(data)); err != nil {
-		return model.Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
-	}
 	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
 	request := &storepb.Request{
-		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: isSealed, Upload: upload,
-		IsBatched: routingKey != key,
+		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: content.IsSealed, Upload: upload,
+		IsBatched: routingKey != key, Provenance: content.Provenance,
 	}
+	if err := request.CheckSizes(); err != nil {
+		return model.Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
+	}
+	isUrgent := !content.IsDeferrable
 	retry := func(ctx context.Context, send func() bool) error { return c.retryPublish(ctx, request, isUrgent, send) }
 	winner, _, err = c.requestEntry(ctx, key, routingKey, &c.publishLatency, retry, request)
 	if winner.Revision > 0 {

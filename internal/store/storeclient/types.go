@@ -21,3 +21,14 @@ type Sealer interface {
 	// Open reverses Seal.
 	Open(key segment.Key, ciphertext []byte) ([]byte, error)
 }
+
+// Content is the input of a publish.
+type Content struct {
+	// Data is the plaintext. It is stored as ciphertext if IsSealed.
+	Data     []byte
+	IsSealed bool
+	// Provenance is optional, and becomes model.Entry.Provenance. It is never sealed.
+	Provenance []byte
+	// IsDeferrable lets other publishes go first while the store is overloaded.
+	IsDeferrable bool
+}

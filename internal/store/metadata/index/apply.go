@@ -27,7 +27,9 @@ func (c Commit) apply(tx *transaction) Result {
 	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
 		return Result{Outcome: NotDurable}
 	}
-	entry := model.Entry{Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Placement: placement}
+	entry := model.Entry{
+		Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Provenance: c.Provenance, Placement: placement,
+	}
 	tx.putEntry(entry)
 	tx.presence.current[block] = presence{bitmap: known.bitmap | bit}
 	tx.state.EntryCount++

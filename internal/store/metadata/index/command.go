@@ -17,11 +17,12 @@ type Command interface {
 // Commit makes an object ready if its key has no entry. Outcomes: Applied (also
 // for a repetition), Conflict, NotDurable and Retired.
 type Commit struct {
-	Key      segment.Key
-	Digest   segment.Digest
-	Size     int
-	IsSealed bool
-	Upload   model.Upload
+	Key        segment.Key
+	Digest     segment.Digest
+	Size       int
+	IsSealed   bool
+	Provenance []byte
+	Upload     model.Upload
 }
 
 // ReplacePlacement changes the placement of the entry at Key.

@@ -43,10 +43,10 @@ func DecodeCommands(encoded []byte) ([]Command, error) {
 func readCommand(input *codec.Decoder) Command {
 	switch input.ReadUint8() {
 	case tagCommit:
-		return Commit{
-			Key: input.ReadKey(), Digest: input.ReadDigest(), Size: int(input.ReadUint32()), IsSealed: input.ReadBool(),
-			Upload: model.ReadUpload(input),
-		}
+		commit := Commit{Key: input.ReadKey(), Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
+		commit.IsSealed, commit.Provenance = model.ReadAttributes(input)
+		commit.Upload = model.ReadUpload(input)
+		return commit
 	case tagReplacePlacement:
 		return ReplacePlacement{Key: input.ReadKey(), ExpectedRevision: input.ReadUint32(), Upload: model.ReadUpload(input)}
 	case tagAbortUploads:
@@ -73,7 +73,8 @@ func appendTime(buffer []byte, value time.Time) []byte {
 
 func (c Commit) appendTo(buffer []byte) []byte {
 	buffer = append(c.Key.AppendTo(append(buffer, tagCommit)), c.Digest[:]...)
-	return c.Upload.AppendTo(codec.AppendBool(binary.AppendUvarint(buffer, uint64(uint32(c.Size))), c.IsSealed))
+	buffer = binary.AppendUvarint(buffer, uint64(uint32(c.Size)))
+	return c.Upload.AppendTo(model.AppendAttributes(buffer, c.IsSealed, c.Provenance))
 }
 
 func (c ReplacePlacement) appendTo(buffer []byte) []byte {

@@ -71,9 +71,6 @@ func (d *Decoder) ReadUint32() uint32 { return uint32(d.ReadAtMost(math.MaxUint3
 // ReadUint8 reads one byte.
 func (d *Decoder) ReadUint8() byte { return d.ReadFixed(1)[0] }
 
-// ReadBool reverses AppendBool.
-func (d *Decoder) ReadBool() bool { return d.ReadAtMost(1) == 1 }
-
 // ReadFixed64 reads eight bytes in big-endian order.
 func (d *Decoder) ReadFixed64() uint64 { return binary.BigEndian.Uint64(d.ReadFixed(8)) }
 
@@ -97,14 +94,6 @@ func (d *Decoder) ReadTitle() segment.TitleVersion {
 func (d *Decoder) ReadKey() segment.Key {
 	key, _ := segment.DecodeKey(d.ReadFixed(segment.KeySize)) // Only a wrong size fails.
 	return key
-}
-
-// AppendBool appends value as one byte.
-func AppendBool(buffer []byte, value bool) []byte {
-	if value {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
 }
 
 // AppendString appends text after its length.

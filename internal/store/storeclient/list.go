@@ -1,0 +1,33 @@
+package storeclient
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
+)
+
+// ListEntries returns the entries of all versions of a title that were committed before the call.
+func (c *Client) ListEntries(ctx context.Context, titleID string) (entries []model.Entry, err error) {
+	selector := &storepb.TitleSelector{TitleIds: []string{titleID}}
+	err = c.VisitEntries(ctx, selector, func(entry model.Entry) { entries = append(entries, entry) })
+	return entries, err
+}
+
+// VisitEntries passes to visit each selected entry that was committed before the call.
+func (c *Client) VisitEntries(ctx context.Context, selector *storepb.TitleSelector, visit func(model.Entry)) error {
+	return c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+		stream, err := admin.ListEntries(ctx, selector)
+		if err != nil {
+			return err
+		}
+		return transport.ReceiveAll(stream, func(encoded *storepb.EncodedEntry) error {
+			entry, err := model.DecodeEntry(encoded.Entry)
+			if err == nil {
+				visit(entry)
+			}
+			return err
+		})
+	})
+}
