@@ -17,6 +17,9 @@ func EncodeAssignment(assignment claim.Assignment) *Assignment {
 		IsAnswer: assignment.IsAnswer, IsBacklogged: assignment.IsBacklogged, Claims: encodeClaims(assignment.Claims),
 		QueueSlackUs: assignment.QueueSlack.Microseconds(), HasBackground: assignment.HasBackground,
 	}
+	for _, join := range assignment.Joins {
+		message.Joins = append(message.Joins, &Join{Claim: encodeClaim(join.Claim), Parts: join.Parts})
+	}
 	for _, promotion := range assignment.Promotions {
 		message.Promotions = append(message.Promotions, &Promotion{Id: uint64(promotion.ID), DueInUs: promotion.DueIn.Microseconds()})
 	}
@@ -33,6 +36,13 @@ func (x *Assignment) Decode() (claim.Assignment, error) {
 		IsAnswer: x.GetIsAnswer(), IsBacklogged: x.GetIsBacklogged(), Claims: claims,
 		QueueSlack: DecodeDuration(x.GetQueueSlackUs()), HasBackground: x.GetHasBackground(),
 	}
+	for _, join := range x.GetJoins() {
+		joined, err := join.GetClaim().decode()
+		if err != nil {
+			return assignment, err
+		}
+		assignment.Joins = append(assignment.Joins, claim.Join{Claim: joined, Parts: join.GetParts()})
+	}
 	for _, promotion := range x.GetPromotions() {
 		assignment.Promotions = append(assignment.Promotions,
 			claim.Promotion{ID: claim.ID(promotion.GetId()), DueIn: DecodeDuration(promotion.GetDueInUs())})
@@ -46,29 +56,57 @@ func (x *Assignment) Decode() (claim.Assignment, error) {
 
 func encodeClaims(claims []claim.Claim) (messages []*Claim) {
 	for _, encoded := range claims {
-		messages = append(messages, &Claim{
-			Id: uint64(encoded.ID), Title: EncodeTitleRef(encoded.Title), Track: uint32(encoded.Track),
-			Start: encoded.Segments.Start, End: encoded.Segments.End, Tier: uint32(encoded.Tier),
-			SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
-		})
+		messages = append(messages, encodeClaim(encoded))
 	}
 	return messages
 }
 
+func encodeClaim(encoded claim.Claim) *Claim {
+	message := &Claim{
+		Id: uint64(encoded.ID), Title: EncodeTitleRef(encoded.Title), Track: uint32(encoded.Track),
+		Start: encoded.Segments.Start, End: encoded.Segments.End, Tier: uint32(encoded.Tier),
+		PartIndex: uint32(encoded.Part.Index), PartCount: uint32(encoded.Part.Count),
+		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
+	}
+	for _, next := range encoded.Continuations {
+		message.ContinuationsUs = append(message.ContinuationsUs, next.Cost.Microseconds(), next.Interval.Microseconds())
+	}
+	return message
+}
+
 func decodeClaims(messages []*Claim) (claims []claim.Claim, err error) {
 	for _, message := range messages {
-		segments := segment.Range{Start: message.GetStart(), End: message.GetEnd()}
-		if segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || message.GetTier() >= demand.TierCount {
-			return nil, fmt.Errorf("claim has segments %v and tier %d, expected 1 to %d segments and a tier below %d",
-				segments, message.GetTier(), claim.MaxSegmentCount, demand.TierCount)
+		decoded, err := message.decode()
+		if err != nil {
+			return nil, err
 		}
-		claims = append(claims, claim.Claim{
-			ID: claim.ID(message.GetId()), Title: message.GetTitle().Decode(), Track: segment.Track(message.GetTrack()),
-			Segments: segments, Tier: demand.Tier(message.GetTier()), IsBlocking: message.GetIsBlocking(),
-			Slack: DecodeDuration(message.GetSlackUs()), Cost: DecodeDuration(message.GetCostUs()),
-		})
+		claims = append(claims, decoded)
 	}
 	return claims, nil
+}
+
+func (x *Claim) decode() (claim.Claim, error) {
+	decoded := claim.Claim{
+		ID: claim.ID(x.GetId()), Title: x.GetTitle().Decode(), Track: segment.Track(x.GetTrack()),
+		Segments: segment.Range{Start: x.GetStart(), End: x.GetEnd()}, Tier: demand.Tier(x.GetTier()),
+		Part: segment.Part{Index: uint8(x.GetPartIndex()), Count: uint8(x.GetPartCount())}, IsBlocking: x.GetIsBlocking(),
+		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()),
+	}
+	switch segments := decoded.Segments; {
+	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:
+		return decoded, fmt.Errorf("claim has segments %v and tier %d, expected 1 to %d segments and a tier below %d",
+			segments, x.GetTier(), claim.MaxSegmentCount, demand.TierCount)
+	case x.GetPartCount() > segment.MaxPartCount || x.GetPartIndex() >= max(x.GetPartCount(), 1):
+		return decoded, fmt.Errorf("claim has part %d of %d, expected at most %d parts",
+			x.GetPartIndex(), x.GetPartCount(), segment.MaxPartCount)
+	}
+	var values [2 * claim.MaxSegmentCount]int64
+	copy(values[:], x.GetContinuationsUs())
+	for offset := range decoded.Segments.Len() - 1 {
+		decoded.Continuations = append(decoded.Continuations,
+			claim.Continuation{Cost: DecodeDuration(values[2*offset]), Interval: DecodeDuration(values[2*offset+1])})
+	}
+	return decoded, nil
 }
 
 // EncodeReport converts report to its message.
@@ -85,7 +123,8 @@ func EncodeReport(report claim.Report) *Report {
 		// Validated settings hold no value that JSON cannot represent.
 		settings, _ := json.Marshal(registration.Settings)
 		message.Registration = &Registration{
-			Name: registration.Name, SlotCount: uint32(registration.SlotCount),
+			Name: registration.Name, Address: registration.Address,
+			SlotCount: uint32(registration.SlotCount), CoreCount: uint32(registration.CoreCount),
 			Settings: settings, Claims: encodeClaims(registration.Claims),
 		}
 	}
@@ -93,6 +132,7 @@ func EncodeReport(report claim.Report) *Report {
 		encoded := &Outcome{
 			Id: uint64(outcome.ID), Kind: uint32(outcome.Kind), Key: outcome.Key.AppendTo(make([]byte, 0, segment.KeySize)),
 			Tier: uint32(outcome.Tier), BusyTimeUs: outcome.BusyTime.Microseconds(), IsCostSample: outcome.IsCostSample,
+			EncodedPart: outcome.EncodedPart,
 		}
 		if outcome.Err != nil {
 			// Protocol buffers reject invalid UTF-8, which an encoder's output can contain.
@@ -119,7 +159,10 @@ func (x *Report) Decode() (report claim.Report, err error) {
 		}
 	}
 	if message := x.GetRegistration(); message != nil {
-		report.Registration = &claim.Registration{Name: message.GetName(), SlotCount: int(message.GetSlotCount())}
+		report.Registration = &claim.Registration{
+			Name: message.GetName(), Address: message.GetAddress(),
+			SlotCount: int(message.GetSlotCount()), CoreCount: int(message.GetCoreCount()),
+		}
 		if err := json.Unmarshal(message.GetSettings(), &report.Registration.Settings); err != nil {
 			return report, fmt.Errorf("decode the encoder settings of worker %s: %w", message.GetName(), err)
 		}
@@ -135,7 +178,7 @@ func (x *Outcome) decode() (claim.Outcome, error) {
 	key, err := segment.DecodeKey(x.GetKey())
 	outcome := claim.Outcome{
 		ID: claim.ID(x.GetId()), Kind: claim.OutcomeKind(x.GetKind()), Key: key, Tier: demand.Tier(x.GetTier()),
-		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(),
+		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(), EncodedPart: x.GetEncodedPart(),
 	}
 	if outcome.Kind == claim.Failed {
 		outcome.Err = problem.Errorf(problem.Code(x.GetErrorCode()), "%s", x.GetErrorMessage())

@@ -22,18 +22,22 @@ const (
 )
 
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Title         *TitleRef              `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
-	Track         uint32                 `protobuf:"varint,3,opt,name=track,proto3" json:"track,omitempty"`
-	Start         uint32                 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint32                 `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
-	Tier          uint32                 `protobuf:"varint,6,opt,name=tier,proto3" json:"tier,omitempty"`
-	SlackUs       int64                  `protobuf:"zigzag64,7,opt,name=slack_us,json=slackUs,proto3" json:"slack_us,omitempty"`
-	CostUs        int64                  `protobuf:"varint,8,opt,name=cost_us,json=costUs,proto3" json:"cost_us,omitempty"`
-	IsBlocking    bool                   `protobuf:"varint,9,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Title      *TitleRef              `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
+	Track      uint32                 `protobuf:"varint,3,opt,name=track,proto3" json:"track,omitempty"`
+	Start      uint32                 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	End        uint32                 `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
+	Tier       uint32                 `protobuf:"varint,6,opt,name=tier,proto3" json:"tier,omitempty"`
+	SlackUs    int64                  `protobuf:"zigzag64,7,opt,name=slack_us,json=slackUs,proto3" json:"slack_us,omitempty"`
+	CostUs     int64                  `protobuf:"varint,8,opt,name=cost_us,json=costUs,proto3" json:"cost_us,omitempty"`
+	IsBlocking bool                   `protobuf:"varint,9,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
+	PartIndex  uint32                 `protobuf:"varint,10,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount  uint32                 `protobuf:"varint,11,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Two values for each continuation: cost and interval.
+	ContinuationsUs []int64 `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -129,6 +133,79 @@ func (x *Claim) GetIsBlocking() bool {
 	return false
 }
 
+func (x *Claim) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *Claim) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *Claim) GetContinuationsUs() []int64 {
+	if x != nil {
+		return x.ContinuationsUs
+	}
+	return nil
+}
+
+type Join struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Parts         [][]byte               `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Join) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Join) GetParts() [][]byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type Promotion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -139,7 +216,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	mi := &file_schedulerpb_claim_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +228,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	mi := &file_schedulerpb_claim_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +241,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{1}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Promotion) GetId() uint64 {
@@ -191,7 +268,7 @@ type Truncation struct {
 
 func (x *Truncation) Reset() {
 	*x = Truncation{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[2]
+	mi := &file_schedulerpb_claim_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +280,7 @@ func (x *Truncation) String() string {
 func (*Truncation) ProtoMessage() {}
 
 func (x *Truncation) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[2]
+	mi := &file_schedulerpb_claim_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +293,7 @@ func (x *Truncation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncation.ProtoReflect.Descriptor instead.
 func (*Truncation) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{2}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Truncation) GetId() uint64 {
@@ -242,13 +319,14 @@ type Assignment struct {
 	QueueSlackUs  int64                  `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
 	HasBackground bool                   `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
 	IsBacklogged  bool                   `protobuf:"varint,7,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
+	Joins         []*Join                `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[3]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +338,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[3]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +351,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{3}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Assignment) GetIsAnswer() bool {
@@ -325,6 +403,13 @@ func (x *Assignment) GetIsBacklogged() bool {
 	return false
 }
 
+func (x *Assignment) GetJoins() []*Join {
+	if x != nil {
+		return x.Joins
+	}
+	return nil
+}
+
 type Registration struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -332,13 +417,15 @@ type Registration struct {
 	// encoder.Settings as JSON.
 	Settings      []byte   `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Claims        []*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	CoreCount     uint32   `protobuf:"varint,5,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	Address       string   `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +437,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +450,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Registration) GetName() string {
@@ -394,6 +481,20 @@ func (x *Registration) GetClaims() []*Claim {
 	return nil
 }
 
+func (x *Registration) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *Registration) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -406,13 +507,14 @@ type Outcome struct {
 	// A problem.Code, set only for a failure.
 	ErrorCode     string `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorMessage  string `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	EncodedPart   []byte `protobuf:"bytes,9,opt,name=encoded_part,json=encodedPart,proto3" json:"encoded_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +526,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +539,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -496,6 +598,13 @@ func (x *Outcome) GetErrorMessage() string {
 	return ""
 }
 
+func (x *Outcome) GetEncodedPart() []byte {
+	if x != nil {
+		return x.EncodedPart
+	}
+	return nil
+}
+
 type Report struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Registration         *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
@@ -512,7 +621,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +633,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +646,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetRegistration() *Registration {
@@ -600,7 +709,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xf5\x01\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xde\x02\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -611,14 +720,23 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\bslack_us\x18\a \x01(\x12R\aslackUs\x12\x17\n" +
 	"\acost_us\x18\b \x01(\x03R\x06costUs\x12\x1f\n" +
 	"\vis_blocking\x18\t \x01(\bR\n" +
-	"isBlocking\"7\n" +
+	"isBlocking\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\n" +
+	" \x01(\rR\tpartIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\v \x01(\rR\tpartCount\x12)\n" +
+	"\x10continuations_us\x18\f \x03(\x03R\x0fcontinuationsUs\"P\n" +
+	"\x04Join\x122\n" +
+	"\x05claim\x18\x01 \x01(\v2\x1c.playhead.scheduler.v1.ClaimR\x05claim\x12\x14\n" +
+	"\x05parts\x18\x02 \x03(\fR\x05parts\"7\n" +
 	"\tPromotion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\tdue_in_us\x18\x02 \x01(\x12R\adueInUs\".\n" +
 	"\n" +
 	"Truncation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xd8\x02\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\x8b\x03\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x124\n" +
@@ -629,13 +747,17 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vtruncations\x18\x04 \x03(\v2!.playhead.scheduler.v1.TruncationR\vtruncations\x12$\n" +
 	"\x0equeue_slack_us\x18\x05 \x01(\x12R\fqueueSlackUs\x12%\n" +
 	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x12#\n" +
-	"\ris_backlogged\x18\a \x01(\bR\fisBacklogged\"\x93\x01\n" +
+	"\ris_backlogged\x18\a \x01(\bR\fisBacklogged\x121\n" +
+	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joins\"\xcc\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x02 \x01(\rR\tslotCount\x12\x1a\n" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x124\n" +
-	"\x06claims\x18\x04 \x03(\v2\x1c.playhead.scheduler.v1.ClaimR\x06claims\"\xdf\x01\n" +
+	"\x06claims\x18\x04 \x03(\v2\x1c.playhead.scheduler.v1.ClaimR\x06claims\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x05 \x01(\rR\tcoreCount\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x82\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x10\n" +
@@ -646,7 +768,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x0eis_cost_sample\x18\x06 \x01(\bR\fisCostSample\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\b \x01(\tR\ferrorMessage\"\xf5\x02\n" +
+	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12!\n" +
+	"\fencoded_part\x18\t \x01(\fR\vencodedPart\"\xf5\x02\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -672,32 +795,35 @@ func file_schedulerpb_claim_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_claim_proto_rawDescData
 }
 
-var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Claim)(nil),        // 0: playhead.scheduler.v1.Claim
-	(*Promotion)(nil),    // 1: playhead.scheduler.v1.Promotion
-	(*Truncation)(nil),   // 2: playhead.scheduler.v1.Truncation
-	(*Assignment)(nil),   // 3: playhead.scheduler.v1.Assignment
-	(*Registration)(nil), // 4: playhead.scheduler.v1.Registration
-	(*Outcome)(nil),      // 5: playhead.scheduler.v1.Outcome
-	(*Report)(nil),       // 6: playhead.scheduler.v1.Report
-	(*TitleRef)(nil),     // 7: playhead.scheduler.v1.TitleRef
+	(*Join)(nil),         // 1: playhead.scheduler.v1.Join
+	(*Promotion)(nil),    // 2: playhead.scheduler.v1.Promotion
+	(*Truncation)(nil),   // 3: playhead.scheduler.v1.Truncation
+	(*Assignment)(nil),   // 4: playhead.scheduler.v1.Assignment
+	(*Registration)(nil), // 5: playhead.scheduler.v1.Registration
+	(*Outcome)(nil),      // 6: playhead.scheduler.v1.Outcome
+	(*Report)(nil),       // 7: playhead.scheduler.v1.Report
+	(*TitleRef)(nil),     // 8: playhead.scheduler.v1.TitleRef
 }
 var file_schedulerpb_claim_proto_depIdxs = []int32{
-	7, // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
-	0, // 1: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
-	1, // 2: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
-	2, // 3: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
-	0, // 4: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
-	4, // 5: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
-	5, // 6: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
-	6, // 7: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
-	3, // 8: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8,  // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
+	0,  // 1: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
+	0,  // 2: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
+	2,  // 3: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
+	3,  // 4: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
+	1,  // 5: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
+	0,  // 6: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
+	5,  // 7: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
+	6,  // 8: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
+	7,  // 9: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
+	4,  // 10: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_claim_proto_init() }
@@ -712,7 +838,7 @@ func file_schedulerpb_claim_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_claim_proto_rawDesc), len(file_schedulerpb_claim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,13 +20,17 @@ var (
 	sampleClaims = []claim.Claim{{
 		ID: 1, Title: sampleTitle, Track: segment.Track720p, Segments: segment.Range{Start: 3, End: 5},
 		Tier: demand.Soon, Slack: -time.Second, Cost: time.Millisecond, IsBlocking: true,
+		Continuations: []claim.Continuation{{Cost: time.Second, Interval: time.Minute}},
+	}, {
+		ID: 2, Segments: segment.Range{End: 1}, Part: segment.Part{Index: 2, Count: 3},
 	}}
 	sampleReport = claim.Report{
 		Registration: &claim.Registration{
-			Name: "worker", SlotCount: 2, Settings: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}, Claims: sampleClaims,
+			Name: "worker", Address: "host:1", SlotCount: 2, CoreCount: 3,
+			Settings: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}, Claims: sampleClaims,
 		},
 		Outcomes: []claim.Outcome{{
-			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon,
+			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon, EncodedPart: []byte{1},
 			BusyTime: time.Second, IsCostSample: true, Err: problem.Errorf(problem.WrongKey, "no identity matches"),
 		}},
 		Slots:     claim.Slots{claim.IdleSlack, claim.ReservedSlack},
@@ -41,6 +45,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 	expected := claim.Assignment{
 		IsAnswer: true, Claims: sampleClaims, QueueSlack: claim.IdleSlack, HasBackground: true, IsBacklogged: true,
+		Joins:      []claim.Join{{Claim: sampleClaims[1], Parts: [][]byte{{1}, {2}}}},
 		Promotions: []claim.Promotion{{ID: 2, DueIn: -time.Second}}, Truncations: []claim.Truncation{{ID: 3, End: 4}},
 	}
 	assignment, err := schedulerpb.EncodeAssignment(expected).Decode()

@@ -32,7 +32,7 @@ func (x *TitleRef) Decode() segment.TitleRef {
 // EncodeDemand converts stated to its message.
 func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
 	message := &Demand{
-		Id: uint64(id), Title: EncodeTitleRef(stated.Title), Rate: stated.Rate,
+		Id: uint64(id), Title: EncodeTitleRef(stated.Title), Rate: stated.Rate, SourceCosts: stated.SourceCosts,
 		PositionUs: stated.Position.Microseconds(), AgeUs: stated.Age.Microseconds(),
 		SinceSeekUs: stated.SinceSeek.Microseconds(), SeekIntervalUs: stated.SeekInterval.Microseconds(),
 		Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
@@ -49,7 +49,7 @@ func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
 // Decode reverses EncodeDemand.
 func (x *Demand) Decode() (demand.Demand, error) {
 	stated := demand.Demand{
-		Title: x.GetTitle().Decode(), Rate: x.GetRate(),
+		Title: x.GetTitle().Decode(), Rate: x.GetRate(), SourceCosts: x.GetSourceCosts(),
 		Position: DecodeDuration(x.GetPositionUs()), Age: DecodeDuration(x.GetAgeUs()),
 		SinceSeek: DecodeDuration(x.GetSinceSeekUs()), SeekInterval: DecodeDuration(x.GetSeekIntervalUs()),
 		Windows: make([]demand.Window, 0, len(x.GetWindows())/valuesPerWindow),

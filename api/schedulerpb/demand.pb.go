@@ -111,6 +111,7 @@ type Demand struct {
 	AgeUs          int64    `protobuf:"varint,7,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	SinceSeekUs    int64    `protobuf:"varint,8,opt,name=since_seek_us,json=sinceSeekUs,proto3" json:"since_seek_us,omitempty"`
 	SeekIntervalUs int64    `protobuf:"varint,9,opt,name=seek_interval_us,json=seekIntervalUs,proto3" json:"seek_interval_us,omitempty"`
+	SourceCosts    []byte   `protobuf:"bytes,10,opt,name=source_costs,json=sourceCosts,proto3" json:"source_costs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *Demand) GetSeekIntervalUs() int64 {
 		return x.SeekIntervalUs
 	}
 	return 0
+}
+
+func (x *Demand) GetSourceCosts() []byte {
+	if x != nil {
+		return x.SourceCosts
+	}
+	return nil
 }
 
 // An empty batch is a heartbeat.
@@ -505,7 +513,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\x9b\x02\n" +
+	"generation\"\xbe\x02\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x16\n" +
@@ -516,7 +524,9 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\awindows\x18\x06 \x03(\rR\awindows\x12\x15\n" +
 	"\x06age_us\x18\a \x01(\x03R\x05ageUs\x12\"\n" +
 	"\rsince_seek_us\x18\b \x01(\x03R\vsinceSeekUs\x12(\n" +
-	"\x10seek_interval_us\x18\t \x01(\x03R\x0eseekIntervalUs\"\xaf\x01\n" +
+	"\x10seek_interval_us\x18\t \x01(\x03R\x0eseekIntervalUs\x12!\n" +
+	"\fsource_costs\x18\n" +
+	" \x01(\fR\vsourceCosts\"\xaf\x01\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +

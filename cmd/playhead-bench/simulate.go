@@ -38,6 +38,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.DurationVar(&selected.LookAhead, "look-ahead", 0, "playback time that a rival encodes ahead (default: as shipped)")
 	flags.IntVar(&selected.ShardCount, "schedulers", 2, "number of scheduler shards")
 	flags.IntVar(&config.SlotsPerWorker, "worker-slots", 1, "slots of each worker")
+	flags.Float64Var(&config.SpeedSpread, "speed-spread", 0, "largest deviation of a worker's speed from the mean, such as 0.3")
 	flags.DurationVar(&config.RoundTrip, "round-trip", simulator.DefaultRoundTrip, "network delay between any two nodes")
 	flags.DurationVar(&config.PublishDelay, "publish-delay", simulator.DefaultPublishDelay, "time from an encode to its commit")
 	faults := flags.StringSlice("fault", nil, "worker faults as kill|pause:SHARE:AT:DURATION, such as kill:0.3:100s:30s")
@@ -75,6 +76,8 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 	switch {
 	case config.RoundTrip < time.Microsecond || config.RoundTrip > maxDelay:
 		return fmt.Errorf("--round-trip is %s, expected %s to %s", config.RoundTrip, time.Microsecond, maxDelay)
+	case !(config.SpeedSpread >= 0 && config.SpeedSpread < 1):
+		return fmt.Errorf("--speed-spread is %g, expected at least 0 and below 1", config.SpeedSpread)
 	case config.PublishDelay < 0 || config.PublishDelay > maxDelay:
 		return fmt.Errorf("--publish-delay is %s, expected 0 to %s", config.PublishDelay, maxDelay)
 	case selected.LookAhead < 0 || selected.LookAhead > maxLookAhead:

@@ -77,7 +77,11 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		return err
 	}
 	defer segmentEncoder.Close()
-	tasks := executor.New(executor.Config{Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store})
+	config := executor.Config{Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store}
+	if o.segmentKeys != nil {
+		config.Sealer = o.segmentKeys
+	}
+	tasks := executor.New(config)
 	defer tasks.Close()
 	return o.runAfterKeyCheck(ctx, self, store, catalog, func(ctx context.Context) error {
 		return worker.Run(ctx, self, worker.Config{

@@ -59,6 +59,8 @@ type Demand struct {
 	// Windows lie within the title and within the caps of their tiers. Where
 	// they overlap, the most urgent tier applies.
 	Windows []Window
+	// SourceCosts describes the source from the segment at Position on. It is empty if the keyframes are unknown.
+	SourceCosts segment.SourceCosts
 	// Age is the time since the demand was stated. It is nonzero when demand is
 	// restated to another scheduler, so that a failover keeps the deadlines.
 	Age time.Duration

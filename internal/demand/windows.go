@@ -43,3 +43,8 @@ func BuildDefaultWindows(position time.Duration, rate float64, segmentCount uint
 	}
 	return windows
 }
+
+// SelectSourceCosts returns Demand.SourceCosts from those of a whole title: twice the soon window at rate 1.
+func SelectSourceCosts(title segment.SourceCosts, position time.Duration) segment.SourceCosts {
+	return title.Slice(segment.Range{Start: segment.IndexAt(position), End: segment.IndexAt(position + 2*SoonHorizon)})
+}

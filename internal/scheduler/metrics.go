@@ -23,6 +23,7 @@ func (s *server) listMetricsLocked() (metrics []prometheus.Metric) {
 	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 	counters := s.dispatcher.GetCounters()
 	add(counter, "claims_total", float64(counters.ClaimCount), "Claims sent to workers.")
+	add(counter, "splits_total", float64(counters.SplitCount), "Segments split into parts.")
 	add(counter, "hedges_total", float64(counters.HedgeCount), "Second claims for overdue segments.")
 	add(counter, "expired_leases_total", float64(counters.ExpiredLeaseCount), "Claims taken back from silent workers.")
 	add(counter, "failures_total", float64(counters.FailureCount), "Failed attempts at a segment or probe.")
@@ -30,6 +31,7 @@ func (s *server) listMetricsLocked() (metrics []prometheus.Metric) {
 	add(counter, "late_must_segments_total", float64(counters.LateMustCount), "Cold must segments that took over 3 s.")
 	add(counter, "wasted_seconds_total", counters.WastedTime.Seconds(), "Slot time of cancelled and failed encodes.")
 	add(gauge, "must_load", s.dispatcher.ComputeMustLoad(), "This shard's must work over the capacity of all workers.")
+	add(gauge, "wait_target_seconds", s.dispatcher.GetWaitTarget().Seconds(), "Cold must wait above which a segment is split.")
 	add(gauge, "worker_slots", float64(s.dispatcher.CountSlots()), "Slots on workers that take claims.")
 	add(gauge, "accepting", convertBool(s.checkAcceptanceLocked() == nil), "1 while the shard accepts demand.")
 	for tier, isBusy := range s.dispatcher.GetAdmission().IsBusy {

@@ -25,23 +25,23 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	ctx, cancel := context.WithCancel(w.lifetime)
 	control := &job{cancel: cancel}
 	w.jobs[started.ID] = control
-	if started.Track != segment.TrackManifest {
+	if started.Track != segment.TrackManifest && started.Part.Index == 0 {
 		w.encodesStarted[started.Tier].Inc()
+	}
+	if !started.Part.IsWhole() {
+		w.partsStarted.Inc()
 	}
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments, IsBatched: started.IsBatched,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
-		OnEncoded: func(uint32) {
+		OnEncoded: func(_ uint32, encodedPart []byte) {
 			w.update(func(now time.Duration) {
-				if w.manager.HandleEncoded(now, started.ID) {
+				if w.manager.HandleEncoded(now, started.ID, encodedPart) {
 					w.encodesStarted[started.Tier].Inc()
 				}
 			})
 		},
-		OnPublished: func(index uint32, err error) {
-			w.logFailure(w.lifetime, started, err)
-			w.update(func(now time.Duration) { w.manager.HandlePublished(now, started.ID, index, err) })
-		},
+		OnPublished: func(index uint32, err error) { w.handlePublished(started, index, err) },
 	}
 	w.goroutines.Go(func() {
 		defer cancel()
@@ -53,6 +53,26 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 			delete(w.jobs, started.ID)
 		})
 	})
+}
+
+// StartJoin implements slots.Effects.
+func (w *worker) StartJoin(started claim.Join) {
+	w.joinsStarted.Inc()
+	task := executor.Task{
+		Title: started.Title, Track: started.Track, Segments: started.Segments, PartsToJoin: started.Parts,
+		OnEncoded:   func(uint32, []byte) {},
+		OnPublished: func(index uint32, err error) { w.handlePublished(started.Claim, index, err) },
+	}
+	w.goroutines.Go(func() {
+		if err := w.executor.Execute(w.lifetime, task); err != nil {
+			task.OnPublished(started.Segments.Start, err)
+		}
+	})
+}
+
+func (w *worker) handlePublished(owner claim.Claim, index uint32, err error) {
+	w.logFailure(w.lifetime, owner, err)
+	w.update(func(now time.Duration) { w.manager.HandlePublished(now, owner.ID, index, err) })
 }
 
 // logFailure logs err, unless it is nil or the result of cancelling ctx.

@@ -47,10 +47,11 @@ type Config struct {
 
 // worker implements slots.Effects.
 type worker struct {
-	node           *node.Node
-	executor       Executor
-	startedAt      time.Time
-	encodesStarted [demand.TierCount]prometheus.Counter
+	node                       *node.Node
+	executor                   Executor
+	startedAt                  time.Time
+	encodesStarted             [demand.TierCount]prometheus.Counter
+	partsStarted, joinsStarted prometheus.Counter
 	// lifetime ends after the drain. It bounds everything in goroutines.
 	lifetime   context.Context
 	goroutines sync.WaitGroup
@@ -103,6 +104,10 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 	for tier := range created.encodesStarted {
 		created.encodesStarted[tier] = encodesStarted.WithLabelValues(demand.Tier(tier).String())
 	}
+	created.partsStarted = metrics.NewCounter(
+		prometheus.CounterOpts{Name: "playhead_parts_started_total", Help: "Encodes started for parts of split segments."})
+	created.joinsStarted = metrics.NewCounter(
+		prometheus.CounterOpts{Name: "playhead_joins_started_total", Help: "Joins started for split segments."})
 	metrics.NewGauge(prometheus.GaugeOpts{Name: "playhead_worker_slots", Help: "Concurrent encodes offered."}).
 		Set(float64(config.Slots))
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_worker_busy_slots", Help: "Slots that hold a claim."},

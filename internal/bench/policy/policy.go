@@ -33,6 +33,7 @@ var Rivals = []Rival{
 	{"fifo", rival.Rules{LookAhead: 30 * time.Second}},
 	{"fifo-serial", rival.Rules{LookAhead: 30 * time.Second, IsSerial: true}},
 	{"edf", rival.Rules{LookAhead: demand.SoonHorizon, IsDeadlineOrdered: true}},
+	{"edf-split", rival.Rules{LookAhead: demand.SoonHorizon, IsDeadlineOrdered: true, SplitTarget: 750 * time.Millisecond}},
 	{"jellyfin", rival.Rules{LookAhead: demand.MustHorizon + 180*time.Second, IsSerial: true, RestartGap: 24 * time.Second}},
 	{"go-vod", rival.Rules{
 		LookAhead: demand.MustHorizon + 12*time.Second, IsSerial: true, RestartGap: 9 * time.Second, HasHysteresis: true,

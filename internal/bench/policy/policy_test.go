@@ -13,6 +13,8 @@ import (
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 func buildConfig(t testing.TB, replayed *trace.Trace, selected Config, workerCount int) simulator.Config {
@@ -41,7 +43,7 @@ func parseTrace(t *testing.T, text string) *trace.Trace {
 func recordEncodes(config *simulator.Config) *[]uint32 {
 	indexes := new([]uint32)
 	config.OnEncode = func(_ time.Duration, encode *simulator.Encode) {
-		if encode.IsComplete() {
+		if encode.IsComplete() && encode.Part.Index == 0 {
 			*indexes = append(*indexes, encode.Segment.Index)
 		}
 	}
@@ -55,12 +57,12 @@ func TestEveryPolicyIsDeterministicAndWithinCapacity(t *testing.T) {
 		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 3}, 20)
 		config.SlotsPerWorker, config.Faults = 2, []simulator.Fault{
 			{Kind: simulator.FaultKill, Share: 0.5, At: 20 * time.Second, Duration: 10 * time.Second},
-			{Kind: simulator.FaultPause, Share: 1, At: 35 * time.Second, Duration: 10 * time.Second},
+			{Kind: simulator.FaultPause, Share: 1, At: 35 * time.Second, Duration: 14 * time.Second},
 		}
 		result := simulate(t, config)
 		require.Equal(t, result, simulate(t, config), name)
 		slotTime := result.SlotSeconds
-		require.LessOrEqual(t, slotTime.Must+slotTime.Soon+slotTime.Background, 20*100-10*10-20*10.0, name)
+		require.LessOrEqual(t, slotTime.Must+slotTime.Soon+slotTime.Background, 20*100-10*10-20*14.0, name)
 		require.LessOrEqual(t, *result.PlayedEncodeRatio, 1.0, name)
 		require.Positive(t, result.ErrorCounts["busy"], "%s: the pause outlasts held requests", name)
 		require.Less(t, result.Intervals[18].RebufferRatio, 0.1, "%s recovers", name)
@@ -82,11 +84,15 @@ func TestConcurrentSimulationIsDeterministicAndAgreesWithSerial(t *testing.T) {
 	require.InEpsilon(t, *serial.PlayedEncodeRatio, *concurrent.PlayedEncodeRatio, 0.02)
 }
 
-func TestIdleClusterWaitsOneEncode(t *testing.T) {
+func TestIdleClusterWaitsOneEncodeOrPart(t *testing.T) {
 	replayed := parseTrace(t, `{"at_s": 2, "viewer": 1, "title": "synthetic-9"}`+"\n"+`{"at_s": 20, "viewer": 1}`)
 	for _, name := range ListNames() {
-		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 2}, 4)
-		cost := config.Cluster.ComputeCost(replayed, trace.SegmentID{Stream: trace.Stream{Track: viewer.DefaultTrack}})
+		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 2}, 12)
+		last := fake.Step{Track: viewer.DefaultTrack}
+		if name == Deadline || name == MustOnly || name == "edf-split" {
+			last.Part = segment.Part{Index: 1, Count: 2}
+		}
+		cost := fake.ComputeStepCost(config.Cluster.Encoder, 9, last)
 		overhead := trace.ConvertSeconds(simulate(t, config).ColdSeekWait.Max) - cost - config.PublishDelay
 		require.GreaterOrEqual(t, overhead, 3*config.RoundTrip, name)
 		require.LessOrEqual(t, overhead, 6*config.RoundTrip, name)

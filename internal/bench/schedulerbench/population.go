@@ -103,7 +103,7 @@ func (p *population) Execute(ctx context.Context, task executor.Task) error {
 	key := task.Title.Key(task.Track, task.Segments.Start)
 	p.recordClaim(key)
 	time.Sleep(p.slotTime)
-	task.OnEncoded(key.Index)
+	task.OnEncoded(key.Index, nil)
 	select {
 	case findOwner(p.shards, key.Title).readyKeys <- key:
 	case <-ctx.Done():

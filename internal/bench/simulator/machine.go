@@ -1,12 +1,15 @@
 package simulator
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // Machine is one worker process, from its start until it is killed.
@@ -16,6 +19,8 @@ type Machine struct {
 	*Loop
 
 	simulation *Simulation
+	// costFactor is the inverse of the machine's speed.
+	costFactor float64
 	encodes    []*Encode
 	encodeTime report.EncodeTime
 	isDead     bool
@@ -24,10 +29,9 @@ type Machine struct {
 	deferred []func()
 }
 
-// Encode is one attempt at one segment.
+// Encode is one attempt at one segment or part.
 type Encode struct {
-	Segment trace.SegmentID
-	Tier    demand.Tier
+	Work
 	// BusyTime is the slot time spent up to the last suspension, cancellation or completion.
 	BusyTime time.Duration
 
@@ -41,6 +45,7 @@ type Encode struct {
 
 func (s *Simulation) startMachine(workerIndex int) {
 	machine := &Machine{ID: len(s.machines), Loop: s.workerLoops[workerIndex%len(s.workerLoops)], simulation: s}
+	machine.costFactor = 1 / (1 + s.SpeedSpread*(2*math.Mod(0.5+float64(workerIndex)*math.Phi, 1)-1))
 	s.machines, s.latestMachines[workerIndex] = append(s.machines, machine), machine
 	s.policy.AddWorker(machine)
 }
@@ -60,22 +65,35 @@ func (m *Machine) Execute(action func()) {
 	}
 }
 
-// StartEncode encodes and publishes a segment. The caller keeps the number of running encodes within the slots.
-func (m *Machine) StartEncode(id trace.SegmentID, tier demand.Tier, onEncoded, onPublished func()) *Encode {
+// Work is what one Encode produces.
+type Work struct {
+	Segment trace.SegmentID
+	Part    segment.Part
+	// IsContinuation means that the machine has just encoded the previous segment in the same job.
+	IsContinuation bool
+	Tier           demand.Tier
+}
+
+// StartEncode calls onEncoded when work is done. The caller keeps the number of running encodes within the slots.
+func (m *Machine) StartEncode(work Work, onEncoded func()) *Encode {
 	s := m.simulation
-	encode := &Encode{Segment: id, Tier: tier, machine: m, cost: s.Cluster.ComputeCost(s.Trace, id)}
-	encode.onEncoded = func() {
-		m.RunAfter(s.PublishDelay, func() {
-			m.Execute(func() {
-				m.SendMessage(s.Loop, func() { s.commitSegment(id) })
-				onPublished()
-			})
-		})
-		onEncoded()
-	}
+	cost := fake.ComputeStepCost(s.Cluster.Encoder, s.Trace.Titles[work.Segment.TitleIndex].Number,
+		fake.Step{Track: work.Segment.Track, Index: work.Segment.Index, Part: work.Part, IsContinuation: work.IsContinuation})
+	encode := &Encode{Work: work, machine: m, cost: time.Duration(float64(cost) * m.costFactor), onEncoded: onEncoded}
 	m.encodes = append(m.encodes, encode)
 	encode.updateProgress()
 	return encode
+}
+
+// Publish commits a segment, and then calls onPublished.
+func (m *Machine) Publish(id trace.SegmentID, onPublished func()) {
+	s := m.simulation
+	m.RunAfter(s.PublishDelay, func() {
+		m.Execute(func() {
+			m.SendMessage(s.Loop, func() { s.commitSegment(id) })
+			onPublished()
+		})
+	})
 }
 
 // addPauses changes the number of faults that pause the machine.

@@ -34,6 +34,8 @@ type Config struct {
 	// Cluster.WorkerSlots is a multiple of SlotsPerWorker.
 	Cluster        report.Cluster
 	SlotsPerWorker int
+	// SpeedSpread makes the speeds of the workers uniform within 1 - SpeedSpread and 1 + SpeedSpread.
+	SpeedSpread float64
 	// RoundTrip is the network delay between any two nodes, and between a viewer and its gateway.
 	RoundTrip time.Duration
 	// PublishDelay is the time from the end of an encode until the store reports the segment ready.

@@ -91,7 +91,7 @@ func validateDemand(document *client.Demand) error {
 
 func buildStatement(document *client.Demand, title segment.TitleRef, manifest *segment.Manifest) (viewer.Statement, error) {
 	statement := viewer.Statement{
-		Title: viewer.Title{TitleRef: title, Duration: manifest.Duration}, Rate: document.Rate, Sequence: document.Sequence,
+		Title: viewer.NewTitle(title, manifest), Rate: document.Rate, Sequence: document.Sequence,
 	}
 	// A player's clock can pass the end of the title by the length of the last frame.
 	if document.PositionSeconds < 0 || document.PositionSeconds > convertToSeconds(manifest.Duration+segment.Duration) {

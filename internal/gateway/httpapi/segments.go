@@ -98,7 +98,7 @@ func (s *server) demandSegment(c *call, key segment.Key) error {
 	if err != nil {
 		return err
 	}
-	return s.holdRequest(c, viewer.Title{TitleRef: title, Duration: manifest.Duration}, key)
+	return s.holdRequest(c, viewer.NewTitle(title, manifest.Manifest), key)
 }
 
 func (s *server) getInitSegment(c *call) error {

@@ -74,7 +74,8 @@ func TestRangesAndConditionals(t *testing.T) {
 func TestHeldRequestsAreMustDemandAndShareOneRead(t *testing.T) {
 	runTest(t, func(h *harness) {
 		waiters := []func() *httptest.ResponseRecorder{h.startHeldGet(formatTrackURL(film, "7.m4s"))}
-		require.Equal(h, viewer.BuildRequestDemand(film, film.Key(segment.Track360p, 7), 0, demand.Must, 0), h.requireOneDemand())
+		require.Equal(h, viewer.BuildRequestDemand(viewer.Title{TitleRef: film}, film.Key(segment.Track360p, 7), 0, demand.Must, 0),
+			h.requireOneDemand())
 		for number := range 500 {
 			waiters = append(waiters, h.startHeldGet(formatTrackURL(film, fmt.Sprint("7.m4s?session=", number))))
 		}

@@ -105,7 +105,7 @@ func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCou
 	}
 	if id.Name == "" {
 		demandID := t.allocateDemandIDs()
-		t.sink.SetDemand(demandID, viewer.BuildRequestDemand(title.TitleRef, key, extraCount, demand.Must, 0))
+		t.sink.SetDemand(demandID, viewer.BuildRequestDemand(title, key, extraCount, demand.Must, 0))
 		t.heldCount.Add(1)
 		return func() {
 			t.sink.WithdrawDemand(demandID)

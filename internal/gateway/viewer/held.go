@@ -20,7 +20,7 @@ const (
 
 // heldRequest represents the requests that wait for one segment. An element with no requests is free.
 type heldRequest struct {
-	title segment.TitleRef
+	title Title
 	key   segment.Key
 	// extraCount is the number of segments after key that the response also needs.
 	extraCount   uint32
@@ -46,7 +46,7 @@ func (v *Viewer) HoldJoinedRequest(now time.Duration, title Title, key segment.K
 			v.held, v.sent = append(v.held, heldRequest{}), append(v.sent, nil)
 		}
 		held = &v.held[offset]
-		*held = heldRequest{title: title.TitleRef, key: key, requestedAt: now}
+		*held = heldRequest{title: title, key: key, requestedAt: now}
 	}
 	held.requestCount++
 	held.extraCount = max(held.extraCount, extraCount)
@@ -159,10 +159,11 @@ func (v *Viewer) isCovered(held *heldRequest, tier demand.Tier) bool {
 // BuildRequestDemand returns demand for the object at key, which a playhead reaches after lead, and for the next extraCount.
 // Near the start of a title, that playhead has a negative position.
 func BuildRequestDemand(
-	title segment.TitleRef, key segment.Key, extraCount uint32, tier demand.Tier, lead time.Duration,
+	title Title, key segment.Key, extraCount uint32, tier demand.Tier, lead time.Duration,
 ) demand.Demand {
 	return demand.Demand{
-		Title: title, Tracks: []segment.Track{key.Track}, Position: segment.StartOf(key.Index) - lead, Rate: 1,
-		Windows: []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + extraCount + 1}}},
+		Title: title.TitleRef, Tracks: []segment.Track{key.Track}, Position: segment.StartOf(key.Index) - lead, Rate: 1,
+		SourceCosts: demand.SelectSourceCosts(title.SourceCosts, segment.StartOf(key.Index)-lead),
+		Windows:     []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + extraCount + 1}}},
 	}
 }

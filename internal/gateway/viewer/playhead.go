@@ -94,6 +94,6 @@ func (p *playhead) buildDemand(
 ) demand.Demand {
 	return demand.Demand{
 		Title: title.TitleRef, Tracks: tracks, Position: position, Rate: p.rate, Windows: windows,
-		SinceSeek: now - p.seekAt, SeekInterval: p.seekInterval,
+		SinceSeek: now - p.seekAt, SeekInterval: p.seekInterval, SourceCosts: demand.SelectSourceCosts(title.SourceCosts, position),
 	}
 }

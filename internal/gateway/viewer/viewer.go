@@ -37,10 +37,16 @@ type Sink interface {
 	WithdrawDemand(id demand.ID)
 }
 
-// Title is a title version and its length.
+// Title is a title version, with what demand needs of its manifest.
 type Title struct {
 	segment.TitleRef
-	Duration time.Duration
+	Duration    time.Duration
+	SourceCosts segment.SourceCosts
+}
+
+// NewTitle returns the Title of a probed version.
+func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
+	return Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts}
 }
 
 // Viewer is the state of one session. It is not safe for concurrent use.

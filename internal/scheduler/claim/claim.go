@@ -31,14 +31,35 @@ type Claim struct {
 	Title    segment.TitleRef
 	Track    segment.Track
 	Segments segment.Range
-	Tier     demand.Tier
-	Slack    time.Duration
-	// Cost is the estimated encode time of one segment.
+	// Part is whole unless Segments is one video segment. An encoded part returns to the shard instead of being published.
+	Part  segment.Part
+	Tier  demand.Tier
+	Slack time.Duration
+	// Cost is the estimated encode time of the first segment, or of the part.
 	Cost time.Duration
+	// Continuations has an element for each further segment.
+	Continuations []Continuation
 	// IsBlocking means that a playhead is stopped at the first segment.
 	IsBlocking bool
 	// IsBatched is set by the worker if the publish may wait briefly for others.
 	IsBatched bool
+}
+
+// Continuation describes a segment of a claim other than its first.
+type Continuation struct {
+	// Cost is the estimated encode time, and Interval the time from the previous segment's deadline to this one's.
+	Cost, Interval time.Duration
+}
+
+// GetContinuation returns the description of the segment at index.
+func (c *Claim) GetContinuation(index uint32) Continuation {
+	return c.Continuations[index-c.Segments.Start-1]
+}
+
+// Join is a claim to publish one segment from its encoded parts. It needs no slot.
+type Join struct {
+	Claim
+	Parts [][]byte
 }
 
 // Promotion makes a claim more urgent.
@@ -60,6 +81,7 @@ type Assignment struct {
 	// The claims of an answer were requested. All other claims are pushed.
 	IsAnswer    bool
 	Claims      []Claim
+	Joins       []Join
 	Promotions  []Promotion
 	Truncations []Truncation
 	// QueueSlack is the slack of the shard's most urgent unclaimed segment, or IdleSlack.
@@ -72,8 +94,12 @@ type Assignment struct {
 
 // Registration describes a worker. The first Report on a connection carries it.
 type Registration struct {
-	Name      string
+	Name string
+	// Address is where the worker accepts calls from other nodes, if it does.
+	Address   string
 	SlotCount int
+	// CoreCount bounds the threads of an urgent encode.
+	CoreCount int
 	Settings  encoder.Settings
 	// Claims restates the unfinished claims of the previous connection.
 	Claims []Claim
@@ -104,7 +130,7 @@ func (r *Report) NeedsAnswer() bool { return r.IsHeartbeat || r.RequestCount > 0
 type OutcomeKind uint8
 
 const (
-	// Encoded means that the segment is encoded and its publish has started.
+	// Encoded means that the segment is encoded and its publish has started, or that the part is encoded.
 	Encoded OutcomeKind = iota
 	// Published means that the segment is ready.
 	Published
@@ -122,8 +148,10 @@ type Outcome struct {
 	Tier demand.Tier
 	// BusyTime is the slot time spent on the segment.
 	BusyTime time.Duration
-	// IsCostSample means that BusyTime is that of one whole single-threaded encode.
+	// IsCostSample means that BusyTime is that of one complete single-threaded encode.
 	IsCostSample bool
+	// EncodedPart is the result of a claim for a part. Shards pass it on unread.
+	EncodedPart []byte
 	// Err is the cause of a Failed outcome, with its problem.Code.
 	Err error
 }

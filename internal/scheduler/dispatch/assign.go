@@ -15,16 +15,38 @@ func (d *Dispatcher) pushClaims() {
 		victimSlack := target.slots.GetMaxSlack()
 		head, slack := d.findHead()
 		switch {
-		case head != nil && claim.CanPreempt(slack, d.costs.estimateCost(head.track), victimSlack):
-			target = preferCachingWorker(head, target)
-			slack = d.claimCursor(target, head, slack)
+		case head != nil && claim.CanPreempt(slack, 0, victimSlack):
+			if !d.pushCursor(preferCachingWorker(head, target), head, slack) {
+				return
+			}
 		case head == nil && victimSlack == claim.IdleSlack && d.claimBackground(target, claim.BackgroundSlack):
-			slack = claim.BackgroundSlack
+			d.recordPush(target, claim.BackgroundSlack)
 		default:
 			return
 		}
-		d.recordPush(target, slack)
 	}
+}
+
+// pushCursor gives target the work at head, and reports whether target has a slot for it.
+func (d *Dispatcher) pushCursor(target *worker, head *cursor, queueSlack time.Duration) bool {
+	if d.pushClaim(target, head, d.planClaim(target, head, d.removeDiscount(head, queueSlack))) == nil {
+		return false
+	}
+	d.admitViewer(head, queueSlack)
+	d.updateCursor(head)
+	return true
+}
+
+// pushClaim returns nil, and sends nothing, unless planned can take a slot of target.
+func (d *Dispatcher) pushClaim(target *worker, first *cursor, planned claim.Claim) *lease {
+	if !claim.CanPreempt(planned.Slack, planned.Cost, target.slots.GetMaxSlack()) {
+		return nil
+	}
+	pushed := d.sendClaim(target, first, planned)
+	if pushed.isEncoding() {
+		d.recordPush(target, planned.Slack)
+	}
+	return pushed
 }
 
 // preferCachingWorker returns the worker that last had the cursor's title if it
@@ -46,7 +68,9 @@ func (d *Dispatcher) answerRequests(requester *worker, count int) {
 		switch {
 		case slack > shareQueueSlack && d.isShareDue() && d.claimBackground(requester, shareClaimSlack):
 		case head != nil:
-			d.claimCursor(requester, head, slack)
+			d.sendClaim(requester, head, d.planClaim(requester, head, d.removeDiscount(head, slack)))
+			d.admitViewer(head, slack)
+			d.updateCursor(head)
 		case !d.claimBackground(requester, claim.BackgroundSlack):
 			return
 		}
@@ -66,33 +90,41 @@ func (d *Dispatcher) computeQueueSlack() time.Duration {
 	}
 }
 
-// claimCursor gives holder the segment of head, and returns the claim's slack: queueSlack without the seek discount.
-func (d *Dispatcher) claimCursor(holder *worker, head *cursor, queueSlack time.Duration) time.Duration {
-	slack := min(queueSlack, max(head.entersAt-d.computeLeadTime(head)-d.now, 0))
-	d.admitViewer(head, slack)
-	d.grantClaim(holder, head, slack)
-	d.updateCursor(head)
-	return slack
+func (d *Dispatcher) removeDiscount(head *cursor, queueSlack time.Duration) time.Duration {
+	return min(queueSlack, max(head.entersAt-d.computeLeadTime(head)-d.now, 0))
 }
 
-// grantClaim gives holder a claim that starts at the segment of first.
-func (d *Dispatcher) grantClaim(holder *worker, first *cursor, slack time.Duration) *lease {
-	granted := claim.Claim{
+// planClaim returns the claim that holder would get at the segment of first: a part or a run.
+func (d *Dispatcher) planClaim(holder *worker, first *cursor, slack time.Duration) claim.Claim {
+	planned := claim.Claim{
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
-		Segments: segment.Range{Start: first.index, End: first.index + 1},
-		Slack:    slack, Cost: d.costs.estimateCost(first.track), IsBlocking: first.isBlocking(),
+		Part: d.choosePart(first, holder, slack), Slack: slack, IsBlocking: first.isBlocking(),
 	}
-	if d.usesRuns && first.track.pending[first.index] == nil {
-		granted.Segments.End = findRunEnd(first, slack, granted.Cost)
+	planned.Cost = d.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
+	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
+		planned.Continuations = d.planContinuations(first, holder, slack, planned.Cost)
 	}
-	return d.sendClaim(holder, first.track, first.viewer, granted)
+	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}
+	return planned
 }
 
-func (d *Dispatcher) sendClaim(holder *worker, claimed *track, owner *viewer, granted claim.Claim) *lease {
-	granted.ID = d.nextClaimID
-	d.nextClaimID++
+// sendClaim sends planned, or a join if all parts of its segment are encoded.
+func (d *Dispatcher) sendClaim(holder *worker, first *cursor, planned claim.Claim) *lease {
+	switch pending := first.track.ensurePending(first.index); {
+	case pending.split.isEncoded():
+		return d.sendJoin(holder, first.track, first.viewer, planned)
+	case pending.split == nil && !planned.Part.IsWhole():
+		pending.split = &split{parts: make([][]byte, planned.Part.Count)}
+		d.statistics.SplitCount++
+	}
+	planned.ID = d.allocateClaimID()
 	assignment := d.editAssignment(holder)
-	assignment.Claims = append(assignment.Claims, granted)
-	claimed.title.lastWorker = holder
-	return d.addLease(holder, claimed, owner, granted)
+	assignment.Claims = append(assignment.Claims, planned)
+	first.track.title.lastWorker = holder
+	return d.addLease(holder, first.track, first.viewer, planned)
+}
+
+func (d *Dispatcher) allocateClaimID() claim.ID {
+	d.nextClaimID++
+	return d.nextClaimID - 1
 }

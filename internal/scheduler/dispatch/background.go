@@ -104,10 +104,16 @@ func (d *Dispatcher) claimBackground(holder *worker, slack time.Duration) bool {
 			continue
 		}
 		state.scheduleTurn(turn.value, d.now)
-		granted := d.grantClaim(holder, first, slack)
+		granted := d.sendClaim(holder, first, d.planClaim(holder, first, slack))
+		if !granted.isEncoding() {
+			continue
+		}
 		state.byteCredit -= float64(granted.Segments.Len()) * d.costs.estimateSize(granted.Track)
 		d.statistics.getCurrentBucket().backgroundClaimCount++
-		charge := time.Duration(granted.Segments.Len()) * granted.Cost
+		charge := granted.Cost
+		for _, continuation := range granted.Continuations {
+			charge += continuation.Cost
+		}
 		if slack == claim.BackgroundSlack {
 			// Work in idle slots uses up the share but does not borrow from its future.
 			charge = min(charge, max(state.timeCredit, 0))
@@ -132,6 +138,7 @@ func (d *Dispatcher) findBackgroundSegment(next *title) *cursor {
 			for _, candidate := range current.cursors {
 				if index := d.findClaimable(candidate.track, window, nil); index < window.End && (first == nil || index < first.index) {
 					first = &cursor{viewer: current, track: candidate.track, index: index}
+					first.entersAt = first.computeEntry(index)
 				}
 			}
 		}

@@ -59,5 +59,5 @@ func TestBackgroundStaysWithinItsByteBudget(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{BackgroundBytesPerSecond: 2 * bytesPerSegment})
 	h.stateDemand(1, newBackgroundDemand("a"))
 	claims := h.advanceTime(20*time.Second, func() []claim.Claim { return h.requestClaims(10) })
-	require.InDelta(t, 40, len(claims), 1)
+	require.InDelta(t, 40, countSegments(claims), 1)
 }

@@ -12,13 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/worker/slots"
 )
+
+var errInjected = errors.New("injected")
 
 // cluster connects dispatchers and slot managers through ordered links with random delays. Shard n owns title n.
 type cluster struct {
@@ -90,14 +91,13 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 		t: t, random: random, hasFaults: true, ready: map[segment.Key]bool{},
 		shards: make([]*clusterShard, 1+random.IntN(3)), demands: make([]demand.Demand, 1+random.IntN(8)),
 	}
-	settings := encoder.Settings{Name: []string{encoder.NameFake, encoder.NameFFmpeg}[random.IntN(2)]}
-	for id := range dispatch.WorkerID(1 + random.IntN(4)) {
+	for id := range dispatch.WorkerID(1 + random.IntN(10)) {
 		added := &clusterWorker{
 			cluster: c, id: id, slotCount: 1 + random.IntN(3), jobs: map[claim.ID]*clusterJob{},
 			reports: make([][]func(), len(c.shards)), assignments: make([][]func(), len(c.shards)),
 		}
 		added.Manager = slots.NewManager(
-			slots.Config{SlotCount: added.slotCount, CoreCount: random.IntN(8), ShardCount: len(c.shards), Settings: settings}, added)
+			slots.Config{SlotCount: added.slotCount, CoreCount: random.IntN(8), ShardCount: len(c.shards)}, added)
 		c.workers = append(c.workers, added)
 	}
 	for index := range c.shards {
@@ -242,7 +242,7 @@ func (w *clusterWorker) advanceTick() {
 }
 
 func (w *clusterWorker) finishSegment(running *clusterJob) {
-	c, key, errInjected := w.cluster, getFirstKey(running.Claim), errors.New("injected")
+	c, key := w.cluster, getFirstKey(running.Claim)
 	if c.drawFault(20) {
 		w.HandleFailed(c.now, running.ID, errInjected)
 		return
@@ -250,17 +250,34 @@ func (w *clusterWorker) finishSegment(running *clusterJob) {
 	if running.Segments.Start++; running.Segments.IsEmpty() {
 		delete(w.jobs, running.ID)
 	}
-	w.HandleEncoded(c.now, running.ID)
+	if !running.Part.IsWhole() {
+		w.HandleEncoded(c.now, running.ID, fmt.Append(nil, key, running.Part))
+		return
+	}
+	w.HandleEncoded(c.now, running.ID, nil)
+	w.queuePublish(running.ID, key)
+}
+
+func (w *clusterWorker) StartJoin(started claim.Join) {
+	key := getFirstKey(started.Claim)
+	for index, part := range started.Parts {
+		require.Equal(w.cluster.t, fmt.Append(nil, key, segment.Part{Index: uint8(index), Count: uint8(len(started.Parts))}), part)
+	}
+	w.queuePublish(started.ID, key)
+}
+
+func (w *clusterWorker) queuePublish(id claim.ID, key segment.Key) {
+	c := w.cluster
 	w.publishes = append(w.publishes, func() {
 		if c.drawFault(20) {
-			w.HandlePublished(c.now, running.ID, key.Index, errInjected)
+			w.HandlePublished(c.now, id, key.Index, errInjected)
 			return
 		}
 		c.ready[key] = true
 		for _, receiver := range c.shards {
 			receiver.queueStoreEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
 		}
-		w.HandlePublished(c.now, running.ID, key.Index, nil)
+		w.HandlePublished(c.now, id, key.Index, nil)
 	})
 }
 

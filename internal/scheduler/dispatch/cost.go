@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -14,12 +15,30 @@ const (
 	profileWindow = 256
 	titleWindow   = 8
 	workerWindow  = 32
+	// The weights, in samples, of the assumptions that a title and a worker are average.
+	titlePriorWeight, workerPriorWeight = 0.5, 2
 	// maxWorkerSample keeps one expensive title from marking its worker as slow.
-	maxWorkerSample  = 2
-	slowWorkerFactor = 1.2
-	// titlePriorWeight is the weight, in samples, of the assumption that a title is average.
-	titlePriorWeight = 0.5
+	maxWorkerSample = 2
 )
+
+// These constants are fitted to ffmpeg. Their unit is the work of one 720p segment within a run.
+const (
+	videoStartupWork, otherStartupWork = 0.05, 1
+	prerollWorkPerSecond               = 0.1
+	// typicalSourceBytes is the size of a segment at 5 Mbit/s. Work grows with about the cube root of the size.
+	typicalSourceBytes = 1_250_000
+)
+
+// renditionWork is indexed by segment.Track.Ordinal.
+var renditionWork = [len(segment.Renditions)]float64{0.6, 1, 1.7}
+
+// step is the share of a claim that ends with one segment or part.
+type step struct {
+	index uint32
+	part  segment.Part
+	// isContinuation means that the claim includes the previous segment, so the step needs no start-up or pre-roll.
+	isContinuation bool
+}
 
 // movingAverage is the mean of its first samples, and then an exponential moving average.
 type movingAverage struct {
@@ -32,15 +51,22 @@ func (a *movingAverage) addSample(value, window float64) {
 	a.mean += (value - a.mean) / a.sampleCount
 }
 
-// costModel estimates an encode time as the average of its rendition or track
-// kind, multiplied by a factor for its title. Both are learned from workers' reports.
+// estimateFactor returns the mean of the samples and of priorWeight further samples of 1.
+func (a *movingAverage) estimateFactor(priorWeight float64) float64 {
+	return (a.mean*a.sampleCount + priorWeight) / (a.sampleCount + priorWeight)
+}
+
+// costModel estimates the time of a step as its work, which follows from the source, multiplied by
+// factors for the rendition or track kind, the title and the worker. Those are learned from workers' reports.
 type costModel struct {
 	costs, sizes [profileCount]movingAverage
+	// workerSamples keeps the mean of the workers' factors at 1.
+	workerSamples movingAverage
 }
 
 // newCostModel returns a model with initial estimates, which the first sample replaces.
 func newCostModel() costModel {
-	const initialOtherCost, initialOtherBytes = 100 * time.Millisecond, 32 << 10
+	const initialOtherCost, initialOtherBytes = 50 * time.Millisecond, 32 << 10
 	var model costModel
 	for profile := range kindCount {
 		model.costs[profile].mean, model.sizes[profile].mean = float64(initialOtherCost), initialOtherBytes
@@ -66,24 +92,67 @@ func (t *title) getCostFactor(id segment.Track) *movingAverage {
 
 func (t *track) hasCostSample() bool { return t.title.getCostFactor(t.id).sampleCount > 0 }
 
-func (w *worker) isSlow() bool {
-	return w.costFactor.sampleCount >= workerWindow/4 && w.costFactor.mean > slowWorkerFactor
-}
-
-func (m *costModel) estimateCost(estimated *track) time.Duration {
-	factor := estimated.title.getCostFactor(estimated.id)
-	ratio := (factor.mean*factor.sampleCount + titlePriorWeight) / (factor.sampleCount + titlePriorWeight)
-	return time.Duration(m.costs[findProfile(estimated.id)].mean * ratio)
-}
-
-// recordCost learns from one encode. sampled is nil if the title is no longer known.
-func (m *costModel) recordCost(sampled *title, sender *worker, id segment.Track, cost time.Duration) {
-	sample, average := float64(max(cost, time.Microsecond)), &m.costs[findProfile(id)]
-	average.addSample(sample, profileWindow)
-	sender.costFactor.addSample(min(sample/average.mean, maxWorkerSample), workerWindow)
-	if sampled != nil {
-		sampled.getCostFactor(id).addSample(sample/average.mean, titleWindow)
+// getCostFactor returns the worker's encode time relative to the average worker, for which nil stands.
+func (w *worker) getCostFactor() float64 {
+	if w == nil {
+		return 1
 	}
+	return w.costFactor.estimateFactor(workerPriorWeight)
+}
+
+// findSourceCost returns what the viewer's gateway has stated about a segment, or else typical values. v may be nil.
+func (v *viewer) findSourceCost(index uint32) (cost segment.SourceCost, isKnown bool) {
+	if v != nil {
+		if offset := index - segment.IndexAt(v.Position); offset < v.SourceCosts.Len() {
+			return v.SourceCosts.Get(offset), true
+		}
+	}
+	return segment.SourceCost{Preroll: segment.Duration, Bytes: typicalSourceBytes}, false
+}
+
+func computeWork(owner *viewer, id segment.Track, planned step) float64 {
+	if id.Kind() != segment.KindVideo {
+		if planned.isContinuation {
+			return 1
+		}
+		return 1 + otherStartupWork
+	}
+	source, _ := owner.findSourceCost(planned.index)
+	start, end := planned.part.Select(0, int64(segment.Duration))
+	work := renditionWork[findProfile(id)-kindCount] * float64(end-start) / float64(segment.Duration)
+	if !planned.isContinuation {
+		preroll := source.Preroll + time.Duration(start)
+		next, _ := owner.findSourceCost(planned.index + 1)
+		if sinceInnerKeyframe := next.Preroll - segment.Duration + time.Duration(start); sinceInnerKeyframe > 0 {
+			preroll = min(preroll, sinceInnerKeyframe)
+		}
+		work += videoStartupWork + prerollWorkPerSecond*preroll.Seconds()
+	}
+	return work * math.Cbrt(float64(source.Bytes)/typicalSourceBytes+0.05)
+}
+
+// estimateCost returns the time that holder, which may be nil, needs for a step that owner demands.
+func (m *costModel) estimateCost(owner *viewer, estimated *track, planned step, holder *worker) time.Duration {
+	return m.scaleWork(computeWork(owner, estimated.id, planned), estimated, holder)
+}
+
+func (m *costModel) scaleWork(work float64, estimated *track, holder *worker) time.Duration {
+	titleFactor := estimated.title.getCostFactor(estimated.id).estimateFactor(titlePriorWeight)
+	return time.Duration(work * m.costs[findProfile(estimated.id)].mean * titleFactor * holder.getCostFactor())
+}
+
+// recordCost learns from the step that held has finished.
+func (m *costModel) recordCost(held *lease, cost time.Duration) {
+	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
+	average.addSample(sample, profileWindow)
+	titleFactor, workerFactor := held.track.title.getCostFactor(held.Track), held.holder.getCostFactor()
+	// After the first step of a claim, the title's factor includes this worker's deviation.
+	if held.Track.Kind() == segment.KindVideo && held.nextIndex == held.Segments.Start {
+		workerSample := sample / average.mean / titleFactor.estimateFactor(titlePriorWeight)
+		m.workerSamples.addSample(workerSample, profileWindow)
+		held.holder.costFactor.addSample(min(workerSample/m.workerSamples.mean, maxWorkerSample*workerFactor), workerWindow)
+	}
+	titleFactor.addSample(sample/average.mean/workerFactor, titleWindow)
 }
 
 func (m *costModel) estimateSize(id segment.Track) float64 { return m.sizes[findProfile(id)].mean }

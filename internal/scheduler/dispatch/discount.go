@@ -26,7 +26,7 @@ const (
 // A viewer without a must window has no discount: it is a stock player that fetches
 // ahead, whose seeks within its buffer are invisible.
 func computeSeekDiscount(owner *viewer, slack time.Duration) time.Duration {
-	if slack <= undiscountedSlack || owner.findTier(segment.IndexAt(owner.Position)) != demand.Must {
+	if xDiscount == 0 || slack <= undiscountedSlack || owner.findTier(segment.IndexAt(owner.Position)) != demand.Must {
 		return 0
 	}
 	seekInterval := max(cmp.Or(owner.SeekInterval, initialSeekInterval), owner.SinceSeek)

@@ -70,8 +70,8 @@ type Dispatcher struct {
 	slotCount int
 	// hedgeCount is the number of leases that are hedges.
 	hedgeCount int
-	// usesRuns means that the workers' encoder has start-up costs that a run of segments saves.
-	usesRuns bool
+	// waitTarget is the time after its entry into a must window by which a segment should be encoded.
+	waitTarget time.Duration
 
 	background     backgroundState
 	storeAdmission demand.Admission
@@ -83,7 +83,7 @@ type Dispatcher struct {
 // New returns a dispatcher without demand or workers.
 func New(config Config, effects Effects) *Dispatcher {
 	return &Dispatcher{
-		config: config, effects: effects, nextClaimID: config.FirstClaimID, costs: newCostModel(),
+		config: config, effects: effects, nextClaimID: config.FirstClaimID, costs: newCostModel(), waitTarget: minWaitTarget,
 		viewers: map[GatewayID]map[demand.ID]*viewer{}, titles: map[segment.TitleVersion]*title{},
 		workers: map[WorkerID]*worker{}, background: backgroundState{shardCount: 1},
 	}
@@ -135,6 +135,7 @@ func (d *Dispatcher) SetStoreAdmission(admission demand.Admission) { d.storeAdmi
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.now = now
 	d.checkWorkers()
+	d.updateWaitTarget()
 	d.accrueBackgroundBudgets()
 	d.expireDiscounts()
 	d.detectOverload()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -42,7 +41,7 @@ func TestNothingIsClaimedBeforeTheSnapshot(t *testing.T) {
 	h.ApplyStoreEvent(h.now, model.Event{
 		Title: newTitle("a").TitleVersion, Ready: map[segment.Track]segment.IndexSet{segment.Track720p: {{Start: 1, End: 9}}},
 	})
-	requireClaims(t, "a:0 a:9", h.flush())
+	requireClaims(t, "a:0 a:9-12", h.flush())
 }
 
 func TestClaimsFollowSlackAndMergeViewers(t *testing.T) {
@@ -55,7 +54,7 @@ func TestClaimsFollowSlackAndMergeViewers(t *testing.T) {
 	claims := requireClaims(t, "b:50 b:51 b:52 a:0 a:1 a:2", h.requestClaims(6))
 	require.True(t, claims[0].IsBlocking)
 	require.False(t, claims[1].IsBlocking)
-	require.Len(t, h.requestClaims(1000), 2*28, "each soon segment is claimed once")
+	require.Equal(t, 2*28, countSegments(h.requestClaims(1000)), "each soon segment is claimed once")
 }
 
 func TestAudioPrecedesTheVideoOfTheSameIndex(t *testing.T) {
@@ -63,7 +62,7 @@ func TestAudioPrecedesTheVideoOfTheSameIndex(t *testing.T) {
 	stated := newDemand("a", 0, 1)
 	stated.Tracks = append(stated.Tracks, segment.NewTrack(segment.KindAudio, 0))
 	h.stateDemand(1, stated)
-	claims := requireClaims(t, "a:0 a:0 a:1 a:1", h.requestClaims(4))
+	claims := requireClaims(t, "a:0-2 a:0 a:1 a:2", h.requestClaims(4))
 	require.Equal(t, segment.KindAudio, claims[0].Track.Kind())
 }
 
@@ -101,11 +100,12 @@ func TestTheFirstSegmentOfASeekGoesToTheCachingWorker(t *testing.T) {
 
 func TestASlowWorkerGetsUrgentWorkLast(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
-	h.stateDemand(1, newDemand("a", 0, 2))
+	h.stateDemand(1, newDemand("a", 0, 3))
 	for round := range 31 {
 		worker := dispatch.WorkerID(1 + round%2)
 		h.completeClaim(h.sendReport(worker, claim.Report{RequestCount: 1})[0], time.Duration(worker)*time.Second)
 	}
+	h.WithdrawDemand(h.now, gatewayID, 1)
 	h.reportSlots(1, time.Minute)
 	h.reportSlots(2, claim.IdleSlack)
 	require.EqualValues(t, 1, h.holders[h.stateDemand(2, newDemand("b", segmentCount-1, 1))[0].ID])
@@ -125,31 +125,28 @@ func TestAbandonedWorkIsCancelledUnlessAnotherViewerNeedsIt(t *testing.T) {
 
 func TestRunsGrowWithSlackAndSplitAtASeek(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
-	h.encoderName = encoder.NameFFmpeg
 	h.stateDemand(1, newDemand("a", 0, 3))
-	claims := requireClaims(t, "a:0 a:1 a:2 a:3-4 a:5-9 a:10-19 a:20-34 a:35-49", h.requestClaims(8))
-	h.stateDemand(2, newDemand("a", 35, 1))
+	claims := requireClaims(t, "a:0 a:1 a:2 a:3 a:4 a:5-6 a:7-9 a:10-14", h.requestClaims(8))
+	h.stateDemand(2, newDemand("a", 10, 1))
 	require.Equal(t, []claim.Promotion{{ID: claims[7].ID}}, h.promotions)
-	require.Equal(t, []claim.Truncation{{ID: claims[7].ID, End: 36}}, h.truncations)
-	requireClaims(t, "a:36 a:37", h.requestClaims(2))
+	require.Equal(t, []claim.Truncation{{ID: claims[7].ID, End: 11}}, h.truncations)
+	requireClaims(t, "a:11 a:12", h.requestClaims(2))
 }
 
 func TestSteadyPlaybackWithoutABackgroundWindowIsClaimedInRuns(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
-	h.encoderName = encoder.NameFFmpeg
 	var claims []claim.Claim
 	for index := range uint32(25) {
 		stated := newDemand("a", index, 2)
 		stated.SinceSeek = h.now
 		h.stateDemand(1, stated)
 		for _, granted := range h.requestClaims(10) {
-			for claims = append(claims, granted); !granted.Segments.IsEmpty(); granted.Segments.Start++ {
-				h.completeClaim(granted, time.Second)
-			}
+			claims = append(claims, granted)
+			h.completeClaim(granted, time.Second)
 		}
 		h.now += segment.Duration
 	}
-	requireClaims(t, "a:0 a:1 a:2 a:3-4 a:5-9 a:10-19 a:20-30 a:31-40 a:41-50", claims)
+	requireClaims(t, "a:0 a:1 a:2 a:3 a:4 a:5-6 a:7-9 a:10-14 a:15-19 a:20-24 a:25-29 a:30-34 a:35-39 a:40-44 a:45-49", claims)
 }
 
 func TestLookAheadFavoursSteadyViewersUntilTheOthersNeedIt(t *testing.T) {
@@ -159,7 +156,7 @@ func TestLookAheadFavoursSteadyViewersUntilTheOthersNeedIt(t *testing.T) {
 	h.stateDemand(1, steady)
 	h.stateDemand(2, newDemand("seeking", 0, 2))
 	h.requestClaims(8)
-	requireClaims(t, "steady:4 steady:5 steady:6 steady:7", h.requestClaims(4))
+	requireClaims(t, "steady:4 steady:5-6 steady:7-9 steady:10-14", h.requestClaims(4))
 	h.advanceTime(3*time.Second, func() []claim.Claim { return h.requestClaims(0) })
 	requireClaims(t, "seeking:4", h.requestClaims(1))
 }
@@ -190,9 +187,9 @@ func TestTheStoreCanRefuseFarTiers(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 3))
 	h.SetStoreAdmission(demand.Admission{IsBusy: [demand.TierCount]bool{demand.Soon: true, demand.Background: true}})
-	require.Len(t, h.requestClaims(100), 3)
+	require.Equal(t, 3, countSegments(h.requestClaims(100)))
 	h.SetStoreAdmission(demand.Admission{IsBusy: [demand.TierCount]bool{demand.Background: true}})
-	require.Len(t, h.requestClaims(100), 28)
+	require.Equal(t, 28, countSegments(h.requestClaims(100)))
 	require.True(t, h.GetAdmission().IsBusy[demand.Background])
 }
 

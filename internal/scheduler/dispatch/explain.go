@@ -56,7 +56,7 @@ func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *cl
 	}
 	explanation.State, explanation.Tier = client.StateQueued, tier.String()
 	explanation.DeadlineSeconds = (entersAt + demand.MustDeadline - d.now).Seconds()
-	key := entersAt - d.costs.estimateCost(current)
+	key := entersAt - d.costs.estimateCost(current.title.viewers[0], current, step{index: index}, nil)
 	for _, queue := range d.queues {
 		for _, node := range queue {
 			explanation.Rank += node.value.countSegmentsBefore(key)

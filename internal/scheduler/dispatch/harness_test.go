@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -24,8 +23,22 @@ func newDemand(titleID string, index uint32, tierCount int) demand.Demand {
 	windows := demand.BuildDefaultWindows(segment.StartOf(index), 1, segmentCount)
 	return demand.Demand{
 		Title: newTitle(titleID), Tracks: []segment.Track{segment.Track720p}, Position: segment.StartOf(index), Rate: 1,
-		Windows: windows[:min(tierCount, len(windows))],
+		Windows: windows[:min(tierCount, len(windows))], SourceCosts: buildSourceCosts(index, segment.Duration),
 	}
+}
+
+func buildSourceCosts(start uint32, keyframeInterval time.Duration) (costs segment.SourceCosts) {
+	for index := start; index <= segmentCount; index++ {
+		costs = costs.Append(segment.SourceCost{Preroll: segment.StartOf(index) % keyframeInterval, Bytes: 1 << 20})
+	}
+	return costs
+}
+
+func countSegments(claims []claim.Claim) (count int) {
+	for _, granted := range claims {
+		count += granted.Segments.Len()
+	}
+	return count
 }
 
 func getFirstKey(granted claim.Claim) segment.Key {
@@ -35,13 +48,13 @@ func getFirstKey(granted claim.Claim) segment.Key {
 // shardHarness drives one dispatcher directly and records its effects.
 type shardHarness struct {
 	*dispatch.Dispatcher
-	now         time.Duration
-	encoderName string
+	now time.Duration
 	// awaitedSnapshots lists the subscriptions that flush answers, unless isStoreSilent.
 	awaitedSnapshots []segment.TitleVersion
 	isStoreSilent    bool
 
 	claims      []claim.Claim
+	joins       []claim.Join
 	holders     map[claim.ID]dispatch.WorkerID
 	pushCounts  map[dispatch.WorkerID]int
 	truncations []claim.Truncation
@@ -62,6 +75,9 @@ func (h *shardHarness) SendAssignment(worker dispatch.WorkerID, assignment claim
 		if !assignment.IsAnswer {
 			h.pushCounts[worker]++
 		}
+	}
+	for _, join := range assignment.Joins {
+		h.joins, h.holders[join.ID] = append(h.joins, join), worker
 	}
 	h.truncations, h.promotions = append(h.truncations, assignment.Truncations...), append(h.promotions, assignment.Promotions...)
 }
@@ -93,9 +109,7 @@ func (h *shardHarness) stateDemand(id demand.ID, stated demand.Demand) []claim.C
 
 func (h *shardHarness) sendReport(worker dispatch.WorkerID, report claim.Report) []claim.Claim {
 	if report.Registration == nil {
-		report.Registration = &claim.Registration{
-			Name: "worker", SlotCount: len(report.Slots), Settings: encoder.Settings{Name: h.encoderName},
-		}
+		report.Registration = &claim.Registration{Name: "worker", SlotCount: len(report.Slots)}
 	}
 	report.PushCount, h.pushCounts[worker] = h.pushCounts[worker], 0
 	h.ApplyReport(h.now, worker, report)
@@ -118,8 +132,10 @@ func (h *shardHarness) reportOutcome(granted claim.Claim, outcome claim.Outcome)
 }
 
 func (h *shardHarness) completeClaim(granted claim.Claim, cost time.Duration) {
-	h.reportOutcome(granted, claim.Outcome{Kind: claim.Encoded, BusyTime: cost, IsCostSample: true})
-	h.reportOutcome(granted, claim.Outcome{Kind: claim.Published})
+	for ; !granted.Segments.IsEmpty(); granted.Segments.Start++ {
+		h.reportOutcome(granted, claim.Outcome{Kind: claim.Encoded, BusyTime: cost, IsCostSample: true})
+		h.reportOutcome(granted, claim.Outcome{Kind: claim.Published})
+	}
 }
 
 // advanceTime ticks for duration, and returns the claims made. beforeTick may be nil.

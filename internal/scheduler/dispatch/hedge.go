@@ -1,11 +1,10 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -53,25 +52,33 @@ func (d *Dispatcher) checkWorkers() {
 	}
 }
 
+// isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate or will be late.
 func (d *Dispatcher) isOverdue(held *lease) bool {
-	switch overrun := d.now - held.progressedAt - overdueMargin; {
-	case overrun <= 0:
+	index := held.track.ready.NextMissing(held.Segments.Start)
+	if pending := held.track.pending[index]; pending == nil || pending.viewerCount == 0 {
 		return false
-	case held.track.ready.NextMissing(held.Segments.Start) < held.nextIndex:
-		return true
-	case held.track.hasCostSample():
-		return float64(overrun) > overdueCostRatio*float64(d.costs.estimateCost(held.track))
+	}
+	elapsed, remaining := d.now-held.progressedAt, d.estimateRemainingCost(held, index)
+	switch {
+	case index < held.nextIndex:
+		return elapsed > overdueMargin
+	case !held.track.hasCostSample():
+		return elapsed > unknownCostTimeout
+	case remaining > d.waitTarget+overdueMargin && held.Part.IsWhole():
+		_, latency := d.choosePartCount(&cursor{viewer: held.owner, track: held.track, index: index}, nil, d.waitTarget)
+		return remaining > latency+overdueMargin
 	default:
-		return overrun > unknownCostTimeout
+		return float64(elapsed-overdueMargin) > overdueCostRatio*float64(elapsed+remaining)
 	}
 }
 
-// hedgeLease pushes the first missing segment of held to a second worker, if that
-// segment is in a must window, has no other lease and is not within a retry delay.
+// hedgeLease pushes the work of held on its first missing segment to a second worker, if that
+// segment is in a must window, the work has no other lease and it is not within a retry delay.
 func (d *Dispatcher) hedgeLease(held *lease) {
 	index := held.track.ready.NextMissing(held.Segments.Start)
 	pending := held.track.pending[index]
-	if pending == nil || pending.viewerCount == 0 || len(pending.leases) > 1 || pending.failure.getRetryTime(demand.Must) > d.now {
+	if pending == nil || pending.viewerCount == 0 || pending.failure.getRetryTime(demand.Must) > d.now ||
+		pending.countLeases(held.Part) != 1 || held.Part.IsWhole() && len(pending.leases) > 1 {
 		return
 	}
 	// The best worker other than the holder is the root of the heap or one of its children.
@@ -81,15 +88,20 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 			target = node.value
 		}
 	}
-	hedge := held.Claim
-	hedge.Segments, hedge.Cost = segment.Range{Start: index, End: index + 1}, d.costs.estimateCost(held.track)
-	// A hedge is never more urgent than a new must segment, so it displaces no must work.
-	hedge.Slack = -hedge.Cost
-	if target == nil || !claim.CanPreempt(hedge.Slack, hedge.Cost, target.slots.GetMaxSlack()) {
+	if target == nil {
 		return
 	}
-	d.sendClaim(target, held.track, held.owner, hedge).isHedge = true
-	d.recordPush(target, hedge.Slack)
-	d.statistics.HedgeCount++
-	d.hedgeCount++
+	viewers := held.track.title.viewers
+	isWaiting := func(candidate *viewer) bool { return candidate.findTier(index) == demand.Must }
+	first := &cursor{viewer: viewers[slices.IndexFunc(viewers, isWaiting)], track: held.track, index: index, entersAt: d.now}
+	// A hedge is never more urgent than a new must segment, so it displaces no must work.
+	hedge := d.planClaim(target, first, -d.costs.estimateCost(first.viewer, held.track, step{index: index}, nil))
+	if !held.Part.IsWhole() {
+		hedge.Part, hedge.Cost = held.Part, d.costs.scaleWork(held.work, held.track, target)
+	}
+	if pushed := d.pushClaim(target, first, hedge); pushed != nil {
+		pushed.isHedge = true
+		d.statistics.HedgeCount++
+		d.hedgeCount++
+	}
 }

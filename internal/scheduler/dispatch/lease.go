@@ -22,8 +22,21 @@ type lease struct {
 	nextIndex    uint32
 	progressedAt time.Duration
 	// dueAt is the time by which the segment at nextIndex should be encoded.
-	dueAt   time.Duration
+	dueAt time.Duration
+	// work is the result of computeWork for that segment.
+	work    float64
 	isHedge bool
+}
+
+func (l *lease) isEncoding() bool { return l.nextIndex < l.Segments.End }
+
+// estimateRemainingCost returns the time until held has encoded the segment at index. It is negative after an overrun.
+func (d *Dispatcher) estimateRemainingCost(held *lease, index uint32) time.Duration {
+	work := held.work
+	for next := held.nextIndex + 1; next <= index; next++ {
+		work += computeWork(held.owner, held.Track, step{index: next, isContinuation: true})
+	}
+	return held.progressedAt + d.costs.scaleWork(work, held.track, held.holder) - d.now
 }
 
 func deleteLease(leases []*lease, deleted *lease) []*lease {
@@ -54,6 +67,7 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, owner *viewer, gra
 	added := &lease{
 		Claim: granted, holder: holder, track: claimed,
 		nextIndex: granted.Segments.Start, progressedAt: d.now, dueAt: d.now + granted.Slack + granted.Cost,
+		work: computeWork(owner, claimed.id, step{index: granted.Segments.Start, part: granted.Part}),
 	}
 	if len(holder.leases) == 0 {
 		holder.idleSilentTicks = holder.silentTicks
@@ -111,25 +125,39 @@ func (d *Dispatcher) revokeLease(held *lease, end uint32) {
 func (d *Dispatcher) applyOutcome(sender *worker, outcome claim.Outcome) {
 	offset := slices.IndexFunc(sender.leases, func(held *lease) bool { return held.ID == outcome.ID })
 	d.statistics.recordEncodeTime(outcome)
-	if outcome.IsCostSample {
-		d.costs.recordCost(d.titles[outcome.Key.Title], sender, outcome.Key.Track, outcome.BusyTime)
-	}
 	if offset < 0 {
 		return
 	}
 	switch held, index := sender.leases[offset], outcome.Key.Index; outcome.Kind {
 	case claim.Encoded:
-		held.nextIndex, held.progressedAt = index+1, d.now
-		if held.nextIndex < held.Segments.End {
-			held.dueAt += outcome.BusyTime
-		}
+		d.advanceLease(held, outcome)
 	case claim.Published:
 		d.markReady(held.track, index)
 	case claim.Released:
 		d.shortenLease(held, index)
 	case claim.Failed:
+		wasSplit := d.abandonSplit(held.track.pending[index])
 		d.removeLease(held)
-		d.recordFailure(held, index, outcome.Err)
+		if !wasSplit {
+			d.recordFailure(held, index, outcome.Err)
+		}
+	}
+}
+
+// advanceLease applies an Encoded outcome.
+func (d *Dispatcher) advanceLease(held *lease, outcome claim.Outcome) {
+	if outcome.IsCostSample {
+		d.costs.recordCost(held, outcome.BusyTime)
+	}
+	if !held.Part.IsWhole() {
+		d.recordPart(held, outcome.EncodedPart)
+		return
+	}
+	held.nextIndex, held.progressedAt = outcome.Key.Index+1, d.now
+	if held.isEncoding() {
+		next := held.GetContinuation(held.nextIndex)
+		held.Cost, held.dueAt = next.Cost, held.dueAt+next.Interval
+		held.work = computeWork(held.owner, held.Track, step{index: held.nextIndex, isContinuation: true})
 	}
 }
 
@@ -141,9 +169,12 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 		held.dueAt = min(held.dueAt, entersAt)
 		return
 	}
-	cost := d.costs.estimateCost(held.track)
-	dueAt := entersAt - time.Duration(index-held.nextIndex)*cost
-	if index > held.nextIndex && dueAt < d.now {
+	dueAt := entersAt
+	for next := held.nextIndex + 1; next <= index; next++ {
+		dueAt -= held.GetContinuation(next).Cost
+	}
+	if index > held.nextIndex && entersAt-d.now < demand.MustHorizon &&
+		d.estimateRemainingCost(held, index) > max(entersAt-d.now, 0)+d.waitTarget {
 		d.truncateLease(held, index)
 		return
 	}

@@ -62,7 +62,7 @@ func classifyCursor(current *cursor) queueClass {
 
 // limitUrgency applies the floor of class to slack.
 func (d *Dispatcher) limitUrgency(class queueClass, slack time.Duration) time.Duration {
-	var floor time.Duration
+	floor := -time.Duration(xFloor * 1e9)
 	if class == classStarting {
 		floor = startingFloor
 		if d.now < d.overload.clusterBackloggedUntil {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -67,12 +68,14 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 
 // delayStoppedPlayhead accounts for the wait of a playhead whose own segment is missing.
 func (d *Dispatcher) delayStoppedPlayhead(current *cursor) {
-	if pending := current.track.pending[segment.IndexAt(current.viewer.Position)]; pending != nil {
-		encodeStart := d.now
+	index := segment.IndexAt(current.viewer.Position)
+	if pending := current.track.pending[index]; pending != nil {
+		cost := d.costs.estimateCost(current.viewer, current.track, step{index: index}, nil)
+		endsAt := d.now + min(cost, d.waitTarget)
 		if len(pending.leases) > 0 {
-			encodeStart = pending.leases[0].progressedAt
+			endsAt = pending.leases[0].progressedAt + min(cost, pending.leases[0].Cost)
 		}
-		current.viewer.playsAt = max(current.viewer.playsAt, encodeStart+d.costs.estimateCost(current.track))
+		current.viewer.playsAt = max(current.viewer.playsAt, endsAt)
 	}
 }
 
@@ -89,7 +92,11 @@ func (c *cursor) computeEntry(index uint32) time.Duration {
 func (d *Dispatcher) computeLeadTime(current *cursor) time.Duration {
 	var leadTime time.Duration
 	for _, sibling := range current.viewer.cursors {
-		leadTime = max(leadTime, d.costs.estimateCost(sibling.track))
+		leadTime = max(leadTime, d.computeRunLead(current.viewer, sibling.track, current.index))
+	}
+	if current.track.id == segment.TrackManifest {
+		// The viewer's wait continues with the first segment.
+		leadTime += time.Duration(d.costs.costs[findProfile(segment.Track720p)].mean)
 	}
 	return leadTime - current.computeOrderOffset()
 }
@@ -116,10 +123,12 @@ func (d *Dispatcher) findClaimable(current *track, window demand.Window, urgent 
 		if pending == nil {
 			break
 		}
-		if len(pending.leases) > 0 && urgent != nil {
-			d.expediteLease(pending.leases[0], urgent, index)
+		for _, held := range slices.Backward(pending.leases) {
+			if urgent != nil {
+				d.expediteLease(held, urgent, index)
+			}
 		}
-		if len(pending.leases) > 0 {
+		if pending.isClaimed() {
 			continue
 		}
 		retryAt := pending.failure.getRetryTime(window.Tier)

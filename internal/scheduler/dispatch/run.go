@@ -8,34 +8,78 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// A run is a claim of consecutive segments. They share one process start and one decode from the previous keyframe.
+// A run is a claim of consecutive segments. They share one start-up and one decode from the previous keyframe.
 const (
-	// Runs end at multiples of runAlignment segments, where sources with a keyframe every 1, 2, 5 or 10 s have one.
-	runAlignment = 5
+	// assumedKeyframeInterval, in segments, fits sources with a keyframe every 1, 2, 4, 5 or 10 s.
+	assumedKeyframeInterval = 10
+	// amortizedRunLength is the length from which the start-up of a video run costs under 2%.
+	amortizedRunLength = 5
 	// Work with more than minAccumulationSlack waits until accumulatedRunLength segments are demanded.
 	minAccumulationSlack = 25 * time.Second
 	accumulatedRunLength = 10
 )
 
+var slackPerSegment = xd("PERSEG", 3)
+var xLead = xf("LEAD", 1)
+var xRunTol = xf("RUNTOL", 0.5)
+
 // isAccumulatingRun reports whether the cursor is near the end of a window that
 // advances. Claiming each segment as it enters would make every run one segment long.
 func (d *Dispatcher) isAccumulatingRun(current *cursor) bool {
-	return d.usesRuns && current.viewer.isAdvancing && current.entersAt-d.now > minAccumulationSlack &&
+	return current.viewer.isAdvancing && current.entersAt-d.now > minAccumulationSlack &&
 		current.viewer.findTier(current.index+accumulatedRunLength-1) == demand.TierCount
 }
 
-// findRunEnd returns the end of the run that starts at the segment of first. A run
-// grows with its slack, and holds only segments that it will finish in time.
-func findRunEnd(first *cursor, slack, cost time.Duration) uint32 {
-	length := uint32(min(runAlignment+max(slack, 0)/segment.Duration, claim.MaxSegmentCount))
-	limit := (first.index + length) / runAlignment * runAlignment
-	end := first.index + 1
-	for ; end < limit; end++ {
-		slack += first.viewer.computePlayTime(segment.Duration) - cost
-		if slack < 0 || first.track.pending[end] != nil || first.track.ready.Contains(end) ||
-			first.viewer.findTier(end) == demand.TierCount {
+// isRunBoundary reports whether a run that starts at index decodes little of what the previous run has decoded.
+func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
+	if source, isKnown := v.findSourceCost(index); isKnown && id.Kind() == segment.KindVideo {
+		return source.Preroll < segment.Duration
+	}
+	return index%assumedKeyframeInterval == 0
+}
+
+// planContinuations returns the further segments of a run that starts at the segment of first, which takes firstCost.
+// The run grows with its slack and ends at a keyframe, but holds only segments that it will finish in time.
+func (d *Dispatcher) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
+	var continuations []claim.Continuation
+	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
+	entersAt, endsAt, admission := first.entersAt, d.now+firstCost, d.storeAdmission
+	for index := first.index + 1; ; index++ {
+		if first.viewer.isRunBoundary(first.track.id, index) {
+			if alignedCount = len(continuations); alignedCount+1 >= minLength {
+				break
+			}
+		}
+		if len(continuations)+1 == claim.MaxSegmentCount {
+			if alignedCount >= 0 {
+				continuations = continuations[:alignedCount]
+			}
 			break
 		}
+		if tier := first.viewer.findTier(index); tier == demand.TierCount || admission.IsBusy[tier] || !first.track.isUntried(index) {
+			break
+		}
+		next := claim.Continuation{
+			Cost:     d.costs.estimateCost(first.viewer, first.track, step{index: index, isContinuation: true}, holder),
+			Interval: max(first.computeEntry(index)-entersAt, 0),
+		}
+		if entersAt, endsAt = entersAt+next.Interval, endsAt+next.Cost; endsAt > max(entersAt, d.now)+time.Duration(float64(d.waitTarget)*xRunTol) {
+			break
+		}
+		continuations = append(continuations, next)
 	}
-	return end
+	return continuations
+}
+
+// computeRunLead returns the time by which a run from index to the next keyframe
+// must precede the entry of its first segment, so that it finishes each one before its entry.
+func (d *Dispatcher) computeRunLead(owner *viewer, planned *track, index uint32) time.Duration {
+	lag := d.costs.estimateCost(owner, planned, step{index: index}, nil)
+	lead := lag
+	for next := index + 1; xLead > 0 && planned.id.Kind() == segment.KindVideo && owner.findTier(index) != demand.Must &&
+		next < index+claim.MaxSegmentCount && !owner.isRunBoundary(planned.id, next); next++ {
+		lag += d.costs.estimateCost(owner, planned, step{index: next, isContinuation: true}, nil) - owner.computePlayTime(segment.Duration)
+		lead = max(lead, lag)
+	}
+	return lead
 }

@@ -21,6 +21,7 @@ type Counters struct {
 	WastedTime time.Duration
 
 	ClaimCount        int64
+	SplitCount        int64
 	HedgeCount        int64
 	ExpiredLeaseCount int64
 	FailureCount      int64

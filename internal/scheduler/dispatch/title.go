@@ -55,6 +55,9 @@ type pendingSegment struct {
 	enteredAt   time.Duration
 	leases      []*lease
 	failure     *failure
+	// split is nil unless the segment is encoded in parts. hasSplitFailed prevents another split.
+	split          *split
+	hasSplitFailed bool
 }
 
 func (t *title) isSchedulable() bool { return t.hasSnapshot && !t.isRetired }
@@ -84,6 +87,14 @@ func (t *track) ensurePending(index uint32) *pendingSegment {
 		t.pending[index] = pending
 	}
 	return pending
+}
+
+// isUntried reports whether the segment at index is missing, and has no claim, part or failure.
+func (t *track) isUntried(index uint32) bool {
+	if pending := t.pending[index]; pending != nil {
+		return len(pending.leases) == 0 && pending.split == nil && pending.failure == nil
+	}
+	return !t.ready.Contains(index)
 }
 
 func (t *track) deleteIfUnused(index uint32, pending *pendingSegment) {
@@ -191,7 +202,7 @@ func (d *Dispatcher) markReady(current *track, index uint32) {
 		d.statistics.recordMustWait(d.now - pending.enteredAt)
 	}
 	for _, held := range pending.leases {
-		if len(pending.leases) > 1 && held.nextIndex <= index {
+		if (len(pending.leases) > 1 || !held.Part.IsWhole()) && held.nextIndex <= index {
 			d.truncateLease(held, index)
 		}
 		d.removeIfComplete(held)

@@ -189,7 +189,7 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 	for demanded, index := range current.iterateMustSegments(current.Windows) {
 		if !demanded.counted.Contains(index) {
 			demanded.counted.Add(index)
-			d.statistics.recordMustWork(d.costs.estimateCost(demanded))
+			d.statistics.recordMustWork(d.costs.estimateCost(current, demanded, step{index: index, isContinuation: true}, nil))
 		}
 	}
 	isMissing := func(queued *cursor) bool { return !queued.track.ready.Contains(segment.IndexAt(current.Position)) }

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 )
+
+// slowWorkerFactor is the encode time, relative to the average worker, above which a worker is slow.
+var slowWorkerFactor = xf("SLOW", 1.2)
 
 // worker is the state of one worker connection.
 type worker struct {
@@ -68,7 +70,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration) *worker {
 	added := &worker{Registration: registration, id: id}
 	added.node.value, added.Claims = added, nil
-	d.workers[id], d.usesRuns = added, registration.Settings.Name == encoder.NameFFmpeg
+	d.workers[id] = added
 	for _, restated := range registration.Claims {
 		d.removeIfComplete(d.addLease(added, d.ensureTitle(restated.Title).ensureTrack(restated.Track), nil, restated))
 	}
@@ -85,8 +87,11 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 	}
 	for len(removed.leases) > 0 {
 		held := removed.leases[0]
+		if !held.Part.IsWhole() {
+			d.recordLostPart(held)
+		}
 		d.removeLease(held)
-		if held.nextIndex < held.Segments.End {
+		if held.Part.IsWhole() && held.nextIndex < held.Segments.End {
 			d.recordFailure(held, held.nextIndex, problem.Errorf(problem.Busy, "the worker disconnected during the encode"))
 		}
 	}
@@ -105,7 +110,7 @@ func (d *Dispatcher) rankWorker(ranked *worker) {
 	if score == claim.IdleSlack {
 		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + d.now
 	}
-	if ranked.isSlow() {
+	if ranked.getCostFactor() > slowWorkerFactor {
 		score = min(score, 0)
 	}
 	d.targets.set(&ranked.node, -score)

@@ -46,6 +46,8 @@ type Config struct {
 	// Profile is encoder.Settings.Profile of Encoder.
 	Profile string
 	Store   Store
+	// Sealer is required only for the parts of encrypted titles.
+	Sealer storeclient.Sealer
 }
 
 // Task is one claim: a run of segments, or a probe if Track is segment.TrackManifest.
@@ -53,7 +55,10 @@ type Task struct {
 	Title    segment.TitleRef
 	Track    segment.Track
 	Segments segment.Range
-	// Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.
+	// PartsToJoin, if set, holds the result of each part of the one segment, which then needs no encode.
+	PartsToJoin [][]byte
+	// Part, Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.
+	Part       segment.Part
 	Tier       demand.Tier
 	IsBlocking bool
 	Threads    int
@@ -61,8 +66,9 @@ type Task struct {
 	// IsBatched allows a publish to wait briefly for others.
 	IsBatched bool
 	// OnEncoded is called, before Execute returns, when a segment's encode ends.
-	OnEncoded func(index uint32)
-	// OnPublished is called once for each OnEncoded, from another goroutine and
+	// encodedPart is the result of a task for a part, and otherwise nil.
+	OnEncoded func(index uint32, encodedPart []byte)
+	// OnPublished is called once for each whole segment, from another goroutine and
 	// possibly after Execute has returned. A nil err means that the segment is
 	// ready, whichever worker's version won.
 	OnPublished func(index uint32, err error)
@@ -127,18 +133,36 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, f
 		return fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
 	}
 	job := encoder.Job{
-		Title: task.Title, Manifest: manifest, File: file, Track: task.Track, Segments: task.Segments,
+		Title: task.Title, Manifest: manifest, File: file, Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
 		LoadIndexPage: func(ctx context.Context, page uint32) ([]byte, error) {
 			return e.loadIndexPage(ctx, task.Title.Key(segment.TrackSourceIndex, page))
 		},
 	}
 	isSealed := file.IsEncrypted()
-	return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
+	publish := func(index uint32, data []byte) error {
 		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
 			return e.publishObject(ctx, task, task.Track, index, data, isSealed)
 		})
-	})
+	}
+	switch {
+	case task.PartsToJoin != nil:
+		joined, err := e.joinParts(job, task.PartsToJoin)
+		if err != nil {
+			return err
+		}
+		return publish(task.Segments.Start, joined)
+	case task.Part.IsWhole():
+		return e.config.Encoder.Encode(ctx, job, publish)
+	default:
+		return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
+			packed, err := e.packPart(job, data)
+			if err == nil {
+				task.OnEncoded(index, packed)
+			}
+			return err
+		})
+	}
 }
 
 func (e *Executor) probeTitle(ctx context.Context, task Task, file source.File) error {
@@ -183,7 +207,7 @@ func (e *Executor) enqueuePublish(
 			return err
 		}
 	}
-	task.OnEncoded(index)
+	task.OnEncoded(index, nil)
 	e.publishes.Go(func() {
 		ctx, cancel := context.WithTimeout(e.publishContext, publishTimeout)
 		defer cancel()

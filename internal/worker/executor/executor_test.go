@@ -62,7 +62,7 @@ func newTestTask(track segment.Track, segmentCount uint32) (Task, *atomic.Int32,
 	published := make(chan error, segmentCount)
 	return Task{
 		Title: testTitle, Track: track, Segments: segment.Range{End: segmentCount},
-		OnEncoded:   func(uint32) { encodedCount.Add(1) },
+		OnEncoded:   func(uint32, []byte) { encodedCount.Add(1) },
 		OnPublished: func(_ uint32, err error) { published <- err },
 	}, &encodedCount, published
 }

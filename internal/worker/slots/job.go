@@ -42,6 +42,15 @@ func (j *job) isShort() bool { return j.Cost <= shortCost && j.busyTime <= short
 // estimated cost, it grows with the overrun.
 func (j *job) getRemainingCost() time.Duration { return max(j.Cost-j.busyTime, j.busyTime/8) }
 
+// startContinuation moves the slack and the cost from the segment just encoded to that at nextIndex.
+func (j *job) startContinuation() {
+	next := j.GetContinuation(j.nextIndex)
+	if j.Slack < claim.MaxForegroundSlack {
+		j.Slack += j.Cost - j.busyTime + next.Interval - next.Cost
+	}
+	j.Cost, j.busyTime = next.Cost, 0
+}
+
 func (j *job) getKey(index uint32) segment.Key { return j.Title.Key(j.Track, index) }
 
 func (j *job) buildOutcome(kind claim.OutcomeKind) claim.Outcome {
@@ -117,6 +126,7 @@ func (m *Manager) truncateJob(held *job, end uint32) {
 		m.releaseJob(held)
 	} else {
 		held.Segments.End = min(held.Segments.End, end)
+		held.Continuations = held.Continuations[:held.Segments.Len()-1]
 	}
 }
 

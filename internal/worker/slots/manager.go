@@ -40,6 +40,8 @@ type Effects interface {
 	SendReport(shard int, report claim.Report)
 	// StartJob starts encoding the claim's segments in order.
 	StartJob(started claim.Claim, threadCount int)
+	// StartJoin starts joining and publishing a segment. It ends with HandlePublished.
+	StartJoin(started claim.Join)
 	// SetJobSuspended suspends or resumes a started job.
 	SetJobSuspended(id claim.ID, isSuspended bool)
 	// CancelJob stops a started job. Its encoded segments are still published.
@@ -83,7 +85,9 @@ func NewManager(config Config, effects Effects) *Manager {
 func (m *Manager) Connect(now time.Duration, shard int) {
 	m.advanceTime(now)
 	connected := m.links[shard]
-	registration := &claim.Registration{Name: m.config.Name, SlotCount: m.config.SlotCount, Settings: m.config.Settings}
+	registration := &claim.Registration{
+		Name: m.config.Name, SlotCount: m.config.SlotCount, CoreCount: m.config.CoreCount, Settings: m.config.Settings,
+	}
 	*connected = link{shard: shard, isConnected: true, report: claim.Report{Registration: registration, IsHeartbeat: true}}
 	jobs := m.listJobs()
 	for _, pending := range m.publishes {
@@ -104,13 +108,15 @@ func (m *Manager) Connect(now time.Duration, shard int) {
 }
 
 // Disconnect ends the connection to shard. Its jobs end after their current
-// segment, because no shard can cancel them any more.
+// segment, because no shard can cancel them any more. Its parts end at once, because no shard would join them.
 func (m *Manager) Disconnect(now time.Duration, shard int) {
 	m.advanceTime(now)
 	*m.links[shard] = link{shard: shard}
 	for _, held := range m.listJobs() {
-		if held.link.shard == shard {
+		if held.link.shard == shard && held.Part.IsWhole() {
 			m.truncateJob(held, held.nextIndex+1)
+		} else if held.link.shard == shard {
+			m.releaseJob(held)
 		}
 	}
 	m.reconcile()
@@ -128,6 +134,10 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 			Claim: received, link: sender, nextIndex: received.Segments.Start, receivedAt: now, isRequested: assignment.IsAnswer,
 		})
 	}
+	for _, join := range assignment.Joins {
+		m.addPublish(&job{Claim: join.Claim, link: sender, nextIndex: join.Segments.End}, join.Segments.Start)
+		m.effects.StartJoin(join)
+	}
 	for _, promotion := range assignment.Promotions {
 		if held := m.findJob(promotion.ID); held != nil {
 			held.Slack = min(held.Slack, promotion.DueIn-held.getRemainingCost())
@@ -141,29 +151,35 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 	m.reconcile()
 }
 
-// HandleEncoded records that a job has encoded its current segment. The last
-// segment frees the slot. It reports whether the job continues with another segment.
-func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment bool) {
+// HandleEncoded records that a job has encoded its current segment, or its part as encodedPart. The
+// last segment frees the slot. It reports whether the job continues with another segment.
+func (m *Manager) HandleEncoded(now time.Duration, id claim.ID, encodedPart []byte) (hasNextSegment bool) {
 	m.advanceTime(now)
 	held := m.findJob(id)
 	if held == nil {
 		return false
 	}
 	outcome := held.buildOutcome(claim.Encoded)
-	outcome.IsCostSample = held.threadCount == 1
+	outcome.IsCostSample, outcome.EncodedPart = held.threadCount == 1, encodedPart
 	held.link.addOutcome(outcome)
-	m.publishes = append(m.publishes, publish{job: held, index: held.nextIndex, startTick: m.tickCount})
+	if held.Part.IsWhole() {
+		m.addPublish(held, held.nextIndex)
+	}
 	held.nextIndex++
-	held.busyTime = 0
-	hasNextSegment = held.nextIndex < held.Segments.End
-	if !hasNextSegment {
+	if hasNextSegment = held.nextIndex < held.Segments.End; hasNextSegment {
+		held.startContinuation()
+	} else {
 		m.removeJob(held)
 	}
 	m.reconcile()
 	return hasNextSegment
 }
 
-// HandlePublished records the end of a publish. It follows each HandleEncoded once.
+func (m *Manager) addPublish(owner *job, index uint32) {
+	m.publishes = append(m.publishes, publish{job: owner, index: index, startTick: m.tickCount})
+}
+
+// HandlePublished records the end of a publish. It follows each encoded whole segment and each join once.
 func (m *Manager) HandlePublished(now time.Duration, id claim.ID, index uint32, err error) {
 	offset := slices.IndexFunc(m.publishes, func(pending publish) bool { return pending.job.ID == id && pending.index == index })
 	if offset < 0 {

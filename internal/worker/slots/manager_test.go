@@ -2,6 +2,7 @@ package slots_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +52,8 @@ func (h *harness) SendReport(shard int, report claim.Report) {
 	}
 }
 
+func (h *harness) StartJoin(claim.Join) {}
+
 func (h *harness) StartJob(started claim.Claim, threadCount int) {
 	h.lastStarted = started
 	h.log = append(h.log, fmt.Sprintf("start %d x%d", started.ID, threadCount))
@@ -89,6 +92,7 @@ func (h *harness) advanceTime(duration time.Duration) {
 func newClaim(id claim.ID, slack time.Duration, segmentCount uint32) claim.Claim {
 	created := claim.Claim{
 		ID: id, Track: segment.Track720p, Segments: segment.Range{End: segmentCount}, Slack: slack, Cost: time.Second,
+		Continuations: slices.Repeat([]claim.Continuation{{Cost: time.Second, Interval: segment.Duration}}, int(segmentCount)-1),
 	}
 	if slack >= 0 {
 		created.Tier = demand.Soon
@@ -103,7 +107,7 @@ func TestUrgentWorkSuspendsLookAheadWorkOfAnotherShard(t *testing.T) {
 	h.requireLog("start 1 x1, suspend 1, start 2 x1")
 	h.pushClaims(0, newClaim(3, -5*time.Second, 1))
 	h.requireLog("release 3")
-	h.HandleEncoded(h.now, 2)
+	h.HandleEncoded(h.now, 2, nil)
 	h.requireLog("resume 1")
 }
 
@@ -130,7 +134,7 @@ func TestASuspendedBackgroundJobIsReleased(t *testing.T) {
 func TestAFreeSlotGoesToTheMostUrgentResponsiveShard(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, 0, 1))
-	h.HandleEncoded(h.now, 1)
+	h.HandleEncoded(h.now, 1, nil)
 	h.answerReports(0, 5*time.Second)
 	h.requireLog("start 1 x1")
 	h.answerReports(1, time.Second)
@@ -147,7 +151,7 @@ func TestTheNextClaimIsPrefetchedBehindAShortEncode(t *testing.T) {
 	short.ID = 2
 	h.ApplyAssignment(h.now, 0, claim.Assignment{IsAnswer: true, Claims: []claim.Claim{short}})
 	h.requireLog("start 1 x1, request from 0")
-	h.HandleEncoded(h.now, 1)
+	h.HandleEncoded(h.now, 1, nil)
 	h.requireLog("start 2 x1, request from 0")
 }
 
@@ -158,7 +162,7 @@ func TestABlockingSegmentGetsAllCores(t *testing.T) {
 	h.pushClaims(0, newClaim(1, time.Minute, 5))
 	h.pushClaims(0, blocking, newClaim(3, -time.Second, 1), newClaim(4, -time.Second, 1))
 	h.requireLog("start 1 x1, start 2 x8, suspend 1")
-	h.HandleEncoded(h.now, 2)
+	h.HandleEncoded(h.now, 2, nil)
 	h.requireLog("resume 1, start 3 x4, start 4 x4")
 }
 
@@ -166,8 +170,8 @@ func TestATruncatedRunStopsAfterItsLastSegment(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, time.Minute, 5))
 	h.ApplyAssignment(h.now, 0, claim.Assignment{Truncations: []claim.Truncation{{ID: 1, End: 2}}, QueueSlack: claim.IdleSlack})
-	require.True(t, h.HandleEncoded(h.now, 1))
-	require.False(t, h.HandleEncoded(h.now, 1))
+	require.True(t, h.HandleEncoded(h.now, 1, nil))
+	require.False(t, h.HandleEncoded(h.now, 1, nil))
 	h.requireLog("start 1 x1, cancel 1")
 }
 
@@ -175,7 +179,7 @@ func TestAReconnectionRestatesRunningAndPublishingClaims(t *testing.T) {
 	h := newHarness(t, 3, 1)
 	h.pushClaims(0, newClaim(1, 0, 5), newClaim(2, 0, 1))
 	h.pushClaims(1, newClaim(3, 0, 1))
-	h.HandleEncoded(h.now, 2)
+	h.HandleEncoded(h.now, 2, nil)
 	h.Disconnect(h.now, 0)
 	h.Connect(h.now, 0)
 	require.Equal(t, []claim.Claim{newClaim(1, 0, 1), newClaim(2, 0, 1)}, h.lastReports[0].Registration.Claims)
@@ -186,7 +190,7 @@ func TestADrainFinishesAndPublishesTheCurrentSegment(t *testing.T) {
 	h.pushClaims(0, newClaim(1, 0, 5))
 	h.Drain(h.now)
 	h.pushClaims(0, newClaim(2, -time.Second, 1))
-	h.HandleEncoded(h.now, 1)
+	h.HandleEncoded(h.now, 1, nil)
 	h.requireLog("start 1 x1, release 1, release 2, cancel 1")
 	require.False(t, h.IsIdle())
 	h.HandlePublished(h.now, 1, 0, nil)
@@ -196,7 +200,7 @@ func TestADrainFinishesAndPublishesTheCurrentSegment(t *testing.T) {
 func TestAWorkerThatCannotPublishOffersNoSlots(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, 0, 1))
-	h.HandleEncoded(h.now, 1)
+	h.HandleEncoded(h.now, 1, nil)
 	h.advanceTime(3 * time.Second)
 	require.Empty(t, h.lastReports[0].Slots)
 	h.HandlePublished(h.now, 1, 0, nil)

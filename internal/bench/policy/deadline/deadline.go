@@ -49,7 +49,9 @@ func New(simulation *simulator.Simulation, config Config) simulator.Policy {
 	}
 	for _, played := range simulation.Trace.Titles {
 		ref := segment.NewTitleRef(played.ID, fake.Revision, simulation.Cluster.Encoder.Profile(), 0)
-		added := &title{Title: gatewayviewer.Title{TitleRef: ref, Duration: played.Duration}, index: played.Index}
+		// The trace has only synthetic titles.
+		manifest, _ := fake.Catalog{GOPs: simulation.Cluster.Encoder.FakeGOPs}.Describe(played.ID)
+		added := &title{Title: gatewayviewer.NewTitle(ref, manifest), index: played.Index}
 		added.shard = slices.MaxFunc(c.shards, func(a, b *shard) int {
 			return cmp.Compare(
 				schedulerclient.ComputeShardWeight(a.nameHash, ref.TitleHash), schedulerclient.ComputeShardWeight(b.nameHash, ref.TitleHash))

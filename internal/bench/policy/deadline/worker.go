@@ -6,7 +6,6 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/worker/slots"
@@ -57,24 +56,40 @@ func (w *worker) SendReport(shardIndex int, report claim.Report) {
 	receiver.sendInput(w.machine.Loop, func(now time.Duration) { receiver.core.ApplyReport(now, id, report) })
 }
 
-func (w *worker) StartJob(started claim.Claim, _ int) {
+func (w *worker) getFirstSegment(started claim.Claim) trace.SegmentID {
 	stream := trace.Stream{TitleIndex: w.cluster.titlesByVersion[started.Title.TitleVersion].index, Track: started.Track}
-	w.jobs[started.ID] = &job{}
-	w.startEncode(started.ID, trace.SegmentID{Stream: stream, Index: started.Segments.Start}, started.Tier)
+	return trace.SegmentID{Stream: stream, Index: started.Segments.Start}
 }
 
-func (w *worker) startEncode(claimID claim.ID, id trace.SegmentID, tier demand.Tier) {
+func (w *worker) StartJob(started claim.Claim, _ int) {
+	w.jobs[started.ID] = &job{}
+	w.startEncode(started.ID, simulator.Work{Segment: w.getFirstSegment(started), Part: started.Part, Tier: started.Tier})
+}
+
+func (w *worker) StartJoin(started claim.Join) {
+	w.publishSegment(started.ID, w.getFirstSegment(started.Claim))
+}
+
+func (w *worker) publishSegment(claimID claim.ID, id trace.SegmentID) {
+	w.machine.Publish(id, func() { w.core.HandlePublished(w.machine.Now(), claimID, id.Index, nil) })
+}
+
+func (w *worker) startEncode(claimID claim.ID, work simulator.Work) {
 	running := w.jobs[claimID]
-	onEncoded := func() {
-		running.encode = nil
-		if w.core.HandleEncoded(w.machine.Now(), claimID) && w.jobs[claimID] != nil {
-			w.startEncode(claimID, trace.SegmentID{Stream: id.Stream, Index: id.Index + 1}, tier)
+	running.encode = w.machine.StartEncode(work, func() {
+		var encodedPart []byte
+		if running.encode = nil; work.Part.IsWhole() {
+			w.publishSegment(claimID, work.Segment)
+		} else {
+			encodedPart = []byte{work.Part.Index}
+		}
+		if w.core.HandleEncoded(w.machine.Now(), claimID, encodedPart) && w.jobs[claimID] != nil {
+			work.Segment.Index, work.IsContinuation = work.Segment.Index+1, true
+			w.startEncode(claimID, work)
 		} else {
 			delete(w.jobs, claimID)
 		}
-	}
-	onPublished := func() { w.core.HandlePublished(w.machine.Now(), claimID, id.Index, nil) }
-	running.encode = w.machine.StartEncode(id, tier, onEncoded, onPublished)
+	})
 	running.encode.SetSuspended(running.isSuspended)
 }
 

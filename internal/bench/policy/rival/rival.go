@@ -6,7 +6,6 @@
 package rival
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -30,6 +30,8 @@ type Rules struct {
 	RestartGap time.Duration
 	// HasHysteresis extends the look-ahead only once requests have reached its end.
 	HasHysteresis bool
+	// SplitTarget, unless zero, splits a must segment into the fewest parts that each take at most this long.
+	SplitTarget time.Duration
 }
 
 // scheduler implements simulator.Policy.
@@ -45,9 +47,21 @@ type scheduler struct {
 	jobs map[trace.SegmentID]*job
 }
 
+// job is one segment. It has one part unless it is split.
 type job struct {
+	parts []part
+}
+
+// part is the zero value until it is started.
+type part struct {
 	encode  *simulator.Encode
 	machine *simulator.Machine
+}
+
+func (p part) isEncoded() bool { return p.encode != nil && p.encode.IsComplete() }
+
+func (j *job) isEncoded() bool {
+	return !slices.ContainsFunc(j.parts, func(current part) bool { return !current.isEncoded() })
 }
 
 // New returns the policy for one simulation, which is not concurrent and whose viewers use the demand API.
@@ -69,7 +83,13 @@ func (s *scheduler) AddWorker(machine *simulator.Machine) {
 
 func (s *scheduler) RemoveWorker(machine *simulator.Machine) {
 	s.freeSlots = slices.DeleteFunc(s.freeSlots, func(free *simulator.Machine) bool { return free == machine })
-	maps.DeleteFunc(s.jobs, func(_ trace.SegmentID, lost *job) bool { return lost.machine == machine })
+	for _, running := range s.jobs {
+		for index, lost := range running.parts {
+			if lost.machine == machine {
+				running.parts[index] = part{}
+			}
+		}
+	}
 	for _, current := range s.sessionsByViewer {
 		if current != nil {
 			s.enqueueSession(current)
@@ -112,14 +132,33 @@ func (s *scheduler) startJob(owner *session, id trace.SegmentID) {
 	if owner.mustWindow.Contains(id.Index) {
 		tier = demand.Must
 	}
+	if s.jobs[id] == nil {
+		s.jobs[id] = &job{parts: make([]part, s.choosePartCount(id, tier))}
+	}
+	started := s.jobs[id]
 	onEncoded := func() {
+		if started.isEncoded() {
+			machine.Publish(id, func() {})
+		}
 		s.freeSlots = append(s.freeSlots, machine)
 		for _, current := range s.sessionsByStream[id.Stream] {
 			s.enqueueSession(current)
 		}
 		s.fillSlots()
 	}
-	s.jobs[id] = &job{machine: machine, encode: machine.StartEncode(id, tier, onEncoded, func() {})}
+	index := slices.Index(started.parts, part{})
+	work := simulator.Work{Segment: id, Part: segment.Part{Index: uint8(index), Count: uint8(len(started.parts))}, Tier: tier}
+	started.parts[index] = part{machine: machine, encode: machine.StartEncode(work, onEncoded)}
+}
+
+// choosePartCount knows the exact cost of the segment, which playhead can only estimate.
+func (s *scheduler) choosePartCount(id trace.SegmentID, tier demand.Tier) uint8 {
+	last := fake.Step{Track: id.Track, Index: id.Index, Part: segment.Part{Count: 1}}
+	for s.SplitTarget > 0 && tier == demand.Must && last.Part.Count < segment.MaxPartCount &&
+		fake.ComputeStepCost(s.simulation.Cluster.Encoder, s.simulation.Trace.Titles[id.TitleIndex].Number, last) > s.SplitTarget {
+		last.Part = segment.Part{Index: last.Part.Count, Count: last.Part.Count + 1}
+	}
+	return last.Part.Count
 }
 
 // cancelAbandonedJobs stops the encodes among indexes that no session needs any more.
@@ -128,12 +167,16 @@ func (s *scheduler) cancelAbandonedJobs(stream trace.Stream, indexes segment.Ran
 	for index := ready.NextMissing(indexes.Start); index < indexes.End; index = ready.NextMissing(index + 1) {
 		id := trace.SegmentID{Stream: stream, Index: index}
 		running := s.jobs[id]
-		if running == nil || running.encode.IsComplete() ||
+		if running == nil || running.isEncoded() ||
 			slices.ContainsFunc(s.sessionsByStream[stream], func(other *session) bool { return other.window.Contains(index) }) {
 			continue
 		}
-		running.encode.Stop()
 		delete(s.jobs, id)
-		s.freeSlots = append(s.freeSlots, running.machine)
+		for _, stopped := range running.parts {
+			if stopped.encode != nil && !stopped.isEncoded() {
+				stopped.encode.Stop()
+				s.freeSlots = append(s.freeSlots, stopped.machine)
+			}
+		}
 	}
 }

@@ -120,10 +120,10 @@ func (s *scheduler) findNextSegment(current *session) (index uint32, key time.Du
 	ready := s.simulation.GetReadyIndexes(current.stream)
 	for index = ready.NextMissing(current.window.Start); index < current.window.End; index = ready.NextMissing(index + 1) {
 		running := s.jobs[trace.SegmentID{Stream: current.stream, Index: index}]
-		if running == nil {
+		if running == nil || slices.Contains(running.parts, part{}) {
 			return index, s.computeQueueKey(current, index)
 		}
-		if s.IsSerial && !running.encode.IsComplete() {
+		if s.IsSerial && !running.isEncoded() {
 			break
 		}
 	}

@@ -1,0 +1,120 @@
+package dispatch_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const poolSize = 16
+
+// reportPool reports one slot with the given slack for each worker of the pool, except the holders of the excluded claims.
+func (h *shardHarness) reportPool(slack time.Duration, excluded ...claim.Claim) (claims []claim.Claim) {
+	for worker := range dispatch.WorkerID(poolSize) {
+		if !slices.ContainsFunc(excluded, func(held claim.Claim) bool { return h.holders[held.ID] == worker }) {
+			claims = append(claims, h.reportSlots(worker, slack)...)
+		}
+	}
+	return claims
+}
+
+func (h *shardHarness) completePart(granted claim.Claim) {
+	h.sendReport(h.holders[granted.ID], claim.Report{Slots: claim.Slots{claim.IdleSlack}, Outcomes: []claim.Outcome{{
+		ID: granted.ID, Key: getFirstKey(granted), BusyTime: granted.Cost, IsCostSample: true, EncodedPart: []byte{granted.Part.Index},
+	}}})
+}
+
+// splitLastSegment returns the claims for the two parts of the only demanded segment.
+func splitLastSegment(t *testing.T) (*shardHarness, []claim.Claim) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.reportPool(claim.IdleSlack)
+	parts := requireClaims(t, "a:199 a:199", h.stateDemand(1, newDemand("a", segmentCount-1, 1)))
+	require.ElementsMatch(t, []segment.Part{{Count: 2}, {Index: 1, Count: 2}}, []segment.Part{parts[0].Part, parts[1].Part})
+	return h, parts
+}
+
+func TestTheWorkerOfTheLastPartJoins(t *testing.T) {
+	h, parts := splitLastSegment(t)
+	h.completePart(parts[0])
+	require.Empty(t, h.joins)
+	h.completePart(parts[1])
+	require.Len(t, h.joins, 1)
+	require.Equal(t, [][]byte{{0}, {1}}, h.joins[0].Parts)
+	require.Equal(t, h.holders[parts[1].ID], h.holders[h.joins[0].ID])
+}
+
+func TestWorkWithSlackIsNotSplit(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.reportPool(claim.IdleSlack)
+	for _, granted := range h.stateDemand(1, newDemand("a", 0, 3)) {
+		require.Equal(t, granted.Segments.Start >= 3, granted.Part.IsWhole(), "segment %d", granted.Segments.Start)
+	}
+}
+
+func TestAClusterWithoutSlackDoesNotSplitAnAverageSegment(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.advanceTime(5*time.Second, func() []claim.Claim { return h.reportPool(-2 * time.Second) })
+	h.stateDemand(1, newDemand("a", segmentCount-1, 1))
+	require.True(t, h.requestClaims(1)[0].Part.IsWhole())
+}
+
+func TestALostOrSlowPartIsClaimedAgainAlone(t *testing.T) {
+	for name, impair := range map[string]func(*shardHarness, dispatch.WorkerID){
+		"disconnected": func(h *shardHarness, holder dispatch.WorkerID) { h.RemoveWorker(h.now, holder) },
+		"silent":       func(*shardHarness, dispatch.WorkerID) {},
+		"slow":         func(h *shardHarness, holder dispatch.WorkerID) { h.reportSlots(holder, -time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, parts := splitLastSegment(t)
+			h.completePart(parts[0])
+			replacements := h.advanceTime(1500*time.Millisecond, func() []claim.Claim {
+				impair(h, h.holders[parts[1].ID])
+				return h.reportPool(claim.IdleSlack, parts[1])
+			})
+			for _, replacement := range replacements {
+				require.Equal(t, parts[1].Part, replacement.Part)
+			}
+			h.completePart(replacements[0])
+			require.Len(t, h.joins, 1)
+		})
+	}
+}
+
+func TestALostJoinIsRepeatedWithoutAnEncode(t *testing.T) {
+	h, parts := splitLastSegment(t)
+	h.completePart(parts[0])
+	h.completePart(parts[1])
+	h.RemoveWorker(h.now, h.holders[h.joins[0].ID])
+	require.Empty(t, h.flush())
+	require.Len(t, h.joins, 2)
+	require.Empty(t, h.advanceTime(500*time.Millisecond, func() []claim.Claim { return h.reportPool(claim.IdleSlack) }))
+	require.Len(t, h.joins, 3, "an overdue publish is hedged")
+	require.Equal(t, h.joins[0].Parts, h.joins[2].Parts)
+}
+
+func TestAFailedPartMakesTheNextAttemptWhole(t *testing.T) {
+	h, parts := splitLastSegment(t)
+	retry := h.reportOutcome(parts[0], claim.Outcome{Kind: claim.Failed, Err: errors.New("no frames")})
+	require.True(t, requireClaims(t, "a:199", retry)[0].Part.IsWhole())
+	require.Contains(t, h.truncations, claim.Truncation{ID: parts[1].ID})
+	require.Empty(t, h.failures)
+}
+
+func TestRunsEndAtKeyframes(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	stated := newDemand("a", 0, 2)
+	stated.SourceCosts = buildSourceCosts(0, 7*time.Second)
+	h.stateDemand(1, stated)
+	for _, granted := range h.requestClaims(100) {
+		if granted.Slack > 0 {
+			require.Less(t, stated.SourceCosts.Get(granted.Segments.Start).Preroll, segment.Duration)
+		}
+	}
+}
