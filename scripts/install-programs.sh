@@ -11,6 +11,7 @@ for program in "$@"; do
     weed) conda_packages+=(seaweedfs) ;;
     prometheus) conda_packages+=(prometheus) ;;
     xz) apt_packages+=(xz-utils) ;;
+    mkvmerge) apt_packages+=(mkvtoolnix) ;;
     *) apt_packages+=("$program") ;;
   esac
 done

@@ -81,9 +81,9 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 	case segment.KindVideo:
 		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
 	case segment.KindAudio:
-		return transcode.EncodeAudio(ctx, job, r.data.Description.Audio[job.Track.Ordinal()])
+		return transcode.EncodeAudio(ctx, job, r.data.Description.ListAudioTracks()[job.Track.Ordinal()])
 	default:
-		return r.encodeSubtitles(job)
+		return r.encodeSubtitles(ctx, job)
 	}
 }
 

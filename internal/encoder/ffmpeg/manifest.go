@@ -23,13 +23,29 @@ func listMediaTracks(description *probe.Description) (tracks []segment.TrackInfo
 		tracks = transcode.ListRenditions(description.Video)
 	}
 	track, err := transcode.DescribeAudioTrack()
-	defaultOrdinal := max(slices.IndexFunc(description.Audio, func(audio *probe.Audio) bool { return audio.IsDefault }), 0)
-	for ordinal, audio := range description.Audio {
+	audioTracks := description.ListAudioTracks()
+	for ordinal, streams := range audioTracks {
+		audio := streams[0]
 		track.Track = segment.NewTrack(segment.KindAudio, uint8(ordinal))
-		track.Language, track.Label, track.IsDefault = audio.Language, audio.Label, ordinal == defaultOrdinal
+		track.Language, track.Label, track.Roles = audio.Language, audio.Label, audio.Roles
+		track.IsDefault = ordinal == findDefaultAudio(audioTracks)
 		tracks = append(tracks, track)
 	}
 	return tracks, err
+}
+
+// findDefaultAudio returns the ordinal of the default track. Roles count for more than
+// the default flag, which ffmpeg sets on the first stream and mkvmerge on all.
+func findDefaultAudio(tracks [][]*probe.Audio) int {
+	isFlagged := func(streams []*probe.Audio) bool { return streams[0].IsDefault }
+	isMain := func(streams []*probe.Audio) bool { return streams[0].Roles == segment.Roles{} }
+	isFlaggedMain := func(streams []*probe.Audio) bool { return isFlagged(streams) && isMain(streams) }
+	for _, isPreferred := range []func([]*probe.Audio) bool{isFlaggedMain, isMain, isFlagged} {
+		if ordinal := slices.IndexFunc(tracks, isPreferred); ordinal >= 0 {
+			return ordinal
+		}
+	}
+	return 0
 }
 
 // computeDuration returns the media time of a title, such that the last segment of each track has a frame.

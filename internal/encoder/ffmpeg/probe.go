@@ -118,5 +118,6 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	return &segment.Manifest{
 		Duration: duration, Tracks: append(tracks, subtitleTracks...), SourceCosts: p.computeSourceCosts(duration),
 		EncoderData: encoderData,
+		Warnings:    p.data.Description.Warnings,
 	}, err
 }

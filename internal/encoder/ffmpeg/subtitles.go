@@ -2,67 +2,54 @@ package ffmpeg
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"math"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/subtitles"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
-// listSubtitleTracks returns a track for each indexed subtitle stream and then
-// for each sidecar with a cue. Sidecars are copied into index pages, so that
-// all segments of a title version come from the same text.
+const (
+	// captionMargin covers the loading of a CEA-608 caption and the 16 s after which a decoder erases it.
+	captionMargin   = 32 * time.Second
+	maxCaptionBytes = 4 << 20
+)
+
+// listSubtitleTracks returns a track for each indexed text stream and then for each readable sidecar.
 func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (tracks []segment.TrackInfo, err error) {
-	addTrack := func(track segment.TrackInfo) {
-		track.Track = segment.NewTrack(segment.KindSubtitles, uint8(len(tracks)))
-		tracks = append(tracks, track)
-	}
 	description := p.data.Description
-	description.Subtitles = slices.DeleteFunc(description.Subtitles, func(stream *probe.Stream) bool {
-		return !p.data.getIndex().HasStream(stream.Index)
-	})
-	for _, stream := range description.Subtitles {
-		addTrack(segment.TrackInfo{Language: stream.Language, Label: stream.Label})
-	}
-	sidecars, err := file.ReadSidecars(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, sidecar := range sidecars {
-		cues := subtitles.ParseFile(sidecar.Data)
-		if len(cues) == 0 || len(tracks) > math.MaxUint8 {
-			p.logger.WarnContext(ctx, "ignoring a subtitle file", "suffix", sidecar.Suffix, "cue_count", len(cues))
+	streams := description.Subtitles
+	description.Subtitles = nil
+	for _, stream := range streams {
+		if !subtitles.IsSupportedCodec(stream.Codec) || !p.data.getIndex().HasStream(stream.Index) {
+			description.Warnings = append(description.Warnings, probe.FormatSubtitleWarning(stream.Index, stream.Codec))
 			continue
 		}
-		page, err := json.Marshal(cues)
-		if err != nil {
-			return nil, err
-		}
-		p.data.SidecarPages = append(p.data.SidecarPages, p.pages.AddPages(page))
-		name := strings.Trim(strings.TrimSuffix(sidecar.Suffix, path.Ext(sidecar.Suffix)), ".")
-		code, qualifier, _ := strings.Cut(name, ".")
-		track := segment.TrackInfo{Language: probe.NormalizeLanguage(code)}
-		if track.Language == "" || qualifier != "" {
-			track.Label = name
-		}
-		addTrack(track)
+		description.Subtitles = append(description.Subtitles, stream)
+		tracks = append(tracks, segment.TrackInfo{Language: stream.Language, Label: stream.Label, Roles: stream.Roles})
 	}
-	return tracks, nil
+	sidecarTracks, err := p.listSidecarTracks(ctx, file)
+	tracks = slices.Concat(tracks, sidecarTracks)
+	for ordinal := range tracks {
+		tracks[ordinal].Track = segment.NewTrack(segment.KindSubtitles, uint8(ordinal))
+	}
+	for _, warning := range description.Warnings {
+		p.logger.WarnContext(ctx, "a part of the source is not played", "warning", warning)
+	}
+	return tracks, err
 }
 
 // encodeSubtitles emits the WebVTT segments of job.
-func (r *titleReader) encodeSubtitles(job *transcode.Job) error {
-	cues, err := r.readCues(job.Track.Ordinal(), segment.StartOf(job.Segments.Start), segment.StartOf(job.Segments.End))
+func (r *titleReader) encodeSubtitles(ctx context.Context, job *transcode.Job) error {
+	cues, err := r.readCues(ctx, job)
 	for err == nil && !job.Segments.IsEmpty() {
 		start := segment.StartOf(job.Segments.Start)
 		err = job.EmitNextSegment(subtitles.BuildSegment(cues, start, start+segment.Duration))
@@ -70,33 +57,65 @@ func (r *titleReader) encodeSubtitles(job *transcode.Job) error {
 	return err
 }
 
-// readCues returns at least the cues of a subtitle track that overlap media time [start, end).
-func (r *titleReader) readCues(ordinal int, start, end time.Duration) (cues []subtitles.Cue, err error) {
-	description := r.data.Description
-	if sidecar := ordinal - len(description.Subtitles); sidecar >= 0 {
-		page, err := r.loadPage(r.data.SidecarPages[sidecar])
-		if err != nil {
-			return nil, err
-		}
-		err = json.Unmarshal(page, &cues)
-		return cues, err
+// readCues returns at least the cues that overlap the segments of job, in media time.
+func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subtitles.Cue, error) {
+	streams, ordinal := r.data.Description.Subtitles, job.Track.Ordinal()
+	if ordinal >= len(streams) {
+		return r.readSidecarCues(ordinal - len(streams))
 	}
-	stream, origin, reader := description.Subtitles[ordinal], description.Origin, container.NewReader(r.source)
-	window := input.Window{Stream: stream, Kind: segment.KindSubtitles, Start: origin + start, End: origin + end}
+	window := input.Window{
+		Stream: streams[ordinal], Kind: segment.KindSubtitles,
+		Start: job.Origin + segment.StartOf(job.Segments.Start), End: job.Origin + segment.StartOf(job.Segments.End),
+	}
+	if window.Stream.Codec == subtitles.CodecCEA608 {
+		return r.decodeCaptions(ctx, job.Runner, window)
+	}
+	return r.decodeTextPackets(window)
+}
+
+func (r *titleReader) decodeTextPackets(window input.Window) (cues []subtitles.Cue, err error) {
+	reader, origin := container.NewReader(r.source), r.data.Description.Origin
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
 	if err != nil {
 		return nil, err
 	}
 	for _, sample := range excerpt.Samples {
-		data, err := reader.ReadRange(sample.Offset, sample.Size)
-		if err != nil {
-			return nil, fmt.Errorf("read a subtitle packet: %w", err)
+		start, end := excerpt.Timescale.ConvertToDuration(sample.PTS), excerpt.Timescale.ConvertToDuration(sample.PTS+sample.Duration)
+		if end <= window.Start {
+			continue
 		}
-		cues = append(cues, subtitles.Cue{
-			Start: excerpt.Timescale.ConvertToDuration(sample.PTS) - origin,
-			End:   excerpt.Timescale.ConvertToDuration(sample.PTS+sample.Duration) - origin,
-			Text:  subtitles.DecodePacket(stream.Codec, data[excerpt.PayloadOffset:]),
-		})
+		packet, err := excerpt.ReadPayload(reader, sample)
+		if err != nil {
+			return nil, fmt.Errorf("read the subtitle at %s: %w", start-origin, err)
+		}
+		text, err := subtitles.DecodePacket(window.Stream.Codec, packet)
+		if err != nil {
+			return nil, problem.Errorf(problem.SourceDamaged, "decode the subtitle at %s: %w", start-origin, err)
+		}
+		cues = append(cues, subtitles.Cue{Start: start - origin, End: end - origin, Text: text})
 	}
 	return cues, nil
+}
+
+func (r *titleReader) decodeCaptions(ctx context.Context, runner *process.Runner, window input.Window) ([]subtitles.Cue, error) {
+	window.Start, window.End = window.Start-captionMargin, window.End+captionMargin
+	reader := container.NewReader(r.source)
+	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+	if err != nil || len(excerpt.Samples) == 0 {
+		return nil, err
+	}
+	in := excerpt.BuildInput(reader, window, func([]byte) bool { return false })
+	command := process.Command{
+		Arguments: slices.Concat([]string{"-copyts"}, in.Command.Arguments, []string{"-f", "srt", "pipe:1"}), Feed: in.Command.Feed,
+	}
+	output, err := runner.ReadOutput(ctx, command, maxCaptionBytes)
+	if err != nil || len(output) == 0 {
+		return nil, err
+	}
+	cues, err := subtitles.ParseCaptions(output)
+	shift := in.TimestampOffset - r.data.Description.Origin
+	for index, cue := range cues {
+		cues[index].Start, cues[index].End = cue.Start+shift, cue.End+shift
+	}
+	return cues, err
 }

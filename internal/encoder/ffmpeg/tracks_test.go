@@ -2,16 +2,17 @@ package ffmpeg
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/segment"
 )
-
-const subRipFile = "1\n00:00:00,500 --> 00:00:01,000\nfirst\n\n2\n00:00:01,500 --> 00:00:03,250\n<i>più</i> & more\nline\n"
 
 func describeTracks(title *testTitle) (descriptions []string) {
 	for _, track := range title.Manifest.Tracks {
@@ -35,26 +36,29 @@ func TestCoverArtIsNoVideoTrack(t *testing.T) {
 	require.Equal(t, []string{"audio-0///true"}, describeTracks(title))
 }
 
-func TestSubtitlesBecomeWebVTT(t *testing.T) {
+func TestRolesAreProbedAndTheMainAudioIsTheDefault(t *testing.T) {
 	t.Parallel()
-	sidecars := []source.Sidecar{{Suffix: ".empty.srt"}, {Suffix: ".pt-BR.forced.srt", Data: []byte(subRipFile)}}
-	for codec, extension := range map[string]string{"mov_text": "mp4", "srt": "mkv", "ass": "mkv", "webvtt": "mkv"} {
-		t.Run(codec, func(t *testing.T) {
-			title := probeTitle(t, generateFile(t, extension, "-f lavfi -i color=s=64x64:d=6 -i %s %s -c:s %s -metadata:s:s language=fre",
-				writeTemporaryFile(t, "text.srt", []byte(subRipFile)), h264Options, codec), sidecars...)
-			require.Equal(t, []string{"subtitles-0/fr//false", "subtitles-1/pt-BR/pt-BR.forced/false"}, describeTracks(title)[1:])
-			const secondCue = "00:00:01.500 --> 00:00:03.250\n<i>più</i> &amp; more\nline\n\n"
-			for _, track := range title.Manifest.Tracks[1:] {
-				for index, expected := range []string{"00:00:00.500 --> 00:00:01.000\nfirst\n\n" + secondCue, secondCue, ""} {
-					if codec == "mov_text" && track.Track.Ordinal() == 0 {
-						expected = strings.ReplaceAll(expected, "<i>più</i>", "più")
-					}
-					segments, err := title.encodeRun(t, track.Track, uint32(index), uint32(index+1))
-					require.NoError(t, err)
-					_, cues, _ := strings.Cut(string(segments[0]), "\n\n")
-					require.Equal(t, expected, cues)
-				}
-			}
-		})
+	audio := writeTemporaryFile(t, "audio.flac", generateFile(t, "flac", "-f lavfi -i sine=d=1"))
+	text := writeTemporaryFile(t, "text.srt", []byte(subRipFile))
+	title := probeTitle(t, mergeMatroska(t, "--commentary-flag 0 %s --visual-impaired-flag 0 %[1]s %[1]s "+
+		"--forced-display-flag 0 %[2]s --hearing-impaired-flag 0 %[2]s", audio, text))
+	require.Len(t, title.Manifest.Tracks, 5)
+	for index, expected := range []segment.Roles{
+		{IsCommentary: true}, {IsDescription: true}, {}, {IsForced: true}, {IsForHearingImpaired: true},
+	} {
+		require.Equal(t, expected, title.Manifest.Tracks[index].Roles)
+		require.Equal(t, index == 2, title.Manifest.Tracks[index].IsDefault)
 	}
+}
+
+// mergeMatroska returns the file that mkvmerge writes for space-separated arguments.
+func mergeMatroska(t testing.TB, format string, values ...any) []byte {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "merged.mkv")
+	arguments := append([]string{"-o", path}, strings.Fields(fmt.Sprintf(format, values...))...)
+	log, err := exec.Command("mkvmerge", arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", log)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return data
 }

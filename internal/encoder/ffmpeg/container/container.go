@@ -92,9 +92,20 @@ type Excerpt struct {
 	Timescale Timescale
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.
 	PayloadOffset int
+	// Decompress is set for subtitles that the container compresses.
+	Decompress func(payload []byte) ([]byte, error)
 	// In the output of Muxer, PTS TickOffset is time 0.
 	Muxer      Muxer
 	TickOffset int64
+}
+
+// ReadPayload returns the packet of sample as its decoder gets it. It is valid until the next read.
+func (e *Excerpt) ReadPayload(reader *Reader, sample Sample) ([]byte, error) {
+	payload, err := reader.ReadRange(sample.Offset+int64(e.PayloadOffset), sample.Size-int64(e.PayloadOffset))
+	if err != nil || e.Decompress == nil {
+		return payload, err
+	}
+	return e.Decompress(payload)
 }
 
 // BuildInput returns an input that pipes the excerpt to ffmpeg. Of the packets

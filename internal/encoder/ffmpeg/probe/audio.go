@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -23,7 +24,16 @@ func (a *Audio) MoveStart(start time.Duration) {
 }
 
 func describeAudio(report *streamReport) *Audio {
-	audio := &Audio{Stream: describeStream(report), SampleRate: report.SampleRate}
+	audio := &Audio{
+		Stream: describeStream(report), SampleRate: report.SampleRate,
+		ChannelCount: report.ChannelCount, ChannelLayout: report.ChannelLayout,
+	}
+	if len(report.frames) > 2 {
+		shortest := slices.MinFunc(report.frames[1:len(report.frames)-1], func(a, b entryReport) int {
+			return cmp.Compare(a.SampleCount, b.SampleCount)
+		})
+		audio.FrameDuration = convertSeconds(float64(shortest.SampleCount) / float64(report.SampleRate))
+	}
 	samplesPerTick := report.TimeBase.getValue() * float64(report.SampleRate)
 	// A seek in PCM with exact timestamps can start a frame at any sample.
 	if len(report.frames) < minGridFrameCount || report.Codec == CodecDVDLPCM ||

@@ -33,6 +33,8 @@ type Description struct {
 	Video     *Video
 	Audio     []*Audio
 	Subtitles []*Stream
+	// Warnings become segment.Manifest.Warnings.
+	Warnings []string `json:"-"`
 }
 
 // Stream holds the properties common to all kinds of stream.
@@ -46,9 +48,10 @@ type Stream struct {
 	// DecoderDelay is how much later than its presentation time ffmpeg stamps a decoded frame.
 	DecoderDelay time.Duration
 	// Language is a BCP 47 tag or empty.
-	Language  string `json:"-"`
-	Label     string `json:"-"`
-	IsDefault bool   `json:"-"`
+	Language  string        `json:"-"`
+	Label     string        `json:"-"`
+	IsDefault bool          `json:"-"`
+	Roles     segment.Roles `json:"-"`
 	// FirstPacketOffset and FirstPacketPTS relate ffmpeg's timestamps to the container's.
 	FirstPacketOffset int64 `json:"-"`
 	FirstPacketPTS    int64 `json:"-"`
@@ -82,6 +85,15 @@ type Audio struct {
 	// The first frame decoded after a seek ends at sample FramePhase + n*FrameStep,
 	// for an integer n. FrameStep is 0 if frames follow no such grid.
 	FrameStep, FramePhase int64
+	// FrameDuration is that of the shortest of the first frames.
+	FrameDuration time.Duration `json:"-"`
+	// ChannelLayout is ffprobe's description, such as "5.1" or "1 channels (FL)". It is empty if unknown.
+	ChannelCount  int    `json:"-"`
+	ChannelLayout string `json:"-"`
+	// Gains holds the stereo mix of each channel. It is nil if ffmpeg's downmix is right.
+	Gains []StereoGain `json:",omitempty"`
+	// JoinsPrevious means that the stream holds a further channel of the track of the stream before it.
+	JoinsPrevious bool `json:",omitempty"`
 }
 
 // ListMediaStreams returns the video and audio streams.

@@ -29,8 +29,6 @@ const (
 	maxDiscardedAudio = 5 * time.Second
 )
 
-var textSubtitleCodecs = []string{"subrip", "ass", "ssa", "webvtt", "mov_text", "text"}
-
 // Describe reads the start of source. It sets Stream.End to the declared value,
 // which is reliable only for MP4: see MeasureEnds.
 func Describe(ctx context.Context, runner *process.Runner, source *io.SectionReader) (*Description, error) {
@@ -63,6 +61,8 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 	if len(description.ListMediaStreams()) == 0 {
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
+	assignChannels(description)
+	description.Warnings = listIgnoredStreams(head.Streams, description)
 	description.SetOrigin()
 	return description, nil
 }
@@ -108,13 +108,14 @@ func selectStreams(streams []streamReport) []streamReport {
 	var video, audio, subtitles []streamReport
 	for _, stream := range streams {
 		switch {
-		case stream.Codec == "":
+		case mayHoldText(&stream) && len(subtitles) < maxStreamsPerKind:
+			stream.Type, stream.Codec = "subtitle", cmp.Or(stream.Codec, stream.CodecTag)
+			subtitles = append(subtitles, stream)
+		case stream.Codec == "" || stream.ChannelCount > maxChannelCount:
 		case stream.Type == "video" && stream.Width > 0 && stream.Height > 0 && stream.Disposition["attached_pic"] == 0:
 			video = append(video, stream)
 		case stream.Type == "audio" && stream.SampleRate > 0 && len(audio) < maxStreamsPerKind:
 			audio = append(audio, stream)
-		case slices.Contains(textSubtitleCodecs, stream.Codec) && len(subtitles) < maxStreamsPerKind:
-			subtitles = append(subtitles, stream)
 		}
 	}
 	slices.SortStableFunc(video, func(a, b streamReport) int { return cmp.Compare(b.Width*b.Height, a.Width*a.Height) })
@@ -124,8 +125,8 @@ func selectStreams(streams []streamReport) []streamReport {
 func describeStream(report *streamReport) Stream {
 	stream := Stream{
 		Index: report.Index, Codec: report.Codec, IsDefault: report.Disposition["default"] != 0,
-		Language: NormalizeLanguage(report.Tags["language"]),
-		Label:    fmt.Sprintf("%.100s", cmp.Or(report.Tags["title"], report.Tags["name"])),
+		Language: normalizeLanguage(report.Tags["language"]),
+		Label:    fmt.Sprintf("%.100s", cmp.Or(report.Tags["title"], report.Tags["name"])), Roles: describeRoles(report),
 	}
 	stream.ID, _ = strconv.ParseInt(report.ID, 0, 64)
 	if len(report.packets) > 0 && report.packets[0].PTS != nil {
@@ -136,8 +137,8 @@ func describeStream(report *streamReport) Stream {
 	return stream
 }
 
-// NormalizeLanguage returns the BCP 47 form of an ISO 639 code, or "" if code is invalid or undetermined.
-func NormalizeLanguage(code string) string {
+// normalizeLanguage returns the BCP 47 form of an ISO 639 code, or "" if code is invalid or undetermined.
+func normalizeLanguage(code string) string {
 	tag, err := language.All.Parse(code)
 	if err != nil || tag.IsRoot() {
 		return ""

@@ -31,6 +31,10 @@ type streamReport struct {
 	Tags        map[string]string `json:"tags"`
 	SampleRate  int64             `json:"sample_rate,string"`
 
+	CodecTag      string `json:"codec_tag_string"`
+	ChannelCount  int    `json:"channels"`
+	ChannelLayout string `json:"channel_layout"`
+
 	Width             int    `json:"width"`
 	Height            int    `json:"height"`
 	SampleAspectRatio ratio  `json:"sample_aspect_ratio"`

@@ -2,41 +2,88 @@ package subtitles
 
 import (
 	"cmp"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
-)
 
-const timestampPattern = `((?:\d{1,3}:)?\d{1,2}:\d{1,2}(?:[.,]\d{1,3})?)`
+	"github.com/asticode/go-astisub"
+)
 
 var (
-	// cueBlock matches a timing line of SubRip or WebVTT and the lines up to the next blank one.
-	cueBlock = regexp.MustCompile(`(?m)^[ \t]*` + timestampPattern + `[ \t]*-->[ \t]*` + timestampPattern + `.*((?:\n.*\S.*)*)`)
-	// eventLine matches a SubStation Alpha event with the standard order of fields.
-	eventLine = regexp.MustCompile(`(?m)^Dialogue:[^,\n]*,` + timestampPattern + `,` + timestampPattern + `,(?:[^,\n]*,){6}(.*)`)
+	eventsSection = regexp.MustCompile(`(?im)^[ \t]*\[events\][ \t]*$`)
+	// timingLine matches a timing line of SubRip or WebVTT up to its settings.
+	timingLine = regexp.MustCompile(`^\s*-?\d+:\S+\s*-->\s*\S+`)
+	// markupMasker hides cue markup from astisub, which drops some spaces and brackets, and logs some cue text.
+	markupMasker = strings.NewReplacer("&", "&amp;", "<", "&lt;", "-->", "--&amp;gt;", `{\`, "{\x00\\")
 )
 
-// ParseFile returns the cues of a SubRip, WebVTT or SubStation Alpha file,
-// sorted by start. It ignores everything that is not a cue.
-func ParseFile(data []byte) []Cue {
-	text := decodeText(data)
-	matches, convert := cueBlock.FindAllStringSubmatch(text, -1), convertText
-	if len(matches) == 0 {
-		matches, convert = eventLine.FindAllStringSubmatch(text, -1), convertEventText
+// ParseFile returns the cues of a SubRip, WebVTT or SubStation Alpha file, sorted by start.
+// The format follows from text, because files often have the extension of another one.
+func ParseFile(text string) ([]Cue, error) {
+	var file *astisub.Subtitles
+	var err error
+	convert := convertText
+	switch {
+	case strings.HasPrefix(strings.TrimSpace(text), "WEBVTT"):
+		file, err = astisub.ReadFromWebVTT(normalizeLines(text, true))
+	case eventsSection.MatchString(text):
+		events := text[eventsSection.FindStringIndex(text)[0]:]
+		file, err = astisub.ReadFromSSAWithOptions(strings.NewReader(events), astisub.SSAOptions{})
+		convert = convertEventText
+	default:
+		file, err = astisub.ReadFromSRT(normalizeLines(text, false))
+	}
+	if err != nil {
+		return nil, errors.New(strings.ReplaceAll(err.Error(), "astisub: ", ""))
+	}
+	if len(file.Items) == 0 {
+		return nil, errors.New("it has no SubRip, WebVTT or SubStation Alpha cue")
 	}
 	var cues []Cue
-	for _, match := range matches {
-		cues = append(cues, Cue{Start: parseTimestamp(match[1]), End: parseTimestamp(match[2]), Text: convert(match[3])})
+	for _, item := range file.Items {
+		cues = append(cues, Cue{Start: item.StartAt, End: item.EndAt, Text: convert(joinItemText(item))})
 	}
 	slices.SortStableFunc(cues, func(a, b Cue) int { return cmp.Compare(a.Start, b.Start) })
-	return cues
+	return cues, nil
 }
 
-// parseTimestamp parses a match of timestampPattern.
-func parseTimestamp(text string) time.Duration {
-	fields := strings.Split("0:"+strings.ReplaceAll(text, ",", "."), ":")
-	fields = fields[len(fields)-3:]
-	instant, _ := time.ParseDuration(fields[0] + "h" + fields[1] + "m" + fields[2] + "s") // The pattern ensures validity.
-	return instant
+// ParseCaptions parses the SubRip that ffmpeg writes for CodecCEA608, whose spaces are escaped.
+func ParseCaptions(output []byte) ([]Cue, error) {
+	return ParseFile(strings.ReplaceAll(lineEndReplacer.Replace(string(output)), `\h`, " "))
+}
+
+// normalizeLines adapts SubRip or WebVTT to astisub, which ends a cue at any
+// blank line and rejects a file for one unknown setting. It keeps line numbers.
+func normalizeLines(text string, isWebVTT bool) *strings.Reader {
+	const emptyMarkup = "<c></c>"
+	lines := strings.Split(text, "\n")
+	for index, line := range lines {
+		switch timing := timingLine.FindString(line); {
+		case timing != "":
+			lines[index] = strings.ReplaceAll(timing, ",", ".")
+		case strings.TrimSpace(line) != "":
+			lines[index] = markupMasker.Replace(line)
+		case isWebVTT && line == "", slices.ContainsFunc(lines[index:min(index+3, len(lines))], timingLine.MatchString):
+			// The line ends a cue.
+		default:
+			lines[index] = emptyMarkup
+		}
+	}
+	return strings.NewReader(strings.Join(lines, "\n"))
+}
+
+// joinItemText returns the text of item with its original markup.
+func joinItemText(item *astisub.Item) string {
+	var text strings.Builder
+	for _, line := range item.Lines {
+		for _, span := range line.Items {
+			if span.InlineStyle != nil {
+				text.WriteString(span.InlineStyle.SSAEffect)
+			}
+			text.WriteString(strings.ReplaceAll(span.Text, "\x00", ""))
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
 }

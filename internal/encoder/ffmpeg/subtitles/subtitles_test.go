@@ -1,23 +1,41 @@
 package subtitles
 
 import (
+	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 	"unicode/utf8"
 
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // equivalentFiles hold the same two cues.
 var equivalentFiles = []string{
 	"\n\n2\n01:00:02,000 --> 01:00:03,000\n1 < 2\n \n\n1\n00:00:01,500 --> 00:00:02,000\n{\\an8}<I>été</I>\n<font size=1>b</font>",
+	"0:00:01.5-->00:02 X1:1\n \n<i>été</i>\n\nb\n\n\n1:00:02 --> 1:00:03\n1 < 2\n\n\n",
 	"WEBVTT\n\nNOTE text\n\nid\n00:01.500 --> 00:02.000 line:0\n<v Anna><i>été</i>\nb\n\n1:00:02.000 --> 1:00:03.000\n1 &lt; 2\n",
-	"[Events]\nDialogue: 0,0:00:01.50,0:00:02.00,Default,,0,0,0,,{\\i1}été{\\i0}\\N{\\pos(1,2)}b{\\p1}m 0 0 l 1 1\n" +
+	"WEBVTT\nKind: captions\n\nSTYLE\n::cue {}\n\n00:01.500 --> 00:02.000 region:absent\n \n<i>été</i>\n<00:01.700><c>b</c>\n \n" +
+		"2\n1:00:02,000 --> 1:00:03,000\n1 &lt; 2\n\nNOTE end\n",
+	"[Events]\nFormat: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n" +
+		"Dialogue: 0,0:00:01.50,0:00:02.00,Default,,0,0,0,,{\\i1}été{\\i0}\\N{\\pos(1,2)}b{\\p1}m 0 0 l 1 1\n" +
 		"Dialogue: 0,1:00:02.00,1:00:03.00,Default,,0,0,0,,1 < 2\n",
+	"[Script Info]\nPlayResX: none\n\n[Events]\nFormat: End, Start, Text\nComment: 0:00:09.00,0:00:08.00,note\n" +
+		"Dialogue: 0:00:02.00,0:00:01.50,{\\i1}été{\\i0}\\Nb\nDialogue: 1:00:03.00,1:00:02.00,1 < 2\n",
+}
+
+func encodeText(t *testing.T, text string, characterSet encoding.Encoding) []byte {
+	data, err := characterSet.NewEncoder().Bytes([]byte(text))
+	require.NoError(t, err)
+	return data
 }
 
 func TestParseFileAcceptsEveryFormatEncodingAndLineEnd(t *testing.T) {
@@ -26,25 +44,136 @@ func TestParseFileAcceptsEveryFormatEncodingAndLineEnd(t *testing.T) {
 		{time.Hour + 2*time.Second, time.Hour + 3*time.Second, "1 &lt; 2"},
 	}
 	for _, file := range equivalentFiles {
-		for _, characterSet := range []encoding.Encoding{
-			unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), charmap.Windows1252,
+		for suffix, characterSet := range map[string]encoding.Encoding{
+			".srt": unicode.UTF8, ".vtt": unicode.UTF8BOM, ".ass": unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
+			".cp1252.srt": charmap.Windows1252, ".utf-16le.srt": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
 		} {
 			for _, lineEnd := range []string{"\n", "\r\n", "\r"} {
-				data, err := characterSet.NewEncoder().Bytes([]byte(strings.ReplaceAll(file, "\n", lineEnd)))
+				text, err := DecodeFile(encodeText(t, strings.ReplaceAll(file, "\n", lineEnd), characterSet), ParseTags(suffix))
 				require.NoError(t, err)
-				require.Equal(t, expected, ParseFile(data), "%q", data)
+				cues, err := ParseFile(text)
+				require.NoError(t, err)
+				require.Equal(t, expected, cues, "%q", text)
 			}
 		}
 	}
 }
 
+func formatCues(text string, count int) (file string) {
+	for number := range count {
+		file += fmt.Sprintf("%d\n00:00:%02[1]d,000 --> 00:00:%02[1]d,900\n%s\n\n", number+1, text)
+	}
+	return file
+}
+
+func TestCueTextIsKept(t *testing.T) {
+	for text, expected := range map[string]string{
+		"<i>a</i> <b>b</b>": "<i>a</i> <b>b</b>", "if a<b then <John>": "if a&lt;b then &lt;John&gt;", "A --> B": "A --&gt; B",
+		`C:\new {x}`: `C:\new {x}`, "42": "42", `{\i1}a{\i0} {\b1}b`: "a b", "&amp;lt;": "&amp;lt;",
+	} {
+		for _, header := range []string{"", "WEBVTT\n\n"} {
+			cues, err := ParseFile(header + formatCues(text, 2))
+			require.NoError(t, err)
+			require.Equal(t, []string{expected, expected}, []string{cues[0].Text, cues[1].Text})
+		}
+	}
+}
+
+func TestSyntaxErrorsNameTheCause(t *testing.T) {
+	_, err := ParseFile(formatCues("a", 1) + "2\n00:00:O3,000 --> 00:00:04,000\nb\n")
+	require.ErrorContains(t, err, "line 6")
+	_, err = ParseFile("A transcript without times.")
+	require.ErrorContains(t, err, "no SubRip")
+}
+
+func TestLegacyEncodingGivesTheRightTextOrAnError(t *testing.T) {
+	for _, sample := range []struct {
+		language, text string
+		encoding       encoding.Encoding
+	}{
+		{"ru", "На прошлой лекции мы говорили о том, что такое энергия", charmap.Windows1251},
+		{"ru", "На прошлой лекции мы говорили о том, что такое энергия", charmap.KOI8R},
+		{"el", "Στο προηγούμενο μάθημα μιλήσαμε για την ενέργεια και το έργο", charmap.Windows1253},
+		{"pl", "Na poprzednim wykładzie mówiliśmy o tym, że się nie zmienia", charmap.Windows1250},
+		{"fr", "La dernière fois, nous avons parlé de l’énergie et de la chaleur", charmap.Windows1252},
+		{"en", "That’s the end of the lecture, and it’s time for the questions", charmap.Windows1252},
+		{"zh", "上一次课我们说的是能量，这是一个很重要的概念", simplifiedchinese.GBK},
+	} {
+		for _, language := range []string{"", sample.language} {
+			for _, cueCount := range []int{1, 50} {
+				expected := formatCues(sample.text, cueCount)
+				actual, err := DecodeFile(encodeText(t, expected, sample.encoding), Tags{Language: language})
+				if err != nil && cueCount == 1 {
+					require.ErrorContains(t, err, "line 3 is not valid UTF-8")
+					continue
+				}
+				require.NoError(t, err, sample.text)
+				require.Equal(t, expected, actual)
+			}
+		}
+	}
+}
+
+func TestInvalidByteInUTF8IsAnError(t *testing.T) {
+	for _, cueCount := range []int{1, 50} {
+		file := formatCues("Viele Grüße", 1) + formatCues("It\x92s", 1) + formatCues("the end of it", cueCount)
+		_, err := DecodeFile([]byte(file), Tags{})
+		require.ErrorContains(t, err, "line 7 is not valid UTF-8")
+	}
+}
+
+func TestParseTags(t *testing.T) {
+	hearingImpaired := segment.Roles{IsForHearingImpaired: true}
+	for suffix, expected := range map[string]Tags{
+		".srt":                 {},
+		".default.de.srt":      {Language: "de", IsDefault: true},
+		".ger.srt":             {Language: "de"},
+		".Deutsch.srt":         {Language: "de"},
+		".Greek.srt":           {Language: "el"},
+		".sdh.en.srt":          {Language: "en", Roles: hearingImpaired},
+		".en-sdh.srt":          {Language: "en", Roles: hearingImpaired},
+		".English - SDH.srt":   {Language: "en", Roles: hearingImpaired},
+		".eng[CC].srt":         {Language: "en", Roles: hearingImpaired},
+		".hi.en.srt":           {Language: "en", Roles: hearingImpaired},
+		".hi.srt":              {Language: "hi"},
+		".forced.pt_br.srt":    {Language: "pt-BR", Roles: segment.Roles{IsForced: true}},
+		".it-forced.srt":       {Language: "it", Roles: segment.Roles{IsForced: true}},
+		".en.1.srt":            {Language: "en", Label: "1"},
+		".2_English.srt":       {Language: "en", Label: "2"},
+		".new.sub.zh-Hant.srt": {Language: "zh-Hant", Label: "new sub"},
+		".ru.windows-1251.srt": {Language: "ru", Encoding: charmap.Windows1251},
+	} {
+		require.Equal(t, expected, ParseTags(suffix), suffix)
+	}
+}
+
+func TestDecodePacketSkipsCueSettings(t *testing.T) {
+	var sample bytes.Buffer
+	cue := &mp4.VttcBox{}
+	cue.AddChild(&mp4.SttgBox{Settings: "align:start"})
+	cue.AddChild(&mp4.PaylBox{CueText: "a\nb"})
+	require.NoError(t, cue.Encode(&sample))
+	for codec, packet := range map[string]string{"wvtt": sample.String(), "webvtt": "id\nalign:start\na\nb"} {
+		text, err := DecodePacket(codec, []byte(packet))
+		require.NoError(t, err)
+		require.Equal(t, "a\nb", text)
+	}
+}
+
 func FuzzTextStaysText(f *testing.F) {
-	for _, file := range append(equivalentFiles, "0:1 --> 0:2\n<script>a --> b&#13;&#10;&#10;&lt;img>", "\x00\x09text") {
+	for _, file := range append(equivalentFiles, "0:1 --> 0:2\n<script>a --> b&#13;&#10;&#10;&lt;img>", "\x00\x09text",
+		"\x00\x00\x00\x11vttc\x00\x00\x00\x09payl<") {
 		f.Add([]byte(file))
 	}
 	tagRemover := strings.NewReplacer("<b>", "b", "</b>", "b", "<i>", "i", "</i>", "i", "<u>", "u", "</u>", "u")
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, cue := range append(ParseFile(data), Cue{Text: DecodePacket("mov_text", data)}, Cue{Text: DecodePacket("ass", data)}) {
+		text, _ := DecodeFile(data, ParseTags(string(data)))
+		cues, _ := ParseFile(text)
+		for _, codec := range []string{"mov_text", "ass", "webvtt", "wvtt"} {
+			text, _ := DecodePacket(codec, data)
+			cues = append(cues, Cue{Text: text})
+		}
+		for _, cue := range cues {
 			require.True(t, utf8.ValidString(cue.Text))
 			require.NotRegexp(t, "[<>\r]|\n\n", tagRemover.Replace(cue.Text))
 		}

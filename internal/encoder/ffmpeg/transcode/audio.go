@@ -43,27 +43,13 @@ func DescribeAudioTrack() (segment.TrackInfo, error) {
 }
 
 // EncodeAudio encodes the segments of an audio track. Time in which the source has no audio is silent.
-func EncodeAudio(ctx context.Context, job *Job, audio *probe.Audio) error {
+func EncodeAudio(ctx context.Context, job *Job, streams []*probe.Audio) error {
 	firstPacket, endPacket := job.computeFirstFrame(job.Segments.Start), job.computeFirstFrame(job.Segments.End)
-	span := newAudioSpan(audio, job.Origin, firstPacket-preRollPacketCount, endPacket+postRollPacketCount)
-	expectedCount := int(primingPacketCount + preRollPacketCount + endPacket - firstPacket + postRollPacketCount)
-	var packets [][]byte
-	attempt := func(in input.Input) (err error) {
-		packets, err = job.encodeAudioPackets(ctx, in.Command, span.buildFilter(in))
-		if err == nil && len(packets) > 0 && len(packets) != expectedCount {
-			packets, err = job.encodeAudioPackets(ctx, job.decodeSeparately(ctx, span, in), span.buildResamplingFilter())
-		}
-		if err == nil && len(packets) != expectedCount {
-			return fmt.Errorf("%w: %d audio packets, expected %d", ErrWrongFrames, len(packets), expectedCount)
-		}
-		return err
+	var spans []audioSpan
+	for _, audio := range streams {
+		spans = append(spans, newAudioSpan(audio, job.Origin, firstPacket-preRollPacketCount, endPacket+postRollPacketCount))
 	}
-	var err error
-	if window := span.getWindow(); window.End < audio.Start || window.Start > audio.End {
-		err = attempt(input.NewEmptyAudioInput())
-	} else {
-		err = job.TryInputs(ctx, window, attempt)
-	}
+	packets, err := job.encodeSpans(ctx, spans)
 	for err == nil && !job.Segments.IsEmpty() {
 		var samples []fmp4.Sample
 		for number := job.computeFirstFrame(job.Segments.Start); number < job.computeFirstFrame(job.Segments.Start+1); number++ {
@@ -73,6 +59,41 @@ func EncodeAudio(ctx context.Context, job *Job, audio *probe.Audio) error {
 		err = job.emitSamples(audioClock, samples)
 	}
 	return err
+}
+
+// encodeSpans returns the AAC packets of the mix of spans, including the priming packet.
+func (j *Job) encodeSpans(ctx context.Context, spans []audioSpan) (packets [][]byte, err error) {
+	span := spans[0]
+	expectedCount := int(primingPacketCount + (span.outputEnd-span.outputStart)/samplesPerPacket)
+	encodePackets := func(command process.Command, filter string) (err error) {
+		if packets, err = j.encodeAudioPackets(ctx, command, filter); err == nil && len(packets) != expectedCount {
+			return fmt.Errorf("%w: %d audio packets, expected %d", ErrWrongFrames, len(packets), expectedCount)
+		}
+		return err
+	}
+	if len(spans) > 1 {
+		command, err := j.mixStreams(ctx, spans)
+		if err == nil {
+			err = encodePackets(command, "anull")
+		}
+		return packets, err
+	}
+	err = j.tryAudioInputs(ctx, span, func(in input.Input) error {
+		err := encodePackets(in.Command, span.buildFilter(in))
+		if errors.Is(err, ErrWrongFrames) && len(packets) > 0 {
+			return encodePackets(j.decodeSeparately(ctx, span, in), span.buildResamplingFilter())
+		}
+		return err
+	})
+	return packets, err
+}
+
+func (j *Job) tryAudioInputs(ctx context.Context, span audioSpan, attempt func(input.Input) error) error {
+	window := span.getWindow()
+	if window.End < span.audio.Start || window.Start > span.audio.End {
+		return attempt(input.NewEmptyAudioInput())
+	}
+	return j.TryInputs(ctx, window, attempt)
 }
 
 func (j *Job) encodeAudioPackets(ctx context.Context, command process.Command, filter string) (packets [][]byte, err error) {

@@ -72,7 +72,7 @@ func (s audioSpan) buildFilter(in input.Input) string {
 }
 
 // buildTimestampFilter gives decoded frames exact timestamps, counted from
-// sourceStart, and cuts off what precedes it. It passes nothing if the input starts late.
+// sourceStart, cuts off what precedes it and applies the gains. It passes nothing if the input starts late.
 func (s audioSpan) buildTimestampFilter(in input.Input) string {
 	shift := s.sourceStart - s.countSamples(in.TimestampOffset)
 	filter := fmt.Sprintf("asettb=1/sr,asetpts='PTS-round(%d*SR/%d)'", shift, s.audio.SampleRate)
@@ -89,6 +89,9 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 		s.countSamples(minAudioGap), s.countSamples(maxOutlierDistance))
 	if in.MayStartLate {
 		filter += ",aselect='st(0,max(ld(0),lt(pts,0)))'"
+	}
+	if s.audio.Gains != nil {
+		filter += "," + buildPanFilter(s.audio.Gains)
 	}
 	return filter + ",atrim=start_pts=0"
 }

@@ -22,8 +22,8 @@ var streamTrackTypes = []int64{1, 2, trackTypeSubtitle, 0x21}
 
 // metadata holds the top-level elements that an index needs.
 type metadata struct {
-	segmentOffset, firstCluster int64
-	elements                    map[uint64]element
+	segmentOffset, firstCluster, fileSize int64
+	elements                              map[uint64]element
 }
 
 // BuildIndex indexes the streams of description and sets their probe.Stream.End.
@@ -46,13 +46,12 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 		if stream.Index >= len(entries) {
 			return nil, fmt.Errorf("%w: stream %d has no track entry", container.ErrUnsupported, stream.Index)
 		}
-		// Subtitles bypass ffmpeg, which would decompress them.
-		if entry := entries[stream.Index]; entry.getInteger(idTrackType) != trackTypeSubtitle ||
-			entry.findChild(idContentEncodings) == nil {
-			index.Tracks[stream.Index] = Track{
-				Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry)),
-			}
+		entry := entries[stream.Index]
+		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
+		if slices.Contains(description.Subtitles, stream) {
+			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)
 		}
+		index.Tracks[stream.Index] = track
 	}
 	for _, audio := range description.Audio {
 		track := index.Tracks[audio.Index]
@@ -62,7 +61,7 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 	if err := index.correctNegativeStarts(reader, description, entries); err != nil {
 		return nil, err
 	}
-	if page := file.encodeCues(index.Tracks[streams[0].Index].Number, reader.Size()); len(page) > 0 {
+	if page := file.encodeCues(index.Tracks[streams[0].Index].Number); len(page) > 0 {
 		index.CuePage = new(pages.AddPages(page))
 	}
 	if err := index.measureEnds(reader, pages.LoadPage, description); err != nil {
@@ -81,7 +80,7 @@ func buildFileHeader(timestampScale int64, entry element) []byte {
 }
 
 func readMetadata(reader *container.Reader) (*metadata, error) {
-	file := &metadata{elements: map[uint64]element{}}
+	file := &metadata{fileSize: reader.Size(), elements: map[uint64]element{}}
 	for {
 		next, err := file.readElement(reader, file.firstCluster)
 		if err != nil {
@@ -122,13 +121,15 @@ func (m *metadata) readElement(reader *container.Reader, offset int64) (header, 
 }
 
 // encodeCues returns a page with the cues of one track.
-func (m *metadata) encodeCues(trackNumber, fileSize int64) []byte {
+func (m *metadata) encodeCues(trackNumber int64) []byte {
 	var encoder container.SampleEncoder
 	for point := range m.elements[idCues].listChildren(idCuePoint) {
 		for position := range point.listChildren(idCueTrackPositions) {
 			offset := m.segmentOffset + position.getInteger(idCueClusterPosition)
-			if position.getInteger(idCueTrack) == trackNumber && offset >= m.firstCluster && offset < fileSize {
-				encoder.AddSample(container.Sample{Offset: offset, PTS: point.getInteger(idCueTime)})
+			if position.getInteger(idCueTrack) == trackNumber && offset >= m.firstCluster && offset < m.fileSize {
+				encoder.AddSample(container.Sample{
+					Offset: offset, PTS: point.getInteger(idCueTime), Duration: position.getInteger(idCueDuration),
+				})
 			}
 		}
 	}
@@ -181,7 +182,7 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 		return err
 	}
 	streams, ends := description.ListMediaStreams(), map[int]time.Duration{}
-	for _, stream := range streams {
+	for offset, stream := range streams {
 		sample, exists := lastSamples[i.Tracks[stream.Index].Number]
 		if !exists {
 			continue
@@ -189,8 +190,14 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 		start, duration := i.Timescale.ConvertToDuration(sample.PTS), i.Timescale.ConvertToDuration(sample.Duration)
 		if video := description.Video; video != nil && stream == &video.Stream {
 			duration = cmp.Or(duration, video.SourceFrameDuration)
-		} else if remainder := description.DeclaredDuration - start; remainder > 0 && remainder < time.Second {
-			duration = remainder // An audio block can hold several frames.
+		} else {
+			audio := description.Audio[offset-(len(streams)-len(description.Audio))]
+			block, err := reader.ReadRange(sample.Offset, sample.Size)
+			if err != nil {
+				return err
+			}
+			frameCount, _ := parseLacing(block)
+			duration = estimateLastBlock(duration, description.DeclaredDuration-start, frameCount, audio.FrameDuration)
 		}
 		ends[stream.Index] = start + duration
 	}
@@ -198,4 +205,14 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 		return fmt.Errorf("%w: no video or audio block after offset %d", container.ErrUnsupported, offset)
 	}
 	return nil
+}
+
+// estimateLastBlock returns the duration of the last audio block. Its last frame
+// can be short, so remainder, the rest of the declared duration, is preferred if it is plausible.
+func estimateLastBlock(blockDuration, remainder time.Duration, frameCount int, frameDuration time.Duration) time.Duration {
+	fullDuration := time.Duration(frameCount) * frameDuration
+	if remainder > fullDuration-frameDuration && remainder < max(fullDuration+frameDuration, time.Second) {
+		return remainder
+	}
+	return cmp.Or(blockDuration, fullDuration)
 }

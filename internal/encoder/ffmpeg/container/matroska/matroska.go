@@ -11,12 +11,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// Subtitle blocks are sparse, so a fixed range before and after a window is searched.
-	subtitleLookBehind = 10 * time.Second
-	subtitleLookAhead  = time.Second
-)
-
 // Index implements container.Index. Its JSON form is stored.
 type Index struct {
 	Timescale    container.Timescale
@@ -32,7 +26,8 @@ type Track struct {
 	Number int64
 	// HeaderPage holds the header for the muxer.
 	HeaderPage uint32
-	PCM        *PCMTrack `json:",omitempty"`
+	PCM        *PCMTrack     `json:",omitempty"`
+	Subtitles  SubtitleTrack `json:",omitzero"`
 }
 
 // HasStream implements container.Index.
@@ -43,6 +38,9 @@ func (i *Index) FindExcerpt(
 	reader *container.Reader, loadPage container.PageLoader, window input.Window,
 ) (*container.Excerpt, error) {
 	track := i.Tracks[window.Stream.Index]
+	if window.Kind == segment.KindSubtitles {
+		return i.findSubtitleExcerpt(reader, loadPage, window)
+	}
 	if track.PCM != nil {
 		window.Start, window.End = window.Start-pcmMargin, window.End+pcmMargin
 	}
@@ -53,12 +51,11 @@ func (i *Index) FindExcerpt(
 	excerpt := &container.Excerpt{Samples: samples, Timescale: i.Timescale, PayloadOffset: flagsBytes}
 	headerPage := track.HeaderPage
 	if track.PCM != nil {
-		if isLaced, err := hasLacing(reader, samples); err != nil {
+		if err := removeLacing(reader, excerpt); err != nil {
 			return nil, err
-		} else if !isLaced {
-			track.PCM.refineTimestamps(excerpt)
-			headerPage = track.PCM.HeaderPage
 		}
+		track.PCM.refineTimestamps(excerpt)
+		headerPage = track.PCM.HeaderPage
 	}
 	for _, sample := range samples {
 		// ffmpeg discards negative timestamps. A shift by whole seconds adds no rounding error.
@@ -66,7 +63,10 @@ func (i *Index) FindExcerpt(
 		excerpt.TickOffset = min(excerpt.TickOffset, int64(math.Floor(seconds*float64(excerpt.Timescale))))
 	}
 	fileHeader, err := loadPage(headerPage)
-	excerpt.Muxer = muxer{header: fileHeader, trackNumber: track.Number, tickOffset: excerpt.TickOffset, samples: samples}
+	excerpt.Muxer = muxer{
+		header: fileHeader, tickOffset: excerpt.TickOffset, samples: samples,
+		blockPrefix: append(buildVarint(track.Number), make([]byte, blockTimestampBytes+flagsBytes-excerpt.PayloadOffset)...),
+	}
 	return excerpt, err
 }
 
@@ -74,11 +74,7 @@ func (i *Index) FindExcerpt(
 func (i *Index) findSamples(
 	reader *container.Reader, loadPage container.PageLoader, window input.Window,
 ) ([]container.Sample, error) {
-	margin := time.Duration(0)
-	if window.Kind == segment.KindSubtitles {
-		margin = subtitleLookBehind
-	}
-	for ; ; margin = max(4*margin, time.Second) {
+	for margin := time.Duration(0); ; margin = max(4*margin, time.Second) {
 		offset, err := i.findCluster(reader, loadPage, i.Timescale.ConvertToTicks(window.Start-margin))
 		if err != nil {
 			return nil, err
@@ -89,7 +85,7 @@ func (i *Index) findSamples(
 		}
 		startsInTime := len(samples) > 0 && samples[0].PTS <= i.Timescale.ConvertToTicks(window.Start)
 		isExhausted := offset == i.FirstCluster || window.Start-margin < -input.MaxInterleaveError ||
-			window.Kind == segment.KindSubtitles || window.Kind == segment.KindAudio && margin > input.MaxInterleaveError
+			window.Kind == segment.KindAudio && margin > input.MaxInterleaveError
 		if startsInTime || isExhausted {
 			return samples, nil
 		}
@@ -115,10 +111,6 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 func (i *Index) selectSamples(reader *container.Reader, offset int64, window input.Window) ([]container.Sample, error) {
 	selection := container.Selection{Start: i.Timescale.ConvertToTicks(window.Start), End: i.Timescale.ConvertToTicks(window.End)}
 	scanEnd := i.Timescale.ConvertToTicks(window.End + input.MaxInterleaveError)
-	if window.Kind == segment.KindSubtitles {
-		// Cues can overlap, so a later one does not make an earlier one unnecessary.
-		selection.Start, scanEnd = math.MinInt64, i.Timescale.ConvertToTicks(window.End+subtitleLookAhead)
-	}
 	expectedNumber := i.Tracks[window.Stream.Index].Number
 	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
 		// Not all muxers flag audio blocks, and only TrueHD cannot start at any of them.
@@ -130,8 +122,9 @@ func (i *Index) selectSamples(reader *container.Reader, offset int64, window inp
 
 // muxer implements container.Muxer with one cluster per sample.
 type muxer struct {
-	header      []byte
-	trackNumber int64
+	header []byte
+	// blockPrefix holds the bytes of a block that precede its sample.
+	blockPrefix []byte
 	tickOffset  int64
 	samples     []container.Sample
 }
@@ -140,9 +133,8 @@ func (m muxer) BuildHeader() []byte { return slices.Clone(m.header) }
 
 func (m muxer) BuildSampleHeader(index int) []byte {
 	sample := m.samples[index]
-	blockPrefix := append(buildVarint(m.trackNumber), make([]byte, blockTimestampBytes)...)
 	children := slices.Concat(
 		buildElement(idTimestamp, buildInteger(sample.PTS-m.tickOffset)),
-		buildElementHeader(idSimpleBlock, int64(len(blockPrefix))+sample.Size), blockPrefix)
+		buildElementHeader(idSimpleBlock, int64(len(m.blockPrefix))+sample.Size), m.blockPrefix)
 	return append(buildElementHeader(idCluster, int64(len(children))+sample.Size), children...)
 }

@@ -16,7 +16,6 @@ const (
 	pcmMargin = 2 * time.Second
 	// maxPCMJitter is the largest spread of timestamp errors that is not a gap.
 	maxPCMJitter = 12 * time.Millisecond
-	lacingFlags  = 0x06
 )
 
 // PCMTrack describes PCM whose packet sizes follow no grid that could correct their rounded timestamps.
@@ -40,14 +39,19 @@ func describePCMTrack(audio *probe.Audio, entry element, pages *container.Pages)
 	}
 }
 
-// hasLacing reports whether the size of any of samples includes a lacing header.
-func hasLacing(reader *container.Reader, samples []container.Sample) (bool, error) {
-	for _, sample := range samples {
-		if flags, err := reader.ReadRange(sample.Offset, flagsBytes); err != nil || flags[0]&lacingFlags != 0 {
-			return err == nil, err
+// removeLacing reduces each sample of a PCM excerpt to its audio, which makes the frames of a block one packet.
+func removeLacing(reader *container.Reader, excerpt *container.Excerpt) error {
+	for index := range excerpt.Samples {
+		sample := &excerpt.Samples[index]
+		block, err := reader.ReadRange(sample.Offset, sample.Size)
+		if err != nil {
+			return err
 		}
+		_, headerSize := parseLacing(block)
+		sample.Offset, sample.Size = sample.Offset+int64(headerSize), sample.Size-int64(headerSize)
 	}
-	return false, nil
+	excerpt.PayloadOffset = 0
+	return nil
 }
 
 // refineTimestamps converts excerpt to pcmTick and removes the rounding errors of its timestamps.
@@ -57,7 +61,7 @@ func (t *PCMTrack) refineTimestamps(excerpt *container.Excerpt) {
 	for index, sample := range excerpt.Samples {
 		elapsedSeconds = append(elapsedSeconds, float64(byteCount)/float64(t.BytesPerSecond))
 		residuals = append(residuals, excerpt.Timescale.ConvertToDuration(sample.PTS).Seconds()-elapsedSeconds[index])
-		byteCount += sample.Size - flagsBytes
+		byteCount += sample.Size
 	}
 	excerpt.Timescale = container.Timescale(time.Second / pcmTick)
 	rate := float64(t.SampleRate)

@@ -1,0 +1,94 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	subRipFile = "1\n00:00:00,500 --> 00:00:01,000\nfirst\n\n2\n00:00:01,500 --> 00:00:03,250\n<i>più</i> & more\nline\n"
+	webVTTFile = "WEBVTT\n\nintro\n00:00:00.500 --> 00:00:01.000 line:0\nfirst\n\n" +
+		"00:00:01.500 --> 00:00:03.250\n<i>più</i> &amp; more\nline\n"
+	longVideoInput = "-f lavfi -i color=s=64x64:r=5:d=90"
+)
+
+// encodeCues returns a segment of the first subtitle track without its header.
+func (title *testTitle) encodeCues(t *testing.T, index uint32) string {
+	segments, err := title.encodeRun(t, segment.NewTrack(segment.KindSubtitles, 0), index, index+1)
+	require.NoError(t, err)
+	_, cues, _ := strings.Cut(string(segments[0]), "\n\n")
+	return cues
+}
+
+func TestSubtitlesBecomeWebVTT(t *testing.T) {
+	t.Parallel()
+	video := generateFile(t, "mp4", "-f lavfi -i color=s=64x64:d=6 %s", h264Options)
+	videoPath := writeTemporaryFile(t, "video.mp4", video)
+	subRip, webVTT := writeTemporaryFile(t, "a.srt", []byte(subRipFile)), writeTemporaryFile(t, "a.vtt", []byte(webVTTFile))
+	for name, data := range map[string][]byte{
+		"sidecar":         video,
+		"mov_text":        generateFile(t, "mp4", "-i %s -i %s -c copy -c:s mov_text", videoPath, subRip),
+		"srt":             generateFile(t, "mkv", "-i %s -i %s -c copy", videoPath, subRip),
+		"ass":             generateFile(t, "mkv", "-i %s -i %s -c copy -c:s ass", videoPath, subRip),
+		"webvtt":          generateFile(t, "mkv", "-i %s -i %s -c copy", videoPath, webVTT),
+		"mkvmerge webvtt": mergeMatroska(t, "%s %s", videoPath, webVTT),
+		"zlib":            mergeMatroska(t, "%s --sub-charset 0:UTF-8 --compression 0:zlib %s", videoPath, subRip),
+	} {
+		title := probeTitle(t, data, source.Sidecar{Suffix: ".srt", Data: []byte(subRipFile)})
+		require.Empty(t, title.Manifest.Warnings, name)
+		require.Equal(t, name == "sidecar", len(title.Manifest.Tracks) == 2, name)
+		const secondCue = "00:00:01.500 --> 00:00:03.250\n<i>più</i> &amp; more\nline\n\n"
+		for index, expected := range []string{"00:00:00.500 --> 00:00:01.000\nfirst\n\n" + secondCue, secondCue, ""} {
+			if name == "mov_text" {
+				expected = strings.ReplaceAll(expected, "<i>più</i>", "più")
+			}
+			require.Equal(t, expected, title.encodeCues(t, uint32(index)), name)
+		}
+	}
+}
+
+func TestSeekIntoALongMatroskaSubtitleShowsIt(t *testing.T) {
+	t.Parallel()
+	video := writeTemporaryFile(t, "video.mp4", generateFile(t, "mp4", "%s -g 10", longVideoInput))
+	text := writeTemporaryFile(t, "a.srt",
+		[]byte("1\n00:00:03,000 --> 00:01:21,000\nlong\n\n2\n00:00:40,000 --> 00:00:41,000\nshort\n"))
+	for name, data := range map[string][]byte{
+		"ffmpeg":                 generateFile(t, "mkv", "-i %s -i %s -c copy", video, text),
+		"mkvmerge":               mergeMatroska(t, "%s %s", video, text),
+		"no subtitle cue points": mergeMatroska(t, "%s --cues 0:none %s", video, text),
+		"no cue points":          mergeMatroska(t, "--no-cues %s %s", video, text),
+	} {
+		title := probeTitle(t, data)
+		require.Equal(t, "00:00:03.000 --> 00:01:21.000\nlong\n\n", title.encodeCues(t, 40), name)
+		require.Empty(t, title.encodeCues(t, 41), name)
+	}
+}
+
+func TestClosedCaptionTrackBecomesWebVTT(t *testing.T) {
+	t.Parallel()
+	// The pop-on caption "OK" is erased after 5 s.
+	captions := writeTemporaryFile(t, "a.scc", []byte("Scenarist_SCC V1.0\n\n00:00:00:00\t942c\n\n00:00:10:00\t942c\n\n"+
+		"00:00:50:00\t9420 9420 9452 9452 4fcb 942f 942f\n\n00:00:55:00\t942c 942c\n\n00:00:58:00\t8080\n\n"))
+	title := probeTitle(t, generateFile(t, "mov", "%s -i %s -map 0 -map 1 -c:s copy", longVideoInput, captions))
+	require.Empty(t, title.encodeCues(t, 0))
+	require.Equal(t, "00:00:50.000 --> 00:00:55.000\nOK\n\n", title.encodeCues(t, 27))
+}
+
+func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
+	t.Parallel()
+	data := generateFile(t, "mkv", "-f lavfi -i color=s=64x64:d=2 -i %s -c:s copy -write_crc32 0",
+		writeTemporaryFile(t, "a.srt", []byte(subRipFile)))
+	title := probeTitle(t, bytes.Replace(data, []byte("S_TEXT/UTF8"), []byte("S_HDMV/PGS\x00"), 1),
+		source.Sidecar{Name: "film.srt", Suffix: ".srt", Data: []byte(subRipFile + "\x92")},
+		source.Sidecar{Suffix: ".default.pt-BR.srt", Data: []byte(subRipFile)})
+	require.Equal(t, []string{"subtitles-0/pt-BR//true"}, describeTracks(title)[1:])
+	require.Len(t, title.Manifest.Warnings, 2)
+	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 (hdmv_pgs_subtitle) has no track")
+	require.Contains(t, title.Manifest.Warnings[1], `subtitle file "film.srt" has no track: line 9 is not valid UTF-8`)
+}
