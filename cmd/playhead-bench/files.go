@@ -33,12 +33,29 @@ func readFile[T any](command *cobra.Command, path string, parse func(io.Reader) 
 	return parsed, nil
 }
 
-func readTraceFile(command *cobra.Command, path string) (*trace.Trace, error) {
+func readFiles[T any](command *cobra.Command, paths []string, parse func(io.Reader) (*T, error)) (parsed []*T, err error) {
+	parsed = make([]*T, len(paths))
+	for index, path := range paths {
+		if parsed[index], err = readFile(command, path, parse); err != nil {
+			return nil, err
+		}
+	}
+	return parsed, nil
+}
+
+func readTraceFile(command *cobra.Command, path string, calibrationPaths ...string) (*trace.Trace, error) {
+	titles, err := readCalibration(command, calibrationPaths)
+	if err != nil {
+		return nil, err
+	}
 	parsed, err := readFile(command, path, trace.Read)
-	if err == nil && parsed.Warning != "" {
+	if err != nil {
+		return nil, err
+	}
+	if parsed.Warning != "" {
 		command.PrintErrf("warning: %s: %s\n", path, parsed.Warning)
 	}
-	return parsed, err
+	return parsed, titles.DescribeTitles(parsed)
 }
 
 func writeFile(command *cobra.Command, path string, write func(io.Writer) error) error {

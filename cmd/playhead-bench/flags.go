@@ -79,19 +79,19 @@ func (c *clusterFlags) validate() error {
 	return cmp.Or(validateCount("workers", c.WorkerSlots, maxWorkerCount), c.Encoder.Validate())
 }
 
-// readTrace validates the flags, reads a trace of synthetic titles and sets the segments that are ready at its start.
-func (c *clusterFlags) readTrace(command *cobra.Command, path string) (*trace.Trace, error) {
+// readTrace validates the flags, reads a trace with known costs and sets the segments that are ready at its start.
+func (c *clusterFlags) readTrace(command *cobra.Command, path string, calibrationPaths ...string) (*trace.Trace, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
-	replayed, err := readTraceFile(command, path)
+	replayed, err := readTraceFile(command, path, calibrationPaths...)
 	if err != nil {
 		return nil, err
 	}
 	if c.isWarm {
 		c.ReadyAtStart = workload.ListPopularSegments(replayed)
 	}
-	return replayed, replayed.CheckSynthetic()
+	return replayed, replayed.CheckCosts()
 }
 
 // viewerFlags selects how viewers behave and which of them count.

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
 	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/workload"
 )
 
 func newLoadCommand() *cobra.Command {
@@ -19,12 +20,13 @@ func newLoadCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	gateways, viewers := addGatewayFlags(command), addViewerFlags(command)
-	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
+	tracePath, reportPath, calibrationPaths := addTraceFlag(command), addReportFlag(command), addCalibrationFlag(command)
 	var config load.Config
 	flags := command.Flags()
 	flags.Var(&config.Shard, "shard", "play only this part of the viewers")
 	flags.DurationVar(&config.DemandTimeout, "demand-timeout", load.DefaultDemandTimeout,
 		"time without an answer to its demand after which a viewer leaves a gateway")
+	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
 	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")
@@ -39,8 +41,11 @@ func newLoadCommand() *cobra.Command {
 			return err
 		}
 		defer config.Gateways.Close()
-		if config.Trace, err = readTraceFile(command, *tracePath); err != nil {
+		if config.Trace, err = readTraceFile(command, *tracePath, *calibrationPaths...); err != nil {
 			return err
+		}
+		if *isWarm {
+			config.ReadyAtStart = workload.ListPopularSegments(config.Trace)
 		}
 		if *startSeconds != 0 {
 			config.StartAt = time.Unix(*startSeconds, 0)
@@ -76,17 +81,15 @@ func newMergeCommand() *cobra.Command {
 		Short: "Combine the measurements of every shard of a load run into one report",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
+	tracePath, reportPath, calibrationPaths := addTraceFlag(command), addReportFlag(command), addCalibrationFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		replayed, err := readTraceFile(command, *tracePath)
+		replayed, err := readTraceFile(command, *tracePath, *calibrationPaths...)
 		if err != nil {
 			return err
 		}
-		parts := make([]*report.Measurements, len(paths))
-		for index, path := range paths {
-			if parts[index], err = readFile(command, path, report.ReadMeasurements); err != nil {
-				return err
-			}
+		parts, err := readFiles(command, paths, report.ReadMeasurements)
+		if err != nil {
+			return err
 		}
 		merged, err := report.Merge(replayed, parts)
 		if err != nil {
@@ -103,14 +106,18 @@ func newWarmCommand() *cobra.Command {
 		Short: "Encode the popular stretches of the archive workload on a running cluster",
 		Args:  cobra.NoArgs,
 	}
-	flags := addGatewayFlags(command)
+	flags, calibrationPaths := addGatewayFlags(command), addCalibrationFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		gateways, err := flags.openGateways()
 		if err != nil {
 			return err
 		}
 		defer gateways.Close()
-		return load.WarmPopularStretches(command.Context(), gateways, newLogger(command))
+		titles, err := readCalibration(command, *calibrationPaths)
+		if err != nil {
+			return err
+		}
+		return load.WarmPopularStretches(command.Context(), gateways, titles, newLogger(command))
 	}
 	return command
 }

@@ -30,13 +30,16 @@ func newTraceCommand() *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 1, "random seed, which also selects the cold titles")
 	flags.DurationVar(&config.StormAt, "storm-at", 0, "time at which 30% of the viewers jump to one cold moment, in any workload")
 	peakLoad := flags.Float64("peak-load", 0, "choose --viewers so that the peak load on --workers is just below this value")
-	cluster := addClusterFlags(command)
+	cluster, calibrationPaths := addClusterFlags(command), addCalibrationFlag(command)
 	command.MarkFlagsMutuallyExclusive("viewers", "peak-load")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if !(*seconds >= 1 && *seconds <= trace.MaxSeconds) {
 			return fmt.Errorf("--seconds is %g, expected 1 to %d", *seconds, trace.MaxSeconds)
 		}
 		config.Name, config.Duration = arguments[0], trace.ConvertSeconds(*seconds)
+		if config.Titles, err = readCalibration(command, *calibrationPaths); err != nil {
+			return err
+		}
 		if flags.Changed("peak-load") {
 			if err := cmp.Or(validatePeakLoad(*peakLoad), cluster.validate()); err != nil {
 				return err
@@ -78,14 +81,14 @@ func newInspectCommand() *cobra.Command {
 		Short: "Compute the load of a trace without a cluster, and the encode cost that gives a target load",
 		Args:  cobra.NoArgs,
 	}
-	tracePath, cluster := addTraceFlag(command), addClusterFlags(command)
+	tracePath, cluster, calibrationPaths := addTraceFlag(command), addClusterFlags(command), addCalibrationFlag(command)
 	cluster.addWarmFlag(command)
 	peakLoad := command.Flags().Float64("peak-load", 0.89, "target of fake_cost_for_peak_load")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := validatePeakLoad(*peakLoad); err != nil {
 			return err
 		}
-		replayed, err := cluster.readTrace(command, *tracePath)
+		replayed, err := cluster.readTrace(command, *tracePath, *calibrationPaths...)
 		if err != nil {
 			return err
 		}

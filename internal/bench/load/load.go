@@ -24,6 +24,8 @@ const (
 	maxConcurrentCloses = 256
 	// closeTimeout bounds the time that those final requests can take in all.
 	closeTimeout = 5 * time.Second
+	// maxKeyRecordCount allows for the records of keys in use, which a store counts as segments.
+	maxKeyRecordCount = 8
 )
 
 // Config configures a replay.
@@ -32,6 +34,8 @@ type Config struct {
 	Trace    *trace.Trace
 	Shard    trace.Shard
 	Player   viewer.Player
+	// ReadyAtStart holds the ready segments of calibrated titles, which cannot be looked up without a probe.
+	ReadyAtStart trace.SegmentSet
 	// DemandTimeout is the time without an answer to its demand after which a viewer
 	// leaves a gateway. Zero is DefaultDemandTimeout.
 	DemandTimeout time.Duration
@@ -41,7 +45,7 @@ type Config struct {
 	IsExcluded func(*trace.Title) bool
 	// OnStart, if set, is called at trace time 0 and must not block.
 	OnStart func(start time.Time)
-	// Observer, if set, receives every request of the replay with its outcome. It is called concurrently.
+	// Observer, if set, receives every segment and session request with its outcome. It is called concurrently.
 	Observer func(Exchange)
 	Logger   *slog.Logger
 }
@@ -79,7 +83,7 @@ type replay struct {
 	ctx        context.Context
 	runID      string
 	start      time.Time
-	titles     []*client.Title
+	titles     []titleState
 	recorder   *report.Recorder
 	population *viewer.Population
 	// sessions is indexed by viewer index.
@@ -106,6 +110,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	r.population = viewer.NewPopulation(viewer.Config{
 		Trace: config.Trace, Shard: config.Shard, Player: config.Player, Service: r, Recorder: r.recorder,
 	})
+	r.recorder.Cluster.ReadyAtStart.AddAll(config.ReadyAtStart)
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
 	}
@@ -129,6 +134,10 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	for applyResult := range r.results {
 		applyResult()
 	}
+	if err := r.addReadySegments(ctx, r.recorder.Cluster.ReadyAtEnd); err != nil && ctx.Err() == nil {
+		r.Logger.Warn("encoded_cost_s is unknown", "error", err)
+		clear(r.recorder.Cluster.ReadyAtEnd)
+	}
 	return r.recorder.Measurements, ctx.Err()
 }
 
@@ -145,6 +154,10 @@ func (r *replay) waitForStart(ctx context.Context) (*client.Status, error) {
 		return nil, err
 	}
 	r.recorder.Cluster.WorkerSlots, r.recorder.Cluster.Encoder = status.WorkerSlots, convertSettings(status.Encoder)
+	if r.Trace.Titles[0].Cost != nil && len(r.ReadyAtStart) == 0 && status.Store.SegmentCount > maxKeyRecordCount {
+		r.Logger.Warn("the store is not empty, but load assumes that calibrated titles are cold",
+			"segment_count", status.Store.SegmentCount)
+	}
 	// Deriving the start from time.Now keeps its monotonic clock reading.
 	if r.start = time.Now(); !r.StartAt.IsZero() {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))

@@ -53,7 +53,7 @@ func (c testCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 		document = client.Timeline{Tracks: []client.TrackTimeline{{Name: "720p", Ready: []client.IndexRange{{End: 5}}}}}
 	case strings.HasPrefix(path, "/v1/titles/"):
 		document = client.Title{
-			DurationSeconds: 1200, Renditions: []client.Track{{Name: "720p", SegmentURLTemplate: "/segments/{index}"}},
+			DurationSeconds: 1200, Renditions: []client.Track{{Name: "720p", SegmentCount: 600, SegmentURLTemplate: "/segments/{index}"}},
 		}
 	}
 	err := json.NewEncoder(response).Encode(document)
@@ -225,7 +225,7 @@ func TestWarmRequestsEveryPopularSegmentAndRetriesBusyOnes(t *testing.T) {
 				return true, writeBusy(response)
 			},
 		}
-		require.NoError(t, WarmPopularStretches(t.Context(), cluster.openGateways(t), slog.New(slog.DiscardHandler)))
+		require.NoError(t, WarmPopularStretches(t.Context(), cluster.openGateways(t), nil, slog.New(slog.DiscardHandler)))
 		require.EqualValues(t, 48*450, servedCount.Load())
 	})
 }

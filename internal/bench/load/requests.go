@@ -1,21 +1,15 @@
 package load
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
-	"github.com/dimora/playhead/internal/encoder/fake"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -27,20 +21,18 @@ const (
 	permanentRetryDelay = time.Second
 )
 
-// ErrWrongContent means that a segment has the right digest, but the wrong header or filler.
-var ErrWrongContent = errors.New("wrong segment content")
-
-var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // StateDemand implements viewer.Service.
 func (r *replay) StateDemand(owner *viewer.Viewer) {
-	session := r.getSession(owner)
+	session, titleIndex := r.getSession(owner), owner.Title.Index
 	session.sequence++
 	stated := &client.Demand{
 		Title: owner.Title.ID, Rendition: owner.Track.String(),
 		PositionSeconds: owner.Position.Seconds(), Rate: owner.Rate, Sequence: session.sequence,
 	}
 	r.startRequest(func() {
+		if r.waitForTitle(session.ctx, session, titleIndex) == nil {
+			return
+		}
 		exchange := Exchange{Method: http.MethodPut, Demand: stated}
 		r.sendWithFailover(r.ctx, session, r.DemandTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
 			exchange.DemandResult, err = gateway.PutDemand(ctx, session.id, *stated)
@@ -61,6 +53,7 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 func (r *replay) CloseSession(owner *viewer.Viewer) {
 	session := r.getSession(owner)
 	r.sessions[owner.Index] = nil
+	session.cancel()
 	r.requests.Go(func() {
 		r.closeSemaphore <- struct{}{}
 		defer func() { <-r.closeSemaphore }()
@@ -69,61 +62,18 @@ func (r *replay) CloseSession(owner *viewer.Viewer) {
 	})
 }
 
-// StartFetch implements viewer.Service.
-func (r *replay) StartFetch(fetch *viewer.Fetch) {
-	session, id := r.getSession(fetch.Viewer), fetch.Segment
-	ctx, cancel := context.WithCancel(r.ctx)
-	session.fetchCancels[fetch] = cancel
-	request := client.SegmentRequest{
-		URL: findRendition(r.titles[id.TitleIndex], id.Track).FormatSegmentURL(int(id.Index)), SessionID: session.id,
-	}
-	if r.Player.HasCMCD {
-		request.CMCD = fetch.Viewer.FormatCMCD()
-	}
-	r.startRequest(func() {
-		defer cancel()
-		if received, isReceived := r.fetchSegment(ctx, session, id, request); isReceived {
-			r.results <- func() {
-				delete(session.fetchCancels, fetch)
-				r.recorder.AddVersion(r.Trace, id, binary.BigEndian.Uint32(received.Digest[:]))
-				r.population.Deliver(fetch, received.WasCold)
-			}
-		}
-	})
-}
-
-// CancelFetch implements viewer.Service.
-func (r *replay) CancelFetch(fetch *viewer.Fetch) {
-	session := r.getSession(fetch.Viewer)
-	session.fetchCancels[fetch]()
-	delete(session.fetchCancels, fetch)
-}
-
-// fetchSegment retries until it has a verified segment, which it returns without its data, or until ctx is done.
-func (r *replay) fetchSegment(
-	ctx context.Context, session *session, id trace.SegmentID, request client.SegmentRequest,
-) (received client.Segment, isReceived bool) {
-	buffer := bodyBuffers.Get().(*[]byte)
-	defer bodyBuffers.Put(buffer)
-	request.Buffer = *buffer
-	exchange := Exchange{
-		Method: http.MethodGet, Title: r.titles[id.TitleIndex], SegmentID: id, FirstStart: time.Now(), IsStock: r.Player.IsStock,
-	}
-	for wasRefused := false; ctx.Err() == nil; {
-		r.sendWithFailover(ctx, session, HeldRequestTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
-			if exchange.Segment, err = gateway.GetSegment(ctx, request); err != nil {
-				return err
-			}
-			return VerifyContent(r.Trace.Titles[id.TitleIndex].ID, id.Track.String(), id.Index, exchange.Segment.Data)
-		})
-		if exchange.Err == nil {
-			*buffer = exchange.Segment.Data
-			return client.Segment{Digest: exchange.Segment.Digest, WasCold: exchange.Segment.WasCold || wasRefused}, true
+// sendUntilSuccess repeats a request that a gateway can hold, until it succeeds or ctx is done.
+func (r *replay) sendUntilSuccess(
+	ctx context.Context, session *session, exchange *Exchange, send func(context.Context, *client.Client) error,
+) (wasRefused bool) {
+	for exchange.Err = ctx.Err(); exchange.Err == nil; exchange.Err = ctx.Err() {
+		if r.sendWithFailover(ctx, session, HeldRequestTimeout, exchange, send); exchange.Err == nil {
+			break
 		}
 		wasRefused = wasRefused || isBusy(exchange.Err)
 		_ = wait.Sleep(ctx, computeRetryDelay(exchange.Err))
 	}
-	return client.Segment{}, false
+	return wasRefused
 }
 
 // sendWithFailover calls send on the session's gateway. After an exchange that
@@ -152,7 +102,7 @@ func (r *replay) sendWithFailover(
 }
 
 func (r *replay) recordExchange(exchange *Exchange) {
-	if r.Observer != nil {
+	if isTitleLookup := exchange.Method == http.MethodGet && exchange.Title == nil; r.Observer != nil && !isTitleLookup {
 		r.Observer(*exchange)
 	}
 	switch err := exchange.Err; {
@@ -162,26 +112,6 @@ func (r *replay) recordExchange(exchange *Exchange) {
 	default:
 		r.results <- func() { r.recorder.ErrorCounts[classifyError(err)]++ }
 	}
-}
-
-// VerifyContent checks the header and the filler of a synthetic segment. Real video has neither.
-func VerifyContent(titleID, trackName string, index uint32, body []byte) error {
-	number, err := fake.ParseTitleID(titleID)
-	if isSynthetic := err == nil; !isSynthetic {
-		return nil
-	}
-	track, trackErr := segment.ParseTrack(trackName)
-	header, headerErr := fake.ParseHeader(body)
-	if err := cmp.Or(trackErr, headerErr); err != nil {
-		return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, trackName, index, err)
-	}
-	if expected := fake.NewHeader(number, track, index, header.Attempt); header != expected {
-		return fmt.Errorf("%w: header is %+v, expected %+v", ErrWrongContent, header, expected)
-	}
-	if expected, err := fake.BuildBody(header, len(body)); err != nil || !bytes.Equal(body, expected) {
-		return fmt.Errorf("%w: the filler does not derive from header %+v", ErrWrongContent, header)
-	}
-	return nil
 }
 
 func classifyError(err error) string {

@@ -12,6 +12,9 @@ import (
 type session struct {
 	id     string
 	number int
+	// ctx ends when the session is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// The goroutine that owns the population owns sequence and fetchCancels.
 	sequence     uint64
 	fetchCancels map[*viewer.Fetch]context.CancelFunc
@@ -35,7 +38,9 @@ func newRoute(gatewayIndex int) *route {
 
 func (r *replay) getSession(owner *viewer.Viewer) *session {
 	if current := r.sessions[owner.Index]; current == nil || current.number != owner.SessionNumber {
+		ctx, cancel := context.WithCancel(r.ctx)
 		r.sessions[owner.Index] = &session{
+			ctx: ctx, cancel: cancel,
 			id:     fmt.Sprintf("%s-%d-%d", r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
 			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
 			route: newRoute(owner.Index/max(r.Shard.Count, 1) + r.Shard.Index),

@@ -10,7 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
@@ -88,7 +87,7 @@ func TestIdleClusterWaitsOneEncodeOrPart(t *testing.T) {
 	replayed := parseTrace(t, `{"at_s": 2, "viewer": 1, "title": "synthetic-9"}`+"\n"+`{"at_s": 20, "viewer": 1}`)
 	for _, name := range ListNames() {
 		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 2}, 12)
-		last := fake.Step{Track: viewer.DefaultTrack}
+		last := fake.Step{Track: trace.DefaultTrack}
 		if name == Deadline || name == MustOnly || name == "edf-split" {
 			last.Part = segment.Part{Index: 1, Count: 2}
 		}

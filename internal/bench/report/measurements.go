@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/histogram"
@@ -35,6 +36,8 @@ type Cluster struct {
 	// EncodeTime is the slot time spent during the run, cancelled and duplicate work included.
 	EncodeTime   EncodeTime
 	ReadyAtStart trace.SegmentSet
+	// ReadyAtEnd is empty if it is unknown.
+	ReadyAtEnd trace.SegmentSet
 }
 
 // Measurements is the raw result of a replay. Those of all shards merge without loss.
@@ -48,6 +51,8 @@ type Measurements struct {
 	// Intervals covers the whole trace, the unscored part included.
 	Intervals []Counters
 	Played    trace.SegmentSet
+	// SlowestWaits holds the longest scored waits, longest first.
+	SlowestWaits []viewer.Wait
 
 	// Versions holds a prefix of the first digest that was received for each segment.
 	Versions       map[trace.SegmentID]uint32
@@ -70,7 +75,7 @@ func newMeasurements(replayed *trace.Trace, shard trace.Shard) *Measurements {
 	}
 	return &Measurements{
 		Format: measurementsFormat, TraceFingerprint: fingerprint.Sum64(), Shard: shard,
-		Cluster:   Cluster{ReadyAtStart: trace.SegmentSet{}},
+		Cluster:   Cluster{ReadyAtStart: trace.SegmentSet{}, ReadyAtEnd: trace.SegmentSet{}},
 		Intervals: make([]Counters, replayed.Duration/IntervalLength+1),
 		Played:    trace.SegmentSet{},
 		Versions:  map[trace.SegmentID]uint32{}, ErrorCounts: map[string]int64{},
@@ -123,7 +128,11 @@ func (m *Measurements) addShard(replayed *trace.Trace, part *Measurements) {
 		m.Cluster.EncodeTime = part.Cluster.EncodeTime
 	}
 	m.Cluster.ReadyAtStart.AddAll(part.Cluster.ReadyAtStart)
+	m.Cluster.ReadyAtEnd.AddAll(part.Cluster.ReadyAtEnd)
 	m.Scored.Merge(part.Scored)
+	for _, wait := range part.SlowestWaits {
+		m.addSlowWait(wait)
+	}
 	for index, interval := range part.Intervals {
 		m.Intervals[index].Merge(interval)
 	}

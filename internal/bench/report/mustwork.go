@@ -6,7 +6,6 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/histogram"
 )
 
@@ -25,15 +24,15 @@ type MustWork struct {
 	// EncodeTime is the distribution of those costs in the scored period.
 	EncodeTime histogram.Histogram
 
-	trace         *trace.Trace
-	cluster       Cluster
-	counted       trace.SegmentSet
-	longestEncode time.Duration
+	trace      *trace.Trace
+	cluster    Cluster
+	counted    trace.SegmentSet
+	longestJob time.Duration
 	// cumulative[step] is the work that entered before step*workResolution.
 	cumulative []time.Duration
 }
 
-// ComputeMustWork replays one shard of a trace whose titles are all synthetic.
+// ComputeMustWork replays one shard of a trace whose titles all have a known cost.
 func ComputeMustWork(replayed *trace.Trace, shard trace.Shard, cluster Cluster) *MustWork {
 	work := &MustWork{
 		trace: replayed, cluster: cluster, counted: trace.SegmentSet{},
@@ -69,7 +68,7 @@ func (w *MustWork) ComputePeakLoad() (peak float64) {
 }
 
 // ComputeBurstOverload returns the scored time during which the work of the
-// last t seconds exceeds slots * (0.9*t + 3 s - longest encode) for some t. The
+// last t seconds exceeds slots * (0.9*t + 3 s - longest job) for some t. The
 // highest excess over 0.9*t*slots is the backlog of a queue that drains at that rate.
 func (w *MustWork) ComputeBurstOverload() (overload time.Duration) {
 	slots := time.Duration(w.cluster.WorkerSlots)
@@ -77,7 +76,7 @@ func (w *MustWork) ComputeBurstOverload() (overload time.Duration) {
 	var backlog time.Duration
 	for step := range w.trace.Duration / workResolution {
 		backlog = max(backlog-drainPerStep, 0) + w.cumulative[step+1] - w.cumulative[step]
-		if backlog > slots*(demand.MustDeadline-w.longestEncode) && step*workResolution >= w.trace.ScoreStart() {
+		if backlog > slots*(demand.MustDeadline-w.longestJob) && step*workResolution >= w.trace.ScoreStart() {
 			overload += workResolution
 		}
 	}
@@ -93,7 +92,7 @@ func (r workRecorder) RecordWait(wait viewer.Wait) {
 	r.counted.Add(wait.Segment)
 	cost := r.cluster.ComputeCost(r.trace, wait.Segment)
 	r.cumulative[wait.EnteredAt/workResolution+1] += cost
-	r.longestEncode = max(r.longestEncode, cost)
+	r.longestJob = max(r.longestJob, r.cluster.computeLongestPartCost(r.trace, wait.Segment))
 	if wait.EnteredAt >= r.trace.ScoreStart() {
 		r.EncodeTime.Add(cost)
 	}
@@ -102,8 +101,3 @@ func (r workRecorder) RecordWait(wait viewer.Wait) {
 func (workRecorder) RecordPlay(trace.SegmentID, time.Duration, time.Duration) {}
 
 func (workRecorder) RecordStall(int, trace.SegmentID, time.Duration, time.Duration) {}
-
-// ComputeCost returns the encode time of a segment of a synthetic title of replayed.
-func (c *Cluster) ComputeCost(replayed *trace.Trace, id trace.SegmentID) time.Duration {
-	return fake.ComputeCost(c.Encoder, replayed.Titles[id.TitleIndex].Number, id.Track, id.Index)
-}

@@ -31,14 +31,17 @@ func (c *Counters) addStall(viewerIndex int, stallTime time.Duration) {
 	c.StallTimeByViewer[viewerIndex] += stallTime
 }
 
+func isAbandonedEarly(wait viewer.Wait) bool {
+	return wait.IsAbandoned && wait.Duration <= demand.MustDeadline
+}
+
 func (c *Counters) addWait(wait viewer.Wait) {
-	isLate := wait.Duration > demand.MustDeadline
-	if wait.IsAbandoned && !isLate {
+	if isAbandonedEarly(wait) {
 		c.AbandonedCount++
 		return
 	}
 	c.MustWait.Add(wait.Duration)
-	if isLate {
+	if wait.Duration > demand.MustDeadline {
 		c.LateCount++
 		c.LastLateAt = wait.EnteredAt + wait.Duration
 	}
@@ -90,6 +93,9 @@ func (r *Recorder) RecordWait(wait viewer.Wait) {
 	r.Intervals[wait.EnteredAt/IntervalLength].addWait(wait)
 	if wait.EnteredAt >= r.trace.ScoreStart() {
 		r.Scored.addWait(wait)
+		if !isAbandonedEarly(wait) {
+			r.addSlowWait(wait)
+		}
 	}
 }
 

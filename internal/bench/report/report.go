@@ -7,17 +7,19 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 )
 
 // Report is the result of a run. docs/benchmarks.md defines each field.
 type Report struct {
 	Experience
-	// Work is nil if the encode costs are unknown, as they are for real video.
+	// Work is nil if the encode costs are unknown, as they are for real video without a calibration.
 	*Work
 	// PlayedEncodeRatio is nil if Work is, or if the cluster reported no encode time.
 	PlayedEncodeRatio *float64               `json:"played_encode_ratio"`
 	SlotSeconds       client.ByTier[float64] `json:"slot_time_s,omitzero"`
+	// EncodedCostSeconds is the reference cost of the segments that became ready, and SlotTimeRatio is SlotSeconds over it.
+	EncodedCostSeconds float64 `json:"encoded_cost_s,omitempty"`
+	SlotTimeRatio      float64 `json:"slot_time_ratio,omitempty"`
 
 	ViewerCount int `json:"viewer_count"`
 	WorkerSlots int `json:"worker_slots"`
@@ -28,7 +30,8 @@ type Report struct {
 	BusyWindowCount int64               `json:"busy_window_count"`
 	GeneratorLag    client.Distribution `json:"generator_lag_s,omitzero"`
 
-	Intervals []Interval `json:"intervals"`
+	SlowestWaits []SlowWait `json:"slowest_waits"`
+	Intervals    []Interval `json:"intervals"`
 }
 
 // Experience summarizes Counters.
@@ -83,14 +86,16 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 			Background: encodeTime[demand.Background].Seconds(),
 		},
 		Experience:  measured.Scored.Summarize(),
-		ViewerCount: len(replayed.ViewerIDs),
+		ViewerCount: len(replayed.ViewerIDs), SlowestWaits: describeWaits(replayed, measured.SlowestWaits),
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
 	}
 	var work *MustWork
-	if measured.Cluster.Encoder.Name == encoder.NameFake && measured.Cluster.WorkerSlots > 0 && replayed.CheckSynthetic() == nil {
+	if measured.Cluster.WorkerSlots > 0 && replayed.CheckCosts() == nil {
 		work = ComputeMustWork(replayed, measured.Shard, measured.Cluster)
 		report.Work = work.Summarize()
+		encodedCost := measured.Cluster.sumCosts(replayed, measured.Cluster.ReadyAtEnd)
+		report.EncodedCostSeconds, report.SlotTimeRatio = encodedCost.Seconds(), computeRatio(encodeTime.Sum(), encodedCost)
 		if encodeTime.Sum() > 0 {
 			report.PlayedEncodeRatio = new(computeRatio(measured.ComputePlayedCost(replayed), encodeTime.Sum()))
 		}
@@ -110,17 +115,8 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 }
 
 // ComputePlayedCost returns the cost of one encode of each segment that was played and not ready at the start.
-func (m *Measurements) ComputePlayedCost(replayed *trace.Trace) (cost time.Duration) {
-	for stream, ranges := range m.Played {
-		for _, indexes := range ranges {
-			for index := indexes.Start; index < indexes.End; index++ {
-				if id := (trace.SegmentID{Stream: stream, Index: index}); !m.Cluster.ReadyAtStart.Contains(id) {
-					cost += m.Cluster.ComputeCost(replayed, id)
-				}
-			}
-		}
-	}
-	return cost
+func (m *Measurements) ComputePlayedCost(replayed *trace.Trace) time.Duration {
+	return m.Cluster.sumCosts(replayed, m.Played)
 }
 
 func computeRatio(part, whole time.Duration) float64 {

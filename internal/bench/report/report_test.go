@@ -62,7 +62,14 @@ func TestBurstOverloadLastsUntilBacklogFitsDeadline(t *testing.T) {
 		{"at_s": 100, "viewer": 1}`))
 	require.NoError(t, err)
 	work := ComputeMustWork(replayed, trace.Shard{}, buildCluster(1)).Summarize()
-	require.InDelta(t, (sumCosts(replayed, 0, 9)-(3-work.EncodeTime.Max))/0.9, work.BurstOverloadSeconds, workResolution.Seconds())
+	longestJob := work.EncodeTime.Max * (0.03 + 0.1*1.5 + 0.97/4)
+	require.InDelta(t, (sumCosts(replayed, 0, 9)-(3-longestJob))/0.9, work.BurstOverloadSeconds, workResolution.Seconds())
+
+	replayed.Titles[0].Cost = &trace.Cost{EncodeRatios: []float64{0.5, 0.8}, DecodeRatio: 0.2, LongestGOP: 4 * time.Second}
+	replayed.Titles[0].Duration = 17 * time.Second
+	work = ComputeMustWork(replayed, trace.Shard{}, buildCluster(1)).Summarize()
+	require.InDelta(t, 17*0.8/90, work.Load, 1e-9)
+	require.InDelta(t, (17*0.8-(3-0.8*0.5-0.2*3.5))/0.9, work.BurstOverloadSeconds, workResolution.Seconds())
 }
 
 func TestReportClassifiesWaitsAndPlayback(t *testing.T) {

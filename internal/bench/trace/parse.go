@@ -121,10 +121,11 @@ func (b *builder) addLine(line Line) error {
 func (b *builder) internTitle(id string) *Title {
 	title := b.titles[id]
 	if title == nil {
-		title = &Title{ID: id, Index: int32(len(b.trace.Titles))}
+		title = &Title{ID: id}
 		if number, err := fake.ParseTitleID(id); err == nil {
-			title.IsSynthetic, title.Number, title.Duration = true, number, fake.ComputeTitleDuration(number)
+			title = NewSyntheticTitle(number)
 		}
+		title.Index = int32(len(b.trace.Titles))
 		b.titles[id] = title
 		b.trace.Titles = append(b.trace.Titles, title)
 	}

@@ -23,6 +23,9 @@ const (
 	EndVanish = "vanish"
 )
 
+// DefaultTrack is the rendition of a viewer whose trace names none.
+const DefaultTrack = segment.Track720p
+
 // Line is one line of a trace file. Omitted fields keep their previous values.
 type Line struct {
 	AtSeconds       *float64 `json:"at_s"`
@@ -40,11 +43,37 @@ type Title struct {
 	ID string
 	// Index is the offset of the title in Trace.Titles.
 	Index int32
-	// IsSynthetic reports whether the title belongs to the fake encoder, and Number is then its number.
+	// IsSynthetic reports whether the title belongs to the fake encoder.
 	IsSynthetic bool
-	Number      int
-	// Duration is set for synthetic titles. For others, the caller sets it before a replay.
+	// Cost is set for a real title that was calibrated.
+	Cost *Cost
+	// Number and Duration are set if HasKnownCost. For other titles, the caller sets Duration before a replay.
+	Number   int
 	Duration time.Duration
+}
+
+// Cost is the reference cost of a real title. Its ratios are CPU time over media time.
+type Cost struct {
+	// EncodeRatios has one element for each rendition, lowest first. It includes decoding and the audio.
+	EncodeRatios []float64
+	DecodeRatio  float64
+	LongestGOP   time.Duration
+}
+
+// NewSyntheticTitle returns synthetic title number.
+func NewSyntheticTitle(number int) *Title {
+	return &Title{ID: fake.FormatTitleID(number), IsSynthetic: true, Number: number, Duration: fake.ComputeTitleDuration(number)}
+}
+
+// HasKnownCost reports whether the title is synthetic or calibrated.
+func (t *Title) HasKnownCost() bool { return t.IsSynthetic || t.Cost != nil }
+
+// CountRenditions returns the number of renditions of a calibrated title, and otherwise that of the whole ladder.
+func (t *Title) CountRenditions() int {
+	if t.Cost == nil {
+		return len(segment.Renditions)
+	}
+	return len(t.Cost.EncodeRatios)
 }
 
 // Stream identifies one rendition of one title within a trace.
@@ -117,14 +146,31 @@ type Trace struct {
 // ScoreStart returns the end of the first 10% of the trace, which is not scored.
 func (t *Trace) ScoreStart() time.Duration { return t.Duration / 10 }
 
-// CheckSynthetic returns an error that names the first title that is not synthetic.
-func (t *Trace) CheckSynthetic() error {
+// CheckCosts returns an error that names the first title whose encode cost is unknown.
+func (t *Trace) CheckCosts() error {
 	for _, title := range t.Titles {
-		if !title.IsSynthetic {
-			return fmt.Errorf("title %.80q has no known encode cost, expected synthetic-0 to synthetic-%d", title.ID, fake.TitleCount-1)
+		if !title.HasKnownCost() {
+			return fmt.Errorf("title %.80q has no known encode cost: it is not calibrated, nor synthetic-0 to synthetic-%d",
+				title.ID, fake.TitleCount-1)
 		}
 	}
 	return nil
+}
+
+// ListPlayedTracks returns the renditions in which the viewers of shard play each title.
+func (t *Trace) ListPlayedTracks(shard Shard) map[*Title][]segment.Track {
+	tracksByTitle := map[*Title][]segment.Track{}
+	titles := make([]*Title, len(t.ViewerIDs))
+	tracks := make([]segment.Track, len(t.ViewerIDs))
+	for _, event := range t.Events {
+		index := event.ViewerIndex
+		title, track := cmp.Or(event.Title, titles[index]), cmp.Or(event.Track, tracks[index], DefaultTrack)
+		titles[index], tracks[index] = title, track
+		if shard.Contains(index) && !slices.Contains(tracksByTitle[title], track) {
+			tracksByTitle[title] = append(tracksByTitle[title], track)
+		}
+	}
+	return tracksByTitle
 }
 
 // SortLines sorts lines by time, and keeps the order of simultaneous lines.

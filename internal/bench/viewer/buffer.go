@@ -18,6 +18,7 @@ type bufferEntry struct {
 	isReceived, isPlayable bool
 	isInMustWindow         bool
 	isSeekTarget           bool
+	cause                  Cause
 	enteredAt              time.Duration
 	// fetch is the outstanding request, if any.
 	fetch *Fetch
@@ -100,26 +101,26 @@ func (v *Viewer) enterMustWindow(entry *bufferEntry) {
 	if entry.isInMustWindow {
 		return
 	}
-	entry.isInMustWindow, entry.enteredAt = true, v.population.now
+	entry.isInMustWindow, entry.enteredAt, entry.cause = true, v.population.now, v.cause
 	if v.population.config.Service == nil {
 		entry.markReceived()
 	}
 	if entry.isReceived {
-		v.recordWait(entry, false)
+		v.recordWait(entry, false, Latencies{})
 	}
 }
 
 func (v *Viewer) leaveMustWindow(entry *bufferEntry) {
 	if entry.isInMustWindow && !entry.isReceived {
-		v.recordWait(entry, true)
+		v.recordWait(entry, true, Latencies{})
 	}
 	entry.isInMustWindow = false
 }
 
-func (v *Viewer) recordWait(entry *bufferEntry, isCold bool) {
+func (v *Viewer) recordWait(entry *bufferEntry, isCold bool, latencies Latencies) {
 	v.population.config.Recorder.RecordWait(Wait{
 		Segment: entry.segment, EnteredAt: entry.enteredAt, Duration: v.population.now - entry.enteredAt,
-		IsCold: isCold, IsSeek: entry.isSeekTarget, IsAbandoned: !entry.isReceived,
+		IsCold: isCold, IsSeek: entry.isSeekTarget, IsAbandoned: !entry.isReceived, Cause: entry.cause, Latencies: latencies,
 	})
 }
 
@@ -155,7 +156,7 @@ func (v *Viewer) receiveSegment(fetch *Fetch, isCold bool) {
 			fetch.IsPending = false
 			entry.markReceived()
 			if entry.isInMustWindow {
-				v.recordWait(entry, isCold)
+				v.recordWait(entry, isCold, fetch.Latencies)
 			}
 			v.update()
 			return

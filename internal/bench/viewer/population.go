@@ -34,12 +34,34 @@ type Fetch struct {
 	Segment trace.SegmentID
 	// IsPending holds until the fetch is delivered or cancelled.
 	IsPending bool
+	// Latencies can be set by the service before it delivers the fetch.
+	Latencies Latencies
 }
+
+// Latencies holds the time from the start of a fetch until each of its responses.
+type Latencies struct {
+	Title, Video, Audio time.Duration
+}
+
+// Cause is the reason why a segment entered a must window.
+type Cause uint8
+
+// Values of Cause. A switch is a change of rate or rendition.
+const (
+	CausePlayback Cause = iota
+	CausePlay
+	CauseSeek
+	CauseSwitch
+)
+
+func (c Cause) String() string { return [...]string{"playback", "play", "seek", "switch"}[c] }
 
 // Wait is the time that one segment spent in a viewer's must window without its bytes.
 type Wait struct {
 	Segment             trace.SegmentID
 	EnteredAt, Duration time.Duration
+	Latencies           Latencies
+	Cause               Cause
 	// IsCold reports that the segment was not ready when it was requested.
 	IsCold bool
 	// IsSeek reports that the segment was the first after a play or seek.

@@ -10,9 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// DefaultTrack is the rendition of a viewer whose trace names none.
-const DefaultTrack = segment.Track720p
-
 // Viewer is one playhead. A Service reads the exported fields during its calls, and never writes them.
 type Viewer struct {
 	// Index is the offset of the viewer in Trace.ViewerIDs.
@@ -28,6 +25,8 @@ type Viewer struct {
 	isActive   bool
 	// isSeeking holds from a play or seek until playback can start.
 	isSeeking bool
+	// cause is that of the event being applied, and otherwise CausePlayback.
+	cause Cause
 	// movedAt is the time at which Position was exact.
 	movedAt, restateAt, wakeAt time.Duration
 	// buffer describes consecutive segments, from the one at the playhead.
@@ -35,11 +34,12 @@ type Viewer struct {
 }
 
 func newViewer(population *Population, index int) *Viewer {
-	return &Viewer{Index: index, Track: DefaultTrack, Rate: 1, population: population, wakeAt: eventqueue.Never}
+	return &Viewer{Index: index, Track: trace.DefaultTrack, Rate: 1, population: population, wakeAt: eventqueue.Never}
 }
 
 func (v *Viewer) applyEvent(event *trace.Event) {
 	v.movePlayhead()
+	v.cause = v.classifyEvent(event)
 	if event.Title != nil && event.Title != v.Title {
 		v.clearBuffer()
 		v.Title, v.isSeeking = event.Title, true
@@ -64,6 +64,18 @@ func (v *Viewer) applyEvent(event *trace.Event) {
 	v.isSeeking = v.isSeeking || !v.isActive
 	v.isActive, v.restateAt = true, v.population.now
 	v.update()
+	v.cause = CausePlayback
+}
+
+func (v *Viewer) classifyEvent(event *trace.Event) Cause {
+	switch {
+	case !v.isActive || event.Title != nil && event.Title != v.Title:
+		return CausePlay
+	case event.HasPosition || event.HasSkip:
+		return CauseSeek
+	default:
+		return CauseSwitch
+	}
 }
 
 func (v *Viewer) endSession(end string) {

@@ -3,15 +3,17 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/calibration"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // The popular stretches of the archive workload are the first PopularDuration of
-// synthetic titles 0 to PopularTitleCount-1, in every rendition and for every
+// titles 0 to PopularTitleCount-1, in every rendition and for every
 // seed. At a cost of 1 s, 800 workers encode them in 88 s.
 const (
 	PopularTitleCount = 48
@@ -27,7 +29,23 @@ const (
 	catalogStream = math.MaxUint64
 	// stormMarginSeconds is the least media time that follows the target of a storm.
 	stormMarginSeconds = 600
+	minTitleDuration   = 2 * endMarginSeconds * time.Second
 )
+
+// GetTitle returns the synthetic title number if titles is nil. Otherwise numbers wrap around
+// the real titles, and that of a title under minTitleDuration selects the next longer one.
+func GetTitle(titles *calibration.Catalog, number int) *trace.Title {
+	if titles == nil {
+		return trace.NewSyntheticTitle(number)
+	}
+	candidates := titles.Titles[number%len(titles.Titles):]
+	if !slices.ContainsFunc(candidates, isLongEnough) {
+		candidates = titles.Titles
+	}
+	return &candidates[max(slices.IndexFunc(candidates, isLongEnough), 0)]
+}
+
+func isLongEnough(title trace.Title) bool { return title.Duration >= minTitleDuration }
 
 // catalog maps popularity ranks to titles. The mapping depends on the seed, so a
 // new seed finds cold titles on a cluster that has served other seeds.
@@ -38,11 +56,12 @@ type catalog struct {
 	stormPositionSeconds float64
 }
 
-func newCatalog(seed uint64) catalog {
+func newCatalog(seed uint64, titles *calibration.Catalog) catalog {
 	random := rand.New(rand.NewPCG(seed, catalogStream))
 	result := catalog{rankOffset: random.IntN(coldTitleCount)}
 	result.stormTitle = result.findTitle(coldTitleCount - 1)
-	result.stormPositionSeconds = random.Float64() * (fake.ComputeTitleDuration(result.stormTitle).Seconds() - stormMarginSeconds)
+	titleSeconds := GetTitle(titles, result.stormTitle).Duration.Seconds()
+	result.stormPositionSeconds = random.Float64() * max(titleSeconds-stormMarginSeconds, 0)
 	return result
 }
 
@@ -61,14 +80,14 @@ func drawZipfRank(random *rand.Rand, count int, exponent float64) int {
 	return min(int(rank), count) - 1
 }
 
-// GetStormTitleID returns the title that viewers jump to in a storm with the given seed.
-func GetStormTitleID(seed uint64) string { return fake.FormatTitleID(newCatalog(seed).stormTitle) }
+// GetStormTitleID returns the synthetic title that viewers jump to in a storm with the given seed.
+func GetStormTitleID(seed uint64) string { return fake.FormatTitleID(newCatalog(seed, nil).stormTitle) }
 
 // ListPopularSegments returns the segments of the popular stretches among the titles of replayed.
 func ListPopularSegments(replayed *trace.Trace) trace.SegmentSet {
 	segments := trace.SegmentSet{}
 	for _, title := range replayed.Titles {
-		if !title.IsSynthetic || title.Number >= PopularTitleCount {
+		if !title.HasKnownCost() || title.Number >= PopularTitleCount {
 			continue
 		}
 		for _, rendition := range segment.Renditions {

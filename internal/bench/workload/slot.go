@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -74,9 +73,10 @@ type slot struct {
 // playback is the state of one play of one title.
 type playback struct {
 	position, maxPosition float64
-	rendition             int
-	rate                  float64
-	isPaused              bool
+	// rendition is the ordinal that the viewer prefers, which can exceed maxRendition.
+	rendition, maxRendition int
+	rate                    float64
+	isPaused                bool
 }
 
 func newSlot(config Config, profile profile, catalog catalog, index int) *slot {
@@ -167,15 +167,19 @@ func (s *slot) advanceTo(at float64) {
 	s.now = at
 }
 
-func (s *slot) startPlay(title int, choosePosition func() float64) {
-	length := fake.ComputeTitleDuration(title)
-	if title < PopularTitleCount {
-		length = PopularDuration
+func (s *slot) startPlay(number int, choosePosition func() float64) {
+	title := GetTitle(s.config.Titles, number)
+	length := title.Duration
+	if number < PopularTitleCount {
+		length = min(length, PopularDuration)
 	}
-	s.playback = playback{maxPosition: length.Seconds() - endMarginSeconds, rendition: s.usualRendition, rate: s.usualRate}
+	s.playback = playback{
+		maxPosition: length.Seconds() - endMarginSeconds, rate: s.usualRate,
+		rendition: s.usualRendition, maxRendition: title.CountRenditions() - 1,
+	}
 	s.position = roundToMillisecond(choosePosition())
 	s.emit(trace.Line{
-		Title: fake.FormatTitleID(title), Rendition: segment.Renditions[s.rendition].Name,
+		Title: title.ID, Rendition: s.getRenditionName(s.rendition),
 		PositionSeconds: new(s.position), Rate: new(s.rate),
 	})
 }
@@ -237,9 +241,13 @@ func (s *slot) toggleSwitch() float64 {
 
 func (s *slot) setRendition(ordinal int) {
 	if ordinal != s.rendition {
-		s.emit(trace.Line{Rendition: segment.Renditions[ordinal].Name})
+		s.emit(trace.Line{Rendition: s.getRenditionName(ordinal)})
 	}
 	s.rendition = ordinal
+}
+
+func (s *slot) getRenditionName(ordinal int) string {
+	return segment.Renditions[min(ordinal, s.maxRendition)].Name
 }
 
 func (s *slot) setRate(rate float64) {

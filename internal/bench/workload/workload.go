@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/calibration"
 	"github.com/dimora/playhead/internal/bench/trace"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	// StormAt adds a seek storm to any workload. If it is zero, only the storm
 	// workload has one, at half of Duration.
 	StormAt time.Duration
+	// Titles is nil for synthetic titles.
+	Titles *calibration.Catalog
 }
 
 // profile holds what differs between workloads.
@@ -73,12 +76,12 @@ func Generate(config Config) ([]trace.Line, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	profile := profiles[slices.Index(ListNames(), config.Name)]
+	profile := config.getProfile()
 	if profile.hasStorm && config.StormAt == 0 {
 		config.StormAt = config.Duration / 2
 	}
 	var lines []trace.Line
-	catalog := newCatalog(config.Seed)
+	catalog := newCatalog(config.Seed, config.Titles)
 	for slotIndex := range config.ViewerCount {
 		lines = append(lines, newSlot(config, profile, catalog, slotIndex).generateLines()...)
 	}
@@ -92,8 +95,14 @@ func BuildTrace(config Config) (*trace.Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trace.Build(lines)
+	generated, err := trace.Build(lines)
+	if err != nil {
+		return nil, err
+	}
+	return generated, config.Titles.DescribeTitles(generated)
 }
+
+func (c Config) getProfile() profile { return profiles[slices.Index(ListNames(), c.Name)] }
 
 func (c Config) validate() error {
 	seconds := c.Duration.Seconds()
@@ -106,6 +115,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--seconds is %g, expected 1 to %d", seconds, trace.MaxSeconds)
 	case seconds*float64(c.ViewerCount) > maxViewerSeconds:
 		return fmt.Errorf("--viewers times --seconds is %.0f, expected at most %d", seconds*float64(c.ViewerCount), maxViewerSeconds)
+	case c.Titles != nil && !slices.ContainsFunc(c.Titles.Titles, isLongEnough):
+		return fmt.Errorf("--calibration has no title of at least %s", minTitleDuration)
 	case c.StormAt < 0 || c.StormAt >= c.Duration:
 		return fmt.Errorf("--storm-at is %s, expected a time within the trace of %s", c.StormAt, c.Duration)
 	}

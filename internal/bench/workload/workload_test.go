@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/bench/calibration"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/encoder"
@@ -99,4 +100,32 @@ func TestStormMovesThirtyPercentWithinTwoSeconds(t *testing.T) {
 		}
 		require.Equal(t, []int{300}, slices.Collect(maps.Values(countsByPosition)), name)
 	}
+}
+
+func TestWorkloadsFitRealTitles(t *testing.T) {
+	videos := []calibration.Video{
+		{Names: []string{"too-short"}, DurationSeconds: 5, EncodeCPUSeconds: []float64{1}},
+		{Names: []string{"small"}, DurationSeconds: 30, EncodeCPUSeconds: []float64{3}},
+		{Names: []string{"film-1", "film-2", "film-3"}, DurationSeconds: 10000, EncodeCPUSeconds: []float64{4000, 8000, 12000}},
+	}
+	titles, err := calibration.NewCatalog([]*calibration.File{{Videos: videos}})
+	require.NoError(t, err)
+	config := Config{Name: "scatter", Duration: time.Minute, Titles: titles}
+	config.ViewerCount, err = FindViewerCount(config, testCluster, 0.55)
+	require.NoError(t, err)
+	require.InDelta(t, 0.54, report.ComputeMustWork(buildTrace(t, config), trace.Shard{}, testCluster).ComputePeakLoad(), 0.01)
+	for _, config.Name = range ListNames() {
+		generated := buildTrace(t, config)
+		require.Len(t, generated.Titles, 4)
+		for _, event := range generated.Events {
+			if event.Title != nil {
+				require.Less(t, event.Position, event.Title.Duration)
+				require.NotEqual(t, "too-short", event.Title.ID)
+			}
+		}
+	}
+	config.Titles, err = calibration.NewCatalog([]*calibration.File{{Videos: videos[:1]}})
+	require.NoError(t, err)
+	_, err = Generate(config)
+	require.ErrorContains(t, err, "no title of at least 20s")
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // FindViewerCount returns a viewer count at which the peak load of a workload on
-// cluster is just at or below peakLoad, with the popular stretches ready. It
+// cluster is just at or below peakLoad, with its popular stretches ready. It
 // ignores config.ViewerCount.
 func FindViewerCount(config Config, cluster report.Cluster, peakLoad float64) (int, error) {
 	// The peak is at most peakLoad with low viewers, and above it with high viewers.
@@ -24,7 +24,9 @@ func FindViewerCount(config Config, cluster report.Cluster, peakLoad float64) (i
 		if err != nil {
 			return 0, fmt.Errorf("search for a peak load of %g: %w", peakLoad, err)
 		}
-		cluster.ReadyAtStart = ListPopularSegments(generated)
+		if config.getProfile().popularShare > 0 {
+			cluster.ReadyAtStart = ListPopularSegments(generated)
+		}
 		ratio := report.ComputeMustWork(generated, trace.Shard{}, cluster).ComputePeakLoad() / peakLoad
 		switch {
 		case ratio > 1:

@@ -1,0 +1,101 @@
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// StartFetch implements viewer.Service. A fetch needs the title, and then the video and the default audio in parallel.
+func (r *replay) StartFetch(fetch *viewer.Fetch) {
+	session, id, start := r.getSession(fetch.Viewer), fetch.Segment, time.Now()
+	ctx, cancel := context.WithCancel(r.ctx)
+	session.fetchCancels[fetch] = cancel
+	var cmcd string
+	if r.Player.HasCMCD {
+		cmcd = fetch.Viewer.FormatCMCD()
+	}
+	r.startRequest(func() {
+		defer cancel()
+		title := r.waitForTitle(ctx, session, id.TitleIndex)
+		if title == nil {
+			return
+		}
+		rendition := findRendition(title, id.Track)
+		if rendition == nil {
+			r.results <- func() { r.recorder.AddViolation(fmt.Sprintf("title %.80q has no rendition %s", title.ID, id.Track)) }
+			return
+		}
+		latencies := viewer.Latencies{Title: time.Since(start)}
+		var audioRequest sync.WaitGroup
+		var wasAudioCold bool
+		if audio := findTrack(title.AudioTracks, func(track client.Track) bool { return track.IsDefault }); audio != nil {
+			audioRequest.Go(func() {
+				audioID := id
+				audioID.Track, _ = segment.ParseTrack(audio.Name)
+				wasAudioCold = r.fetchSegment(ctx, session, audioID, audio, cmcd)
+				latencies.Audio = time.Since(start)
+			})
+		}
+		wasCold := r.fetchSegment(ctx, session, id, rendition, cmcd)
+		latencies.Video = time.Since(start)
+		if audioRequest.Wait(); ctx.Err() == nil {
+			r.results <- func() {
+				delete(session.fetchCancels, fetch)
+				fetch.Latencies = latencies
+				r.population.Deliver(fetch, wasCold || wasAudioCold)
+			}
+		}
+	})
+}
+
+// CancelFetch implements viewer.Service.
+func (r *replay) CancelFetch(fetch *viewer.Fetch) {
+	session := r.getSession(fetch.Viewer)
+	session.fetchCancels[fetch]()
+	delete(session.fetchCancels, fetch)
+}
+
+// fetchSegment retries until it has verified a segment of a resolved title, or until ctx is done.
+func (r *replay) fetchSegment(
+	ctx context.Context, session *session, id trace.SegmentID, track *client.Track, cmcd string,
+) (wasCold bool) {
+	buffer := bodyBuffers.Get().(*[]byte)
+	defer bodyBuffers.Put(buffer)
+	state, titleID := &r.titles[id.TitleIndex], r.Trace.Titles[id.TitleIndex].ID
+	request := client.SegmentRequest{URL: track.FormatSegmentURL(int(id.Index)), SessionID: session.id, CMCD: cmcd, Buffer: *buffer}
+	exchange := Exchange{
+		Method: http.MethodGet, Title: state.document, SegmentID: id, FirstStart: time.Now(), IsStock: r.Player.IsStock,
+	}
+	wasRefused := r.sendUntilSuccess(ctx, session, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
+		if exchange.Segment, err = gateway.GetSegment(ctx, request); err != nil {
+			return err
+		}
+		if track.InitURL == "" {
+			return VerifyContent(titleID, track.Name, id.Index, exchange.Segment.Data)
+		}
+		initSegment, err := state.fetchInitSegment(ctx, gateway, track.InitURL)
+		if err != nil {
+			return err
+		}
+		if err := verifyMedia(initSegment, exchange.Segment.Data, id.Index, int(id.Index)+1 == track.SegmentCount); err != nil {
+			return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, track.Name, id.Index, err)
+		}
+		return nil
+	})
+	if exchange.Err == nil {
+		*buffer = exchange.Segment.Data
+		r.results <- func() { r.recorder.AddVersion(r.Trace, id, binary.BigEndian.Uint32(exchange.Segment.Digest[:])) }
+	}
+	return exchange.Segment.WasCold || wasRefused
+}

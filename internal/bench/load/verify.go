@@ -1,0 +1,101 @@
+package load
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/bits"
+	"github.com/Eyevinn/mp4ff/mp4"
+
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// ErrWrongContent means that a segment has the right digest, but is not the segment that was requested.
+var ErrWrongContent = errors.New("wrong segment content")
+
+// VerifyContent checks the header and the filler of a synthetic segment. Real video has neither.
+func VerifyContent(titleID, trackName string, index uint32, body []byte) error {
+	number, err := fake.ParseTitleID(titleID)
+	if isSynthetic := err == nil; !isSynthetic {
+		return nil
+	}
+	track, trackErr := segment.ParseTrack(trackName)
+	header, headerErr := fake.ParseHeader(body)
+	if err := cmp.Or(trackErr, headerErr); err != nil {
+		return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, trackName, index, err)
+	}
+	if expected := fake.NewHeader(number, track, index, header.Attempt); header != expected {
+		return fmt.Errorf("%w: header is %+v, expected %+v", ErrWrongContent, header, expected)
+	}
+	if expected, err := fake.BuildBody(header, len(body)); err != nil || !bytes.Equal(body, expected) {
+		return fmt.Errorf("%w: the filler does not derive from header %+v", ErrWrongContent, header)
+	}
+	return nil
+}
+
+// verifyMedia checks that an fMP4 segment covers its 2 s to the frame and starts with a keyframe. It decodes nothing.
+func verifyMedia(initSegment, body []byte, index uint32, isLast bool) error {
+	track, samples, err := parseSamples(initSegment, body)
+	if err != nil {
+		return err
+	}
+	if len(samples) == 0 || !samples[0].IsSync() {
+		return errors.New("it does not start with a sync sample")
+	}
+	first, last, timescale := samples[0], samples[len(samples)-1], uint64(track.Mdia.Mdhd.Timescale)
+	end := first.DecodeTime
+	for offset, sample := range samples {
+		if sample.DecodeTime != end {
+			return fmt.Errorf("sample %d has decode time %d, expected %d", offset, sample.DecodeTime, end)
+		}
+		end += uint64(sample.Dur)
+		if track.Mdia.Hdlr.HandlerType != "vide" {
+			continue
+		}
+		units, err := avc.GetNalusFromSample(sample.Data)
+		if err != nil {
+			return fmt.Errorf("sample %d: %w", offset, err)
+		}
+		isIDR := func(unit []byte) bool { return len(unit) > 0 && avc.GetNaluType(unit[0]) == avc.NALU_IDR }
+		if offset == 0 && !slices.ContainsFunc(units, isIDR) {
+			return errors.New("it does not start with an IDR frame")
+		}
+	}
+	length := timescale * uint64(segment.Duration.Seconds())
+	isFirstFrameOf := func(index uint32, time uint64, frameDuration uint32) bool {
+		return time >= uint64(index)*length && time < uint64(index)*length+uint64(frameDuration)
+	}
+	if !isFirstFrameOf(index, first.DecodeTime, first.Dur) || !isLast && !isFirstFrameOf(index+1, end, last.Dur) {
+		return fmt.Errorf("it covers %.3f s to %.3f s, expected %s from %s",
+			float64(first.DecodeTime)/float64(timescale), float64(end)/float64(timescale), segment.Duration, segment.StartOf(index))
+	}
+	return nil
+}
+
+func parseSamples(initSegment, body []byte) (track *mp4.TrakBox, samples []mp4.FullSample, err error) {
+	defer func() {
+		// mp4ff panics on a missing box, and on a sample beyond the end of mdat.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("malformed fMP4: %v", cause)
+		}
+	}()
+	file, err := mp4.DecodeFileSR(bits.NewFixedSliceReader(slices.Clip(slices.Concat(initSegment, body))))
+	if err != nil {
+		return nil, nil, fmt.Errorf("malformed fMP4: %w", err)
+	}
+	for _, media := range file.Segments {
+		for _, fragment := range media.Fragments {
+			fragmentSamples, err := fragment.GetFullSamples(file.Moov.Mvex.Trex)
+			if err != nil {
+				return nil, nil, fmt.Errorf("malformed fMP4: %w", err)
+			}
+			samples = append(samples, fragmentSamples...)
+		}
+	}
+	return file.Moov.Trak, samples, nil
+}
