@@ -66,6 +66,7 @@ func (d *Dispatcher) answerRequests(requester *worker, count int) {
 	for range count {
 		head, slack := d.findHead()
 		switch {
+		case d.claimRetry(requester):
 		case slack > shareQueueSlack && d.isShareDue() && d.claimBackground(requester, shareClaimSlack):
 		case head != nil:
 			d.sendClaim(requester, head, d.planClaim(requester, head, d.removeDiscount(head, slack)))

@@ -63,6 +63,9 @@ type Dispatcher struct {
 	workers map[WorkerID]*worker
 	// targets holds every worker, the best one for a pushed claim first.
 	targets minHeap[*worker]
+	// quarantined lists the workers that get no claims because of their faults.
+	quarantined []*worker
+	retries     []retry
 	// unflushed lists the workers that have an unsent assignment.
 	unflushed   []*worker
 	nextClaimID claim.ID
@@ -135,6 +138,7 @@ func (d *Dispatcher) SetStoreAdmission(admission demand.Admission) { d.storeAdmi
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.now = now
 	d.checkWorkers()
+	d.expireQuarantines()
 	d.updateWaitTarget()
 	d.accrueBackgroundBudgets()
 	d.expireDiscounts()
@@ -149,6 +153,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 func (d *Dispatcher) Flush(now time.Duration) {
 	d.now = now
 	d.rescanTitles()
+	d.pushRetries()
 	d.pushClaims()
 	for len(d.unflushed) > 0 {
 		last := len(d.unflushed) - 1

@@ -29,6 +29,10 @@ type failure struct {
 	attemptCount int
 	// isFinal means that err is reported to viewers.
 	isFinal bool
+	// workers holds the workers that have failed since the last final failure.
+	workers []*worker
+	// awaitsOtherWorker reserves the segment for a worker that is not among them.
+	awaitsOtherWorker bool
 }
 
 // getRetryTime returns the time from which demand at tier may claim the segment. A nil failure has no delay.
@@ -36,6 +40,8 @@ func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
 	switch {
 	case f == nil:
 		return distantPast
+	case f.awaitsOtherWorker:
+		return f.failedAt + otherWorkerTimeout
 	case !f.isFinal:
 		return f.failedAt + time.Duration(f.attemptCount-1)*attemptDelay
 	case tier == demand.Must:
@@ -61,10 +67,13 @@ func (d *Dispatcher) recordFailure(held *lease, index uint32, err error) {
 	failed.err, failed.failedAt = err, d.now
 	failed.attemptCount++
 	// A run reads ahead, so its error can belong to a later segment. The retry is a single segment.
-	failed.isFinal = failed.attemptCount >= maxAttempts || problem.GetCode(err).IsPermanent() && held.Segments.Len() == 1
+	isPermanent := problem.GetCode(err).IsPermanent() && held.Segments.Len() == 1
+	failed.awaitsOtherWorker = d.addRetry(held, index, isPermanent)
+	failed.isFinal = !failed.awaitsOtherWorker && (failed.attemptCount >= maxAttempts || isPermanent)
 	if !failed.isFinal {
 		return
 	}
+	failed.workers = nil
 	failedTrack.title.hasFailure = true
 	var notified []GatewayID
 	for _, current := range failedTrack.title.viewers {

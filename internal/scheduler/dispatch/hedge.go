@@ -81,13 +81,7 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 		pending.countLeases(held.Part) != 1 || held.Part.IsWhole() && len(pending.leases) > 1 {
 		return
 	}
-	// The best worker other than the holder is the root of the heap or one of its children.
-	var target *worker
-	for _, node := range d.targets[:min(len(d.targets), 3)] {
-		if node.value != held.holder && (target == nil || node.key < target.node.key) {
-			target = node.value
-		}
-	}
+	target := d.findTargetExcept(held.holder)
 	if target == nil {
 		return
 	}

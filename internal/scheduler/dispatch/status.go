@@ -27,7 +27,7 @@ func (d *Dispatcher) BuildStatus(yield func()) client.Status {
 	}
 	status.EncodeTime.ByTier, status.EncodeTime.Wasted = convertByTier(seconds), d.statistics.WastedTime.Seconds()
 	for _, listed := range d.workers {
-		status.Nodes = append(status.Nodes, listed.describeNode())
+		status.Nodes = append(status.Nodes, d.describeWorker(listed))
 		status.Encoder = client.EncoderSettings{
 			Name: listed.Settings.Name, FakeCostSeconds: listed.Settings.FakeCost.Seconds(),
 			FakeSegmentBytes: listed.Settings.FakeSegmentBytes, FakeSlowRatio: listed.Settings.FakeSlowRatio,
@@ -53,14 +53,17 @@ func convertByTier[Value any](values [demand.TierCount]Value) client.ByTier[Valu
 	return client.ByTier[Value]{Must: values[demand.Must], Soon: values[demand.Soon], Background: values[demand.Background]}
 }
 
-func (w *worker) describeNode() client.Node {
+func (d *Dispatcher) describeWorker(w *worker) client.Node {
 	node := client.Node{
 		Name: w.Name, Role: "worker", IsHealthy: len(w.slots) > 0,
 		Slots: w.SlotCount, BusySlots: len(w.slots) - w.slots.CountAtLeast(claim.IdleSlack),
 	}
-	if w.silentTicks > urgentLeaseTicks && !node.IsHealthy {
+	switch {
+	case w.silentTicks > urgentLeaseTicks && !node.IsHealthy:
 		node.Detail = "sends no heartbeats"
-	} else if !node.IsHealthy {
+	case d.isFaulty(w):
+		node.IsHealthy, node.Detail = false, "fails where other workers succeed: "+w.faults.lastErr.Error()
+	case !node.IsHealthy:
 		node.Detail = "is draining or cannot publish"
 	}
 	return node

@@ -24,6 +24,7 @@ type worker struct {
 	unreportedPushes []time.Duration
 	// costFactor is the worker's encode time relative to the average worker.
 	costFactor movingAverage
+	faults     workerFaults
 	// silentTicks counts from the last report. In the first idleSilentTicks of them
 	// the worker had no claim, so few heartbeats were due.
 	silentTicks, idleSilentTicks int
@@ -43,6 +44,10 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 		}
 		sender = d.registerWorker(id, *report.Registration)
 	}
+	needsAnswer := report.NeedsAnswer()
+	if d.isQuarantined(sender) {
+		report.Slots, report.RequestCount = nil, 0
+	}
 	sender.silentTicks, sender.idleSilentTicks, sender.slots = 0, 0, report.Slots
 	sender.unreportedPushes = slices.Delete(sender.unreportedPushes, 0, min(report.PushCount, len(sender.unreportedPushes)))
 	for _, slack := range sender.unreportedPushes {
@@ -56,7 +61,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	for _, outcome := range report.Outcomes {
 		d.applyOutcome(sender, outcome)
 	}
-	if report.NeedsAnswer() {
+	if needsAnswer {
 		if len(sender.assignment.Claims) > 0 {
 			d.sendAssignment(sender)
 		}
@@ -133,6 +138,9 @@ func (d *Dispatcher) editAssignment(receiver *worker) *claim.Assignment {
 
 func (d *Dispatcher) sendAssignment(receiver *worker) {
 	receiver.assignment.QueueSlack = d.computeQueueSlack()
+	if d.isQuarantined(receiver) {
+		receiver.assignment.QueueSlack = claim.IdleSlack
+	}
 	receiver.assignment.HasBackground = d.background.rotation.Len() > 0
 	receiver.assignment.IsBacklogged = d.now < d.overload.shardBackloggedUntil
 	d.effects.SendAssignment(receiver.id, receiver.assignment)

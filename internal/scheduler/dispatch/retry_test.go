@@ -1,0 +1,66 @@
+package dispatch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+)
+
+var errDamaged = problem.Errorf(problem.SourceDamaged, "no frames")
+
+// failClaim reports the failure of granted, whose holder then has a free slot and requests work.
+func (h *shardHarness) failClaim(granted claim.Claim) []claim.Claim {
+	outcome := claim.Outcome{ID: granted.ID, Key: getFirstKey(granted), Kind: claim.Failed, Err: errDamaged}
+	return h.sendReport(h.holders[granted.ID],
+		claim.Report{Outcomes: []claim.Outcome{outcome}, Slots: claim.Slots{claim.IdleSlack}, RequestCount: 1})
+}
+
+func TestAPermanentFailureNeedsASecondWorker(t *testing.T) {
+	h, first := claimLastSegment(t)
+	h.reportSlots(2, -time.Minute)
+	require.Empty(t, h.failClaim(first), "the other worker is busy")
+	require.Empty(t, h.failures)
+	second := requireClaims(t, "a:199", h.sendReport(2, claim.Report{RequestCount: 1}))[0]
+	require.Empty(t, h.failClaim(second))
+	require.Equal(t, []error{errDamaged}, h.failures)
+}
+
+func TestARetryDoesNotWaitLongForAnotherWorker(t *testing.T) {
+	h, first := claimLastSegment(t)
+	h.reportSlots(2, -time.Minute)
+	h.failClaim(first)
+	retries := h.advanceTime(2*time.Second, func() []claim.Claim {
+		return append(h.reportSlots(2, -time.Minute), h.reportSlots(1, claim.IdleSlack)...)
+	})
+	h.failClaim(requireClaims(t, "a:199", retries)[0])
+	require.Equal(t, []error{errDamaged}, h.failures)
+}
+
+func TestAWorkerThatFailsWhereOthersSucceedIsQuarantined(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	for _, id := range []string{"a", "b"} {
+		h.reportSlots(1, claim.IdleSlack)
+		first := h.stateDemand(1, newDemand(id, segmentCount-1, 1))[0]
+		h.reportSlots(2, claim.IdleSlack)
+		second := requireClaims(t, id+":199", h.failClaim(first))[0]
+		require.EqualValues(t, 2, h.holders[second.ID])
+		h.completeClaim(second, time.Second)
+	}
+	require.Empty(t, h.failures)
+	require.True(t, slices.ContainsFunc(h.BuildStatus(func() {}).Nodes, func(node client.Node) bool {
+		return node.Detail == "fails where other workers succeed: no frames"
+	}))
+	sendHeartbeats := func() []claim.Claim {
+		return append(h.reportSlots(2, -time.Minute), h.reportSlots(1, claim.IdleSlack)...)
+	}
+	require.Empty(t, h.stateDemand(1, newDemand("c", segmentCount-1, 1)))
+	require.Empty(t, h.advanceTime(time.Second, sendHeartbeats))
+	requireClaims(t, "c:199", h.advanceTime(2*time.Second, sendHeartbeats))
+}
