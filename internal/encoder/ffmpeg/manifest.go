@@ -17,10 +17,15 @@ const (
 	maxAudioOverhang = 500 * time.Millisecond
 )
 
-// listMediaTracks returns the video tracks, without their init segments, and the audio tracks.
-func listMediaTracks(description *probe.Description) (tracks []segment.TrackInfo, err error) {
+// listMediaTracks returns the video tracks and the audio tracks.
+func listMediaTracks(description *probe.Description, usesBFrames bool) (tracks []segment.TrackInfo, err error) {
 	if description.Video != nil {
 		tracks = transcode.ListRenditions(description.Video)
+	}
+	for offset := range tracks {
+		if err := transcode.SetVideoInit(&tracks[offset], usesBFrames); err != nil {
+			return nil, err
+		}
 	}
 	track, err := transcode.DescribeAudioTrack()
 	audioTracks := description.ListAudioTracks()

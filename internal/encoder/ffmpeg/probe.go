@@ -17,7 +17,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -90,24 +89,15 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 }
 
 func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segment.Manifest, error) {
-	tracks, err := listMediaTracks(p.data.Description)
+	tracks, err := listMediaTracks(p.data.Description, p.usesBFrames)
 	if err != nil {
 		return nil, err
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for offset := range tracks {
-		if track := &tracks[offset]; track.Track.Kind() == segment.KindVideo {
-			group.Go(func() error { return transcode.SetVideoInit(groupContext, p.runner, track, p.usesBFrames) })
-		}
+	if err := p.indexSource(ctx); err != nil {
+		return nil, err
 	}
-	var subtitleTracks []segment.TrackInfo
-	group.Go(func() (err error) {
-		if err = p.indexSource(groupContext); err == nil {
-			subtitleTracks, err = p.listSubtitleTracks(groupContext, file)
-		}
-		return err
-	})
-	if err := group.Wait(); err != nil {
+	subtitleTracks, err := p.listSubtitleTracks(ctx, file)
+	if err != nil {
 		return nil, err
 	}
 	duration, err := computeDuration(p.data.Description, tracks)

@@ -59,16 +59,21 @@ type Sample struct {
 // string for an AVC decoder configuration record.
 func BuildVideoInit(clock Clock, configuration []byte) (data []byte, codec string, err error) {
 	record, err := avc.DecodeAVCDecConfRec(configuration)
-	if err != nil || len(record.SPSnalus) == 0 {
-		return nil, "", errors.Join(errors.New("the AVC configuration record has no SPS"), err)
+	if err != nil || len(record.SPSnalus) == 0 || len(record.PPSnalus) == 0 {
+		return nil, "", errors.Join(errors.New("the AVC configuration record has no SPS or no PPS"), err)
 	}
-	sps, err := avc.ParseSPSNALUnit(record.SPSnalus[0], false)
+	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus[0])
+}
+
+// BuildAVCInit is BuildVideoInit for the NAL units of one SPS and one PPS.
+func BuildAVCInit(clock Clock, spsUnit, ppsUnit []byte) (data []byte, codec string, err error) {
+	sps, err := avc.ParseSPSNALUnit(spsUnit, false)
 	if err != nil {
 		return nil, "", fmt.Errorf("parse the SPS: %w", err)
 	}
 	init := mp4.CreateEmptyInit()
 	track := init.AddEmptyTrack(clock.Timescale, "video", "und")
-	if err := track.SetAVCDescriptor("avc1", record.SPSnalus, record.PPSnalus, true); err != nil {
+	if err := track.SetAVCDescriptor("avc1", [][]byte{spsUnit}, [][]byte{ppsUnit}, true); err != nil {
 		return nil, "", fmt.Errorf("describe the video track: %w", err)
 	}
 	if clock.ReorderDelay > 0 {

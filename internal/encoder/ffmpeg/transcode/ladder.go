@@ -1,16 +1,9 @@
 package transcode
 
 import (
-	"context"
-	"fmt"
-	"io"
 	"math"
 
-	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -42,23 +35,4 @@ func ListRenditions(video *probe.Video) []segment.TrackInfo {
 // scaleDimension returns the even number nearest to length*scale that does not exceed length.
 func scaleDimension(length, scale float64) int {
 	return 2 * max(min(int(math.Round(length*scale/2)), int(math.Round(length))/2), 1)
-}
-
-// SetVideoInit sets the codec and init segment of a rendition from the encode of one black frame.
-func SetVideoInit(ctx context.Context, runner *process.Runner, track *segment.TrackInfo, hasBFrames bool) error {
-	rate := track.FrameRate
-	picture := fmt.Sprintf("color=size=%dx%d:rate=%d/%d", track.Width, track.Height, rate.Frames, rate.Seconds)
-	job := &Job{Job: encoder.Job{Track: track.Track, IsBlocking: true, Threads: 1}, Runner: runner}
-	command := job.buildCommand(process.Command{
-		Arguments: []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"},
-		EncoderOptions: job.listX264Options(hasBFrames, "infinite"),
-	}, outputFormatFilter, encoderArguments)
-	return runner.Run(ctx, command, func(output io.Reader) (err error) {
-		packets := flv.NewReader(output)
-		if _, err := packets.ReadPacket(); err != nil {
-			return err
-		}
-		track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(fmp4.NewVideoClock(rate, hasBFrames), packets.Configuration)
-		return err
-	})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
@@ -49,16 +50,18 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 // listX264Options returns the encoder options of a job. With stitchable=1 and
 // chromaloc=0, the SPS and PPS do not depend on the source.
 func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string {
-	bitsPerSecond := segment.Renditions[j.Track.Ordinal()].BitsPerSecond
+	track := j.getTrackInfo()
 	// The parts of a segment share its rate buffer, so that they have the same peak together.
-	bufferBits := int(segment.RateBufferDuration.Seconds()*float64(bitsPerSecond)) / int(max(j.Part.Count, 1))
+	bufferBits := computeBufferBits(track) / int(max(j.Part.Count, 1))
+	// x264 could choose a lower level for a smaller buffer. The codec string ends with that of the init segment.
+	level, _ := strconv.ParseUint(track.Codec[max(len(track.Codec)-2, 0):], 16, 8)
 	bFrameCount := 0
 	if hasBFrames {
 		bFrameCount = 3
 	}
 	return []string{
 		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countThreads()), fmt.Sprint("bf=", bFrameCount),
-		fmt.Sprint("maxrate=", bitsPerSecond), fmt.Sprint("bufsize=", bufferBits),
+		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferBits), fmt.Sprint("level=", level),
 		"x264-params=scenecut=0:stitchable=1:chromaloc=0:keyint=" + keyframeInterval,
 	}
 }

@@ -1,0 +1,62 @@
+package transcode
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var formatCount = flag.Int("format-count", 10, "number of random video formats in TestInitSegmentMatchesX264")
+
+func TestInitSegmentMatchesX264(t *testing.T) {
+	runner, err := process.NewRunner()
+	require.NoError(t, err)
+	defer runner.Close()
+	random := rand.New(rand.NewPCG(1, 1))
+	for range *formatCount {
+		video := &probe.Video{
+			Width: 16 + random.IntN(2500), Height: 16 + random.IntN(1200), PixelAspectRatio: 1,
+			FrameRate: segment.FrameRate{Frames: 1000 * (1 + random.Int64N(44)), Seconds: 1000 + random.Int64N(2)},
+		}
+		for _, track := range ListRenditions(video) {
+			hasBFrames := random.IntN(3) == 0
+			require.NoError(t, SetVideoInit(&track, hasBFrames))
+			require.Equal(t, encodeInitSegment(t, runner, track, hasBFrames), track.InitSegment,
+				"%dx%d at %v, B-frames: %t", track.Width, track.Height, track.FrameRate, hasBFrames)
+		}
+	}
+}
+
+// encodeInitSegment lets x264 choose the level.
+func encodeInitSegment(t *testing.T, runner *process.Runner, track segment.TrackInfo, hasBFrames bool) (data []byte) {
+	manifest := &segment.Manifest{Tracks: []segment.TrackInfo{track}}
+	job := &Job{Job: encoder.Job{Manifest: manifest, Track: track.Track, Threads: 1}, Runner: runner}
+	picture := fmt.Sprintf("color=size=%dx%d:rate=%d/%d", track.Width, track.Height, track.FrameRate.Frames, track.FrameRate.Seconds)
+	isLevel := func(option string) bool { return strings.HasPrefix(option, "level=") }
+	command := job.buildCommand(process.Command{
+		Arguments:      []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"},
+		EncoderOptions: slices.DeleteFunc(job.listX264Options(hasBFrames, "infinite"), isLevel),
+	}, outputFormatFilter, encoderArguments)
+	require.NoError(t, runner.Run(t.Context(), command, func(output io.Reader) error {
+		packets := flv.NewReader(output)
+		_, err := packets.ReadPacket()
+		if err == nil {
+			data, _, err = fmp4.BuildVideoInit(fmp4.NewVideoClock(track.FrameRate, hasBFrames), packets.Configuration)
+		}
+		return err
+	}))
+	return data
+}
