@@ -71,21 +71,18 @@ func (p solidPlayback) requireBrightness(expected int, segment httpResult) {
 	require.InDelta(p, expected, slices.Max(pixels), 20)
 }
 
-// checkSourceFaults plays a black title whose source is missing for a while, and is then replaced by a white one.
-func checkSourceFaults(old solidPlayback, setMissing func(bool), replaceVideo func([]byte)) {
+// checkSourceFaults plays a black title whose source is unreachable for a while, and is then replaced by a white one.
+func checkSourceFaults(old solidPlayback, setUnreachable func(bool), replaceVideo func([]byte)) {
 	const black, white = 0, 255
 	first := old.fetchSegment(0)
 	old.requireBrightness(black, first)
 
-	setMissing(true)
+	setUnreachable(true)
+	require.Equal(old, http.StatusBadGateway, old.fetchSegment(25).Status)
 	require.Equal(old, first.Body, old.fetchSegment(0).Body)
-	failureStatuses := []int{http.StatusNotFound, http.StatusGone, http.StatusBadGateway}
-	// A worker that has the file open can still read it.
-	if segment := old.fetchSegment(25); !slices.Contains(failureStatuses, segment.Status) {
-		old.requireBrightness(black, segment)
-	}
-	setMissing(false)
-	old.requireBrightness(black, old.fetchSegment(25, failureStatuses...))
+	require.Equal(old, old.title.Version, startSolidPlayback(old.T, old.gatewayURL).title.Version)
+	setUnreachable(false)
+	old.requireBrightness(black, old.fetchSegment(25, http.StatusBadGateway))
 
 	replaceVideo(createSolidVideo(old.T, "white"))
 	for _, index := range []int{1, 26, 27, 28, 29, 30, 40} {
@@ -110,13 +107,13 @@ func TestFileIsMissingAndOverwrittenDuringPlayback(t *testing.T) {
 	}
 	replaceVideo(createSolidVideo(t, "black"))
 	paths := map[bool]string{false: directory, true: directory + ".moved"}
-	setMissing := func(isMissing bool) { require.NoError(t, os.Rename(paths[!isMissing], paths[isMissing])) }
-	checkSourceFaults(startSolidPlayback(t, startCluster(t, directory, "--worker-slots", "1").Gateways[0]), setMissing, replaceVideo)
+	setUnreachable := func(isUnreachable bool) { require.NoError(t, os.Rename(paths[!isUnreachable], paths[isUnreachable])) }
+	checkSourceFaults(startSolidPlayback(t, startCluster(t, directory, "--worker-slots", "1").Gateways[0]), setUnreachable, replaceVideo)
 }
 
 func TestObjectIsSlowMissingAndReplacedDuringPlayback(t *testing.T) {
 	var object atomic.Pointer[[]byte]
-	var isMissing, isSlow atomic.Bool
+	var isUnreachable, isSlow atomic.Bool
 	object.Store(new(createSolidVideo(t, "black")))
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for isSlow.Load() && request.Context().Err() == nil {
@@ -125,7 +122,9 @@ func TestObjectIsSlowMissingAndReplacedDuringPlayback(t *testing.T) {
 		switch video := object.Load(); {
 		case request.URL.Query().Has("list-type"):
 			_, _ = fmt.Fprint(writer, "<ListBucketResult/>")
-		case isMissing.Load() || !strings.HasSuffix(request.URL.Path, solidTitle):
+		case isUnreachable.Load():
+			writer.WriteHeader(http.StatusForbidden)
+		case !strings.HasSuffix(request.URL.Path, solidTitle):
 			writer.WriteHeader(http.StatusNotFound)
 		default:
 			writer.Header().Set("ETag", fmt.Sprintf(`"%p"`, video))
@@ -145,5 +144,5 @@ func TestObjectIsSlowMissingAndReplacedDuringPlayback(t *testing.T) {
 	isSlow.Store(false)
 	playback.requireBrightness(0, playback.fetchSegment(12, http.StatusBadGateway))
 
-	checkSourceFaults(playback, isMissing.Store, func(video []byte) { object.Store(&video) })
+	checkSourceFaults(playback, isUnreachable.Store, func(video []byte) { object.Store(&video) })
 }

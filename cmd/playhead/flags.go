@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -67,6 +68,9 @@ func validateSource(encoderName, location, parameter string) error {
 func (f *contentFlags) openCatalog(self *node.Node) (source.Catalog, error) {
 	if f.encoder.Name == encoder.NameFake {
 		return fake.Catalog{GOPs: f.encoder.FakeGOPs}, nil
+	}
+	if err := objectstore.CheckLocation(f.archive.Location); err != nil {
+		self.Logger.Error("--source counts as not mounted until it appears", "error", err)
 	}
 	f.archive.Metrics = self.Metrics
 	return archive.Open(f.archive)

@@ -19,6 +19,7 @@ import (
 	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -90,6 +91,9 @@ func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err e
 	})
 	if err := validateSource(flags.Lookup("encoder").Value.String(), location, "SOURCE"); err != nil {
 		return err
+	}
+	if err := objectstore.CheckLocation(location); location != "" && err != nil {
+		return fmt.Errorf("SOURCE: %w", err)
 	}
 	if err := provideSegmentKeys(flags, config.DataDirectory); err != nil {
 		return err

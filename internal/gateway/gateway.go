@@ -75,7 +75,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { router.Run(componentContext) })
 	table := sessions.NewTable(router)
 	components.Go(func() { table.Run(componentContext) })
-	resolver := titles.NewResolver(config.Catalog, config.Profile, view)
+	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
 	cluster := newConnectivity()
 	components.Go(func() {

@@ -20,7 +20,9 @@ type Manifest struct {
 	SourceCosts SourceCosts `json:"source_costs,omitempty"`
 	// Warnings name the parts of the source that have no track, each with its cause. They hold untrusted text.
 	Warnings []string `json:"warnings,omitempty"`
-	Original    Original    `json:"original,omitzero"`
+	Original Original `json:"original,omitzero"`
+	// Origin is set by the worker, not by the encoder.
+	Origin Origin `json:"origin,omitzero"`
 	// EncoderData is private to the encoder that probed the title.
 	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
 }
@@ -28,6 +30,8 @@ type Manifest struct {
 // TrackInfo describes one output track.
 type TrackInfo struct {
 	Track Track `json:"track"`
+	// Version is set if the track's objects belong to another version than the manifest does.
+	Version Version `json:"-"`
 	// Codec is the RFC 6381 codec string. It is empty for subtitles.
 	Codec string `json:"codec,omitempty"`
 	// BitsPerSecond is the nominal bitrate. One segment can exceed it: see RateBufferDuration.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/token"
 )
 
@@ -42,6 +43,7 @@ type call struct {
 	query   url.Values
 	grant   token.Grant
 	titleID string
+	version segment.TitleVersion
 	session sessions.ID
 
 	cluster context.Context

@@ -24,6 +24,9 @@ var (
 
 // writeObject sends a verified object, with the range and conditional behaviour of RFC 9110.
 func (s *server) writeObject(c *call, track segment.Track, object *storeview.Object) error {
+	if err := s.Titles.CheckSealing(c.titleID, object); err != nil {
+		return err
+	}
 	// A response to a slow client keeps its object in memory after the cache has evicted it.
 	size := int64(len(object.Data))
 	isOverLimit := object.ResponseCount.Add(1) == 1 && s.responseBytes.Add(size) > s.MaxResponseBytes

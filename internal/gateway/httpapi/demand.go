@@ -34,6 +34,9 @@ func (s *server) putDemand(c *call) error {
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
 		return err
 	}
+	if document.Subtitles != "" {
+		manifest = s.updateSubtitles(c, title, manifest)
+	}
 	statement, err := buildStatement(&document, title, manifest.Manifest)
 	if err != nil {
 		return err
@@ -102,6 +105,9 @@ func buildStatement(document *client.Demand, title segment.TitleRef, manifest *s
 	var trackErr, windowErr error
 	statement.Tracks, trackErr = selectTracks(document, manifest)
 	statement.Intervals, windowErr = convertWindows(document.Windows, manifest.Duration)
+	if title.Revision == "" {
+		statement.Intervals = []viewer.Interval{} // No worker could open the source.
+	}
 	return statement, cmp.Or(trackErr, windowErr)
 }
 
@@ -152,7 +158,10 @@ func selectTracks(document *client.Demand, manifest *segment.Manifest) ([]segmen
 		if err != nil || track.Kind() != selection.kind || manifest.FindTrack(track) == nil {
 			return nil, problem.Errorf(codeInvalidDemand, "title %q has no %s %.40q", document.Title, selection.field, selection.name)
 		}
-		tracks = append(tracks, track)
+		// Demand covers one version, so only its requests demand a track of another.
+		if manifest.FindTrack(track).Version == 0 {
+			tracks = append(tracks, track)
+		}
 	}
 	return tracks, nil
 }

@@ -32,6 +32,22 @@ func (s *fakeStore) publishObject(key segment.Key, data []byte, isSealed bool) {
 	s.onEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
 }
 
+func (s *fakeStore) PublishContent(_ context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error) {
+	s.publishObject(key, content.Data, content.IsSealed)
+	return model.Entry{Key: key}, true, nil
+}
+
+func (s *fakeStore) ListEntries(_ context.Context, titleID string) (entries []model.Entry, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key := range s.objects {
+		if key.Title.TitleHash == segment.HashTitle(titleID) && !s.retired[key.Title] {
+			entries = append(entries, model.Entry{Key: key})
+		}
+	}
+	return entries, nil
+}
+
 func (s *fakeStore) purgeVersion(title segment.TitleVersion) {
 	s.mutex.Lock()
 	s.retired[title] = true

@@ -81,7 +81,8 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 	})
 	h.Config = Config{
 		GatewayName: "gateway-0", Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-		Catalog: h.catalog, Titles: titles.NewResolver(h.catalog, profile, view), View: view,
+		Catalog: h.catalog, View: view,
+		Titles:   titles.NewResolver(titles.Config{Catalog: h.catalog, Profile: profile, View: view, Store: h.store}),
 		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, MaxResponseBytes: 1 << 30,
 		GetClusterContext: context.Background,
 	}

@@ -13,7 +13,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 	if err := c.selectSession(cmp.Or(c.query.Get("session"), rand.Text())); err != nil {
 		return err
 	}
-	title, manifest, err := s.resolveCurrentVersion(c)
+	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err
 	}

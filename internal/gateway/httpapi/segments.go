@@ -77,11 +77,8 @@ func (s *server) fetchSegment(c *call, title *storeview.Title, key segment.Key) 
 		wait := time.Since(heldAt)
 		s.counters.encodeWait.Observe(wait.Seconds())
 		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
-	} else if problem.GetCode(err) == problem.VersionGone {
-		// A worker saw the replaced source first, and the client's next step is to get the title again.
-		s.Titles.InvalidateRevision(c.titleID)
 	}
-	return object, err
+	return object, s.explainWorkerFailure(c, key.Title.Version, err)
 }
 
 // demandSegment checks that the missing segment at key can be encoded, and makes the call demand for it.

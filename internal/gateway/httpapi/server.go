@@ -135,6 +135,11 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 			return err
 		}
 	}
+	if text := request.PathValue("version"); text != "" {
+		if err := s.selectVersion(c, text); err != nil {
+			return err
+		}
+	}
 	defer c.releaseResources()
 	return route.handle(s, c)
 }

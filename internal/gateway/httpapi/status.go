@@ -79,7 +79,7 @@ func (s *server) describeGateway() client.GatewayStatus {
 }
 
 func (s *server) getTimeline(c *call) error {
-	title, manifest, err := s.resolveCurrentVersion(c)
+	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err
 	}
@@ -87,13 +87,11 @@ func (s *server) getTimeline(c *call) error {
 	defer cancel()
 	// Without a scheduler nothing is demanded or being encoded, and the ready ranges are still right.
 	activity, _ := s.Schedulers.GetTimeline(ctx, title.TitleVersion)
-	readiness := s.View.AcquireTitle(title.ID, title.TitleVersion)
-	defer readiness.Release()
 	timeline := client.Timeline{Version: title.Version.String(), SegmentCount: int(manifest.SegmentCount())}
 	for _, info := range manifest.Tracks {
 		track := activity[info.Track]
 		track.Name = info.Track.String()
-		for _, indexes := range readiness.ListReady(info.Track) {
+		for _, indexes := range s.listReady(c, title, &info) {
 			track.Ready = append(track.Ready, client.IndexRange(indexes))
 		}
 		for _, ranges := range []*[]client.IndexRange{
@@ -108,7 +106,7 @@ func (s *server) getTimeline(c *call) error {
 
 func (s *server) explainPosition(c *call) error {
 	c.titleID = c.query.Get("title")
-	title, manifest, err := s.resolveCurrentVersion(c)
+	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err
 	}
@@ -118,13 +116,11 @@ func (s *server) explainPosition(c *call) error {
 			"position_s is %.40q, expected at least 0 and less than %g", c.query.Get("position_s"), duration)
 	}
 	index := segment.IndexAt(convertFromSeconds(seconds, manifest.Duration))
-	readiness := s.View.AcquireTitle(title.ID, title.TitleVersion)
-	defer readiness.Release()
 	explanation := client.Explanation{Title: title.ID, Version: title.Version.String(), Index: index}
 	for _, info := range manifest.Tracks {
 		state := client.SegmentExplanation{State: client.StateReady}
-		if !readiness.ListReady(info.Track).Contains(index) {
-			if state, err = s.Schedulers.Explain(c.getContext(), title.Key(info.Track, index)); err != nil {
+		if !s.listReady(c, title, &info).Contains(index) {
+			if state, err = s.Schedulers.Explain(c.getContext(), info.GetKey(title.TitleVersion, index)); err != nil {
 				return problem.Errorf(problem.Busy,
 					"segment %d of track %s is not ready, and no scheduler answers: %w", index, info.Track, err)
 			}
@@ -133,6 +129,12 @@ func (s *server) explainPosition(c *call) error {
 		explanation.Segments = append(explanation.Segments, state)
 	}
 	return c.writeJSON(explanation)
+}
+
+func (s *server) listReady(c *call, title segment.TitleRef, track *segment.TrackInfo) segment.IndexSet {
+	readiness := s.View.AcquireTitle(title.ID, track.GetKey(title.TitleVersion, 0).Title)
+	defer readiness.Release()
+	return readiness.ListReady(track.Track)
 }
 
 // replaceNil makes a nil slice encode as an empty JSON array.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/playlist"
@@ -11,11 +12,14 @@ import (
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
 	defaultPageSize = "100"
 	maxPageSize     = 1000
+	// storeEventDelay is twice the interval of a store node's reports to a watcher.
+	storeEventDelay = 200 * time.Millisecond
 )
 
 func (s *server) listTitles(c *call) error {
@@ -51,7 +55,7 @@ func (s *server) lookUpName(c *call, name string) ([]string, error) {
 }
 
 func (s *server) getTitle(c *call) error {
-	title, manifest, err := s.resolveCurrentVersion(c)
+	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err
 	}
@@ -84,7 +88,7 @@ func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind seg
 		if info.Track.Kind() != kind {
 			continue
 		}
-		directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, title.Version, info.Track)
+		directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, cmp.Or(info.Version, title.Version), info.Track)
 		track := client.Track{
 			Name: info.Track.String(), SegmentCount: int(manifest.SegmentCount()),
 			SegmentURLTemplate: directory + "{index}" + playlist.GetSegmentExtension(info.Track),
@@ -111,20 +115,25 @@ func (s *server) resolveCurrentVersion(c *call) (title segment.TitleRef, manifes
 		if manifest, err = s.getManifest(c, title.TitleVersion); problem.GetCode(err) != problem.VersionGone {
 			break
 		}
-		s.Titles.InvalidateRevision(c.titleID)
 	}
 	return title, manifest, err
 }
 
 // getManifest returns the manifest of one version of the call's title. Only a probe needs the source.
 func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Manifest, error) {
-	return s.Titles.GetManifest(c.getContext(), c.titleID, version, func() error {
+	isHeld := false
+	manifest, err := s.Titles.GetManifest(c.getContext(), c.titleID, version, func() error {
 		title, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, version.Version)
 		if err != nil {
 			return err
 		}
+		isHeld = true
 		return s.holdRequest(c, viewer.Title{TitleRef: title}, version.Key(segment.TrackManifest, 0))
 	})
+	if isHeld {
+		err = s.explainWorkerFailure(c, version.Version, err)
+	}
+	return manifest, err
 }
 
 // holdRequest makes the call demand for key, instead of what it waited for before.
@@ -137,17 +146,40 @@ func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key) (err 
 	return err
 }
 
+// selectVersion sets the call's version, unless its title was deleted from the source.
+func (s *server) selectVersion(c *call, text string) error {
+	version, err := segment.ParseVersion(text)
+	if err != nil {
+		return problem.Errorf(codeNotFound, "%w", err)
+	}
+	c.version = segment.TitleVersion{TitleHash: segment.HashTitle(c.titleID), Version: version}
+	return s.Titles.RequirePresence(c.request.Context(), c.titleID, c.version)
+}
+
+// explainWorkerFailure compares a worker's view of the source with this gateway's, which decides whether a version has ended.
+func (s *server) explainWorkerFailure(c *call, version segment.Version, failure error) error {
+	code := problem.GetCode(failure)
+	if code != problem.VersionGone && code != problem.SourceUnavailable {
+		return failure
+	}
+	s.Titles.InvalidateRevision(c.titleID)
+	_, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, version)
+	if err == nil && code == problem.VersionGone {
+		// The worker's report can overtake the store's event of a superseded or purged version.
+		_ = wait.Sleep(c.getContext(), storeEventDelay)
+		_, err = s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, version)
+		failure = problem.Errorf(problem.SourceUnavailable, "a worker's source differs from this gateway's: %w", failure)
+	}
+	return cmp.Or(err, failure)
+}
+
 // parseTrackPath returns the key of segment 0 of the track that the URL names.
 func parseTrackPath(c *call) (segment.Key, error) {
-	version, err := segment.ParseVersion(c.request.PathValue("version"))
-	if err != nil {
-		return segment.Key{}, problem.Errorf(codeNotFound, "%w", err)
-	}
 	track, err := segment.ParseTrack(c.request.PathValue("track"))
 	if err != nil {
 		return segment.Key{}, problem.Errorf(codeTrackNotFound, "%w", err)
 	}
-	return segment.TitleVersion{TitleHash: segment.HashTitle(c.titleID), Version: version}.Key(track, 0), nil
+	return c.version.Key(track, 0), nil
 }
 
 // findTrack returns the manifest of the version in key, and the description of its track.

@@ -167,7 +167,7 @@ func TestReadyContentNeedsNoSource(t *testing.T) {
 		for _, file := range []string{"0.m4s", "init.mp4", "playlist.m3u8"} {
 			require.Equal(h, 200, h.sendGet(formatTrackURL(film, file)).Code, file)
 		}
-		require.Zero(h, time.Since(startedAt))
+		require.Equal(h, time.Second, time.Since(startedAt), "only the first request waits to learn of a deletion")
 		require.Contains(h, h.requireProblem(h.sendGet(formatTrackURL(film, "1.m4s")), 503, "busy"), "source")
 	})
 }

@@ -48,7 +48,9 @@ func filterTracks(manifest *segment.Manifest, kind segment.TrackKind) []segment.
 func WriteMultivariant(writer io.Writer, manifest *segment.Manifest, version segment.Version, query string) error {
 	output := bufio.NewWriter(writer)
 	fmt.Fprint(output, header)
-	formatURI := func(track segment.Track) string { return fmt.Sprintf("%s/%s/%s%s", version, track, FileName, query) }
+	formatURI := func(track segment.Track) string {
+		return fmt.Sprintf("%s/%s/%s%s", cmp.Or(manifest.FindTrack(track).Version, version), track, FileName, query)
+	}
 	variants, audioTracks := filterTracks(manifest, segment.KindVideo), ListAlternatives(manifest, segment.KindAudio)
 	audio := cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{})
 	var groups string

@@ -114,9 +114,6 @@ func (t *Title) runFetch(ctx context.Context, key segment.Key, fetch *sharedFetc
 		return
 	}
 	t.mutex.Lock()
-	if fetch.err == nil {
-		t.markReadyLocked(key)
-	}
 	t.removeFetchLocked(key, fetch)
 	t.mutex.Unlock()
 	close(fetch.done)
@@ -140,9 +137,7 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.En
 	switch {
 	case err == nil:
 		t.view.readCount.Add(1)
-		object := NewObject(stored)
-		t.view.cache.Set(key, object)
-		return object, nil
+		return t.cacheObject(key, NewObject(stored))
 	case errors.Is(err, model.ErrRetired):
 		return nil, ErrPurged
 	case problem.GetCode(err) == problem.Internal:
@@ -150,4 +145,16 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.En
 	default:
 		return nil, err
 	}
+}
+
+// cacheObject holds the mutex, so that a purge either precedes it or finds key among the ready ones.
+func (t *Title) cacheObject(key segment.Key, object *Object) (*Object, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isLive.Load() {
+		return nil, ErrPurged
+	}
+	t.markReadyLocked(key)
+	t.view.cache.Set(key, object)
+	return object, nil
 }

@@ -63,6 +63,13 @@ func (t *Title) FindNextMissing(tracks []segment.Track, from uint32) uint32 {
 	return index
 }
 
+// IsReady reports whether the object at index in track is ready.
+func (t *Title) IsReady(track segment.Track, index uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.ready[track].Contains(index)
+}
+
 // ListReady returns the ready indexes of track.
 func (t *Title) ListReady(track segment.Track) segment.IndexSet {
 	t.mutex.Lock()

@@ -2,99 +2,108 @@
 package titles
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"strings"
-	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
-const (
-	// A revision in use is reloaded in the background after revisionRefreshInterval,
-	// and never used after revisionLifetime, which bounds the time to notice a replaced source.
-	revisionRefreshInterval = 10 * time.Second
-	revisionLifetime        = 45 * time.Second
-	sourceTimeout           = 6 * time.Second
-	maxRevisionCount        = 100_000
-	manifestCacheBytes      = 64 << 20
-	// maxSourceCalls bounds the threads that a hung file system can block. The Go runtime aborts at 10,000.
-	maxSourceCalls = 512
-)
+const manifestCacheBytes = 64 << 20
 
 // Manifest is a read-only manifest, and whether its title is encrypted.
 type Manifest struct {
 	*segment.Manifest
-	IsSealed    bool
-	storedBytes int
+	IsSealed        bool
+	storedBytes     int
+	sidecarRevision string
+}
+
+// Config holds the collaborators of a Resolver.
+type Config struct {
+	Catalog source.Catalog
+	// Profile is the encoding profile of the cluster's workers.
+	Profile string
+	View    *storeview.View
+	Store   provenance.Store
 }
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	catalog     source.Catalog
-	profile     string
-	view        *storeview.View
-	revisions   *otter.Cache[string, segment.TitleRef]
-	manifests   *otter.Cache[segment.TitleVersion, Manifest]
-	sourceCalls *semaphore.Weighted
+	config Config
+	// describer and inspector are config.Catalog, or nil if it is not one.
+	describer source.Describer
+	inspector source.Inspector
+	statuses  *poller[sourceStatus]
+	sidecars  *poller[sidecarStatus]
+	manifests *otter.Cache[segment.TitleVersion, Manifest]
+
+	guard       *provenance.Guard
+	audits      singleflight.Group
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
-// NewResolver returns a resolver for the titles of catalog, encoded with profile.
-func NewResolver(catalog source.Catalog, profile string, view *storeview.View) *Resolver {
-	return &Resolver{
-		catalog: catalog, profile: profile, view: view, sourceCalls: semaphore.NewWeighted(maxSourceCalls),
-		revisions: otter.Must(&otter.Options[string, segment.TitleRef]{
-			MaximumSize:       maxRevisionCount,
-			ExpiryCalculator:  otter.ExpiryWriting[string, segment.TitleRef](revisionLifetime),
-			RefreshCalculator: otter.RefreshWriting[string, segment.TitleRef](revisionRefreshInterval),
-			Logger:            &otter.NoopLogger{},
-		}),
+// NewResolver returns a resolver. The caller must Close it.
+func NewResolver(config Config) *Resolver {
+	r := &Resolver{
+		config: config,
+		guard:  provenance.NewGuard(provenance.Config{Catalog: config.Catalog, Store: config.Store, Profile: config.Profile}),
 		manifests: otter.Must(&otter.Options[segment.TitleVersion, Manifest]{
 			MaximumWeight: manifestCacheBytes,
 			Weigher:       func(_ segment.TitleVersion, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
 		}),
 	}
+	r.describer, _ = config.Catalog.(source.Describer)
+	r.inspector, _ = config.Catalog.(source.Inspector)
+	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+	r.statuses, r.sidecars = newPoller(r.lifetime, r.loadStatus), newPoller(r.lifetime, r.loadSidecars)
+	return r
 }
 
-// Close stops the resolver's goroutines.
-func (r *Resolver) Close() { r.revisions.StopAllGoroutines() }
+// Close stops the resolver's background work.
+func (r *Resolver) Close() { r.endLifetime() }
 
-// FindCurrentVersion returns the first generation of the source's revision that was not purged.
+// FindCurrentVersion returns the first generation of the source's revision that was neither purged nor
+// superseded. While the source is unreachable it returns the last known version, whose Revision can be empty.
 func (r *Resolver) FindCurrentVersion(ctx context.Context, id string) (segment.TitleRef, error) {
-	entry, isCached := r.revisions.GetEntry(id)
-	if !isCached {
-		return r.reloadVersion(ctx, id)
-	}
-	if entry.RefreshableAfter() <= 0 {
-		r.revisions.SetRefreshableAfter(id, revisionRefreshInterval)
-		r.revisions.Refresh(ctx, entry.Key, otter.LoaderFunc[string, segment.TitleRef](r.loadRevision))
-	}
-	return r.skipPurgedGenerations(ctx, entry.Value)
+	return r.resolveStatus(ctx, id, r.lookUpStatus(ctx, id))
 }
 
-// RequireCurrentVersion is FindCurrentVersion, but fails with problem.VersionGone unless the result is version.
+// RequireCurrentVersion is FindCurrentVersion for a version that is about to be
+// encoded. It fails with problem.VersionGone if the title has another version.
 func (r *Resolver) RequireCurrentVersion(ctx context.Context, id string, version segment.Version) (segment.TitleRef, error) {
 	current, err := r.FindCurrentVersion(ctx, id)
-	if err == nil && current.Version != version {
-		// Another gateway may have seen a new revision first.
-		current, err = r.reloadVersion(ctx, id)
-	}
-	switch {
-	case err != nil || current.Version == version:
+	if err != nil || current.Version == version && current.Revision != "" {
 		return current, err
-	case r.deriveNextGeneration(current).Version == version:
-		return current, problem.Errorf(problem.Busy, "the purge of title %q has not reached this gateway yet", id)
-	default:
-		return current, problem.Errorf(problem.VersionGone,
-			"title %q has version %s, not %s: get the title again for its new URLs", id, current.Version, version)
 	}
+	if subtitles := r.findStoredSubtitleVersion(ctx, current); subtitles.Version == version && subtitles.Revision != "" {
+		return subtitles, nil
+	}
+	// Another gateway may have seen a change first.
+	r.InvalidateRevision(id)
+	waitForSidecars := r.RefreshSidecars(ctx, id)
+	status := r.statuses.reloadValue(ctx, id, sourceTimeout)
+	if current, err = r.resolveStatus(ctx, id, status); cmp.Or(err, status.err) != nil {
+		return current, cmp.Or(err, status.err)
+	}
+	waitForSidecars()
+	for _, candidate := range []segment.TitleRef{current, r.findStoredSubtitleVersion(ctx, current)} {
+		if candidate.Version == version {
+			return candidate, nil
+		} else if r.deriveNextGeneration(candidate).Version == version {
+			return current, problem.Errorf(problem.Busy, "the new generation of title %q has not reached this gateway yet", id)
+		}
+	}
+	return current, problem.Errorf(problem.VersionGone,
+		"title %q has version %s, not %s: get the title again for its new URLs", id, current.Version, version)
 }
 
 // GetManifest returns the manifest of a version of title id. If the store has
@@ -102,17 +111,17 @@ func (r *Resolver) RequireCurrentVersion(ctx context.Context, id string, version
 func (r *Resolver) GetManifest(
 	ctx context.Context, id string, version segment.TitleVersion, onMissing func() error,
 ) (Manifest, error) {
-	title := r.view.AcquireTitle(id, version)
+	title := r.config.View.AcquireTitle(id, version)
 	defer title.Release()
 	if err := title.WaitUntilSynchronized(ctx); err != nil {
 		return Manifest{}, err
 	}
-	if describer, isDescriber := r.catalog.(source.Describer); isDescriber {
+	if r.describer != nil {
 		name, err := decodeTitleID(id)
 		if err != nil {
 			return Manifest{}, err
 		}
-		manifest, err := describer.Describe(name)
+		manifest, err := r.describer.Describe(name)
 		return Manifest{Manifest: manifest}, err
 	}
 	if manifest, isCached := r.manifests.GetIfPresent(version); isCached {
@@ -123,77 +132,53 @@ func (r *Resolver) GetManifest(
 		return Manifest{}, err
 	}
 	return r.manifests.Get(ctx, version, otter.LoaderFunc[segment.TitleVersion, Manifest](
-		func(context.Context, segment.TitleVersion) (Manifest, error) {
-			manifest, err := segment.DecodeManifest(object.Data)
-			return Manifest{Manifest: manifest, IsSealed: object.IsSealed, storedBytes: len(object.Data)}, err
-		}))
+		func(context.Context, segment.TitleVersion) (Manifest, error) { return r.decodeManifest(id, object) }))
 }
 
-// InvalidateRevision makes the next look-up of title id ask the source.
-func (r *Resolver) InvalidateRevision(id string) { r.revisions.Invalidate(id) }
+func (r *Resolver) decodeManifest(id string, object *storeview.Object) (Manifest, error) {
+	manifest, err := segment.DecodeManifest(object.Data)
+	if err := cmp.Or(r.CheckSealing(id, object), err); err != nil {
+		return Manifest{}, err
+	}
+	return Manifest{
+		Manifest: manifest, IsSealed: object.IsSealed, storedBytes: len(object.Data), sidecarRevision: manifest.GetSidecarRevision(),
+	}, nil
+}
 
-// reloadVersion shares one source call among concurrent requests, each of which waits only until its ctx is done.
-func (r *Resolver) reloadVersion(ctx context.Context, id string) (segment.TitleRef, error) {
-	select {
-	case result := <-r.revisions.Refresh(ctx, strings.Clone(id), otter.LoaderFunc[string, segment.TitleRef](r.loadRevision)):
-		if result.Err != nil {
-			return segment.TitleRef{}, result.Err
+func (r *Resolver) resolveStatus(ctx context.Context, id string, status *observation[sourceStatus]) (segment.TitleRef, error) {
+	known := status.value
+	if !known.hasTitle() && known.notFoundErr == nil {
+		if known = r.restoreStatus(ctx, id); !known.hasTitle() {
+			status = r.statuses.reloadValue(ctx, id, sourceTimeout)
+			known = status.value
 		}
-		return r.skipPurgedGenerations(ctx, result.Value)
-	case <-ctx.Done():
-		return segment.TitleRef{}, fmt.Errorf("the source did not answer: %w", context.Cause(ctx))
 	}
+	if !known.hasTitle() {
+		return segment.TitleRef{}, cmp.Or(known.notFoundErr, status.err)
+	}
+	title, err := r.skipEndedGenerations(ctx, known.title)
+	if err == nil && status.err != nil {
+		err = r.RequirePresence(ctx, id, title.TitleVersion)
+	}
+	return title, err
 }
 
-// loadRevision returns generation 0 of the source's revision.
-func (r *Resolver) loadRevision(ctx context.Context, id string) (segment.TitleRef, error) {
-	name, err := decodeTitleID(id)
-	if err != nil {
-		return segment.TitleRef{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
-	defer cancel()
-	revision, err := r.readRevision(ctx, name)
-	if err != nil && ctx.Err() != nil {
-		err = problem.Errorf(problem.Busy, "the source did not answer within %s", sourceTimeout)
-	}
-	return segment.NewTitleRef(id, revision, r.profile, 0), err
-}
-
-// readRevision returns when ctx is done, even though a call into a hung file system does not.
-func (r *Resolver) readRevision(ctx context.Context, name string) (string, error) {
-	err := r.sourceCalls.Acquire(ctx, 1)
-	if err != nil {
-		return "", err
-	}
-	var revision string
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		defer r.sourceCalls.Release(1)
-		revision, err = r.catalog.GetRevision(ctx, name)
-	}()
-	select {
-	case <-done:
-		return revision, err
-	case <-ctx.Done():
-		return "", ctx.Err()
-	}
-}
-
-func (r *Resolver) skipPurgedGenerations(ctx context.Context, candidate segment.TitleRef) (segment.TitleRef, error) {
+func (r *Resolver) skipEndedGenerations(ctx context.Context, candidate segment.TitleRef) (segment.TitleRef, error) {
 	for ; ; candidate = r.deriveNextGeneration(candidate) {
-		title := r.view.AcquireTitle(candidate.ID, candidate.TitleVersion)
+		title := r.config.View.AcquireTitle(candidate.ID, candidate.TitleVersion)
 		err := title.WaitUntilSynchronized(ctx)
+		hasEnded := errors.Is(err, storeview.ErrPurged) || title.IsReady(segment.TrackSuperseded, 0)
 		title.Release()
-		if !errors.Is(err, storeview.ErrPurged) {
+		if !hasEnded {
 			return candidate, err
+		} else if candidate.Revision == "" {
+			return candidate, problem.Errorf(problem.SourceUnavailable, "the next version of title %q needs the source", candidate.ID)
 		}
 	}
 }
 
 func (r *Resolver) deriveNextGeneration(title segment.TitleRef) segment.TitleRef {
-	return segment.NewTitleRef(title.ID, title.Revision, r.profile, title.Generation+1)
+	return segment.NewTitleRef(title.ID, title.Revision, r.config.Profile, title.Generation+1)
 }
 
 func decodeTitleID(id string) (string, error) {

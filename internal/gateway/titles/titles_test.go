@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // hungCatalog ignores its context, as a system call does.
@@ -25,14 +27,18 @@ type hungCatalog struct {
 func (c *hungCatalog) GetRevision(context.Context, string) (string, error) {
 	c.callCount.Add(1)
 	<-c.unblock
-	return "", nil
+	return "", context.DeadlineExceeded
 }
+
+type emptyStore struct{ provenance.Store }
+
+func (emptyStore) ListEntries(context.Context, string) ([]model.Entry, error) { return nil, nil }
 
 func TestHungFileSystemBlocksABoundedNumberOfCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		catalog := &hungCatalog{unblock: make(chan struct{})}
 		defer close(catalog.unblock)
-		resolver := NewResolver(catalog, "profile", nil)
+		resolver := NewResolver(Config{Catalog: catalog, Profile: "profile", Store: emptyStore{}})
 		defer resolver.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*sourceTimeout)
 		defer cancel()

@@ -124,6 +124,16 @@ func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File,
 	if err != nil {
 		return nil, err
 	}
+	opened, err := c.loadFile(ctx, object)
+	if err != nil {
+		return nil, err
+	} else if object.HasStamp() {
+		return stampedFile{opened, object}, nil
+	}
+	return opened, nil
+}
+
+func (c *Catalog) loadFile(ctx context.Context, object objectstore.Object) (*file, error) {
 	if cached, ok := c.files.GetIfPresent(object); ok {
 		return cached, nil
 	}
@@ -133,7 +143,7 @@ func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File,
 	}
 	c.files.Set(object, opened)
 	if _, wasUsed := c.usedIdentityIDs.LoadOrStore(opened.identityID, nil); opened.IsEncrypted() && !wasUsed {
-		c.identityUses <- IdentityUse{IdentityID: opened.identityID, TitleName: name}
+		c.identityUses <- IdentityUse{IdentityID: opened.identityID, TitleName: object.Name}
 	}
 	return opened, nil
 }

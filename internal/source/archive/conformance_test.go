@@ -20,7 +20,8 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"RandomRanges": testRandomRanges, "BoundarySizes": testBoundarySizes, "ReadsOnlyNeededBytes": testReadsOnlyNeededBytes,
 	"Replacement": testReplacement, "DamagedAgeFile": testDamagedAgeFile, "ChunkDefects": testChunkDefects,
 	"ExistingChunks": testExistingChunks, "IdentityRotation": testIdentityRotation, "Listing": testListing,
-	"Sidecars": testSidecars,
+	"Sidecars":        testSidecars,
+	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted,
 }
 
 func TestDirectoryConformance(t *testing.T) {
@@ -51,7 +52,7 @@ func testRandomRanges(t *testing.T, f *fixture) {
 			count, err := opened.ReadAt(t.Context(), actual, offset)
 			require.Equal(t, expectedErr, err)
 			require.True(t, bytes.Equal(expected[:expectedCount], actual[:count]))
-			require.LessOrEqual(t, opened.(*file).catalog.blocks.GetUsedBytes(), f.config.CacheBytes)
+			require.LessOrEqual(t, getCatalog(opened).blocks.GetUsedBytes(), f.config.CacheBytes)
 		})
 	}
 }
@@ -104,7 +105,7 @@ func testReplacement(t *testing.T, f *fixture) {
 		f.requireContent(name, generateBytes(5, 1<<20))
 	}
 	_, err := f.openCatalog().Open(t.Context(), "deleted.mp4", "revision")
-	requireProblem(t, err, problem.VersionGone, "deleted.mp4")
+	requireProblem(t, err, problem.SourceUnavailable, "deleted.mp4")
 	f.requireReadError("absent.mp4", problem.TitleNotFound, "absent.mp4")
 }
 

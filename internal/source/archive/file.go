@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
@@ -37,11 +38,17 @@ func (c *Catalog) OpenObject(ctx context.Context, name string) (source.File, err
 	return opened, nil
 }
 
+func (c *Catalog) newPlainFile(object objectstore.Object) *file {
+	return &file{
+		Content: plainContent{store: c.store, object: object, blockBytes: c.blockBytes}, catalog: c, name: object.Name,
+		contentID: fmt.Sprint(object.Name, "\x00", object.Revision, object.Stamp), memoryBytes: fileOverheadBytes,
+	}
+}
+
 func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*file, error) {
-	opened := &file{catalog: c, name: object.Name, contentID: object.Name + "\x00" + object.Revision, memoryBytes: fileOverheadBytes}
+	opened := c.newPlainFile(object)
 	ageFile, err := sealed.OpenAgeFile(ctx, c.store, object, c.identities, c.blockBytes)
 	if errors.Is(err, sealed.ErrNotEncrypted) {
-		opened.Content = plainContent{store: c.store, object: object, blockBytes: c.blockBytes}
 		return opened, nil
 	} else if err != nil {
 		return nil, err

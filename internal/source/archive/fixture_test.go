@@ -138,6 +138,13 @@ func requireProblem(t testing.TB, err error, code problem.Code, text string) {
 	require.Equal(t, code, problem.GetCode(err), err)
 }
 
+func getCatalog(opened source.File) *Catalog {
+	if stamped, isStamped := opened.(stampedFile); isStamped {
+		return stamped.catalog
+	}
+	return opened.(*file).catalog
+}
+
 func getReadBytes(opened source.File) int {
-	return int(testutil.ToFloat64(opened.(*file).catalog.store.(countingStore).readBytes))
+	return int(testutil.ToFloat64(getCatalog(opened).store.(countingStore).readBytes))
 }

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -11,9 +12,11 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // AgeMagic starts every age file.
@@ -26,62 +29,68 @@ var errNotRegular = errors.New("it is not a regular file")
 
 // directoryStore is a Store on a file system. It holds no descriptor between calls.
 type directoryStore struct {
-	root                *os.Root
+	location            string
 	shouldUseChangeTime bool
+	// mountedRoot is the directory that location named when a file was last found in it.
+	mountedRoot atomic.Pointer[fs.FileInfo]
 }
 
-func openDirectory(config Config) (Store, error) {
-	root, err := os.OpenRoot(config.Location)
+// sourceRoot is the source directory during one call.
+type sourceRoot struct{ *os.Root }
+
+func (*directoryStore) IsRemote() bool { return false }
+
+func (s *directoryStore) Stat(_ context.Context, name string) (object Object, err error) {
+	err = s.useFile(Object{Name: name}, func(root sourceRoot, file *os.File) (err error) {
+		s.recordMountedRoot(root)
+		object, err = s.describeFile(file, name)
+		return err
+	})
+	return object, err
+}
+
+// ReadRange checks the revision after the read. A write updates the file's times
+// before it changes any byte, so a read that saw new bytes fails the check.
+func (s *directoryStore) ReadRange(_ context.Context, object Object, buffer []byte, offset int64) error {
+	current := object
+	var readErr error
+	err := s.useFile(object, func(_ sourceRoot, file *os.File) (err error) {
+		if _, readErr = file.ReadAt(buffer, offset); object.Revision != "" {
+			current, err = s.describeFile(file, object.Name)
+		}
+		return err
+	})
+	return cmp.Or(err, checkUnchanged(object, current), convertFileError(object, readErr))
+}
+
+// useFile calls use with the open file of object, and attaches a problem.Code to any error.
+func (s *directoryStore) useFile(object Object, use func(sourceRoot, *os.File) error) error {
+	root, err := s.openRoot()
 	if err != nil {
-		return nil, fmt.Errorf("expected a directory or an s3:// URL: %w", err)
+		return err
 	}
-	return directoryStore{root: root, shouldUseChangeTime: config.ShouldUseChangeTime}, nil
-}
-
-func (directoryStore) IsRemote() bool { return false }
-
-func (s directoryStore) Stat(_ context.Context, name string) (Object, error) {
-	file, err := s.openRegularFile(name)
-	if err != nil {
-		return Object{}, convertFileError(Object{Name: name}, err)
-	}
-	defer file.Close()
-	object, err := s.describeFile(file, name)
-	return object, convertFileError(object, err)
-}
-
-// ReadRange checks the revision after the read. A write updates the modification
-// time before it changes any byte, so a read that saw new bytes fails the check.
-func (s directoryStore) ReadRange(_ context.Context, object Object, buffer []byte, offset int64) error {
-	file, err := s.openRegularFile(object.Name)
-	if err != nil {
+	defer root.Close()
+	file, err := root.openRegularFile(object.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(s.checkMounted(root, object.Name), newMissingError(object))
+	} else if err != nil {
 		return convertFileError(object, err)
 	}
 	defer file.Close()
-	_, readErr := file.ReadAt(buffer, offset)
-	if object.Revision != "" {
-		current, err := s.describeFile(file, object.Name)
-		if err != nil {
-			return convertFileError(object, err)
-		}
-		if current.Revision != object.Revision {
-			return newGoneError(object.Name)
-		}
-	}
-	return convertFileError(object, readErr)
+	return convertFileError(object, use(root, file))
 }
 
 // openRegularFile tests the type first, because opening a device can have side
 // effects. O_NONBLOCK covers a file that becomes a FIFO between the two calls.
-func (s directoryStore) openRegularFile(name string) (*os.File, error) {
-	if err := s.checkRegularFile(name); err != nil {
+func (r sourceRoot) openRegularFile(name string) (*os.File, error) {
+	if err := r.checkRegularFile(name); err != nil {
 		return nil, err
 	}
-	return s.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	return r.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 }
 
-func (s directoryStore) checkRegularFile(name string) error {
-	info, err := s.root.Stat(name)
+func (r sourceRoot) checkRegularFile(name string) error {
+	info, err := r.Stat(name)
 	if err == nil && !info.Mode().IsRegular() {
 		return errNotRegular
 	}
@@ -90,14 +99,15 @@ func (s directoryStore) checkRegularFile(name string) error {
 
 // describeFile derives the revision from the size, the modification time and both
 // ends of the content. These identify an age file, whose header authenticates the
-// rest. For any other file, only the change time reveals every edit.
-func (s directoryStore) describeFile(file *os.File, name string) (Object, error) {
+// rest. For any other file, only the stamp reveals every edit.
+func (s *directoryStore) describeFile(file *os.File, name string) (Object, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return Object{Name: name}, err
 	}
 	hash := sha256.New()
 	fmt.Fprintln(hash, info.Size(), info.ModTime().UnixNano())
+	var stamp source.Stamp
 	var sample [sampleBytes]byte
 	for _, offset := range []int64{0, max(info.Size()-sampleBytes, 0)} {
 		count, err := file.ReadAt(sample[:], offset)
@@ -105,17 +115,27 @@ func (s directoryStore) describeFile(file *os.File, name string) (Object, error)
 			return Object{Name: name}, err
 		}
 		hash.Write(sample[:count])
-		if offset == 0 && s.shouldUseChangeTime && !bytes.HasPrefix(sample[:count], []byte(AgeMagic)) {
-			fmt.Fprintln(hash, info.Sys().(*syscall.Stat_t).Ctim.Nano())
+		if offset == 0 && !bytes.HasPrefix(sample[:count], []byte(AgeMagic)) {
+			if status := info.Sys().(*syscall.Stat_t); s.shouldUseChangeTime {
+				fmt.Fprintln(hash, status.Ctim.Nano())
+			} else {
+				stamp = source.Stamp{Inode: status.Ino, ChangeTime: status.Ctim.Nano()}
+			}
 		}
 	}
-	return Object{Name: name, Size: info.Size(), Revision: fmt.Sprintf("%.12x", hash.Sum(nil))}, nil
+	return Object{Name: name, Size: info.Size(), Revision: fmt.Sprintf("%.12x", hash.Sum(nil)), Stamp: stamp}, nil
+}
+
+// trimPath removes the path from a file system error, because viewers see its text.
+func trimPath(err error) error {
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		return pathError.Err
+	}
+	return err
 }
 
 func convertFileError(object Object, err error) error {
-	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
-		err = pathError.Err
-	}
+	err = trimPath(err)
 	errno, isErrno := errors.AsType[syscall.Errno](err)
 	switch {
 	case err == nil:
@@ -129,25 +149,42 @@ func convertFileError(object Object, err error) error {
 	}
 }
 
-func (s directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
-	if err := s.root.MkdirAll(path.Dir(name), 0o777); err != nil {
+func (s *directoryStore) Delete(_ context.Context, name string) error {
+	root, err := s.openRoot()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := root.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
+	root, err := s.openRoot()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := root.MkdirAll(path.Dir(name), 0o777); err != nil {
 		return err
 	}
 	// The temporary file is hidden, so it is never listed as a title.
 	temporaryName := path.Join(path.Dir(name), ".tmp-"+rand.Text())
-	file, err := s.root.Create(temporaryName)
+	file, err := root.Create(temporaryName)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = s.root.Remove(temporaryName) }()
+	defer func() { _ = root.Remove(temporaryName) }()
 	_, err = io.Copy(file, content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := s.root.Rename(temporaryName, name); err != nil {
+	if err := root.Rename(temporaryName, name); err != nil {
 		return err
 	}
-	directory, err := s.root.Open(path.Dir(name))
+	directory, err := root.Open(path.Dir(name))
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ const (
 	// listed in file system order, resuming from a directory offset.
 	maxSortedEntries = 10_000
 	direntBatchBytes = 8 << 10
+	// maxBatchEntries follows from the 24 bytes of the smallest directory entry.
+	maxBatchEntries = direntBatchBytes / 24
 )
 
 // nameBatch is the result of one read of a directory at the offset position.
@@ -28,18 +30,24 @@ type nameBatch struct {
 	names    []string
 }
 
-func (s directoryStore) ListDirectory(_ context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
+func (s *directoryStore) ListDirectory(_ context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for batch, err := range s.readNamesAfter(directory, after) {
+		root, err := s.openRoot()
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		defer root.Close()
+		for batch, err := range root.readNamesAfter(directory, after) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
 			for _, name := range batch.names {
 				// Lstat keeps the walk out of symbolic links to directories, which can form cycles.
-				if info, err := s.root.Lstat(path.Join(directory, name)); err == nil && info.IsDir() {
+				if info, err := root.Lstat(path.Join(directory, name)); err == nil && info.IsDir() {
 					name += "/"
-				} else if s.checkRegularFile(path.Join(directory, name)) != nil {
+				} else if root.checkRegularFile(path.Join(directory, name)) != nil {
 					continue
 				}
 				if !yield(Entry{Name: name, Position: strconv.FormatInt(batch.position, 10)}, nil) {
@@ -50,9 +58,17 @@ func (s directoryStore) ListDirectory(_ context.Context, directory string, after
 	}
 }
 
-func (s directoryStore) FindSuffixes(_ context.Context, stem string, candidates []string) ([]string, error) {
+func (s *directoryStore) FindSuffixes(_ context.Context, stem string, candidates []string) ([]string, error) {
+	root, err := s.openRoot()
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	if err := s.checkMounted(root, stem); err != nil {
+		return nil, err
+	}
 	directory, baseName := path.Split(stem)
-	names, isComplete, err := s.readSortedNames(directory)
+	names, isComplete, err := root.readSortedNames(directory)
 	if isComplete {
 		candidates = nil
 		for _, name := range names {
@@ -61,32 +77,50 @@ func (s directoryStore) FindSuffixes(_ context.Context, stem string, candidates 
 			}
 		}
 	}
-	isAbsent := func(suffix string) bool { return s.checkRegularFile(stem+suffix) != nil }
+	isAbsent := func(suffix string) bool { return root.checkRegularFile(stem+suffix) != nil }
 	return slices.DeleteFunc(slices.Clone(candidates), isAbsent), err
 }
 
-func (s directoryStore) readNamesAfter(directory string, after Entry) iter.Seq2[nameBatch, error] {
+func (r sourceRoot) readNamesAfter(directory string, after Entry) iter.Seq2[nameBatch, error] {
 	afterName := strings.TrimSuffix(after.Name, "/")
 	position, _ := strconv.ParseInt(after.Position, 10, 64)
 	return func(yield func(nameBatch, error) bool) {
 		if position == 0 {
-			if names, isComplete, err := s.readSortedNames(directory); isComplete || err != nil {
+			if names, isComplete, err := r.readSortedNames(directory); isComplete || err != nil {
 				yield(nameBatch{names: slices.DeleteFunc(names, func(name string) bool { return name <= afterName })}, err)
 				return
 			}
 		}
-		for batch, err := range s.readBatches(directory, position) {
-			batch.names = batch.names[slices.Index(batch.names, afterName)+1:]
-			if !yield(batch, err) {
+		// A signal can shorten a read, so afterName can be in a later batch than the first time.
+		var pending []nameBatch
+		pendingCount, isResumed := 0, afterName == ""
+		for batch, err := range r.readBatches(directory, position) {
+			if err != nil {
+				yield(batch, err)
 				return
 			}
+			if index := slices.Index(batch.names, afterName); index >= 0 {
+				batch.names, pending, isResumed = batch.names[index+1:], nil, true
+			}
+			pending, pendingCount = append(pending, batch), pendingCount+len(batch.names)
+			if isResumed || pendingCount >= maxBatchEntries {
+				if !yieldBatches(pending, yield) {
+					return
+				}
+				pending = nil
+			}
 		}
+		yieldBatches(pending, yield)
 	}
 }
 
+func yieldBatches(batches []nameBatch, yield func(nameBatch, error) bool) (shouldContinue bool) {
+	return !slices.ContainsFunc(batches, func(batch nameBatch) bool { return !yield(batch, nil) })
+}
+
 // readSortedNames returns all names in directory, unless it has more than maxSortedEntries.
-func (s directoryStore) readSortedNames(directory string) (names []string, isComplete bool, err error) {
-	for batch, err := range s.readBatches(directory, 0) {
+func (r sourceRoot) readSortedNames(directory string) (names []string, isComplete bool, err error) {
+	for batch, err := range r.readBatches(directory, 0) {
 		if names = append(names, batch.names...); err != nil || len(names) > maxSortedEntries {
 			return nil, false, err
 		}
@@ -97,9 +131,9 @@ func (s directoryStore) readSortedNames(directory string) (names []string, isCom
 
 // readBatches uses the system call because os.File buffers entries and so hides
 // the offset. A directory that is missing or not permitted, such as lost+found, is empty.
-func (s directoryStore) readBatches(directory string, position int64) iter.Seq2[nameBatch, error] {
+func (r sourceRoot) readBatches(directory string, position int64) iter.Seq2[nameBatch, error] {
 	readUntilStopped := func(yield func(nameBatch, error) bool) error {
-		file, err := s.root.OpenFile(path.Clean(directory), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+		file, err := r.OpenFile(path.Clean(directory), os.O_RDONLY|syscall.O_DIRECTORY, 0)
 		if err != nil {
 			return err
 		}

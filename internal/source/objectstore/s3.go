@@ -156,6 +156,10 @@ func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size 
 	return nil
 }
 
+func (s *s3Store) Delete(ctx context.Context, name string) error {
+	return s.writer.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+}
+
 // retryRequest repeats request after timeouts, connection failures, throttling and
 // server errors. responseBytes is the expected size of the response body.
 func retryRequest[Result any](
@@ -182,8 +186,9 @@ func convertS3Error(object Object, err error) error {
 	switch status := response.StatusCode; {
 	case err == nil, problem.GetCode(err) != problem.Internal:
 		return backoff.Permanent(err)
-	case status == http.StatusPreconditionFailed, status == http.StatusNotFound && response.Code != minio.NoSuchBucket,
-		status == http.StatusRequestedRangeNotSatisfiable && object.Revision != "":
+	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable && object.Revision != "":
+		return backoff.Permanent(newGoneError(object.Name))
+	case status == http.StatusNotFound && response.Code != minio.NoSuchBucket:
 		return backoff.Permanent(newMissingError(object))
 	case status == 0, status >= http.StatusInternalServerError,
 		status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // Store is a tree of objects with slash-separated names. It is safe for
@@ -22,8 +23,7 @@ import (
 type Store interface {
 	// Stat returns the current revision of an object, or problem.TitleNotFound.
 	Stat(ctx context.Context, name string) (Object, error)
-	// ReadRange fills buffer with the bytes at offset. If object.Revision is set
-	// and is no longer current, it fails with problem.VersionGone.
+	// ReadRange fills buffer with the bytes at offset. If object.Revision is set, it fails as StatRevision does.
 	ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error
 	// ListDirectory yields the entries of directory ("" for the root) that follow
 	// after, which is zero or an entry yielded earlier. Its cost follows the
@@ -35,6 +35,8 @@ type Store interface {
 	FindSuffixes(ctx context.Context, stem string, candidates []string) ([]string, error)
 	// Put atomically and durably creates or replaces an object. size is -1 if unknown.
 	Put(ctx context.Context, name string, content io.Reader, size int64) error
+	// Delete removes an object. It succeeds if the object is missing.
+	Delete(ctx context.Context, name string) error
 	// IsRemote reports whether each call costs a network round trip.
 	IsRemote() bool
 }
@@ -44,7 +46,12 @@ type Object struct {
 	Name     string
 	Size     int64
 	Revision string
+	// Stamp is zero if Revision changes with every edit.
+	Stamp source.Stamp
 }
+
+// HasStamp reports whether Stamp is set.
+func (o Object) HasStamp() bool { return o.Stamp != source.Stamp{} }
 
 // Entry is an object or a subdirectory.
 type Entry struct {
@@ -68,12 +75,24 @@ type Config struct {
 	ShouldUseChangeTime bool
 }
 
-// Open returns the store that config selects.
+// Open returns the store that config selects. The location need not be reachable yet.
 func Open(config Config) (Store, error) {
 	if bucketPath, isS3 := strings.CutPrefix(config.Location, s3Scheme); isS3 {
 		return openS3(bucketPath)
 	}
-	return openDirectory(config)
+	return &directoryStore{location: config.Location, shouldUseChangeTime: config.ShouldUseChangeTime}, nil
+}
+
+// CheckLocation fails unless location is an s3:// URL or an existing directory.
+func CheckLocation(location string) error {
+	if strings.HasPrefix(location, s3Scheme) {
+		return nil
+	}
+	root, err := os.OpenRoot(location)
+	if err != nil {
+		return fmt.Errorf("expected a directory or an s3:// URL: %w", err)
+	}
+	return root.Close()
 }
 
 // OpenParent returns the store that holds the object at location, and the object's name in it.
@@ -85,8 +104,9 @@ func OpenParent(location string) (Store, string, error) {
 	if info, err := os.Stat(location); name == "" || name == "-" || (err == nil && !info.Mode().IsRegular()) {
 		return nil, "", fmt.Errorf("%q does not name a regular file", location)
 	}
-	store, err := Open(Config{Location: cmp.Or(parent, ".")})
-	return store, name, err
+	parent = cmp.Or(parent, ".")
+	store, err := Open(Config{Location: parent})
+	return store, name, cmp.Or(err, CheckLocation(parent))
 }
 
 // ReadBytes returns length bytes of object at offset.
@@ -98,22 +118,35 @@ func ReadBytes(ctx context.Context, store Store, object Object, offset, length i
 	return buffer, store.ReadRange(ctx, object, buffer, offset)
 }
 
-// StatRevision is Store.Stat for one revision: it fails with problem.VersionGone unless expected.Revision is current.
+// StatRevision is Store.Stat for one revision. It fails with problem.VersionGone if the object
+// has another, and with problem.SourceUnavailable if it is missing or lacks the expected stamp.
 func StatRevision(ctx context.Context, store Store, expected Object) (Object, error) {
 	current, err := store.Stat(ctx, expected.Name)
-	if problem.GetCode(err) == problem.TitleNotFound || (err == nil && current.Revision != expected.Revision) {
-		return Object{}, newGoneError(expected.Name)
+	if problem.GetCode(err) == problem.TitleNotFound {
+		err = newMissingError(expected)
 	}
-	return current, err
+	return current, cmp.Or(err, checkUnchanged(expected, current))
+}
+
+func checkUnchanged(expected, current Object) error {
+	switch {
+	case current.Revision != expected.Revision:
+		return newGoneError(expected.Name)
+	case expected.HasStamp() && current.Stamp != expected.Stamp:
+		return problem.Errorf(problem.SourceUnavailable, "the inode or change time of %q changed while it was read", expected.Name)
+	}
+	return nil
 }
 
 func newGoneError(name string) error {
-	return problem.Errorf(problem.VersionGone, "%q was replaced, modified or deleted", name)
+	return problem.Errorf(problem.VersionGone, "%q was replaced or modified", name)
 }
 
+// newMissingError is temporary for an object with a revision: some node has found
+// that object, so the fault may be in this node's copy of the source.
 func newMissingError(object Object) error {
 	if object.Revision != "" {
-		return newGoneError(object.Name)
+		return problem.Errorf(problem.SourceUnavailable, "%q is missing from this node's source", object.Name)
 	}
 	return problem.Errorf(problem.TitleNotFound, "%q does not exist in the source", object.Name)
 }

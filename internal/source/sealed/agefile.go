@@ -25,6 +25,11 @@ const (
 // ErrNotEncrypted means that an object is not an age file and is not named like one.
 var ErrNotEncrypted = errors.New("it is not an age file")
 
+// IsEncryptedName reports whether an object called name must be an age file.
+func IsEncryptedName(name string) bool {
+	return strings.HasSuffix(name, AgeExtension) || IsManifestName(name)
+}
+
 // AgeFile is the blockcache.Content of a single age file.
 type AgeFile struct {
 	// Identity is the key that opened the file.
@@ -73,8 +78,7 @@ func readAgeHeader(ctx context.Context, store objectstore.Store, object objectst
 	case bytes.HasPrefix(head, []byte(armor.Header)):
 		return nil, nil, problem.Errorf(problem.UnsupportedMedia,
 			"%q is an ASCII-armored age file, which cannot be read by range: encrypt it without --armor", object.Name)
-	case !bytes.HasPrefix(head, []byte(objectstore.AgeMagic)) &&
-		!strings.HasSuffix(object.Name, AgeExtension) && !IsManifestName(object.Name):
+	case !bytes.HasPrefix(head, []byte(objectstore.AgeMagic)) && !IsEncryptedName(object.Name):
 		return nil, nil, ErrNotEncrypted
 	}
 	// The library's error is omitted because it quotes the file's content.

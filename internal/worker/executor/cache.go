@@ -6,6 +6,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -27,12 +28,14 @@ func newIndexPageCache() *otter.Cache[segment.Key, []byte] {
 	})
 }
 
-func (e *Executor) loadManifest(ctx context.Context, title segment.TitleVersion, name string) (*segment.Manifest, error) {
+func (e *Executor) loadManifest(
+	ctx context.Context, title segment.TitleVersion, name string, isSealed bool,
+) (*segment.Manifest, error) {
 	if describer, ok := e.config.Catalog.(source.Describer); ok {
 		return describer.Describe(name)
 	}
 	load := func(ctx context.Context, title segment.TitleVersion) (*segment.Manifest, error) {
-		encoded, err := e.readSharedObject(ctx, title.Key(segment.TrackManifest, 0))
+		encoded, err := e.readSharedObject(ctx, title.Key(segment.TrackManifest, 0), isSealed)
 		if err != nil {
 			return nil, err
 		}
@@ -41,15 +44,21 @@ func (e *Executor) loadManifest(ctx context.Context, title segment.TitleVersion,
 	return e.manifests.Get(ctx, title, otter.LoaderFunc[segment.TitleVersion, *segment.Manifest](load))
 }
 
-func (e *Executor) loadIndexPage(ctx context.Context, key segment.Key) ([]byte, error) {
-	return e.indexPages.Get(ctx, key, otter.LoaderFunc[segment.Key, []byte](e.readSharedObject))
+func (e *Executor) loadIndexPage(ctx context.Context, key segment.Key, isSealed bool) ([]byte, error) {
+	load := func(ctx context.Context, key segment.Key) ([]byte, error) {
+		return e.readSharedObject(ctx, key, isSealed)
+	}
+	return e.indexPages.Get(ctx, key, otter.LoaderFunc[segment.Key, []byte](load))
 }
 
 // readSharedObject reads for all tasks that wait on one cache entry, so the
 // cancellation of the first task must not end it.
-func (e *Executor) readSharedObject(ctx context.Context, key segment.Key) ([]byte, error) {
+func (e *Executor) readSharedObject(ctx context.Context, key segment.Key, isSealed bool) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sharedReadTimeout)
 	defer cancel()
 	object, err := e.config.Store.Get(ctx, key)
+	if err == nil && isSealed && !object.IsSealed {
+		return nil, problem.Errorf(problem.WrongKey, "object %s of an encrypted title is unsealed, so it may be forged: purge it", key)
+	}
 	return object.Data, err
 }

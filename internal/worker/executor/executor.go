@@ -15,9 +15,9 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -32,20 +32,13 @@ const (
 	pagePublishLimit = 32
 )
 
-// Store is the part of storeclient.Client that the executor uses.
-type Store interface {
-	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
-	PublishBatched(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
-	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
-}
-
 // Config holds the executor's collaborators.
 type Config struct {
 	Catalog source.Catalog
 	Encoder encoder.Encoder
 	// Profile is encoder.Settings.Profile of Encoder.
 	Profile string
-	Store   Store
+	Store   provenance.Store
 	// Sealer is required only for the parts of encrypted titles.
 	Sealer storeclient.Sealer
 }
@@ -72,11 +65,15 @@ type Task struct {
 	// possibly after Execute has returned. A nil err means that the segment is
 	// ready, whichever worker's version won.
 	OnPublished func(index uint32, err error)
+
+	// file is set by Execute.
+	file *provenance.File
 }
 
 // Executor runs tasks concurrently.
 type Executor struct {
 	config     Config
+	guard      *provenance.Guard
 	manifests  *otter.Cache[segment.TitleVersion, *segment.Manifest]
 	indexPages *otter.Cache[segment.Key, []byte]
 
@@ -92,6 +89,9 @@ func New(config Config) *Executor {
 	return &Executor{
 		config: config, manifests: newManifestCache(), indexPages: newIndexPageCache(),
 		publishQueue: semaphore.NewWeighted(publishQueueBytes), publishContext: publishContext, cancelPublishes: cancel,
+		guard: provenance.NewGuard(provenance.Config{
+			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: true,
+		}),
 	}
 }
 
@@ -113,19 +113,21 @@ func (e *Executor) Execute(ctx context.Context, task Task) error {
 	if err != nil {
 		return problem.Errorf(problem.TitleNotFound, "%w", err)
 	}
-	file, err := e.config.Catalog.Open(ctx, name, title.Revision)
+	file, err := e.config.Catalog.Open(ctx, name, title.GetSourceRevision())
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	task.file = e.guard.TrackFile(title, file)
 	if task.Track == segment.TrackManifest {
-		return e.probeTitle(ctx, task, file)
+		return e.explainFailure(ctx, task, e.probeTitle(ctx, task, name))
 	}
-	return e.encodeSegments(ctx, task, name, file)
+	return e.explainFailure(ctx, task, e.encodeSegments(ctx, task, name))
 }
 
-func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, file source.File) error {
-	manifest, err := e.loadManifest(ctx, task.Title.TitleVersion, name)
+func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) error {
+	isSealed := task.file.IsEncrypted()
+	manifest, err := e.loadManifest(ctx, task.Title.TitleVersion, name, isSealed)
 	if err != nil {
 		return fmt.Errorf("load the manifest of title %s: %w", task.Title.ID, err)
 	}
@@ -133,21 +135,20 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, f
 		return fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
 	}
 	job := encoder.Job{
-		Title: task.Title, Manifest: manifest, File: file, Track: task.Track, Segments: task.Segments, Part: task.Part,
+		Title: task.Title, Manifest: manifest, File: task.file, Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
 		LoadIndexPage: func(ctx context.Context, page uint32) ([]byte, error) {
-			return e.loadIndexPage(ctx, task.Title.Key(segment.TrackSourceIndex, page))
+			return e.loadIndexPage(ctx, task.Title.Key(segment.TrackSourceIndex, page), isSealed)
 		},
 	}
-	isSealed := file.IsEncrypted()
 	publish := func(index uint32, data []byte) error {
 		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
-			return e.publishObject(ctx, task, task.Track, index, data, isSealed)
+			return e.publishObject(ctx, task, task.Track, index, data)
 		})
 	}
 	switch {
 	case task.PartsToJoin != nil:
-		joined, err := e.joinParts(job, task.PartsToJoin)
+		joined, err := e.joinParts(ctx, job, task.file, task.PartsToJoin)
 		if err != nil {
 			return err
 		}
@@ -156,7 +157,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, f
 		return e.config.Encoder.Encode(ctx, job, publish)
 	default:
 		return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
-			packed, err := e.packPart(job, data)
+			packed, err := e.packPart(ctx, job, task.file, data)
 			if err == nil {
 				task.OnEncoded(index, packed)
 			}
@@ -165,8 +166,8 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string, f
 	}
 }
 
-func (e *Executor) probeTitle(ctx context.Context, task Task, file source.File) error {
-	probe, err := e.config.Encoder.Probe(ctx, task.Title, file)
+func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
+	probe, err := e.probeSource(ctx, task, name)
 	if err != nil {
 		return err
 	}
@@ -179,20 +180,19 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, file source.File) 
 		e.indexPages.Set(task.Title.Key(segment.TrackSourceIndex, uint32(page)), data)
 		size += len(data)
 	}
-	isSealed := file.IsEncrypted()
 	return e.enqueuePublish(ctx, task, 0, size, func(ctx context.Context) error {
 		// The pages go first, so that a ready manifest implies that all of them are ready.
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(pagePublishLimit)
 		for page, data := range probe.IndexPages {
 			group.Go(func() error {
-				return e.publishObject(groupContext, task, segment.TrackSourceIndex, uint32(page), data, isSealed)
+				return e.publishObject(groupContext, task, segment.TrackSourceIndex, uint32(page), data)
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		return e.publishObject(ctx, task, segment.TrackManifest, 0, encodedManifest, isSealed)
+		return e.publishObject(ctx, task, segment.TrackManifest, 0, encodedManifest)
 	})
 }
 
@@ -218,15 +218,14 @@ func (e *Executor) enqueuePublish(
 	return nil
 }
 
-func (e *Executor) publishObject(
-	ctx context.Context, task Task, track segment.Track, index uint32, data []byte, isSealed bool,
-) error {
-	key, publish := task.Title.Key(track, index), e.config.Store.Publish
-	if task.IsBatched {
-		publish = e.config.Store.PublishBatched
+func (e *Executor) publishObject(ctx context.Context, task Task, track segment.Track, index uint32, data []byte) (err error) {
+	key := task.Title.Key(track, index)
+	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted(), IsDeferrable: task.IsBatched}
+	if content.Provenance, err = task.file.GetProvenance(ctx); err != nil {
+		return err
 	}
-	if _, _, err := publish(ctx, key, data, isSealed); err != nil {
+	if _, _, err := e.config.Store.PublishContent(ctx, key, content); err != nil {
 		return fmt.Errorf("publish %s: %w", key, err)
 	}
-	return nil
+	return task.file.ConfirmPublish(ctx, content.Provenance)
 }

@@ -11,9 +11,11 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 const testProfile = "fake-1"
@@ -22,13 +24,13 @@ var testTitle = segment.NewTitleRef("synthetic-1", fake.Revision, testProfile, 0
 
 // blockingStore records publishes, each of which waits until unblocked is closed.
 type blockingStore struct {
-	Store
+	provenance.Store
 	unblocked chan struct{}
 	mutex     sync.Mutex
 	keys      []segment.Key
 }
 
-func (s *blockingStore) Publish(ctx context.Context, key segment.Key, _ []byte, _ bool) (model.Entry, bool, error) {
+func (s *blockingStore) PublishContent(ctx context.Context, key segment.Key, _ storeclient.Content) (model.Entry, bool, error) {
 	select {
 	case <-s.unblocked:
 	case <-ctx.Done():

@@ -2,9 +2,13 @@ package executor
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -18,9 +22,13 @@ func buildPartHeader(job encoder.Job, part segment.Part) ([]byte, segment.Key) {
 }
 
 // packPart returns the form in which the job's part travels through the scheduler, which has no keys.
-func (e *Executor) packPart(job encoder.Job, data []byte) ([]byte, error) {
+func (e *Executor) packPart(ctx context.Context, job encoder.Job, file *provenance.File, data []byte) ([]byte, error) {
 	header, key := buildPartHeader(job, job.Part)
+	reads, err := file.GetProvenance(ctx)
+	header = protowire.AppendBytes(header, reads)
 	switch {
+	case err != nil:
+		return nil, err
 	case !job.File.IsEncrypted():
 		return append(header, data...), nil
 	case e.config.Sealer == nil:
@@ -30,8 +38,10 @@ func (e *Executor) packPart(job encoder.Job, data []byte) ([]byte, error) {
 	}
 }
 
-// joinParts returns the job's segment from the results of packPart.
-func (e *Executor) joinParts(job encoder.Job, packedParts [][]byte) (_ []byte, err error) {
+// joinParts returns the job's segment from the results of packPart, unless they were made from other content than file has.
+func (e *Executor) joinParts(
+	ctx context.Context, job encoder.Job, file *provenance.File, packedParts [][]byte,
+) (_ []byte, err error) {
 	parts := make([][]byte, len(packedParts))
 	for index, packed := range packedParts {
 		header, key := buildPartHeader(job, segment.Part{Index: uint8(index), Count: uint8(len(parts))})
@@ -40,10 +50,15 @@ func (e *Executor) joinParts(job encoder.Job, packedParts [][]byte) (_ []byte, e
 				return nil, err
 			}
 		}
-		var hasHeader bool
-		if parts[index], hasHeader = bytes.CutPrefix(packed, header); !hasHeader {
+		body, hasHeader := bytes.CutPrefix(packed, header)
+		reads, readsBytes := protowire.ConsumeBytes(body)
+		if !hasHeader || readsBytes < 0 {
 			return nil, fmt.Errorf("input %d of %d is not that part of segment %d of title %s", index, len(parts), key.Index, job.Title.ID)
 		}
+		if err := file.AdoptProvenance(ctx, reads); err != nil {
+			return nil, err
+		}
+		parts[index] = body[readsBytes:]
 	}
 	return e.config.Encoder.JoinParts(job, parts)
 }

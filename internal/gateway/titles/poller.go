@@ -1,0 +1,129 @@
+package titles
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	// sourceTimeout bounds a call of the source, and sourceWaitTimeout the wait for it of a request that can do without it.
+	sourceTimeout     = 6 * time.Second
+	sourceWaitTimeout = time.Second
+	maxPolledTitles   = 100_000
+	// maxSourceCalls bounds the threads that a hung file system can block. The Go runtime aborts at 10,000.
+	maxSourceCalls = 512
+)
+
+var errSourceTimeout = problem.Errorf(problem.Busy, "the source did not answer in time")
+
+// poller caches what the source says about each title, and keeps it while the source is unreachable.
+type poller[Value any] struct {
+	// load returns the value that follows previous, which is zero at first.
+	load     func(ctx context.Context, id string, previous Value) (Value, error)
+	states   *otter.Cache[string, *pollState[Value]]
+	calls    *semaphore.Weighted
+	lifetime context.Context
+}
+
+// observation is the result of one call of the source.
+type observation[Value any] struct {
+	// value is the last known one if err is set.
+	value      Value
+	err        error
+	observedAt time.Time
+}
+
+type pollState[Value any] struct {
+	latest atomic.Pointer[observation[Value]]
+
+	mutex sync.Mutex
+	// loaded is closed when the load in progress, which began at startedAt, ends. It is nil between loads.
+	loaded    chan struct{}
+	startedAt time.Time
+}
+
+func newPoller[Value any](lifetime context.Context, load func(context.Context, string, Value) (Value, error)) *poller[Value] {
+	return &poller[Value]{
+		lifetime: lifetime, load: load, calls: semaphore.NewWeighted(maxSourceCalls),
+		states: otter.Must(&otter.Options[string, *pollState[Value]]{MaximumSize: maxPolledTitles}),
+	}
+}
+
+func (p *poller[Value]) getState(id string) *pollState[Value] {
+	state, isCached := p.states.GetIfPresent(id)
+	if !isCached {
+		state = &pollState[Value]{}
+		state.latest.Store(&observation[Value]{})
+		state, _ = p.states.SetIfAbsent(strings.Clone(id), state)
+	}
+	return state
+}
+
+// getLatest returns the latest observation of title id, which is zero before the first.
+func (p *poller[Value]) getLatest(id string) *observation[Value] { return p.getState(id).latest.Load() }
+
+// updateLatest applies update to a copy of the latest observation of title id.
+func (p *poller[Value]) updateLatest(id string, update func(*observation[Value])) {
+	state := p.getState(id)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	updated := *state.latest.Load()
+	update(&updated)
+	state.latest.Store(&updated)
+}
+
+// reloadValue shares one call of the source among concurrent requests. It waits
+// until ctx is done, or until that call has lasted timeout.
+func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time.Duration) *observation[Value] {
+	state := p.getState(id)
+	state.mutex.Lock()
+	if state.loaded == nil {
+		state.loaded, state.startedAt = make(chan struct{}), time.Now()
+		go p.runLoad(strings.Clone(id), state)
+	}
+	loaded, remaining := state.loaded, timeout-time.Since(state.startedAt)
+	state.mutex.Unlock()
+	select {
+	case <-loaded:
+		return state.latest.Load()
+	case <-time.After(remaining):
+	case <-ctx.Done():
+	}
+	return &observation[Value]{value: state.latest.Load().value, err: errSourceTimeout}
+}
+
+// runLoad ends after sourceTimeout, even though a call into a hung file system does not.
+func (p *poller[Value]) runLoad(id string, state *pollState[Value]) {
+	ctx, cancel := context.WithTimeout(p.lifetime, sourceTimeout)
+	defer cancel()
+	results := make(chan observation[Value], 1)
+	if p.calls.Acquire(ctx, 1) == nil {
+		go func() {
+			defer p.calls.Release(1)
+			if value, err := p.load(ctx, id, state.latest.Load().value); ctx.Err() == nil {
+				results <- observation[Value]{value: value, err: err}
+			}
+		}()
+	}
+	result := observation[Value]{err: errSourceTimeout}
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if result.observedAt = time.Now(); result.err != nil {
+		result.value = state.latest.Load().value
+	}
+	state.latest.Store(&result)
+	close(state.loaded)
+	state.loaded = nil
+}

@@ -1,0 +1,149 @@
+package titles
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	// A status in use is reloaded in the background after statusRefreshInterval. A request
+	// waits for the reload after statusLifetime, which bounds the time to notice a change.
+	statusRefreshInterval = 10 * time.Second
+	statusLifetime        = 45 * time.Second
+	statusRetryInterval   = 2 * time.Second
+	// maxDeletionRecords bounds what gateways store while their copies of the source disagree. It is even.
+	maxDeletionRecords = 64
+	recordTimeout      = time.Second
+)
+
+// sourceStatus is the state of a title in the source. It is zero if that is unknown.
+type sourceStatus struct {
+	// title is the current version, or an earlier generation of it.
+	title segment.TitleRef
+	// notFoundErr is set instead if the source was reachable and lacked the title.
+	notFoundErr                    error
+	isEncrypted, isEncryptionKnown bool
+}
+
+func (s sourceStatus) hasTitle() bool { return s.title.ID != "" }
+
+// RequirePresence fails with problem.TitleNotFound if title id, whose version is about to
+// be served, has been deleted from the source. It waits at most sourceWaitTimeout for the source.
+func (r *Resolver) RequirePresence(ctx context.Context, id string, version segment.TitleVersion) error {
+	if r.describer != nil {
+		return nil
+	}
+	status := r.lookUpStatus(ctx, id)
+	if status.value.notFoundErr != nil {
+		r.recordDeletion(id, version, true)
+		return status.value.notFoundErr
+	} else if status.err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	title := r.config.View.AcquireTitle(id, version)
+	defer title.Release()
+	if err := title.WaitUntilSynchronized(ctx); err != nil || countDeletionRecords(title)%2 == 0 {
+		return err
+	}
+	return problem.Errorf(problem.TitleNotFound, "title %q was deleted from the source", id)
+}
+
+// CheckSealing fails if object is in clear although title id is encrypted. Only
+// sealed objects are authenticated, so the store could have forged it.
+func (r *Resolver) CheckSealing(id string, object *storeview.Object) error {
+	if !object.IsSealed && r.describer == nil && (sealed.IsEncryptedName(id) || r.statuses.getLatest(id).value.isEncrypted) {
+		return problem.Errorf(problem.WrongKey, "title %q is encrypted, but the store holds an unsealed object of it: purge it", id)
+	}
+	return nil
+}
+
+// InvalidateRevision makes the next look-up of title id ask the source.
+func (r *Resolver) InvalidateRevision(id string) {
+	r.statuses.updateLatest(id, func(status *observation[sourceStatus]) { status.observedAt = time.Time{} })
+	r.sidecars.updateLatest(id, func(sidecars *observation[sidecarStatus]) { sidecars.observedAt = time.Time{} })
+}
+
+func (r *Resolver) lookUpStatus(ctx context.Context, id string) *observation[sourceStatus] {
+	status := r.statuses.getLatest(id)
+	switch age := time.Since(status.observedAt); {
+	case age >= statusLifetime, status.err == nil && !status.value.hasTitle():
+		return r.statuses.reloadValue(ctx, id, sourceWaitTimeout)
+	case age >= statusRefreshInterval, status.err != nil && age >= statusRetryInterval:
+		r.statuses.reloadValue(ctx, id, 0)
+	}
+	return status
+}
+
+func (r *Resolver) loadStatus(ctx context.Context, id string, previous sourceStatus) (sourceStatus, error) {
+	name, err := decodeTitleID(id)
+	if err != nil {
+		return sourceStatus{notFoundErr: err}, nil
+	}
+	isEncrypted := sync.OnceValues(func() (bool, error) { return r.inspector.IsEncrypted(ctx, name) })
+	if r.inspector != nil && !previous.isEncryptionKnown && previous.notFoundErr == nil {
+		var inspection sync.WaitGroup
+		defer inspection.Wait()
+		inspection.Go(func() { _, _ = isEncrypted() })
+	}
+	revision, err := r.config.Catalog.GetRevision(ctx, name)
+	if problem.GetCode(err) == problem.TitleNotFound {
+		r.startAudit(previous, true)
+		return sourceStatus{notFoundErr: err}, nil
+	} else if err != nil {
+		return sourceStatus{}, err
+	}
+	status := sourceStatus{title: segment.NewTitleRef(id, revision, r.config.Profile, 0)}
+	if previous.isEncryptionKnown && previous.title == status.title {
+		status = previous
+	} else if r.inspector != nil {
+		status.isEncrypted, err = isEncrypted()
+		status.isEncryptionKnown = err == nil
+	}
+	r.startAudit(status, false)
+	return status, nil
+}
+
+// startAudit brings what the store says about the title's current version up to date
+// with the source, in the background. The next refresh of the status repeats a failed audit.
+func (r *Resolver) startAudit(status sourceStatus, isDeleted bool) {
+	if r.describer != nil || !status.hasTitle() {
+		return
+	}
+	r.audits.DoChan(status.title.ID, func() (any, error) {
+		title, err := r.skipEndedGenerations(r.lifetime, status.title)
+		if err == nil && r.recordDeletion(title.ID, title.TitleVersion, isDeleted) && !isDeleted {
+			err = r.guard.CheckTitle(r.lifetime, title)
+		}
+		return nil, err
+	})
+}
+
+// recordDeletion tells the gateways that cannot reach the source whether a probed version is deleted.
+func (r *Resolver) recordDeletion(id string, version segment.TitleVersion, isDeleted bool) (isProbed bool) {
+	ctx, cancel := context.WithTimeout(r.lifetime, recordTimeout)
+	defer cancel()
+	title := r.config.View.AcquireTitle(id, version)
+	defer title.Release()
+	if title.WaitUntilSynchronized(ctx) != nil || !title.IsReady(segment.TrackManifest, 0) {
+		return false
+	}
+	if count := countDeletionRecords(title); (count%2 == 1) != isDeleted && count < maxDeletionRecords {
+		content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339)}
+		_, _, _ = r.config.Store.PublishContent(ctx, version.Key(segment.TrackDeletions, count), content) // The next call retries.
+	}
+	return true
+}
+
+// countDeletionRecords returns an odd number for a deleted title.
+func countDeletionRecords(title *storeview.Title) uint32 {
+	return title.FindNextMissing([]segment.Track{segment.TrackDeletions}, 0)
+}

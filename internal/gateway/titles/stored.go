@@ -1,0 +1,65 @@
+package titles
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// storedVersion is a version that has a manifest.
+type storedVersion struct {
+	title  segment.TitleRef
+	origin segment.Origin
+}
+
+// restoreStatus takes the last known version of title id, and its sidecars, from the
+// store. The version has no revision if its manifest has no origin.
+func (r *Resolver) restoreStatus(ctx context.Context, id string) (restored sourceStatus) {
+	versions := r.listStoredVersions(ctx, id)
+	index := slices.IndexFunc(versions, func(version storedVersion) bool {
+		_, isSubtitleVersion := version.title.GetSidecarRevision()
+		return !isSubtitleVersion
+	})
+	// Versions without an origin have no order, and the wrong one would be a replaced video.
+	if index < 0 || versions[index].origin.ProbedAt.IsZero() && index < len(versions)-1 {
+		return restored
+	}
+	r.sidecars.updateLatest(id, func(sidecars *observation[sidecarStatus]) {
+		if origin := versions[0].origin; !sidecars.value.isKnown && versions[index].title.Revision != "" {
+			sidecars.value = sidecarStatus{revision: origin.SidecarRevision, isKnown: true}
+		}
+	})
+	r.statuses.updateLatest(id, func(status *observation[sourceStatus]) {
+		if !status.value.hasTitle() && status.value.notFoundErr == nil {
+			status.value.title = versions[index].title
+		}
+		restored = status.value
+	})
+	return restored
+}
+
+// listStoredVersions returns the versions of title id, last probed first, or none if it cannot read them all.
+func (r *Resolver) listStoredVersions(ctx context.Context, id string) (versions []storedVersion) {
+	entries, err := r.config.Store.ListEntries(ctx, id)
+	if err != nil {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.Key != entry.Key.Title.Key(segment.TrackManifest, 0) {
+			continue
+		}
+		manifest, err := r.GetManifest(ctx, id, entry.Key.Title, func() error { return nil })
+		if problem.GetCode(err).IsPermanent() {
+			continue
+		} else if err != nil {
+			return nil
+		}
+		versions = append(versions, storedVersion{origin: manifest.Origin, title: segment.TitleRef{
+			TitleVersion: entry.Key.Title, ID: id, Revision: manifest.Origin.Revision, Generation: manifest.Origin.Generation,
+		}})
+	}
+	slices.SortFunc(versions, func(a, b storedVersion) int { return b.origin.ProbedAt.Compare(a.origin.ProbedAt) })
+	return versions
+}

@@ -1,0 +1,82 @@
+package titles
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// sidecarLifetime bounds the time until a viewer who starts a title gets its changed sidecars.
+const sidecarLifetime = 5 * time.Second
+
+type sidecarStatus struct {
+	revision string
+	isKnown  bool
+}
+
+// RefreshSidecars starts to list the sidecars of title id, unless that was done within
+// sidecarLifetime. The result waits for the listing, unless the source is unreachable.
+func (r *Resolver) RefreshSidecars(ctx context.Context, id string) (wait func()) {
+	isFresh := func() bool {
+		return r.inspector == nil || time.Since(r.sidecars.getLatest(id).observedAt) < sidecarLifetime
+	}
+	if !isFresh() {
+		r.sidecars.reloadValue(ctx, id, 0)
+	}
+	return func() {
+		if !isFresh() && r.statuses.getLatest(id).err == nil {
+			r.sidecars.reloadValue(ctx, id, sourceWaitTimeout)
+		}
+	}
+}
+
+// FindSubtitleVersion returns the version with the current subtitle tracks of title, which has manifest.
+// That is title itself, unless its last known sidecars differ from those that were probed.
+func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleRef, manifest Manifest) (segment.TitleRef, error) {
+	if r.inspector == nil || title.Revision == "" {
+		return title, nil
+	}
+	if !r.sidecars.getLatest(title.ID).value.isKnown {
+		r.RefreshSidecars(ctx, title.ID)()
+	}
+	sidecars := r.sidecars.getLatest(title.ID).value
+	if !sidecars.isKnown || sidecars.revision == manifest.sidecarRevision {
+		return title, nil
+	}
+	return r.skipEndedGenerations(ctx, title.DeriveSubtitleVersion(sidecars.revision, r.config.Profile))
+}
+
+// findStoredSubtitleVersion is FindSubtitleVersion without a probe. It returns title if that has no manifest.
+func (r *Resolver) findStoredSubtitleVersion(ctx context.Context, title segment.TitleRef) segment.TitleRef {
+	manifest, err := r.GetManifest(ctx, title.ID, title.TitleVersion, func() error { return model.ErrNotFound })
+	if err != nil {
+		return title
+	}
+	subtitles, _ := r.FindSubtitleVersion(ctx, title, manifest)
+	return subtitles
+}
+
+// ReplaceSubtitles returns m with the subtitle tracks and the warnings of replacement, the manifest of version.
+func (m Manifest) ReplaceSubtitles(version segment.Version, replacement Manifest) Manifest {
+	isSubtitles := func(track segment.TrackInfo) bool { return track.Track.Kind() == segment.KindSubtitles }
+	m.Manifest = new(*m.Manifest)
+	m.Tracks, m.Warnings = slices.DeleteFunc(slices.Clone(m.Tracks), isSubtitles), replacement.Warnings
+	for _, track := range replacement.Tracks {
+		if track.Version = version; isSubtitles(track) {
+			m.Tracks = append(m.Tracks, track)
+		}
+	}
+	return m
+}
+
+func (r *Resolver) loadSidecars(ctx context.Context, id string, _ sidecarStatus) (sidecarStatus, error) {
+	name, err := decodeTitleID(id)
+	if err != nil {
+		return sidecarStatus{}, err
+	}
+	revision, err := r.inspector.GetSidecarRevision(ctx, name)
+	return sidecarStatus{revision: revision, isKnown: true}, err
+}

@@ -1,0 +1,87 @@
+package provenance
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// File is the source of one task. It records the blocks that the task reads, unless
+// the file's revision changes with every edit. It is safe for concurrent use.
+type File struct {
+	source.File
+	guard *Guard
+	title segment.TitleRef
+	// stamped is nil if nothing is recorded.
+	stamped source.StampedFile
+	hasher  blockHasher
+}
+
+// TrackFile wraps the source of title, and starts to check it while the task runs.
+func (g *Guard) TrackFile(title segment.TitleRef, file source.File) *File {
+	stamped, isStamped := file.(source.StampedFile)
+	if !isStamped {
+		return &File{File: file}
+	}
+	g.startCheck(title, stamped)
+	return &File{
+		File: file, guard: g, title: title, stamped: stamped, hasher: blockHasher{readAt: file.ReadAt, fileBytes: file.Size()},
+	}
+}
+
+// ReadAt implements source.File.
+func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(ctx, buffer, offset)
+	if f.stamped == nil || count == 0 {
+		return count, err
+	}
+	for index := offset / blockBytes; index*blockBytes < offset+int64(count); index++ {
+		if _, err := f.hasher.hashBlock(ctx, uint32(index)); err != nil {
+			return 0, err
+		}
+	}
+	return count, err
+}
+
+// GetProvenance returns the provenance of everything read so far, or nil if nothing is
+// recorded. It fails unless the file matches the version, so it must precede each publish.
+func (f *File) GetProvenance(ctx context.Context) ([]byte, error) {
+	if f.stamped == nil {
+		return nil, nil
+	}
+	if err := f.guard.waitForCheck(ctx, f.title, f.stamped); err != nil {
+		return nil, err
+	}
+	return f.hasher.encodeHashed(), f.stamped.CheckStamp(ctx)
+}
+
+// AdoptProvenance adds the reads of another worker, whose output becomes part of
+// this task's. It fails if that worker read other content than this file has.
+func (f *File) AdoptProvenance(ctx context.Context, provenance []byte) error {
+	if f.stamped == nil {
+		return nil
+	}
+	isMatch, err := f.hasher.matchesProvenance(ctx, provenance)
+	if err == nil && !isMatch {
+		return newDivergenceError(f.title)
+	}
+	return err
+}
+
+// ConfirmPublish must follow each publish. If the file was replaced after GetProvenance,
+// a comparison may have missed the new entry, so it supersedes the version if the two differ.
+func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
+	if f.stamped == nil {
+		return nil
+	}
+	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.
+	if current == nil || current.GetStamp() == f.stamped.GetStamp() {
+		return nil
+	}
+	hasher := blockHasher{readAt: current.ReadUncached, fileBytes: current.Size()}
+	if isMatch, err := hasher.matchesProvenance(ctx, provenance); err != nil || isMatch {
+		return err
+	}
+	return f.guard.rejectCopy(ctx, f.title, current.GetStamp())
+}

@@ -1,0 +1,60 @@
+package segment
+
+import (
+	"cmp"
+	"encoding/json"
+	"strings"
+	"time"
+)
+
+const (
+	// UnknownSidecarRevision equals the revision of no set of sidecars.
+	UnknownSidecarRevision = "unknown"
+	// revisionSeparator occurs in no revision of a source.
+	revisionSeparator = "\n"
+)
+
+// Origin states what a manifest was probed from. It is zero in the oldest manifests.
+type Origin struct {
+	// Revision and Generation are those of the TitleRef.
+	Revision        string    `json:"revision"`
+	Generation      uint32    `json:"generation,omitempty"`
+	SidecarRevision string    `json:"sidecar_revision,omitempty"`
+	ProbedAt        time.Time `json:"probed_at"`
+}
+
+// GetSidecarRevision returns the revision of the sidecars in the manifest's tracks, which is empty if there are none.
+func (m *Manifest) GetSidecarRevision() string {
+	if m.Origin.Revision != "" {
+		return m.Origin.SidecarRevision
+	}
+	var encoderData struct{ SidecarPages []uint32 }
+	if _ = json.Unmarshal(m.EncoderData, &encoderData); len(encoderData.SidecarPages) > 0 {
+		return UnknownSidecarRevision
+	}
+	return ""
+}
+
+// DeriveSubtitleVersion returns the version that supplies the subtitle tracks of t once
+// its sidecars have changed to sidecarRevision. It is probed and encoded like any other.
+func (t TitleRef) DeriveSubtitleVersion(sidecarRevision, profile string) TitleRef {
+	return NewTitleRef(t.ID, strings.Join([]string{t.Revision, t.Version.String(), sidecarRevision}, revisionSeparator), profile, 0)
+}
+
+// GetSourceRevision returns the revision of the title's file.
+func (t TitleRef) GetSourceRevision() string {
+	revision, _, _ := strings.Cut(t.Revision, revisionSeparator)
+	return revision
+}
+
+// GetSidecarRevision returns the argument of DeriveSubtitleVersion, if t is its result.
+func (t TitleRef) GetSidecarRevision() (revision string, isSubtitleVersion bool) {
+	offset := strings.LastIndex(t.Revision, revisionSeparator)
+	return t.Revision[offset+1:], offset >= 0
+}
+
+// GetKey returns the key of the track's segment at index. title is the version of the manifest.
+func (t *TrackInfo) GetKey(title TitleVersion, index uint32) Key {
+	title.Version = cmp.Or(t.Version, title.Version)
+	return title.Key(t.Track, index)
+}

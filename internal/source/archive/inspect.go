@@ -1,0 +1,93 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"path"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// parallelSidecarStats is the number of sidecars whose revision is read at a time.
+const parallelSidecarStats = 8
+
+// IsEncrypted implements source.Inspector.
+func (c *Catalog) IsEncrypted(ctx context.Context, name string) (bool, error) {
+	if err := checkTitleName(name); err != nil || sealed.IsEncryptedName(name) {
+		return err == nil, err
+	}
+	head, err := objectstore.ReadBytes(ctx, c.store, objectstore.Object{Name: name}, 0, int64(len(objectstore.AgeMagic)))
+	return string(head) == objectstore.AgeMagic, err
+}
+
+// OpenStamped implements source.Inspector.
+func (c *Catalog) OpenStamped(ctx context.Context, name, revision string) (source.StampedFile, error) {
+	if err := checkTitleName(name); err != nil || c.store.IsRemote() {
+		return nil, err
+	}
+	object, err := objectstore.StatRevision(ctx, c.store, objectstore.Object{Name: name, Revision: revision})
+	if err != nil || !object.HasStamp() {
+		return nil, err
+	}
+	return stampedFile{c.newPlainFile(object), object}, nil
+}
+
+// stampedFile implements source.StampedFile.
+type stampedFile struct {
+	*file
+	object objectstore.Object
+}
+
+func (f stampedFile) GetStamp() source.Stamp { return f.object.Stamp }
+
+func (f stampedFile) ReadUncached(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	buffer = buffer[:min(int64(len(buffer)), max(f.Size()-offset, 0))]
+	return len(buffer), cmp.Or(f.catalog.store.ReadRange(ctx, f.object, buffer, offset), ctx.Err())
+}
+
+func (f stampedFile) CheckStamp(ctx context.Context) error {
+	_, err := objectstore.StatRevision(ctx, f.catalog.store, f.object)
+	return err
+}
+
+// GetSidecarRevision implements source.Inspector.
+func (c *Catalog) GetSidecarRevision(ctx context.Context, name string) (string, error) {
+	if err := checkTitleName(name); err != nil {
+		return "", err
+	}
+	sidecars, err := findSidecars(ctx, c.store, name)
+	if err != nil || len(sidecars) == 0 {
+		return "", err
+	}
+	revisions := make([][2]string, min(len(sidecars), maxSidecarCount))
+	var group errgroup.Group
+	group.SetLimit(parallelSidecarStats)
+	for offset, sidecar := range sidecars[:len(revisions)] {
+		group.Go(func() error {
+			revisions[offset] = [2]string{sidecar.Name, c.readExactRevision(ctx, path.Join(path.Dir(name), sidecar.Name))}
+			return ctx.Err()
+		})
+	}
+	err = group.Wait()
+	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", revisions))), err
+}
+
+// readExactRevision returns a token for the content of a sidecar. All unreadable
+// files have the empty token, so that one of them hides no change of the others.
+func (c *Catalog) readExactRevision(ctx context.Context, name string) string {
+	object, err := c.store.Stat(ctx, name)
+	if err != nil || c.store.IsRemote() || object.Size > maxSidecarBytes {
+		return object.Revision
+	}
+	data, err := objectstore.ReadBytes(ctx, c.store, object, 0, object.Size)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(data))
+}

@@ -1,0 +1,32 @@
+package source
+
+import "context"
+
+// Inspector is a Catalog whose titles can change in ways that their revision does
+// not show. Its methods need no decryption key.
+type Inspector interface {
+	// IsEncrypted reports whether File.IsEncrypted would be true for the title.
+	IsEncrypted(ctx context.Context, name string) (bool, error)
+	// GetSidecarRevision returns a token that changes whenever a sidecar of the
+	// title is added, changed or removed. It is empty if the title has none.
+	GetSidecarRevision(ctx context.Context, name string) (string, error)
+	// OpenStamped is Catalog.Open, but returns nil unless the result would be a StampedFile.
+	OpenStamped(ctx context.Context, name, revision string) (StampedFile, error)
+}
+
+// Stamp identifies one state of one copy of a file. Every write changes it, but so do chmod and ln.
+type Stamp struct {
+	Inode uint64 `json:"inode"`
+	// ChangeTime is the ctime in Unix nanoseconds.
+	ChangeTime int64 `json:"ctime_ns"`
+}
+
+// StampedFile is a File whose revision misses some edits. Its reads are pinned to a Stamp.
+type StampedFile interface {
+	File
+	GetStamp() Stamp
+	// ReadUncached is ReadAt, but reads only the given range, caches nothing and reports no io.EOF.
+	ReadUncached(ctx context.Context, buffer []byte, offset int64) (int, error)
+	// CheckStamp fails unless the stored file still has that stamp.
+	CheckStamp(ctx context.Context) error
+}

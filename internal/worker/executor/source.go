@@ -1,0 +1,61 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// explainFailure supersedes the task's version if failure asks for that. A
+// replaced source looks damaged, so it also prefers the result of the source's check.
+func (e *Executor) explainFailure(ctx context.Context, task Task, failure error) error {
+	if errors.Is(failure, segment.ErrSuperseded) {
+		return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, []byte("encoder")), failure)
+	} else if !problem.GetCode(failure).IsPermanent() {
+		return failure
+	}
+	_, err := task.file.GetProvenance(ctx)
+	return cmp.Or(err, failure)
+}
+
+// probeSource is encoder.Encoder.Probe, and sets the origin of the manifest.
+func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
+	inspector, isInspector := e.config.Catalog.(source.Inspector)
+	if !isInspector {
+		return e.config.Encoder.Probe(ctx, task.Title, task.file)
+	}
+	file := probedFile{task.file, sync.OnceValues(func() (string, error) { return inspector.GetSidecarRevision(ctx, name) })}
+	go func() { _, _ = file.getSidecarRevision() }()
+	probe, err := e.config.Encoder.Probe(ctx, task.Title, file)
+	if err != nil {
+		return probe, err
+	}
+	revision, err := file.getSidecarRevision()
+	if expected, isSubtitleVersion := task.Title.GetSidecarRevision(); err == nil && isSubtitleVersion && revision != expected {
+		return probe, problem.Errorf(problem.VersionGone, "the subtitle files of %q have changed", name)
+	}
+	probe.Manifest.Origin = segment.Origin{
+		Revision: task.Title.Revision, Generation: task.Title.Generation, SidecarRevision: revision, ProbedAt: time.Now(),
+	}
+	return probe, err
+}
+
+// probedFile reads the sidecars after their revision, so that a change between the two is detected later.
+type probedFile struct {
+	source.File
+	getSidecarRevision func() (string, error)
+}
+
+func (f probedFile) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
+	if _, err := f.getSidecarRevision(); err != nil {
+		return nil, err
+	}
+	return f.File.ReadSidecars(ctx)
+}
