@@ -19,8 +19,14 @@ import (
 
 const minSealChunkBytes, maxSealChunkBytes = 1 << 10, 256 << 20
 
+type sealOptions struct {
+	sealOutputOptions
+	chunkBytes       int64
+	shouldKeepChunks bool
+}
+
 func newSealCommand() *cobra.Command {
-	var output sealOutputOptions
+	var options sealOptions
 	var chunkSize string
 	command := &cobra.Command{
 		Use:   "seal INPUT OUTPUT",
@@ -30,7 +36,8 @@ with a manifest. The chunks of NAME.playhead go to the directory NAME.
 
 INPUT and OUTPUT are paths or s3:// URLs, and INPUT may be - for standard input.
 An INPUT file that is already sealed is decrypted in memory with --identity, so
-that it is sealed to the new recipients alone.`,
+that it is sealed to the new recipients alone. With --force, the chunks of the
+replaced title are then deleted.`,
 		Example: `  playhead seal --identity archive.key film.mp4 archive/film.mp4.age
   playhead seal --recipient age1... film.mp4 s3://archive/film.playhead`,
 		Args: cobra.ExactArgs(2),
@@ -42,29 +49,37 @@ that it is sealed to the new recipients alone.`,
 			if command.Flags().Changed("chunk-size") && !sealed.IsManifestName(arguments[1]) {
 				return errors.New("--chunk-size needs an OUTPUT that ends with " + sealed.ManifestExtension)
 			}
-			return sealTitle(command.Context(), arguments[0], arguments[1], output, int64(chunkBytes))
+			options.chunkBytes = int64(chunkBytes)
+			return options.sealTitle(command, arguments[0], arguments[1])
 		},
 	}
-	output.addFlags(command)
+	options.addFlags(command)
+	command.Flags().BoolVar(&options.shouldKeepChunks, "keep-chunks", false, "keep the chunks of the replaced title")
 	command.Flags().StringVar(&chunkSize, "chunk-size", "16MiB", "plaintext size of each chunk")
 	return command
 }
 
-func sealTitle(ctx context.Context, inputLocation, outputLocation string, output sealOutputOptions, chunkBytes int64) error {
-	input, size, err := openSealInput(ctx, inputLocation, output.identityFiles)
+func (o sealOptions) sealTitle(command *cobra.Command, inputLocation, outputLocation string) error {
+	ctx := command.Context()
+	input, size, err := openSealInput(ctx, inputLocation, o.identityFiles)
 	if err != nil {
 		return fmt.Errorf("INPUT: %w", err)
 	}
-	writer, name, err := output.openWriter(ctx, outputLocation)
+	writer, name, err := o.openWriter(ctx, outputLocation)
 	if err != nil {
 		return err
 	}
 	bar := newProgressBar(size, "sealing "+name, progressbar.OptionShowBytes(true))
 	input = io.TeeReader(input, bar)
-	if sealed.IsManifestName(name) {
-		return closeProgressBar(bar, writer.WriteChunkedTitle(ctx, name, input, chunkBytes))
+	if !sealed.IsManifestName(name) {
+		return closeProgressBar(bar, writer.WriteAgeFile(ctx, name, input))
 	}
-	return closeProgressBar(bar, writer.WriteAgeFile(ctx, name, input))
+	keptNames, err := o.writeChunkedTitle(ctx, writer, name, input, isSameLocation(inputLocation, outputLocation))
+	if closeProgressBar(bar, err) == nil && len(keptNames) > 0 {
+		command.PrintErrf("Kept %d old chunks, such as %q. Their old keys open them until you delete them.\n",
+			len(keptNames), keptNames[0])
+	}
+	return err
 }
 
 // openSealInput returns the plaintext at location and its size, which is -1 if unknown. Reads fail once ctx is done.

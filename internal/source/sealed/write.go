@@ -62,6 +62,15 @@ func (w Writer) WriteChunkedTitle(ctx context.Context, manifestName string, plai
 	if err := errors.Join(readErr, group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
+	storedNames, err := ListWrittenChunks(ctx, w.Store, manifestName)
+	if err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
+		if _, isStored := slices.BinarySearch(storedNames, resolveChunkName(manifestName, chunk.Name)); !isStored {
+			return fmt.Errorf("chunk %q was deleted: another run may have replaced the title", chunk.Name)
+		}
+	}
 	return w.WriteManifest(ctx, manifestName, chunks)
 }
 
