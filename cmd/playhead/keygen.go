@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"strings"
 
@@ -27,7 +26,8 @@ func newKeygenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "keygen FILE",
 		Short: "Create or rotate a key file",
-		Long: `Create or rotate a key file. For a source key, print the public key.
+		Long: `Create or rotate a key file. Print the public key of a new source key, and
+the ID of a new segment key.
 
 The first key of a file seals or signs, and every key opens or verifies. To
 rotate, run --add and restart the nodes that use the file, then run --promote
@@ -35,7 +35,7 @@ and restart them again.`,
 		Example: "  playhead keygen archive.key\n  playhead keygen --kind segment --add segment.keys",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return options.updateKeyFile(arguments[0], command.OutOrStdout())
+			return options.updateKeyFile(command, arguments[0])
 		},
 	}
 	flags := command.Flags()
@@ -47,15 +47,20 @@ and restart them again.`,
 	return command
 }
 
-func (o keygenOptions) updateKeyFile(path string, output io.Writer) error {
+func (o keygenOptions) updateKeyFile(command *cobra.Command, path string) error {
 	keyPrefix, isKnown := keyPrefixByKind[o.kind]
 	if !isKnown {
 		return fmt.Errorf("--kind is %q, expected source, segment or token", o.kind)
 	}
 	if o.shouldPromote {
-		return keyfile.PromoteLast(path, keyPrefix)
+		err := keyfile.PromoteLast(path, keyPrefix)
+		if errors.Is(err, keyfile.ErrAlreadyPromoted) {
+			command.PrintErrf("%s is unchanged: %v.\n", path, err)
+			return nil
+		}
+		return err
 	}
-	lines, publicKey, err := o.generateKey()
+	lines, publicName, err := o.generateKey()
 	if err != nil {
 		return err
 	}
@@ -64,16 +69,18 @@ func (o keygenOptions) updateKeyFile(path string, output io.Writer) error {
 	} else if err = keyfile.Create(path, lines...); errors.Is(err, fs.ErrExist) {
 		err = fmt.Errorf("%w: pass --add to append a key to it", err)
 	}
-	if err == nil && publicKey != "" {
-		_, err = fmt.Fprintln(output, publicKey)
+	if err == nil && publicName != "" {
+		_, err = fmt.Fprintln(command.OutOrStdout(), publicName)
 	}
 	return err
 }
 
-func (o keygenOptions) generateKey() (lines []string, publicKey string, err error) {
+func (o keygenOptions) generateKey() (lines []string, publicName string, err error) {
 	switch o.kind {
 	case "segment":
-		return []string{keyring.GenerateKey()}, "", nil
+		key := keyring.GenerateKey()
+		id, err := keyring.ComputeKeyID(key)
+		return []string{"# key ID: " + id, key}, id, err
 	case "token":
 		return []string{token.GenerateKey()}, "", nil
 	}

@@ -19,7 +19,12 @@ import (
 const (
 	maxFileBytes = 1 << 20
 	fileMode     = 0o600
+	// promotionMark follows the keys that were in the file at the latest promotion.
+	promotionMark = "# The first key is newer than the others above this line."
 )
+
+// ErrAlreadyPromoted means that no key was added since the latest promotion.
+var ErrAlreadyPromoted = errors.New("the newest key is already the first")
 
 var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
@@ -79,24 +84,30 @@ func Append(path string, lines ...string) error {
 }
 
 // PromoteLast atomically moves the last line that starts with keyPrefix, and the
-// comments directly above it, to the top of the file.
+// comments directly above it, to the top of the file. A repetition fails with ErrAlreadyPromoted.
 func PromoteLast(path, keyPrefix string) error {
 	lines, err := readLines(path)
 	if err != nil {
 		return err
 	}
+	isKey := func(line string) bool { return strings.HasPrefix(strings.TrimSpace(line), keyPrefix) }
 	for keyIndex, line := range slices.Backward(lines) {
-		if !strings.HasPrefix(strings.TrimSpace(line), keyPrefix) {
+		if isPromotionMark(line) && slices.ContainsFunc(lines, isKey) {
+			return ErrAlreadyPromoted
+		} else if !isKey(line) {
 			continue
 		}
 		start := keyIndex
-		for start > 0 && strings.HasPrefix(lines[start-1], "#") {
+		for start > 0 && strings.HasPrefix(lines[start-1], "#") && !isPromotionMark(lines[start-1]) {
 			start--
 		}
-		return writeLines(path, slices.Concat(lines[start:keyIndex+1], lines[:start], lines[keyIndex+1:]), os.Rename)
+		lines = slices.Concat(lines[start:keyIndex+1], lines[:start], lines[keyIndex+1:])
+		return writeLines(path, append(slices.DeleteFunc(lines, isPromotionMark), promotionMark), os.Rename)
 	}
 	return fmt.Errorf("key file %s has no line that starts with %s", path, keyPrefix)
 }
+
+func isPromotionMark(line string) bool { return strings.TrimSpace(line) == promotionMark }
 
 func writeLines(path string, lines []string, install func(temporaryPath, path string) error) error {
 	directory, err := os.Open(filepath.Dir(path))

@@ -28,6 +28,12 @@ func GenerateKey() string {
 	return KeyPrefix + hex.EncodeToString(secret)
 }
 
+// ComputeKeyID returns the public fingerprint of a result of GenerateKey.
+func ComputeKeyID(line string) (string, error) {
+	key, err := parseKey(line)
+	return hex.EncodeToString(key.id), err
+}
+
 // Create writes a key file with one new key. It fails with fs.ErrExist if path exists.
 func Create(path string) error { return keyfile.Create(path, GenerateKey()) }
 

@@ -52,6 +52,23 @@ func (k *Keyring) IsListed(id string) bool {
 	return isListed
 }
 
+// GetLostByID reports for each listed key whether the key file declares it lost.
+func (k *Keyring) GetLostByID() map[string]bool {
+	isLost := map[string]bool{}
+	for id, secret := range k.secrets {
+		isLost[id] = secret == nil
+	}
+	return isLost
+}
+
+// ReadKeyID returns the ID of the key that sealed ciphertext, or "" if that is not a sealed object.
+func ReadKeyID(ciphertext []byte) string {
+	if len(ciphertext) < headerBytes+tagBytes || ciphertext[0] != formatVersion {
+		return ""
+	}
+	return hex.EncodeToString(ciphertext[1:saltOffset])
+}
+
 // Seal implements storeclient.Sealer.
 func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
 	header := make([]byte, headerBytes, headerBytes+len(plaintext)+tagBytes)
@@ -68,10 +85,10 @@ func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
 // Open implements storeclient.Sealer. It fails with problem.WrongKey if the
 // keyring lacks the key that sealed ciphertext.
 func (k *Keyring) Open(key segment.Key, ciphertext []byte) ([]byte, error) {
-	if len(ciphertext) < headerBytes+tagBytes || ciphertext[0] != formatVersion {
+	id := ReadKeyID(ciphertext)
+	if id == "" {
 		return nil, fmt.Errorf("object %s is not in sealed format version %d", key, formatVersion)
 	}
-	id := hex.EncodeToString(ciphertext[1:saltOffset])
 	secret := k.secrets[id]
 	if secret == nil {
 		return nil, problem.Errorf(problem.WrongKey, "object %s is sealed with segment key %s, which --segment-keys lacks", key, id)
