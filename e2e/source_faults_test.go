@@ -108,7 +108,8 @@ func TestFileIsMissingAndOverwrittenDuringPlayback(t *testing.T) {
 	replaceVideo(createSolidVideo(t, "black"))
 	paths := map[bool]string{false: directory, true: directory + ".moved"}
 	setUnreachable := func(isUnreachable bool) { require.NoError(t, os.Rename(paths[!isUnreachable], paths[isUnreachable])) }
-	checkSourceFaults(startSolidPlayback(t, startCluster(t, directory, "--worker-slots", "1").Gateways[0]), setUnreachable, replaceVideo)
+	playback := startSolidPlayback(t, startCluster(t, directory, "--worker-slots", "1").Gateways[0])
+	checkSourceFaults(playback, setUnreachable, replaceVideo)
 }
 
 func TestObjectIsSlowMissingAndReplacedDuringPlayback(t *testing.T) {

@@ -91,7 +91,7 @@ func (s *server) getTimeline(c *call) error {
 	for _, info := range manifest.Tracks {
 		track := activity[info.Track]
 		track.Name = info.Track.String()
-		for _, indexes := range s.listReady(c, title, &info) {
+		for _, indexes := range s.listReady(title, &info) {
 			track.Ready = append(track.Ready, client.IndexRange(indexes))
 		}
 		for _, ranges := range []*[]client.IndexRange{
@@ -119,7 +119,7 @@ func (s *server) explainPosition(c *call) error {
 	explanation := client.Explanation{Title: title.ID, Version: title.Version.String(), Index: index}
 	for _, info := range manifest.Tracks {
 		state := client.SegmentExplanation{State: client.StateReady}
-		if !s.listReady(c, title, &info).Contains(index) {
+		if !s.listReady(title, &info).Contains(index) {
 			if state, err = s.Schedulers.Explain(c.getContext(), info.GetKey(title.TitleVersion, index)); err != nil {
 				return problem.Errorf(problem.Busy,
 					"segment %d of track %s is not ready, and no scheduler answers: %w", index, info.Track, err)
@@ -131,7 +131,7 @@ func (s *server) explainPosition(c *call) error {
 	return c.writeJSON(explanation)
 }
 
-func (s *server) listReady(c *call, title segment.TitleRef, track *segment.TrackInfo) segment.IndexSet {
+func (s *server) listReady(title segment.TitleRef, track *segment.TrackInfo) segment.IndexSet {
 	readiness := s.View.AcquireTitle(title.ID, track.GetKey(title.TitleVersion, 0).Title)
 	defer readiness.Release()
 	return readiness.ListReady(track.Track)
