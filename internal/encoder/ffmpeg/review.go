@@ -1,0 +1,99 @@
+package ffmpeg
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// maxDurationChange is the largest difference between two probes' durations that is no defect.
+const maxDurationChange = 100 * time.Millisecond
+
+// review compares the stored probe of an earlier release with a current one.
+type review struct {
+	runner                          *process.Runner
+	stored, current                 *titleReader
+	storedManifest, currentManifest *segment.Manifest
+}
+
+// defectChecks return the result of newDefect if segments made from the stored probe are wrong.
+// Each runs only if those before it found nothing, so both probes have the same streams after the first.
+var defectChecks = []func(*review, context.Context) error{
+	(*review).compareStreams,
+	(*review).compareTracks,
+}
+
+func newDefect(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", segment.ErrSuperseded, fmt.Sprintf(format, arguments...))
+}
+
+// Review implements encoder.Reviewer.
+func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
+	result, err := e.Probe(ctx, job.Title, job.File)
+	if problem.GetCode(err) == problem.UnsupportedMedia {
+		return result, newDefect("%v", err)
+	} else if err != nil {
+		return result, err
+	}
+	r := &review{runner: e.runner, storedManifest: job.Manifest, currentManifest: result.Manifest}
+	if r.stored, err = openTitle(ctx, job, e.logger); err != nil {
+		return result, err
+	}
+	job.Manifest = result.Manifest
+	job.LoadIndexPage = func(_ context.Context, page uint32) ([]byte, error) { return result.IndexPages[page], nil }
+	if r.current, err = openTitle(ctx, job, e.logger); err != nil {
+		return result, err
+	}
+	for _, check := range defectChecks {
+		if err := check(r, ctx); err != nil {
+			return result, err
+		}
+	}
+	r.keepStoredFormat()
+	return result, nil
+}
+
+func (r *review) compareStreams(context.Context) error {
+	stored, current := r.stored.data.Description, r.current.data.Description
+	isSameStream := func(a, b *probe.Stream) bool { return a.Index == b.Index }
+	if !slices.EqualFunc(stored.ListMediaStreams(), current.ListMediaStreams(), isSameStream) ||
+		!slices.EqualFunc(stored.Subtitles, current.Subtitles, isSameStream) || (stored.Video == nil) != (current.Video == nil) {
+		return newDefect("other streams of the source are played now")
+	}
+	if stored.Origin != current.Origin {
+		return newDefect("media time 0 is at timestamp %s, not %s", current.Origin, stored.Origin)
+	}
+	return nil
+}
+
+func (r *review) compareTracks(context.Context) error {
+	stored, current := r.storedManifest, r.currentManifest
+	if (stored.Duration-current.Duration).Abs() > maxDurationChange || stored.SegmentCount() != current.SegmentCount() {
+		return newDefect("the duration is %s, not %s", current.Duration, stored.Duration)
+	}
+	for _, storedTrack := range stored.Tracks {
+		track := current.FindTrack(storedTrack.Track)
+		if storedTrack.Track.Kind() != segment.KindSubtitles && (track == nil ||
+			track.Width != storedTrack.Width || track.Height != storedTrack.Height || track.FrameRate != storedTrack.FrameRate) {
+			return newDefect("track %s has another size or frame rate now, or no longer exists", storedTrack.Track)
+		}
+	}
+	return nil
+}
+
+// keepStoredFormat copies what the stored segments depend on, such as the use of B-frames, to the current manifest.
+func (r *review) keepStoredFormat() {
+	r.currentManifest.Duration = r.storedManifest.Duration
+	for _, storedTrack := range r.storedManifest.Tracks {
+		if track := r.currentManifest.FindTrack(storedTrack.Track); track != nil {
+			track.Codec, track.InitSegment = storedTrack.Codec, storedTrack.InitSegment
+		}
+	}
+}
