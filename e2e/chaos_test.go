@@ -1,22 +1,27 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/bench/chaos/patch"
 	"github.com/dimora/playhead/internal/bench/checker"
+	"github.com/dimora/playhead/internal/failpoint"
 )
 
-var shouldPlantBugs = flag.Bool("plant-bugs", false, "test that chaos runs catch bugs compiled into playhead; takes minutes")
+var buildFailpointProgram = sync.OnceValues(func() (string, error) {
+	return patch.BuildProgram(context.Background(), filepath.Join(filepath.Dir(playheadPath), failpoint.BuildTag), nil)
+})
 
-// runChaos makes one run on two workers.
+// runChaos makes one run, on two workers unless arguments say otherwise.
 func runChaos(t *testing.T, arguments string) (result checker.Result) {
 	t.Helper()
 	probe := exec.CommandContext(t.Context(), "unshare", "-rnpf", "--mount-proc", "sh", "-c", ": <>/dev/fuse <>/dev/net/tun")
@@ -25,6 +30,11 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 	}
 	directory := t.TempDir()
 	common := []string{"chaos", "--safety-only", "--workers", "2", "--output-dir", directory}
+	if strings.Contains(arguments, "--patch") {
+		program, err := buildFailpointProgram()
+		require.NoError(t, err)
+		common = append(common, "--playhead", program)
+	}
 	output, runErr := exec.CommandContext(t.Context(), benchPath, append(common, strings.Fields(arguments)...)...).CombinedOutput()
 	t.Logf("%s", output)
 	paths, _ := filepath.Glob(filepath.Join(directory, "*", "result.json"))
@@ -34,13 +44,6 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 	require.NoError(t, json.Unmarshal(encoded, &result))
 	require.Equal(t, len(result.ListViolatedPromises(true)) > 0, runErr != nil, "the exit status must match the result")
 	return result
-}
-
-func requireSafeRun(t *testing.T, result checker.Result) {
-	t.Helper()
-	require.Empty(t, result.ListViolatedPromises(true))
-	require.NotEmpty(t, result.Faults)
-	require.Equal(t, result.ReadyCount, result.AuditedCount)
 }
 
 const (
@@ -57,28 +60,28 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"paused-coordinator": "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook",
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			result := runChaos(t, arguments)
-			requireSafeRun(t, result)
+			require.Empty(t, result.ListViolatedPromises(true))
+			require.NotEmpty(t, result.Faults)
+			require.Equal(t, result.ReadyCount, result.AuditedCount)
 		})
 	}
 }
 
 func TestCheckerCatchesPlantedBugs(t *testing.T) {
-	if !*shouldPlantBugs {
-		t.Skip("needs -plant-bugs")
-	}
 	t.Parallel()
-	const noFaultsArguments = "--scenario no-faults --seed 3 --duration 8s"
-	for patch, test := range map[string]struct{ arguments, promise string }{
-		"last-write-wins":         {pausedWorkerArguments, checker.SingleVersion},
-		"acknowledge-before-sync": {powerLossArguments, checker.Durability},
-		"one-shard-too-few":       {noFaultsArguments, checker.Durability},
-		"index-off-by-one":        {noFaultsArguments, checker.Integrity},
-		"ready-off-by-one":        {noFaultsArguments, checker.Durability},
+	const noFaultsArguments = "--scenario no-faults --seed 3 --duration 5s"
+	for bug, test := range map[failpoint.Name]struct{ arguments, promise string }{
+		failpoint.LastWriteWins:         {pausedWorkerArguments, checker.SingleVersion},
+		failpoint.AcknowledgeBeforeSync: {powerLossArguments, checker.Durability},
+		failpoint.OneShardTooFew:        {noFaultsArguments, checker.Durability},
+		failpoint.IndexOffByOne:         {noFaultsArguments, checker.Integrity},
+		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 	} {
-		t.Run(patch, func(t *testing.T) {
+		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
-			result := runChaos(t, test.arguments+" --patch "+patch)
+			result := runChaos(t, test.arguments+" --patch "+string(bug))
 			require.Contains(t, result.ListViolatedPromises(true), test.promise)
 		})
 	}

@@ -48,10 +48,9 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&config.Encoder.FakeCost, "fake-cost", 0, "CPU time of one fake 720p segment (default: by scenario)")
 	flags.StringVar(&config.Program, "playhead", "", "program under test (default: playhead beside this program)")
 	flags.StringSliceVar(&config.Patches, "patch", nil,
-		"build playhead from the source tree with these hooks or bugs: "+strings.Join(patch.ListNames(), ", "))
+		"hooks or bugs to activate; builds playhead from the source tree unless --playhead is given: "+strings.Join(patch.Names, ", "))
 	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for histories and logs (default: a new temporary one)")
 	addStartBufferFlag(command, &config.StartBuffer)
-	command.MarkFlagsMutuallyExclusive("playhead", "patch")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		err := cmp.Or(validateCount("runs", options.runCount, maxRunCount),
 			validateCount("parallel", options.parallelCount, maxParallelRuns))
@@ -64,7 +63,7 @@ func newChaosCommand() *cobra.Command {
 		if config.Program, err = options.provideProgram(command.Context()); err != nil {
 			return err
 		}
-		if config.Patches, err = patch.ListApplied(config.Program); err != nil {
+		if config.Patches, err = patch.ListActive(config.Program, config.Patches); err != nil {
 			return err
 		}
 		return options.executeRuns(command)
@@ -85,7 +84,7 @@ func (o *chaosOptions) createOutputDirectory() (err error) {
 }
 
 func (o *chaosOptions) provideProgram(ctx context.Context) (string, error) {
-	if len(o.config.Patches) > 0 {
+	if len(o.config.Patches) > 0 && o.config.Program == "" {
 		return patch.BuildProgram(ctx, o.outputDirectory, o.config.Patches)
 	}
 	executable, err := os.Executable()

@@ -23,7 +23,7 @@ import (
 const (
 	requestsPerGateway = 16
 	// maxFailureCount ends an audit early, because each unreadable segment takes 8 s.
-	maxFailureCount = 32
+	maxFailureCount = 1
 )
 
 // Run fetches each ready segment of source once, from one of gateways, and writes the outcomes to output.
@@ -65,9 +65,12 @@ func auditGateway(ctx context.Context, gateway *client.Client, segments []histor
 	var receivedCount, failureCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(requestsPerGateway)
-	for index := 0; index < len(segments) && failureCount.Load() < maxFailureCount; index++ {
+	for _, id := range segments {
 		group.Go(func() error {
-			event, _ := FetchSegment(ctx, gateway, segments[index], history.ClientAudit)
+			if failureCount.Load() >= maxFailureCount {
+				return nil
+			}
+			event, _ := FetchSegment(ctx, gateway, id, history.ClientAudit)
 			output.WriteEvent(event)
 			if event.Fetch.Code == "" {
 				receivedCount.Add(1)

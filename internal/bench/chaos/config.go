@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/chaos/patch"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/launcher"
 )
@@ -72,6 +73,11 @@ func (c *Config) applyDefaults() error {
 func (c *Config) validate() error {
 	for _, kind := range c.FaultKinds {
 		if err := requireMember("--faults", kind, c.listRandomKinds()); err != nil {
+			return err
+		}
+	}
+	for _, name := range c.Patches {
+		if err := requireMember("--patch", name, patch.Names); err != nil {
 			return err
 		}
 	}

@@ -11,10 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/failpoint"
 )
 
 const (
@@ -35,7 +37,9 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 	}
 	command := exec.CommandContext(ctx, "/proc/self/exe", SandboxCommand)
 	// Few threads make each node behave as on a small machine, and keep concurrent runs cheap.
-	command.Stdin, command.Env = bytes.NewReader(encoded), []string{"GOMAXPROCS=4"}
+	command.Stdin, command.Env = bytes.NewReader(encoded), []string{
+		"GOMAXPROCS=4", "PATH=" + os.Getenv("PATH"), failpoint.EnvironmentVariable + "=" + strings.Join(config.Patches, ","),
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWPID | syscall.CLONE_NEWNS | syscall.CLONE_NEWNET,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},

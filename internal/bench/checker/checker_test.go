@@ -85,6 +85,8 @@ func TestDurability(t *testing.T) {
 	cold := history.Fetch{Digest: "a", WasCold: true}
 	requireVerdict(t, "P1", newFetch(20, 21, 4, cold))
 	requireVerdict(t, "", newFetch(20, 21, 1, cold), newFetch(20, 21, 5, cold))
+	requireVerdict(t, "P1", newFetch(1.1, 1.2, 4, cold))
+	cold.Gateway = "another"
 	requireVerdict(t, "", newFetch(1.1, 1.2, 4, cold))
 	requireVerdict(t, "", newFetch(20, 21, 4, cold), newFault(0, 19, "gateway"))
 }

@@ -45,7 +45,8 @@ func (c *checker) checkDurability(event *history.Event) {
 		state.isAudited = true
 		c.AuditedCount++
 	}
-	isPropagated := state.readyAt < event.Start-propagationSeconds && !c.hasRecentFault(event)
+	isPropagated := (state.readyGateway.Value() == fetch.Gateway || state.readyAt < event.Start-propagationSeconds) &&
+		!c.hasRecentFault(event)
 	switch {
 	case isAudit && fetch.Digest == "":
 		c.addViolation(Durability, event.End, "%s was ready at %.3f s and is unreadable: %s",

@@ -1,6 +1,10 @@
 package checker
 
-import "github.com/dimora/playhead/internal/bench/history"
+import (
+	"unique"
+
+	"github.com/dimora/playhead/internal/bench/history"
+)
 
 // pageLength saves map look-ups: the report on a warm title covers hundreds of segments.
 const pageLength = 32
@@ -11,6 +15,8 @@ type segmentPage [pageLength]segmentState
 type segmentState struct {
 	// readyAt is the end of the first response that reported the segment ready.
 	readyAt float64
+	// readyGateway sent that response.
+	readyGateway unique.Handle[string]
 	// digest is that of the first body in the history.
 	digest             string
 	isReady, isAudited bool
@@ -27,11 +33,12 @@ func (c *checker) collectReadyReports(event *history.Event) {
 				c.pages[key] = page
 			}
 		}
-		if state := &page[index%pageLength]; state.isReady {
-			state.readyAt = min(state.readyAt, event.End)
-		} else {
-			state.isReady, state.readyAt = true, event.End
+		state := &page[index%pageLength]
+		if !state.isReady {
 			c.ReadyCount++
+		}
+		if !state.isReady || event.End < state.readyAt {
+			state.isReady, state.readyAt, state.readyGateway = true, event.End, unique.Make(event.GetRequest().Gateway)
 		}
 	}
 }

@@ -98,6 +98,18 @@ func parseEvent(text []byte) (*Event, error) {
 	return &event, nil
 }
 
+// GetRequest returns the request of a fetch or a demand, and otherwise the zero value.
+func (e *Event) GetRequest() Request {
+	switch {
+	case e.Fetch != nil:
+		return e.Fetch.Request
+	case e.Demand != nil:
+		return e.Demand.Request
+	default:
+		return Request{}
+	}
+}
+
 // GetReadyRange returns the segments that event reports ready. The range can be empty.
 func (e *Event) GetReadyRange() (Stream, segment.Range) {
 	switch {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
@@ -171,7 +172,7 @@ func (s *server) findReadyEnd(statement *viewer.Statement) time.Duration {
 	title := s.View.AcquireTitle(statement.Title.ID, statement.Title.TitleVersion)
 	defer title.Release()
 	index := title.FindNextMissing(statement.Tracks, segment.IndexAt(statement.Position))
-	return min(segment.StartOf(index), statement.Title.Duration)
+	return min(segment.StartOf(failpoint.ChooseValue(failpoint.ReadyOffByOne, index, index+1)), statement.Title.Duration)
 }
 
 func (s *server) reportWindows(titleHash uint64, intervals []viewer.Interval) []client.WindowStatus {

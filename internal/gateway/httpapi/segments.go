@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/viewer"
@@ -46,7 +47,7 @@ func parseSegmentPath(c *call) (segment.Key, error) {
 	if err != nil || !hasExtension {
 		return key, problem.Errorf(codeSegmentNotFound, "%.40q is not the index of a segment followed by %s", file, extension)
 	}
-	key.Index = uint32(index)
+	key.Index = uint32(failpoint.ChooseValue(failpoint.IndexOffByOne, index, index+1))
 	return key, nil
 }
 

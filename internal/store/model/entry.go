@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
@@ -38,6 +39,9 @@ type Placement struct {
 
 // IsDurable reports whether the object survives the loss of any faultTolerance nodes.
 func (p Placement) IsDurable(faultTolerance int) bool {
+	if failpoint.IsActive(failpoint.OneShardTooFew) {
+		faultTolerance--
+	}
 	return p.DataShardCount > 0 && len(p.Holders)-faultTolerance >= int(p.DataShardCount)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
@@ -64,7 +65,9 @@ func (s *State) GetMemberSet() (members NodeSet) {
 // its node's disk or found missing by that node's next repair scan.
 func (s *State) IsCurrent(receipt Receipt) bool {
 	member, _ := s.FindMember(receipt.Node)
-	return member.Incarnation > 0 && receipt.WriteIndex >= max(member.Incarnation, s.AbortIndex)
+	return member.Incarnation > 0 &&
+		(receipt.WriteIndex >= member.Incarnation || failpoint.IsActive(failpoint.ReceiptOfOldIncarnation)) &&
+		(receipt.WriteIndex >= s.AbortIndex || failpoint.IsActive(failpoint.CommitAfterAbort))
 }
 
 func (s *State) searchMember(id NodeID) (offset int, isFound bool) {

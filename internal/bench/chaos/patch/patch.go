@@ -1,96 +1,99 @@
-// Package patch builds playhead with test hooks or planted bugs. It uses a build
-// overlay, so neither the source tree nor a normal build contains them.
+// Package patch builds playhead with the hooks and planted bugs of chaos runs.
 package patch
 
 import (
 	"context"
 	"debug/buildinfo"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/dimora/playhead/internal/failpoint"
 )
 
-const modulePath = "github.com/dimora/playhead"
+const (
+	// ClockHook steps the wall clock of a process at each SIGUSR1, and leaves its monotonic clock, as
+	// settimeofday does. It is the only patch that is no failpoint, because it changes package time.
+	ClockHook = "clock-hook"
+	// CommitHook makes a store node that has received SIGUSR2 stop itself between an upload's shards and its commit.
+	CommitHook = string(failpoint.CommitHook)
 
-// edit changes one source file, or adds one if pattern is empty.
-type edit struct {
-	// file is an import path followed by a file name.
-	file        string
-	pattern     string
-	replacement string
+	clockBuildTag  = "clockhook"
+	programPackage = "github.com/dimora/playhead/cmd/playhead"
+)
+
+// Names lists all patches.
+var Names = []string{
+	ClockHook, CommitHook, string(failpoint.SmallBuffers), string(failpoint.LastWriteWins), string(failpoint.OneShardTooFew),
+	string(failpoint.AcknowledgeBeforeSync), string(failpoint.IndexOffByOne), string(failpoint.ReadyOffByOne),
 }
 
-// ListNames returns the names of all patches.
-func ListNames() []string { return slices.Sorted(maps.Keys(patches)) }
-
-// BuildProgram compiles playhead with the named patches into the absolute path
+// BuildProgram compiles a playhead that supports the named patches into the absolute path
 // directory, and returns its path. The working directory must be in the source tree.
 func BuildProgram(ctx context.Context, directory string, names []string) (string, error) {
-	overlay := map[string]string{}
-	for _, name := range names {
-		if patches[name] == nil {
-			return "", fmt.Errorf("patch is %q, expected one of %s", name, strings.Join(ListNames(), ", "))
+	programPath, flags := filepath.Join(directory, "playhead"), []string{"-tags", failpoint.BuildTag}
+	if slices.Contains(names, ClockHook) {
+		overlayPath, err := writeClockOverlay(ctx, directory)
+		if err != nil {
+			return "", err
 		}
-		for _, change := range patches[name] {
-			if err := change.addToOverlay(ctx, overlay, directory); err != nil {
-				return "", fmt.Errorf("apply patch %s: %w", name, err)
-			}
-		}
+		flags = []string{"-tags", failpoint.BuildTag + "," + clockBuildTag, "-overlay", overlayPath}
 	}
-	overlayPath, programPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "playhead")
-	encoded, _ := json.Marshal(map[string]any{"Replace": overlay})
-	if err := os.WriteFile(overlayPath, encoded, 0o600); err != nil {
-		return "", err
-	}
-	// The tags select no file. They only record the names in the program.
-	_, err := runGo(ctx, "build", "-tags", strings.Join(names, ","), "-overlay", overlayPath, "-o", programPath,
-		modulePath+"/cmd/playhead")
+	_, err := runGo(ctx, slices.Concat([]string{"build", "-o", programPath}, flags, []string{programPackage})...)
 	return programPath, err
 }
 
-// ListApplied returns the patches that the program at programPath was built with.
-func ListApplied(programPath string) ([]string, error) {
+// writeClockOverlay returns the path of a build overlay in which time.Now adds time.WallOffsetSeconds.
+func writeClockOverlay(ctx context.Context, directory string) (string, error) {
+	originalPath, err := runGo(ctx, "list", "-f", "{{.Dir}}/time.go", "time")
+	if err != nil {
+		return "", err
+	}
+	source, err := os.ReadFile(originalPath)
+	if err != nil {
+		return "", err
+	}
+	pattern := regexp.MustCompile(`(?s)(\npackage time\n)(.*func Now\(\) Time \{\n[^\n]*runtimeNow\(\))(.*)`)
+	if !pattern.Match(source) {
+		return "", fmt.Errorf("%s does not support this Go version: %s does not match %s", ClockHook, originalPath, pattern)
+	}
+	source = pattern.ReplaceAll(source,
+		[]byte(`$1 import "sync/atomic"; $2; sec += WallOffsetSeconds.Load() $3 var WallOffsetSeconds atomic.Int64`))
+	overlayPath, patchedPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "time.go.txt")
+	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: patchedPath}})
+	return overlayPath, errors.Join(os.WriteFile(patchedPath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+// ListActive returns names and the hooks of the program at programPath. It fails if the program lacks one of names.
+func ListActive(programPath string, names []string) (active []string, err error) {
 	info, err := buildinfo.ReadFile(programPath)
 	if err != nil {
 		return nil, err
 	}
+	var tags []string
 	for _, setting := range info.Settings {
 		if setting.Key == "-tags" {
-			return strings.Split(setting.Value, ","), nil
+			tags = strings.Split(setting.Value, ",")
 		}
 	}
-	return nil, nil
-}
-
-func (e edit) addToOverlay(ctx context.Context, overlay map[string]string, directory string) error {
-	packageDirectory, err := runGo(ctx, "list", "-f", "{{.Dir}}", path.Dir(e.file))
-	if err != nil {
-		return err
-	}
-	originalPath, patched := filepath.Join(packageDirectory, path.Base(e.file)), []byte(e.replacement)
-	if overlay[originalPath] != "" {
-		return fmt.Errorf("another patch has changed %s", e.file)
-	}
-	if e.pattern != "" {
-		original, err := os.ReadFile(originalPath)
-		if err != nil {
-			return err
+	for _, name := range slices.Concat(names, []string{ClockHook, CommitHook}) {
+		tag := failpoint.BuildTag
+		if name == ClockHook {
+			tag = clockBuildTag
 		}
-		pattern := regexp.MustCompile(e.pattern)
-		if count := len(pattern.FindAll(original, -1)); count != 1 {
-			return fmt.Errorf("%s has %d matches of %s, expected 1", e.file, count, pattern)
+		if slices.Contains(tags, tag) {
+			active = append(active, name)
+		} else if slices.Contains(names, name) {
+			return nil, fmt.Errorf("--patch %s needs a program built with the tag %s, which %s lacks", name, tag, programPath)
 		}
-		patched = pattern.ReplaceAll(original, patched)
 	}
-	overlay[originalPath] = filepath.Join(directory, fmt.Sprintf("overlay-%d.txt", len(overlay)))
-	return os.WriteFile(overlay[originalPath], patched, 0o600)
+	return active, nil
 }
 
 func runGo(ctx context.Context, arguments ...string) (string, error) {

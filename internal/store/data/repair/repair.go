@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
@@ -87,6 +88,7 @@ func (r *Repairer) getMembership() membership {
 	state, lost := r.Consensus.GetIndex().GetState(), r.Consensus.GetStatus().Lost
 	self, _ := state.FindMember(r.ID)
 	current := membership{incarnation: self.Incarnation, faultTolerance: state.GetFaultTolerance()}
+	current.faultTolerance -= failpoint.ChooseValue(failpoint.OneShardTooFew, 0, 1)
 	for _, member := range state.Members {
 		if !slices.Contains(lost, member.ID) {
 			current.isLive[member.ID] = true

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/failpoint"
 )
 
 const (
@@ -109,7 +110,7 @@ func fillBatch(batch []pendingAppend, queue <-chan pendingAppend) (filled []pend
 
 // writeBatch assigns the addresses of batch, whose records total byteCount, and syncs them.
 func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
-	if w.file == nil || w.size+byteCount > maxFileBytes {
+	if w.file == nil || w.size+byteCount > failpoint.ChooseValue(failpoint.SmallBuffers, int64(maxFileBytes), 1<<20) {
 		if err := w.createFile(); err != nil {
 			return err
 		}
@@ -137,7 +138,7 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 	if err == nil && int64(writtenCount) < byteCount {
 		err = io.ErrShortWrite
 	}
-	if err == nil {
+	if err == nil && !failpoint.IsActive(failpoint.AcknowledgeBeforeSync) {
 		err = unix.Fdatasync(descriptor)
 	}
 	var info unix.Stat_t

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/erasure"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -55,8 +56,9 @@ func (w *Writer) ChooseDataShardCount(size, nodeCount, faultTolerance int) int {
 // WriteShards returns the receipts of a durable upload. Shards of failed attempts
 // are left for their nodes to reclaim.
 func (w *Writer) WriteShards(ctx context.Context, object Object) (model.Upload, error) {
+	defer failpoint.PauseIfSignaled(failpoint.CommitHook)
 	members := placement.RotateByKey(w.Pool.GetMembers(), object.Key)
-	faultTolerance := transport.GetFaultTolerance(members)
+	faultTolerance := transport.GetFaultTolerance(members) - failpoint.ChooseValue(failpoint.OneShardTooFew, 0, 1)
 	members = slices.DeleteFunc(members, func(member transport.Member) bool {
 		return member.GetState().GetDiskLevel() == storepb.DiskLevel_DISK_FULL
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 )
 
@@ -39,7 +40,8 @@ func newDriver(node *Node) *driver {
 	d.replica = replica.New(replica.Config{
 		ID: node.config.ID, Peers: node.config.Peers, Storage: node.storage, Environment: d, Logger: node.config.Logger,
 		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		OnChanges: node.publishChanges, CheckpointBytes: node.config.CheckpointBytes, ChunkBytes: chunkBytes,
+		OnChanges: node.publishChanges, CheckpointBytes: node.config.CheckpointBytes,
+		ChunkBytes: failpoint.ChooseValue(failpoint.SmallBuffers, chunkBytes, 2<<10),
 	})
 	return d
 }

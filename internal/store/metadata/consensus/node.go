@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/storage"
@@ -96,7 +97,8 @@ func Open(config Config) (*Node, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
+	config.CheckpointBytes = cmp.Or(config.CheckpointBytes,
+		failpoint.ChooseValue(failpoint.SmallBuffers, uint64(defaultCheckpointBytes), 4<<10))
 	opened, err := storage.Open(storage.Config{
 		ID: config.ID, Directory: config.Directory, Logger: config.Logger, CacheBytes: config.CacheBytes,
 		FS:            storage.BlockOnFullDisk(cmp.Or(config.FS, vfs.Default), config.Logger),

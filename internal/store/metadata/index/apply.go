@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
@@ -16,7 +17,7 @@ func (c Commit) apply(tx *transaction) Result {
 	if known.isRetired || tx.presence.retired[c.Key.Title] {
 		return Result{Outcome: Retired}
 	}
-	if known.bitmap&bit != 0 {
+	if known.bitmap&bit != 0 && !failpoint.IsActive(failpoint.LastWriteWins) {
 		winner, _ := tx.getEntry(c.Key)
 		if winner.Placement.Upload == c.Upload.ID && winner.Digest == c.Digest {
 			return Result{Outcome: Applied, Entry: winner}
@@ -118,7 +119,9 @@ func (c RetireTitle) apply(tx *transaction) Result {
 		return nil
 	}))
 	tx.recordError(tx.batch.Delete(encodeWatchedKey(c.Title), nil))
-	tx.put(encodeTombstoneKey(c.Title), nil)
+	if !failpoint.IsActive(failpoint.NoTombstone) {
+		tx.put(encodeTombstoneKey(c.Title), nil)
+	}
 	tx.presence.retired[c.Title] = true
 	tx.changes.Retired = append(tx.changes.Retired, c.Title)
 	return Result{Outcome: Applied}

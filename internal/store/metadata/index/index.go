@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/database"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -74,12 +75,13 @@ func Open(config Config) (*Index, error) {
 }
 
 func (x *Index) newOptions() *pebble.Options {
+	cacheBytes := cmp.Or(x.config.CacheBytes, DefaultCacheBytes) + 2*memTableBytes
 	options := &pebble.Options{
 		Comparer:   titleComparer,
 		DisableWAL: true,
 		// Pebble charges memtables to the cache.
-		CacheSize:                   cmp.Or(x.config.CacheBytes, DefaultCacheBytes) + 2*memTableBytes,
-		MemTableSize:                memTableBytes,
+		CacheSize:                   failpoint.ChooseValue(failpoint.SmallBuffers, cacheBytes, 5<<19),
+		MemTableSize:                failpoint.ChooseValue(failpoint.SmallBuffers, uint64(memTableBytes), 256<<10),
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },

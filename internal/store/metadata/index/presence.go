@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -45,9 +46,10 @@ func locateInBlock(key segment.Key) (block segment.Key, bit uint64) {
 
 // loadBlocks puts the blocks of all Commit commands in entries into the current generation.
 func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
-	if c.current == nil || len(c.retired) >= generationLength {
+	maxLength := failpoint.ChooseValue(failpoint.SmallBuffers, generationLength, 100)
+	if c.current == nil || len(c.retired) >= maxLength {
 		*c = presenceCache{current: map[segment.Key]presence{}, retired: map[segment.TitleVersion]bool{}}
-	} else if len(c.current) >= generationLength {
+	} else if len(c.current) >= maxLength {
 		c.current, c.previous = map[segment.Key]presence{}, c.current
 	}
 	var misses []blockRead

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/database"
 )
 
@@ -44,7 +45,8 @@ type Log struct {
 // Open opens or creates the log. The error wraps database.ErrDamaged if its files are corrupt.
 func Open(config database.Config) (*Log, error) {
 	db, err := config.Open(&pebble.Options{
-		MemTableSize: memTableBytes, MemTableStopWritesThreshold: 8, CacheSize: 3 * memTableBytes, L0StopWritesThreshold: 1000,
+		MemTableSize:                failpoint.ChooseValue(failpoint.SmallBuffers, uint64(memTableBytes), 32<<10),
+		MemTableStopWritesThreshold: 8, CacheSize: 3 * memTableBytes, L0StopWritesThreshold: 1000,
 	})
 	if err != nil {
 		return nil, err

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/dimora/playhead/internal/failpoint"
 )
 
 // Update is one atomic write. Its parts take effect in field order.
@@ -39,7 +41,7 @@ func (l *Log) Save(update Update) error {
 	if err := errors.Join(err, batch.Set(metadataKey, encoded, nil)); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
+	if err := batch.Commit(failpoint.ChooseValue(failpoint.UnsyncedLog, pebble.Sync, pebble.NoSync)); err != nil {
 		return err
 	}
 	l.publish(metadata, update.Entries)
@@ -100,7 +102,7 @@ func (l *Log) publish(metadata Metadata, entries []*raftpb.Entry) {
 		l.tail = append(l.tail, entry)
 		l.tailBytes += measureEntry(entry)
 	}
-	for l.tailBytes > maxTailBytes {
+	for l.tailBytes > failpoint.ChooseValue(failpoint.SmallBuffers, uint64(maxTailBytes), 32<<10) {
 		l.tailBytes -= measureEntry(l.tail[0])
 		l.tail[0], l.tail = nil, l.tail[1:]
 	}

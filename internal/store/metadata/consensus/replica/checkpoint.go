@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+import (
+	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+)
 
 const (
 	// retentionTicks is how long after its last poll a peer defers log compaction.
@@ -35,7 +38,8 @@ func (r *Replica) startCheckpoint() {
 	}
 	r.checkpoint.isBusy = true
 	previous, next := r.checkpoint, r.loadCheckpoint()
-	r.Environment.StartJob(r.Storage.Index.Flush, func() {
+	flushIndex := failpoint.ChooseValue(failpoint.CompactionBeforeFlush, r.Storage.Index.Flush, func() error { return nil })
+	r.Environment.StartJob(flushIndex, func() {
 		compactedIndex := r.Storage.Log.GetMetadata().Compacted.Index
 		if previous.deferredCount < maxDeferredCompactions && r.isRetained(compactedIndex, previous.position.Index) {
 			next.deferredCount = previous.deferredCount + 1

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -85,7 +86,9 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 	// Otherwise more than f of them could be from damaged disks, although at most f
 	// disks were ever damaged at the same time. A new nonce therefore starts a new round.
 	if previous == nil || previous.nonce != reply.nonce {
-		c.round++
+		if !failpoint.IsActive(failpoint.PollInOneRound) {
+			c.round++
+		}
 		c.nextPollTick = min(c.nextPollTick, c.tick+1)
 	}
 	c.replies[reply.from], c.peers[reply.from].address = reply, message.GetAddress()
@@ -119,7 +122,9 @@ func (c *recovery) getPolledNodes() model.NodeSet {
 func (c *recovery) getAgreedLostNodes() model.NodeSet {
 	lost := c.writer.next.HardState.Lost
 	for reply := range c.iterateReplies() {
-		lost &= model.NodeSet(reply.GetLostNodes())
+		if !failpoint.IsActive(failpoint.UnilateralLostDeclaration) {
+			lost &= model.NodeSet(reply.GetLostNodes())
+		}
 	}
 	return lost
 }
@@ -142,6 +147,9 @@ func (c *recovery) isRecent(reply *pollReply) bool { return c.tick-reply.receive
 // isPollComplete reports whether every node that is not lost has answered the current round.
 func (c *recovery) isPollComplete() bool {
 	answered := c.selectRepliers(func(reply *pollReply) bool { return reply.GetRound() == c.round })
+	if failpoint.IsActive(failpoint.PollOfMajority) {
+		return 2*answered.Len() >= c.getPolledNodes().Len()
+	}
 	return c.getPolledNodes()&^c.getAgreedLostNodes()&^answered == 0
 }
 

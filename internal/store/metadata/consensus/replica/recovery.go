@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -98,6 +99,7 @@ func (c *recovery) getNodesWithNewerLog() model.NodeSet {
 
 // findCompletedMethod names the way in which the recovery is complete, or returns "".
 func (c *recovery) findCompletedMethod() string {
+	isMember := c.state.GetMemberSet().Contains(c.ID)
 	switch {
 	case c.resumeIndex > 0:
 		hasNoSource := c.tick-c.startTick > silenceTicks && c.selectRepliers(c.hasMissingEntries) == 0
@@ -106,9 +108,11 @@ func (c *recovery) findCompletedMethod() string {
 		}
 	// Each replier has durably withdrawn any declaration that this node is lost,
 	// and one of f+1 keeps its disk.
-	case c.incarnation > 0 && (c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
+	case failpoint.ChooseValue(failpoint.BarrierOfEarlierStart, c.incarnation > 0, isMember) &&
+		(c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
 		return "barrier"
-	case c.state.GetMemberSet().Contains(c.ID) && c.isPollComplete() && c.getNodesWithNewerLog() == 0:
+	case isMember && c.isPollComplete() && (c.getNodesWithNewerLog() == 0 || failpoint.IsActive(failpoint.PollWithoutLogCopy)),
+		isMember && failpoint.IsActive(failpoint.RestartWithoutRecovery):
 		return "poll"
 	}
 	return ""

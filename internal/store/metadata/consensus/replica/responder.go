@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
@@ -27,6 +28,10 @@ func (r *Replica) handlePoll(message *consensuspb.Message) {
 	if r.voter != nil && r.voter.isLeader() {
 		r.voter.raft.ReportUnreachable(uint64(from))
 		r.voter.proposeBarrier(getProcess(message), message.GetPoll().GetPreviousIncarnation())
+	}
+	if failpoint.IsActive(failpoint.PollReplyBeforeSync) {
+		r.answerPoll(message)
+		return
 	}
 	// A leader replicates entries before it has synced them. The poller may have
 	// acknowledged and then lost those, so the reply must cover them.

@@ -1,0 +1,54 @@
+// Package failpoint marks the points at which tests plant a bug or pause a process.
+// Failpoints exist only in a program built with BuildTag. Otherwise the compiler removes them.
+package failpoint
+
+const (
+	// BuildTag compiles the failpoints in.
+	BuildTag = "failpoints"
+	// EnvironmentVariable holds the names of the active failpoints, separated by commas.
+	EnvironmentVariable = "PLAYHEAD_FAILPOINTS"
+)
+
+// Name identifies a failpoint.
+type Name string
+
+// Hooks, under which the program is still correct.
+const (
+	// CommitHook is between an upload's shards and its commit.
+	CommitHook Name = "commit-hook"
+	// SmallBuffers makes a short run fill every cache, compact the databases, rotate shard files and copy snapshots.
+	SmallBuffers Name = "small-buffers"
+)
+
+// Bugs that a chaos run must report.
+const (
+	LastWriteWins         Name = "last-write-wins"
+	OneShardTooFew        Name = "one-shard-too-few"
+	AcknowledgeBeforeSync Name = "acknowledge-before-sync"
+	IndexOffByOne         Name = "index-off-by-one"
+	ReadyOffByOne         Name = "ready-off-by-one"
+)
+
+// Further bugs that the simulation of the store must report.
+const (
+	CommitAfterAbort          Name = "commit-after-abort"
+	ReceiptOfOldIncarnation   Name = "receipt-of-old-incarnation"
+	NoTombstone               Name = "no-tombstone"
+	UnsyncedLog               Name = "unsynced-log"
+	CompactionBeforeFlush     Name = "compaction-before-flush"
+	RestartWithoutRecovery    Name = "restart-without-recovery"
+	PollOfMajority            Name = "poll-of-majority"
+	PollWithoutLogCopy        Name = "poll-without-log-copy"
+	PollInOneRound            Name = "poll-in-one-round"
+	PollReplyBeforeSync       Name = "poll-reply-before-sync"
+	UnilateralLostDeclaration Name = "unilateral-lost-declaration"
+	BarrierOfEarlierStart     Name = "barrier-of-earlier-start"
+)
+
+// ChooseValue returns injected if name is active, and otherwise normal.
+func ChooseValue[Value any](name Name, normal, injected Value) Value {
+	if IsActive(name) {
+		return injected
+	}
+	return normal
+}
