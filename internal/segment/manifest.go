@@ -23,6 +23,10 @@ type Manifest struct {
 	Original Original `json:"original,omitzero"`
 	// Origin is set by the worker, not by the encoder.
 	Origin Origin `json:"origin,omitzero"`
+	// ReviewIndex is the manifest's index in TrackManifest. It is set by the worker.
+	ReviewIndex uint32 `json:"review_index,omitempty"`
+	// IsOutdated means that the manifest was stored with an earlier ProbeRevision.
+	IsOutdated bool `json:"-"`
 	// EncoderData is private to the encoder that probed the title.
 	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
 }
@@ -102,13 +106,14 @@ func (m *Manifest) FindTrack(track Track) *TrackInfo {
 }
 
 type storedManifest struct {
-	Format int `json:"format"`
+	Format        int `json:"format"`
+	ProbeRevision int `json:"probe_revision"`
 	Manifest
 }
 
 // EncodeManifest returns the stored form of manifest.
 func EncodeManifest(manifest *Manifest) ([]byte, error) {
-	return json.Marshal(storedManifest{Format: manifestFormat, Manifest: *manifest})
+	return json.Marshal(storedManifest{Format: manifestFormat, ProbeRevision: ProbeRevision, Manifest: *manifest})
 }
 
 // DecodeManifest reverses EncodeManifest.
@@ -120,5 +125,6 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	if stored.Format != manifestFormat {
 		return nil, fmt.Errorf("title manifest has format %d, expected %d", stored.Format, manifestFormat)
 	}
+	stored.IsOutdated = stored.ProbeRevision < ProbeRevision
 	return &stored.Manifest, nil
 }

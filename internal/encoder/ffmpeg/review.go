@@ -2,15 +2,18 @@ package ffmpeg
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // maxDurationChange is the largest difference between two probes' durations that is no defect.
@@ -36,7 +39,7 @@ func newDefect(format string, arguments ...any) error {
 
 // Review implements encoder.Reviewer.
 func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
-	result, err := e.Probe(ctx, job.Title, job.File)
+	result, err := e.Probe(ctx, job.Title, fileWithoutSidecars{job.File})
 	if problem.GetCode(err) == problem.UnsupportedMedia {
 		return result, newDefect("%v", err)
 	} else if err != nil {
@@ -57,8 +60,13 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, e
 		}
 	}
 	r.keepStoredFormat()
-	return result, nil
+	err = r.keepStoredSidecars((*container.Pages)(&result.IndexPages))
+	return result, err
 }
+
+type fileWithoutSidecars struct{ source.File }
+
+func (fileWithoutSidecars) ReadSidecars(context.Context) ([]source.Sidecar, error) { return nil, nil }
 
 func (r *review) compareStreams(context.Context) error {
 	stored, current := r.stored.data.Description, r.current.data.Description
@@ -91,9 +99,27 @@ func (r *review) compareTracks(context.Context) error {
 // keepStoredFormat copies what the stored segments depend on, such as the use of B-frames, to the current manifest.
 func (r *review) keepStoredFormat() {
 	r.currentManifest.Duration = r.storedManifest.Duration
+	// The stored segments lack the keyframes at which aligned renditions are cut.
+	r.currentManifest.Original.HasAlignedRenditions = false
 	for _, storedTrack := range r.storedManifest.Tracks {
 		if track := r.currentManifest.FindTrack(storedTrack.Track); track != nil {
 			track.Codec, track.InitSegment = storedTrack.Codec, storedTrack.InitSegment
 		}
 	}
+}
+
+// keepStoredSidecars gives the current probe, which has pages, the sidecar tracks of the stored one.
+// The files can have changed since then, and all segments of a track must come from the same text.
+func (r *review) keepStoredSidecars(pages *container.Pages) (err error) {
+	storedPages, storedTracks := r.stored.data.SidecarPages, r.storedManifest.Tracks
+	for _, number := range storedPages {
+		page, err := r.stored.loadPage(number)
+		if err != nil {
+			return err
+		}
+		r.current.data.SidecarPages = append(r.current.data.SidecarPages, pages.AddPages(page))
+	}
+	r.currentManifest.Tracks = append(r.currentManifest.Tracks, storedTracks[len(storedTracks)-len(storedPages):]...)
+	r.currentManifest.EncoderData, err = json.Marshal(r.current.data)
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
@@ -105,8 +106,21 @@ func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind seg
 	return tracks
 }
 
-// resolveCurrentVersion returns the current version of the call's title, and has it probed if necessary.
-func (s *server) resolveCurrentVersion(c *call) (title segment.TitleRef, manifest titles.Manifest, err error) {
+// resolveCurrentVersion returns the current version of the call's title, and has it probed or reviewed if necessary.
+func (s *server) resolveCurrentVersion(c *call) (segment.TitleRef, titles.Manifest, error) {
+	title, manifest, err := s.findProbedVersion(c)
+	if err != nil || !manifest.IsOutdated {
+		return title, manifest, err
+	}
+	s.Titles.WaitForReview(c.getContext(), title, func(key segment.Key) func() {
+		// After an upgrade every title in use needs a review, which must not delay must segments.
+		const lead = 2 * demand.MustHorizon
+		return s.Sessions.StateDemand(viewer.BuildRequestDemand(viewer.Title{TitleRef: title}, key, 0, demand.Soon, lead))
+	})
+	return s.findProbedVersion(c)
+}
+
+func (s *server) findProbedVersion(c *call) (title segment.TitleRef, manifest titles.Manifest, err error) {
 	// The second attempt follows a probe that found the cached revision replaced.
 	for range 2 {
 		if title, err = s.Titles.FindCurrentVersion(c.getContext(), c.titleID); err != nil {

@@ -104,11 +104,10 @@ func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCou
 		return nil, problem.Errorf(problem.Busy, "the gateway already holds its limit of %d requests", maxHeldRequests)
 	}
 	if id.Name == "" {
-		demandID := t.allocateDemandIDs()
-		t.sink.SetDemand(demandID, viewer.BuildRequestDemand(title, key, extraCount, demand.Must, 0))
+		withdraw := t.StateDemand(viewer.BuildRequestDemand(title, key, extraCount, demand.Must, 0))
 		t.heldCount.Add(1)
 		return func() {
-			t.sink.WithdrawDemand(demandID)
+			withdraw()
 			t.heldCount.Add(-1)
 		}, nil
 	}
@@ -122,6 +121,13 @@ func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCou
 		t.UseViewer(id, func(now time.Duration, v *viewer.Viewer) { v.ReleaseRequest(now, key) })
 		t.heldCount.Add(-1)
 	}, nil
+}
+
+// StateDemand states demand that belongs to no session, until withdraw is called.
+func (t *Table) StateDemand(stated demand.Demand) (withdraw func()) {
+	demandID := t.allocateDemandIDs()
+	t.sink.SetDemand(demandID, stated)
+	return func() { t.sink.WithdrawDemand(demandID) }
 }
 
 // CountSessions returns the number of sessions in the table.

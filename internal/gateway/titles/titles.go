@@ -43,7 +43,8 @@ type Resolver struct {
 	inspector source.Inspector
 	statuses  *poller[sourceStatus]
 	sidecars  *poller[sidecarStatus]
-	manifests *otter.Cache[segment.TitleVersion, Manifest]
+	manifests *otter.Cache[segment.Key, Manifest]
+	reviews   *otter.Cache[segment.TitleVersion, reviewAttempt]
 
 	guard       *provenance.Guard
 	audits      singleflight.Group
@@ -54,11 +55,11 @@ type Resolver struct {
 // NewResolver returns a resolver. The caller must Close it.
 func NewResolver(config Config) *Resolver {
 	r := &Resolver{
-		config: config,
-		guard:  provenance.NewGuard(provenance.Config{Catalog: config.Catalog, Store: config.Store, Profile: config.Profile}),
-		manifests: otter.Must(&otter.Options[segment.TitleVersion, Manifest]{
+		config: config, reviews: newReviewCache(),
+		guard: provenance.NewGuard(provenance.Config{Catalog: config.Catalog, Store: config.Store, Profile: config.Profile}),
+		manifests: otter.Must(&otter.Options[segment.Key, Manifest]{
 			MaximumWeight: manifestCacheBytes,
-			Weigher:       func(_ segment.TitleVersion, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
+			Weigher:       func(_ segment.Key, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
 		}),
 	}
 	r.describer, _ = config.Catalog.(source.Describer)
@@ -124,15 +125,19 @@ func (r *Resolver) GetManifest(
 		manifest, err := r.describer.Describe(name)
 		return Manifest{Manifest: manifest}, err
 	}
-	if manifest, isCached := r.manifests.GetIfPresent(version); isCached {
+	key := version.Key(segment.TrackManifest, 0)
+	if title.IsReady(segment.TrackManifest, segment.ProbeRevision) {
+		key = version.GetReviewKey()
+	}
+	if manifest, isCached := r.manifests.GetIfPresent(key); isCached {
 		return manifest, nil
 	}
-	object, err := title.Fetch(ctx, version.Key(segment.TrackManifest, 0), onMissing)
+	object, err := title.Fetch(ctx, key, onMissing)
 	if err != nil {
 		return Manifest{}, err
 	}
-	return r.manifests.Get(ctx, version, otter.LoaderFunc[segment.TitleVersion, Manifest](
-		func(context.Context, segment.TitleVersion) (Manifest, error) { return r.decodeManifest(id, object) }))
+	return r.manifests.Get(ctx, key, otter.LoaderFunc[segment.Key, Manifest](
+		func(context.Context, segment.Key) (Manifest, error) { return r.decodeManifest(id, object) }))
 }
 
 func (r *Resolver) decodeManifest(id string, object *storeview.Object) (Manifest, error) {

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -9,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -17,8 +19,8 @@ const (
 	sharedReadTimeout   = 3 * time.Second
 )
 
-func newManifestCache() *otter.Cache[segment.TitleVersion, *segment.Manifest] {
-	return otter.Must(&otter.Options[segment.TitleVersion, *segment.Manifest]{MaximumSize: maxCachedManifests})
+func newManifestCache() *otter.Cache[segment.Key, *segment.Manifest] {
+	return otter.Must(&otter.Options[segment.Key, *segment.Manifest]{MaximumSize: maxCachedManifests})
 }
 
 func newIndexPageCache() *otter.Cache[segment.Key, []byte] {
@@ -34,14 +36,31 @@ func (e *Executor) loadManifest(
 	if describer, ok := e.config.Catalog.(source.Describer); ok {
 		return describer.Describe(name)
 	}
-	load := func(ctx context.Context, title segment.TitleVersion) (*segment.Manifest, error) {
-		encoded, err := e.readSharedObject(ctx, title.Key(segment.TrackManifest, 0), isSealed)
+	manifest, err := e.loadManifestAt(ctx, title.Key(segment.TrackManifest, 0), isSealed)
+	if err == nil && manifest.IsOutdated {
+		if review, err := e.loadManifestAt(ctx, title.GetReviewKey(), isSealed); !errors.Is(err, model.ErrNotFound) {
+			return review, err
+		}
+	}
+	return manifest, err
+}
+
+func (e *Executor) loadManifestAt(ctx context.Context, key segment.Key, isSealed bool) (*segment.Manifest, error) {
+	load := func(ctx context.Context, key segment.Key) (*segment.Manifest, error) {
+		encoded, err := e.readSharedObject(ctx, key, isSealed)
 		if err != nil {
 			return nil, err
 		}
 		return segment.DecodeManifest(encoded)
 	}
-	return e.manifests.Get(ctx, title, otter.LoaderFunc[segment.TitleVersion, *segment.Manifest](load))
+	return e.manifests.Get(ctx, key, otter.LoaderFunc[segment.Key, *segment.Manifest](load))
+}
+
+// newPageLoader returns encoder.Job.LoadIndexPage for a manifest of the task's title.
+func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(context.Context, uint32) ([]byte, error) {
+	return func(ctx context.Context, page uint32) ([]byte, error) {
+		return e.loadIndexPage(ctx, manifest.GetIndexPageKey(task.Title.TitleVersion, page), task.file.IsEncrypted())
+	}
 }
 
 func (e *Executor) loadIndexPage(ctx context.Context, key segment.Key, isSealed bool) ([]byte, error) {

@@ -74,7 +74,7 @@ type Task struct {
 type Executor struct {
 	config     Config
 	guard      *provenance.Guard
-	manifests  *otter.Cache[segment.TitleVersion, *segment.Manifest]
+	manifests  *otter.Cache[segment.Key, *segment.Manifest]
 	indexPages *otter.Cache[segment.Key, []byte]
 
 	publishQueue    *semaphore.Weighted
@@ -137,9 +137,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 	job := encoder.Job{
 		Title: task.Title, Manifest: manifest, File: task.file, Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
-		LoadIndexPage: func(ctx context.Context, page uint32) ([]byte, error) {
-			return e.loadIndexPage(ctx, task.Title.Key(segment.TrackSourceIndex, page), isSealed)
-		},
+		LoadIndexPage: e.newPageLoader(task, manifest),
 	}
 	publish := func(index uint32, data []byte) error {
 		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
@@ -167,9 +165,20 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 }
 
 func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
-	probe, err := e.probeSource(ctx, task, name)
+	examineSource, index := e.probeSource, task.Segments.Start
+	if index == segment.ProbeRevision {
+		examineSource = e.reviewSource
+	} else if index > 0 {
+		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
+			index, segment.ProbeRevision)
+	}
+	probe, err := examineSource(ctx, task, name)
 	if err != nil {
 		return err
+	}
+	probe.Manifest.ReviewIndex = index
+	getPageKey := func(page int) segment.Key {
+		return probe.Manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(page))
 	}
 	encodedManifest, err := segment.EncodeManifest(probe.Manifest)
 	if err != nil {
@@ -177,22 +186,22 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	}
 	size := len(encodedManifest)
 	for page, data := range probe.IndexPages {
-		e.indexPages.Set(task.Title.Key(segment.TrackSourceIndex, uint32(page)), data)
+		e.indexPages.Set(getPageKey(page), data)
 		size += len(data)
 	}
-	return e.enqueuePublish(ctx, task, 0, size, func(ctx context.Context) error {
+	return e.enqueuePublish(ctx, task, index, size, func(ctx context.Context) error {
 		// The pages go first, so that a ready manifest implies that all of them are ready.
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(pagePublishLimit)
 		for page, data := range probe.IndexPages {
 			group.Go(func() error {
-				return e.publishObject(groupContext, task, segment.TrackSourceIndex, uint32(page), data)
+				return e.publishObject(groupContext, task, segment.TrackSourceIndex, getPageKey(page).Index, data)
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		return e.publishObject(ctx, task, segment.TrackManifest, 0, encodedManifest)
+		return e.publishObject(ctx, task, segment.TrackManifest, index, encodedManifest)
 	})
 }
 

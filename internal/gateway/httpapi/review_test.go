@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// publishOutdatedManifest replaces the manifest of film by one without a probe revision.
+func (h *harness) publishOutdatedManifest() {
+	encoded, err := json.Marshal(map[string]any{
+		"format": 1, "duration_ns": filmManifest.Duration, "tracks": filmManifest.Tracks[:1],
+	})
+	require.NoError(h, err)
+	h.store.publishObject(film.Key(segment.TrackManifest, 0), encoded, false)
+	h.publishSegment(0)
+}
+
+func TestReviewReplacesAnOutdatedManifest(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishOutdatedManifest()
+		require.Equal(h, "init", h.sendGet(formatTrackURL(film, "init.mp4")).Body.String())
+		waitForResponse := h.startHeldGet(filmURL)
+		require.Equal(h, []demand.Window{newWindow(demand.Soon, 1, 2)}, h.requireOneDemand().Windows)
+		encoded, err := segment.EncodeManifest(filmManifest)
+		require.NoError(h, err)
+		h.store.publishObject(film.GetReviewKey(), encoded, false)
+		title := decodeResponse[client.Title](h, waitForResponse())
+		require.Equal(h, film.Version.String(), title.Version)
+		require.Len(h, title.Renditions, 2)
+		require.Empty(h, h.schedulers.listDemands())
+	})
+}
+
+func TestReviewThatFindsADefectGivesANewVersion(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishOutdatedManifest()
+		nextGeneration := segment.NewTitleRef(filmID, film.Revision, profile, 1)
+		h.publishManifest(nextGeneration, filmManifest, false)
+		waitForResponse := h.startHeldGet(filmURL)
+		h.View.FailFetch(film.GetReviewKey(), segment.ErrSuperseded)
+		synctest.Wait()
+		h.store.publishObject(film.Key(segment.TrackSuperseded, 0), nil, false)
+		require.Equal(h, nextGeneration.Version.String(), decodeResponse[client.Title](h, waitForResponse()).Version)
+	})
+}
+
+func TestUnansweredReviewDelaysPlaybackOnce(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishOutdatedManifest()
+		for _, expectedDelay := range []time.Duration{2 * time.Second, 0, 0} {
+			startedAt := time.Now()
+			require.Equal(h, film.Version.String(), decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+			require.Equal(h, expectedDelay, time.Since(startedAt))
+			synctest.Wait()
+			require.Equal(h, []segment.Track{segment.TrackManifest}, h.requireOneDemand().Tracks)
+			time.Sleep(40 * time.Second)
+		}
+	})
+}
