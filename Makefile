@@ -11,6 +11,7 @@ TEST_FLAGS ?=
 
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 GOTESTSUM := .tools/$(GOTESTSUM_VERSION)/gotestsum
+export VERSION_FLAG = -X github.com/dimora/playhead/internal/buildinfo.version=$(VERSION)
 NODE_MODULES := web/node_modules/.package-lock.json
 HLS_MODULE := web/assets/vendor/hls.js
 
@@ -20,7 +21,7 @@ export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 .PHONY: build install demo test lint dist
 
 build: $(HLS_MODULE)
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -trimpath -ldflags "$(VERSION_FLAG)" -o bin/ ./cmd/...
 
 install: build
 	install -D -t "$(PREFIX)/bin" bin/playhead bin/playhead-bench

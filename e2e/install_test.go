@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -20,6 +22,18 @@ func TestInstallFromReleaseArchive(t *testing.T) {
 	release := filepath.Join(directory, "playhead-test-"+runtime.GOOS+"-"+runtime.GOARCH)
 	runProgram(t, "tar", "-C", directory, "-xzf", release+".tar.gz")
 	requireInstallationPlays(t, filepath.Join(release, "playhead"))
+	require.Equal(t, "playhead version test\n", runProgram(t, filepath.Join(release, "playhead"), "--version"))
+
+	pages, err := filepath.Glob(filepath.Join(release, "docs", "*.md"))
+	require.NoError(t, err)
+	for _, page := range append(pages, filepath.Join(release, "README.md")) {
+		text, err := os.ReadFile(page)
+		require.NoError(t, err)
+		for _, link := range regexp.MustCompile(`\]\(([^):#]+)[)#]`).FindAllSubmatch(text, -1) {
+			_, err := os.Stat(filepath.Join(filepath.Dir(page), string(link[1])))
+			require.NoError(t, err, "%s links to a file that the archive lacks", page)
+		}
+	}
 }
 
 func TestInstallFromGitClone(t *testing.T) {

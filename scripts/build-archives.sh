@@ -11,8 +11,9 @@ mkdir -p "$output_directory"
 for platform in "${@:3}"; do
   name=playhead-$version-${platform/\//-}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-    go build -trimpath -ldflags=-s -o "$staging_directory/$name/" ./cmd/...
-  cp -R README.md deploy docs web/assets/vendor/hls-license.txt "$staging_directory/$name"
+    go build -trimpath -ldflags="-s ${VERSION_FLAG:-}" -o "$staging_directory/$name/" ./cmd/...
+  cp web/assets/vendor/hls-license.txt "$staging_directory/$name"
+  cp -R --parents README.md CHANGELOG.md api/openapi.yaml deploy docs journal "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 done
 

@@ -6,7 +6,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/gateway"
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
+)
+
+const (
+	defaultSegmentCacheBytes = 128 << 20
+	// cacheLimitDivisor is the memory limit over the largest default size of a cache.
+	cacheLimitDivisor = 4
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -36,7 +43,9 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	content.addFlags(flags)
 	flags.StringVar(&config.Listen, "listen", defaultGatewayAddress, "address of the viewer API and the web pages")
-	flags.Uint64Var(&config.CacheBytes, "cache-bytes", 128<<20, "size of a gateway's segment cache")
+	flags.Uint64Var(&config.CacheBytes, "cache-bytes",
+		uint64(memory.ReadLimit().FitSize(defaultSegmentCacheBytes, cacheLimitDivisor)),
+		"size of a gateway's segment cache; the default shrinks under a memory limit")
 	flags.StringVar(&config.TokenKeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -132,7 +131,7 @@ func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error
 		counts[launcher.RoleStore] = 0
 	}
 	if !flags.Changed("worker-slots") {
-		o.slots = max(runtime.GOMAXPROCS(0)/o.workers, 1)
+		o.slots = max(computeDefaultSlots()/o.workers, 1)
 	}
 	if o.slots < 1 {
 		return nil, fmt.Errorf("--worker-slots is %d, expected at least 1", o.slots)

@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/worker"
@@ -20,6 +21,9 @@ import (
 // controlThreads is the number of Go threads kept free of encodes. Without
 // them, a claim or heartbeat waits 10 ms for the runtime to preempt a fake encode.
 const controlThreads = 2
+
+// bytesPerSlot is the memory of a running and a suspended ffmpeg at 1080p.
+const bytesPerSlot = 400 << 20
 
 type workerOptions struct {
 	contentFlags
@@ -51,14 +55,20 @@ func newWorkerCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.addFlags(flags)
-	flags.IntVar(&options.slots, "slots", runtime.GOMAXPROCS(0), "number of concurrent encodes")
+	defaultCacheBytes := max(memory.ReadLimit().FitSize(archive.DefaultCacheBytes, cacheLimitDivisor), archive.MinCacheBytes)
+	flags.IntVar(&options.slots, "slots", computeDefaultSlots(), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
 	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
-	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", archive.DefaultCacheBytes,
+	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", defaultCacheBytes,
 		"size of a worker's cache of source bytes")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
 	return command
+}
+
+// computeDefaultSlots returns the number of encodes that the cores and the memory limit allow.
+func computeDefaultSlots() int {
+	return max(int(memory.ReadLimit().FitSize(int64(runtime.GOMAXPROCS(0)), bytesPerSlot)), 1)
 }
 
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {

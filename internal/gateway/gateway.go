@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
@@ -55,6 +56,11 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if config.CacheBytes < minCacheBytes {
 		return fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, minCacheBytes)
 	}
+	limit := memory.ReadLimit()
+	if maxBytes := uint64(limit / 2); config.CacheBytes > maxBytes {
+		n.Logger.Warn("--cache-bytes is reduced to half of the memory limit", "cache_bytes", maxBytes)
+		config.CacheBytes = maxBytes
+	}
 
 	// The components outlive ctx, because draining requests still need their demand and events.
 	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
@@ -66,6 +72,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
 	})
 	components.Go(func() { view.Run(componentContext) })
+	components.Go(func() { memory.PaceCollector(componentContext, view.CountCacheBytes) })
 	router, err := schedulerclient.NewRouter(schedulerclient.Config{
 		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,
 	})
@@ -88,7 +95,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	httpapi.RegisterRoutes(mux, httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Store: config.Store, TokenKeys: tokenKeys,
-		MaxResponseBytes: max(minResponseBytes, int64(config.CacheBytes)), GetClusterContext: cluster.getContext,
+		MaxResponseBytes:  limit.FitSize(max(minResponseBytes, int64(config.CacheBytes)), 4),
+		GetClusterContext: cluster.getContext,
 	})
 	listener, err := n.ListenHTTP(ctx, config.Listen)
 	if err != nil {

@@ -12,10 +12,11 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/buildinfo"
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/rpc"
 )
 
@@ -78,11 +79,12 @@ func Run(ctx context.Context, role string, config Config, runRole func(context.C
 	if err != nil {
 		return err
 	}
+	memory.ReadLimit().ApplyToRuntime()
 	listener, err := node.ListenHTTP(ctx, config.MetricsListen)
 	if err != nil {
 		return fmt.Errorf("--metrics-listen: %w", err)
 	}
-	node.Logger.Info("node started", "role", role, "metrics_address", listener.Addr().String())
+	node.Logger.Info("node started", "role", role, "version", buildinfo.GetVersion(), "metrics_address", listener.Addr().String())
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveHTTP(groupContext, node.newAdminHandler(listener.Addr()), listener) })
 	group.Go(func() error { return runRole(groupContext, node) })
@@ -110,6 +112,6 @@ func newFromConfig(role string, config Config) (*Node, error) {
 	}
 	node := New(config.Name, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 	node.Transport, node.IsInsecure = transport, config.Security.IsInsecure
-	node.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	node.registerMetrics()
 	return node, nil
 }

@@ -31,6 +31,8 @@ const (
 type Transport struct {
 	// Credentials secures both accepted and dialed connections.
 	Credentials credentials.TransportCredentials
+	// ExpiresAt is the time from which peers reject Credentials.
+	ExpiresAt time.Time
 	// IsInsecure allows plaintext on any address.
 	IsInsecure bool
 }

@@ -31,11 +31,11 @@ func (s Security) NewTransport() (Transport, error) {
 	if s.TLSDirectory == "" {
 		return Transport{IsInsecure: s.IsInsecure}, nil
 	}
-	config, err := pki.LoadTLSConfig(s.TLSDirectory)
+	config, expiresAt, err := pki.LoadTLSConfig(s.TLSDirectory)
 	if err != nil {
 		return Transport{}, fmt.Errorf("--tls-dir: %w", err)
 	}
-	return Transport{Credentials: credentials.NewTLS(config)}, nil
+	return Transport{Credentials: credentials.NewTLS(config), ExpiresAt: expiresAt}, nil
 }
 
 // CheckAddress fails if the transport may not listen on or dial address.

@@ -37,15 +37,16 @@ func callServer(t *testing.T, client, serverTransport Transport) error {
 func TestBothSidesMustBeMembers(t *testing.T) {
 	authority, foreignAuthority := t.TempDir(), t.TempDir()
 	member := issueTransport(t, authority, "first")
+	require.WithinDuration(t, time.Now().Add(time.Hour), member.ExpiresAt, time.Minute)
 	require.NoError(t, callServer(t, issueTransport(t, authority, "second"), member))
 	require.Error(t, callServer(t, Transport{}, member), "plaintext client")
 	require.Error(t, callServer(t, member, Transport{}), "plaintext server")
 
 	// The foreign peer trusts the cluster's authority, so only the member can refuse.
 	issueTransport(t, foreignAuthority, "foreign")
-	memberConfig, err := pki.LoadTLSConfig(filepath.Join(authority, "first"))
+	memberConfig, _, err := pki.LoadTLSConfig(filepath.Join(authority, "first"))
 	require.NoError(t, err)
-	config, err := pki.LoadTLSConfig(filepath.Join(foreignAuthority, "foreign"))
+	config, _, err := pki.LoadTLSConfig(filepath.Join(foreignAuthority, "foreign"))
 	require.NoError(t, err)
 	config.RootCAs, config.ClientCAs = memberConfig.RootCAs, memberConfig.ClientCAs
 	require.Error(t, callServer(t, Transport{Credentials: credentials.NewTLS(config)}, member), "foreign client")
