@@ -104,5 +104,5 @@ func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
 	if o.encoder.Name == encoder.NameFake {
 		return fake.Encoder{Settings: o.encoder}, nil
 	}
-	return ffmpeg.New(ffmpeg.Config{Logger: self.Logger, UsesBFrames: o.usesBFrames, SpareThreadCounts: []int{o.cores, 1, 1}})
+	return ffmpeg.New(ffmpeg.Config{Logger: self.Logger, UsesBFrames: o.usesBFrames, UrgentThreadCount: o.cores})
 }

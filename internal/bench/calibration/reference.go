@@ -119,10 +119,15 @@ func runProgram(
 ) (output []byte, cpuSeconds float64, err error) {
 	arguments := slices.Concat(
 		strings.Fields("-v error "+inputArguments), sourceproxy.ListInputArguments(), strings.Fields(outputArguments))
-	err = sourceproxy.Serve(ctx, source.NewReader(ctx, file), func(ctx context.Context, environment []string) (err error) {
+	proxy, err := sourceproxy.Listen()
+	if err != nil {
+		return nil, 0, err
+	}
+	defer proxy.Close()
+	err = proxy.Serve(ctx, source.NewReader(ctx, file), func(ctx context.Context) (err error) {
 		var messages strings.Builder
 		command := exec.CommandContext(ctx, program, arguments...)
-		command.Env, command.Stderr = slices.Concat(command.Environ(), []string{"no_proxy="}, environment), &messages
+		command.Env, command.Stderr = append(command.Environ(), "no_proxy=", proxy.FormatVariable()), &messages
 		if output, err = command.Output(); ctx.Err() != nil {
 			return context.Cause(ctx)
 		} else if err != nil {

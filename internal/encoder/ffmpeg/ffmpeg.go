@@ -10,6 +10,7 @@ import (
 	"log/slog"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/problem"
@@ -25,8 +26,8 @@ type Config struct {
 	// CPU and make hls.js fetch one more segment after some seeks. Turn them on
 	// where storage or egress costs more than encoding: see journal/b-frames-and-stream-copy.md.
 	UsesBFrames bool
-	// SpareThreadCounts holds Job.Threads for each process that is started ahead of the first jobs.
-	SpareThreadCounts []int
+	// UrgentThreadCount is Job.Threads of an urgent job. Unless it is 0, New starts the processes of the first jobs.
+	UrgentThreadCount int
 }
 
 // Encoder implements encoder.Encoder with the ffmpeg and ffprobe programs on PATH.
@@ -42,8 +43,11 @@ func New(config Config) (*Encoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, threadCount := range config.SpareThreadCounts {
-		transcode.AddSpare(runner, threadCount)
+	if config.UrgentThreadCount > 0 {
+		probe.AddSpare(runner)
+		for _, threadCount := range []int{config.UrgentThreadCount, 1, 1} {
+			transcode.AddSpare(runner, threadCount)
+		}
 	}
 	return &Encoder{logger: cmp.Or(config.Logger, slog.Default()), runner: runner, usesBFrames: config.UsesBFrames}, nil
 }

@@ -83,16 +83,24 @@ func newCommand(source *io.SectionReader, arguments ...string) process.Command {
 	// The limits let ffprobe find an audio stream that starts late in a container without a header.
 	limits := []string{"-analyzeduration", "15M", "-probesize", "16M"}
 	return process.Command{
-		IsProbe: true, Source: source, Arguments: slices.Concat(arguments, limits, sourceproxy.ListInputArguments()),
+		IsProbe: true, IsUrgent: true, Source: source, Arguments: slices.Concat(arguments, limits, sourceproxy.ListInputArguments()),
 	}
 }
 
-func readHead(ctx context.Context, runner *process.Runner, source *io.SectionReader, arguments ...string) (*report, error) {
-	arguments = append(arguments,
+// AddSpare starts the process with which a later call of Describe begins.
+func AddSpare(runner *process.Runner) { runner.AddSpare(newHeadCommand(nil)) }
+
+func newHeadCommand(source *io.SectionReader, arguments ...string) process.Command {
+	command := newCommand(source, append(arguments,
 		"-of", "json", "-skip_frame", "nokey", "-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
 		"format=format_name,nb_programs,start_time,duration:stream:packet=stream_index,pts,pos,flags:"+
-			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")
-	output, err := runner.ReadOutput(ctx, newCommand(source, arguments...), maxReportBytes)
+			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
+	command.IsRecurring = len(arguments) == 0
+	return command
+}
+
+func readHead(ctx context.Context, runner *process.Runner, source *io.SectionReader, arguments ...string) (*report, error) {
+	output, err := runner.ReadOutput(ctx, newHeadCommand(source, arguments...), maxReportBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 )
 
 const maxLogBytes = 1024
@@ -25,12 +26,31 @@ type child struct {
 	arguments                      []string
 	process                        *os.Process
 	stdin, filter, options, stdout *os.File
+	// proxy is nil unless the process reads Command.Source.
+	proxy *sourceproxy.Proxy
 	// exitErr is valid once exited is closed.
 	exitErr error
 	exited  chan struct{}
 }
 
-func startChild(command Command, environment []string) (*child, error) {
+func startChild(command Command) (*child, error) {
+	if command.Source == nil && !command.IsProbe {
+		return startProcess(command)
+	}
+	proxy, err := sourceproxy.Listen()
+	if err != nil {
+		return nil, err
+	}
+	started, err := startProcess(command, proxy.FormatVariable())
+	if err != nil {
+		proxy.Close()
+		return nil, err
+	}
+	started.proxy = proxy
+	return started, nil
+}
+
+func startProcess(command Command, environment ...string) (*child, error) {
 	stdinReader, stdinWriter, stdinErr := os.Pipe()
 	filterReader, filterWriter, filterErr := os.Pipe()
 	optionsReader, optionsWriter, optionsErr := os.Pipe()
@@ -134,6 +154,9 @@ func (c *child) supervise(ctx context.Context, suspension *encoder.Suspension) {
 func (c *child) kill() {
 	_ = c.process.Kill() // Fails only if the process has exited.
 	closeFiles(c.stdin, c.filter, c.options, c.stdout)
+	if c.proxy != nil {
+		c.proxy.Close()
+	}
 }
 
 func (c *child) waitForExit() error {

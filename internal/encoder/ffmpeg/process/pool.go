@@ -44,7 +44,7 @@ func (p *pool) takeChild(command Command) (*child, error) {
 			return spare, nil
 		}
 	}
-	return startChild(command, nil)
+	return startChild(command)
 }
 
 func (c Command) canUse(spare *child) bool { return slices.Equal(spare.arguments, c.Arguments) }
@@ -53,7 +53,7 @@ func (c Command) canUse(spare *child) bool { return slices.Equal(spare.arguments
 func (p *pool) requestSpare(command Command) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.requests = append(p.requests, Command{Arguments: command.Arguments})
+	p.requests = append(p.requests, Command{IsProbe: command.IsProbe, Arguments: command.Arguments})
 	p.requests = p.requests[max(len(p.requests)-maxSpareCount, 0):]
 	p.refillLocked()
 }
@@ -74,7 +74,7 @@ func (p *pool) pauseRefill() (resume func()) {
 	}
 }
 
-// refillLocked starts the requested spares and evicts the oldest.
+// refillLocked starts the requested spares. It evicts the oldest ones, first those that have a duplicate.
 func (p *pool) refillLocked() {
 	if p.isClosed || p.urgentCount > 0 {
 		return
@@ -82,14 +82,22 @@ func (p *pool) refillLocked() {
 	p.signalSparesLocked(syscall.SIGCONT)
 	for _, command := range p.requests {
 		// takeChild reports an error if it persists.
-		if spare, err := startChild(command, nil); err == nil {
+		if spare, err := startChild(command); err == nil {
 			p.spares = append(p.spares, spare)
 		}
 	}
 	p.requests = nil
-	for ; len(p.spares) > maxSpareCount; p.spares = slices.Delete(p.spares, 0, 1) {
-		p.spares[0].kill()
+	for len(p.spares) > maxSpareCount {
+		index := max(slices.IndexFunc(p.spares, p.hasDuplicateLocked), 0)
+		p.spares[index].kill()
+		p.spares = slices.Delete(p.spares, index, index+1)
 	}
+}
+
+func (p *pool) hasDuplicateLocked(spare *child) bool {
+	return slices.ContainsFunc(p.spares, func(other *child) bool {
+		return other != spare && slices.Equal(other.arguments, spare.arguments)
+	})
 }
 
 func (p *pool) signalSparesLocked(signal syscall.Signal) {

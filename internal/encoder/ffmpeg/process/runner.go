@@ -14,7 +14,6 @@ import (
 	"syscall"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 )
 
 // Major versions of libavformat.
@@ -41,7 +40,7 @@ type Command struct {
 	// Feed writes the standard input. If it fails, the process is killed before
 	// it can take the failure for the end of the stream.
 	Feed func(io.Writer) error
-	// IsRecurring means that a command with Feed and the same Arguments is likely to follow.
+	// IsRecurring means that a command with the same Arguments is likely to follow.
 	IsRecurring bool
 	// IsUrgent keeps spare processes from loading while the command runs.
 	IsUrgent bool
@@ -60,6 +59,9 @@ func (e *ExitError) Error() string { return fmt.Sprintf("ffmpeg failed: %q", e.L
 
 // Runner starts processes. It is safe for concurrent use.
 type Runner struct {
+	// HasZscale means that ffmpeg is built with libzimg.
+	HasZscale bool
+
 	libavformatVersion int
 	pool               pool
 }
@@ -81,7 +83,7 @@ func NewRunner() (*Runner, error) {
 	if majorVersion < libavformatOfFFmpeg5 || !strings.Contains(string(output), "--enable-libx264") {
 		return nil, fmt.Errorf("%s: found %.40q", requirement, output)
 	}
-	return &Runner{libavformatVersion: majorVersion}, nil
+	return &Runner{HasZscale: strings.Contains(string(output), "--enable-libzimg"), libavformatVersion: majorVersion}, nil
 }
 
 // ListDeferredArguments returns the output options that apply command.Filter and command.EncoderOptions.
@@ -109,23 +111,18 @@ func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reade
 	if command.IsUrgent {
 		defer r.pool.pauseRefill()()
 	}
-	if command.Source != nil {
-		return sourceproxy.Serve(ctx, command.Source, func(ctx context.Context, environment []string) error {
-			child, err := startChild(command, environment)
-			if err != nil {
-				return err
-			}
-			return runChild(ctx, child, command, consume)
-		})
-	}
 	child, err := r.pool.takeChild(command)
 	if err != nil {
 		return err
 	}
-	if command.Feed != nil && command.IsRecurring {
+	if command.IsRecurring {
 		r.AddSpare(command)
 	}
-	return runChild(ctx, child, command, consume)
+	run := func(ctx context.Context) error { return runChild(ctx, child, command, consume) }
+	if command.Source != nil {
+		return child.proxy.Serve(ctx, command.Source, run)
+	}
+	return run(ctx)
 }
 
 // AddSpare starts a process for a later command with the same Arguments, once no urgent command runs.

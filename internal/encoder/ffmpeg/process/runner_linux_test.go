@@ -107,7 +107,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 }
 
 func TestSuspensionStopsAndCancellationKills(t *testing.T) {
-	child, err := startChild(endlessCommand, nil)
+	child, err := startChild(endlessCommand)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -124,7 +124,7 @@ func TestSuspensionStopsAndCancellationKills(t *testing.T) {
 func TestStoppedChildDiesWithItsParent(t *testing.T) {
 	const parentVariable = "PLAYHEAD_TEST_IS_PARENT"
 	if os.Getenv(parentVariable) != "" {
-		child, err := startChild(endlessCommand, nil)
+		child, err := startChild(endlessCommand)
 		require.NoError(t, err)
 		require.NoError(t, child.process.Signal(syscall.SIGSTOP))
 		fmt.Println(child.process.Pid)

@@ -38,20 +38,38 @@ func ListInputArguments() []string {
 	}
 }
 
-// Serve serves source during the call of run, which gives its context and
-// environment to a process. A failed read cancels that context, with the read
-// error as the cause, before the process can see the response end.
-func Serve(ctx context.Context, source *io.SectionReader, run func(ctx context.Context, environment []string) error) error {
+// Proxy is the socket of one process. The process can connect, and wait, before its source is known.
+type Proxy struct {
+	listener    net.Listener
+	credentials string
+}
+
+// Listen returns a proxy with a new password. The caller must Close it.
+func Listen() (*Proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return fmt.Errorf("listen for ffmpeg's source reads: %w", err)
+		return nil, fmt.Errorf("listen for ffmpeg's source reads: %w", err)
 	}
+	return &Proxy{listener: listener, credentials: "ffmpeg:" + rand.Text()}, nil
+}
+
+// FormatVariable returns the environment variable that lets a process use the proxy.
+func (p *Proxy) FormatVariable() string {
+	return "http_proxy=http://" + p.credentials + "@" + p.listener.Addr().String()
+}
+
+// Close releases the socket.
+func (p *Proxy) Close() { p.listener.Close() }
+
+// Serve serves source during the call of run, which gives its context to the
+// process. A failed read cancels that context, with the read error as the cause,
+// before the process can see the response end.
+func (p *Proxy) Serve(ctx context.Context, source *io.SectionReader, run func(ctx context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	credentials := "ffmpeg:" + rand.Text()
 	server := &http.Server{
 		Handler: &handler{
 			source: source, cancel: cancel,
-			authorization: []byte("Basic " + base64.StdEncoding.EncodeToString([]byte(credentials))),
+			authorization: []byte("Basic " + base64.StdEncoding.EncodeToString([]byte(p.credentials))),
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			if state == http.StateNew {
@@ -59,9 +77,9 @@ func Serve(ctx context.Context, source *io.SectionReader, run func(ctx context.C
 			}
 		},
 	}
-	go func() { cancel(server.Serve(listener)) }()
+	go func() { cancel(server.Serve(p.listener)) }()
 	defer server.Close()
-	return run(ctx, []string{"http_proxy=http://" + credentials + "@" + listener.Addr().String()})
+	return run(ctx)
 }
 
 type handler struct {

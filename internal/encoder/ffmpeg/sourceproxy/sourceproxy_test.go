@@ -24,8 +24,10 @@ func TestOnlyTheSourceIsServedAndOnlyWithThePassword(t *testing.T) {
 		return response.Status[:3] + string(body), err
 	}
 	source := io.NewSectionReader(strings.NewReader("plaintext"), 0, 9)
-	require.NoError(t, Serve(t.Context(), source, func(_ context.Context, environment []string) (err error) {
-		proxy, err = url.Parse(strings.TrimPrefix(environment[0], "http_proxy="))
+	server, err := Listen()
+	require.NoError(t, err)
+	require.NoError(t, server.Serve(t.Context(), source, func(context.Context) error {
+		proxy, err = url.Parse(strings.TrimPrefix(server.FormatVariable(), "http_proxy="))
 		require.NoError(t, err)
 		for _, testCase := range []struct {
 			target   string
@@ -43,6 +45,6 @@ func TestOnlyTheSourceIsServedAndOnlyWithThePassword(t *testing.T) {
 		}
 		return nil
 	}))
-	_, err := sendRequest(sourceURL, proxy.User)
+	_, err = sendRequest(sourceURL, proxy.User)
 	require.Error(t, err, "the proxy outlives Serve")
 }
