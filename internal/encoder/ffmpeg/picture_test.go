@@ -99,3 +99,15 @@ func TestColorIsConvertedToBT709(t *testing.T) {
 	}
 	require.IsIncreasing(t, []float64{200, computeHighlightLuma(2), computeHighlightLuma(5), 235}, "highlights are clipped")
 }
+
+func TestResizingKeepsColorAndRange(t *testing.T) {
+	t.Parallel()
+	for colorRange, expectedPixel := range map[string][]int{"tv": {200, 64, 160}, "pc": {188, 72, 156}} {
+		title := probeTitle(t, generateFile(t, "mkv",
+			"-f lavfi -i color=s=1280x720:d=0.1 -vf lutyuv=200:64:160,setparams=range=%s -c:v ffv1", colorRange))
+		for _, track := range title.Manifest.Tracks {
+			pixels := runFFmpeg(t, title.encodeTrack(t, track.Track, 1), "-i - -vf crop=2:2 -f rawvideo -")
+			require.InDeltaSlice(t, expectedPixel, pixels[len(pixels)-3:], 2, "%s range, %s", colorRange, track.Track)
+		}
+	}
+}

@@ -74,6 +74,8 @@ type Video struct {
 	SourceFrameDuration time.Duration
 	// NALLengthSize is the size of the length prefix of H.264 NAL units, or 0.
 	NALLengthSize int
+	// PixelFormat is that of the first frames, such as "yuv420p".
+	PixelFormat string
 	// The colour properties use ffmpeg's names and are empty if unknown.
 	ColorSpace, ColorPrimaries, ColorTransfer string
 }

@@ -26,7 +26,7 @@ var standardFrameRates = []ratio{{24000, 1001}, {24, 1}, {25, 1}, {30000, 1001},
 
 func describeVideo(report *streamReport, format string) *Video {
 	video := &Video{
-		Stream: describeStream(report), Width: report.Width, Height: report.Height,
+		Stream: describeStream(report), Width: report.Width, Height: report.Height, PixelFormat: report.PixelFormat,
 		PixelAspectRatio: cmp.Or(report.SampleAspectRatio.getValue(), 1), NALLengthSize: report.NALLengthSize,
 		ColorSpace: report.ColorSpace, ColorPrimaries: report.ColorPrimaries, ColorTransfer: report.ColorTransfer,
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
@@ -36,7 +35,8 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 	return job.TryInputs(ctx, window, func(in input.Input) error {
 		// An earlier attempt can have emitted segments.
 		firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
-		filter := buildTimingFilter(video, in, job.Origin, firstFrame, endFrame) + "," + buildPictureFilter(video, job.getTrackInfo())
+		filter := buildTimingFilter(video, in, job.Origin, firstFrame, endFrame) + "," +
+			buildPictureFilter(video, job.getTrackInfo(), job.Runner.HasZscale)
 		keyframeInterval, keyframeArguments := job.planKeyframes()
 		in.Command.EncoderOptions = job.listX264Options(hasBFrames, keyframeInterval)
 		command := job.buildCommand(in.Command, filter, slices.Concat(encoderArguments, keyframeArguments))
@@ -45,25 +45,6 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 			return job.emitVideoSegments(flv.NewReader(output), firstFrame, hasBFrames)
 		})
 	})
-}
-
-// listX264Options returns the encoder options of a job. With stitchable=1 and
-// chromaloc=0, the SPS and PPS do not depend on the source.
-func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string {
-	track := j.getTrackInfo()
-	// The parts of a segment share its rate buffer, so that they have the same peak together.
-	bufferBits := computeBufferBits(track) / int(max(j.Part.Count, 1))
-	// x264 could choose a lower level for a smaller buffer. The codec string ends with that of the init segment.
-	level, _ := strconv.ParseUint(track.Codec[max(len(track.Codec)-2, 0):], 16, 8)
-	bFrameCount := 0
-	if hasBFrames {
-		bFrameCount = 3
-	}
-	return []string{
-		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countThreads()), fmt.Sprint("bf=", bFrameCount),
-		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferBits), fmt.Sprint("level=", level),
-		"x264-params=scenecut=0:stitchable=1:chromaloc=0:keyint=" + keyframeInterval,
-	}
 }
 
 // planKeyframes returns the keyint of x264 and the output arguments that make the first frame of

@@ -46,7 +46,7 @@ func buildTimingFilter(video *probe.Video, in input.Input, origin time.Duration,
 }
 
 // buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.
-func buildPictureFilter(video *probe.Video, track *segment.TrackInfo) string {
+func buildPictureFilter(video *probe.Video, track *segment.TrackInfo, hasZscale bool) string {
 	var filters []string
 	if video.MayBeInterlaced {
 		// yadif cannot follow a change of resolution. The scaler passes other frames through.
@@ -56,7 +56,7 @@ func buildPictureFilter(video *probe.Video, track *segment.TrackInfo) string {
 	if video.IsTransposed {
 		width, height = height, width
 	}
-	filters = append(filters, buildScaleFilter(video, width, height))
+	filters = append(filters, buildScaleFilter(video, width, height, hasZscale))
 	if video.IsTransposed {
 		filters = append(filters, "transpose=cclock_flip")
 	}
@@ -91,7 +91,7 @@ var hdrLuminance = map[string]string{
 const toneCurve = "pow(if(lt(ld(1),0.5),ld(1),1-0.25/ld(1)),1/2.4)"
 
 // buildScaleFilter resizes frames and converts them to limited-range BT.709.
-func buildScaleFilter(video *probe.Video, width, height int) string {
+func buildScaleFilter(video *probe.Video, width, height int, hasZscale bool) string {
 	luminance, isHDR := hdrLuminance[video.ColorTransfer]
 	defaultMatrix, primaries := "bt709", video.ColorPrimaries
 	if isHDR {
@@ -99,15 +99,23 @@ func buildScaleFilter(video *probe.Video, width, height int) string {
 	} else if min(video.Width, video.Height) <= 576 && max(video.Width, video.Height) < 1280 {
 		defaultMatrix = "bt601"
 	}
+	matrix, isWideGamut := cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix), slices.Contains(wideGamutPrimaries, primaries)
+	needsOnlyResizing := video.PixelFormat == "yuv420p" && matrix == "bt709" && !isHDR && !isWideGamut
+	if hasZscale && needsOnlyResizing && video.Width%2 == 0 && video.Height%2 == 0 {
+		// zscale has the same bicubic kernel at a third of the cost, but cannot follow
+		// a change of size or pixel format. The scale filter passes unchanged frames through.
+		return fmt.Sprintf("scale=%d:%d,format=yuv420p,zscale=w=%d:h=%d:f=bicubic:param_a=0:param_b=0.6:r=limited,format=yuv420p",
+			video.Width, video.Height, width, height)
+	}
 	const toBT709 = "out_color_matrix=bt709:out_range=tv"
-	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix))
+	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, matrix)
 	if isHDR {
 		curve := fmt.Sprintf("'st(0,min(val/1023,1));st(1,%s);1023*%s+0.5'", luminance, toneCurve)
 		filter += fmt.Sprintf(",format=gbrp10le,lutrgb=r=%[1]s:g=%[1]s:b=%[1]s,scale=%s", curve, toBT709)
 	} else {
 		filter += ":" + toBT709
 	}
-	if slices.Contains(wideGamutPrimaries, primaries) {
+	if isWideGamut {
 		filter += ",format=yuv420p10le,colorspace=all=bt709:range=tv:format=yuv420p:iall=bt709:irange=tv:iprimaries=" + primaries
 	}
 	return filter + ",format=yuv420p"

@@ -1,0 +1,32 @@
+package transcode
+
+import (
+	"fmt"
+	"strconv"
+)
+
+const (
+	// headerParameters keep the SPS and PPS independent of the source.
+	headerParameters = "stitchable=1:chromaloc=0"
+	// speedParameters take a third off the time of the preset, at its size and quality and with
+	// its SPS and PPS. Variance-scaled quantization regains what the cheaper analysis loses: see journal/encode-cost.md.
+	speedParameters = "partitions=i8x8:subme=1:aq-mode=2"
+)
+
+// listX264Options returns process.Command.EncoderOptions for a video job.
+func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string {
+	track := j.getTrackInfo()
+	// The parts of a segment share its rate buffer, so that they have the same peak together.
+	bufferBits := computeBufferBits(track) / int(max(j.Part.Count, 1))
+	// x264 could choose a lower level for a smaller buffer. The codec string ends with that of the init segment.
+	level, _ := strconv.ParseUint(track.Codec[max(len(track.Codec)-2, 0):], 16, 8)
+	bFrameCount := 0
+	if hasBFrames {
+		bFrameCount = 3
+	}
+	return []string{
+		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countThreads()), fmt.Sprint("bf=", bFrameCount),
+		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferBits), fmt.Sprint("level=", level),
+		fmt.Sprintf("x264-params=%s:%s:scenecut=0:keyint=%s", headerParameters, speedParameters, keyframeInterval),
+	}
+}
