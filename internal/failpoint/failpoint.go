@@ -16,6 +16,8 @@ type Name string
 const (
 	// CommitHook is between an upload's shards and its commit.
 	CommitHook Name = "commit-hook"
+	// EagerSplits splits every urgent segment, however cheap it is.
+	EagerSplits Name = "eager-splits"
 	// SmallBuffers makes a short run fill every cache, compact the databases, rotate shard files and copy snapshots.
 	SmallBuffers Name = "small-buffers"
 )
