@@ -353,7 +353,9 @@ type ShardState struct {
 	WaitingTitlesStart  uint32 `protobuf:"fixed32,5,opt,name=waiting_titles_start,json=waitingTitlesStart,proto3" json:"waiting_titles_start,omitempty"`
 	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
 	// The number of worker slots that the shard reaches.
-	SlotCount     uint32 `protobuf:"varint,7,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	SlotCount uint32 `protobuf:"varint,7,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	// Set in the first state of a stream, and after each change.
+	Workers       *WorkerList `protobuf:"bytes,15,opt,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,58 @@ func (x *ShardState) GetSlotCount() uint32 {
 	return 0
 }
 
+func (x *ShardState) GetWorkers() *WorkerList {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+// WorkerList holds the addresses at which the shard's workers serve remuxes.
+type WorkerList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerList) Reset() {
+	*x = WorkerList{}
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerList) ProtoMessage() {}
+
+func (x *WorkerList) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
+func (*WorkerList) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WorkerList) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // Failure reports that a demanded segment or probe has failed for now.
 type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +505,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +517,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +530,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Failure) GetKey() []byte {
@@ -534,7 +588,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIdsJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\x8b\x02\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xc8\x02\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -546,7 +600,11 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x14waiting_titles_start\x18\x05 \x01(\aR\x12waitingTitlesStart\x122\n" +
 	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\a \x01(\rR\tslotCount\"I\n" +
+	"slot_count\x18\a \x01(\rR\tslotCount\x12;\n" +
+	"\aworkers\x18\x0f \x01(\v2!.playhead.scheduler.v1.WorkerListR\aworkers\"*\n" +
+	"\n" +
+	"WorkerList\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"I\n" +
 	"\aFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -566,27 +624,29 @@ func file_schedulerpb_demand_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_demand_proto_rawDescData
 }
 
-var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_schedulerpb_demand_proto_goTypes = []any{
 	(*TitleRef)(nil),    // 0: playhead.scheduler.v1.TitleRef
 	(*Demand)(nil),      // 1: playhead.scheduler.v1.Demand
 	(*DemandBatch)(nil), // 2: playhead.scheduler.v1.DemandBatch
 	(*DemandReply)(nil), // 3: playhead.scheduler.v1.DemandReply
 	(*ShardState)(nil),  // 4: playhead.scheduler.v1.ShardState
-	(*Failure)(nil),     // 5: playhead.scheduler.v1.Failure
+	(*WorkerList)(nil),  // 5: playhead.scheduler.v1.WorkerList
+	(*Failure)(nil),     // 6: playhead.scheduler.v1.Failure
 }
 var file_schedulerpb_demand_proto_depIdxs = []int32{
 	0, // 0: playhead.scheduler.v1.Demand.title:type_name -> playhead.scheduler.v1.TitleRef
 	1, // 1: playhead.scheduler.v1.DemandBatch.stated:type_name -> playhead.scheduler.v1.Demand
 	4, // 2: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.ShardState
-	5, // 3: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
-	2, // 4: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
-	3, // 5: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
+	5, // 4: playhead.scheduler.v1.ShardState.workers:type_name -> playhead.scheduler.v1.WorkerList
+	2, // 5: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
+	3, // 6: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_demand_proto_init() }
@@ -600,7 +660,7 @@ func file_schedulerpb_demand_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_demand_proto_rawDesc), len(file_schedulerpb_demand_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,8 @@ type Settings struct {
 	FakeSegmentBytes int
 	// FakeSlowRatio is the share of titles that cost 2.5 times as much.
 	FakeSlowRatio float64
+	// FakeOriginals gives every synthetic title an original.
+	FakeOriginals bool
 	// FakeGOPs holds the keyframe intervals that the synthetic titles have in turn. Empty means one segment.
 	FakeGOPs []time.Duration
 	// FakeDeterministic makes two encodes of one segment identical.
@@ -46,6 +48,7 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&s.FakeCost, "fake-cost", time.Second, "CPU time of one fake 720p segment")
 	flags.IntVar(&s.FakeSegmentBytes, "fake-segment-bytes", 0, "size of every fake segment (0: the rendition's bitrate)")
 	flags.Float64Var(&s.FakeSlowRatio, "fake-slow-ratio", 0, "share of synthetic titles that cost 2.5 times as much")
+	flags.BoolVar(&s.FakeOriginals, "fake-originals", false, "give every synthetic title an original, the size of its 720p")
 	s.AddGOPsFlag(flags)
 	flags.BoolVar(&s.FakeDeterministic, "fake-deterministic", false, "make two fake encodes of one segment identical")
 }

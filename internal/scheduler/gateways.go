@@ -27,6 +27,7 @@ type gateway struct {
 	name        string
 	outbox      *stream.Outbox[*schedulerpb.DemandReply]
 	silentTicks int
+	sentWorkers *schedulerpb.WorkerList
 }
 
 // StreamDemand implements schedulerpb.DemandServiceServer.
@@ -110,6 +111,9 @@ func (s *server) sendStateLocked(receiver *gateway) {
 		if isBusy {
 			state.BusyTiers = append(state.BusyTiers, uint32(tier))
 		}
+	}
+	if workers := s.workerAddresses.getList(); workers != receiver.sentWorkers {
+		state.Workers, receiver.sentWorkers = workers, workers
 	}
 	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state})
 }

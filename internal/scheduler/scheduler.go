@@ -75,10 +75,11 @@ type server struct {
 	lifetime context.Context
 	inputs   chan func(now time.Duration)
 
-	mutex      sync.Mutex
-	dispatcher *dispatch.Dispatcher
-	gateways   map[dispatch.GatewayID]*gateway
-	workers    map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
+	mutex           sync.Mutex
+	dispatcher      *dispatch.Dispatcher
+	gateways        map[dispatch.GatewayID]*gateway
+	workers         map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
+	workerAddresses workerAddresses
 	// connectionCount numbers the streams of gateways and workers.
 	connectionCount  uint64
 	isDraining       bool

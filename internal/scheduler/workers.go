@@ -21,6 +21,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 	defer s.update(func(now time.Duration) {
 		s.dispatcher.RemoveWorker(now, id)
 		delete(s.workers, id)
+		s.workerAddresses.removeWorker(id)
 	})
 	send := func(assignment claim.Assignment) error { return reports.Send(schedulerpb.EncodeAssignment(assignment)) }
 	return outbox.Exchange(send, func() error {
@@ -34,6 +35,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		}
 		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {
+				s.workerAddresses.addWorker(reports.Context(), id, report.Registration)
 				s.dispatcher.ApplyReport(now, id, report)
 			}
 		})

@@ -49,8 +49,11 @@ type TrackInfo struct {
 	Label     string `json:"label,omitempty"`
 	IsDefault bool   `json:"is_default,omitempty"`
 	Roles     Roles  `json:"roles,omitzero"`
+	// PeakBitsPerSecond and IsMono are set only for copied tracks.
+	PeakBitsPerSecond int  `json:"peak_bits_per_second,omitempty"`
+	IsMono            bool `json:"is_mono,omitempty"`
 	// Starts is nil for a track on the grid.
-	Starts SegmentStarts `json:"start_intervals_us,omitempty"`
+	Starts StartTimes `json:"start_intervals_us,omitempty"`
 	// InitSegment is the fMP4 initialization segment, if the track has one.
 	InitSegment []byte `json:"init_segment,omitempty"`
 }

@@ -19,12 +19,12 @@ func StartOf(index uint32) time.Duration { return time.Duration(index) * Duratio
 // CountSegments returns the number of segments that cover media time [0, length).
 func CountSegments(length time.Duration) uint32 { return IndexAt(length + Duration - 1) }
 
-// SegmentStarts lists the media time at which each segment starts: ascending whole microseconds, from 0.
+// StartTimes lists the media time at which each segment starts: ascending whole microseconds, from 0.
 // Its JSON form is the distance of each from the one before.
-type SegmentStarts []time.Duration
+type StartTimes []time.Duration
 
 // MarshalJSON implements json.Marshaler.
-func (s SegmentStarts) MarshalJSON() ([]byte, error) {
+func (s StartTimes) MarshalJSON() ([]byte, error) {
 	intervals := make([]int64, len(s))
 	for index, start := range s {
 		intervals[index] = (start - s[max(index-1, 0)]).Microseconds()
@@ -33,7 +33,7 @@ func (s SegmentStarts) MarshalJSON() ([]byte, error) {
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (s *SegmentStarts) UnmarshalJSON(encoded []byte) error {
+func (s *StartTimes) UnmarshalJSON(encoded []byte) error {
 	err := json.Unmarshal(encoded, (*[]time.Duration)(s))
 	var start time.Duration
 	for index, interval := range *s {
@@ -46,7 +46,7 @@ func (s *SegmentStarts) UnmarshalJSON(encoded []byte) error {
 // Timeline divides the media time [0, End) into the segments of one track.
 type Timeline struct {
 	// Starts is nil for the grid.
-	Starts SegmentStarts
+	Starts StartTimes
 	End    time.Duration
 }
 

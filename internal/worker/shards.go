@@ -56,4 +56,9 @@ func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
 }
 
 // SendReport implements slots.Effects.
-func (w *worker) SendReport(shard int, report claim.Report) { w.outboxes[shard].Enqueue(report) }
+func (w *worker) SendReport(shard int, report claim.Report) {
+	if report.Registration != nil {
+		report.Registration.Address = w.address
+	}
+	w.outboxes[shard].Enqueue(report)
+}

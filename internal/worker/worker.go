@@ -43,12 +43,15 @@ type Config struct {
 	Cores    int
 	Settings encoder.Settings
 	Executor Executor
+	// Address is where gateways reach the worker's remux service, or empty.
+	Address string
 }
 
 // worker implements slots.Effects.
 type worker struct {
 	node                       *node.Node
 	executor                   Executor
+	address                    string
 	startedAt                  time.Time
 	encodesStarted             [demand.TierCount]prometheus.Counter
 	partsStarted, joinsStarted prometheus.Counter
@@ -91,7 +94,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 
 func newWorker(lifetime context.Context, self *node.Node, config Config) *worker {
 	created := &worker{
-		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
+		node: self, executor: config.Executor, address: config.Address, startedAt: time.Now(), lifetime: lifetime,
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
 	}
 	created.manager = slots.NewManager(slots.Config{

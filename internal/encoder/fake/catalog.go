@@ -46,6 +46,8 @@ func ComputeTitleDuration(number int) time.Duration {
 type Catalog struct {
 	// GOPs is encoder.Settings.FakeGOPs.
 	GOPs []time.Duration
+	// HasOriginals is encoder.Settings.FakeOriginals. The segments of a synthetic original are on the grid.
+	HasOriginals bool
 }
 
 // List implements source.Catalog. The cursor is the name of the last title returned.
@@ -86,6 +88,9 @@ func (c Catalog) Describe(name string) (*segment.Manifest, error) {
 	}
 	manifest := &segment.Manifest{Duration: ComputeTitleDuration(number), Tracks: syntheticTracks}
 	manifest.SourceCosts = getSourceCosts(getKeyframeInterval(c.GOPs, number)).Slice(segment.Range{End: manifest.SegmentCount()})
+	if c.HasOriginals {
+		manifest.Original = syntheticOriginal
+	}
 	return manifest, nil
 }
 
@@ -112,6 +117,12 @@ var syntheticTracks = func() (tracks []segment.TrackInfo) {
 		})
 	}
 	return tracks
+}()
+
+var syntheticOriginal = func() segment.Original {
+	track := syntheticTracks[segment.Track720p.Ordinal()]
+	track.Track, track.PeakBitsPerSecond = segment.TrackOriginal, track.BitsPerSecond
+	return segment.Original{Tracks: []segment.TrackInfo{track}}
 }()
 
 type emptyFile struct{}

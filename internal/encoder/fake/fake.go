@@ -69,6 +69,16 @@ func (e Encoder) JoinParts(job encoder.Job, parts [][]byte) ([]byte, error) {
 	return BuildBody(joined, e.computeSize(job.Track, joined))
 }
 
+// Remux implements encoder.Encoder.
+func (e Encoder) Remux(_ context.Context, job encoder.Job) ([]byte, error) {
+	number, err := ParseTitleID(job.Title.ID)
+	if err != nil {
+		return nil, err
+	}
+	header := NewHeader(number, job.Track, job.Segments.Start, 0)
+	return BuildBody(header, e.computeSize(segment.Track720p, header))
+}
+
 // Close implements encoder.Encoder.
 func (Encoder) Close() error { return nil }
 

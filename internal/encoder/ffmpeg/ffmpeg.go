@@ -26,6 +26,8 @@ type Config struct {
 	// CPU and make hls.js fetch one more segment after some seeks. Turn them on
 	// where storage or egress costs more than encoding: see journal/b-frames-and-stream-copy.md.
 	UsesBFrames bool
+	// OriginalMaxBitsPerSecond is the highest peak bit rate of video that is copied. 0 gives no title an original.
+	OriginalMaxBitsPerSecond int
 	// UrgentThreadCount is Job.Threads of an urgent job. Unless it is 0, New starts the processes of the first jobs.
 	UrgentThreadCount int
 }
@@ -35,6 +37,8 @@ type Encoder struct {
 	logger      *slog.Logger
 	runner      *process.Runner
 	usesBFrames bool
+
+	originalMaxBitsPerSecond int
 }
 
 // New fails if ffmpeg is missing or unusable. The caller must Close the result.
@@ -49,7 +53,10 @@ func New(config Config) (*Encoder, error) {
 			transcode.AddSpare(runner, threadCount)
 		}
 	}
-	return &Encoder{logger: cmp.Or(config.Logger, slog.Default()), runner: runner, usesBFrames: config.UsesBFrames}, nil
+	return &Encoder{
+		logger: cmp.Or(config.Logger, slog.Default()), runner: runner, usesBFrames: config.UsesBFrames,
+		originalMaxBitsPerSecond: config.OriginalMaxBitsPerSecond,
+	}, nil
 }
 
 // Encode implements encoder.Encoder.

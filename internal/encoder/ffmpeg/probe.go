@@ -46,6 +46,12 @@ func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source
 		return encoder.Probe{}, err
 	}
 	manifest, err := p.buildManifest(ctx, file)
+	if err == nil {
+		err = p.planOriginal(manifest, e.originalMaxBitsPerSecond)
+	}
+	if err == nil {
+		manifest.EncoderData, err = json.Marshal(p.data)
+	}
 	return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
 }
 
@@ -104,10 +110,8 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	if err != nil {
 		return nil, err
 	}
-	encoderData, err := json.Marshal(p.data)
 	return &segment.Manifest{
 		Duration: duration, Tracks: append(tracks, subtitleTracks...), SourceCosts: p.computeSourceCosts(duration),
-		EncoderData: encoderData,
-		Warnings:    p.data.Description.Warnings,
-	}, err
+		Warnings: p.data.Description.Warnings,
+	}, nil
 }

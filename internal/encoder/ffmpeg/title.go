@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/remux"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -32,6 +33,8 @@ type titleData struct {
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
 	Spans    []mpeg.Span     `json:",omitempty"`
+	// Remux is nil unless the title has copied tracks.
+	Remux *remux.Plan `json:",omitempty"`
 	// SidecarPages holds the page number of each sidecar's cues.
 	SidecarPages []uint32 `json:",omitempty"`
 }

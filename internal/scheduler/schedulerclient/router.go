@@ -24,6 +24,9 @@ type Config struct {
 	// OnFailure receives each failed segment or probe, with an error that
 	// carries a problem.Code. It is called without any lock held.
 	OnFailure func(key segment.Key, err error)
+	// OnWorkers, if set, receives the addresses of the workers of all reachable shards, with duplicates. It
+	// must not block. It is not called when a shard fails, so the last list outlasts the schedulers.
+	OnWorkers func(addresses []string)
 }
 
 // Router keeps each demand stated on the live shard that owns its title, and
@@ -150,4 +153,13 @@ func (r *Router) setAvailabilityLocked(changed *shard, state availability) {
 		routed.isRerouted = true
 		r.assignOwnerLocked(id, routed)
 	}
+}
+
+func (r *Router) listWorkersLocked() (addresses []string) {
+	for _, shard := range r.shards {
+		if shard.availability != unreachable {
+			addresses = append(addresses, shard.workerAddresses...)
+		}
+	}
+	return addresses
 }

@@ -48,11 +48,12 @@ type shard struct {
 	missedHeartbeats atomic.Int32
 
 	// The router's mutex guards the remaining fields.
-	name         string
-	slotCount    uint32
-	nameHash     uint64
-	availability availability
-	admission    demand.Admission
+	name            string
+	slotCount       uint32
+	nameHash        uint64
+	availability    availability
+	admission       demand.Admission
+	workerAddresses []string
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
@@ -184,5 +185,9 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 		s.router.setAvailabilityLocked(s, refusing)
 	} else {
 		s.router.setAvailabilityLocked(s, accepting)
+	}
+	if state.GetWorkers() != nil && s.router.config.OnWorkers != nil {
+		s.workerAddresses = state.GetWorkers().GetAddresses()
+		s.router.config.OnWorkers(s.router.listWorkersLocked())
 	}
 }

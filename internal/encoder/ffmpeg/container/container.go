@@ -24,8 +24,13 @@ type Index interface {
 	HasStream(streamIndex int) bool
 	// FindExcerpt returns the packets needed to decode window.
 	FindExcerpt(reader *Reader, loadPage PageLoader, window input.Window) (*Excerpt, error)
-	// ListExtents iterates over the packets of the video stream, in any order, without reading the source.
+	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
 	ListExtents(pages Pages, stream *probe.Stream, sourceSize int64) iter.Seq[Extent]
+	// ReadCodecConfiguration returns the AVCDecoderConfigurationRecord or AudioSpecificConfig
+	// of a stream. It fails with ErrUnsupported if the packets are compressed or encrypted.
+	ReadCodecConfiguration(loadPage PageLoader, streamIndex int) ([]byte, error)
+	// SplitFrames returns the codec frames in the bytes of one sample.
+	SplitFrames(sample []byte) ([][]byte, error)
 }
 
 // Sample locates one packet. Times are in the ticks of its track.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
@@ -47,20 +46,28 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 	})
 }
 
-// planKeyframes returns the keyint of x264 and the output arguments that make the first frame of
-// each segment a keyframe. Arguments are needed only if those frames are not evenly spaced.
+// planKeyframes returns the keyint of x264 and the output arguments that make the first frame of each
+// segment, on the grid or aligned, a keyframe. Arguments are needed only if those frames are not evenly spaced.
 func (j *Job) planKeyframes() (interval string, arguments []string) {
-	period, isPeriodic := max(j.getTrackInfo().FrameRate.FirstFrame(1), minKeyframeInterval), true
-	var terms []string
-	for index := j.Segments.Start; index < j.Segments.End; index++ {
-		distance := j.computeFirstFrame(index) - j.computeFirstFrame(j.Segments.Start)
-		isPeriodic = isPeriodic && distance == int64(len(terms))*period
-		terms = append(terms, fmt.Sprintf("eq(n,%d)", distance))
+	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
+	keyframes := j.Manifest.ListAlignedKeyframes(j.Track, firstFrame+1, endFrame)
+	for index := j.Segments.Start + 1; index < j.Segments.End; index++ {
+		keyframes = append(keyframes, j.computeFirstFrame(index))
+	}
+	period := j.getTrackInfo().FrameRate.FirstFrame(1)
+	if len(keyframes) == 1 && keyframes[0]-firstFrame >= endFrame-keyframes[0] {
+		period = keyframes[0] - firstFrame
+	}
+	period = max(period, minKeyframeInterval)
+	expression, isPeriodic := "expr:eq(n,0)", true
+	for _, frame := range keyframes {
+		isPeriodic = isPeriodic && (frame-firstFrame)%period == 0
+		expression += fmt.Sprintf("+eq(n,%d)", frame-firstFrame)
 	}
 	if isPeriodic {
 		return fmt.Sprint(period), nil
 	}
-	return "infinite", []string{"-forced-idr", "1", "-force_key_frames", "expr:" + strings.Join(terms, "+")}
+	return "infinite", []string{"-forced-idr", "1", "-force_key_frames", expression}
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.

@@ -196,8 +196,8 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 			if err != nil {
 				return err
 			}
-			frameCount, _ := parseLacing(block)
-			duration = estimateLastBlock(duration, description.DeclaredDuration-start, frameCount, audio.FrameDuration)
+			sizes, _ := parseLacing(block)
+			duration = estimateLastBlock(duration, description.DeclaredDuration-start, len(sizes)+1, audio.FrameDuration)
 		}
 		ends[stream.Index] = start + duration
 	}

@@ -22,5 +22,6 @@ func (i *Index) ListExtents(pages container.Pages, stream *probe.Stream, sourceS
 			end, endOffset = start, cue.Offset
 		}
 	}
+	slices.Reverse(extents)
 	return slices.Values(extents)
 }

@@ -9,23 +9,27 @@ const (
 	ebmlLacing = 0x06
 )
 
-// parseLacing takes a block from its flags on, and returns its number of frames and the offset of the first.
-func parseLacing(block []byte) (frameCount, headerSize int) {
+// parseLacing takes a block from its flags on, and returns the size of each frame but the last, and the offset of the first.
+func parseLacing(block []byte) (sizes []int64, headerSize int) {
 	if len(block) <= flagsBytes || block[0]&lacingMask == 0 {
-		return 1, min(flagsBytes, len(block))
+		return nil, min(flagsBytes, len(block))
 	}
-	frameCount, headerSize = int(block[flagsBytes])+1, flagsBytes+1
-	for range frameCount - 1 {
+	sizes, headerSize = make([]int64, block[flagsBytes]), flagsBytes+1
+	for index := range sizes {
 		switch block[0] & lacingMask {
 		case xiphLacing:
-			for headerSize < len(block) && block[headerSize] == math.MaxUint8 {
-				headerSize++
+			for isContinued := true; isContinued && headerSize < len(block); headerSize++ {
+				sizes[index], isContinued = sizes[index]+int64(block[headerSize]), block[headerSize] == math.MaxUint8
 			}
-			headerSize = min(headerSize+1, len(block))
 		case ebmlLacing:
-			_, length := parseVarint(block[headerSize:])
-			headerSize += length
+			size, length := parseVarint(block[headerSize:])
+			if index > 0 && length > 0 {
+				size += sizes[index-1] - (1<<(7*length-1) - 1) // A signed difference.
+			}
+			sizes[index], headerSize = size, headerSize+length
+		default:
+			sizes[index] = int64((len(block) - headerSize) / (len(sizes) + 1))
 		}
 	}
-	return frameCount, headerSize
+	return sizes, headerSize
 }

@@ -1,0 +1,113 @@
+// Package workerclient sends a gateway's remux requests to workers.
+package workerclient
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	reconnectInterval = 500 * time.Millisecond
+	// avoidancePeriod is the time for which other workers are preferred to one that was slow or failed.
+	avoidancePeriod = 2 * time.Second
+)
+
+// Pool holds a connection to each worker. It is safe for concurrent use.
+type Pool struct {
+	transport rpc.Transport
+	logger    *slog.Logger
+
+	mutex   sync.RWMutex
+	workers map[string]*worker
+}
+
+type worker struct {
+	connection  *grpc.ClientConn
+	addressHash uint64
+	isAvoided   atomic.Bool
+}
+
+// NewPool returns a pool without workers. The caller must call Run.
+func NewPool(transport rpc.Transport, logger *slog.Logger) *Pool {
+	return &Pool{transport: transport, logger: logger, workers: map[string]*worker{}}
+}
+
+// Run keeps the connections open until ctx is done.
+func (p *Pool) Run(ctx context.Context) {
+	defer p.SetWorkers(nil)
+	for wait.Sleep(ctx, reconnectInterval) == nil {
+		p.mutex.RLock()
+		for _, member := range p.workers {
+			member.connection.Connect()
+		}
+		p.mutex.RUnlock()
+	}
+}
+
+// SetWorkers replaces the list of workers.
+func (p *Pool) SetWorkers(addresses []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	removed := maps.Clone(p.workers)
+	for _, address := range addresses {
+		if delete(removed, address); p.workers[address] != nil {
+			continue
+		}
+		connection, err := p.transport.Dial(address)
+		if err != nil {
+			p.logger.Warn("cannot connect to a worker", "address", address, "error", err)
+			continue
+		}
+		connection.Connect()
+		p.workers[address] = &worker{connection: connection, addressHash: segment.HashTitle(address)}
+	}
+	for address, member := range removed {
+		delete(p.workers, address)
+		// Close waits for the peer.
+		go member.connection.Close()
+	}
+}
+
+// HasReachableWorker reports whether a remux is expected to succeed.
+func (p *Pool) HasReachableWorker() bool { return p.selectWorker(0, nil) != nil }
+
+// selectWorker returns the reachable worker outside excluded with the highest rendezvous weight, or nil.
+func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) (selected *worker) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	var highestWeight uint64
+	for _, candidate := range p.workers {
+		weight := schedulerclient.ComputeShardWeight(candidate.addressHash, routingHash) >> 1
+		if !candidate.isAvoided.Load() {
+			weight |= 1 << 63
+		}
+		if weight >= highestWeight && candidate.isReachable() && !slices.Contains(excluded, candidate) {
+			selected, highestWeight = candidate, weight
+		}
+	}
+	return selected
+}
+
+func (w *worker) isReachable() bool {
+	state := w.connection.GetState()
+	return state == connectivity.Ready || state == connectivity.Idle
+}
+
+func (w *worker) startAvoidance() {
+	if !w.isAvoided.Swap(true) {
+		time.AfterFunc(avoidancePeriod, func() { w.isAvoided.Store(false) })
+	}
+}

@@ -1,0 +1,87 @@
+package workerclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// routingPeriod is the media time of a title that goes to one worker, which then has its index
+	// and source blocks cached. It is short enough to spread a popular title over many workers.
+	routingPeriod = time.Minute
+	// firstHedgeDelay is the time after which a second worker is asked. Each later delay is twice as long.
+	firstHedgeDelay = 300 * time.Millisecond
+	// maxFailureCount is the number of workers that must report a transient failure before the caller gets it.
+	maxFailureCount = 3
+	// workerPollInterval applies while no worker is reachable.
+	workerPollInterval = 50 * time.Millisecond
+)
+
+// Remux returns the first successful response to request, for a segment that starts at position.
+// It tries other workers while they are slow or unreachable, until ctx is done.
+func (p *Pool) Remux(
+	ctx context.Context, request *workerpb.RemuxRequest, position time.Duration,
+) (*workerpb.RemuxResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	routingHash := request.GetTitle().GetVersion() + uint64(position/routingPeriod)
+	for {
+		if response, err := p.sendHedged(ctx, request, routingHash); response != nil || err != nil {
+			return response, err
+		}
+		if wait.Sleep(ctx, workerPollInterval) != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// sendHedged asks each worker at most once. It returns neither a response nor an error if none answers.
+func (p *Pool) sendHedged(
+	ctx context.Context, request *workerpb.RemuxRequest, routingHash uint64,
+) (*workerpb.RemuxResponse, error) {
+	var asked []*worker
+	var lastFailure error
+	responses, pendingCount, failureCount := make(chan *workerpb.RemuxResponse), 0, 0
+	for hedgeDelay := firstHedgeDelay; ; {
+		if next := p.selectWorker(routingHash, asked); next != nil {
+			asked, pendingCount = append(asked, next), pendingCount+1
+			go next.sendRequest(ctx, request, responses)
+		} else if pendingCount == 0 {
+			return nil, lastFailure
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(hedgeDelay):
+			asked[len(asked)-1].startAvoidance()
+			hedgeDelay *= 2
+		case response := <-responses:
+			pendingCount--
+			if failure := response.GetFailure(); failure != nil {
+				code := problem.Code(failure.GetCode())
+				lastFailure = problem.Errorf(code, "%s", failure.GetMessage())
+				if failureCount++; code.IsPermanent() || failureCount == maxFailureCount {
+					return nil, lastFailure
+				}
+			} else if response != nil {
+				return response, nil
+			}
+		}
+	}
+}
+
+// sendRequest delivers the response, or nil if the call fails.
+func (w *worker) sendRequest(ctx context.Context, request *workerpb.RemuxRequest, responses chan<- *workerpb.RemuxResponse) {
+	response, err := workerpb.NewRemuxServiceClient(w.connection).Remux(ctx, request)
+	if err != nil && ctx.Err() == nil {
+		w.startAvoidance()
+	}
+	select {
+	case responses <- response:
+	case <-ctx.Done():
+	}
+}
