@@ -36,6 +36,10 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
 		filter := buildTimingFilter(video, in, job.Origin, firstFrame, endFrame) + "," +
 			buildPictureFilter(video, job.getTrackInfo(), job.Runner.HasZscale)
+		if endFrame < job.computeFirstFrame(job.Segments.End) && !hasBFrames {
+			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
+			filter += ",tpad=stop=1:stop_mode=clone"
+		}
 		keyframeInterval, keyframeArguments := job.planKeyframes()
 		in.Command.EncoderOptions = job.listX264Options(hasBFrames, keyframeInterval)
 		command := job.buildCommand(in.Command, filter, slices.Concat(encoderArguments, keyframeArguments))

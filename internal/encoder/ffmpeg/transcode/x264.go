@@ -17,7 +17,7 @@ const (
 func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string {
 	track := j.getTrackInfo()
 	// The parts of a segment share its rate buffer, so that they have the same peak together.
-	bufferBits := computeBufferBits(track) / int(max(j.Part.Count, 1))
+	bufferStart, bufferEnd := j.Part.Select(0, int64(computeBufferBits(track)))
 	// x264 could choose a lower level for a smaller buffer. The codec string ends with that of the init segment.
 	level, _ := strconv.ParseUint(track.Codec[max(len(track.Codec)-2, 0):], 16, 8)
 	bFrameCount := 0
@@ -26,7 +26,7 @@ func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string
 	}
 	return []string{
 		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countThreads()), fmt.Sprint("bf=", bFrameCount),
-		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferBits), fmt.Sprint("level=", level),
+		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferEnd-bufferStart), fmt.Sprint("level=", level),
 		fmt.Sprintf("x264-params=%s:%s:scenecut=0:keyint=%s", headerParameters, speedParameters, keyframeInterval),
 	}
 }
