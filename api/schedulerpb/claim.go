@@ -65,7 +65,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 	message := &Claim{
 		Id: uint64(encoded.ID), Title: EncodeTitleRef(encoded.Title), Track: uint32(encoded.Track),
 		Start: encoded.Segments.Start, End: encoded.Segments.End, Tier: uint32(encoded.Tier),
-		PartIndex: uint32(encoded.Part.Index), PartCount: uint32(encoded.Part.Count),
+		PartStart: uint32(encoded.Part.Start), PartEnd: uint32(encoded.Part.End),
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
 	}
 	for _, next := range encoded.Continuations {
@@ -89,16 +89,16 @@ func (x *Claim) decode() (claim.Claim, error) {
 	decoded := claim.Claim{
 		ID: claim.ID(x.GetId()), Title: x.GetTitle().Decode(), Track: segment.Track(x.GetTrack()),
 		Segments: segment.Range{Start: x.GetStart(), End: x.GetEnd()}, Tier: demand.Tier(x.GetTier()),
-		Part: segment.Part{Index: uint8(x.GetPartIndex()), Count: uint8(x.GetPartCount())}, IsBlocking: x.GetIsBlocking(),
+		Part: segment.Part{Start: uint8(x.GetPartStart()), End: uint8(x.GetPartEnd())}, IsBlocking: x.GetIsBlocking(),
 		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()),
 	}
 	switch segments := decoded.Segments; {
 	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:
 		return decoded, fmt.Errorf("claim has segments %v and tier %d, expected 1 to %d segments and a tier below %d",
 			segments, x.GetTier(), claim.MaxSegmentCount, demand.TierCount)
-	case x.GetPartCount() > segment.MaxPartCount || x.GetPartIndex() >= max(x.GetPartCount(), 1):
-		return decoded, fmt.Errorf("claim has part %d of %d, expected at most %d parts",
-			x.GetPartIndex(), x.GetPartCount(), segment.MaxPartCount)
+	case x.GetPartEnd() > segment.PartUnits || x.GetPartStart() >= max(x.GetPartEnd(), 1):
+		return decoded, fmt.Errorf("claim has a part from unit %d to %d, expected a range within 0 to %d",
+			x.GetPartStart(), x.GetPartEnd(), segment.PartUnits)
 	}
 	var values [2 * claim.MaxSegmentCount]int64
 	copy(values[:], x.GetContinuationsUs())

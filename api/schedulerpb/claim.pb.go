@@ -32,8 +32,8 @@ type Claim struct {
 	SlackUs    int64                  `protobuf:"zigzag64,7,opt,name=slack_us,json=slackUs,proto3" json:"slack_us,omitempty"`
 	CostUs     int64                  `protobuf:"varint,8,opt,name=cost_us,json=costUs,proto3" json:"cost_us,omitempty"`
 	IsBlocking bool                   `protobuf:"varint,9,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
-	PartIndex  uint32                 `protobuf:"varint,10,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
-	PartCount  uint32                 `protobuf:"varint,11,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartStart  uint32                 `protobuf:"varint,10,opt,name=part_start,json=partStart,proto3" json:"part_start,omitempty"`
+	PartEnd    uint32                 `protobuf:"varint,11,opt,name=part_end,json=partEnd,proto3" json:"part_end,omitempty"`
 	// Two values for each continuation: cost and interval.
 	ContinuationsUs []int64 `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -133,16 +133,16 @@ func (x *Claim) GetIsBlocking() bool {
 	return false
 }
 
-func (x *Claim) GetPartIndex() uint32 {
+func (x *Claim) GetPartStart() uint32 {
 	if x != nil {
-		return x.PartIndex
+		return x.PartStart
 	}
 	return 0
 }
 
-func (x *Claim) GetPartCount() uint32 {
+func (x *Claim) GetPartEnd() uint32 {
 	if x != nil {
-		return x.PartCount
+		return x.PartEnd
 	}
 	return 0
 }
@@ -709,7 +709,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xde\x02\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xda\x02\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -722,10 +722,9 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vis_blocking\x18\t \x01(\bR\n" +
 	"isBlocking\x12\x1d\n" +
 	"\n" +
-	"part_index\x18\n" +
-	" \x01(\rR\tpartIndex\x12\x1d\n" +
-	"\n" +
-	"part_count\x18\v \x01(\rR\tpartCount\x12)\n" +
+	"part_start\x18\n" +
+	" \x01(\rR\tpartStart\x12\x19\n" +
+	"\bpart_end\x18\v \x01(\rR\apartEnd\x12)\n" +
 	"\x10continuations_us\x18\f \x03(\x03R\x0fcontinuationsUs\"P\n" +
 	"\x04Join\x122\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1c.playhead.scheduler.v1.ClaimR\x05claim\x12\x14\n" +

@@ -25,7 +25,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	ctx, cancel := context.WithCancel(w.lifetime)
 	control := &job{cancel: cancel}
 	w.jobs[started.ID] = control
-	if started.Track != segment.TrackManifest && started.Part.Index == 0 {
+	if started.Track != segment.TrackManifest && started.Part.Start == 0 {
 		w.encodesStarted[started.Tier].Inc()
 	}
 	if !started.Part.IsWhole() {

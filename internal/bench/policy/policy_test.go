@@ -42,7 +42,7 @@ func parseTrace(t *testing.T, text string) *trace.Trace {
 func recordEncodes(config *simulator.Config) *[]uint32 {
 	indexes := new([]uint32)
 	config.OnEncode = func(_ time.Duration, encode *simulator.Encode) {
-		if encode.IsComplete() && encode.Part.Index == 0 {
+		if encode.IsComplete() && encode.Part.Start == 0 {
 			*indexes = append(*indexes, encode.Segment.Index)
 		}
 	}
@@ -88,11 +88,15 @@ func TestIdleClusterWaitsOneEncodeOrPart(t *testing.T) {
 	for _, name := range ListNames() {
 		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 2}, 12)
 		last := fake.Step{Track: trace.DefaultTrack}
-		if name == Deadline || name == MustOnly || name == "edf-split" {
-			last.Part = segment.Part{Index: 1, Count: 2}
+		config.OnEncode = func(_ time.Duration, encode *simulator.Encode) {
+			if encode.Segment.Index == 0 {
+				last.Part = encode.Part
+			}
 		}
+		wait := trace.ConvertSeconds(simulate(t, config).ColdSeekWait.Max)
+		require.Equal(t, name == Deadline || name == MustOnly || name == "edf-split", !last.Part.IsWhole(), name)
 		cost := fake.ComputeStepCost(config.Cluster.Encoder, 9, last)
-		overhead := trace.ConvertSeconds(simulate(t, config).ColdSeekWait.Max) - cost - config.PublishDelay
+		overhead := wait - cost - config.PublishDelay
 		require.GreaterOrEqual(t, overhead, 3*config.RoundTrip, name)
 		require.LessOrEqual(t, overhead, 6*config.RoundTrip, name)
 	}

@@ -29,8 +29,8 @@ func (c *Cluster) computeLongestPartCost(replayed *trace.Trace, id trace.Segment
 		preroll := max(title.Cost.LongestGOP-segment.Duration/referencePartCount, 0)
 		return c.ComputeCost(replayed, id)/referencePartCount + time.Duration(title.Cost.DecodeRatio*float64(preroll))
 	}
-	for partIndex := range uint8(referencePartCount) {
-		step := fake.Step{Track: id.Track, Index: id.Index, Part: segment.Part{Index: partIndex, Count: referencePartCount}}
+	for partIndex := range referencePartCount {
+		step := fake.Step{Track: id.Track, Index: id.Index, Part: segment.NewEvenPart(partIndex, referencePartCount)}
 		longest = max(longest, fake.ComputeStepCost(c.Encoder, title.Number, step))
 	}
 	return longest

@@ -3,7 +3,6 @@
 package fake
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -55,16 +54,19 @@ func (e Encoder) JoinParts(job encoder.Job, parts [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	joined := NewHeader(number, job.Track, job.Segments.Start, 0)
+	var end uint8
 	for partIndex, part := range parts {
-		body, hasPosition := bytes.CutSuffix(part, []byte{byte(partIndex), byte(len(parts))})
-		header, err := ParseHeader(body)
+		header, err := ParseHeader(part)
 		if err != nil {
 			return nil, err
 		}
-		if !hasPosition || header != NewHeader(number, job.Track, job.Segments.Start, header.Attempt) {
-			return nil, fmt.Errorf("input %d is not part %d of %d of segment %d", partIndex, partIndex, len(parts), joined.Index)
+		if part[len(part)-2] != end || header != NewHeader(number, job.Track, joined.Index, header.Attempt) {
+			return nil, fmt.Errorf("part %d does not continue segment %d at unit %d", partIndex, joined.Index, end)
 		}
-		joined.Attempt ^= header.Attempt
+		end, joined.Attempt = part[len(part)-1], joined.Attempt^header.Attempt
+	}
+	if end != segment.PartUnits {
+		return nil, fmt.Errorf("the parts of segment %d end at unit %d, expected %d", joined.Index, end, segment.PartUnits)
 	}
 	return BuildBody(joined, e.computeSize(job.Track, joined))
 }
@@ -82,7 +84,7 @@ func (e Encoder) Remux(_ context.Context, job encoder.Job) ([]byte, error) {
 // Close implements encoder.Encoder.
 func (Encoder) Close() error { return nil }
 
-// buildSegment returns a segment, or a part: a shorter segment followed by the part's index and count.
+// buildSegment returns a segment, or a part: a shorter segment followed by the part's start and end.
 func (e Encoder) buildSegment(number int, track segment.Track, index uint32, part segment.Part) ([]byte, error) {
 	header := NewHeader(number, track, index, 0)
 	if !e.Settings.FakeDeterministic {
@@ -91,8 +93,9 @@ func (e Encoder) buildSegment(number int, track segment.Track, index uint32, par
 	if part.IsWhole() {
 		return BuildBody(header, e.computeSize(track, header))
 	}
-	body, err := BuildBody(header, e.computeSize(track, header)/int(part.Count))
-	return append(body, part.Index, part.Count), err
+	start, end := part.Select(0, int64(e.computeSize(track, header)))
+	body, err := BuildBody(header, int(end-start))
+	return append(body, part.Start, part.End), err
 }
 
 func (e Encoder) computeSize(track segment.Track, header Header) int {

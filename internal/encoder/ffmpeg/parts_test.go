@@ -12,10 +12,10 @@ import (
 )
 
 // encodeParts returns what Encode emits for each of partCount parts of the 360p segment at index.
-func (title *testTitle) encodeParts(t testing.TB, index uint32, partCount uint8) (parts [][]byte) {
+func (title *testTitle) encodeParts(t testing.TB, index uint32, partCount int) (parts [][]byte) {
 	job := title.newJob(segment.Track360p, index, index+1)
 	for partIndex := range partCount {
-		job.Part = segment.Part{Index: partIndex, Count: partCount}
+		job.Part = segment.NewEvenPart(partIndex, partCount)
 		require.NoError(t, title.encoder.Encode(t.Context(), job, func(emittedIndex uint32, data []byte) error {
 			require.Equal(t, index, emittedIndex)
 			parts = append(parts, data)
@@ -43,7 +43,7 @@ func TestJoinedPartsAreFrameExact(t *testing.T) {
 			title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
 			require.NoError(t, err)
 			track := title.Manifest.FindTrack(segment.Track360p).InitSegment
-			for index, partCount := range []uint8{2, 5, 1, 3} {
+			for index, partCount := range []int{2, 5, 1, 3} {
 				joined, err := title.joinParts(uint32(index), title.encodeParts(t, uint32(index), partCount))
 				require.NoError(t, err)
 				track = slices.Concat(track, joined)
@@ -73,7 +73,7 @@ func TestJoinRefusesWrongParts(t *testing.T) {
 func TestNoiseStaysUnderThePeakBitRate(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=gray:s=480x270:d=2,noise=alls=80:allf=t -preset ultrafast"))
-	for _, partCount := range []uint8{1, segment.MaxPartCount} {
+	for _, partCount := range []int{1, 8} {
 		joined, err := title.joinParts(0, title.encodeParts(t, 0, partCount))
 		require.NoError(t, err)
 		rate := float64(8*len(joined)) / segment.Duration.Seconds() / float64(segment.Renditions[0].BitsPerSecond)

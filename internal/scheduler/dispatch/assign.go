@@ -28,11 +28,11 @@ func (d *Dispatcher) pushClaims() {
 }
 
 // pushCursor gives target the work at head, and reports whether target has a slot for it.
-func (d *Dispatcher) pushCursor(target *worker, head *cursor, queueSlack time.Duration) bool {
-	if d.pushClaim(target, head, d.planClaim(target, head, d.removeDiscount(head, queueSlack))) == nil {
+func (d *Dispatcher) pushCursor(target *worker, head *cursor, slack time.Duration) bool {
+	if d.pushClaim(target, head, d.planClaim(target, head, slack)) == nil {
 		return false
 	}
-	d.admitViewer(head, queueSlack)
+	d.admitViewer(head, slack)
 	d.updateCursor(head)
 	return true
 }
@@ -69,7 +69,7 @@ func (d *Dispatcher) answerRequests(requester *worker, count int) {
 		case d.claimRetry(requester):
 		case slack > shareQueueSlack && d.isShareDue() && d.claimBackground(requester, shareClaimSlack):
 		case head != nil:
-			d.sendClaim(requester, head, d.planClaim(requester, head, d.removeDiscount(head, slack)))
+			d.sendClaim(requester, head, d.planClaim(requester, head, slack))
 			d.admitViewer(head, slack)
 			d.updateCursor(head)
 		case !d.claimBackground(requester, claim.BackgroundSlack):
@@ -91,16 +91,13 @@ func (d *Dispatcher) computeQueueSlack() time.Duration {
 	}
 }
 
-func (d *Dispatcher) removeDiscount(head *cursor, queueSlack time.Duration) time.Duration {
-	return min(queueSlack, max(head.entersAt-d.computeLeadTime(head)-d.now, 0))
-}
-
 // planClaim returns the claim that holder would get at the segment of first: a part or a run.
 func (d *Dispatcher) planClaim(holder *worker, first *cursor, slack time.Duration) claim.Claim {
 	planned := claim.Claim{
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
-		Part: d.choosePart(first, holder, slack), Slack: slack, IsBlocking: first.isBlocking(),
+		Slack: slack, IsBlocking: first.isBlocking(),
 	}
+	planned.Part, _ = d.choosePart(first, holder)
 	planned.Cost = d.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
 	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
 		planned.Continuations = d.planContinuations(first, holder, slack, planned.Cost)
@@ -115,7 +112,8 @@ func (d *Dispatcher) sendClaim(holder *worker, first *cursor, planned claim.Clai
 	case pending.split.isEncoded():
 		return d.sendJoin(holder, first.track, first.viewer, planned)
 	case pending.split == nil && !planned.Part.IsWhole():
-		pending.split = &split{parts: make([][]byte, planned.Part.Count)}
+		_, partCost := d.choosePart(first, holder)
+		pending.split = &split{partCost: partCost}
 		d.statistics.SplitCount++
 	}
 	planned.ID = d.allocateClaimID()

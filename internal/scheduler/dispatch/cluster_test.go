@@ -251,7 +251,7 @@ func (w *clusterWorker) finishSegment(running *clusterJob) {
 		delete(w.jobs, running.ID)
 	}
 	if !running.Part.IsWhole() {
-		w.HandleEncoded(c.now, running.ID, fmt.Append(nil, key, running.Part))
+		w.HandleEncoded(c.now, running.ID, key.AppendTo([]byte{running.Part.Start, running.Part.End}))
 		return
 	}
 	w.HandleEncoded(c.now, running.ID, nil)
@@ -260,9 +260,12 @@ func (w *clusterWorker) finishSegment(running *clusterJob) {
 
 func (w *clusterWorker) StartJoin(started claim.Join) {
 	key := getFirstKey(started.Claim)
-	for index, part := range started.Parts {
-		require.Equal(w.cluster.t, fmt.Append(nil, key, segment.Part{Index: uint8(index), Count: uint8(len(started.Parts))}), part)
+	var end byte
+	for _, part := range started.Parts {
+		require.Equal(w.cluster.t, key.AppendTo([]byte{end, part[1]}), part)
+		end = part[1]
 	}
+	require.EqualValues(w.cluster.t, segment.PartUnits, end)
 	w.queuePublish(started.ID, key)
 }
 

@@ -53,8 +53,6 @@ type Dispatcher struct {
 	titles  map[segment.TitleVersion]*title
 	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
 	queues [classCount]minHeap[*cursor]
-	// discountExpiries holds cursors by the time at which their seek discount reaches zero.
-	discountExpiries minHeap[*cursor]
 	// rescans holds titles by the time at which their cursors must be recomputed.
 	rescans minHeap[*title]
 	// expiries holds the titles without viewers by the time at which they are dropped.
@@ -141,7 +139,6 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.expireQuarantines()
 	d.updateWaitTarget()
 	d.accrueBackgroundBudgets()
-	d.expireDiscounts()
 	d.detectOverload()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {

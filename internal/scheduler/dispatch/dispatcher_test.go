@@ -149,18 +149,6 @@ func TestSteadyPlaybackWithoutABackgroundWindowIsClaimedInRuns(t *testing.T) {
 	requireClaims(t, "a:0 a:1 a:2 a:3 a:4 a:5-6 a:7-9 a:10-14 a:15-19 a:20-24 a:25-29 a:30-34 a:35-39 a:40-44 a:45-49", claims)
 }
 
-func TestLookAheadFavoursSteadyViewersUntilTheOthersNeedIt(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
-	steady := newDemand("steady", 0, 2)
-	steady.SinceSeek = time.Hour
-	h.stateDemand(1, steady)
-	h.stateDemand(2, newDemand("seeking", 0, 2))
-	h.requestClaims(8)
-	requireClaims(t, "steady:4 steady:5-6 steady:7-9 steady:10-14", h.requestClaims(4))
-	h.advanceTime(3*time.Second, func() []claim.Claim { return h.requestClaims(0) })
-	requireClaims(t, "seeking:4", h.requestClaims(1))
-}
-
 func TestOverloadServesPlayingViewersThenLargeAudiences(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("playing", 0, 1))

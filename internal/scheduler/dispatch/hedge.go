@@ -52,23 +52,20 @@ func (d *Dispatcher) checkWorkers() {
 	}
 }
 
-// isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate or will be late.
+// isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate.
 func (d *Dispatcher) isOverdue(held *lease) bool {
 	index := held.track.ready.NextMissing(held.Segments.Start)
 	if pending := held.track.pending[index]; pending == nil || pending.viewerCount == 0 {
 		return false
 	}
-	elapsed, remaining := d.now-held.progressedAt, d.estimateRemainingCost(held, index)
+	elapsed := d.now - held.progressedAt
 	switch {
 	case index < held.nextIndex:
 		return elapsed > overdueMargin
 	case !held.track.hasCostSample():
 		return elapsed > unknownCostTimeout
-	case remaining > d.waitTarget+overdueMargin && held.Part.IsWhole():
-		_, latency := d.choosePartCount(&cursor{viewer: held.owner, track: held.track, index: index}, nil, d.waitTarget)
-		return remaining > latency+overdueMargin
 	default:
-		return float64(elapsed-overdueMargin) > overdueCostRatio*float64(elapsed+remaining)
+		return float64(elapsed-overdueMargin) > overdueCostRatio*float64(d.costs.scaleWork(held.work, held.track, held.holder))
 	}
 }
 
@@ -95,6 +92,7 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 	}
 	if pushed := d.pushClaim(target, first, hedge); pushed != nil {
 		pushed.isHedge = true
+		d.scheduleRescan(held.track.title, d.now)
 		d.statistics.HedgeCount++
 		d.hedgeCount++
 	}

@@ -30,13 +30,15 @@ type lease struct {
 
 func (l *lease) isEncoding() bool { return l.nextIndex < l.Segments.End }
 
-// estimateRemainingCost returns the time until held has encoded the segment at index. It is negative after an overrun.
+// estimateRemainingCost returns the time until held has encoded the segment at index.
 func (d *Dispatcher) estimateRemainingCost(held *lease, index uint32) time.Duration {
-	work := held.work
+	elapsed := d.now - held.progressedAt
+	var work float64
 	for next := held.nextIndex + 1; next <= index; next++ {
 		work += computeWork(held.owner, held.Track, step{index: next, isContinuation: true})
 	}
-	return held.progressedAt + d.costs.scaleWork(work, held.track, held.holder) - d.now
+	return max(d.costs.scaleWork(held.work, held.track, held.holder)-elapsed, elapsed/8) +
+		d.costs.scaleWork(work, held.track, held.holder)
 }
 
 func deleteLease(leases []*lease, deleted *lease) []*lease {
@@ -74,6 +76,7 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, owner *viewer, gra
 	}
 	holder.leases = append(holder.leases, added)
 	added.setOwner(owner)
+	d.xlease(added, "claim slack %.2f cost %.2f", granted.Slack.Seconds(), granted.Cost.Seconds())
 	for index := granted.Segments.Start; index < granted.Segments.End; index++ {
 		if !claimed.ready.Contains(index) {
 			pending := claimed.ensurePending(index)
@@ -111,6 +114,7 @@ func (d *Dispatcher) shortenLease(held *lease, end uint32) {
 func (d *Dispatcher) truncateLease(held *lease, end uint32) {
 	if end < held.Segments.End {
 		assignment := d.editAssignment(held.holder)
+		d.xlease(held, "truncate %d silent %d", end, held.holder.silentTicks)
 		assignment.Truncations = append(assignment.Truncations, claim.Truncation{ID: held.ID, End: end})
 		d.shortenLease(held, end)
 	}
@@ -128,6 +132,7 @@ func (d *Dispatcher) applyOutcome(sender *worker, outcome claim.Outcome) {
 	if offset < 0 {
 		return
 	}
+	d.xlease(sender.leases[offset], "%s busy %.2f", []string{"encoded", "published", "released", "failed"}[outcome.Kind], outcome.BusyTime.Seconds())
 	switch held, index := sender.leases[offset], outcome.Key.Index; outcome.Kind {
 	case claim.Encoded:
 		d.advanceLease(held, outcome)
@@ -147,6 +152,9 @@ func (d *Dispatcher) applyOutcome(sender *worker, outcome claim.Outcome) {
 // advanceLease applies an Encoded outcome.
 func (d *Dispatcher) advanceLease(held *lease, outcome claim.Outcome) {
 	if outcome.IsCostSample {
+		if !held.track.hasCostSample() {
+			d.scheduleRescan(held.track.title, d.now)
+		}
 		d.costs.recordCost(held, outcome.BusyTime)
 	}
 	if !held.Part.IsWhole() {
@@ -173,8 +181,7 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 	for next := held.nextIndex + 1; next <= index; next++ {
 		dueAt -= held.GetContinuation(next).Cost
 	}
-	if index > held.nextIndex && entersAt-d.now < demand.MustHorizon &&
-		d.estimateRemainingCost(held, index) > max(entersAt-d.now, 0)+d.waitTarget {
+	if d.isNewClaimFaster(held, cursor{viewer: urgent.viewer, track: urgent.track, index: index, entersAt: entersAt}) {
 		d.truncateLease(held, index)
 		return
 	}
@@ -186,6 +193,23 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 		assignment := d.editAssignment(held.holder)
 		assignment.Promotions = append(assignment.Promotions, claim.Promotion{ID: held.ID, DueIn: dueAt - d.now})
 	}
+}
+
+// isNewClaimFaster reports whether held would miss the wait target for the segment of needed, and a new claim would do better.
+func (d *Dispatcher) isNewClaimFaster(held *lease, needed cursor) bool {
+	timeLeft := max(needed.entersAt-d.now, 0)
+	if timeLeft > demand.MustHorizon || !held.Part.IsWhole() {
+		return false
+	}
+	remaining := d.estimateRemainingCost(held, needed.index)
+	if needed.index > held.nextIndex {
+		return d.isWorthRestart(needed, remaining)
+	}
+	if remaining-timeLeft <= d.waitTarget || held.IsBlocking && held.holder.CoreCount > 1 {
+		return false
+	}
+	partCost, isSplit := d.planSplit(&needed, d.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil))
+	return isSplit && partCost+overdueMargin < remaining
 }
 
 // cancelAbandonedLeases finds a new owner for each claim that previous no longer needs, or cancels it.

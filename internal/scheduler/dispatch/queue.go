@@ -23,8 +23,7 @@ type cursor struct {
 	index  uint32
 	// entersAt is the time at which the segment enters, or entered, the must window.
 	entersAt time.Duration
-	// node is the entry in a queue, and discountNode the entry in Dispatcher.discountExpiries.
-	node, discountNode heapNode[*cursor]
+	node     heapNode[*cursor]
 }
 
 func (c *cursor) isBlocking() bool {
@@ -53,15 +52,12 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 	}
 	key := current.entersAt - d.computeLeadTime(current)
 	class := classifyCursor(current)
-	switch discount := computeSeekDiscount(current.viewer, key-d.now); {
+	switch {
 	case class == classStarting:
 		key -= computeViewerCredit(current)
 	case class == classPlaying && current.entersAt <= current.viewer.admittedAt:
 		// The rest of the must window follows the admitting claim at the same urgency.
 		key = current.viewer.admissionKey + current.computeOrderOffset()
-	case discount > 0:
-		d.discountExpiries.set(&current.discountNode, key-undiscountedSlack)
-		key += discount
 	}
 	d.queues[class].set(&current.node, key)
 }

@@ -21,7 +21,6 @@ const (
 
 var slackPerSegment = xd("PERSEG", 3)
 var xLead = xf("LEAD", 1)
-var xRunTol = xf("RUNTOL", 0.5)
 
 // isAccumulatingRun reports whether the cursor is near the end of a window that
 // advances. Claiming each segment as it enters would make every run one segment long.
@@ -63,12 +62,25 @@ func (d *Dispatcher) planContinuations(first *cursor, holder *worker, slack, fir
 			Cost:     d.costs.estimateCost(first.viewer, first.track, step{index: index, isContinuation: true}, holder),
 			Interval: max(first.computeEntry(index)-entersAt, 0),
 		}
-		if entersAt, endsAt = entersAt+next.Interval, endsAt+next.Cost; endsAt > max(entersAt, d.now)+time.Duration(float64(d.waitTarget)*xRunTol) {
+		entersAt, endsAt = entersAt+next.Interval, endsAt+next.Cost
+		if d.isWorthRestart(cursor{viewer: first.viewer, track: first.track, index: index, entersAt: entersAt}, endsAt-d.now) {
 			break
 		}
 		continuations = append(continuations, next)
 	}
 	return continuations
+}
+
+// isWorthRestart reports whether a new claim should encode the segment of needed, which a run would finish after remaining.
+func (d *Dispatcher) isWorthRestart(needed cursor, remaining time.Duration) bool {
+	timeLeft := max(needed.entersAt-d.now, 0)
+	if remaining-timeLeft <= d.waitTarget {
+		return false
+	}
+	cost := d.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil)
+	overhead := cost - d.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index, isContinuation: true}, nil)
+	cost, _ = d.planSplit(&needed, cost)
+	return d.isWorthOverhead(remaining-timeLeft, max(cost-timeLeft, 0), overhead)
 }
 
 // computeRunLead returns the time by which a run from index to the next keyframe

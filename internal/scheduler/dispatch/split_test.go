@@ -27,7 +27,7 @@ func (h *shardHarness) reportPool(slack time.Duration, excluded ...claim.Claim) 
 
 func (h *shardHarness) completePart(granted claim.Claim) {
 	h.sendReport(h.holders[granted.ID], claim.Report{Slots: claim.Slots{claim.IdleSlack}, Outcomes: []claim.Outcome{{
-		ID: granted.ID, Key: getFirstKey(granted), BusyTime: granted.Cost, IsCostSample: true, EncodedPart: []byte{granted.Part.Index},
+		ID: granted.ID, Key: getFirstKey(granted), BusyTime: granted.Cost, IsCostSample: true, EncodedPart: []byte{granted.Part.Start},
 	}}})
 }
 
@@ -36,7 +36,9 @@ func splitLastSegment(t *testing.T) (*shardHarness, []claim.Claim) {
 	h := newShardHarness(t, dispatch.Config{})
 	h.reportPool(claim.IdleSlack)
 	parts := requireClaims(t, "a:199 a:199", h.stateDemand(1, newDemand("a", segmentCount-1, 1)))
-	require.ElementsMatch(t, []segment.Part{{Count: 2}, {Index: 1, Count: 2}}, []segment.Part{parts[0].Part, parts[1].Part})
+	slices.SortFunc(parts, func(left, right claim.Claim) int { return int(left.Part.Start) - int(right.Part.Start) })
+	require.Equal(t, segment.Part{Start: parts[0].Part.End, End: segment.PartUnits}, parts[1].Part)
+	require.InEpsilon(t, parts[0].Cost, parts[1].Cost, 0.05, "the later part is shorter, because it has more pre-roll")
 	return h, parts
 }
 
@@ -46,7 +48,7 @@ func TestTheWorkerOfTheLastPartJoins(t *testing.T) {
 	require.Empty(t, h.joins)
 	h.completePart(parts[1])
 	require.Len(t, h.joins, 1)
-	require.Equal(t, [][]byte{{0}, {1}}, h.joins[0].Parts)
+	require.Equal(t, [][]byte{{0}, {parts[1].Part.Start}}, h.joins[0].Parts)
 	require.Equal(t, h.holders[parts[1].ID], h.holders[h.joins[0].ID])
 }
 

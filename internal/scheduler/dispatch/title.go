@@ -22,6 +22,7 @@ type title struct {
 	hasSnapshot bool
 	isRetired   bool
 	hasFailure  bool
+	xlines      []string
 	// costFactors holds, by segment.TrackKind, the title's encode time relative to the average title.
 	costFactors [kindCount]movingAverage
 	// lastWorker received the latest claim, so it has the source and its index cached.
@@ -199,6 +200,7 @@ func (d *Dispatcher) markReady(current *track, index uint32) {
 	delete(current.pending, index)
 	current.failureCount = 0
 	if pending.viewerCount > 0 && current.title.hasSnapshot {
+		d.xready(current, index, d.now-pending.enteredAt)
 		d.statistics.recordMustWait(d.now - pending.enteredAt)
 	}
 	for _, held := range pending.leases {

@@ -135,7 +135,7 @@ func (d *Dispatcher) attachViewer(current *viewer) {
 	attached.viewers = append(attached.viewers, current)
 	for _, id := range current.Tracks {
 		added := &cursor{viewer: current, track: attached.ensureTrack(id)}
-		added.node.value, added.discountNode.value = added, added
+		added.node.value = added
 		current.cursors = append(current.cursors, added)
 	}
 }
@@ -146,7 +146,6 @@ func (d *Dispatcher) detachViewer(current *viewer) {
 	d.cancelAbandonedLeases(current)
 	for _, removed := range current.cursors {
 		removed.node.remove()
-		removed.discountNode.remove()
 	}
 	detached, last := current.title, len(current.title.viewers)-1
 	moved := detached.viewers[last]

@@ -115,6 +115,9 @@ func (d *Dispatcher) rankWorker(ranked *worker) {
 	if score == claim.IdleSlack {
 		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + d.now
 	}
+	if score > 0 {
+		score = max(score-time.Duration((ranked.getCostFactor()-1)*float64(xLambda)), 0)
+	}
 	if ranked.getCostFactor() > slowWorkerFactor {
 		score = min(score, 0)
 	}

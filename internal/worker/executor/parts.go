@@ -15,15 +15,15 @@ import (
 // partTrackFlag keeps a sealed part from opening as a stored segment.
 const partTrackFlag segment.Track = 0x8000
 
-// buildPartHeader returns the prefix that ties the encoder's output to one part of one segment, and the key that seals it.
-func buildPartHeader(job encoder.Job, part segment.Part) ([]byte, segment.Key) {
+// buildPartHeader returns the prefix that ties the encoder's output to one segment, and the key that seals it.
+func buildPartHeader(job encoder.Job) ([]byte, segment.Key) {
 	key := job.Title.Key(job.Track|partTrackFlag, job.Segments.Start)
-	return append(key.AppendTo(nil), part.Index, part.Count), key
+	return key.AppendTo(nil), key
 }
 
 // packPart returns the form in which the job's part travels through the scheduler, which has no keys.
 func (e *Executor) packPart(ctx context.Context, job encoder.Job, file *provenance.File, data []byte) ([]byte, error) {
-	header, key := buildPartHeader(job, job.Part)
+	header, key := buildPartHeader(job)
 	reads, err := file.GetProvenance(ctx)
 	header = protowire.AppendBytes(header, reads)
 	switch {
@@ -44,7 +44,7 @@ func (e *Executor) joinParts(
 ) (_ []byte, err error) {
 	parts := make([][]byte, len(packedParts))
 	for index, packed := range packedParts {
-		header, key := buildPartHeader(job, segment.Part{Index: uint8(index), Count: uint8(len(parts))})
+		header, key := buildPartHeader(job)
 		if job.File.IsEncrypted() && e.config.Sealer != nil {
 			if packed, err = e.config.Sealer.Open(key, packed); err != nil {
 				return nil, err
@@ -53,7 +53,7 @@ func (e *Executor) joinParts(
 		body, hasHeader := bytes.CutPrefix(packed, header)
 		reads, readsBytes := protowire.ConsumeBytes(body)
 		if !hasHeader || readsBytes < 0 {
-			return nil, fmt.Errorf("input %d of %d is not that part of segment %d of title %s", index, len(parts), key.Index, job.Title.ID)
+			return nil, fmt.Errorf("input %d of %d is not a part of segment %d of title %s", index, len(parts), key.Index, job.Title.ID)
 		}
 		if err := file.AdoptProvenance(ctx, reads); err != nil {
 			return nil, err

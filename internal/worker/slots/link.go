@@ -171,15 +171,16 @@ func (m *Manager) computeSlots() claim.Slots {
 }
 
 // sendReports sends the reports that are due. A shard that underestimates the
-// worker is corrected at once. One that overestimates it learns from a released claim.
+// worker is corrected at once. So is one that would push to a worker full of long urgent claims.
 func (m *Manager) sendReports() {
 	slots := m.computeSlots()
 	idleCount, preemptibleCount := slots.CountAtLeast(claim.IdleSlack), slots.CountAtLeast(0)
 	for _, shardLink := range m.links {
 		known, report := shardLink.reportedSlots, &shardLink.report
-		isUnderestimated := shardLink.isResponsive() &&
-			(idleCount > known.CountAtLeast(claim.IdleSlack) || preemptibleCount > known.CountAtLeast(0))
-		if isDue := shardLink.isReportDue || report.NeedsAnswer() || isUnderestimated; !isDue || !shardLink.isConnected {
+		isMisjudged := shardLink.isResponsive() &&
+			(idleCount > known.CountAtLeast(claim.IdleSlack) || preemptibleCount > known.CountAtLeast(0) ||
+				m.meanCost > shortCost && len(m.running) > 0 && preemptibleCount == 0 && known.CountAtLeast(0) > 0)
+		if isDue := shardLink.isReportDue || report.NeedsAnswer() || isMisjudged; !isDue || !shardLink.isConnected {
 			continue
 		}
 		if report.NeedsAnswer() {

@@ -81,7 +81,7 @@ func (w *worker) startEncode(claimID claim.ID, work simulator.Work) {
 		if running.encode = nil; work.Part.IsWhole() {
 			w.publishSegment(claimID, work.Segment)
 		} else {
-			encodedPart = []byte{work.Part.Index}
+			encodedPart = []byte{work.Part.Start}
 		}
 		if w.core.HandleEncoded(w.machine.Now(), claimID, encodedPart) && w.jobs[claimID] != nil {
 			work.Segment.Index, work.IsContinuation = work.Segment.Index+1, true

@@ -147,18 +147,21 @@ func (s *scheduler) startJob(owner *session, id trace.SegmentID) {
 		s.fillSlots()
 	}
 	index := slices.Index(started.parts, part{})
-	work := simulator.Work{Segment: id, Part: segment.Part{Index: uint8(index), Count: uint8(len(started.parts))}, Tier: tier}
+	work := simulator.Work{Segment: id, Part: segment.NewEvenPart(index, len(started.parts)), Tier: tier}
 	started.parts[index] = part{machine: machine, encode: machine.StartEncode(work, onEncoded)}
 }
 
 // choosePartCount knows the exact cost of the segment, which playhead can only estimate.
-func (s *scheduler) choosePartCount(id trace.SegmentID, tier demand.Tier) uint8 {
-	last := fake.Step{Track: id.Track, Index: id.Index, Part: segment.Part{Count: 1}}
-	for s.SplitTarget > 0 && tier == demand.Must && last.Part.Count < segment.MaxPartCount &&
-		fake.ComputeStepCost(s.simulation.Cluster.Encoder, s.simulation.Trace.Titles[id.TitleIndex].Number, last) > s.SplitTarget {
-		last.Part = segment.Part{Index: last.Part.Count, Count: last.Part.Count + 1}
+func (s *scheduler) choosePartCount(id trace.SegmentID, tier demand.Tier) int {
+	const maxPartCount = 8
+	count, number := 1, s.simulation.Trace.Titles[id.TitleIndex].Number
+	for ; s.SplitTarget > 0 && tier == demand.Must && count < maxPartCount; count++ {
+		last := fake.Step{Track: id.Track, Index: id.Index, Part: segment.NewEvenPart(count-1, count)}
+		if fake.ComputeStepCost(s.simulation.Cluster.Encoder, number, last) <= s.SplitTarget {
+			break
+		}
 	}
-	return last.Part.Count
+	return count
 }
 
 // cancelAbandonedJobs stops the encodes among indexes that no session needs any more.
