@@ -13,7 +13,6 @@ import (
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 func buildConfig(t testing.TB, replayed *trace.Trace, selected Config, workerCount int) simulator.Config {

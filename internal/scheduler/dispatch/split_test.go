@@ -35,7 +35,9 @@ func (h *shardHarness) completePart(granted claim.Claim) {
 func splitLastSegment(t *testing.T) (*shardHarness, []claim.Claim) {
 	h := newShardHarness(t, dispatch.Config{})
 	h.reportPool(claim.IdleSlack)
-	parts := requireClaims(t, "a:199 a:199", h.stateDemand(1, newDemand("a", segmentCount-1, 1)))
+	stated := newDemand("a", segmentCount-1, 1)
+	stated.SourceCosts = segment.SourceCosts{}.Append(segment.SourceCost{Bytes: 500_000})
+	parts := requireClaims(t, "a:199 a:199", h.stateDemand(1, stated))
 	slices.SortFunc(parts, func(left, right claim.Claim) int { return int(left.Part.Start) - int(right.Part.Start) })
 	require.Equal(t, segment.Part{Start: parts[0].Part.End, End: segment.PartUnits}, parts[1].Part)
 	require.InEpsilon(t, parts[0].Cost, parts[1].Cost, 0.05, "the later part is shorter, because it has more pre-roll")
@@ -56,14 +58,14 @@ func TestWorkWithSlackIsNotSplit(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
 	h.reportPool(claim.IdleSlack)
 	for _, granted := range h.stateDemand(1, newDemand("a", 0, 3)) {
-		require.Equal(t, granted.Segments.Start >= 3, granted.Part.IsWhole(), "segment %d", granted.Segments.Start)
+		require.Equal(t, granted.Slack >= 0, granted.Part.IsWhole(), "segment %d", granted.Segments.Start)
 	}
 }
 
 func TestAClusterWithoutSlackDoesNotSplitAnAverageSegment(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
-	h.advanceTime(5*time.Second, func() []claim.Claim { return h.reportPool(-2 * time.Second) })
 	h.stateDemand(1, newDemand("a", segmentCount-1, 1))
+	h.advanceTime(5*time.Second, func() []claim.Claim { return h.reportPool(-2 * time.Second) })
 	require.True(t, h.requestClaims(1)[0].Part.IsWhole())
 }
 
