@@ -1,14 +1,11 @@
 package ffmpeg
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
@@ -56,15 +53,14 @@ func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source
 }
 
 func (p *titleProbe) describeSource(ctx context.Context) error {
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		if p.tables, err = mp4.ReadTables(container.NewReader(p.source)); errors.Is(err, container.ErrUnsupported) {
-			return nil
-		}
+	head := p.source
+	if tables, err := mp4.ReadTables(container.NewReader(p.source)); err == nil {
+		p.tables, head = tables, tables.AbridgeSource(p.source)
+	} else if !errors.Is(err, container.ErrUnsupported) {
 		return err
-	})
-	description, err := probe.Describe(ctx, p.runner, p.source)
-	if err := cmp.Or(group.Wait(), err); err != nil {
+	}
+	description, err := probe.Describe(ctx, p.runner, head)
+	if err != nil {
 		return err
 	}
 	// Programs have separate clocks, which would look like discontinuities.

@@ -47,15 +47,26 @@ func parseBoxHeader(header box, maxSize int64) (boxType string, headerSize, size
 	return string(header[wordBytes:boxHeaderBytes]), headerSize, size
 }
 
-// listChildren iterates over the children of one type.
-func (b box) listChildren(childType string) iter.Seq[box] {
-	return func(yield func(box) bool) {
+// listAllChildren iterates over the types and payloads of the children.
+func (b box) listAllChildren() iter.Seq2[string, box] {
+	return func(yield func(string, box) bool) {
 		for rest := b; ; {
 			boxType, headerSize, size := parseBoxHeader(rest, int64(len(rest)))
-			if boxType == "" || boxType == childType && !yield(rest[headerSize:size]) {
+			if boxType == "" || !yield(boxType, rest[headerSize:size]) {
 				return
 			}
 			rest = rest[size:]
+		}
+	}
+}
+
+// listChildren iterates over the children of one type.
+func (b box) listChildren(childType string) iter.Seq[box] {
+	return func(yield func(box) bool) {
+		for boxType, child := range b.listAllChildren() {
+			if boxType == childType && !yield(child) {
+				return
+			}
 		}
 	}
 }

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// samplesPerPage is the count after which a page ends at the next keyframe: about 60 kB.
+	// samplesPerPage is the count after which a page ends at the next keyframe.
 	samplesPerPage = 8192
+	usualPageBytes = 64 << 10
 	// maxSampleCount bounds the samples of all tracks, and with them the index at about 70 MB.
 	maxSampleCount = 8 << 20
 )
@@ -26,6 +27,8 @@ type trackBuilder struct {
 	endPTS          int64
 	encoders        []*container.SampleEncoder
 	pageStarts      []int64
+	// limit is zero if the track is too short to abridge.
+	limit tableLimit
 }
 
 func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int64) {
@@ -39,7 +42,8 @@ func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int6
 	}
 	b.endPTS = max(b.endPTS, sample.PTS+sample.Duration)
 	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
-		b.encoders, b.pageStarts = append(b.encoders, &container.SampleEncoder{}), append(b.pageStarts, sample.PTS)
+		encoder := &container.SampleEncoder{Page: make([]byte, 0, min(len(b.encoders), 1)*usualPageBytes)}
+		b.encoders, b.pageStarts = append(b.encoders, encoder), append(b.pageStarts, sample.PTS)
 	}
 	b.encoders[len(b.encoders)-1].AddSample(sample)
 }
@@ -50,6 +54,9 @@ type Tables struct {
 	sampleCount  int
 	isFragmented bool
 	fileSize     int64
+	// abridgedMovie can replace the moov box, which has movieSize bytes at movieOffset.
+	abridgedMovie          []byte
+	movieOffset, movieSize int64
 }
 
 // ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
@@ -70,7 +77,8 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 				return nil, err
 			}
 			if boxType == "moov" {
-				tables.addMovie(bytes.Clone(payload))
+				tables.movieOffset, tables.movieSize = offset, size
+				tables.addMovie(payload)
 			} else {
 				tables.addFragment(payload, offset)
 			}
@@ -85,21 +93,37 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 
 func (t *Tables) addMovie(movie box) {
 	t.builders = map[int64]*trackBuilder{}
-	for track := range movie.listChildren("trak") {
-		builder := &trackBuilder{media: track.findBox("mdia"), tables: t}
-		table := builder.media.findBox("minf", "stbl")
-		// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
-		isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
-		builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 ||
-			countMediaEdits(track.findBox("edts", "elst")) > 1
-		builder.addTableSamples(table)
-		t.builders[track.findBox("tkhd").getWordAfterTimes()] = builder
-	}
-	for defaults := range movie.findBox("mvex").listChildren("trex") {
-		if builder := t.builders[defaults.getWord(1)]; builder != nil {
-			builder.defaults = defaults
+	var children [][]byte
+	for boxType, child := range movie.listAllChildren() {
+		if boxType == "trak" {
+			children = append(children, t.addTrack(child))
+		} else {
+			children = append(children, buildBox(boxType, child))
 		}
 	}
+	t.abridgedMovie = buildBox("moov", children...)
+	for defaults := range movie.findBox("mvex").listChildren("trex") {
+		if builder := t.builders[defaults.getWord(1)]; builder != nil {
+			builder.defaults = bytes.Clone(defaults)
+		}
+	}
+}
+
+// addTrack adds the samples of a trak box, and returns an abridged copy of it.
+func (t *Tables) addTrack(track box) box {
+	builder, table := &trackBuilder{tables: t}, track.findBox("mdia", "minf", "stbl")
+	// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
+	isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
+	editStarts := listEditStarts(track.findBox("edts", "elst"))
+	builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 || len(editStarts) > 1
+	builder.addTableSamples(table)
+	if len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
+		builder.limit = tableLimit{}
+	}
+	abridged := box(abridgeBox("trak", track, builder.limit))
+	builder.media = abridged.findBox("trak", "mdia")
+	t.builders[track.findBox("tkhd").getWordAfterTimes()] = builder
+	return abridged
 }
 
 func (t *Tables) addFragment(fragment box, offset int64) {
@@ -153,14 +177,17 @@ func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFoun
 	return sample, false
 }
 
-// countMediaEdits returns the number of entries of an elst box that present media.
-func countMediaEdits(edits box) (count int) {
-	const emptyEdit = 0xffffffff
-	version := edits.getVersion()
-	for entry := range min(edits.getWord(1), int64(len(edits))) {
-		if edits.getWord(2+entry*(3+2*version)+1+version) != emptyEdit {
-			count++
+// listEditStarts returns the media time of each entry of an elst box that presents media.
+func listEditStarts(edits box) (starts []int64) {
+	const emptyEdit = -1
+	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
+		start := int64(int32(edits.getWord(3 + 3*entry)))
+		if edits.getVersion() == 1 {
+			start = edits.getDoubleWord(4 + 5*entry)
+		}
+		if start != emptyEdit {
+			starts = append(starts, start)
 		}
 	}
-	return count
+	return starts
 }

@@ -1,0 +1,36 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+func TestAbridgedMP4HasTheSameDescription(t *testing.T) {
+	t.Parallel()
+	clip := writeTemporaryFile(t, "clip.mp4", generateFile(t, "mp4",
+		"-f lavfi -i testsrc2=s=32x32:r=30000/1001:d=4 -f lavfi -i sine=d=4 %s -b:a 16k", h264Options))
+	runner := newTestTitle(t, nil).encoder.runner
+	for _, options := range []string{
+		"", "-movflags faststart+negative_cts_offsets -chunk_duration 500000", "-output_ts_offset 7.3",
+		negativeStartOptions + "-1.5", negativeStartOptions + "-120",
+	} {
+		data := generateFile(t, "mp4", "-stream_loop 70 -i %s -c copy %s", clip, options)
+		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+		tables, err := mp4.ReadTables(container.NewReader(source))
+		require.NoError(t, err)
+		abridged := tables.AbridgeSource(source)
+		require.Equal(t, options == negativeStartOptions+"-120", abridged == source, "only a late edit prevents it: %s", options)
+		expected, err := probe.Describe(t.Context(), runner, source)
+		require.NoError(t, err)
+		actual, err := probe.Describe(t.Context(), runner, abridged)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, options)
+	}
+}
