@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"reflect"
 	"syscall"
@@ -66,4 +67,30 @@ func TestSegmentKeysRotateByRollingRestart(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestResealingLeavesNoChunkUnderTheOldKey(t *testing.T) {
+	t.Parallel()
+	directory, keys := t.TempDir(), t.TempDir()
+	oldKey, newKey, input := filepath.Join(keys, "old"), filepath.Join(keys, "new"), filepath.Join(keys, "input")
+	require.NoError(t, os.WriteFile(input, make([]byte, 2500), 0o600))
+	runProgram(t, playheadPath, "keygen", oldKey)
+	runProgram(t, playheadPath, "keygen", newKey)
+	title, notes := filepath.Join(directory, "film.playhead"), filepath.Join(directory, "film", "notes.txt")
+	runProgram(t, playheadPath, "seal", "-i", oldKey, "--chunk-size=1KiB", input, title)
+	runProgram(t, playheadPath, "seal", "-i", oldKey, "--chunk-size=1KiB", "--force", "--keep-chunks", input, title)
+	require.NoError(t, os.WriteFile(notes, nil, 0o600))
+	listChunks := func() []string {
+		chunks, _ := filepath.Glob(filepath.Join(directory, "film", "*.age"))
+		return chunks
+	}
+	require.Len(t, listChunks(), 6)
+
+	runProgram(t, playheadPath, "seal", "-i", newKey, "-i", oldKey, "--chunk-size=1KiB", "--force", title, title)
+	require.Len(t, listChunks(), 3)
+	require.FileExists(t, notes)
+	for _, path := range append(listChunks(), title) {
+		require.Contains(t, runFailingProgram(t, "seal", "-i", oldKey, path, input+".age"), "wrong key")
+	}
+	runProgram(t, playheadPath, "seal", "-i", newKey, title, input+".age")
 }

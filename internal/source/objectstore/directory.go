@@ -29,9 +29,8 @@ var errNotRegular = errors.New("it is not a regular file")
 
 // directoryStore is a Store on a file system. It holds no descriptor between calls.
 type directoryStore struct {
-	location            string
-	shouldUseChangeTime bool
-	// mountedRoot is the directory that location named when a file was last found in it.
+	Config
+	// mountedRoot is the directory that Location named when a file was last found in it.
 	mountedRoot atomic.Pointer[fs.FileInfo]
 }
 
@@ -116,7 +115,7 @@ func (s *directoryStore) describeFile(file *os.File, name string) (Object, error
 		}
 		hash.Write(sample[:count])
 		if offset == 0 && !bytes.HasPrefix(sample[:count], []byte(AgeMagic)) {
-			if status := info.Sys().(*syscall.Stat_t); s.shouldUseChangeTime {
+			if status := info.Sys().(*syscall.Stat_t); s.ShouldUseChangeTime {
 				fmt.Fprintln(hash, status.Ctim.Nano())
 			} else {
 				stamp = source.Stamp{Inode: status.Ino, ChangeTime: status.Ctim.Nano()}

@@ -17,7 +17,7 @@ const maxIgnoredEntries = 16
 
 // openRoot resolves the location again, so that a later mount becomes visible. The caller must close the result.
 func (s *directoryStore) openRoot() (sourceRoot, error) {
-	root, err := os.OpenRoot(s.location)
+	root, err := os.OpenRoot(s.Location)
 	if err != nil {
 		return sourceRoot{}, problem.Errorf(problem.SourceUnavailable, "open the source directory: %w", trimPath(err))
 	}
@@ -43,7 +43,7 @@ func (s *directoryStore) checkMounted(root sourceRoot, name string) error {
 	}
 	defer directory.Close()
 	switch {
-	case !isEmptyDirectory(directory):
+	case s.MayBeEmpty, !isEmptyDirectory(directory):
 		return nil
 	case parent == "." && !s.isMountedRoot(directory):
 		return problem.Errorf(problem.SourceUnavailable, "the source directory is empty, so it counts as not mounted")

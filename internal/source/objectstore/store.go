@@ -73,6 +73,8 @@ type Config struct {
 	// then orphan the file's segments, and copies on several machines would disagree.
 	// Turn it on if a tool edits files that way. See journal/source-range-reads.md.
 	ShouldUseChangeTime bool
+	// MayBeEmpty keeps an empty directory from counting as not mounted.
+	MayBeEmpty bool
 }
 
 // Open returns the store that config selects. The location need not be reachable yet.
@@ -80,7 +82,7 @@ func Open(config Config) (Store, error) {
 	if bucketPath, isS3 := strings.CutPrefix(config.Location, s3Scheme); isS3 {
 		return openS3(bucketPath)
 	}
-	return &directoryStore{location: config.Location, shouldUseChangeTime: config.ShouldUseChangeTime}, nil
+	return &directoryStore{Config: config}, nil
 }
 
 // CheckLocation fails unless location is an s3:// URL or an existing directory.
@@ -105,7 +107,7 @@ func OpenParent(location string) (Store, string, error) {
 		return nil, "", fmt.Errorf("%q does not name a regular file", location)
 	}
 	parent = cmp.Or(parent, ".")
-	store, err := Open(Config{Location: parent})
+	store, err := Open(Config{Location: parent, MayBeEmpty: true})
 	return store, name, cmp.Or(err, CheckLocation(parent))
 }
 
