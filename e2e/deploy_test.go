@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/launcher"
 )
 
@@ -41,50 +40,6 @@ func waitForStatusOK(t *testing.T, url string) {
 		response, err := http.Get(url)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}, startTimeout, serverPollInterval, url)
-}
-
-// startNginx runs deploy/nginx.conf, with its addresses and paths replaced, in front of two gateways.
-func startNginx(t *testing.T, gateways []string) (baseURL string) {
-	directory, address := t.TempDir(), findFreeAddress(t)
-	site := strings.NewReplacer(
-		"gateway-1.internal:8080", strings.TrimPrefix(gateways[0], "http://"),
-		"gateway-2.internal:8080", strings.TrimPrefix(gateways[1], "http://"),
-		"listen 80", "listen "+address, "/var/cache", directory, "/var/log/nginx", directory,
-	).Replace(readDeployFile(t, "nginx.conf"))
-	config := `daemon off; master_process off; pid nginx.pid; events {}
-		http { access_log off; client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3;
-		uwsgi_temp_path t4; scgi_temp_path t5; ` + site + "}"
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
-	startServer(t, newChildCommand(t, "nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf"))
-	waitForStatusOK(t, "http://"+address+"/readyz")
-	return "http://" + address
-}
-
-func TestViewersShareTheCacheOfNginx(t *testing.T) {
-	t.Parallel()
-	requirePrograms(t, "nginx")
-	source, identity := createFilmSource(t, 10*time.Second), filepath.Join(t.TempDir(), "identity.key")
-	runProgram(t, playheadPath, "keygen", identity)
-	runProgram(t, playheadPath, "seal", "-i", identity, filepath.Join(source, "film.mp4"), filepath.Join(source, "sealed.age"))
-	cluster := startCluster(t, source, "--identity", identity, "--gateways", "2", "--workers", "2", "--restart=false")
-	proxy := &client.Client{BaseURL: startNginx(t, cluster.Gateways)}
-	// playTitle plays in a new session, and returns the total of segments that the gateways have served.
-	playTitle := func(id string) float64 {
-		require.Equal(t, 10*25, countDecodedFrames(t, proxy.BaseURL+"/v1/titles/"+id+"/playlist.m3u8"))
-		servedCount, err := cluster.SumMetric(t.Context(), launcher.RoleGateway, "playhead_gateway_segments_served_total")
-		require.NoError(t, err)
-		return servedCount
-	}
-	servedCount := playTitle("film.mp4")
-	require.Equal(t, servedCount, playTitle("film.mp4"), "the second viewer reached a gateway")
-	servedCount = playTitle("sealed.age")
-	require.GreaterOrEqual(t, playTitle("sealed.age"), servedCount+5, "nginx stored plaintext of an encrypted title")
-
-	require.NoError(t, cluster.StopNode(t.Context(), "gateway-0", syscall.SIGKILL))
-	for viewer := range 16 {
-		_, err := proxy.PutDemand(t.Context(), fmt.Sprint("viewer-", viewer), client.Demand{Title: "film.mp4", Rendition: "360p"})
-		require.NoError(t, err, "nginx did not move the session to the other gateway")
-	}
 }
 
 // startPrometheus scrapes nodes and evaluates deploy/alerts.yaml. It exits if a rule is invalid.

@@ -25,6 +25,14 @@ func WrapListener(server *http.Server, inner *net.TCPListener) net.Listener {
 	return listener{inner}
 }
 
+// GetConnection returns the connection of request, or nil if its server does not use WrapListener.
+func GetConnection(request *http.Request) *net.TCPConn {
+	if wrapped, isWrapped := request.Context().Value(contextKey{}).(*connection); isWrapped {
+		return wrapped.TCPConn
+	}
+	return nil
+}
+
 // WriteBody sends a response whose headers, Content-Length among them, are set.
 func WriteBody(writer http.ResponseWriter, request *http.Request, body []byte) error {
 	wrapped, isWrapped := request.Context().Value(contextKey{}).(*connection)

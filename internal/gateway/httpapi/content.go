@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -22,22 +23,36 @@ var (
 	}
 )
 
+// overBudgetError means that a response was not started, because its body does not fit the send budget.
+type overBudgetError struct{ byteCount int64 }
+
+func (overBudgetError) Error() string { return "the send budget is exhausted" }
+
+// handleWithinBudget calls handle until its response fits the send budget. It holds no body while it waits.
+func (s *server) handleWithinBudget(c *call, handle func(*server, *call) error) error {
+	for {
+		err := handle(s, c)
+		overBudget, isOverBudget := errors.AsType[overBudgetError](err)
+		if !isOverBudget {
+			return err
+		}
+		if s.sendBudget.WaitForCapacity(c.getContext(), overBudget.byteCount) != nil {
+			return problem.Errorf(problem.Busy, "the gateway is already sending its limit of %d bytes", s.MaxResponseBytes)
+		}
+	}
+}
+
 // writeObject sends a verified object, with the range and conditional behaviour of RFC 9110.
 func (s *server) writeObject(c *call, track segment.Track, object *storeview.Object) error {
 	if err := s.Titles.CheckSealing(c.titleID, object); err != nil {
 		return err
 	}
 	// A response to a slow client keeps its object in memory after the cache has evicted it.
-	size := int64(len(object.Data))
-	isOverLimit := object.ResponseCount.Add(1) == 1 && s.responseBytes.Add(size) > s.MaxResponseBytes
-	defer func() {
-		if object.ResponseCount.Add(-1) == 0 {
-			s.responseBytes.Add(-size)
-		}
-	}()
-	if isOverLimit {
-		return problem.Errorf(problem.Busy, "the gateway is already sending its limit of %d bytes", s.MaxResponseBytes)
+	transfer := s.sendBudget.StartTransfer(object.Data, coalesce.GetConnection(c.request))
+	if transfer == nil {
+		return overBudgetError{byteCount: int64(len(object.Data))}
 	}
+	defer s.sendBudget.EndTransfer(transfer)
 
 	header := c.writer.Header()
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[track.Kind()], acceptRanges

@@ -63,6 +63,9 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	}
 	s.counters.problems[code].Add(1)
 	status, header := statusByCode[code], writer.Header()
+	if errors.Is(err, ErrIsolated) && request.Header[proxyHeader] != nil {
+		status = http.StatusGatewayTimeout // nginx chooses whether to try another gateway by the status alone.
+	}
 	header.Set("Content-Type", "application/problem+json")
 	header["Cache-Control"] = cacheNever
 	if status >= http.StatusInternalServerError {

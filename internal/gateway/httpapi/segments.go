@@ -16,14 +16,23 @@ import (
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-func (s *server) getSegment(c *call) error {
+// observeSegmentRequest returns the key that the URL names, and reports the request to its session.
+func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
 	key, err := parseSegmentPath(c)
 	hint := readHint(c)
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), hint.SessionID))); err != nil {
-		return err
+		return key, err
 	}
 	if c.session.Name != "" {
 		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) { v.ObserveRequest(now, key, hint) })
+	}
+	return key, nil
+}
+
+func (s *server) getSegment(c *call) error {
+	key, err := s.observeSegmentRequest(c)
+	if err != nil {
+		return err
 	}
 	title := s.View.AcquireTitle(c.titleID, key.Title)
 	defer title.Release()

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +13,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
@@ -60,7 +60,7 @@ type server struct {
 	Config
 	authenticator *authenticator
 	counters      counters
-	responseBytes atomic.Int64
+	sendBudget    *sendbudget.Budget
 }
 
 // access is the token that a route requires.
@@ -98,7 +98,7 @@ var routes = []route{
 
 // RegisterRoutes adds every path under /v1/ to mux, and the API's metrics to config.Metrics.
 func RegisterRoutes(mux *http.ServeMux, config Config) {
-	s := &server{Config: config, authenticator: newAuthenticator(config.TokenKeys)}
+	s := &server{Config: config, authenticator: newAuthenticator(config.TokenKeys), sendBudget: sendbudget.New(config.MaxResponseBytes)}
 	s.registerMetrics()
 	for _, route := range routes {
 		var handler http.HandlerFunc = func(writer http.ResponseWriter, request *http.Request) {
@@ -141,5 +141,8 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 		}
 	}
 	defer c.releaseResources()
-	return route.handle(s, c)
+	if c.version.Version != 0 && request.Header.Get(proxyHeader) == proxyAuthorize {
+		return s.authorizeSegment(c)
+	}
+	return s.handleWithinBudget(c, route.handle)
 }

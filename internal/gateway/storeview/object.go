@@ -3,7 +3,6 @@ package storeview
 import (
 	"encoding/base64"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -16,8 +15,6 @@ const entryOverheadBytes = 512
 type Object struct {
 	storeclient.Object
 	ETag, ReprDigest, ContentLength []string
-	// ResponseCount is the number of responses that are sending the object.
-	ResponseCount atomic.Int64
 }
 
 // NewObject formats the header values of stored.

@@ -1,0 +1,156 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/launcher"
+)
+
+// nginxServer is a running deploy/nginx.conf.
+type nginxServer struct {
+	baseURL, directory string
+	pid                int
+}
+
+// startNginx runs deploy/nginx.conf in front of two gateways. replacements holds further pairs of old and new text.
+func startNginx(t *testing.T, gateways []string, replacements ...string) nginxServer {
+	directory, address := t.TempDir(), findFreeAddress(t)
+	site := strings.NewReplacer(append(replacements,
+		"gateway-1.internal:8080", strings.TrimPrefix(gateways[0], "http://"),
+		"gateway-2.internal:8080", strings.TrimPrefix(gateways[1], "http://"),
+		"listen 80", "listen "+address+" sndbuf=8k", "/var/cache", directory, "/var/log/nginx", directory,
+	)...).Replace(readDeployFile(t, "nginx.conf"))
+	config := `daemon off; master_process off; pid nginx.pid; events {}
+		http { access_log off; client_body_temp_path t1; proxy_temp_path spool; fastcgi_temp_path t3;
+		uwsgi_temp_path t4; scgi_temp_path t5; ` + site + "}"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
+	command := newChildCommand(t, "nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf")
+	startServer(t, command)
+	waitForStatusOK(t, "http://"+address+"/healthz")
+	return nginxServer{baseURL: "http://" + address, directory: directory, pid: command.Process.Pid}
+}
+
+// requireNothingOnDisk checks the cache and the unlinked temporary files while a client is slow to read path.
+func (n nginxServer) requireNothingOnDisk(t *testing.T, path string) {
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1) })
+	}}
+	connection, err := dialer.Dial("tcp", strings.TrimPrefix(n.baseURL, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	fmt.Fprintf(connection, "GET %s HTTP/1.0\r\n\r\n", path)
+	_, err = io.CopyN(io.Discard, connection, 2000)
+	require.NoError(t, err)
+	require.Never(t, func() bool {
+		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.pid))
+		cachedFiles, _ := filepath.Glob(n.directory + "/playhead-nginx/*/*/*")
+		return len(cachedFiles) > 0 || slices.ContainsFunc(descriptors, func(descriptor string) bool {
+			target, _ := os.Readlink(descriptor)
+			return strings.Contains(target, "/spool/")
+		})
+	}, 5*serverPollInterval, serverPollInterval)
+}
+
+func TestNginxAuthorizesEveryRequestAndSharesItsCache(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	source, keys := createFilmSource(t, 10*time.Second), t.TempDir()
+	identity, tokenKeys := filepath.Join(keys, "identity.key"), filepath.Join(keys, "token.keys")
+	runProgram(t, playheadPath, "keygen", identity)
+	runProgram(t, playheadPath, "keygen", "--kind", "token", tokenKeys)
+	runProgram(t, playheadPath, "seal", "-i", identity, filepath.Join(source, "film.mp4"), filepath.Join(source, "sealed.age"))
+	cluster := startCluster(t, source, "--identity", identity, "--token-keys", tokenKeys, "--gateways", "2", "--worker-slots", "2")
+	// The small buffers stand for segments that are larger than those of this title.
+	proxy := startNginx(t, cluster.Gateways, "proxy_buffers 16 16k", "proxy_buffers 4 4k")
+	mintToken := func(id string) string {
+		return strings.TrimSpace(runProgram(t, playheadPath, "token", "--token-keys", tokenKeys, id))
+	}
+	getSegmentPath := func(id string) string {
+		title, err := (&client.Client{BaseURL: proxy.baseURL, Token: mintToken(id)}).GetTitle(t.Context(), id)
+		require.NoError(t, err)
+		return title.Renditions[0].FormatSegmentURL(1) + "?token="
+	}
+	requireCacheStatus := func(url, expected string) {
+		t.Helper()
+		result := sendRequest(t, http.MethodGet, url, nil)
+		require.Equal(t, http.StatusOK, result.Status)
+		require.Equal(t, expected, result.Header.Get("X-Cache-Status"))
+		require.Contains(t, result.Header.Get("Cache-Control"), "private")
+	}
+	sumMetric := func(name string) float64 {
+		sum, err := cluster.SumMetric(t.Context(), launcher.RoleGateway, "playhead_gateway_"+name)
+		require.NoError(t, err)
+		return sum
+	}
+
+	sealedPath := getSegmentPath("sealed.age") + mintToken("sealed.age")
+	requireCacheStatus(proxy.baseURL+sealedPath, "")
+	proxy.requireNothingOnDisk(t, sealedPath)
+	memoryProxy := startNginx(t, cluster.Gateways, "#proxy_cache_path /dev/shm", "proxy_cache_path "+t.TempDir(), "#memory", "memory")
+	requireCacheStatus(memoryProxy.baseURL+sealedPath, "MISS")
+	requireCacheStatus(memoryProxy.baseURL+sealedPath, "HIT")
+	memoryProxy.requireNothingOnDisk(t, sealedPath)
+
+	token, url := mintToken("film.mp4"), proxy.baseURL+getSegmentPath("film.mp4")
+	playTitle := func() (servedCount float64) {
+		require.Equal(t, 10*25, countDecodedFrames(t, proxy.baseURL+"/v1/titles/film.mp4/playlist.m3u8?token="+token))
+		return sumMetric("segments_served_total")
+	}
+	servedCount := playTitle()
+	sessionCount := sumMetric("sessions")
+	requireCacheStatus(url+token+"&session=second", "HIT")
+	require.Equal(t, sessionCount+1, sumMetric("sessions"), "no gateway saw the session of a cache hit")
+	require.Equal(t, servedCount, playTitle(), "a gateway sent a segment to the second viewer")
+
+	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "sealed.age")
+	for url, expected := range map[string]string{
+		url: "unauthorized", url + mintToken("sealed.age"): "forbidden", memoryProxy.baseURL + sealedPath: "version_gone",
+	} {
+		result := sendRequest(t, http.MethodGet, url, nil)
+		require.Contains(t, fmt.Sprintf("%.200s", result.Body), fmt.Sprintf(`"status":%d,"code":%q`, result.Status, expected))
+	}
+}
+
+func TestNginxMovesSessionsOffDeadAndIsolatedGateways(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	cluster := startCluster(t, "--encoder=fake", "--fake-cost=1ms", "--fake-segment-bytes=1000", "--gateways=2", "--restart=false")
+	requireSessionsPlay := func() {
+		proxy := &client.Client{BaseURL: startNginx(t, cluster.Gateways, "fail_timeout=2s", "max_fails=0").baseURL}
+		title, err := proxy.GetTitle(t.Context(), "synthetic-1")
+		require.NoError(t, err)
+		for viewer := range 16 {
+			session := fmt.Sprint("viewer-", viewer)
+			_, err := proxy.PutDemand(t.Context(), session, client.Demand{Title: title.ID, Rendition: "360p"})
+			require.NoError(t, err)
+			url := proxy.BaseURL + title.Renditions[0].FormatSegmentURL(viewer) + "?session=" + session
+			require.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, url, nil).Status)
+		}
+	}
+	require.NoError(t, cluster.StopNode(t.Context(), "gateway-0", syscall.SIGKILL))
+	requireSessionsPlay()
+
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	startServer(t, newChildCommand(t, playheadPath, "gateway", "--encoder=fake", "--stores", silent.Addr().String(),
+		"--schedulers", silent.Addr().String(), "--listen", strings.TrimPrefix(cluster.Gateways[0], "http://")))
+	waitForStatusOK(t, cluster.Gateways[0]+"/healthz")
+	refusal := sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/titles/synthetic-1", nil)
+	require.Equal(t, http.StatusServiceUnavailable, refusal.Status)
+	require.Contains(t, string(refusal.Body), `"isolated":true`)
+	requireSessionsPlay()
+}

@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"net/http"
+)
+
+// The headers by which a caching proxy such as deploy/nginx.conf works with a gateway. Neither grants any access.
+const (
+	// proxyHeader marks a request from a proxy. The value proxyAuthorize asks whether a cached response may be used.
+	proxyHeader    = "Playhead-Proxy"
+	proxyAuthorize = "authorize"
+	// storageHeader states where the proxy may keep the response.
+	storageHeader = "Playhead-Storage"
+)
+
+// authorizeSegment makes the checks of a request for a segment, and moves its session's playhead, without reading it.
+func (s *server) authorizeSegment(c *call) error {
+	if c.request.PathValue("file") != "" {
+		if _, err := s.observeSegmentRequest(c); err != nil {
+			return err
+		}
+	}
+	manifest, err := s.getManifest(c, c.version)
+	if err != nil {
+		return err
+	}
+	storage := "disk"
+	if manifest.IsSealed {
+		storage = "memory"
+	}
+	c.writer.Header().Set(storageHeader, storage)
+	c.writer.Header()["Cache-Control"] = cacheNever
+	c.writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
