@@ -394,6 +394,7 @@ components:
       properties:
         writable: {type: boolean}
         waiting_for: {type: string}
+        advice: {type: array, items: {type: string}}
         segment_count: {type: integer}
         fault_tolerance: {type: integer}
         members:
@@ -404,7 +405,7 @@ components:
               id: {type: integer}
               name: {type: string}
               address: {type: string}
-              state: {type: string, enum: [healthy, repairing, recovering, unreachable, lost]}
+              state: {type: string, enum: [healthy, repairing, recovering, draining, unreachable, lost]}
               leader: {type: boolean}
               stored_bytes: {type: integer}
               disk_used_bytes: {type: integer}

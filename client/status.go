@@ -92,8 +92,10 @@ type StoreStatus struct {
 	// IsWritable reports whether publishes can commit.
 	IsWritable bool `json:"writable"`
 	// WaitingFor says what the store waits for, and which command resolves it.
-	WaitingFor   string `json:"waiting_for,omitempty"`
-	SegmentCount int64  `json:"segment_count"`
+	WaitingFor string `json:"waiting_for,omitempty"`
+	// Advice names each fault of a writable store that needs an operator, and the command that resolves it.
+	Advice       []string `json:"advice,omitempty"`
+	SegmentCount int64    `json:"segment_count"`
 	// FaultTolerance is the number of members whose loss destroys no ready segment.
 	FaultTolerance int           `json:"fault_tolerance"`
 	Members        []StoreMember `json:"members"`
@@ -105,7 +107,7 @@ type StoreMember struct {
 	// Name is empty if the member has not been reached.
 	Name    string `json:"name,omitempty"`
 	Address string `json:"address"`
-	// State is "healthy", "repairing", "recovering", "unreachable" or "lost".
+	// State is "healthy", "repairing", "recovering", "draining", "unreachable" or "lost".
 	State          string `json:"state"`
 	IsLeader       bool   `json:"leader"`
 	StoredBytes    int64  `json:"stored_bytes"`

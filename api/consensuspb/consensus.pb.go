@@ -21,6 +21,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Refusal_Cause int32
+
+const (
+	Refusal_NONE            Refusal_Cause = 0
+	Refusal_FOREIGN_CLUSTER Refusal_Cause = 1
+	// The two indexes have applied different entries at one log index.
+	Refusal_DIVERGED_HISTORY Refusal_Cause = 2
+	// A later incarnation of the node has started.
+	Refusal_SUPERSEDED Refusal_Cause = 3
+	// The incarnation was declared lost or removed.
+	Refusal_EXPELLED Refusal_Cause = 4
+)
+
+// Enum value maps for Refusal_Cause.
+var (
+	Refusal_Cause_name = map[int32]string{
+		0: "NONE",
+		1: "FOREIGN_CLUSTER",
+		2: "DIVERGED_HISTORY",
+		3: "SUPERSEDED",
+		4: "EXPELLED",
+	}
+	Refusal_Cause_value = map[string]int32{
+		"NONE":             0,
+		"FOREIGN_CLUSTER":  1,
+		"DIVERGED_HISTORY": 2,
+		"SUPERSEDED":       3,
+		"EXPELLED":         4,
+	}
+)
+
+func (x Refusal_Cause) Enum() *Refusal_Cause {
+	p := new(Refusal_Cause)
+	*p = x
+	return p
+}
+
+func (x Refusal_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Refusal_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_consensuspb_consensus_proto_enumTypes[0].Descriptor()
+}
+
+func (Refusal_Cause) Type() protoreflect.EnumType {
+	return &file_consensuspb_consensus_proto_enumTypes[0]
+}
+
+func (x Refusal_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Refusal_Cause.Descriptor instead.
+func (Refusal_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type StreamEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -121,7 +179,10 @@ type Message struct {
 	//	*Message_SnapshotRequest
 	//	*Message_SnapshotChunk
 	//	*Message_Refusal
-	Body          isMessage_Body `protobuf_oneof:"body"`
+	Body isMessage_Body `protobuf_oneof:"body"`
+	// The fields of the model.Position of the sender's index.
+	AppliedIndex  uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	EpochId       uint64 `protobuf:"fixed64,14,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +318,20 @@ func (x *Message) GetRefusal() *Refusal {
 		}
 	}
 	return nil
+}
+
+func (x *Message) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Message) GetEpochId() uint64 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
 }
 
 type isMessage_Body interface {
@@ -465,9 +540,14 @@ type PollReply struct {
 	// Set if the poll had fetch_after.
 	Slice *LogSlice `protobuf:"bytes,12,opt,name=slice,proto3" json:"slice,omitempty"`
 	// Indexed by node ID. Unknown addresses are empty.
-	Addresses     []string `protobuf:"bytes,13,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses []string `protobuf:"bytes,13,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The sender has completed no recovery since its log was created.
+	IsBlank bool `protobuf:"varint,14,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
+	// The nodes that the sender's index records as lost, and as removed.
+	CommittedLostNodes uint32 `protobuf:"varint,15,opt,name=committed_lost_nodes,json=committedLostNodes,proto3" json:"committed_lost_nodes,omitempty"`
+	RemovedNodes       uint32 `protobuf:"varint,16,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -589,6 +669,27 @@ func (x *PollReply) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *PollReply) GetIsBlank() bool {
+	if x != nil {
+		return x.IsBlank
+	}
+	return false
+}
+
+func (x *PollReply) GetCommittedLostNodes() uint32 {
+	if x != nil {
+		return x.CommittedLostNodes
+	}
+	return 0
+}
+
+func (x *PollReply) GetRemovedNodes() uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return 0
 }
 
 type LogSlice struct {
@@ -777,11 +878,11 @@ func (x *SnapshotChunk) GetNextCursor() []byte {
 	return nil
 }
 
-// Refusal answers a message from another cluster or, if the cluster IDs are
-// equal, from a superseded incarnation.
+// Refusal answers a message that the sender must not act on.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RefusedNonce  uint64                 `protobuf:"fixed64,1,opt,name=refused_nonce,json=refusedNonce,proto3" json:"refused_nonce,omitempty"`
+	Cause         Refusal_Cause          `protobuf:"varint,2,opt,name=cause,proto3,enum=playhead.consensus.v1.Refusal_Cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +924,13 @@ func (x *Refusal) GetRefusedNonce() uint64 {
 	return 0
 }
 
+func (x *Refusal) GetCause() Refusal_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Refusal_NONE
+}
+
 var File_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_consensuspb_consensus_proto_rawDesc = "" +
@@ -830,7 +938,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\x92\x04\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xd2\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -846,7 +954,9 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10snapshot_request\x18\n" +
 	" \x01(\v2&.playhead.consensus.v1.SnapshotRequestH\x00R\x0fsnapshotRequest\x12M\n" +
 	"\x0esnapshot_chunk\x18\v \x01(\v2$.playhead.consensus.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12:\n" +
-	"\arefusal\x18\f \x01(\v2\x1e.playhead.consensus.v1.RefusalH\x00R\arefusalB\x06\n" +
+	"\arefusal\x18\f \x01(\v2\x1e.playhead.consensus.v1.RefusalH\x00R\arefusal\x12#\n" +
+	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12\x19\n" +
+	"\bepoch_id\x18\x0e \x01(\x06R\aepochIdB\x06\n" +
 	"\x04body\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -858,7 +968,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\fretain_index\x18\x04 \x01(\x04R\vretainIndex\x12@\n" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
 	"fetchAfter\x12!\n" +
-	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\"\xe1\x03\n" +
+	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\"\xd3\x04\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +
@@ -876,7 +986,10 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\v \x01(\rR\tlostNodes\x125\n" +
 	"\x05slice\x18\f \x01(\v2\x1f.playhead.consensus.v1.LogSliceR\x05slice\x12\x1c\n" +
-	"\taddresses\x18\r \x03(\tR\taddresses\"a\n" +
+	"\taddresses\x18\r \x03(\tR\taddresses\x12\x19\n" +
+	"\bis_blank\x18\x0e \x01(\bR\aisBlank\x120\n" +
+	"\x14committed_lost_nodes\x18\x0f \x01(\rR\x12committedLostNodes\x12#\n" +
+	"\rremoved_nodes\x18\x10 \x01(\rR\fremovedNodes\"a\n" +
 	"\bLogSlice\x12;\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1f.playhead.consensus.v1.PositionR\bprevious\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"J\n" +
@@ -891,9 +1004,17 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x11min_applied_index\x18\x03 \x01(\x04R\x0fminAppliedIndex\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\".\n" +
+	"nextCursor\"\xc6\x01\n" +
 	"\aRefusal\x12#\n" +
-	"\rrefused_nonce\x18\x01 \x01(\x06R\frefusedNonce2m\n" +
+	"\rrefused_nonce\x18\x01 \x01(\x06R\frefusedNonce\x12:\n" +
+	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"Z\n" +
+	"\x05Cause\x12\b\n" +
+	"\x04NONE\x10\x00\x12\x13\n" +
+	"\x0fFOREIGN_CLUSTER\x10\x01\x12\x14\n" +
+	"\x10DIVERGED_HISTORY\x10\x02\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\x03\x12\f\n" +
+	"\bEXPELLED\x10\x042m\n" +
 	"\x10ConsensusService\x12Y\n" +
 	"\x0eStreamMessages\x12#.playhead.consensus.v1.MessageBatch\x1a .playhead.consensus.v1.StreamEnd(\x01B,Z*github.com/dimora/playhead/api/consensuspbb\x06proto3"
 
@@ -909,38 +1030,41 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
+var file_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_consensuspb_consensus_proto_goTypes = []any{
-	(*StreamEnd)(nil),       // 0: playhead.consensus.v1.StreamEnd
-	(*MessageBatch)(nil),    // 1: playhead.consensus.v1.MessageBatch
-	(*Message)(nil),         // 2: playhead.consensus.v1.Message
-	(*Position)(nil),        // 3: playhead.consensus.v1.Position
-	(*Poll)(nil),            // 4: playhead.consensus.v1.Poll
-	(*PollReply)(nil),       // 5: playhead.consensus.v1.PollReply
-	(*LogSlice)(nil),        // 6: playhead.consensus.v1.LogSlice
-	(*SnapshotRequest)(nil), // 7: playhead.consensus.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),   // 8: playhead.consensus.v1.SnapshotChunk
-	(*Refusal)(nil),         // 9: playhead.consensus.v1.Refusal
+	(Refusal_Cause)(0),      // 0: playhead.consensus.v1.Refusal.Cause
+	(*StreamEnd)(nil),       // 1: playhead.consensus.v1.StreamEnd
+	(*MessageBatch)(nil),    // 2: playhead.consensus.v1.MessageBatch
+	(*Message)(nil),         // 3: playhead.consensus.v1.Message
+	(*Position)(nil),        // 4: playhead.consensus.v1.Position
+	(*Poll)(nil),            // 5: playhead.consensus.v1.Poll
+	(*PollReply)(nil),       // 6: playhead.consensus.v1.PollReply
+	(*LogSlice)(nil),        // 7: playhead.consensus.v1.LogSlice
+	(*SnapshotRequest)(nil), // 8: playhead.consensus.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),   // 9: playhead.consensus.v1.SnapshotChunk
+	(*Refusal)(nil),         // 10: playhead.consensus.v1.Refusal
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
-	2,  // 0: playhead.consensus.v1.MessageBatch.messages:type_name -> playhead.consensus.v1.Message
-	4,  // 1: playhead.consensus.v1.Message.poll:type_name -> playhead.consensus.v1.Poll
-	5,  // 2: playhead.consensus.v1.Message.poll_reply:type_name -> playhead.consensus.v1.PollReply
-	7,  // 3: playhead.consensus.v1.Message.snapshot_request:type_name -> playhead.consensus.v1.SnapshotRequest
-	8,  // 4: playhead.consensus.v1.Message.snapshot_chunk:type_name -> playhead.consensus.v1.SnapshotChunk
-	9,  // 5: playhead.consensus.v1.Message.refusal:type_name -> playhead.consensus.v1.Refusal
-	3,  // 6: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
-	3,  // 7: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
-	6,  // 8: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
-	3,  // 9: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
-	7,  // 10: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
-	1,  // 11: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
-	0,  // 12: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: playhead.consensus.v1.MessageBatch.messages:type_name -> playhead.consensus.v1.Message
+	5,  // 1: playhead.consensus.v1.Message.poll:type_name -> playhead.consensus.v1.Poll
+	6,  // 2: playhead.consensus.v1.Message.poll_reply:type_name -> playhead.consensus.v1.PollReply
+	8,  // 3: playhead.consensus.v1.Message.snapshot_request:type_name -> playhead.consensus.v1.SnapshotRequest
+	9,  // 4: playhead.consensus.v1.Message.snapshot_chunk:type_name -> playhead.consensus.v1.SnapshotChunk
+	10, // 5: playhead.consensus.v1.Message.refusal:type_name -> playhead.consensus.v1.Refusal
+	4,  // 6: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
+	4,  // 7: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
+	7,  // 8: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
+	4,  // 9: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
+	8,  // 10: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
+	0,  // 11: playhead.consensus.v1.Refusal.cause:type_name -> playhead.consensus.v1.Refusal.Cause
+	2,  // 12: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
+	1,  // 13: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -961,13 +1085,14 @@ func file_consensuspb_consensus_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_consensuspb_consensus_proto_goTypes,
 		DependencyIndexes: file_consensuspb_consensus_proto_depIdxs,
+		EnumInfos:         file_consensuspb_consensus_proto_enumTypes,
 		MessageInfos:      file_consensuspb_consensus_proto_msgTypes,
 	}.Build()
 	File_consensuspb_consensus_proto = out.File

@@ -153,20 +153,172 @@ func (x *DeclareLostRequest) GetId() uint32 {
 	return 0
 }
 
+type DeclareLostResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that the called node knows, by ID. Those that are not members yet need the declaration too.
+	Addresses     map[uint32]string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostResponse) Reset() {
+	*x = DeclareLostResponse{}
+	mi := &file_storepb_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostResponse) ProtoMessage() {}
+
+func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
+func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
+	return file_storepb_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeclareLostResponse) GetAddresses() map[uint32]string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type SetDrainingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	IsDraining    bool                   `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDrainingRequest) Reset() {
+	*x = SetDrainingRequest{}
+	mi := &file_storepb_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDrainingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDrainingRequest) ProtoMessage() {}
+
+func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
+func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
+	return file_storepb_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetDrainingRequest) GetIds() []uint32 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *SetDrainingRequest) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+type NodeClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixTimeUs    int64                  `protobuf:"varint,1,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	UptimeUs      int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeClock) Reset() {
+	*x = NodeClock{}
+	mi := &file_storepb_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeClock) ProtoMessage() {}
+
+func (x *NodeClock) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeClock.ProtoReflect.Descriptor instead.
+func (*NodeClock) Descriptor() ([]byte, []int) {
+	return file_storepb_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeClock) GetUnixTimeUs() int64 {
+	if x != nil {
+		return x.UnixTimeUs
+	}
+	return 0
+}
+
+func (x *NodeClock) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
 // TitleSelector selects the title versions that meet all of its conditions.
 type TitleSelector struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects all titles.
 	TitleIds []string `protobuf:"bytes,1,rep,name=title_ids,json=titleIds,proto3" json:"title_ids,omitempty"`
-	// Zero selects watched titles too.
-	MinUnwatchedUs int64 `protobuf:"varint,2,opt,name=min_unwatched_us,json=minUnwatchedUs,proto3" json:"min_unwatched_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Zero selects watched titles too. The client converts it to watched_before_unix_us.
+	MinUnwatchedUs      int64 `protobuf:"varint,2,opt,name=min_unwatched_us,json=minUnwatchedUs,proto3" json:"min_unwatched_us,omitempty"`
+	WatchedBeforeUnixUs int64 `protobuf:"varint,3,opt,name=watched_before_unix_us,json=watchedBeforeUnixUs,proto3" json:"watched_before_unix_us,omitempty"`
+	// Unless empty, the recorded title ID must start with one of these, or be unknown.
+	TitleIdPrefixes []string `protobuf:"bytes,4,rep,name=title_id_prefixes,json=titleIdPrefixes,proto3" json:"title_id_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TitleSelector) Reset() {
 	*x = TitleSelector{}
-	mi := &file_storepb_admin_proto_msgTypes[3]
+	mi := &file_storepb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +330,7 @@ func (x *TitleSelector) String() string {
 func (*TitleSelector) ProtoMessage() {}
 
 func (x *TitleSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[3]
+	mi := &file_storepb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +343,7 @@ func (x *TitleSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSelector.ProtoReflect.Descriptor instead.
 func (*TitleSelector) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{3}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TitleSelector) GetTitleIds() []string {
@@ -208,6 +360,20 @@ func (x *TitleSelector) GetMinUnwatchedUs() int64 {
 	return 0
 }
 
+func (x *TitleSelector) GetWatchedBeforeUnixUs() int64 {
+	if x != nil {
+		return x.WatchedBeforeUnixUs
+	}
+	return 0
+}
+
+func (x *TitleSelector) GetTitleIdPrefixes() []string {
+	if x != nil {
+		return x.TitleIdPrefixes
+	}
+	return nil
+}
+
 type TitleUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title []byte                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
@@ -215,14 +381,16 @@ type TitleUsage struct {
 	TitleId    string `protobuf:"bytes,2,opt,name=title_id,json=titleId,proto3" json:"title_id,omitempty"`
 	EntryCount int64  `protobuf:"varint,3,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	// The size of the shards on all nodes.
-	ShardBytes    int64 `protobuf:"varint,4,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardBytes int64 `protobuf:"varint,4,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	// Zero if it is unknown.
+	WatchedAtUnixS int64 `protobuf:"varint,5,opt,name=watched_at_unix_s,json=watchedAtUnixS,proto3" json:"watched_at_unix_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TitleUsage) Reset() {
 	*x = TitleUsage{}
-	mi := &file_storepb_admin_proto_msgTypes[4]
+	mi := &file_storepb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +402,7 @@ func (x *TitleUsage) String() string {
 func (*TitleUsage) ProtoMessage() {}
 
 func (x *TitleUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[4]
+	mi := &file_storepb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +415,7 @@ func (x *TitleUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleUsage.ProtoReflect.Descriptor instead.
 func (*TitleUsage) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{4}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TitleUsage) GetTitle() []byte {
@@ -278,6 +446,13 @@ func (x *TitleUsage) GetShardBytes() int64 {
 	return 0
 }
 
+func (x *TitleUsage) GetWatchedAtUnixS() int64 {
+	if x != nil {
+		return x.WatchedAtUnixS
+	}
+	return 0
+}
+
 type EncodedEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -287,7 +462,7 @@ type EncodedEntry struct {
 
 func (x *EncodedEntry) Reset() {
 	*x = EncodedEntry{}
-	mi := &file_storepb_admin_proto_msgTypes[5]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +474,7 @@ func (x *EncodedEntry) String() string {
 func (*EncodedEntry) ProtoMessage() {}
 
 func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[5]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +487,7 @@ func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedEntry.ProtoReflect.Descriptor instead.
 func (*EncodedEntry) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{5}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EncodedEntry) GetEntry() []byte {
@@ -331,7 +506,7 @@ type RetireTitlesRequest struct {
 
 func (x *RetireTitlesRequest) Reset() {
 	*x = RetireTitlesRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[6]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +518,7 @@ func (x *RetireTitlesRequest) String() string {
 func (*RetireTitlesRequest) ProtoMessage() {}
 
 func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[6]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +531,7 @@ func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireTitlesRequest.ProtoReflect.Descriptor instead.
 func (*RetireTitlesRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{6}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetireTitlesRequest) GetTitles() [][]byte {
@@ -376,10 +551,25 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"$\n" +
 	"\x12DeclareLostRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\"V\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\"\xa8\x01\n" +
+	"\x13DeclareLostResponse\x12S\n" +
+	"\taddresses\x18\x01 \x03(\v25.playhead.store.v1.DeclareLostResponse.AddressesEntryR\taddresses\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
+	"\x12SetDrainingRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x1f\n" +
+	"\vis_draining\x18\x02 \x01(\bR\n" +
+	"isDraining\"J\n" +
+	"\tNodeClock\x12 \n" +
+	"\funix_time_us\x18\x01 \x01(\x03R\n" +
+	"unixTimeUs\x12\x1b\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xb7\x01\n" +
 	"\rTitleSelector\x12\x1b\n" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
-	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\"\x7f\n" +
+	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +
+	"\x16watched_before_unix_us\x18\x03 \x01(\x03R\x13watchedBeforeUnixUs\x12*\n" +
+	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\"\xaa\x01\n" +
 	"\n" +
 	"TitleUsage\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
@@ -387,17 +577,23 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\ventry_count\x18\x03 \x01(\x03R\n" +
 	"entryCount\x12\x1f\n" +
 	"\vshard_bytes\x18\x04 \x01(\x03R\n" +
-	"shardBytes\"$\n" +
+	"shardBytes\x12)\n" +
+	"\x11watched_at_unix_s\x18\x05 \x01(\x03R\x0ewatchedAtUnixS\"$\n" +
 	"\fEncodedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\"-\n" +
 	"\x13RetireTitlesRequest\x12\x16\n" +
-	"\x06titles\x18\x01 \x03(\fR\x06titles2\xb1\x04\n" +
-	"\fAdminService\x12J\n" +
-	"\tAddMember\x12#.playhead.store.v1.AddMemberRequest\x1a\x18.playhead.store.v1.Empty\x12N\n" +
-	"\vDeclareLost\x12%.playhead.store.v1.DeclareLostRequest\x1a\x18.playhead.store.v1.Empty\x12I\n" +
-	"\x13RecordWatchedTitles\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12O\n" +
+	"\x06titles\x18\x01 \x03(\fR\x06titles2\xf0\x06\n" +
+	"\fAdminService\x12A\n" +
+	"\vCreateStore\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12@\n" +
 	"\n" +
-	"ListTitles\x12 .playhead.store.v1.TitleSelector\x1a\x1d.playhead.store.v1.TitleUsage0\x01\x12R\n" +
+	"AcceptLoss\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12N\n" +
+	"\vSetDraining\x12%.playhead.store.v1.SetDrainingRequest\x1a\x18.playhead.store.v1.Empty\x12J\n" +
+	"\tAddMember\x12#.playhead.store.v1.AddMemberRequest\x1a\x18.playhead.store.v1.Empty\x12\\\n" +
+	"\vDeclareLost\x12%.playhead.store.v1.DeclareLostRequest\x1a&.playhead.store.v1.DeclareLostResponse\x12M\n" +
+	"\x13RecordWatchedTitles\x12\x18.playhead.store.v1.Empty\x1a\x1c.playhead.store.v1.NodeClock\x12O\n" +
+	"\n" +
+	"ListTitles\x12 .playhead.store.v1.TitleSelector\x1a\x1d.playhead.store.v1.TitleUsage0\x01\x12V\n" +
+	"\x10FindPurgedTitles\x12 .playhead.store.v1.TitleSelector\x1a .playhead.store.v1.TitleSelector\x12R\n" +
 	"\vListEntries\x12 .playhead.store.v1.TitleSelector\x1a\x1f.playhead.store.v1.EncodedEntry0\x01\x12P\n" +
 	"\fRetireTitles\x12&.playhead.store.v1.RetireTitlesRequest\x1a\x18.playhead.store.v1.Empty\x12C\n" +
 	"\rWaitReclaimed\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.EmptyB(Z&github.com/dimora/playhead/api/storepbb\x06proto3"
@@ -414,36 +610,49 @@ func file_storepb_admin_proto_rawDescGZIP() []byte {
 	return file_storepb_admin_proto_rawDescData
 }
 
-var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_storepb_admin_proto_goTypes = []any{
 	(*Empty)(nil),               // 0: playhead.store.v1.Empty
 	(*AddMemberRequest)(nil),    // 1: playhead.store.v1.AddMemberRequest
 	(*DeclareLostRequest)(nil),  // 2: playhead.store.v1.DeclareLostRequest
-	(*TitleSelector)(nil),       // 3: playhead.store.v1.TitleSelector
-	(*TitleUsage)(nil),          // 4: playhead.store.v1.TitleUsage
-	(*EncodedEntry)(nil),        // 5: playhead.store.v1.EncodedEntry
-	(*RetireTitlesRequest)(nil), // 6: playhead.store.v1.RetireTitlesRequest
+	(*DeclareLostResponse)(nil), // 3: playhead.store.v1.DeclareLostResponse
+	(*SetDrainingRequest)(nil),  // 4: playhead.store.v1.SetDrainingRequest
+	(*NodeClock)(nil),           // 5: playhead.store.v1.NodeClock
+	(*TitleSelector)(nil),       // 6: playhead.store.v1.TitleSelector
+	(*TitleUsage)(nil),          // 7: playhead.store.v1.TitleUsage
+	(*EncodedEntry)(nil),        // 8: playhead.store.v1.EncodedEntry
+	(*RetireTitlesRequest)(nil), // 9: playhead.store.v1.RetireTitlesRequest
+	nil,                         // 10: playhead.store.v1.DeclareLostResponse.AddressesEntry
 }
 var file_storepb_admin_proto_depIdxs = []int32{
-	1, // 0: playhead.store.v1.AdminService.AddMember:input_type -> playhead.store.v1.AddMemberRequest
-	2, // 1: playhead.store.v1.AdminService.DeclareLost:input_type -> playhead.store.v1.DeclareLostRequest
-	0, // 2: playhead.store.v1.AdminService.RecordWatchedTitles:input_type -> playhead.store.v1.Empty
-	3, // 3: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
-	3, // 4: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
-	6, // 5: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
-	0, // 6: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.Empty
-	0, // 7: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
-	0, // 8: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.Empty
-	0, // 9: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.Empty
-	4, // 10: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
-	5, // 11: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
-	0, // 12: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
-	0, // 13: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.Empty
-	7, // [7:14] is the sub-list for method output_type
-	0, // [0:7] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	10, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
+	0,  // 1: playhead.store.v1.AdminService.CreateStore:input_type -> playhead.store.v1.Empty
+	0,  // 2: playhead.store.v1.AdminService.AcceptLoss:input_type -> playhead.store.v1.Empty
+	4,  // 3: playhead.store.v1.AdminService.SetDraining:input_type -> playhead.store.v1.SetDrainingRequest
+	1,  // 4: playhead.store.v1.AdminService.AddMember:input_type -> playhead.store.v1.AddMemberRequest
+	2,  // 5: playhead.store.v1.AdminService.DeclareLost:input_type -> playhead.store.v1.DeclareLostRequest
+	0,  // 6: playhead.store.v1.AdminService.RecordWatchedTitles:input_type -> playhead.store.v1.Empty
+	6,  // 7: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
+	6,  // 8: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
+	6,  // 9: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
+	9,  // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
+	0,  // 11: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.Empty
+	0,  // 12: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
+	0,  // 13: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
+	0,  // 14: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
+	0,  // 15: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
+	3,  // 16: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
+	5,  // 17: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
+	7,  // 18: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
+	6,  // 19: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
+	8,  // 20: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
+	0,  // 21: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
+	0,  // 22: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.Empty
+	12, // [12:23] is the sub-list for method output_type
+	1,  // [1:12] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_storepb_admin_proto_init() }
@@ -457,7 +666,7 @@ func file_storepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_admin_proto_rawDesc), len(file_storepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	AdminService_CreateStore_FullMethodName         = "/playhead.store.v1.AdminService/CreateStore"
+	AdminService_AcceptLoss_FullMethodName          = "/playhead.store.v1.AdminService/AcceptLoss"
+	AdminService_SetDraining_FullMethodName         = "/playhead.store.v1.AdminService/SetDraining"
 	AdminService_AddMember_FullMethodName           = "/playhead.store.v1.AdminService/AddMember"
 	AdminService_DeclareLost_FullMethodName         = "/playhead.store.v1.AdminService/DeclareLost"
 	AdminService_RecordWatchedTitles_FullMethodName = "/playhead.store.v1.AdminService/RecordWatchedTitles"
 	AdminService_ListTitles_FullMethodName          = "/playhead.store.v1.AdminService/ListTitles"
+	AdminService_FindPurgedTitles_FullMethodName    = "/playhead.store.v1.AdminService/FindPurgedTitles"
 	AdminService_ListEntries_FullMethodName         = "/playhead.store.v1.AdminService/ListEntries"
 	AdminService_RetireTitles_FullMethodName        = "/playhead.store.v1.AdminService/RetireTitles"
 	AdminService_WaitReclaimed_FullMethodName       = "/playhead.store.v1.AdminService/WaitReclaimed"
@@ -34,14 +38,23 @@ const (
 //
 // AdminService serves the operator commands.
 type AdminServiceClient interface {
+	// CreateStore makes the called node and its peers a new store, once all of them are running
+	// and empty. The code is ALREADY_EXISTS if the node knows of a store.
+	CreateStore(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// AcceptLoss lets the called node continue although a majority has lost its data.
+	AcceptLoss(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// SetDraining begins or cancels the removal of members.
+	SetDraining(ctx context.Context, in *SetDrainingRequest, opts ...grpc.CallOption) (*Empty, error)
 	// AddMember makes a running node a member.
 	AddMember(ctx context.Context, in *AddMemberRequest, opts ...grpc.CallOption) (*Empty, error)
 	// DeclareLost tells the called node not to wait for another. It is called on every reachable node.
-	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*Empty, error)
+	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error)
 	// RecordWatchedTitles commits the current time for each title that is watched on the called node.
-	RecordWatchedTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	RecordWatchedTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeClock, error)
 	// ListTitles includes every selected title version that had entries before the call.
 	ListTitles(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error)
+	// FindPurgedTitles returns those of the title_ids of which a version has been purged.
+	FindPurgedTitles(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (*TitleSelector, error)
 	// ListEntries includes every selected entry that was committed before the call.
 	ListEntries(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedEntry], error)
 	// RetireTitles commits the deletion of title versions.
@@ -59,6 +72,36 @@ func NewAdminServiceClient(cc grpc.ClientConnInterface) AdminServiceClient {
 	return &adminServiceClient{cc}
 }
 
+func (c *adminServiceClient) CreateStore(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, AdminService_CreateStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) AcceptLoss(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, AdminService_AcceptLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) SetDraining(ctx context.Context, in *SetDrainingRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, AdminService_SetDraining_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) AddMember(ctx context.Context, in *AddMemberRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -69,9 +112,9 @@ func (c *adminServiceClient) AddMember(ctx context.Context, in *AddMemberRequest
 	return out, nil
 }
 
-func (c *adminServiceClient) DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminServiceClient) DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(DeclareLostResponse)
 	err := c.cc.Invoke(ctx, AdminService_DeclareLost_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -79,9 +122,9 @@ func (c *adminServiceClient) DeclareLost(ctx context.Context, in *DeclareLostReq
 	return out, nil
 }
 
-func (c *adminServiceClient) RecordWatchedTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminServiceClient) RecordWatchedTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeClock, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(NodeClock)
 	err := c.cc.Invoke(ctx, AdminService_RecordWatchedTitles_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -107,6 +150,16 @@ func (c *adminServiceClient) ListTitles(ctx context.Context, in *TitleSelector, 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AdminService_ListTitlesClient = grpc.ServerStreamingClient[TitleUsage]
+
+func (c *adminServiceClient) FindPurgedTitles(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (*TitleSelector, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TitleSelector)
+	err := c.cc.Invoke(ctx, AdminService_FindPurgedTitles_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *adminServiceClient) ListEntries(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedEntry], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -153,14 +206,23 @@ func (c *adminServiceClient) WaitReclaimed(ctx context.Context, in *Empty, opts 
 //
 // AdminService serves the operator commands.
 type AdminServiceServer interface {
+	// CreateStore makes the called node and its peers a new store, once all of them are running
+	// and empty. The code is ALREADY_EXISTS if the node knows of a store.
+	CreateStore(context.Context, *Empty) (*Empty, error)
+	// AcceptLoss lets the called node continue although a majority has lost its data.
+	AcceptLoss(context.Context, *Empty) (*Empty, error)
+	// SetDraining begins or cancels the removal of members.
+	SetDraining(context.Context, *SetDrainingRequest) (*Empty, error)
 	// AddMember makes a running node a member.
 	AddMember(context.Context, *AddMemberRequest) (*Empty, error)
 	// DeclareLost tells the called node not to wait for another. It is called on every reachable node.
-	DeclareLost(context.Context, *DeclareLostRequest) (*Empty, error)
+	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// RecordWatchedTitles commits the current time for each title that is watched on the called node.
-	RecordWatchedTitles(context.Context, *Empty) (*Empty, error)
+	RecordWatchedTitles(context.Context, *Empty) (*NodeClock, error)
 	// ListTitles includes every selected title version that had entries before the call.
 	ListTitles(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error
+	// FindPurgedTitles returns those of the title_ids of which a version has been purged.
+	FindPurgedTitles(context.Context, *TitleSelector) (*TitleSelector, error)
 	// ListEntries includes every selected entry that was committed before the call.
 	ListEntries(*TitleSelector, grpc.ServerStreamingServer[EncodedEntry]) error
 	// RetireTitles commits the deletion of title versions.
@@ -178,17 +240,29 @@ type AdminServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminServiceServer struct{}
 
+func (UnimplementedAdminServiceServer) CreateStore(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateStore not implemented")
+}
+func (UnimplementedAdminServiceServer) AcceptLoss(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedAdminServiceServer) SetDraining(context.Context, *SetDrainingRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetDraining not implemented")
+}
 func (UnimplementedAdminServiceServer) AddMember(context.Context, *AddMemberRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddMember not implemented")
 }
-func (UnimplementedAdminServiceServer) DeclareLost(context.Context, *DeclareLostRequest) (*Empty, error) {
+func (UnimplementedAdminServiceServer) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareLost not implemented")
 }
-func (UnimplementedAdminServiceServer) RecordWatchedTitles(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedAdminServiceServer) RecordWatchedTitles(context.Context, *Empty) (*NodeClock, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordWatchedTitles not implemented")
 }
 func (UnimplementedAdminServiceServer) ListTitles(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error {
 	return status.Error(codes.Unimplemented, "method ListTitles not implemented")
+}
+func (UnimplementedAdminServiceServer) FindPurgedTitles(context.Context, *TitleSelector) (*TitleSelector, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindPurgedTitles not implemented")
 }
 func (UnimplementedAdminServiceServer) ListEntries(*TitleSelector, grpc.ServerStreamingServer[EncodedEntry]) error {
 	return status.Error(codes.Unimplemented, "method ListEntries not implemented")
@@ -218,6 +292,60 @@ func RegisterAdminServiceServer(s grpc.ServiceRegistrar, srv AdminServiceServer)
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&AdminService_ServiceDesc, srv)
+}
+
+func _AdminService_CreateStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).CreateStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_CreateStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).CreateStore(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).AcceptLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_AcceptLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).AcceptLoss(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_SetDraining_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetDrainingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SetDraining(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SetDraining_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SetDraining(ctx, req.(*SetDrainingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _AdminService_AddMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -285,6 +413,24 @@ func _AdminService_ListTitles_Handler(srv interface{}, stream grpc.ServerStream)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AdminService_ListTitlesServer = grpc.ServerStreamingServer[TitleUsage]
 
+func _AdminService_FindPurgedTitles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TitleSelector)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).FindPurgedTitles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_FindPurgedTitles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).FindPurgedTitles(ctx, req.(*TitleSelector))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_ListEntries_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(TitleSelector)
 	if err := stream.RecvMsg(m); err != nil {
@@ -340,6 +486,18 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*AdminServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
+			MethodName: "CreateStore",
+			Handler:    _AdminService_CreateStore_Handler,
+		},
+		{
+			MethodName: "AcceptLoss",
+			Handler:    _AdminService_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "SetDraining",
+			Handler:    _AdminService_SetDraining_Handler,
+		},
+		{
 			MethodName: "AddMember",
 			Handler:    _AdminService_AddMember_Handler,
 		},
@@ -350,6 +508,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordWatchedTitles",
 			Handler:    _AdminService_RecordWatchedTitles_Handler,
+		},
+		{
+			MethodName: "FindPurgedTitles",
+			Handler:    _AdminService_FindPurgedTitles_Handler,
 		},
 		{
 			MethodName: "RetireTitles",

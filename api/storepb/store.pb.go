@@ -208,6 +208,59 @@ func (DiskLevel) EnumDescriptor() ([]byte, []int) {
 	return file_storepb_store_proto_rawDescGZIP(), []int{2}
 }
 
+// Blocker classifies NodeState.waiting_for. The values are those of replica.Blocker.
+type Blocker int32
+
+const (
+	Blocker_NO_BLOCKER    Blocker = 0
+	Blocker_MISSING_NODES Blocker = 1
+	Blocker_NOT_CREATED   Blocker = 2
+	Blocker_MAJORITY_LOST Blocker = 3
+)
+
+// Enum value maps for Blocker.
+var (
+	Blocker_name = map[int32]string{
+		0: "NO_BLOCKER",
+		1: "MISSING_NODES",
+		2: "NOT_CREATED",
+		3: "MAJORITY_LOST",
+	}
+	Blocker_value = map[string]int32{
+		"NO_BLOCKER":    0,
+		"MISSING_NODES": 1,
+		"NOT_CREATED":   2,
+		"MAJORITY_LOST": 3,
+	}
+)
+
+func (x Blocker) Enum() *Blocker {
+	p := new(Blocker)
+	*p = x
+	return p
+}
+
+func (x Blocker) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Blocker) Descriptor() protoreflect.EnumDescriptor {
+	return file_storepb_store_proto_enumTypes[3].Descriptor()
+}
+
+func (Blocker) Type() protoreflect.EnumType {
+	return &file_storepb_store_proto_enumTypes[3]
+}
+
+func (x Blocker) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Blocker.Descriptor instead.
+func (Blocker) EnumDescriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -331,8 +384,10 @@ type Request struct {
 	// The request and its response may wait briefly for others, to share one message.
 	IsBatched bool `protobuf:"varint,11,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	// Another node may already be coordinating this publish.
-	IsRepeated    bool   `protobuf:"varint,12,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	Provenance    []byte `protobuf:"bytes,13,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	IsRepeated bool   `protobuf:"varint,12,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	Provenance []byte `protobuf:"bytes,13,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	// The shard replaces one of at least its size on the node, so a full node accepts it.
+	IsReplacement bool `protobuf:"varint,14,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +513,13 @@ func (x *Request) GetProvenance() []byte {
 	return nil
 }
 
+func (x *Request) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -566,6 +628,7 @@ type Member struct {
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	IsLost        bool                   `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsDraining    bool                   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +684,13 @@ func (x *Member) GetIsLost() bool {
 	return false
 }
 
+func (x *Member) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
 type NodeState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Id           uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -637,10 +707,16 @@ type NodeState struct {
 	EntryCount    uint64       `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	Repair        *RepairState `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Zero until the node has joined a cluster.
-	ClusterId     uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Name          string `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64  `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Name      string  `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
+	Blocker   Blocker `protobuf:"varint,14,opt,name=blocker,proto3,enum=playhead.store.v1.Blocker" json:"blocker,omitempty"`
+	// These fields are those of model.State.
+	MembershipIndex   uint64 `protobuf:"varint,15,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	IsRepaired        bool   `protobuf:"varint,16,opt,name=is_repaired,json=isRepaired,proto3" json:"is_repaired,omitempty"`
+	RepairedTolerance int32  `protobuf:"varint,17,opt,name=repaired_tolerance,json=repairedTolerance,proto3" json:"repaired_tolerance,omitempty"`
+	RemovedNodes      uint32 `protobuf:"varint,18,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -764,13 +840,52 @@ func (x *NodeState) GetName() string {
 	return ""
 }
 
+func (x *NodeState) GetBlocker() Blocker {
+	if x != nil {
+		return x.Blocker
+	}
+	return Blocker_NO_BLOCKER
+}
+
+func (x *NodeState) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *NodeState) GetIsRepaired() bool {
+	if x != nil {
+		return x.IsRepaired
+	}
+	return false
+}
+
+func (x *NodeState) GetRepairedTolerance() int32 {
+	if x != nil {
+		return x.RepairedTolerance
+	}
+	return 0
+}
+
+func (x *NodeState) GetRemovedNodes() uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return 0
+}
+
 type RepairState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every shard that the index assigns to this node is present, and every
 	// entry that the node is responsible for tolerates the loss of any minority.
 	IsComplete bool `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The share of the key space that the current pass has covered.
-	ScannedRatio  float64 `protobuf:"fixed64,2,opt,name=scanned_ratio,json=scannedRatio,proto3" json:"scanned_ratio,omitempty"`
+	ScannedRatio float64 `protobuf:"fixed64,2,opt,name=scanned_ratio,json=scannedRatio,proto3" json:"scanned_ratio,omitempty"`
+	// The last pass met an entry of which too few shards are left.
+	HasDestroyedEntries bool `protobuf:"varint,3,opt,name=has_destroyed_entries,json=hasDestroyedEntries,proto3" json:"has_destroyed_entries,omitempty"`
+	// The last pass met an entry for which too few nodes have disk space.
+	LacksSpace    bool `protobuf:"varint,4,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +932,20 @@ func (x *RepairState) GetScannedRatio() float64 {
 		return x.ScannedRatio
 	}
 	return 0
+}
+
+func (x *RepairState) GetHasDestroyedEntries() bool {
+	if x != nil {
+		return x.HasDestroyedEntries
+	}
+	return false
+}
+
+func (x *RepairState) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
 }
 
 type Subscription struct {
@@ -872,18 +1001,73 @@ func (x *Subscription) GetTitleId() string {
 	return ""
 }
 
+// Position is a model.Position.
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	EpochId       uint64                 `protobuf:"fixed64,2,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_storepb_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Position) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Position) GetEpochId() uint64 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is answered with a snapshot, even if it is already subscribed.
 	Subscriptions      []*Subscription `protobuf:"bytes,1,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	UnsubscribedTitles [][]byte        `protobuf:"bytes,2,rep,name=unsubscribed_titles,json=unsubscribedTitles,proto3" json:"unsubscribed_titles,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set in the first request: the latest position that the client has received on any stream.
+	LastPosition  *Position `protobuf:"bytes,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1079,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1092,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchRequest) GetSubscriptions() []*Subscription {
@@ -925,19 +1109,30 @@ func (x *WatchRequest) GetUnsubscribedTitles() [][]byte {
 	return nil
 }
 
+func (x *WatchRequest) GetLastPosition() *Position {
+	if x != nil {
+		return x.LastPosition
+	}
+	return nil
+}
+
 // WatchResponse is sent at least every 100 ms. Its fields apply in order.
 type WatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*TitleSnapshot       `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	ReadyEntries  [][]byte               `protobuf:"bytes,2,rep,name=ready_entries,json=readyEntries,proto3" json:"ready_entries,omitempty"`
 	RetiredTitles [][]byte               `protobuf:"bytes,3,rep,name=retired_titles,json=retiredTitles,proto3" json:"retired_titles,omitempty"`
+	// Set once the node has found last_position in its history.
+	Position *Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	// The store was restored to a state before last_position.
+	IsRolledBack  bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1144,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1157,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchResponse) GetSnapshots() []*TitleSnapshot {
@@ -986,6 +1181,20 @@ func (x *WatchResponse) GetRetiredTitles() [][]byte {
 	return nil
 }
 
+func (x *WatchResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
 type TitleSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title []byte                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
@@ -997,7 +1206,7 @@ type TitleSnapshot struct {
 
 func (x *TitleSnapshot) Reset() {
 	*x = TitleSnapshot{}
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1218,7 @@ func (x *TitleSnapshot) String() string {
 func (*TitleSnapshot) ProtoMessage() {}
 
 func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1231,7 @@ func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSnapshot.ProtoReflect.Descriptor instead.
 func (*TitleSnapshot) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TitleSnapshot) GetTitle() []byte {
@@ -1049,7 +1258,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"~\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xf0\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\x97\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1068,7 +1277,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"isRepeated\x12\x1e\n" +
 	"\n" +
 	"provenance\x18\r \x01(\fR\n" +
-	"provenance\"\xdf\x01\n" +
+	"provenance\x12%\n" +
+	"\x0eis_replacement\x18\x0e \x01(\bR\risReplacement\"\xdf\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +
@@ -1078,11 +1288,13 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vwrite_index\x18\x06 \x01(\x04R\n" +
 	"writeIndex\x12\x18\n" +
 	"\aaddress\x18\a \x01(\x04R\aaddress\x12\x17\n" +
-	"\anode_id\x18\b \x01(\rR\x06nodeId\"K\n" +
+	"\anode_id\x18\b \x01(\rR\x06nodeId\"l\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xeb\x03\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
+	"\vis_draining\x18\x04 \x01(\bR\n" +
+	"isDraining\"\xc1\x05\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1102,21 +1314,36 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x06repair\x18\v \x01(\v2\x1e.playhead.store.v1.RepairStateR\x06repair\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\f \x01(\x06R\tclusterId\x12\x12\n" +
-	"\x04name\x18\r \x01(\tR\x04name\"S\n" +
+	"\x04name\x18\r \x01(\tR\x04name\x124\n" +
+	"\ablocker\x18\x0e \x01(\x0e2\x1a.playhead.store.v1.BlockerR\ablocker\x12)\n" +
+	"\x10membership_index\x18\x0f \x01(\x04R\x0fmembershipIndex\x12\x1f\n" +
+	"\vis_repaired\x18\x10 \x01(\bR\n" +
+	"isRepaired\x12-\n" +
+	"\x12repaired_tolerance\x18\x11 \x01(\x05R\x11repairedTolerance\x12#\n" +
+	"\rremoved_nodes\x18\x12 \x01(\rR\fremovedNodes\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +
-	"\rscanned_ratio\x18\x02 \x01(\x01R\fscannedRatio\"?\n" +
+	"\rscanned_ratio\x18\x02 \x01(\x01R\fscannedRatio\x122\n" +
+	"\x15has_destroyed_entries\x18\x03 \x01(\bR\x13hasDestroyedEntries\x12\x1f\n" +
+	"\vlacks_space\x18\x04 \x01(\bR\n" +
+	"lacksSpace\"?\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
-	"\btitle_id\x18\x02 \x01(\tR\atitleId\"\x86\x01\n" +
+	"\btitle_id\x18\x02 \x01(\tR\atitleId\"J\n" +
+	"\bPosition\x12#\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x19\n" +
+	"\bepoch_id\x18\x02 \x01(\x06R\aepochId\"\xc8\x01\n" +
 	"\fWatchRequest\x12E\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1f.playhead.store.v1.SubscriptionR\rsubscriptions\x12/\n" +
-	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\"\x9b\x01\n" +
+	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\x12@\n" +
+	"\rlast_position\x18\x03 \x01(\v2\x1b.playhead.store.v1.PositionR\flastPosition\"\xfa\x01\n" +
 	"\rWatchResponse\x12>\n" +
 	"\tsnapshots\x18\x01 \x03(\v2 .playhead.store.v1.TitleSnapshotR\tsnapshots\x12#\n" +
 	"\rready_entries\x18\x02 \x03(\fR\freadyEntries\x12%\n" +
-	"\x0eretired_titles\x18\x03 \x03(\fR\rretiredTitles\"=\n" +
+	"\x0eretired_titles\x18\x03 \x03(\fR\rretiredTitles\x127\n" +
+	"\bposition\x18\x04 \x01(\v2\x1b.playhead.store.v1.PositionR\bposition\x12$\n" +
+	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\x81\x01\n" +
@@ -1142,7 +1369,13 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vDISK_NORMAL\x10\x00\x12\x1b\n" +
 	"\x17DISK_REFUSES_BACKGROUND\x10\x01\x12\x15\n" +
 	"\x11DISK_REFUSES_SOON\x10\x02\x12\r\n" +
-	"\tDISK_FULL\x10\x032\xb1\x01\n" +
+	"\tDISK_FULL\x10\x03*P\n" +
+	"\aBlocker\x12\x0e\n" +
+	"\n" +
+	"NO_BLOCKER\x10\x00\x12\x11\n" +
+	"\rMISSING_NODES\x10\x01\x12\x0f\n" +
+	"\vNOT_CREATED\x10\x02\x12\x11\n" +
+	"\rMAJORITY_LOST\x10\x032\xb1\x01\n" +
 	"\fStoreService\x12Q\n" +
 	"\bExchange\x12\x1f.playhead.store.v1.RequestBatch\x1a .playhead.store.v1.ResponseBatch(\x010\x01\x12N\n" +
 	"\x05Watch\x12\x1f.playhead.store.v1.WatchRequest\x1a .playhead.store.v1.WatchResponse(\x010\x01B(Z&github.com/dimora/playhead/api/storepbb\x06proto3"
@@ -1159,44 +1392,49 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 	return file_storepb_store_proto_rawDescData
 }
 
-var file_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_storepb_store_proto_goTypes = []any{
 	(Operation)(0),        // 0: playhead.store.v1.Operation
 	(Code)(0),             // 1: playhead.store.v1.Code
 	(DiskLevel)(0),        // 2: playhead.store.v1.DiskLevel
-	(*RequestBatch)(nil),  // 3: playhead.store.v1.RequestBatch
-	(*ResponseBatch)(nil), // 4: playhead.store.v1.ResponseBatch
-	(*Request)(nil),       // 5: playhead.store.v1.Request
-	(*Response)(nil),      // 6: playhead.store.v1.Response
-	(*Member)(nil),        // 7: playhead.store.v1.Member
-	(*NodeState)(nil),     // 8: playhead.store.v1.NodeState
-	(*RepairState)(nil),   // 9: playhead.store.v1.RepairState
-	(*Subscription)(nil),  // 10: playhead.store.v1.Subscription
-	(*WatchRequest)(nil),  // 11: playhead.store.v1.WatchRequest
-	(*WatchResponse)(nil), // 12: playhead.store.v1.WatchResponse
-	(*TitleSnapshot)(nil), // 13: playhead.store.v1.TitleSnapshot
+	(Blocker)(0),          // 3: playhead.store.v1.Blocker
+	(*RequestBatch)(nil),  // 4: playhead.store.v1.RequestBatch
+	(*ResponseBatch)(nil), // 5: playhead.store.v1.ResponseBatch
+	(*Request)(nil),       // 6: playhead.store.v1.Request
+	(*Response)(nil),      // 7: playhead.store.v1.Response
+	(*Member)(nil),        // 8: playhead.store.v1.Member
+	(*NodeState)(nil),     // 9: playhead.store.v1.NodeState
+	(*RepairState)(nil),   // 10: playhead.store.v1.RepairState
+	(*Subscription)(nil),  // 11: playhead.store.v1.Subscription
+	(*Position)(nil),      // 12: playhead.store.v1.Position
+	(*WatchRequest)(nil),  // 13: playhead.store.v1.WatchRequest
+	(*WatchResponse)(nil), // 14: playhead.store.v1.WatchResponse
+	(*TitleSnapshot)(nil), // 15: playhead.store.v1.TitleSnapshot
 }
 var file_storepb_store_proto_depIdxs = []int32{
-	5,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
-	6,  // 1: playhead.store.v1.ResponseBatch.responses:type_name -> playhead.store.v1.Response
-	8,  // 2: playhead.store.v1.ResponseBatch.state:type_name -> playhead.store.v1.NodeState
+	6,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
+	7,  // 1: playhead.store.v1.ResponseBatch.responses:type_name -> playhead.store.v1.Response
+	9,  // 2: playhead.store.v1.ResponseBatch.state:type_name -> playhead.store.v1.NodeState
 	0,  // 3: playhead.store.v1.Request.operation:type_name -> playhead.store.v1.Operation
 	1,  // 4: playhead.store.v1.Response.code:type_name -> playhead.store.v1.Code
-	7,  // 5: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
+	8,  // 5: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
 	2,  // 6: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
-	9,  // 7: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
-	10, // 8: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
-	13, // 9: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
-	3,  // 10: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
-	11, // 11: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
-	4,  // 12: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
-	12, // 13: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 7: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
+	3,  // 8: playhead.store.v1.NodeState.blocker:type_name -> playhead.store.v1.Blocker
+	11, // 9: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
+	12, // 10: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
+	15, // 11: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
+	12, // 12: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
+	4,  // 13: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
+	13, // 14: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
+	5,  // 15: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
+	14, // 16: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -1209,8 +1447,8 @@ func file_storepb_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   11,
+			NumEnums:      4,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

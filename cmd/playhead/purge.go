@@ -8,65 +8,94 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/keycheck"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 )
 
+type purgeOptions struct {
+	unwatchedFor                time.Duration
+	selectsUnreadable, isDryRun bool
+}
+
 func newPurgeCommand() *cobra.Command {
+	var options purgeOptions
 	command := &cobra.Command{
-		Use:   "purge [TITLE...]",
+		Use:   "purge [TITLE|DIRECTORY]...",
 		Short: "Delete the stored segments of titles, and free their disk space",
-		Long: "Delete the stored segments of the titles with the given names or IDs, or of those that nobody has watched\n" +
-			"for --unwatched-for. Their old URLs are retired for good, and they are encoded again when next played.",
+		Long: "Delete the stored segments of the titles with the given names or IDs, and of those below the given directories.\n" +
+			"The flags narrow that selection or, without arguments, select among all titles.\n" +
+			"The old URLs are retired for good, and the titles are encoded again when next played.",
 	}
-	unwatchedFor := command.Flags().Duration("unwatched-for", 0, "select titles unwatched for at least this long, such as 720h")
-	isDryRun := command.Flags().Bool("dry-run", false, "list the titles without deleting them")
-	return withStoreClient(command, func(command *cobra.Command, store *admin.Client, arguments []string) error {
-		ids, err := resolveTitleIDs(arguments)
-		if err != nil {
+	flags := command.Flags()
+	flags.DurationVar(&options.unwatchedFor, "unwatched-for", 0, "select titles unwatched for at least this long, such as 720h")
+	flags.BoolVar(&options.selectsUnreadable, "unreadable", false,
+		"select titles with destroyed segments, and resume publishing after the loss of most disks")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "list the titles without deleting them")
+	return withStoreClient(command, options.runPurge)
+}
+
+func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arguments []string) error {
+	if o.unwatchedFor < 0 || (len(arguments) == 0 && o.unwatchedFor < time.Microsecond && !o.selectsUnreadable) {
+		return errors.New("name at least one title or directory, or give --unreadable or a positive --unwatched-for")
+	}
+	selection, err := o.selectTitles(command.Context(), store, arguments)
+	if err != nil {
+		return err
+	}
+	if selection.unnamedCount > 0 {
+		command.PrintErrf("Skipped %s whose name the store has not recorded.\n",
+			english.Plural(selection.unnamedCount, "title version", ""))
+	}
+	summary, err := printTitleUsage(command.OutOrStdout(), selection.titles)
+	if err != nil {
+		return err
+	}
+	if o.isDryRun {
+		fmt.Fprintf(command.OutOrStdout(), "Dry run: would purge %s.\n", summary)
+		return selection.checkArguments()
+	}
+	if err := o.purgeTitles(command, store, selection.titles); err != nil {
+		return errors.Join(selection.checkArguments(), err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Purged %s.\n", summary)
+	return selection.checkArguments()
+}
+
+// purgeTitles also waits if titles is empty, so that repeating the command completes an interrupted purge.
+func (o *purgeOptions) purgeTitles(command *cobra.Command, store *admin.Client, titles []*storepb.TitleUsage) error {
+	ctx := command.Context()
+	if store.GetBlocker() == storepb.Blocker_MAJORITY_LOST {
+		if len(titles) == 0 && !o.selectsUnreadable {
+			return store.CheckReadiness()
+		}
+		command.PrintErrln("Most store nodes have lost their data. The store continues with what the others hold.")
+		if err := store.AcceptLoss(ctx); err != nil {
 			return err
 		}
-		selector := &storepb.TitleSelector{TitleIds: ids, MinUnwatchedUs: unwatchedFor.Microseconds()}
-		if *unwatchedFor < 0 || (len(ids) == 0 && selector.MinUnwatchedUs == 0) {
-			return errors.New("name at least one title, or give a positive --unwatched-for")
-		}
-		titles, err := store.ListTitles(command.Context(), selector)
-		if err != nil {
-			return err
-		}
-		titles = slices.DeleteFunc(titles, isKeyCheckLog)
-		if missing := listMissingTitles(ids, titles); missing != "" {
-			command.PrintErrln("Nothing to purge for", missing)
-		}
-		summary, err := printTitleUsage(command.OutOrStdout(), titles)
-		if err != nil {
-			return err
-		}
-		if *isDryRun {
-			fmt.Fprintf(command.OutOrStdout(), "Dry run: would purge %s.\n", summary)
-			return nil
-		}
-		if err := store.RetireTitles(command.Context(), titles); err != nil {
-			return err
-		}
-		// The wait also runs when no title matched, so that repeating the command completes an interrupted purge.
-		progress := rate.Sometimes{Interval: storeProgressInterval}
-		err = store.WaitReclaimed(command.Context(), func(cause error) {
-			progress.Do(func() { command.PrintErrln("Waiting:", cause) })
-		})
-		if err != nil {
-			return fmt.Errorf("the purge is committed, but not every node has applied it: %w", err)
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Purged %s.\n", summary)
-		return nil
-	})
+	}
+	if err := store.RetireTitles(ctx, titles); err != nil {
+		return err
+	}
+	// No worker starts while a key record is unreadable. After this purge they record their keys again.
+	keyLogs, err := store.ListDestroyedTitles(ctx, &storepb.TitleSelector{TitleIds: []string{keycheck.LogTitleID}})
+	if err != nil {
+		return err
+	}
+	if err := store.RetireTitles(ctx, keyLogs); err != nil {
+		return err
+	}
+	if err := store.WaitReclaimed(ctx, newWaitReporter(command)); err != nil {
+		return fmt.Errorf("the purge is committed, but not every node has applied it: %w", err)
+	}
+	return nil
 }
 
 // resolveTitleIDs returns the distinct IDs of titles, each of which is an ID or a name.

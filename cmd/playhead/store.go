@@ -53,7 +53,9 @@ func newStoreCommand() *cobra.Command {
 	flags.Var((*byteCountFlag)(&config.ScrubBytesPerSecond), "scrub-rate", "shard bytes checked per second during a scrub")
 	flags.Var((*byteCountFlag)(&config.IndexCacheBytes), "index-cache-size", "memory for cached blocks of the index")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", config.ScrubInterval, "delay between two scrubs")
-	command.AddCommand(newStoreAddCommand(), newStoreDeclareLostCommand(), newStoreWaitCommand())
+	command.AddCommand(
+		newStoreInitCommand(), newStoreAddCommand(), newStoreRemoveCommand(), newStoreDeclareLostCommand(), newStoreWaitCommand(),
+	)
 	return command
 }
 

@@ -2,13 +2,11 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -29,12 +28,11 @@ func withStoreClient(command *cobra.Command, run func(*cobra.Command, *admin.Cli
 	addresses := command.Flags().StringSlice("stores", nil, "HOST:PORT of one or more store nodes")
 	dataDirectory := command.Flags().String("data-dir", "", "data directory of a running local cluster, instead of --stores")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if len(*addresses) == 0 && *dataDirectory == "" {
-			return errors.New("--stores or --data-dir is required")
-		}
 		if len(*addresses) == 0 {
-			cluster, err := launcher.ReadClusterFile(*dataDirectory)
-			if err != nil {
+			cluster, err := launcher.ReadClusterFile(cmp.Or(*dataDirectory, defaultDataDirectory))
+			if err != nil && *dataDirectory == "" {
+				return errors.New("--stores or --data-dir is required; --config or PLAYHEAD_CONFIG can name a file that sets it")
+			} else if err != nil {
 				return err
 			}
 			*addresses = cluster.ListAddresses(launcher.RoleStore)
@@ -57,6 +55,56 @@ func connectToStore(security rpc.Security, addresses []string) (*admin.Client, e
 	return admin.New(storeclient.Config{Addresses: addresses, Transport: transport, Logger: slog.New(slog.DiscardHandler)})
 }
 
+func newStoreInitCommand() *cobra.Command {
+	return withStoreClient(&cobra.Command{
+		Use:   "init",
+		Short: "Create a new store from running nodes with empty data directories",
+		Long: "Create a new store from the nodes in their --peers, once all of them are running with empty data directories.\n" +
+			"Run it once, and never from a start-up script: nodes whose disks failed to mount are empty too.",
+		Args: cobra.NoArgs,
+	}, func(command *cobra.Command, store *admin.Client, _ []string) error {
+		if err := store.CreateStore(command.Context(), newWaitReporter(command)); err != nil {
+			return err
+		}
+		fmt.Fprintln(command.OutOrStdout(), "The store is created.")
+		return nil
+	})
+}
+
+func newStoreRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove ID...",
+		Short: "Move the shards of nodes to the others, and remove the nodes from the store for good",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	shouldCancel := command.Flags().Bool("cancel", false, "keep nodes whose removal has not completed")
+	return withStoreClient(command, func(command *cobra.Command, store *admin.Client, arguments []string) (err error) {
+		ids := make([]model.NodeID, len(arguments))
+		for offset, argument := range arguments {
+			if ids[offset], err = parseNodeID(argument); err != nil {
+				return err
+			}
+		}
+		if err := store.SetDraining(command.Context(), ids, !*shouldCancel); err != nil {
+			return err
+		}
+		if err := waitForHealthyStore(command, store); err != nil {
+			return err
+		}
+		for _, id := range ids {
+			switch isRemoved := store.GetRemovedNodes().Contains(id); {
+			case isRemoved && *shouldCancel:
+				return fmt.Errorf("store node %d was already removed", id)
+			case isRemoved:
+				fmt.Fprintf(command.OutOrStdout(), "Store node %d is removed. Stop it, and delete its data directory.\n", id)
+			case !*shouldCancel:
+				return fmt.Errorf("the removal of store node %d was cancelled, by an operator or by the loss of another node", id)
+			}
+		}
+		return nil
+	})
+}
+
 func newStoreAddCommand() *cobra.Command {
 	return withStoreClient(&cobra.Command{
 		Use:   "add ID=HOST:PORT...",
@@ -73,7 +121,7 @@ func newStoreAddCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Store node %d is a member.\n", id)
 		}
-		return waitForHealthyStore(command.Context(), command, store)
+		return waitForHealthyStore(command, store)
 	})
 }
 
@@ -105,22 +153,20 @@ func newStoreWaitCommand() *cobra.Command {
 		Short: "Wait until every store node is repaired, for example after replacing one",
 		Args:  cobra.NoArgs,
 	}, func(command *cobra.Command, store *admin.Client, _ []string) error {
-		return waitForHealthyStore(command.Context(), command, store)
+		return waitForHealthyStore(command, store)
 	})
 }
 
-func waitForHealthyStore(ctx context.Context, command *cobra.Command, store *admin.Client) error {
+// newWaitReporter returns a function that prints the cause of a wait, at most once in storeProgressInterval.
+func newWaitReporter(command *cobra.Command) func(cause error) {
 	progress := rate.Sometimes{Interval: storeProgressInterval}
-	err := store.WaitHealthy(ctx, func(status storeclient.Status) {
-		var causes []string
-		for _, member := range status.Members {
-			if member.State == storeclient.StateRepairing {
-				causes = append(causes, fmt.Sprintf("node %d is repairing (%.0f%%)", member.ID, 100*member.RepairProgress))
-			} else if storeclient.IsPending(member) {
-				causes = append(causes, fmt.Sprintf("node %d is %s", member.ID, member.State))
-			}
-		}
-		progress.Do(func() { command.PrintErrln("Waiting:", cmp.Or(status.WaitingFor, strings.Join(causes, ", "))) })
+	return func(cause error) { progress.Do(func() { command.PrintErrln("Waiting:", cause) }) }
+}
+
+func waitForHealthyStore(command *cobra.Command, store *admin.Client) error {
+	reportWait := newWaitReporter(command)
+	err := store.WaitHealthy(command.Context(), func(status storeclient.Status) {
+		reportWait(errors.New(admin.DescribeWait(status)))
 	})
 	if err == nil {
 		fmt.Fprintln(command.OutOrStdout(), "The store is healthy: every segment survives the loss of any minority of its nodes.")

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -19,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -49,8 +49,8 @@ func newUpCommand(roles []*cobra.Command) *cobra.Command {
 				return err
 			}
 			options.config.Output = command.OutOrStdout()
-			options.config.GrowStore = func(ctx context.Context, addresses []string) error {
-				return growStore(ctx, command, addresses)
+			options.config.ConnectToStore = func(addresses []string) (*admin.Client, error) {
+				return connectToStore(rpc.Security{TLSDirectory: command.Flag("tls-dir").Value.String()}, addresses)
 			}
 			return launcher.Run(command.Context(), options.config)
 		},
@@ -168,19 +168,4 @@ func provideSegmentKeys(flags *pflag.FlagSet, dataDirectory string) error {
 		}
 	}
 	return flags.Set("segment-keys", path)
-}
-
-// growStore implements launcher.Config.GrowStore.
-func growStore(ctx context.Context, command *cobra.Command, addresses []string) error {
-	store, err := connectToStore(rpc.Security{TLSDirectory: command.Flag("tls-dir").Value.String()}, addresses)
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	for ordinal, address := range addresses {
-		if err := store.AddMember(ctx, model.NodeID(ordinal+1), address); err != nil {
-			return err
-		}
-	}
-	return waitForHealthyStore(ctx, command, store)
 }

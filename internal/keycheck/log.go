@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// logTitleID is not a valid title ID, so no title shares its store keys.
-	logTitleID = "/key-check"
+	// LogTitleID is not a valid title ID, so no title shares its store keys.
+	LogTitleID = "/key-check"
 	// logFormat is part of the store keys, and names the version of record.
 	logFormat     = "json-1"
 	retryInterval = 100 * time.Millisecond
@@ -33,7 +33,7 @@ type Store interface {
 
 // IsLogTitle reports whether the store keeps key records, and not segments, under title.
 func IsLogTitle(title segment.TitleVersion) bool {
-	return title.TitleHash == segment.HashTitle(logTitleID)
+	return title.TitleHash == segment.HashTitle(LogTitleID)
 }
 
 // record states that a key is in use. It holds no secret.
@@ -69,7 +69,7 @@ func (l *recordLog) synchronize(ctx context.Context, own record, check func(reco
 }
 
 func (l *recordLog) readAndAppend(ctx context.Context, own record, check func(record) error) error {
-	title := segment.NewTitleRef(logTitleID, l.name, logFormat, l.generation)
+	title := segment.NewTitleRef(LogTitleID, l.name, logFormat, l.generation)
 	for {
 		key := title.Key(segment.TrackSourceIndex, uint32(len(l.records)))
 		object, err := l.store.Get(ctx, key)

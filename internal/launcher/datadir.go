@@ -22,6 +22,8 @@ const (
 type layout struct {
 	Format     int `json:"format"`
 	StoreCount int `json:"stores"`
+	// IsCreating is true until the store exists. From then on, empty node directories are an error.
+	IsCreating bool `json:"creating,omitempty"`
 	// IsGrowing is true until all StoreCount nodes are members and hold their share of the old segments.
 	IsGrowing bool `json:"growing,omitempty"`
 }
@@ -54,7 +56,7 @@ func resolveLayout(directory string, requestedStoreCount int) (layout, error) {
 	var stored layout
 	switch err := readJSON(path, &stored); {
 	case errors.Is(err, fs.ErrNotExist):
-		stored = layout{Format: layoutFormat, StoreCount: cmp.Or(requestedStoreCount, DefaultStoreCount)}
+		stored = layout{Format: layoutFormat, StoreCount: cmp.Or(requestedStoreCount, DefaultStoreCount), IsCreating: true}
 	case err != nil:
 		return stored, err
 	case stored.Format != layoutFormat:

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/freeport"
+	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -41,9 +42,8 @@ type Config struct {
 	Environment   []string
 	// ShouldRestart starts a node again whenever it exits.
 	ShouldRestart bool
-	// GrowStore makes the nodes at addresses, whose IDs count from 1, members of the
-	// store, and waits for the repair. It must be idempotent, and is retried if it fails.
-	GrowStore func(ctx context.Context, addresses []string) error
+	// ConnectToStore returns a client of the store nodes at addresses.
+	ConnectToStore func(addresses []string) (*admin.Client, error)
 	// Output receives messages for the operator.
 	Output io.Writer
 }
@@ -72,6 +72,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if !storeLayout.IsCreating && !hasStoreFiles(config.DataDirectory) {
+		return newEmptyStoreError(config.DataDirectory)
+	}
 	config.NodeCounts = maps.Clone(config.NodeCounts)
 	config.NodeCounts[RoleStore] = storeLayout.StoreCount
 	var ports freeport.Allocator
@@ -98,15 +101,12 @@ func (l *launcher) runNodes(ctx context.Context) error {
 	for _, role := range Roles {
 		defer l.startRole(role, nodes)()
 	}
-	if l.layout.IsGrowing {
-		if err := l.growStore(ctx, storeAddresses); err != nil {
-			return err
-		}
-	}
-	for _, node := range nodes {
-		if !l.waitForNode(ctx, node) {
-			return nil
-		}
+	if err := l.waitForCluster(ctx, nodes, storeAddresses); ctx.Err() != nil {
+		return nil
+	} else if errors.Is(err, errNeedsOperator) {
+		l.printf("%v", err) // The operator's commands need the cluster file.
+	} else if err != nil {
+		return err
 	}
 	if err := l.setServing(true); err != nil {
 		return err
@@ -115,24 +115,6 @@ func (l *launcher) runNodes(ctx context.Context) error {
 		l.cluster.Gateways[0], len(nodes), filepath.Dir(nodes[0].LogFile))
 	<-ctx.Done()
 	return l.setServing(false)
-}
-
-// growStore retries Config.GrowStore, which fails while the old nodes are starting.
-// If ctx is done first, the next run resumes the growth.
-func (l *launcher) growStore(ctx context.Context, addresses []string) error {
-	l.printf("growing the store to %d nodes", len(addresses))
-	for reportedAt := time.Now(); ctx.Err() == nil; time.Sleep(readinessPollInterval) {
-		err := l.config.GrowStore(ctx, addresses)
-		if err == nil {
-			l.layout.IsGrowing = false
-			return writeLayout(l.config.DataDirectory, l.layout)
-		}
-		if time.Since(reportedAt) > progressInterval {
-			l.printf("waiting: %v", err)
-			reportedAt = time.Now()
-		}
-	}
-	return nil
 }
 
 // startRole supervises the nodes of role, and returns the function that stops them.

@@ -101,6 +101,10 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	shard.dispatcher = dispatch.New(
 		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, shard)
 	shard.Watcher = config.NewWatcher(func(event model.Event) {
+		if event.Kind == model.EventReset {
+			shard.enqueueInput(func(now time.Duration) { shard.dispatcher.ResetReadiness(now) })
+			return
+		}
 		shard.enqueueInput(func(now time.Duration) { shard.dispatcher.ApplyStoreEvent(now, event) })
 	})
 	defer shard.Close()

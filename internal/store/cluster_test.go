@@ -52,7 +52,7 @@ func startCluster(t *testing.T, nodeCount int, configure ...func(*store.Config))
 	}
 	c.startNewNodes(nodeCount)
 	c.client = c.newClient(nil)
-	c.waitUntil(func() bool { return c.client.CheckReadiness() == nil }, "the cluster becomes writable")
+	require.NoError(t, c.client.CreateStore(ctx, func(error) {}))
 	c.waitHealthy()
 	return c
 }

@@ -173,7 +173,9 @@ func TestClientRefusesASecondClusterAtTheSameAddresses(t *testing.T) {
 	key := c.publishTitle("a", 1)[0].Key
 	destroyNodes(c.nodes...)
 	startNodes(c.nodes...)
-	_, _, err := c.newClient(nil).Publish(c.ctx, key, []byte("second version"), false)
+	second := c.newClient(nil)
+	require.NoError(t, second.CreateStore(c.ctx, func(error) {}))
+	_, _, err := second.Publish(c.ctx, key, []byte("second version"), false)
 	require.NoError(t, err)
 
 	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)

@@ -3,23 +3,11 @@ package store
 import (
 	"context"
 	"path/filepath"
-	"time"
 
 	"github.com/dimora/playhead/internal/store/data/reclaim"
 	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
-)
-
-const (
-	// The delay between two recordings of watched titles grows with their number, so
-	// that under load each title is recorded about once in maxWatchRecordDelay.
-	minWatchRecordDelay      = time.Second
-	maxWatchRecordDelay      = 10 * time.Minute
-	watchRecordDelayPerTitle = 50 * time.Millisecond
-	// Small, spaced proposals keep a recording from delaying publishes, unless a purge waits for it.
-	pacedTouchCount    = 16
-	pacedTouchInterval = 20 * time.Millisecond
-	urgentTouchCount   = 512
 )
 
 func (s *server) runReclamation(ctx context.Context) {
@@ -46,44 +34,23 @@ func (s *server) runScrubs(ctx context.Context) {
 	}
 }
 
-func (s *server) runWatchRecording(ctx context.Context) {
-	lastFullTime := time.Now()
-	for delay := minWatchRecordDelay; wait.Sleep(ctx, delay) == nil; {
-		if s.consensus.GetStatus().Reason != "" {
+// runRepairCompletion makes the leader commit that all active members have finished their repairs.
+func (s *server) runRepairCompletion(ctx context.Context) {
+	for wait.Sleep(ctx, stateRefreshInterval) == nil {
+		replicated := s.index.GetState()
+		if replicated.IsRepaired() || s.consensus.GetStatus().Leader != s.config.ID {
 			continue
 		}
-		includeCurrent := time.Since(lastFullTime) >= maxWatchRecordDelay
-		if includeCurrent {
-			lastFullTime = time.Now()
+		pending := replicated.GetActiveNodes()
+		for _, member := range s.writer.Pool.GetMembers() {
+			state := member.GetReachableState()
+			if state.GetMembershipIndex() == replicated.MembershipIndex && state.GetRepair().GetIsComplete() {
+				pending &^= model.NewNodeSet(model.NodeID(state.Id))
+			}
 		}
-		titleCount, err := s.recordWatchedTitles(ctx, includeCurrent)
-		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("could not record the watched titles", "error", err)
+		if pending == 0 {
+			// The proposal fails only at shutdown.
+			_, _ = s.consensus.Propose(ctx, index.CompleteRepair{MembershipIndex: replicated.MembershipIndex})
 		}
-		delay = min(minWatchRecordDelay+time.Duration(titleCount)*watchRecordDelayPerTitle, maxWatchRecordDelay)
 	}
-}
-
-func (s *server) recordWatchedTitles(ctx context.Context, includeCurrent bool) (titleCount int, err error) {
-	// A purge must also wait for the titles that a concurrent call has taken.
-	s.watchRecordMutex.Lock()
-	defer s.watchRecordMutex.Unlock()
-	titles := s.hub.TakeWatchedTitles(includeCurrent)
-	commands := make([]index.Command, 0, len(titles))
-	for title, id := range titles {
-		commands = append(commands, index.TouchTitle{Title: title, TitleID: id, WatchedAt: time.Now()})
-	}
-	for len(commands) > 0 {
-		count, delay := min(pacedTouchCount, len(commands)), pacedTouchInterval
-		if s.waitingPurgeCount.Load() > 0 {
-			count, delay = min(urgentTouchCount, len(commands)), 0
-		}
-		if _, err := s.consensus.Propose(ctx, commands[:count]...); err != nil {
-			s.hub.RestoreWatchedTitles(titles)
-			return 0, err
-		}
-		commands = commands[count:]
-		time.Sleep(delay)
-	}
-	return len(titles), nil
 }

@@ -68,14 +68,9 @@ func TestSubscriptionCountsAsWatching(t *testing.T) {
 		c.receiveEvent(events, model.EventSnapshot)
 	}
 	watcher.Unsubscribe(newTitle("abandoned").TitleVersion)
-	listUnwatched := func(duration time.Duration) []*storepb.TitleUsage {
-		titles, err := c.client.ListTitles(c.ctx, &storepb.TitleSelector{MinUnwatchedUs: duration.Microseconds()})
-		require.NoError(t, err)
-		return titles
-	}
-	require.Empty(t, listUnwatched(time.Hour))
+	require.Empty(t, c.listUnwatchedTitles(time.Hour))
 	var titles []*storepb.TitleUsage
-	c.waitUntil(func() bool { titles = listUnwatched(2 * time.Second); return len(titles) > 0 }, "a title is unwatched")
+	c.waitUntil(func() bool { titles = c.listUnwatchedTitles(2 * time.Second); return len(titles) > 0 }, "a title is unwatched")
 	require.Len(t, titles, 1)
 	require.Equal(t, "abandoned", titles[0].TitleId)
 	require.EqualValues(t, 2, titles[0].EntryCount)
@@ -147,4 +142,34 @@ func TestContinuousReclamationNeverFreesACommittedShard(t *testing.T) {
 	}
 	c.waitUntil(func() bool { return c.measureShardBytes() < 2*(keyCount+1)*size*12/10 }, "the unreferenced shards are freed")
 	c.requireDurable(keyCount)
+}
+
+func (c *testCluster) listUnwatchedTitles(minAge time.Duration) []*storepb.TitleUsage {
+	c.t.Helper()
+	titles, err := c.client.ListTitles(c.ctx, &storepb.TitleSelector{MinUnwatchedUs: minAge.Microseconds()})
+	require.NoError(c.t, err)
+	return titles
+}
+
+func TestUnknownWatchTimeDoesNotCountAsOld(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishTitle("a", 1)
+	require.Empty(t, c.listUnwatchedTitles(time.Microsecond))
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(time.Microsecond)) == 1 }, "the title has aged")
+}
+
+func TestTitleThatWasWatchedUntilACrashDoesNotCountAsOld(t *testing.T) {
+	const minAge = 3 * time.Second
+	c := startCluster(t, 1)
+	c.publishTitle("a", 1)
+	watcher, _ := c.startWatcher()
+	watcher.SubscribeRef(newTitle("a"))
+	time.Sleep(minAge + time.Second)
+	crashTime := time.Now()
+	stopNodes(c.nodes...)
+	watcher.Close()
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(minAge)) == 1 }, "the title is selected")
+	require.GreaterOrEqual(t, time.Since(crashTime), minAge)
 }

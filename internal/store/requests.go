@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
 )
@@ -33,7 +34,7 @@ func (s *server) Watch(stream storepb.StoreService_WatchServer) error {
 	if current := s.consensus.GetStatus(); !current.CanRead {
 		return status.Error(codes.Unavailable, current.Reason)
 	}
-	return s.hub.Serve(stream, s.index)
+	return s.hub.Serve(stream)
 }
 
 // HandleRequest implements transport.Handler.
@@ -79,7 +80,7 @@ func (s *server) newEntryResponse(entry model.Entry, err error) *storepb.Respons
 		return &storepb.Response{Code: storepb.Code_NOT_FOUND}
 	case errors.Is(err, model.ErrRetired):
 		return &storepb.Response{Code: storepb.Code_RETIRED}
-	case errors.Is(err, upload.ErrFull):
+	case errors.Is(err, model.ErrFull):
 		return storepb.NewFailure(storepb.Code_FULL, "%v", err)
 	default:
 		return s.newUnavailableFailure(err)
@@ -106,7 +107,8 @@ func getShardID(key segment.Key, request *storepb.Request) shardlog.ShardID {
 
 func (s *server) writeShard(key segment.Key, request *storepb.Request, respond func(*storepb.Response)) {
 	failure := s.checkWrite(request)
-	if failure == nil && s.GetState().DiskLevel == storepb.DiskLevel_DISK_FULL {
+	isFull := s.GetState().DiskLevel == storepb.DiskLevel_DISK_FULL
+	if failure == nil && isFull && (!request.IsReplacement || s.freeBytes.Load() < replacementReserveBytes) {
 		failure = storepb.NewFailure(storepb.Code_FULL, "the disk of store node %d is full", s.config.ID)
 	}
 	if failure != nil {
@@ -131,8 +133,10 @@ func (s *server) readShard(key segment.Key, request *storepb.Request) *storepb.R
 		ShardID: getShardID(key, request), Address: shardlog.Address(request.Address),
 		Size: int(min(request.Size, storepb.MaxObjectBytes)),
 	})
-	if err != nil {
+	if errors.Is(err, shardlog.ErrCorrupt) {
 		return storepb.NewFailure(storepb.Code_NOT_FOUND, "store node %d: %v", s.config.ID, err)
+	} else if err != nil {
+		return s.newUnavailableFailure(err)
 	}
 	return &storepb.Response{Data: data}
 }
@@ -193,11 +197,16 @@ func (s *server) relayObject(key segment.Key) *storepb.Response {
 
 // waitForBarrier returns once the local index holds everything that was committed before the call.
 func (s *server) waitForBarrier(ctx context.Context) error {
-	if current := s.consensus.GetStatus(); current.Reason != "" {
-		return errors.New(current.Reason)
-	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	_, err := s.consensus.Propose(ctx)
+	_, err := s.proposeIfWritable(ctx)
 	return err
+}
+
+// proposeIfWritable is consensus.Node.Propose, but fails at once if the node cannot commit.
+func (s *server) proposeIfWritable(ctx context.Context, commands ...index.Command) ([]index.Result, error) {
+	if current := s.consensus.GetStatus(); current.Reason != "" {
+		return nil, errors.New(current.Reason)
+	}
+	return s.consensus.Propose(ctx, commands...)
 }

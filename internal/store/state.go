@@ -20,6 +20,8 @@ const (
 	// indexReserveBytes of the file system are never used for shards, so that the
 	// index can still commit a purge. The last watermark adds a proportional reserve.
 	indexReserveBytes = 1 << 30
+	// A shard that replaces another may borrow the reserve down to replacementReserveBytes.
+	replacementReserveBytes = indexReserveBytes / 2
 	// writeFailureBackoff is the time after a failed write for which coded uploads leave this node out.
 	writeFailureBackoff = 2 * time.Second
 	shutdownReason      = "the node is shutting down"
@@ -61,7 +63,10 @@ func (s *server) collectState() *storepb.NodeState {
 	state := &storepb.NodeState{
 		Id: uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
 		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
-		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(), WaitingFor: status.Reason,
+		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(replicated),
+		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker),
+		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(),
+		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
 	}
 	state.CapacityBytes = s.measureCapacity(state.ShardBytes)
 	for _, watermark := range watermarks {
@@ -71,7 +76,10 @@ func (s *server) collectState() *storepb.NodeState {
 	}
 	failureTime := s.lastWriteFailure.Load()
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
-	state.AcceptsShards = status.CanWrite && !isDiskFailing && state.DiskLevel != storepb.DiskLevel_DISK_FULL
+	state.AcceptsShards = status.CanWrite && !isDiskFailing
+	if state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
+		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
+	}
 	members := replicated.Members
 	if len(members) == 0 {
 		// Without members, a client could not show what a new cluster waits for.
@@ -85,8 +93,10 @@ func (s *server) collectState() *storepb.NodeState {
 		if member.Incarnation <= s.startIndex {
 			address = cmp.Or(s.config.Peers[member.ID], address)
 		}
-		state.Members = append(state.Members,
-			&storepb.Member{Id: uint32(member.ID), Address: address, IsLost: slices.Contains(status.Lost, member.ID)})
+		state.Members = append(state.Members, &storepb.Member{
+			Id: uint32(member.ID), Address: address,
+			IsLost: replicated.LostNodes.Contains(member.ID), IsDraining: replicated.DrainingNodes.Contains(member.ID),
+		})
 	}
 	return state
 }
@@ -97,7 +107,8 @@ func (s *server) measureCapacity(shardBytes int64) int64 {
 	if err := unix.Statfs(s.config.DataDirectory, &usage); err != nil {
 		return 0
 	}
-	capacity := shardBytes + max(int64(usage.Bavail)*usage.Bsize-indexReserveBytes, 0)
+	s.freeBytes.Store(int64(usage.Bavail) * usage.Bsize)
+	capacity := shardBytes + max(s.freeBytes.Load()-indexReserveBytes, 0)
 	if s.config.CapacityBytes > 0 {
 		return min(capacity, int64(s.config.CapacityBytes))
 	}

@@ -39,6 +39,7 @@ const (
 	consensusDirectoryName = "consensus"
 	scrubCursorName        = "scrub-cursor.v1"
 	reclaimQueueName       = "reclaim-queue.v1"
+	watchBacklogName       = "watch-backlog.v1"
 	drainTimeout           = time.Second
 )
 
@@ -103,9 +104,10 @@ type server struct {
 	state            atomic.Pointer[storepb.NodeState]
 	lastWriteFailure atomic.Pointer[time.Time]
 	// startIndex is the applied index that the node found on its disk.
-	startIndex        uint64
-	watchRecordMutex  sync.Mutex
-	waitingPurgeCount atomic.Int32
+	startIndex uint64
+	startTime  time.Time
+	// freeBytes is the free space of the file system.
+	freeBytes atomic.Int64
 
 	// requestContext ends drainTimeout after the shutdown begins.
 	requestContext context.Context
@@ -131,7 +133,7 @@ func Run(ctx context.Context, environment *node.Node, config Config) error {
 func Serve(ctx context.Context, environment *node.Node, config Config, listener net.Listener) (err error) {
 	defer listener.Close()
 	s := &server{
-		config: config, name: environment.Name, logger: environment.Logger, hub: watch.NewHub(),
+		config: config, name: environment.Name, logger: environment.Logger, startTime: time.Now(),
 		publishBytes: semaphore.NewWeighted(maxPublishBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
 	}
 	// The index is opened first, because its lock keeps a second process out of the data directory.
@@ -148,6 +150,13 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		return err
 	}
 	s.index = s.consensus.GetIndex()
+	s.hub, err = watch.NewHub(watch.Config{
+		Index: s.index, Propose: s.proposeIfWritable, Logger: s.logger,
+		BacklogPath: filepath.Join(config.DataDirectory, watchBacklogName),
+	})
+	if err != nil {
+		return err
+	}
 	s.shards, err = shardlog.Open(filepath.Join(config.DataDirectory, ShardDirectoryName))
 	if err != nil {
 		return err
@@ -193,7 +202,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 		return s.consensus.Run(s.requestContext)
 	})
 	for _, task := range []func(context.Context){
-		s.runStateRefresh, s.runScrubs, s.runWatchRecording, s.runReclamation, s.repairer.Run,
+		s.runStateRefresh, s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -49,6 +49,7 @@ func executeRun(ctx context.Context, config Config, recorded *history.Writer) (e
 		return err
 	}
 	r.prober.gateways = r.gateways.ListClients()
+	(&injection{run: r, ctx: ctx}).runStoreCommand("init")
 	if err := r.waitForRecovery(ctx, true); err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}

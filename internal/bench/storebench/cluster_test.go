@@ -59,6 +59,7 @@ func startCluster(b *testing.B, arguments ...string) *cluster {
 		})
 		c.processes = append(c.processes, c.startProcess(c.nodes[offset]))
 	}
+	require.NoError(b, c.newClient().CreateStore(b.Context(), func(error) {}))
 	require.NoError(b, c.newClient().WaitHealthy(b.Context(), func(storeclient.Status) {}))
 	return c
 }

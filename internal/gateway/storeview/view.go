@@ -78,7 +78,9 @@ func New(config Config) *View {
 		view.shards[offset].titles = map[segment.TitleVersion]*Title{}
 	}
 	view.watcher = config.NewWatcher(func(event model.Event) {
-		if title := view.findTitle(event.Title); title != nil {
+		if event.Kind == model.EventReset {
+			view.resetTitles()
+		} else if title := view.findTitle(event.Title); title != nil {
 			title.applyEvent(event)
 		}
 	})

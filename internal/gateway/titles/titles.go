@@ -129,7 +129,7 @@ func (r *Resolver) GetManifest(
 	if title.IsReady(segment.TrackManifest, segment.ProbeRevision) {
 		key = version.GetReviewKey()
 	}
-	if manifest, isCached := r.manifests.GetIfPresent(key); isCached {
+	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && title.IsReady(key.Track, key.Index) {
 		return manifest, nil
 	}
 	object, err := title.Fetch(ctx, key, onMissing)

@@ -2,7 +2,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +18,10 @@ import (
 )
 
 const (
-	nodeCallTimeout = time.Minute
+	nodeCallTimeout       = time.Minute
+	silentNodeCallTimeout = 5 * time.Second
+	// readinessPollInterval is for the conditions that delay the start of a cluster.
+	readinessPollInterval = 20 * time.Millisecond
 	// statusPollInterval is longer than the age of a state with frequent heartbeats.
 	statusPollInterval = 250 * time.Millisecond
 )
@@ -36,33 +41,33 @@ func New(config storeclient.Config) (*Client, error) {
 	return &Client{Client: store, pool: store.GetPool()}, nil
 }
 
-// callAllNodes ignores the last heartbeats, which can miss a node that has just
-// started. It returns the nodes that did not answer.
-func (c *Client) callAllNodes(
-	ctx context.Context, call func(context.Context, storepb.AdminServiceClient) error,
-) (unreachable []model.NodeID, err error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
-	defer cancel()
-	members := c.pool.GetMembers()
-	isUnreachable := make([]bool, len(members))
+// callNodes ignores the last heartbeats, which can miss a node that has just
+// started. It makes the calls concurrently, and returns the nodes that did not answer.
+func (c *Client) callNodes(
+	ctx context.Context, nodes []transport.Member, call func(context.Context, storepb.AdminServiceClient) error,
+) (unreachable model.NodeSet, err error) {
+	var mutex sync.Mutex
 	var calls errgroup.Group
-	for offset, member := range members {
+	for _, node := range nodes {
+		timeout := nodeCallTimeout
+		if node.GetReachableState() == nil {
+			timeout = silentNodeCallTimeout
+		}
 		calls.Go(func() error {
-			return c.pool.CallNode(member, func(admin storepb.AdminServiceClient) error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			return c.pool.CallNode(node, func(admin storepb.AdminServiceClient) error {
 				err := call(ctx, admin)
-				if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
-					isUnreachable[offset] = true
-					return nil
+				if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+					return err
 				}
-				return err
+				mutex.Lock()
+				defer mutex.Unlock()
+				unreachable |= model.NewNodeSet(node.ID)
+				return nil
 			})
 		})
 	}
 	err = calls.Wait()
-	for offset, member := range members {
-		if isUnreachable[offset] {
-			unreachable = append(unreachable, member.ID)
-		}
-	}
-	return unreachable, err
+	return unreachable, cmp.Or(err, ctx.Err())
 }

@@ -1,13 +1,18 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -28,33 +33,73 @@ func (c *Client) AddMember(ctx context.Context, id model.NodeID, address string)
 	return err
 }
 
-// DeclareLost tells every reachable node that the disk of node id is gone. They
-// stop waiting for it, and move its share of each segment to the other nodes.
-// It returns the other nodes that it could not tell.
+// DeclareLost tells every reachable node that the disk of node id is gone. They stop waiting for
+// it and, if it is a member, move its share of each segment to the other nodes. It returns the
+// other members that it could not tell.
 func (c *Client) DeclareLost(ctx context.Context, id model.NodeID) (unreachable []model.NodeID, err error) {
-	if _, err := c.pool.WaitForMembers(ctx); err != nil {
+	members, err := c.pool.WaitForMembers(ctx)
+	if err != nil {
 		return nil, err
 	}
-	if lost, isMember := c.pool.FindMember(id); !isMember {
-		return nil, fmt.Errorf("store node %d is not a member", id)
-	} else if lost.GetReachableState() != nil {
+	if lost, isMember := c.pool.FindMember(id); isMember && lost.GetReachableState() != nil {
 		return nil, fmt.Errorf("store node %d is running at %s, so it is not lost", id, lost.Address)
 	}
-	unreachable, err = c.callAllNodes(ctx, func(ctx context.Context, admin storepb.AdminServiceClient) error {
-		_, err := admin.DeclareLost(ctx, &storepb.DeclareLostRequest{Id: uint32(id)})
+	var mutex sync.Mutex
+	addresses := map[uint32]string{}
+	declare := func(ctx context.Context, admin storepb.AdminServiceClient) error {
+		response, err := admin.DeclareLost(ctx, &storepb.DeclareLostRequest{Id: uint32(id)})
+		mutex.Lock()
+		defer mutex.Unlock()
+		maps.Copy(addresses, response.GetAddresses())
 		return err
-	})
-	return slices.DeleteFunc(unreachable, func(other model.NodeID) bool {
-		member, _ := c.pool.FindMember(other)
-		return other == id || member.IsLost
-	}), err
+	}
+	members = slices.DeleteFunc(slices.Clone(members), func(member transport.Member) bool { return member.ID == id })
+	silent, err := c.callNodes(ctx, members, declare)
+	if err != nil {
+		return nil, err
+	}
+	if _, isKnown := addresses[uint32(id)]; !isKnown {
+		return nil, fmt.Errorf("no reachable store node has node %d as a member or in its --peers", id)
+	}
+	var candidates []transport.Member
+	for other, address := range addresses {
+		if _, isMember := c.pool.FindMember(model.NodeID(other)); !isMember && other != uint32(id) && address != "" {
+			candidates = append(candidates, transport.Member{ID: model.NodeID(other), Connection: &transport.Connection{Address: address}})
+		}
+	}
+	for _, member := range members {
+		if silent.Contains(member.ID) && !member.IsLost {
+			unreachable = append(unreachable, member.ID)
+		}
+	}
+	_, err = c.callNodes(ctx, candidates, declare)
+	return unreachable, err
 }
 
-// WaitHealthy returns once every member is healthy or declared lost. It passes
-// each status before that to onProgress.
+// SetDraining begins or cancels the removal of the members ids. The store removes them by itself
+// once the other nodes hold their share, and WaitHealthy returns after that.
+func (c *Client) SetDraining(ctx context.Context, ids []model.NodeID, isDraining bool) error {
+	request := &storepb.SetDrainingRequest{IsDraining: isDraining}
+	for _, id := range ids {
+		request.Ids = append(request.Ids, uint32(id))
+	}
+	return c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+		_, err := admin.SetDraining(ctx, request)
+		return err
+	})
+}
+
+// GetRemovedNodes returns the former members. It does not block.
+func (c *Client) GetRemovedNodes() model.NodeSet {
+	return model.NodeSet(c.pool.GetNewestState().GetRemovedNodes())
+}
+
+// WaitHealthy returns once every member is healthy or declared lost, and every segment survives
+// the loss of any minority. It passes each other status to onProgress.
 func (c *Client) WaitHealthy(ctx context.Context, onProgress func(storeclient.Status)) error {
 	c.pool.EnableFrequentHeartbeats()
-	for {
+	// By the second poll, the nodes have seen each other's states too.
+	for healthyCount := 0; healthyCount < 2; {
 		// The delay comes first, so that the states are newer than the call.
 		if err := wait.Sleep(ctx, statusPollInterval); err != nil {
 			return err
@@ -63,9 +108,26 @@ func (c *Client) WaitHealthy(ctx context.Context, onProgress func(storeclient.St
 		if err != nil {
 			return err
 		}
-		if current.IsWritable && !slices.ContainsFunc(current.Members, storeclient.IsPending) {
-			return nil
+		isDraining := slices.ContainsFunc(c.pool.GetMembers(), func(member transport.Member) bool { return member.IsDraining })
+		if healthyCount++; !current.IsWritable || isDraining || !c.pool.GetNewestState().IsRepaired ||
+			slices.ContainsFunc(current.Members, storeclient.IsPending) {
+			healthyCount = 0
+			onProgress(current)
 		}
-		onProgress(current)
 	}
+	return nil
+}
+
+// DescribeWait returns what WaitHealthy waits for in status.
+func DescribeWait(status storeclient.Status) string {
+	causes := slices.Clone(status.Advice)
+	for _, member := range status.Members {
+		switch member.State {
+		case storeclient.StateRepairing:
+			causes = append(causes, fmt.Sprintf("node %d is repairing (%.0f%%)", member.ID, 100*member.RepairProgress))
+		case storeclient.StateRecovering, storeclient.StateDraining:
+			causes = append(causes, fmt.Sprintf("node %d is %s", member.ID, member.State))
+		}
+	}
+	return cmp.Or(status.WaitingFor, strings.Join(causes, "; "), "the nodes are committing the end of the repair")
 }

@@ -36,6 +36,8 @@ type Audit struct {
 	UnreadableCount int64 `json:"unreadable_count"`
 	// Findings describes up to maxListedFindings of the objects that are at risk or unreadable.
 	Findings []Finding `json:"findings"`
+	// DestroyedTitles holds each title version with an object that is unreadable even if all unreachable nodes return.
+	DestroyedTitles map[segment.TitleVersion]bool `json:"-"`
 }
 
 // Finding describes one object that fails the audit.
@@ -45,6 +47,7 @@ type Finding struct {
 	// IntactNodes lists the nodes that returned a correct shard. There must be RequiredCount of them.
 	IntactNodes   []int `json:"intact_nodes"`
 	RequiredCount int   `json:"required_count"`
+	isDestroyed   bool
 }
 
 // Verify checks that each selected object survives the loss of any minority. It
@@ -57,6 +60,7 @@ func (c *Client) Verify(ctx context.Context, selector *storepb.TitleSelector, sa
 	}
 	v := &verifier{client: c, audit: Audit{
 		NodeCount: len(members), FaultTolerance: transport.GetFaultTolerance(members), Findings: []Finding{},
+		DestroyedTitles: map[segment.TitleVersion]bool{},
 	}}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(verifyConcurrency)
@@ -85,7 +89,7 @@ func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
 			return nil
 		case err != nil:
 			return err
-		case current.Placement.Upload != entry.Placement.Upload:
+		case current.Revision > entry.Revision:
 			return v.checkEntry(ctx, current)
 		}
 	}
@@ -100,6 +104,9 @@ func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
 		v.audit.AtRiskCount++
 	default:
 		v.audit.UnreadableCount++
+		if finding.isDestroyed {
+			v.audit.DestroyedTitles[entry.Key.Title] = true
+		}
 	}
 	if len(v.audit.Findings) < maxListedFindings {
 		v.audit.Findings = append(v.audit.Findings, finding)
@@ -112,7 +119,8 @@ func (v *verifier) inspectShards(ctx context.Context, entry model.Entry) Finding
 	defer cancel()
 	dataShardCount := int(entry.Placement.DataShardCount)
 	finding := Finding{Key: entry.Key.String(), IntactNodes: []int{}, RequiredCount: dataShardCount + v.audit.FaultTolerance}
-	shards := v.client.pool.ReadAllShards(ctx, entry)
+	shards, isDestroyed := v.client.pool.ReadAllShards(ctx, entry)
+	finding.isDestroyed = isDestroyed
 	data, err := erasure.Decode(slices.Clone(shards), dataShardCount, entry.Size)
 	if err == nil && segment.ComputeDigest(data) != entry.Digest {
 		data, err = v.client.pool.ReadObject(ctx, entry)

@@ -13,6 +13,11 @@ import (
 var (
 	// ErrNotFound means that the queried node has applied no commit of the key.
 	ErrNotFound = errors.New("key is not in the index")
+	// ErrDestroyed means that too few shards of an object are left, even if all unreachable nodes return.
+	ErrDestroyed = errors.New("too few shards are left")
+	// ErrFull means that fewer than f+1 nodes have disk space.
+	ErrFull = errors.New("the store's disks are full: free space with `playhead purge`, or add two or more nodes " +
+		"with `playhead store add`")
 	// ErrRetired means that the title version was purged.
 	ErrRetired = errors.New("title version is retired")
 )
@@ -43,6 +48,14 @@ func (p Placement) IsDurable(faultTolerance int) bool {
 		faultTolerance--
 	}
 	return p.DataShardCount > 0 && len(p.Holders)-faultTolerance >= int(p.DataShardCount)
+}
+
+// GetNodes returns the nodes of Holders.
+func (p Placement) GetNodes() (nodes NodeSet) {
+	for _, holder := range p.Holders {
+		nodes |= NewNodeSet(holder.Node)
+	}
+	return nodes
 }
 
 // Entry is the record of a ready object. Only Placement and Revision ever change.

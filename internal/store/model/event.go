@@ -1,6 +1,10 @@
 package model
 
-import "github.com/dimora/playhead/internal/segment"
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
 
 // EventKind selects which fields of an Event are set.
 type EventKind uint8
@@ -13,6 +17,9 @@ const (
 	EventReady
 	// EventRetired reports that the title version was purged. It is final.
 	EventRetired
+	// EventReset has no title. It reports that the store was restored to an earlier state, so all
+	// earlier events are void, EventRetired included. A snapshot of each current subscription follows.
+	EventReset
 )
 
 // Event reports the readiness of a subscribed title version.
@@ -24,3 +31,6 @@ type Event struct {
 	// Entry is set for EventReady.
 	Entry Entry
 }
+
+// MaxWatchTimeLag bounds how far a title's committed watch time is behind the time that a store node holds in memory.
+const MaxWatchTimeLag = 30 * time.Minute

@@ -32,10 +32,22 @@ type State struct {
 	AppliedIndex, AppliedTerm uint64
 	// ClusterID is random, and 0 until the first StartIncarnation is applied.
 	ClusterID uint64
-	// Members is sorted by ID. Every member votes, and none is ever removed.
+	// Members is sorted by ID. Every member votes.
 	Members []Member
-	// GrowthIndex is the log index at which the latest member was added.
-	GrowthIndex uint64
+	// LostNodes are members that were declared lost and have not started since.
+	LostNodes NodeSet
+	// DrainingNodes are members that are removed once the others hold their share.
+	DrainingNodes NodeSet
+	// RemovedNodes are former members. Their IDs are never used again, so even an old disk's record of them is true.
+	RemovedNodes NodeSet
+	// MembershipIndex is the log index of the latest change of the members or their states.
+	MembershipIndex uint64
+	// RepairedIndex is the latest MembershipIndex for which all placements were repaired.
+	RepairedIndex uint64
+	// RepairedTolerance is the number of losses that every placement is known to survive.
+	RepairedTolerance int
+	// Epochs is sorted by StartIndex. It is not part of the encoding.
+	Epochs []Epoch
 	// AbortIndex is the BeforeIndex of the latest AbortUploads.
 	AbortIndex uint64
 	// EntryCount is the number of ready objects.
@@ -61,11 +73,18 @@ func (s *State) GetMemberSet() (members NodeSet) {
 	return members
 }
 
-// IsCurrent reports whether the shard behind receipt is certain to be either on
-// its node's disk or found missing by that node's next repair scan.
+// GetActiveNodes returns the members that placements rely on: those that are neither lost nor draining.
+func (s *State) GetActiveNodes() NodeSet { return s.GetMemberSet() &^ s.LostNodes &^ s.DrainingNodes }
+
+// IsRepaired reports whether the placements have been repaired since the latest change of the membership.
+func (s *State) IsRepaired() bool { return s.RepairedIndex == s.MembershipIndex }
+
+// IsCurrent reports whether the shard behind receipt is on an active node, and is certain
+// to be either on its disk or found missing by that node's next repair scan.
 func (s *State) IsCurrent(receipt Receipt) bool {
 	member, _ := s.FindMember(receipt.Node)
-	return member.Incarnation > 0 &&
+	isActive := member.Incarnation > 0 && !(s.LostNodes | s.DrainingNodes).Contains(receipt.Node)
+	return isActive &&
 		(receipt.WriteIndex >= member.Incarnation || failpoint.IsActive(failpoint.ReceiptOfOldIncarnation)) &&
 		(receipt.WriteIndex >= s.AbortIndex || failpoint.IsActive(failpoint.CommitAfterAbort))
 }
@@ -87,7 +106,7 @@ func (s *State) PutMember(member Member) {
 
 // AppendTo appends the binary encoding of the state.
 func (s *State) AppendTo(buffer []byte) []byte {
-	for _, field := range []uint64{s.AppliedIndex, s.AppliedTerm, s.ClusterID, s.GrowthIndex, s.AbortIndex, s.EntryCount} {
+	for _, field := range []uint64{s.AppliedIndex, s.AppliedTerm, s.ClusterID, s.MembershipIndex, s.AbortIndex, s.EntryCount} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	for _, member := range s.Members {
@@ -95,6 +114,12 @@ func (s *State) AppendTo(buffer []byte) []byte {
 		for _, field := range []uint64{member.Incarnation, member.Nonce} {
 			buffer = binary.AppendUvarint(buffer, field)
 		}
+	}
+	buffer = append(buffer, 0) // No member has this ID.
+	for _, field := range []uint64{
+		uint64(s.LostNodes), uint64(s.DrainingNodes), uint64(s.RemovedNodes), s.RepairedIndex, uint64(s.RepairedTolerance),
+	} {
+		buffer = binary.AppendUvarint(buffer, field)
 	}
 	return buffer
 }
@@ -104,11 +129,20 @@ func DecodeState(encoded []byte) (*State, error) {
 	input := codec.NewDecoder(encoded)
 	state := &State{
 		AppliedIndex: input.ReadUvarint(), AppliedTerm: input.ReadUvarint(), ClusterID: input.ReadUvarint(),
-		GrowthIndex: input.ReadUvarint(), AbortIndex: input.ReadUvarint(), EntryCount: input.ReadUvarint(),
+		MembershipIndex: input.ReadUvarint(), AbortIndex: input.ReadUvarint(), EntryCount: input.ReadUvarint(),
 	}
+	// In format 2 the encoding ends after the members.
 	for input.Len() > 0 {
+		id := NodeID(input.ReadUint8())
+		if id == 0 {
+			for _, nodes := range []*NodeSet{&state.LostNodes, &state.DrainingNodes, &state.RemovedNodes} {
+				*nodes = NodeSet(input.ReadUvarint())
+			}
+			state.RepairedIndex, state.RepairedTolerance = input.ReadUvarint(), int(input.ReadAtMost(MaxNodeCount))
+			break
+		}
 		state.Members = append(state.Members, Member{
-			ID: NodeID(input.ReadUint8()), Address: input.ReadString(),
+			ID: id, Address: input.ReadString(),
 			Incarnation: input.ReadUvarint(), Nonce: input.ReadUvarint(),
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // RotateByKey returns a copy of members, rotated by a hash of key. Every process
@@ -15,4 +16,66 @@ func RotateByKey[Element any](members []Element, key segment.Key) []Element {
 	}
 	first := (key.Title.TitleHash + uint64(key.Track) + uint64(key.Index)) % uint64(len(members))
 	return slices.Concat(members[first:], members[:first])
+}
+
+// Policy holds everything that placements depend on.
+type Policy struct {
+	// Active holds the members that are neither lost nor draining.
+	Active model.NodeSet
+	// Spacious nodes take copies from NearlyFull ones. NearlyFull includes Full, whose nodes take no additional bytes.
+	Spacious, NearlyFull, Full model.NodeSet
+	// FaultTolerance is f, the size of the largest minority of all members.
+	FaultTolerance int
+	// MaxCopyBytes is the size of the largest object that is stored as whole
+	// copies on f+1 nodes. A larger one has a shard on every available node.
+	MaxCopyBytes int
+}
+
+// PlanCode returns k for an object of size bytes, and the available nodes that then get one shard
+// each. If k is 1, ListCopyCandidates applies instead. previous is zero, or the placement to replace.
+//
+// A full node takes part only if it holds a shard that does not grow. That is how growth frees its space.
+func (p Policy) PlanCode(
+	size int, available model.NodeSet, previous model.Placement,
+) (dataShardCount int, holders model.NodeSet) {
+	if size <= p.MaxCopyBytes {
+		return 1, 0
+	}
+	holders = available & p.Active &^ (p.Full &^ previous.GetNodes())
+	if holders.Len()-p.FaultTolerance < int(previous.DataShardCount) {
+		holders &^= p.Full
+	}
+	return max(holders.Len()-p.FaultTolerance, 1), holders
+}
+
+// ListCopyCandidates returns the nodes that may get a whole copy of the object at key, most preferred first.
+func (p Policy) ListCopyCandidates(key segment.Key, previous model.Placement) []model.NodeID {
+	candidates := RotateByKey((p.Active &^ p.NearlyFull).ListIDs(), key)
+	candidates = append(candidates, RotateByKey((p.Active&p.NearlyFull&^p.Full).ListIDs(), key)...)
+	if previous.DataShardCount == 1 {
+		candidates = append(candidates, RotateByKey((p.Active&p.Full&previous.GetNodes()).ListIDs(), key)...)
+	}
+	return candidates
+}
+
+// FindRepairOwner returns the one node that repairs the placement of key, or 0 if no node is active.
+func (p Policy) FindRepairOwner(key segment.Key) model.NodeID {
+	if p.Active == 0 {
+		return 0
+	}
+	return RotateByKey(p.Active.ListIDs(), key)[0]
+}
+
+// IsDurable reports whether the active holders of entry survive the loss of any minority.
+func (p Policy) IsDurable(entry model.Entry) bool {
+	return (entry.Placement.GetNodes()&p.Active).Len()-p.FaultTolerance >= int(entry.Placement.DataShardCount)
+}
+
+// CanImprove reports whether a new placement of entry would have a larger k, or would move a copy off a nearly full node.
+func (p Policy) CanImprove(entry model.Entry) bool {
+	if dataShardCount, _ := p.PlanCode(entry.Size, p.Active, entry.Placement); dataShardCount > 1 {
+		return dataShardCount > int(entry.Placement.DataShardCount)
+	}
+	holders := entry.Placement.GetNodes()
+	return entry.Placement.DataShardCount == 1 && holders&p.NearlyFull != 0 && p.Active&p.Spacious&^holders != 0
 }

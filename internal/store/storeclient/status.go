@@ -2,12 +2,14 @@ package storeclient
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
 )
 
@@ -22,6 +24,7 @@ const (
 	StateRepairing   = "repairing"
 	StateRecovering  = "recovering"
 	StateUnreachable = "unreachable"
+	StateDraining    = "draining"
 	StateLost        = "lost"
 )
 
@@ -66,15 +69,18 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	status := Status{IsWritable: true, FaultTolerance: transport.GetFaultTolerance(members)}
+	newest := c.pool.GetNewestState()
+	status := Status{IsWritable: true, FaultTolerance: int(newest.RepairedTolerance)}
 	if err := c.CheckReadiness(); err != nil {
 		status.IsWritable, status.WaitingFor = false, err.Error()
+	} else {
+		status.Advice = listAdvice(members)
 	}
 	for _, member := range members {
 		state := member.GetReachableState()
 		status.SegmentCount = max(status.SegmentCount, int64(state.GetEntryCount()))
 		status.Members = append(status.Members, client.StoreMember{
-			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, len(members)),
+			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, newest),
 			Name: state.GetName(), IsLeader: state.GetLeaderId() == uint32(member.ID),
 			StoredBytes: state.GetShardBytes(), DiskUsedBytes: state.GetShardBytes(), DiskTotalBytes: state.GetCapacityBytes(),
 			RepairProgress: state.GetRepair().GetScannedRatio(),
@@ -88,7 +94,41 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return status, nil
 }
 
-func describeHealth(member transport.Member, state *storepb.NodeState, memberCount int) string {
+// AdviceToPurgeUnreadable is the element of Status.Advice for destroyed segments.
+const AdviceToPurgeUnreadable = "stored segments are destroyed; restore the disks, or run `playhead purge --unreadable` " +
+	"to have their titles encoded again"
+
+// listAdvice names the faults of a writable store that only an operator can end.
+func listAdvice(members []transport.Member) (advice []string) {
+	spaceCount := 0
+	for _, member := range members {
+		state := member.GetReachableState()
+		if state == nil && !member.IsLost {
+			advice = append(advice, DescribeUnreachableNode(member.ID))
+		}
+		if state.GetRepair().GetHasDestroyedEntries() {
+			advice = append(advice, AdviceToPurgeUnreadable)
+		}
+		if state.GetRepair().GetLacksSpace() {
+			advice = append(advice, model.ErrFull.Error())
+		}
+		if !member.IsLost && !member.IsDraining && state.GetDiskLevel() != storepb.DiskLevel_DISK_FULL {
+			spaceCount++
+		}
+	}
+	if spaceCount <= transport.GetFaultTolerance(members) {
+		advice = append(advice, model.ErrFull.Error())
+	}
+	slices.Sort(advice)
+	return slices.Compact(advice)
+}
+
+// DescribeUnreachableNode returns the advice for a member that is unreachable and not declared lost.
+func DescribeUnreachableNode(id model.NodeID) string {
+	return fmt.Sprintf("store node %d is unreachable: start it, or run `playhead store declare-lost %[1]d`", id)
+}
+
+func describeHealth(member transport.Member, state, newest *storepb.NodeState) string {
 	switch {
 	case state == nil && member.IsLost:
 		return StateLost
@@ -96,7 +136,9 @@ func describeHealth(member transport.Member, state *storepb.NodeState, memberCou
 		return StateUnreachable
 	case state.WaitingFor != "":
 		return StateRecovering
-	case !state.Repair.GetIsComplete() || len(state.Members) != memberCount:
+	case member.IsDraining:
+		return StateDraining
+	case !state.Repair.GetIsComplete() || state.MembershipIndex != newest.MembershipIndex:
 		return StateRepairing
 	default:
 		return StateHealthy

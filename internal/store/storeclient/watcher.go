@@ -3,7 +3,6 @@ package storeclient
 import (
 	"context"
 	"errors"
-	"maps"
 	"sync"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -20,12 +19,19 @@ type Watcher struct {
 	cancel     context.CancelFunc
 	goroutine  sync.WaitGroup
 	hasChanges wait.Signal
+	// position is the latest that a node has reported. Only the goroutine that calls onEvent uses it.
+	position *storepb.Position
 
-	mutex sync.Mutex
-	// hasSnapshot has an element for each subscription.
-	hasSnapshot map[segment.TitleVersion]bool
-	// unsent holds the titles whose subscription changed since the last request, with their title IDs where known.
-	unsent map[segment.TitleVersion]string
+	mutex         sync.Mutex
+	subscriptions map[segment.TitleVersion]subscription
+	// unsent holds the titles whose subscription changed since the last request.
+	unsent map[segment.TitleVersion]struct{}
+}
+
+type subscription struct {
+	// titleID is empty if it is unknown.
+	titleID     string
+	hasSnapshot bool
 }
 
 // NewWatcher returns a watcher without subscriptions. onEvent is called from one
@@ -34,8 +40,8 @@ func (c *Client) NewWatcher(onEvent func(model.Event)) *Watcher {
 	c.pool.EnableFrequentHeartbeats()
 	ctx, cancel := context.WithCancel(context.Background())
 	watcher := &Watcher{
-		client: c, onEvent: onEvent, cancel: cancel, hasChanges: wait.NewSignal(),
-		hasSnapshot: map[segment.TitleVersion]bool{}, unsent: map[segment.TitleVersion]string{},
+		client: c, onEvent: onEvent, cancel: cancel, hasChanges: wait.NewSignal(), position: &storepb.Position{},
+		subscriptions: map[segment.TitleVersion]subscription{}, unsent: map[segment.TitleVersion]struct{}{},
 	}
 	watcher.goroutine.Go(func() { watcher.followNodes(ctx) })
 	return watcher
@@ -59,10 +65,8 @@ func (w *Watcher) SubscribeRef(ref segment.TitleRef) {
 	title := ref.TitleVersion
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if _, isSubscribed := w.hasSnapshot[title]; !isSubscribed {
-		w.hasSnapshot[title] = false
-	}
-	w.unsent[title] = ref.ID
+	w.subscriptions[title] = subscription{titleID: ref.ID, hasSnapshot: w.subscriptions[title].hasSnapshot}
+	w.unsent[title] = struct{}{}
 	w.hasChanges.Notify()
 }
 
@@ -70,8 +74,8 @@ func (w *Watcher) SubscribeRef(ref segment.TitleRef) {
 func (w *Watcher) Unsubscribe(title segment.TitleVersion) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	delete(w.hasSnapshot, title)
-	w.unsent[title] = ""
+	delete(w.subscriptions, title)
+	w.unsent[title] = struct{}{}
 	w.hasChanges.Notify()
 }
 
@@ -79,11 +83,9 @@ func (w *Watcher) Unsubscribe(title segment.TitleVersion) {
 func (w *Watcher) resendSubscriptions() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	maps.DeleteFunc(w.unsent, func(_ segment.TitleVersion, id string) bool { return id == "" })
-	for title := range w.hasSnapshot {
-		if _, ok := w.unsent[title]; !ok {
-			w.unsent[title] = ""
-		}
+	clear(w.unsent)
+	for title := range w.subscriptions {
+		w.unsent[title] = struct{}{}
 	}
 	w.hasChanges.Notify()
 }
@@ -92,19 +94,28 @@ func (w *Watcher) takeRequest() *storepb.WatchRequest {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	request := &storepb.WatchRequest{}
-	for title, id := range w.unsent {
-		if _, isSubscribed := w.hasSnapshot[title]; isSubscribed {
-			request.Subscriptions = append(request.Subscriptions, &storepb.Subscription{Title: title.AppendTo(nil), TitleId: id})
+	for title := range w.unsent {
+		if subscribed, isSubscribed := w.subscriptions[title]; isSubscribed {
+			request.Subscriptions = append(request.Subscriptions,
+				&storepb.Subscription{Title: title.AppendTo(nil), TitleId: subscribed.titleID})
 		} else {
 			request.UnsubscribedTitles = append(request.UnsubscribedTitles, title.AppendTo(nil))
 		}
 	}
 	// Iterating over a cleared map would cost as much as its largest size.
-	w.unsent = map[segment.TitleVersion]string{}
+	w.unsent = map[segment.TitleVersion]struct{}{}
 	return request
 }
 
 func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
+	if response.IsRolledBack {
+		w.position = &storepb.Position{}
+		w.onEvent(model.Event{Kind: model.EventReset})
+		return errors.New("the store was restored to an earlier state") // The next stream sends new snapshots.
+	}
+	if response.Position.GetAppliedIndex() > w.position.AppliedIndex {
+		w.position = response.Position
+	}
 	for _, snapshot := range response.Snapshots {
 		title, err := segment.DecodeTitleVersion(snapshot.Title)
 		ready, rangeError := snapshot.DecodeReadySets()
@@ -134,14 +145,14 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 // The snapshot of the current one includes them.
 func (w *Watcher) deliverEvent(event model.Event) {
 	w.mutex.Lock()
-	hasSnapshot, isSubscribed := w.hasSnapshot[event.Title]
+	subscribed, isSubscribed := w.subscriptions[event.Title]
 	if isSubscribed && event.Kind == model.EventSnapshot {
-		w.hasSnapshot[event.Title] = true
+		w.subscriptions[event.Title] = subscription{titleID: subscribed.titleID, hasSnapshot: true}
 	} else if event.Kind == model.EventRetired {
-		delete(w.hasSnapshot, event.Title)
+		delete(w.subscriptions, event.Title)
 	}
 	w.mutex.Unlock()
-	if isSubscribed && (hasSnapshot || event.Kind != model.EventReady) {
+	if isSubscribed && (subscribed.hasSnapshot || event.Kind != model.EventReady) {
 		w.onEvent(event)
 	}
 }

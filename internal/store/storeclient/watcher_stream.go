@@ -79,6 +79,9 @@ func (w *Watcher) followNode(ctx context.Context, member transport.Member) error
 	group.Go(func() error { return w.monitorNode(ctx, member, &idleCheckCount) })
 	group.Go(func() error {
 		stream, err := storepb.NewStoreServiceClient(channel).Watch(ctx)
+		if err == nil {
+			err = stream.Send(&storepb.WatchRequest{LastPosition: w.position})
+		}
 		if err != nil {
 			return err
 		}

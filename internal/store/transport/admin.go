@@ -26,13 +26,14 @@ func (p *Pool) CallNode(member Member, call func(storepb.AdminServiceClient) err
 	return err
 }
 
-// CallWritableNode is CallNode for any member that can commit.
+// CallWritableNode is CallNode for any member that can commit. After the loss of a majority it
+// calls a member with the newest remaining index, so that an operator can list the damage.
 func (p *Pool) CallWritableNode(ctx context.Context, call func(storepb.AdminServiceClient) error) error {
 	if _, err := p.WaitForMembers(ctx); err != nil {
 		return err
 	}
 	member, err := p.FindWritableNode()
-	if err != nil {
+	if err != nil && GetBlocker(err) != storepb.Blocker_MAJORITY_LOST {
 		return err
 	}
 	return p.CallNode(member, call)

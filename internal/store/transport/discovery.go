@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -19,23 +21,41 @@ const (
 
 var errNoNode = errors.New("no store node is reachable")
 
-// FindWritableNode returns a member that can commit, or else an error that says what the store waits for.
+// FindWritableNode returns a member that can commit. Otherwise it returns the member
+// with the most specific cause, if any, and that cause as an error.
 func (p *Pool) FindWritableNode() (Member, error) {
-	var err error
+	var blocked Member
+	var blockedState *storepb.NodeState
 	for _, member := range p.GetMembers() {
-		state := member.GetReachableState()
-		if state == nil {
-			continue
-		}
-		if state.WaitingFor == "" {
+		switch state := member.GetReachableState(); {
+		case state == nil:
+		case state.WaitingFor == "":
 			return member, nil
+		case blockedState == nil || state.Blocker >= blockedState.Blocker:
+			blocked, blockedState = member, state
 		}
-		err = fmt.Errorf("store node %d: %s", member.ID, state.WaitingFor)
 	}
-	if err == nil {
-		err = fmt.Errorf("%w: %s", errNoNode, p.DescribeLastFailure())
+	if blockedState == nil {
+		return Member{}, fmt.Errorf("%w: %s", errNoNode, p.DescribeLastFailure())
 	}
-	return Member{}, err
+	return blocked, &BlockedError{Node: blocked.ID, Blocker: blockedState.Blocker, Reason: blockedState.WaitingFor}
+}
+
+// BlockedError means that store nodes are reachable, but none can commit.
+type BlockedError struct {
+	Node    model.NodeID
+	Blocker storepb.Blocker
+	Reason  string
+}
+
+func (e *BlockedError) Error() string { return fmt.Sprintf("store node %d: %s", e.Node, e.Reason) }
+
+// GetBlocker returns the Blocker of the BlockedError in err, or NO_BLOCKER.
+func GetBlocker(err error) storepb.Blocker {
+	if blocked, ok := errors.AsType[*BlockedError](err); ok {
+		return blocked.Blocker
+	}
+	return storepb.Blocker_NO_BLOCKER
 }
 
 // WaitForMembers blocks only while a new pool waits for its first heartbeats.

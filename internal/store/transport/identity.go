@@ -37,7 +37,8 @@ func (p *Pool) checkClusterLocked(remote *storepb.NodeState) error {
 		expectedID = p.config.Local.GetState().GetClusterId()
 	}
 	if expectedID != 0 && remote.ClusterId != 0 && remote.ClusterId != expectedID {
-		return fmt.Errorf("the node belongs to cluster %016x, expected %016x", remote.ClusterId, expectedID)
+		return fmt.Errorf("the node belongs to cluster %016x, expected %016x; restart this process if the store was replaced",
+			remote.ClusterId, expectedID)
 	}
 	return nil
 }

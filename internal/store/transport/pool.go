@@ -29,8 +29,8 @@ type Config struct {
 
 // Member is a store node with its connection.
 type Member struct {
-	ID     model.NodeID
-	IsLost bool
+	ID                 model.NodeID
+	IsLost, IsDraining bool
 	*Connection
 }
 
@@ -43,6 +43,7 @@ type Pool struct {
 	goroutines            sync.WaitGroup
 	hasFrequentHeartbeats atomic.Bool
 	members               atomic.Pointer[[]Member]
+	newestState           atomic.Pointer[storepb.NodeState]
 	lastStreamError       atomic.Pointer[error]
 	readLatency           LatencyEstimator
 
@@ -83,6 +84,9 @@ func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) 
 
 // GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.
 func (p *Pool) GetMembers() []Member { return *p.members.Load() }
+
+// GetNewestState returns the state from which GetMembers was derived, or nil.
+func (p *Pool) GetNewestState() *storepb.NodeState { return p.newestState.Load() }
 
 // DescribeLastFailure returns why a stream last failed, for a pool that has reached no node.
 func (p *Pool) DescribeLastFailure() string {
@@ -141,8 +145,11 @@ func (p *Pool) UpdateMembers() {
 		if connection == nil {
 			connection = p.connectLocked(member.Address)
 		}
-		members[offset] = Member{ID: model.NodeID(member.Id), IsLost: member.IsLost, Connection: connection}
+		members[offset] = Member{
+			ID: model.NodeID(member.Id), IsLost: member.IsLost, IsDraining: member.IsDraining, Connection: connection,
+		}
 	}
+	p.newestState.Store(newest)
 	p.members.Store(&members)
 	p.closeUnusedLocked(members)
 }

@@ -26,18 +26,21 @@ func (p *Pool) ReadObject(ctx context.Context, entry model.Entry) ([]byte, error
 }
 
 // ReadAllShards returns the shards of entry from all holders, indexed
-// by shard. A shard that its holder did not return is nil.
-func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) [][]byte {
+// by shard. A shard that its holder did not return is nil. isDestroyed has the meaning of model.ErrDestroyed.
+func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) (shards [][]byte, isDestroyed bool) {
 	read := p.newShardRead(entry, entry.Placement.Holders)
 	read.RequiredCount = len(read.Members)
 	read.SendToAll(ctx)
-	return read.shards
+	return read.shards, read.possibleCount < int(entry.Placement.DataShardCount)
 }
 
 // decodeObject decodes entry from the first of holders that answer.
 func (p *Pool) decodeObject(ctx context.Context, entry model.Entry, holders []model.Holder) ([]byte, error) {
 	read := p.newShardRead(entry, holders)
 	if !read.SendHedged(ctx, &p.readLatency, read.shardSize) {
+		if read.possibleCount < read.RequiredCount {
+			return nil, fmt.Errorf("read %s: %w: %s", entry.Key, model.ErrDestroyed, read.lastFailure)
+		}
 		return nil, fmt.Errorf("fewer than %d of the %d shards of %s are readable: %s",
 			read.RequiredCount, len(holders), entry.Key, read.lastFailure)
 	}
@@ -53,6 +56,8 @@ type shardRead struct {
 	shardSize   int
 	shards      [][]byte
 	lastFailure string
+	// possibleCount is the number of holders that may still have their shard.
+	possibleCount int
 }
 
 func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder) *shardRead {
@@ -67,9 +72,14 @@ func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder) *shardRea
 	}
 	entry.Key.AppendTo(r.encodedKey[:0])
 	r.Fanout = Fanout{RequiredCount: dataShardCount, NewRequest: r.newRequest, AcceptResponse: r.acceptResponse}
+	removed := model.NodeSet(p.GetNewestState().GetRemovedNodes())
 	for _, holder := range holders {
-		if member, ok := p.FindMember(holder.Node); ok {
+		member, ok := p.FindMember(holder.Node)
+		if ok {
 			r.Members, r.holders = append(r.Members, member), append(r.holders, holder)
+		}
+		if !member.IsLost && !removed.Contains(holder.Node) {
+			r.possibleCount++
 		}
 	}
 	return r
@@ -85,6 +95,9 @@ func (r *shardRead) newRequest(offset int) *storepb.Request {
 func (r *shardRead) acceptResponse(offset int, response *storepb.Response) bool {
 	if response.Code != storepb.Code_OK || len(response.Data) != r.shardSize {
 		r.lastFailure = response.Message
+		if response.Code == storepb.Code_NOT_FOUND && !r.Members[offset].IsLost {
+			r.possibleCount--
+		}
 		return false
 	}
 	r.shards[r.holders[offset].Shard] = response.Data

@@ -90,7 +90,7 @@ func (q *Queue) Run(ctx context.Context, config Config) {
 		if config.Consensus.GetStatus().Reason != "" {
 			continue
 		}
-		orphanCheck.Do(func() { q.AddFiles(config.Log.TakeWastefulFiles()...) })
+		orphanCheck.Do(func() { q.AddFiles(config.Log.TakeFilesWithOrphans()...) })
 		files, addedCount := q.takeFiles()
 		if len(files) == 0 {
 			continue
@@ -106,4 +106,11 @@ func (q *Queue) Run(ctx context.Context, config Config) {
 		q.reclaimedCount = addedCount
 		q.mutex.Unlock()
 	}
+}
+
+// IsIdle reports whether all added files have been reclaimed.
+func (q *Queue) IsIdle() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.reclaimedCount == q.addedCount
 }

@@ -21,7 +21,7 @@ func (s *keySet) add(key segment.Key) {
 	}
 }
 
-func (s *keySet) isEmpty() bool { return len(s.keys) == 0 }
+func (s *keySet) isEmpty() bool { return len(s.keys) == 0 && !s.hasOverflowed }
 
 // take empties the set and returns its former contents.
 func (s *keySet) take() (taken keySet) {

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -32,68 +33,58 @@ const (
 	noDefect defect = iota
 	// missingShard means that this node's shard is missing or corrupt.
 	missingShard
-	// tooFewHolders means that the live holders fail w-f >= k.
+	// tooFewHolders means that the active holders fail w-f >= k.
 	tooFewHolders
-	// degradedCode means that a larger k would take less space.
-	degradedCode
+	// wastedSpace means that another placement would take less space, or less scarce space.
+	wastedSpace
 )
 
 // pass is one round of concurrent repairs under a fixed membership.
 type pass struct {
 	*Repairer
-	membership    membership
-	repairs       errgroup.Group
-	bytesInFlight *semaphore.Weighted
+	membership                      membership
+	policy                          placement.Policy
+	hasDestroyedEntries, lacksSpace atomic.Bool
+	repairs                         errgroup.Group
+	bytesInFlight                   *semaphore.Weighted
 }
 
 func (r *Repairer) newPass() *pass {
-	p := &pass{Repairer: r, membership: r.getMembership(), bytesInFlight: semaphore.NewWeighted(storepb.MaxObjectBytes)}
+	state := r.Consensus.GetIndex().GetState()
+	p := &pass{
+		Repairer: r, membership: r.getMembership(state), policy: r.Writer.GetPolicy(state),
+		bytesInFlight: semaphore.NewWeighted(storepb.MaxObjectBytes),
+	}
 	p.repairs.SetLimit(maxConcurrentRepairs)
 	return p
 }
 
-// canImproveCode reports whether every live node has accepted shards promptly for minStableTime.
-func (p *pass) canImproveCode() bool {
+// canImprovePlacements reports whether every active node has accepted shards promptly for minStableTime.
+func (p *pass) canImprovePlacements() bool {
 	availableCount := 0
 	for _, member := range p.Writer.Pool.GetMembers() {
-		if p.Writer.IsAvailable(member) {
+		if p.policy.Active.Contains(member.ID) && p.Writer.IsAvailable(member) {
 			availableCount++
 		}
 	}
-	if availableCount < p.membership.liveCount {
+	if availableCount < p.policy.Active.Len() {
 		p.lastUnavailableTime = time.Now()
 	}
 	return time.Since(p.lastUnavailableTime) >= minStableTime
 }
 
-// findPlacementDefect returns noDefect unless this node is responsible for entry.
-func (r *Repairer) findPlacementDefect(entry model.Entry, current *membership) defect {
-	liveHolderCount, dataShardCount := 0, int(entry.Placement.DataShardCount)
-	for _, holder := range entry.Placement.Holders {
-		if current.isLive[holder.Node] {
-			liveHolderCount++
-		}
-	}
+// findPlacementDefect returns noDefect unless this node is the repair owner of entry.
+func (r *Repairer) findPlacementDefect(entry model.Entry, policy placement.Policy) defect {
 	found := noDefect
-	if liveHolderCount-current.faultTolerance < dataShardCount {
+	if !policy.IsDurable(entry) {
 		found = tooFewHolders
-	} else if dataShardCount < r.Writer.ChooseDataShardCount(entry.Size, current.liveCount, current.faultTolerance) {
-		found = degradedCode
+	} else if policy.CanImprove(entry) {
+		found = wastedSpace
 	}
-	if found == noDefect || !current.isResponsible(r.ID, entry.Key) {
+	if found == noDefect || policy.FindRepairOwner(entry.Key) != r.ID {
 		return noDefect
 	}
 	return found
-}
-
-func (m *membership) isResponsible(node model.NodeID, key segment.Key) bool {
-	var liveNodes []model.NodeID
-	for id, isLive := range m.isLive {
-		if isLive {
-			liveNodes = append(liveNodes, model.NodeID(id))
-		}
-	}
-	return m.isLive[node] && placement.RotateByKey(liveNodes, key)[0] == node
 }
 
 // checkKeys checks the entries of keys, and reads this node's shards of them.
@@ -117,14 +108,15 @@ func (r *Repairer) isIntact(record shardlog.Record) bool {
 
 // checkEntry starts the repair that entry needs, if any. A failed repair is queued again.
 func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func(shardlog.Record) bool) {
-	found := p.findPlacementDefect(entry, &p.membership)
-	if record, isHolder := shardlog.FindRecord(entry, p.ID); isHolder && found != tooFewHolders && !isPresent(record) {
+	found := p.findPlacementDefect(entry, p.policy)
+	record, isHolder := shardlog.FindRecord(entry, p.ID)
+	if isHolder && p.policy.Active.Contains(p.ID) && found != tooFewHolders && !isPresent(record) {
 		found = missingShard
 	}
 	if found == noDefect {
 		return
 	}
-	if (found == degradedCode && !p.canImproveCode()) ||
+	if (found == wastedSpace && !p.canImprovePlacements()) ||
 		waitForBytes(ctx, p.limiter, entry.Size) != nil || p.bytesInFlight.Acquire(ctx, int64(entry.Size)) != nil {
 		p.deferRepair(entry.Key, found)
 		return
@@ -134,6 +126,8 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 		err := p.repairEntry(ctx, entry, found)
 		if err != nil {
 			p.failedCount.Inc()
+			p.hasDestroyedEntries.CompareAndSwap(false, errors.Is(err, model.ErrDestroyed))
+			p.lacksSpace.CompareAndSwap(false, errors.Is(err, model.ErrFull))
 			p.deferRepair(entry.Key, found)
 		}
 		return err
@@ -147,12 +141,18 @@ func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found def
 	if err != nil {
 		return err
 	}
-	object := upload.Object{Key: entry.Key, Data: data, Checksum: storepb.ComputeChecksum(data)}
+	object := upload.Object{Key: entry.Key, Data: data, Checksum: storepb.ComputeChecksum(data), Previous: entry.Placement}
 	command := index.ReplacePlacement{Key: entry.Key, ExpectedRevision: entry.Revision}
 	successCount := r.restoredCount
-	if found == missingShard {
+	record, isHolder := shardlog.FindRecord(entry, r.ID)
+	// A replacement disk can be too small for the shards of its predecessor.
+	mustMove := isHolder && !r.Log.Contains(record) && r.Writer.GetPolicy(r.Writer.Index.GetState()).Full.Contains(r.ID)
+	if mustMove {
+		object.Previous.Holders = slices.DeleteFunc(slices.Clone(entry.Placement.Holders),
+			func(holder model.Holder) bool { return holder.Node == r.ID })
+	}
+	if found == missingShard && !mustMove {
 		object.Upload = entry.Placement.Upload
-		record, _ := shardlog.FindRecord(entry, r.ID)
 		command.Upload, err = r.Writer.RewriteShard(ctx, object, int(entry.Placement.DataShardCount), record.Index, r.ID)
 	} else {
 		object.Upload, successCount = model.UploadID(rand.Uint64()), r.recodedCount

@@ -1,16 +1,15 @@
 // Package repair keeps every entry able to survive the loss of any minority.
 //
 // Each node restores its own missing or corrupt shards. Each entry also has one
-// responsible node, which recodes it when it has too few holders (after growth,
-// or after a node is declared lost) or too small a k (it was written while nodes
-// were down).
+// repair owner, which recodes it when it has too few active holders (after a
+// change of the membership) or wastes space.
 package repair
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,12 +18,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -32,6 +31,8 @@ const (
 	pollInterval  = 50 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
 )
+
+var errMembershipChanged = errors.New("the membership changed during the audit")
 
 // Config configures a Repairer.
 type Config struct {
@@ -62,15 +63,14 @@ type Repairer struct {
 	suspects, degraded keySet
 	// isRepairing is set while suspects that were taken from the set are in progress.
 	isRepairing bool
+	// The remaining fields describe the latest pass.
+	lastPolicy                      placement.Policy
+	hasDestroyedEntries, lacksSpace bool
 }
 
 // membership holds everything whose change requires a new audit.
 type membership struct {
-	incarnation    uint64
-	faultTolerance int
-	// isLive is indexed by node ID. It is true for members that are not declared lost.
-	isLive    [model.MaxNodeCount + 1]bool
-	liveCount int
+	incarnation, membershipIndex uint64
 }
 
 // New returns a Repairer that does nothing until Run is called.
@@ -84,29 +84,25 @@ func New(config Config) *Repairer {
 	}
 }
 
-func (r *Repairer) getMembership() membership {
-	state, lost := r.Consensus.GetIndex().GetState(), r.Consensus.GetStatus().Lost
+func (r *Repairer) getMembership(state *model.State) membership {
 	self, _ := state.FindMember(r.ID)
-	current := membership{incarnation: self.Incarnation, faultTolerance: state.GetFaultTolerance()}
-	current.faultTolerance -= failpoint.ChooseValue(failpoint.OneShardTooFew, 0, 1)
-	for _, member := range state.Members {
-		if !slices.Contains(lost, member.ID) {
-			current.isLive[member.ID] = true
-			current.liveCount++
-		}
-	}
-	return current
+	return membership{incarnation: self.Incarnation, membershipIndex: state.MembershipIndex}
 }
 
-// GetState returns the progress of the repairs. It does not block.
-func (r *Repairer) GetState() *storepb.RepairState {
-	current := r.getMembership()
+// GetState returns the progress of the repairs for the membership of state. It does not block.
+func (r *Repairer) GetState(state *model.State) *storepb.RepairState {
+	current := r.getMembership(state)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return &storepb.RepairState{
-		IsComplete:   current.isLive[r.ID] && current == r.audited && r.suspects.isEmpty() && !r.isRepairing,
-		ScannedRatio: r.scannedRatio,
+		IsComplete:   current.incarnation > 0 && current == r.audited && !r.isRepairing && !r.hasRequiredWorkLocked(state),
+		ScannedRatio: r.scannedRatio, HasDestroyedEntries: r.hasDestroyedEntries, LacksSpace: r.lacksSpace,
 	}
+}
+
+// hasRequiredWorkLocked includes the recodes with which a growth frees the space of full nodes.
+func (r *Repairer) hasRequiredWorkLocked(state *model.State) bool {
+	return !r.suspects.isEmpty() || (!r.degraded.isEmpty() && r.lastPolicy.Full != 0 && !state.IsRepaired())
 }
 
 // ReportSuspect schedules a check of key, whose shard failed a read. It does not block.
@@ -118,9 +114,9 @@ func (r *Repairer) ReportSuspect(key segment.Key) {
 
 // ObserveCommits schedules the recoding of those entries that were written degraded. It does not block.
 func (r *Repairer) ObserveCommits(entries ...model.Entry) {
-	current := r.getMembership()
+	policy := r.Writer.GetPolicy(r.Consensus.GetIndex().GetState())
 	for _, entry := range entries {
-		if defect := r.findPlacementDefect(entry, &current); defect != noDefect {
+		if defect := r.findPlacementDefect(entry, policy); defect != noDefect {
 			r.deferRepair(entry.Key, defect)
 		}
 	}
@@ -136,7 +132,7 @@ func (r *Repairer) ObserveReset() {
 func (r *Repairer) deferRepair(key segment.Key, found defect) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if found == degradedCode {
+	if found == wastedSpace {
 		r.degraded.add(key)
 	} else {
 		r.suspects.add(key)
@@ -162,11 +158,16 @@ func (r *Repairer) Run(ctx context.Context) {
 func (r *Repairer) runPass(ctx context.Context) error {
 	p := r.newPass()
 	r.mutex.Lock()
+	hasNewDestination := p.policy.NearlyFull != 0 && p.policy.Spacious&^r.lastPolicy.Spacious != 0
+	if hasNewDestination || r.lastPolicy.Full&^p.policy.Full != 0 {
+		r.degraded.hasOverflowed = true // Only a scan finds the entries that can use the new space.
+	}
+	r.lastPolicy = p.policy
+	r.isRepairing = r.hasRequiredWorkLocked(r.Consensus.GetIndex().GetState())
 	suspects, degraded := r.suspects.take(), keySet{}
-	if p.canImproveCode() {
+	if p.canImprovePlacements() {
 		degraded = r.degraded.take()
 	}
-	r.isRepairing = !suspects.isEmpty()
 	if suspects.hasOverflowed || p.membership != r.audited {
 		r.audited, r.scannedRatio = membership{}, 0
 	}
@@ -183,8 +184,10 @@ func (r *Repairer) runPass(ctx context.Context) error {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isRepairing = false
-	if auditError == nil {
+	r.isRepairing, r.hasDestroyedEntries, r.lacksSpace = false, p.hasDestroyedEntries.Load(), p.lacksSpace.Load()
+	if errors.Is(auditError, errMembershipChanged) {
+		return nil
+	} else if auditError == nil {
 		r.audited, r.scannedRatio = p.membership, 1
 	}
 	return cmp.Or(auditError, err)
@@ -196,6 +199,9 @@ func (r *Repairer) auditIndex(ctx context.Context, p *pass) error {
 	for entry, err := range r.Consensus.GetIndex().ScanEntries(segment.Key{}) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
+		}
+		if r.getMembership(r.Consensus.GetIndex().GetState()) != p.membership {
+			return errMembershipChanged
 		}
 		p.checkEntry(ctx, entry, r.Log.Contains)
 		scannedCount++

@@ -32,7 +32,7 @@ type fileState struct {
 	allocatedBytes int64
 	// isOpen is set while a writer may append to the file.
 	isOpen bool
-	// uncommittedBytes is the size of the records appended since the last TakeWastefulFiles, less those committed.
+	// uncommittedBytes is the size of the records appended since the last TakeFilesWithOrphans, less those committed.
 	uncommittedBytes int64
 }
 
@@ -118,7 +118,9 @@ func (l *Log) Read(record Record) ([]byte, error) {
 	// Opening for each read needs no descriptor cache, and notices a deleted file.
 	// os.Open would add system calls that try to register the file with the poller.
 	descriptor, err := unix.Open(l.getPath(record.Address.GetFile()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EACCES) {
+		return nil, err // These say nothing about the record.
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	defer unix.Close(descriptor)

@@ -41,19 +41,19 @@ func (l *Log) MarkCommitted(record Record) {
 	})
 }
 
-// TakeWastefulFiles returns the files in which the uncommitted records since the
+// TakeFilesWithOrphans returns the files in which the uncommitted records since the
 // last call exceed maxWastePercent. Reclaim costs an index lookup for each record,
 // so other files are not worth it.
-func (l *Log) TakeWastefulFiles() (wasteful []FileID) {
+func (l *Log) TakeFilesWithOrphans() (files []FileID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for id, state := range l.files {
 		if 100*state.uncommittedBytes > maxWastePercent*state.size {
 			state.uncommittedBytes = 0
-			l.files[id], wasteful = state, append(wasteful, id)
+			l.files[id], files = state, append(files, id)
 		}
 	}
-	return wasteful
+	return files
 }
 
 // GetExtent returns the records of a file that are synced now.

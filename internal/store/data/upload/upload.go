@@ -5,7 +5,6 @@ package upload
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,15 +21,14 @@ import (
 // DefaultMaxCopyBytes is chosen in journal/store-copies.md.
 const DefaultMaxCopyBytes = 64 << 10
 
-// ErrFull means that fewer than f+1 nodes have disk space.
-var ErrFull = errors.New("the store's disks are full: free space with `playhead purge`, or add disk capacity")
+// maxSpaciousRatio is far below the first watermark, so that copies do not move back and forth.
+const maxSpaciousRatio = 0.6
 
 // Writer writes uploads. It is safe for concurrent use.
 type Writer struct {
 	Pool  *transport.Pool
 	Index *index.Index
-	// MaxCopyBytes is the size of the largest object that is stored as whole
-	// copies on f+1 nodes. A larger one has a shard on every responsive node.
+	// MaxCopyBytes is placement.Policy.MaxCopyBytes.
 	MaxCopyBytes int
 
 	copyLatency transport.LatencyEstimator
@@ -43,62 +41,91 @@ type Object struct {
 	Data   []byte
 	// Checksum is the CRC-32C of Data.
 	Checksum uint32
+	// Previous is the placement that the upload replaces, if any.
+	Previous model.Placement
 }
 
-// ChooseDataShardCount returns k for an object of size bytes when nodeCount nodes accept shards.
-func (w *Writer) ChooseDataShardCount(size, nodeCount, faultTolerance int) int {
-	if size <= w.MaxCopyBytes {
-		return 1
+// GetPolicy returns the placement policy for state and the nodes' last reported disk use.
+func (w *Writer) GetPolicy(state *model.State) placement.Policy {
+	policy := placement.Policy{
+		Active: state.GetActiveNodes(), FaultTolerance: state.GetFaultTolerance(), MaxCopyBytes: w.MaxCopyBytes,
 	}
-	return max(nodeCount-faultTolerance, 1)
+	for _, member := range w.Pool.GetMembers() {
+		switch reported, node := member.GetState(), model.NewNodeSet(member.ID); {
+		case reported.GetDiskLevel() == storepb.DiskLevel_DISK_FULL:
+			policy.Full, policy.NearlyFull = policy.Full|node, policy.NearlyFull|node
+		case reported.GetDiskLevel() != storepb.DiskLevel_DISK_NORMAL:
+			policy.NearlyFull |= node
+		case float64(reported.GetShardBytes()) < maxSpaciousRatio*float64(reported.GetCapacityBytes()):
+			policy.Spacious |= node
+		}
+	}
+	policy.FaultTolerance -= failpoint.ChooseValue(failpoint.OneShardTooFew, 0, 1)
+	return policy
+}
+
+// findMembers returns those of ids that the pool knows, in the same order.
+func (w *Writer) findMembers(ids []model.NodeID) []transport.Member {
+	members := make([]transport.Member, 0, len(ids))
+	for _, id := range ids {
+		if member, ok := w.Pool.FindMember(id); ok {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // WriteShards returns the receipts of a durable upload. Shards of failed attempts
 // are left for their nodes to reclaim.
 func (w *Writer) WriteShards(ctx context.Context, object Object) (model.Upload, error) {
 	defer failpoint.PauseIfSignaled(failpoint.CommitHook)
-	members := placement.RotateByKey(w.Pool.GetMembers(), object.Key)
-	faultTolerance := transport.GetFaultTolerance(members) - failpoint.ChooseValue(failpoint.OneShardTooFew, 0, 1)
-	members = slices.DeleteFunc(members, func(member transport.Member) bool {
-		return member.GetState().GetDiskLevel() == storepb.DiskLevel_DISK_FULL
-	})
-	if len(members) <= faultTolerance {
-		return model.Upload{}, ErrFull
-	}
+	policy := w.GetPolicy(w.Index.GetState())
 	if len(object.Data) > w.MaxCopyBytes {
-		if upload, ok := w.writeCoded(ctx, object, members, faultTolerance); ok {
+		if upload, ok := w.writeCoded(ctx, object, policy); ok {
 			return upload, nil
 		}
 	}
-	attempt := w.newAttempt(object, 1, members, faultTolerance)
+	candidates := policy.ListCopyCandidates(object.Key, object.Previous)
+	if len(candidates) <= policy.FaultTolerance && policy.Full != 0 {
+		return model.Upload{}, model.ErrFull
+	}
+	attempt := w.newAttempt(object, 1, w.findMembers(candidates), policy.FaultTolerance)
 	if !attempt.SendHedged(ctx, &w.copyLatency, len(object.Data)) {
-		return model.Upload{}, fmt.Errorf("fewer than %d nodes stored a copy: %s", faultTolerance+1, attempt.lastFailure)
+		return model.Upload{}, fmt.Errorf("fewer than %d nodes stored a copy: %s", attempt.RequiredCount, attempt.lastFailure)
 	}
 	return attempt.upload, nil
 }
 
 // writeCoded encodes object again with a smaller k after each attempt in which
 // a node fails or straggles. It gives up when k would be 1.
-func (w *Writer) writeCoded(
-	ctx context.Context, object Object, members []transport.Member, faultTolerance int,
-) (upload model.Upload, ok bool) {
-	members = slices.DeleteFunc(slices.Clone(members), func(member transport.Member) bool { return !w.IsAvailable(member) })
-	for len(members)-faultTolerance > 1 && ctx.Err() == nil {
-		attempt := w.newAttempt(object, len(members)-faultTolerance, members, faultTolerance)
+func (w *Writer) writeCoded(ctx context.Context, object Object, policy placement.Policy) (upload model.Upload, ok bool) {
+	var available model.NodeSet
+	for _, member := range w.Pool.GetMembers() {
+		if w.IsAvailable(member) {
+			available |= model.NewNodeSet(member.ID)
+		}
+	}
+	for {
+		dataShardCount, holders := policy.PlanCode(len(object.Data), available, object.Previous)
+		members := w.findMembers(placement.RotateByKey(holders.ListIDs(), object.Key))
+		if dataShardCount == 1 || len(members) < holders.Len() || ctx.Err() != nil {
+			return model.Upload{}, false
+		}
+		attempt := w.newAttempt(object, dataShardCount, members, policy.FaultTolerance)
 		// Up to f of the members may be silent, so the straggler timeout starts after k receipts.
-		attempt.RequiredCount = min(attempt.RequiredCount, len(members)-faultTolerance)
+		attempt.RequiredCount = min(attempt.RequiredCount, dataShardCount)
 		attempt.SendToAll(ctx)
 		if len(attempt.upload.Receipts) == len(members) {
 			return attempt.upload, true
 		}
-		members = slices.DeleteFunc(members, func(member transport.Member) bool {
-			return !slices.ContainsFunc(attempt.upload.Receipts, func(receipt model.Receipt) bool { return receipt.Node == member.ID })
-		})
+		available = 0
+		for _, receipt := range attempt.upload.Receipts {
+			available |= model.NewNodeSet(receipt.Node)
+		}
 	}
-	return model.Upload{}, false
 }
 
-// IsAvailable reports whether member is expected to store a shard without delay.
+// IsAvailable reports whether member is expected to store a shard without delay, if it has the space.
 func (w *Writer) IsAvailable(member transport.Member) bool {
 	state := member.GetState()
 	// The receipts of a node that lags behind an abort are stale. The abort itself may be newer than state.
@@ -158,6 +185,8 @@ func (a *attempt) newRequest(offset int) *storepb.Request {
 	return &storepb.Request{
 		Operation: storepb.Operation_WRITE_SHARD, Key: a.encodedKey[:], Upload: uint64(a.object.Upload),
 		Shard: uint32(shard), Data: a.shards[shard], Checksum: checksum,
+		IsReplacement: a.upload.DataShardCount >= a.object.Previous.DataShardCount &&
+			a.object.Previous.GetNodes().Contains(a.Members[offset].ID),
 	}
 }
 

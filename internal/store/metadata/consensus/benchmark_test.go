@@ -120,7 +120,18 @@ func startBenchmarkCluster(b *testing.B) *cluster {
 			cloneIndex(b, c.getDirectory(id))
 		}
 	}
-	c.startNodes(benchmarkNodes...)
+	if *indexDirectory == "" {
+		c.createCluster(benchmarkNodes...)
+	} else {
+		c.startNodes(benchmarkNodes...)
+		// The cloned directories have no log.
+		c.waitForStatus(1, func(status consensus.Status) bool {
+			for _, node := range c.nodes {
+				_ = node.AcceptLoss(b.Context())
+			}
+			return !status.IsRecovering
+		})
+	}
 	c.waitUntilWritable()
 	return c
 }

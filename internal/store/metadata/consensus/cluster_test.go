@@ -143,11 +143,12 @@ func (c *cluster) waitUntilWritable() (leader model.NodeID) {
 	return leader
 }
 
-// newCommit returns a commit with a random digest, and receipts from all members that stay current.
+// newCommit returns a commit with a random digest, and receipts from all active members that stay current.
 func newCommit(state *model.State, key segment.Key) index.Commit {
-	upload := model.Upload{ID: model.UploadID(rand.Uint64()), DataShardCount: uint8(len(state.Members) - state.GetFaultTolerance())}
-	for shard, member := range state.Members {
-		holder := model.Holder{Node: member.ID, Shard: uint8(shard), Address: rand.Uint64N(1 << 40)}
+	active := state.GetActiveNodes().ListIDs()
+	upload := model.Upload{ID: model.UploadID(rand.Uint64()), DataShardCount: uint8(len(active) - state.GetFaultTolerance())}
+	for shard, id := range active {
+		holder := model.Holder{Node: id, Shard: uint8(shard), Address: rand.Uint64N(1 << 40)}
 		upload.Receipts = append(upload.Receipts, model.Receipt{Holder: holder, WriteIndex: 1 << 32})
 	}
 	return index.Commit{Key: key, Digest: segment.ComputeDigest(fmt.Append(nil, upload.ID)), Size: 4096, Upload: upload}
@@ -191,4 +192,10 @@ func (c *cluster) requireLocalEntries(id model.NodeID, expected []model.Entry) {
 		require.NoError(c.t, err, "node %d", id)
 		require.Equal(c.t, entry, actual)
 	}
+}
+
+// createCluster starts ids, which are all nodes, and makes them a cluster.
+func (c *cluster) createCluster(ids ...model.NodeID) {
+	c.startNodes(ids...)
+	require.NoError(c.t, c.nodes[ids[0]].CreateCluster(c.newContext()))
 }

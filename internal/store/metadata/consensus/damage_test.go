@@ -65,7 +65,7 @@ func TestDamagedFilesAreRebuiltFromPeers(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 3)
 			c.configure = func(config *consensus.Config) { config.CheckpointBytes = 64 << 10 }
-			c.startNodes(1, 2, 3)
+			c.createCluster(1, 2, 3)
 			var entries []model.Entry
 			for _, damage := range damages {
 				entries = append(entries, c.commitTitle(3, 100)...)
@@ -85,7 +85,7 @@ func TestDamagedFilesAreRebuiltFromPeers(t *testing.T) {
 func TestSingleNodeKeepsItsDamagedLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	c.startNodes(1)
+	c.createCluster(1)
 	entries := c.commitTitle(1, 100)
 	c.stopNodes(1)
 	c.damageFiles(1, "index/current/*.sst", flipBitAt(0.1))
@@ -111,7 +111,7 @@ func TestLeaderWithFullDiskHandsOverAndResumes(t *testing.T) {
 			return nil
 		}))
 	}
-	c.startNodes(1, 2, 3)
+	c.createCluster(1, 2, 3)
 	leader := c.waitUntilWritable()
 	fullNode.Store(uint32(leader))
 	entries := c.commitTitle(leader%3+1, 200)

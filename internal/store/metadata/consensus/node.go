@@ -39,7 +39,7 @@ type Status = replica.Status
 // Config configures a Node.
 type Config struct {
 	ID model.NodeID
-	// Peers holds the gRPC addresses of this node and others. In a new cluster it is
+	// Peers holds the gRPC addresses of this node and others. For CreateCluster it is
 	// the initial membership. Later members and changed addresses are learned.
 	Peers     map[model.NodeID]string
 	Directory string
@@ -133,16 +133,19 @@ func (n *Node) Run(ctx context.Context) error {
 	return err
 }
 
-// runDrivers starts a new recovery each time that a database turns out to be damaged.
+// runDrivers starts a new recovery each time that a database turns out to be damaged, or the replica is expelled.
 func (n *Node) runDrivers(ctx context.Context) error {
 	for {
 		current := n.driver.Load()
 		err := current.run(ctx)
-		if ctx.Err() != nil || n.storage.CheckDamage() == nil {
+		damage := n.storage.CheckDamage()
+		if ctx.Err() != nil || (damage == nil && !errors.Is(err, replica.ErrExpelled)) {
 			return err
 		}
-		n.status.Store(&Status{IsRecovering: true, Reason: "replacing a damaged database"})
-		n.metrics.rebuilds.Inc()
+		n.status.Store(&Status{IsRecovering: true, Reason: fmt.Sprint("restarting: ", cmp.Or(damage, err))})
+		if damage != nil {
+			n.metrics.rebuilds.Inc()
+		}
 		if err := errors.Join(current.close(), n.storage.Repair()); err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ func TestEntriesSurviveRestartOfAllNodesOnNewPorts(t *testing.T) {
 	t.Parallel()
 	for _, ids := range [][]model.NodeID{{1}, {1, 2}, {1, 2, 3}} {
 		c := newCluster(t, len(ids))
-		c.startNodes(ids...)
+		c.createCluster(ids...)
 		entries := c.commitTitle(1, 10)
 		c.stopNodes(ids...)
 		for _, id := range ids {
@@ -34,7 +34,7 @@ func TestEntriesSurviveRestartOfAllNodesOnNewPorts(t *testing.T) {
 func TestShutdownTransfersLeadership(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.startNodes(1, 2, 3)
+	c.createCluster(1, 2, 3)
 	leader := c.waitUntilWritable()
 	stopped, oldTerm := c.nodes[leader], c.nodes[leader].GetStatus().Term
 	c.stopNodes(leader)
@@ -50,10 +50,10 @@ func TestShutdownTransfersLeadership(t *testing.T) {
 func TestMajorityServesReadsAndWaitsUntilMissingNodeIsDeclaredLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.startNodes(1, 2, 3)
+	c.createCluster(1, 2, 3)
 	entries := c.commitTitle(1, 10)
 	require.ErrorContains(t, c.nodes[1].DeclareLost(c.newContext(), 1), "stop it before")
-	require.ErrorContains(t, c.nodes[1].DeclareLost(c.newContext(), 200), "not one of the nodes")
+	require.ErrorContains(t, c.nodes[1].DeclareLost(c.newContext(), 200), "expected 1 to 15")
 	c.stopNodes(1, 2, 3)
 	c.startNodes(1, 2)
 	status := c.waitForStatus(2, func(status consensus.Status) bool {
@@ -69,6 +69,7 @@ func TestMajorityServesReadsAndWaitsUntilMissingNodeIsDeclaredLost(t *testing.T)
 
 	require.NoError(t, c.nodes[1].DeclareLost(c.newContext(), 3))
 	require.NoError(t, c.nodes[2].DeclareLost(c.newContext(), 3))
+	c.waitForStatus(1, func(consensus.Status) bool { return c.nodes[1].GetIndex().GetState().LostNodes.Contains(3) })
 	entries = append(entries, c.commitTitle(1, 10)...)
 	c.stopNodes(1, 2)
 	c.startNodes(1, 2)
@@ -83,7 +84,7 @@ func TestMajorityServesReadsAndWaitsUntilMissingNodeIsDeclaredLost(t *testing.T)
 func TestReplacementOnNewAddressSupersedesRunningNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.startNodes(1, 2, 3)
+	c.createCluster(1, 2, 3)
 	entries := c.commitTitle(1, 10)
 	id := c.waitUntilWritable()%3 + 1
 	original := c.nodes[id]
@@ -99,7 +100,7 @@ func TestReplacementOnNewAddressSupersedesRunningNode(t *testing.T) {
 func TestClusterGrowsFromThreeToFifteenNodes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.startNodes(1, 2, 3)
+	c.createCluster(1, 2, 3)
 	entries := c.commitTitle(1, 10)
 	for id := model.NodeID(4); id <= model.MaxNodeCount; id++ {
 		address := c.assignAddress(id)
@@ -124,7 +125,7 @@ func TestClusterGrowsFromThreeToFifteenNodes(t *testing.T) {
 func TestSecondClusterStopsWhenTheOriginalLeaderReachesIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	c.startNodes(1)
+	c.createCluster(1)
 	for id := model.NodeID(2); id <= 3; id++ {
 		address := c.assignAddress(id)
 		c.startNodes(id)
@@ -135,7 +136,7 @@ func TestSecondClusterStopsWhenTheOriginalLeaderReachesIt(t *testing.T) {
 
 	// On another port, node 1 is unreachable for nodes 2 and 3 while it founds the second cluster.
 	second := newCluster(t, 1)
-	second.startNodes(1)
+	second.createCluster(1)
 	second.commitTitle(1, 1)
 	second.stopNodes(1)
 	c.directory = second.directory
@@ -153,7 +154,7 @@ func TestSecondClusterStopsWhenTheOriginalLeaderReachesIt(t *testing.T) {
 func TestAddMemberExplainsRefusal(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	c.startNodes(1)
+	c.createCluster(1)
 	require.ErrorContains(t, c.nodes[1].AddMember(c.newContext(), 16, "127.0.0.1:1"), "expected 1 to 15")
 	require.ErrorContains(t, c.nodes[1].AddMember(c.newContext(), 2, "localhost"), "not HOST:PORT")
 	require.ErrorIs(t, c.nodes[1].AddMember(c.newContext(), 2, c.assignAddress(2)), replica.ErrNotPolling)
@@ -166,7 +167,7 @@ func TestWrongDirectoryIsRefused(t *testing.T) {
 	t.Parallel()
 	c, other := newCluster(t, 3), newCluster(t, 3)
 	for _, each := range []*cluster{c, other} {
-		each.startNodes(1, 2, 3)
+		each.createCluster(1, 2, 3)
 		each.waitUntilWritable()
 		each.stopNodes(3)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -18,7 +19,9 @@ const (
 	maxPendingProposalBytes = 16 << 20
 	proposalOverheadBytes   = 512
 
-	addMemberRetryInterval = 100 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
+	// silenceTimeout is how long a node that was just stopped has to count as unreachable.
+	silenceTimeout = 2 * time.Second
 	// addMemberContactTimeout is how long a node that was just started has to contact this one.
 	addMemberContactTimeout = 3 * time.Second
 )
@@ -70,15 +73,49 @@ func (n *Node) Propose(ctx context.Context, commands ...index.Command) ([]index.
 	return results, err
 }
 
+// CreateCluster waits until all configured nodes are running and empty, and makes them a cluster.
+// It returns replica.ErrClusterExists if this node knows of a cluster at the time of the call.
+func (n *Node) CreateCluster(ctx context.Context) error {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		refusal, err := callReplica(ctx, n, func(r *replica.Replica, respond func(error)) { respond(r.CreateCluster()) })
+		if isFirstAttempt && refusal != nil {
+			return refusal
+		} else if refusal != nil || err != nil {
+			return err
+		}
+		if err := wait.Sleep(ctx, replica.TickInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// AcceptLoss calls replica.Replica.AcceptLoss.
+func (n *Node) AcceptLoss(ctx context.Context) error {
+	_, err := callReplica(ctx, n, func(r *replica.Replica, respond func(struct{})) {
+		r.AcceptLoss()
+		respond(struct{}{})
+	})
+	return err
+}
+
+// ListAddresses returns the address of each node that this node knows, member or not.
+func (n *Node) ListAddresses(ctx context.Context) (map[model.NodeID]string, error) {
+	return callReplica(ctx, n, func(r *replica.Replica, respond func(map[model.NodeID]string)) { respond(r.ListAddresses()) })
+}
+
 // DeclareLost durably records on this node that node id is not running. Once all
 // other nodes have recorded it, a recovery no longer waits for that node.
 func (n *Node) DeclareLost(ctx context.Context, id model.NodeID) error {
-	refusal, err := callReplica(ctx, n, func(r *replica.Replica, respond func(error)) {
-		if err := r.DeclareLost(id, func() { respond(nil) }); err != nil {
-			respond(err)
+	for startTime := time.Now(); ; time.Sleep(retryInterval) {
+		refusal, err := callReplica(ctx, n, func(r *replica.Replica, respond func(error)) {
+			if err := r.DeclareLost(id, func() { respond(nil) }); err != nil {
+				respond(err)
+			}
+		})
+		if !errors.Is(refusal, replica.ErrRunning) || time.Since(startTime) > silenceTimeout {
+			return errors.Join(refusal, err)
 		}
-	})
-	return errors.Join(refusal, err)
+	}
 }
 
 // AddMember waits until the running node id has copied the index, and makes it a
@@ -87,7 +124,7 @@ func (n *Node) AddMember(ctx context.Context, id model.NodeID, address string) e
 	if err := validatePeer(id, address); err != nil {
 		return err
 	}
-	ticker := time.NewTicker(addMemberRetryInterval)
+	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
 	for contactTime := time.Now(); !n.GetIndex().GetState().GetMemberSet().Contains(id); <-ticker.C {
 		refusal, err := callReplica(ctx, n, func(r *replica.Replica, respond func(error)) { respond(r.ProposeMember(id, address)) })

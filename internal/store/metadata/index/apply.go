@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
@@ -127,11 +128,12 @@ func (c RetireTitle) apply(tx *transaction) Result {
 	return Result{Outcome: Applied}
 }
 
-// apply does not look for a tombstone, which would read a block in every level that
-// holds the title. The record of a retired title is never listed.
 func (c TouchTitle) apply(tx *transaction) Result {
 	title, err := getTitle(tx.batch, c.Title)
 	tx.recordError(err)
+	if title.WatchedAt.IsZero() && !tx.hasEntries(c.Title) {
+		return Result{Outcome: NotFound}
+	}
 	if c.WatchedAt.After(title.WatchedAt) {
 		title.WatchedAt = c.WatchedAt
 	}
@@ -139,27 +141,10 @@ func (c TouchTitle) apply(tx *transaction) Result {
 	return Result{Outcome: Applied}
 }
 
-func (c StartIncarnation) apply(tx *transaction) Result {
-	member, isFound := tx.state.FindMember(c.Node)
-	switch {
-	case !isFound:
-		return Result{Outcome: NotFound}
-	case member.Nonce == c.Nonce:
-		return Result{Outcome: Applied}
-	case member.Incarnation != c.PreviousIncarnation:
-		return Result{Outcome: Conflict}
-	}
-	member.Incarnation, member.Nonce, member.Address = tx.state.AppliedIndex, c.Nonce, c.Address
-	tx.state.PutMember(member)
-	tx.state.ClusterID = cmp.Or(tx.state.ClusterID, c.Nonce)
-	return Result{Outcome: Applied}
-}
-
-func (c AddMember) apply(tx *transaction) Result {
-	if _, isFound := tx.state.FindMember(c.Node); isFound {
-		return Result{Outcome: Applied}
-	}
-	tx.state.PutMember(model.Member{ID: c.Node, Address: c.Address})
-	tx.state.GrowthIndex = tx.state.AppliedIndex
-	return StartIncarnation{Process: c.Process}.apply(tx)
+func (tx *transaction) hasEntries(title segment.TitleVersion) (isFound bool) {
+	tx.recordError(useIterator(tx.batch, titleIterOptions, func(iterator *pebble.Iterator) error {
+		isFound = iterator.SeekPrefixGE(encodeTombstoneKey(title)) && !isAtTombstone(iterator)
+		return nil
+	}))
+	return isFound
 }

@@ -55,32 +55,12 @@ type RetireTitle struct {
 }
 
 // TouchTitle raises the last-watched time of a title version, in whole seconds.
+// The outcome is NotFound, and nothing is stored, if the version has no entries.
 type TouchTitle struct {
 	Title segment.TitleVersion
 	// TitleID is recorded for display unless it is empty.
 	TitleID   string
 	WatchedAt time.Time
-}
-
-// Process identifies one run of a node.
-type Process struct {
-	Node    model.NodeID
-	Nonce   uint64
-	Address string
-}
-
-// StartIncarnation makes all earlier receipts of a node stale, if its incarnation
-// is still PreviousIncarnation. Package consensus proposes it on every start, and
-// it is the barrier of a recovery.
-type StartIncarnation struct {
-	Process
-	PreviousIncarnation uint64
-}
-
-// AddMember adds a node, and starts its incarnation unless Nonce is 0. Only
-// package consensus proposes it, inside a Raft configuration change.
-type AddMember struct {
-	Process
 }
 
 // Outcome classifies the result of a command.

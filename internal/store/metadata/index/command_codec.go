@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/store/model"
@@ -17,6 +18,10 @@ const (
 	tagTouchTitle
 	tagStartIncarnation
 	tagAddMember
+	tagDeclareLost
+	tagSetDraining
+	tagCompleteRepair
+	tagRemoveMember
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -59,6 +64,14 @@ func readCommand(input *codec.Decoder) Command {
 		return StartIncarnation{Process: readProcess(input), PreviousIncarnation: input.ReadUvarint()}
 	case tagAddMember:
 		return AddMember{Process: readProcess(input)}
+	case tagDeclareLost:
+		return DeclareLost{Node: model.NodeID(input.ReadUint8()), Incarnation: input.ReadUvarint()}
+	case tagSetDraining:
+		return SetDraining{Nodes: model.NodeSet(input.ReadAtMost(math.MaxUint16)), IsDraining: input.ReadAtMost(1) == 1}
+	case tagCompleteRepair:
+		return CompleteRepair{MembershipIndex: input.ReadUvarint()}
+	case tagRemoveMember:
+		return RemoveMember{Node: model.NodeID(input.ReadUint8())}
 	default:
 		input.Fail()
 		return nil
@@ -100,6 +113,26 @@ func (c StartIncarnation) appendTo(buffer []byte) []byte {
 
 func (c AddMember) appendTo(buffer []byte) []byte {
 	return appendProcess(append(buffer, tagAddMember), c.Process)
+}
+
+func (c DeclareLost) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(append(buffer, tagDeclareLost, byte(c.Node)), c.Incarnation)
+}
+
+func (c SetDraining) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(append(buffer, tagSetDraining), uint64(c.Nodes))
+	if c.IsDraining {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
+func (c CompleteRepair) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(append(buffer, tagCompleteRepair), c.MembershipIndex)
+}
+
+func (c RemoveMember) appendTo(buffer []byte) []byte {
+	return append(buffer, tagRemoveMember, byte(c.Node))
 }
 
 func appendProcess(buffer []byte, process Process) []byte {

@@ -101,11 +101,11 @@ func (x *Index) openLocked() (err error) {
 	if x.db, err = current.Open(x.newOptions()); err != nil {
 		return err
 	}
-	state, _, err := database.Get(x.db, []byte{prefixState}, model.DecodeState)
+	state, err := loadState(x.db)
 	if err != nil {
 		return current.DescribeDamage(err)
 	}
-	x.state.Store(cmp.Or(state, &model.State{}))
+	x.state.Store(state)
 	return nil
 }
 

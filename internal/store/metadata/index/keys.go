@@ -15,6 +15,8 @@ const (
 	// prefixEntry and a segment key hold an Entry. prefixEntry and only a title
 	// version are the tombstone of a retired version, which has no entries.
 	prefixEntry
+	// prefixEpoch and a log index hold the ID of the epoch that starts there.
+	prefixEpoch
 )
 
 const titleKeySize = 1 + segment.TitleVersionSize

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -38,6 +39,32 @@ func (x *Index) Lookup(key segment.Key) (entry model.Entry, err error) {
 		return model.ErrNotFound
 	})
 	return entry, err
+}
+
+// GetTitle returns the ID and the last-watched time that are recorded for version.
+func (x *Index) GetTitle(version segment.TitleVersion) (title Title, err error) {
+	err = x.read(func(db *pebble.DB) (err error) {
+		title, err = getTitle(db, version)
+		return err
+	})
+	return title, err
+}
+
+// HasRetiredVersion reports whether any version of the title with titleHash has been retired.
+func (x *Index) HasRetiredVersion(titleHash uint64) (isFound bool, err error) {
+	bounds := &pebble.IterOptions{
+		LowerBound: encodeTombstoneKey(segment.TitleVersion{TitleHash: titleHash}),
+		UpperBound: encodeTitleEnd(segment.TitleVersion{TitleHash: titleHash, Version: math.MaxUint64}),
+	}
+	err = x.read(func(db *pebble.DB) error {
+		return useIterator(db, bounds, func(iterator *pebble.Iterator) error {
+			for iterator.First(); iterator.Valid() && !isFound; iterator.Next() {
+				isFound = isAtTombstone(iterator)
+			}
+			return nil
+		})
+	})
+	return isFound, err
 }
 
 // GetReadySets returns the committed indexes of each track of title, or ErrRetired.

@@ -59,7 +59,11 @@ type transaction struct {
 }
 
 func (tx *transaction) applyEntry(entry LogEntry) []Result {
-	tx.state.AppliedIndex, tx.state.AppliedTerm = entry.Index, entry.Term
+	tx.state.AppliedIndex = entry.Index
+	if entry.Term != tx.state.AppliedTerm {
+		tx.state.AppliedTerm = entry.Term
+		tx.startEpoch(entry.Term)
+	}
 	results := make([]Result, len(entry.Commands))
 	for offset, command := range entry.Commands {
 		results[offset] = command.apply(tx)

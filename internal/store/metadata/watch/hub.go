@@ -1,44 +1,122 @@
-// Package watch serves the Watch streams of a store node, and tracks which titles are watched.
+// Package watch serves the Watch streams of a store node, and commits the times at which titles were watched.
 package watch
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // maxQueuedEvents bounds the events of one stream. A stream that falls further
 // behind is ended, and its client starts again from snapshots.
 const maxQueuedEvents = 200_000
 
-// Index is the part of index.Index that snapshots are read from.
-type Index interface {
-	GetReadySets(title segment.TitleVersion) (map[segment.Track]segment.IndexSet, error)
+const (
+	// A subscription waits for the commit of a watch time that is older than maxRecordAge, and the times of
+	// subscribed titles are renewed each renewalInterval. With the time to commit them, that is model.MaxWatchTimeLag.
+	maxRecordAge    = model.MaxWatchTimeLag * 2 / 5
+	renewalInterval = model.MaxWatchTimeLag / 3
+)
+
+// Config configures a Hub.
+type Config struct {
+	Index *index.Index
+	// Propose commits commands, and fails at once if the node cannot. Without commands it is a read barrier.
+	Propose func(context.Context, ...index.Command) ([]index.Result, error)
+	// BacklogPath is the file of the titles whose watch times could not be committed.
+	BacklogPath string
+	Logger      *slog.Logger
 }
 
 // Hub distributes index changes to streams. It is safe for concurrent use.
 type Hub struct {
-	mutex       sync.Mutex
-	streams     map[*stream]struct{}
-	subscribers map[segment.TitleVersion][]*stream
-	// recentTitles maps each title whose subscriptions changed since the last
-	// TakeWatchedTitles to its title ID, if that is known.
-	recentTitles map[segment.TitleVersion]string
+	config   Config
+	recorder *recorder
+
+	mutex   sync.Mutex
+	streams map[*stream]struct{}
+	titles  map[segment.TitleVersion]subscribedTitle
 }
 
-// NewHub returns a hub without streams.
-func NewHub() *Hub {
+type subscribedTitle struct {
+	subscribers []*stream
+	// id is empty until a subscriber supplies it.
+	id string
+	// Only a title with entries has a watch time, so that requests for unknown versions leave no record.
+	hasEntries bool
+}
+
+// NewHub returns a hub without streams. The caller must call Run.
+func NewHub(config Config) (*Hub, error) {
+	recorder, err := newRecorder(config)
 	return &Hub{
-		streams:      map[*stream]struct{}{},
-		subscribers:  map[segment.TitleVersion][]*stream{},
-		recentTitles: map[segment.TitleVersion]string{},
+		config: config, recorder: recorder, streams: map[*stream]struct{}{}, titles: map[segment.TitleVersion]subscribedTitle{},
+	}, err
+}
+
+// Run commits watch times until ctx is done.
+func (h *Hub) Run(ctx context.Context) {
+	for batches, renewals := time.Tick(recordInterval), time.Tick(renewalInterval); ; h.recorder.recordBatch(ctx) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-renewals:
+			h.markSubscribedTitles()
+		case <-batches:
+		case <-h.recorder.hasUrgent:
+		}
 	}
+}
+
+// MarkWatched schedules the commit of the current time for title. It does not block.
+func (h *Hub) MarkWatched(title segment.TitleVersion) { h.recorder.markWatched(title, "", nil) }
+
+// RecordAllTitles commits all pending watch times, and the current time for each subscribed title.
+func (h *Hub) RecordAllTitles(ctx context.Context) error {
+	h.markSubscribedTitles()
+	return h.recorder.recordPending(ctx)
+}
+
+func (h *Hub) markSubscribedTitles() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for title, subscribed := range h.titles {
+		if subscribed.hasEntries {
+			h.recorder.markWatched(title, subscribed.id, nil)
+		}
+	}
+}
+
+// observeEntries notes that a subscribed title has entries. If its committed watch time is old, it returns
+// true and queues the snapshot for subscriber once the new time is durable, so that no crash can hide the watch.
+func (h *Hub) observeEntries(subscriber *stream, recorded index.Title) (isDeferred bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	title := recorded.TitleVersion
+	subscribed, isSubscribed := h.titles[title]
+	if !isSubscribed {
+		return false
+	}
+	subscribed.hasEntries = true
+	h.titles[title] = subscribed
+	if !recorded.WatchedAt.IsZero() && time.Since(recorded.WatchedAt) > maxRecordAge {
+		h.recorder.markWatched(title, subscribed.id, func() { subscriber.queueSnapshot(title) })
+		return true
+	}
+	if recorded.ID == "" {
+		h.recorder.markWatched(title, subscribed.id, nil)
+	}
+	return false
 }
 
 // PublishChanges queues changes, which are already visible in the index, for their subscribers. It does not block.
@@ -51,52 +129,26 @@ func (h *Hub) PublishChanges(changes index.Changes) {
 		}
 	}
 	for _, entry := range changes.Committed {
-		subscribers := h.subscribers[entry.Key.Title]
-		if len(subscribers) == 0 {
+		subscribed, isSubscribed := h.titles[entry.Key.Title]
+		if !isSubscribed {
 			continue
 		}
+		if !subscribed.hasEntries {
+			subscribed.hasEntries = true
+			h.titles[entry.Key.Title] = subscribed
+			h.recorder.markWatched(entry.Key.Title, subscribed.id, nil)
+		}
 		encoded := entry.AppendTo(make([]byte, 0, storepb.TypicalEntryBytes))
-		for _, subscriber := range subscribers {
+		for _, subscriber := range subscribed.subscribers {
 			subscriber.queueEventLocked(&subscriber.readyEntries, encoded)
 		}
 	}
 	for _, title := range changes.Retired {
-		for _, subscriber := range h.subscribers[title] {
+		for _, subscriber := range h.titles[title].subscribers {
 			subscriber.queueEventLocked(&subscriber.retiredTitles, title.AppendTo(nil))
 			delete(subscriber.titles, title)
 		}
-		delete(h.subscribers, title)
-	}
-}
-
-// TakeWatchedTitles returns the titles that were subscribed or unsubscribed since
-// the last call, with their title IDs where known. With includeCurrent, it adds
-// all titles that are subscribed now.
-func (h *Hub) TakeWatchedTitles(includeCurrent bool) map[segment.TitleVersion]string {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if includeCurrent {
-		for title := range h.subscribers {
-			h.markWatchedLocked(title, "")
-		}
-	}
-	titles := h.recentTitles
-	h.recentTitles = map[segment.TitleVersion]string{}
-	return titles
-}
-
-// RestoreWatchedTitles undoes the TakeWatchedTitles that returned titles.
-func (h *Hub) RestoreWatchedTitles(titles map[segment.TitleVersion]string) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for title, id := range titles {
-		h.markWatchedLocked(title, id)
-	}
-}
-
-func (h *Hub) markWatchedLocked(title segment.TitleVersion, id string) {
-	if len(h.recentTitles) < maxSubscriptions {
-		h.recentTitles[title] = cmp.Or(id, h.recentTitles[title])
+		delete(h.titles, title)
 	}
 }
 
@@ -106,11 +158,13 @@ func (h *Hub) subscribe(subscriber *stream, title segment.TitleVersion, id strin
 	if len(subscriber.titles) >= maxSubscriptions {
 		return fmt.Errorf("a stream can have at most %d subscriptions", maxSubscriptions)
 	}
+	subscribed := h.titles[title]
 	if _, ok := subscriber.titles[title]; !ok {
 		subscriber.titles[title] = struct{}{}
-		h.subscribers[title] = append(h.subscribers[title], subscriber)
+		subscribed.subscribers = append(subscribed.subscribers, subscriber)
 	}
-	h.markWatchedLocked(title, id)
+	subscribed.id = cmp.Or(id, subscribed.id)
+	h.titles[title] = subscribed
 	return nil
 }
 
@@ -122,11 +176,16 @@ func (h *Hub) unsubscribe(subscriber *stream, title segment.TitleVersion) {
 
 func (h *Hub) unsubscribeLocked(subscriber *stream, title segment.TitleVersion) {
 	delete(subscriber.titles, title)
-	h.subscribers[title] = slices.DeleteFunc(h.subscribers[title], func(other *stream) bool { return other == subscriber })
-	if len(h.subscribers[title]) == 0 {
-		delete(h.subscribers, title)
+	subscribed := h.titles[title]
+	subscribed.subscribers = slices.DeleteFunc(subscribed.subscribers, func(other *stream) bool { return other == subscriber })
+	if len(subscribed.subscribers) > 0 {
+		h.titles[title] = subscribed
+		return
 	}
-	h.markWatchedLocked(title, "")
+	delete(h.titles, title)
+	if subscribed.hasEntries {
+		h.recorder.markWatched(title, subscribed.id, nil)
+	}
 }
 
 func (h *Hub) removeStream(subscriber *stream) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -25,22 +26,25 @@ const (
 // title's snapshot is read after its events begin to queue, and is sent before them.
 type stream struct {
 	hub       *Hub
-	index     Index
 	server    storepb.StoreService_WatchServer
 	cancel    context.CancelCauseFunc
 	hasEvents wait.Signal
+	// checkHistory sets one of these.
+	isContinuous, isRolledBack atomic.Bool
 
 	// The hub's mutex guards the remaining fields.
 	titles                      map[segment.TitleVersion]struct{}
 	readyEntries, retiredTitles [][]byte
+	// dueSnapshots holds the subscriptions that have waited for their watch times.
+	dueSnapshots []segment.TitleVersion
 }
 
 // Serve runs one Watch call until it fails.
-func (h *Hub) Serve(server storepb.StoreService_WatchServer, readyIndex Index) error {
+func (h *Hub) Serve(server storepb.StoreService_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(server.Context())
 	defer cancel(nil)
 	s := &stream{
-		hub: h, index: readyIndex, server: server, cancel: cancel,
+		hub: h, server: server, cancel: cancel,
 		hasEvents: wait.NewSignal(), titles: map[segment.TitleVersion]struct{}{},
 	}
 	h.mutex.Lock()
@@ -61,7 +65,7 @@ func (h *Hub) Serve(server storepb.StoreService_WatchServer, readyIndex Index) e
 			err = s.applyRequest(request)
 		case <-s.hasEvents:
 			pacer.WaitForBatch()
-			err = s.sendResponse(&storepb.WatchResponse{})
+			err = s.sendDueSnapshots()
 		case <-heartbeat.C:
 			err = s.sendResponse(&storepb.WatchResponse{})
 		}
@@ -77,11 +81,33 @@ func (s *stream) receiveRequests(ctx context.Context, requests chan<- *storepb.W
 		if err != nil {
 			return err
 		}
+		if position := request.LastPosition; position != nil {
+			go s.checkHistory(ctx, model.Position{AppliedIndex: position.AppliedIndex, EpochID: position.EpochId})
+		}
 		select {
 		case requests <- request:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// checkHistory finds out whether the store's history includes position. Only a read
+// barrier tells a node that lags behind position from one that was restored to an earlier state.
+func (s *stream) checkHistory(ctx context.Context, position model.Position) {
+	config := s.hub.config
+	err := wait.NewBackoff(heartbeatInterval/10, heartbeatInterval).Retry(ctx, func() bool {
+		if config.Index.GetState().AppliedIndex >= position.AppliedIndex {
+			return true
+		}
+		_, err := config.Propose(ctx)
+		return err == nil
+	})
+	if state := config.Index.GetState(); err == nil {
+		isRolledBack := state.AppliedIndex < position.AppliedIndex || state.HasDivergedFrom(position)
+		s.isRolledBack.Store(isRolledBack)
+		s.isContinuous.Store(!isRolledBack)
+		s.hasEvents.Notify()
 	}
 }
 
@@ -118,14 +144,54 @@ func (s *stream) addSubscription(subscription *storepb.Subscription, response *s
 	if err := s.hub.subscribe(s, title, subscription.TitleId); err != nil {
 		return err
 	}
-	ready, err := s.index.GetReadySets(title)
+	return s.addSnapshot(title, response, true)
+}
+
+func (s *stream) addSnapshot(title segment.TitleVersion, response *storepb.WatchResponse, canDefer bool) error {
+	ready, err := s.hub.config.Index.GetReadySets(title)
 	if errors.Is(err, model.ErrRetired) {
 		s.hub.unsubscribe(s, title)
-		response.RetiredTitles = append(response.RetiredTitles, subscription.Title)
+		response.RetiredTitles = append(response.RetiredTitles, title.AppendTo(nil))
 		return nil
+	} else if err != nil {
+		return err
+	}
+	if canDefer && len(ready) > 0 {
+		if recorded, err := s.hub.config.Index.GetTitle(title); err != nil || s.hub.observeEntries(s, recorded) {
+			return err
+		}
 	}
 	response.Snapshots = append(response.Snapshots, storepb.NewTitleSnapshot(title, ready))
-	return err
+	return nil
+}
+
+func (s *stream) queueSnapshot(title segment.TitleVersion) {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	s.dueSnapshots = append(s.dueSnapshots, title)
+	s.hasEvents.Notify()
+}
+
+// sendDueSnapshots sends one response, with the queued events and the oldest due snapshots that are still subscribed.
+func (s *stream) sendDueSnapshots() error {
+	var titles []segment.TitleVersion
+	s.hub.mutex.Lock()
+	for ; len(s.dueSnapshots) > 0 && len(titles) < maxSnapshotsPerResponse; s.dueSnapshots = s.dueSnapshots[1:] {
+		if _, isSubscribed := s.titles[s.dueSnapshots[0]]; isSubscribed {
+			titles = append(titles, s.dueSnapshots[0])
+		}
+	}
+	if len(s.dueSnapshots) > 0 {
+		s.hasEvents.Notify()
+	}
+	s.hub.mutex.Unlock()
+	response := &storepb.WatchResponse{}
+	for _, title := range titles {
+		if err := s.addSnapshot(title, response, false); err != nil {
+			return err
+		}
+	}
+	return s.sendResponse(response)
 }
 
 func (s *stream) queueEventLocked(queue *[][]byte, event []byte) {
@@ -144,5 +210,9 @@ func (s *stream) sendResponse(response *storepb.WatchResponse) error {
 	response.RetiredTitles = append(response.RetiredTitles, s.retiredTitles...)
 	s.readyEntries, s.retiredTitles = nil, nil
 	s.hub.mutex.Unlock()
+	if response.IsRolledBack = s.isRolledBack.Load(); s.isContinuous.Load() {
+		position := s.hub.config.Index.GetState().GetPosition()
+		response.Position = &storepb.Position{AppliedIndex: position.AppliedIndex, EpochId: position.EpochID}
+	}
 	return s.server.Send(response)
 }

@@ -1,8 +1,10 @@
 package raftlog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,20 +26,24 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// HardState is Raft's persistent state, and the nodes that an operator has declared lost.
+// HardState is Raft's persistent state, and that of the recovery protocol.
 type HardState struct {
 	Term, Vote, Commit uint64
-	Lost               model.NodeSet
+	// Lost holds the nodes that an operator has declared lost on this node.
+	Lost model.NodeSet
+	// IsBlank holds from the creation of the log until the node completes a recovery.
+	// Until then the log holds only copies, and not what the node acknowledged earlier.
+	IsBlank bool
 }
 
-// Metadata is everything in the log but its entries. The field order is the on-disk format.
+// Metadata is everything in the log but its entries.
 type Metadata struct {
 	HardState
 	// The log holds the entries after Compacted, up to and including Last.
 	Compacted, Last Position
 	// AppendedBytes is the total size of all entries ever appended.
 	AppendedBytes uint64
-	// AdditionIndexes holds, by node ID, the index of the first entry that adds the node, or 0.
+	// AdditionIndexes holds, by node ID, the index of the first configuration change of the node, or 0.
 	AdditionIndexes [model.MaxNodeCount + 1]uint64
 }
 
@@ -60,7 +66,24 @@ func (m *Metadata) removeAdditions(firstIndex uint64) {
 	}
 }
 
+// listFields returns the fields in the order of the on-disk format.
+func (m *Metadata) listFields() []any {
+	return []any{&m.Term, &m.Vote, &m.Commit, &m.Lost, &m.Compacted, &m.Last, &m.AppendedBytes, &m.AdditionIndexes, &m.IsBlank}
+}
+
+func encodeMetadata(metadata Metadata) (encoded []byte, err error) {
+	for _, field := range metadata.listFields() {
+		if encoded, err = binary.Append(encoded, binary.BigEndian, field); err != nil {
+			return nil, err
+		}
+	}
+	return encoded, nil
+}
+
 func decodeMetadata(encoded []byte) (metadata Metadata, err error) {
-	_, err = binary.Decode(encoded, binary.BigEndian, &metadata)
+	input := bytes.NewReader(append(slices.Clip(encoded), 0)) // Format 2 ends before IsBlank.
+	for _, field := range metadata.listFields() {
+		err = cmp.Or(err, binary.Read(input, binary.BigEndian, field))
+	}
 	return metadata, err
 }

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,7 +36,7 @@ func (l *Log) Save(update Update) error {
 			return err
 		}
 	}
-	encoded, err := binary.Append(nil, binary.BigEndian, metadata)
+	encoded, err := encodeMetadata(metadata)
 	if err := errors.Join(err, batch.Set(metadataKey, encoded, nil)); err != nil {
 		return err
 	}

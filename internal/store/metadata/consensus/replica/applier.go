@@ -69,12 +69,17 @@ func (r *Replica) refreshState() {
 	previous := r.state
 	r.state = r.Storage.Index.GetState()
 	r.clusterID = cmp.Or(r.clusterID, r.state.ClusterID)
-	if self, _ := r.state.FindMember(r.ID); self.Nonce == r.nonce {
+	self, _ := r.state.FindMember(r.ID)
+	switch {
+	case self.Nonce == r.nonce && r.state.LostNodes.Contains(r.ID),
+		r.state.RemovedNodes.Contains(r.ID) && (r.incarnation > 0 || r.voter != nil || r.recovery.resumeIndex > 0):
+		r.err = ErrExpelled
+	case self.Nonce == r.nonce:
 		r.incarnation = self.Incarnation
-	} else if r.incarnation > 0 {
+	case r.incarnation > 0:
 		r.err = ErrSuperseded
 	}
-	if r.voter == nil {
+	if r.voter == nil || r.err != nil {
 		return
 	}
 	for _, member := range r.state.Members {
@@ -83,5 +88,8 @@ func (r *Replica) refreshState() {
 		} else if old.Incarnation != member.Incarnation {
 			r.writer.next.HardState.Lost &^= model.NewNodeSet(member.ID)
 		}
+	}
+	for _, id := range (previous.GetMemberSet() &^ r.state.GetMemberSet()).ListIDs() {
+		r.voter.raft.ApplyConfChange(newRemoval(id))
 	}
 }

@@ -104,20 +104,21 @@ func (v *voter) observeSoftState(softState *raft.SoftState) {
 	}
 }
 
-// transferLeadershipIfNeeded acts when the node drains, or when a majority
+// transferLeadershipIfNeeded acts when the node shuts down or is being removed, or when a majority
 // has synced entries for which the leader's own disk is still stalled.
 func (v *voter) transferLeadershipIfNeeded() {
 	status := v.raft.BasicStatus()
 	isStalled := v.writer.isBusy && v.tick-v.writer.startTick >= slowWriteTicks &&
 		status.GetCommit() > v.Storage.Log.GetMetadata().Last.Index
-	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || (!v.isDraining && !isStalled) {
+	isLeaving := v.isDraining || v.state.DrainingNodes.Contains(v.ID)
+	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || (!isLeaving && !isStalled) {
 		return
 	}
 	var successor, successorMatch uint64
 	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := v.peers[id]
 		isVoting := v.tick-peer.lastMessageTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks
-		if isVoting && progress.Match > successorMatch {
+		if isVoting && !v.state.DrainingNodes.Contains(model.NodeID(id)) && progress.Match > successorMatch {
 			successor, successorMatch = id, progress.Match
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const batchIDBytes = 16
@@ -34,6 +35,14 @@ func newConfChange(processes ...index.Process) *raftpb.ConfChangeV2 {
 		confChange.Context = index.AppendCommands(confChange.Context, index.AddMember{Process: process})
 	}
 	return confChange
+}
+
+// newRemoval returns the change that removes a node both from Raft and from the index.
+func newRemoval(id model.NodeID) *raftpb.ConfChangeV2 {
+	return &raftpb.ConfChangeV2{
+		Changes: []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(id))}},
+		Context: encodePayload(batchID{}, index.RemoveMember{Node: id}),
+	}
 }
 
 func decodeCommands(entry *raftpb.Entry) (batchID, []index.Command, error) {

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -22,40 +24,11 @@ func (r *Replica) getConfiguredNodes() (nodes model.NodeSet) {
 
 // getKnownNodes returns every node that is or may be a member.
 func (r *Replica) getKnownNodes() model.NodeSet {
-	return r.getConfiguredNodes() | r.state.GetMemberSet() | r.Storage.Log.GetMetadata().GetAddedNodes()
+	return (r.getConfiguredNodes() | r.state.GetMemberSet() | r.Storage.Log.GetMetadata().GetAddedNodes()) &^ r.state.RemovedNodes
 }
 
 func (r *Replica) isReachable(id model.NodeID) bool {
 	return id == r.ID || r.tick-r.peers[id].lastMessageTick < silenceTicks
-}
-
-// DeclareLost records that the process of a node is not running, and calls
-// onDurable once that is on disk. A poll skips a node that all other nodes have
-// declared lost. Any message from the node withdraws the declaration.
-func (r *Replica) DeclareLost(id model.NodeID, onDurable func()) error {
-	known, members := r.getKnownNodes(), r.state.GetMemberSet()
-	if r.recovery != nil {
-		known |= r.recovery.getPolledNodes()
-	}
-	for _, peer := range r.peers {
-		known |= model.NodeSet(peer.poll.GetPoll().GetPolledNodes())
-	}
-	if members == 0 {
-		members = known
-	}
-	lost := r.writer.next.HardState.Lost | model.NewNodeSet(id)
-	switch {
-	case !known.Contains(id):
-		return fmt.Errorf("store node %d is not one of the nodes %v", id, known.ListIDs())
-	case r.isReachable(id):
-		return fmt.Errorf("store node %d was running within the last second; stop it before declaring it lost", id)
-	case !(members &^ lost).HasMajorityOf(members):
-		return fmt.Errorf("store nodes %v cannot all be lost, because the rest of %v is not a majority",
-			lost.ListIDs(), members.ListIDs())
-	}
-	r.writer.next.HardState.Lost = lost
-	r.writer.addCallback(onDurable)
-	return nil
 }
 
 // ProposeMember proposes to add a node, if it has copied the index. The caller
@@ -65,6 +38,8 @@ func (r *Replica) ProposeMember(id model.NodeID, address string) error {
 	peer := r.peers[id]
 	switch {
 	case r.state.GetMemberSet().Contains(id):
+	case r.state.RemovedNodes.Contains(id):
+		return fmt.Errorf("store node %d was removed, and its ID cannot be used again; start the node with a new --id", id)
 	case r.tick-peer.pollTick >= silenceTicks:
 		return fmt.Errorf("store node %d has not contacted node %d: %w", id, r.ID, ErrNotPolling)
 	case peer.poll.GetAddress() != address:
@@ -74,4 +49,31 @@ func (r *Replica) ProposeMember(id model.NodeID, address string) error {
 		_ = r.voter.raft.ProposeConfChange(newConfChange(getProcess(peer.poll))) // The caller repeats a dropped proposal.
 	}
 	return nil
+}
+
+// ListAddresses returns the address of each node that this node knows, member or not. An unknown address is empty.
+func (r *Replica) ListAddresses() map[model.NodeID]string {
+	addresses := map[model.NodeID]string{}
+	for _, id := range (r.getAwaitedNodes() &^ r.state.RemovedNodes).ListIDs() {
+		addresses[id] = r.getAddress(id)
+	}
+	return addresses
+}
+
+// proposeMemberStates commits this node's declarations, and on the leader the removal of a
+// drained member. Each call repeats the proposals that have not taken effect.
+func (v *voter) proposeMemberStates() {
+	for _, member := range v.state.Members {
+		if (v.writer.next.HardState.Lost &^ v.state.LostNodes).Contains(member.ID) {
+			_ = v.raft.Propose(encodePayload(batchID{}, index.DeclareLost{Node: member.ID, Incarnation: member.Incarnation}))
+		}
+	}
+	if !v.isLeader() || !v.state.IsRepaired() {
+		return
+	}
+	// Lost nodes go first, because the quorum may need the others until then.
+	drained := cmp.Or(v.state.DrainingNodes&v.state.LostNodes, v.state.DrainingNodes&^model.NewNodeSet(v.ID))
+	if drained != 0 {
+		_ = v.raft.ProposeConfChange(newRemoval(drained.ListIDs()[0]))
+	}
 }

@@ -22,19 +22,21 @@ func (r *Replica) admitMessage(message *consensuspb.Message) bool {
 		return false
 	}
 	if r.isForeign(message.GetClusterId()) && !r.getKnownNodes().Contains(from) && isLeaderHeartbeat(message) {
-		// This node has founded a second cluster from an empty disk and a --peers that predates a growth.
+		// This node was made a second cluster, from an empty disk and a --peers that predates a growth.
 		r.err = fmt.Errorf("%w: it has cluster ID %016x, but this node is a member of cluster %016x, whose leader %d at %s "+
 			"is not in --peers; list all members in --peers and start with an empty directory",
 			ErrForeignDisk, r.clusterID, message.GetClusterId(), from, message.GetAddress())
 	}
-	member, _ := r.state.FindMember(from)
-	if r.isForeign(message.GetClusterId()) || (message.GetIncarnation() > 0 && message.GetIncarnation() < member.Incarnation) {
-		refusal := &consensuspb.Refusal{RefusedNonce: message.GetNonce()}
+	if cause := r.findRefusalCause(message); cause != consensuspb.Refusal_NONE {
+		if cause == consensuspb.Refusal_DIVERGED_HISTORY {
+			r.recordForeignNode(message)
+		}
+		refusal := &consensuspb.Refusal{RefusedNonce: message.GetNonce(), Cause: cause}
 		r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
 		return false
 	}
 	r.peers[from].lastMessageTick, r.peers[from].address = r.tick, message.GetAddress()
-	if r.clusterID == 0 && message.GetClusterId() != 0 && r.recovery != nil {
+	if r.recovery != nil && (message.GetRaft() != nil || (r.clusterID == 0 && message.GetClusterId() != 0)) {
 		r.recovery.callerNodes |= model.NewNodeSet(from)
 	}
 	r.writer.next.HardState.Lost &^= model.NewNodeSet(from)
@@ -45,17 +47,57 @@ func (r *Replica) isForeign(clusterID uint64) bool {
 	return clusterID != 0 && r.clusterID != 0 && clusterID != r.clusterID
 }
 
-func (r *Replica) handleRefusal(message *consensuspb.Message) {
+func (r *Replica) hasDivergedFrom(message *consensuspb.Message) bool {
+	return r.state.HasDivergedFrom(model.Position{AppliedIndex: message.GetAppliedIndex(), EpochID: message.GetEpochId()})
+}
+
+func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Refusal_Cause {
+	from, incarnation := getSender(message), message.GetIncarnation()
+	member, _ := r.state.FindMember(from)
 	switch {
-	case message.GetRefusal().GetRefusedNonce() != r.nonce:
-	case !r.isForeign(message.GetClusterId()):
+	case r.isForeign(message.GetClusterId()):
+		return consensuspb.Refusal_FOREIGN_CLUSTER
+	case r.hasDivergedFrom(message):
+		return consensuspb.Refusal_DIVERGED_HISTORY
+	case incarnation > 0 && incarnation < member.Incarnation:
+		return consensuspb.Refusal_SUPERSEDED
+	case incarnation > 0 && incarnation == member.Incarnation && r.state.LostNodes.Contains(from),
+		message.GetRaft() != nil && r.state.RemovedNodes.Contains(from):
+		return consensuspb.Refusal_EXPELLED
+	default:
+		return consensuspb.Refusal_NONE
+	}
+}
+
+func (r *Replica) handleRefusal(message *consensuspb.Message) {
+	switch refusal := message.GetRefusal(); {
+	case refusal.GetRefusedNonce() != r.nonce:
+	case r.hasDivergedFrom(message): // The sender's record of this node is from another history.
+		r.recordForeignNode(message)
+	case refusal.GetCause() == consensuspb.Refusal_SUPERSEDED:
 		r.err = ErrSuperseded
-	case r.recovery != nil:
-		r.recovery.foreignNodes |= model.NewNodeSet(getSender(message))
-		if r.recovery.foreignNodes.HasMajorityOf(r.getConfiguredNodes()) {
-			r.err = fmt.Errorf("%w: it has cluster ID %016x, but store node %d has %016x; start with this node's own "+
-				"directory or an empty one", ErrForeignDisk, r.clusterID, message.GetFrom(), message.GetClusterId())
-		}
+	case refusal.GetCause() == consensuspb.Refusal_EXPELLED:
+		r.err = ErrExpelled
+	default:
+		r.recordForeignNode(message)
+	}
+}
+
+// recordForeignNode ends the replica once a majority belongs to another cluster or history.
+func (r *Replica) recordForeignNode(message *consensuspb.Message) {
+	c, from := r.recovery, getSender(message)
+	if c == nil {
+		return
+	}
+	c.foreignNodes, c.replies[from] = c.foreignNodes|model.NewNodeSet(from), nil
+	switch {
+	case !c.foreignNodes.HasMajorityOf(r.getConfiguredNodes()):
+	case r.isForeign(message.GetClusterId()):
+		r.err = fmt.Errorf("%w: it has cluster ID %016x, but store node %d has %016x; start with this node's own "+
+			"directory or an empty one", ErrForeignDisk, r.clusterID, from, message.GetClusterId())
+	default:
+		r.err = fmt.Errorf("%w: it holds commits that store nodes %v abandoned in a restore; start with an empty directory",
+			ErrForeignDisk, c.foreignNodes.ListIDs())
 	}
 }
 
@@ -85,5 +127,7 @@ func (r *Replica) sendToAddress(to model.NodeID, address string, message *consen
 	}
 	message.From, message.To, message.Address = uint32(r.ID), uint32(to), r.Peers[r.ID]
 	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
+	position := r.state.GetPosition()
+	message.AppliedIndex, message.EpochId = position.AppliedIndex, position.EpochID
 	r.Environment.Send(address, message)
 }

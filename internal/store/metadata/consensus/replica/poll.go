@@ -93,6 +93,7 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 	}
 	c.replies[reply.from], c.peers[reply.from].address = reply, message.GetAddress()
 	c.foreignNodes &^= model.NewNodeSet(reply.from)
+	c.adoptLostNodes(reply)
 	if reply.GetSlice() != nil && reply.from == c.fetch.source {
 		c.fetch.reply = reply
 	}
@@ -114,19 +115,15 @@ func (c *recovery) getPolledNodes() model.NodeSet {
 	for reply := range c.iterateReplies() {
 		nodes |= model.NodeSet(reply.GetKnownNodes())
 	}
-	return nodes &^ model.NewNodeSet(c.ID)
+	return nodes &^ model.NewNodeSet(c.ID) &^ c.getRemovedNodes()
 }
 
-// getAgreedLostNodes returns the nodes that are declared lost here and in every
-// reply. One node's declaration is not enough, because its disk may be old.
-func (c *recovery) getAgreedLostNodes() model.NodeSet {
-	lost := c.writer.next.HardState.Lost
+func (c *recovery) getRemovedNodes() model.NodeSet {
+	nodes := c.state.RemovedNodes
 	for reply := range c.iterateReplies() {
-		if !failpoint.IsActive(failpoint.UnilateralLostDeclaration) {
-			lost &= model.NodeSet(reply.GetLostNodes())
-		}
+		nodes |= model.NodeSet(reply.GetRemovedNodes())
 	}
-	return lost
+	return nodes
 }
 
 func (c *recovery) selectRepliers(isSelected func(*pollReply) bool) (nodes model.NodeSet) {

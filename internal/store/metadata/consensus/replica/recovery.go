@@ -1,16 +1,9 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/dimora/playhead/internal/failpoint"
-	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
-
-// bootstrapDelayTicks lets an existing cluster reconnect before a new one is
-// created. After growth, all nodes in an outdated configuration may be a minority.
-const bootstrapDelayTicks = 2 * ticksPerSecond / 5
 
 // recovery is the state of a replica that does not take part in Raft. A node
 // cannot tell an old or empty disk from an ordinary restart, so before it votes
@@ -21,6 +14,7 @@ const bootstrapDelayTicks = 2 * ticksPerSecond / 5
 //   - Poll: every node reports its term and log, and it adopts the greatest of each.
 //
 // Both adopt the highest term in the replies and record a vote for this node in it, so that it cannot vote twice.
+// If a poll shows that a majority has lost its logs, the recovery waits for an operator.
 type recovery struct {
 	*Replica
 	startTick int
@@ -32,8 +26,11 @@ type recovery struct {
 	nextPollTick int
 	replies      [model.MaxNodeCount + 1]*pollReply
 	foreignNodes model.NodeSet
-	// callerNodes have a cluster ID and contacted this node while it had none.
+	// callerNodes have treated this node as a member, or have a cluster ID and contacted it while it had none.
 	callerNodes model.NodeSet
+
+	// creationEndTick is the time at which the latest call of CreateCluster expires.
+	creationEndTick int
 
 	fetch       logFetch
 	snapshot    *incomingSnapshot
@@ -46,7 +43,7 @@ func newRecovery(r *Replica, resumeIndex uint64) *recovery {
 }
 
 func (c *recovery) handleTick() {
-	if c.tick >= c.nextPollTick {
+	if c.hasReplayed && c.tick >= c.nextPollTick {
 		c.broadcastPoll()
 	}
 }
@@ -68,6 +65,7 @@ func (c *recovery) advance() {
 		c.applier.entries, c.err = c.Storage.Log.Entries(appliedIndex+1, metadata.Commit+1, maxApplyBytes)
 		return
 	}
+	c.hasReplayed = true
 	switch {
 	case !c.resolveClusterID():
 	case c.state.AppliedIndex < metadata.Compacted.Index: // The index was discarded.
@@ -76,7 +74,7 @@ func (c *recovery) advance() {
 		c.canRead = c.canRead || c.hasCaughtUpWithMajority()
 		if method := c.findCompletedMethod(); method != "" {
 			c.finish(method)
-		} else if c.isNewCluster() {
+		} else if c.tick < c.creationEndTick && c.canCreateCluster() {
 			c.bootstrapCluster()
 		} else {
 			c.copyLog()
@@ -111,7 +109,8 @@ func (c *recovery) findCompletedMethod() string {
 	case failpoint.ChooseValue(failpoint.BarrierOfEarlierStart, c.incarnation > 0, isMember) &&
 		(c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
 		return "barrier"
-	case isMember && c.isPollComplete() && (c.getNodesWithNewerLog() == 0 || failpoint.IsActive(failpoint.PollWithoutLogCopy)),
+	case isMember && c.isPollComplete() && !c.isMajorityLost() &&
+		(c.getNodesWithNewerLog() == 0 || failpoint.IsActive(failpoint.PollWithoutLogCopy)),
 		isMember && failpoint.IsActive(failpoint.RestartWithoutRecovery):
 		return "poll"
 	}
@@ -130,29 +129,7 @@ func (c *recovery) finish(method string) {
 	c.Logger.Info("store recovery is complete", "method", method, "applied_index", c.state.AppliedIndex)
 	c.adoptHighestTerm()
 	c.writer.next.HardState.Lost = c.getAgreedLostNodes()
+	c.writer.next.HardState.IsBlank = false
 	c.isFinishing = true
 	c.writer.addCallback(c.startVoter)
-}
-
-// isNewCluster reports whether all nodes are new and are configured with the same members.
-func (c *recovery) isNewCluster() bool {
-	return c.clusterID == 0 && c.Storage.Log.GetMetadata().Last.Index == 0 && c.tick-c.startTick >= bootstrapDelayTicks &&
-		c.isPollComplete() && c.getNodesWithNewerLog() == 0 && c.getMisconfiguredNodes()|c.callerNodes == 0
-}
-
-func (c *recovery) getMisconfiguredNodes() model.NodeSet {
-	return c.selectRepliers(func(reply *pollReply) bool { return model.NodeSet(reply.GetKnownNodes()) != c.getConfiguredNodes() })
-}
-
-// bootstrapCluster writes the first log entry, which is identical on all nodes that do so.
-func (c *recovery) bootstrapCluster() {
-	var members []index.Process
-	for _, id := range c.getConfiguredNodes().ListIDs() {
-		members = append(members, index.Process{Node: id})
-	}
-	c.writer.appendEntries([]*raftpb.Entry{{
-		Term: new(uint64(1)), Index: new(uint64(1)),
-		Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(newConfChange(members...)),
-	}})
-	c.writer.next.HardState.Term, c.writer.next.HardState.Commit = max(c.writer.next.HardState.Term, 1), 1
 }

@@ -34,7 +34,9 @@ const (
 // Errors that end a replica.
 var (
 	ErrForeignDisk = errors.New("data directory belongs to another cluster")
-	ErrSuperseded  = errors.New("another process has started with this node ID")
+	// ErrExpelled means that the node was declared lost or removed while it ran. The owner starts a new replica.
+	ErrExpelled   = errors.New("this incarnation was declared lost or removed")
+	ErrSuperseded = errors.New("another process has started with this node ID")
 )
 
 // Environment performs a replica's I/O. Neither method blocks or calls the replica.
@@ -50,7 +52,7 @@ type Environment interface {
 // Config configures a Replica. All fields are required.
 type Config struct {
 	ID model.NodeID
-	// Peers holds the addresses of this node and others. In a new cluster it is the
+	// Peers holds the addresses of this node and others. For CreateCluster it is the
 	// initial membership, and must have the same IDs on every node.
 	Peers       map[model.NodeID]string
 	Storage     *storage.Storage
@@ -93,12 +95,14 @@ type Replica struct {
 	recovery *recovery
 	voter    *voter
 
-	canRead    bool
-	isDraining bool
-	writer     logWriter
-	applier    applier
-	checkpoint checkpoint
-	proposals  proposalQueue
+	// hasReplayed is set once the index reflects the local log. Only then does its position show the disk's history.
+	hasReplayed bool
+	canRead     bool
+	isDraining  bool
+	writer      logWriter
+	applier     applier
+	checkpoint  checkpoint
+	proposals   proposalQueue
 }
 
 // New returns a recovering replica.
@@ -174,7 +178,9 @@ func (r *Replica) Step(message *consensuspb.Message) {
 	}
 	switch body := message.GetBody().(type) {
 	case *consensuspb.Message_Poll:
-		r.handlePoll(message)
+		if r.hasReplayed {
+			r.handlePoll(message)
+		}
 	case *consensuspb.Message_SnapshotRequest:
 		r.handleSnapshotRequest(message)
 	case *consensuspb.Message_Raft:

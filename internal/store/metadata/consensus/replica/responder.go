@@ -25,7 +25,8 @@ type outgoingSnapshot struct {
 func (r *Replica) handlePoll(message *consensuspb.Message) {
 	from := getSender(message)
 	r.peers[from].poll, r.peers[from].pollTick = message, r.tick
-	if r.voter != nil && r.voter.isLeader() {
+	// A poller that is ahead of the leader's index may belong to another history.
+	if r.voter != nil && r.voter.isLeader() && message.GetAppliedIndex() <= r.state.AppliedIndex {
 		r.voter.raft.ReportUnreachable(uint64(from))
 		r.voter.proposeBarrier(getProcess(message), message.GetPoll().GetPreviousIncarnation())
 	}
@@ -46,17 +47,20 @@ func (r *Replica) answerPoll(message *consensuspb.Message) {
 	poll, metadata := message.GetPoll(), r.Storage.Log.GetMetadata()
 	poller, _ := r.state.FindMember(getSender(message))
 	reply := &consensuspb.PollReply{
-		PollNonce:         message.GetNonce(),
-		Round:             poll.GetRound(),
-		Term:              metadata.Term,
-		Last:              encodePosition(metadata.Last),
-		CommitIndex:       max(metadata.Commit, r.state.AppliedIndex),
-		AppliedIndex:      r.state.AppliedIndex,
-		CompactedIndex:    metadata.Compacted.Index,
-		PollerIncarnation: poller.Incarnation,
-		MemberNodes:       uint32(r.state.GetMemberSet()),
-		KnownNodes:        uint32(r.getKnownNodes()),
-		LostNodes:         uint32(metadata.Lost),
+		PollNonce:          message.GetNonce(),
+		Round:              poll.GetRound(),
+		Term:               metadata.Term,
+		Last:               encodePosition(metadata.Last),
+		CommitIndex:        max(metadata.Commit, r.state.AppliedIndex),
+		AppliedIndex:       r.state.AppliedIndex,
+		CompactedIndex:     metadata.Compacted.Index,
+		PollerIncarnation:  poller.Incarnation,
+		MemberNodes:        uint32(r.state.GetMemberSet()),
+		KnownNodes:         uint32(r.getKnownNodes()),
+		LostNodes:          uint32(metadata.Lost),
+		CommittedLostNodes: uint32(r.state.LostNodes),
+		RemovedNodes:       uint32(r.state.RemovedNodes),
+		IsBlank:            metadata.IsBlank,
 	}
 	for id := range r.peers {
 		reply.Addresses = append(reply.Addresses, r.getAddress(model.NodeID(id)))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dimora/playhead/internal/store/model"
@@ -24,8 +25,25 @@ type Status struct {
 	// WaitingFor holds the unreachable nodes, while there is no Leader.
 	WaitingFor []model.NodeID
 	// Reason tells an operator why the node cannot commit. It is empty if it can.
-	Reason string
+	Reason  string
+	Blocker Blocker
 }
+
+// Blocker classifies a Reason that may need an operator. A greater value is more specific.
+type Blocker uint8
+
+const (
+	// NoBlocker means that the node can commit, or is making progress.
+	NoBlocker Blocker = iota
+	// MissingNodes means that nodes are unreachable, or cannot take part with the disks or flags that they have.
+	MissingNodes
+	// NotCreated means that all nodes are empty. CreateCluster resolves it.
+	NotCreated
+	// MajorityLost means that most members have lost their logs. AcceptLoss resolves it.
+	MajorityLost
+)
+
+const startAdvice = "start them, with an empty data directory where the disk is gone"
 
 // GetStatus returns the current status.
 func (r *Replica) GetStatus() Status {
@@ -35,19 +53,21 @@ func (r *Replica) GetStatus() Status {
 		IsRecovering: r.recovery != nil, CanRead: r.canRead, CanWrite: r.canRead && r.incarnation > 0,
 	}
 	if c := r.recovery; c != nil {
-		status.WaitingFor = (c.getPolledNodes() &^ c.getAgreedLostNodes() &^ c.selectRepliers(c.isRecent)).ListIDs()
-		status.Reason = c.explainWait(status.WaitingFor)
+		missing := c.getPolledNodes() &^ c.getAgreedLostNodes() &^ c.selectRepliers(c.isRecent)
+		status.WaitingFor = missing.ListIDs()
+		status.Blocker, status.Reason = c.explainWait(missing)
 		return status
 	}
 	if status.Leader = r.voter.getLeader(); status.Leader == 0 {
+		var missing model.NodeSet
 		for _, id := range (r.state.GetMemberSet() &^ hardState.Lost).ListIDs() {
 			if !r.isReachable(id) {
-				status.WaitingFor = append(status.WaitingFor, id)
+				missing |= model.NewNodeSet(id)
 			}
 		}
-		status.Reason = "electing a leader"
-		if len(status.WaitingFor) > 0 {
-			status.Reason += "; " + explainMissingNodes(status.WaitingFor)
+		status.WaitingFor, status.Reason = missing.ListIDs(), "electing a leader"
+		if missing != 0 {
+			status.Reason += "; " + r.explainMissingNodes(missing)
 		}
 	} else if !status.CanWrite {
 		status.Reason = "committing the start of this node"
@@ -55,29 +75,49 @@ func (r *Replica) GetStatus() Status {
 	return status
 }
 
-func (c *recovery) explainWait(missing []model.NodeID) string {
+func (c *recovery) explainWait(missing model.NodeSet) (Blocker, string) {
 	metadata := c.Storage.Log.GetMetadata()
 	switch {
 	case c.snapshot != nil:
-		return fmt.Sprintf("copying the index from store node %d", c.snapshot.source)
-	case c.canRead && !c.state.GetMemberSet().Contains(c.ID):
-		return fmt.Sprintf("not a member; run `playhead store add %d=%s`", c.ID, c.Peers[c.ID])
-	case c.foreignNodes != 0:
-		return fmt.Sprintf("store nodes %v have the data directory of another cluster", c.foreignNodes.ListIDs())
-	case len(missing) > 0:
-		return explainMissingNodes(missing)
+		return NoBlocker, fmt.Sprintf("copying the index from store node %d", c.snapshot.source)
+	case !c.hasReplayed:
+		return NoBlocker, "replaying the log"
+	case c.state.RemovedNodes.Contains(c.ID):
+		return NoBlocker, "removed from the store; stop this process"
+	case c.foreignNodes&missing != 0:
+		return MissingNodes, fmt.Sprintf("store nodes %v have the data directory of another cluster, or of another history "+
+			"after a restore; start the nodes of the unwanted one with empty directories", (c.foreignNodes & missing).ListIDs())
+	case c.selectRepliers(c.hasMissingEntries) == 0 && c.isMajorityLost():
+		return MajorityLost, fmt.Sprintf("store nodes %v, a majority, have empty or lost data directories; mount their disks "+
+			"and restart them or, if the data is gone, run `playhead purge --unreadable`", c.getNodesWithoutLog().ListIDs())
+	case c.canRead && !c.getLoggedMembers().Contains(c.ID):
+		return NoBlocker, fmt.Sprintf("not a member; run `playhead store add %d=%s`", c.ID, c.Peers[c.ID])
+	case missing != 0 && !c.hasFoundCluster():
+		return NoBlocker, fmt.Sprintf(
+			"the data directory is empty; waiting for store nodes %v, which may hold the store; start them",
+			missing.ListIDs())
+	case missing != 0:
+		return MissingNodes, c.explainMissingNodes(missing)
 	case c.selectRepliers(c.hasMissingEntries) != 0:
-		return "copying the log"
+		return NoBlocker, "copying the log"
 	case c.state.AppliedIndex < metadata.Compacted.Index || (c.clusterID != 0 && metadata.Last.Index == 0):
-		return "the index is damaged and no other node has a copy; restore the data directory from a backup"
-	case metadata.Last.Index == 0 && c.getMisconfiguredNodes() != 0:
-		return fmt.Sprintf("cannot create the cluster: store nodes %v have other IDs in --peers", c.getMisconfiguredNodes().ListIDs())
+		return MissingNodes, "the index is damaged and no other node has a copy; restore the data directory from a backup"
+	case c.hasFoundCluster():
+		return NoBlocker, "recovering"
+	case c.getMisconfiguredNodes() != 0:
+		return MissingNodes, fmt.Sprintf("the data directories are empty, and store nodes %v have other IDs in --peers",
+			c.getMisconfiguredNodes().ListIDs())
 	default:
-		return "recovering"
+		return NotCreated, fmt.Sprintf("the data directories of store nodes %v are empty; mount their disks and restart them "+
+			"or, only to create a new store, run `playhead store init`", c.getConfiguredNodes().ListIDs())
 	}
 }
 
-func explainMissingNodes(missing []model.NodeID) string {
+func (r *Replica) explainMissingNodes(missing model.NodeSet) string {
+	if !r.canDeclareLost(missing) {
+		return fmt.Sprintf("waiting for store nodes %v; %s", missing.ListIDs(), startAdvice)
+	}
+	advised := cmp.Or(missing&^r.writer.next.HardState.Lost, missing)
 	return fmt.Sprintf("waiting for store nodes %v; if node %d will not return, run `playhead store declare-lost %[2]d`",
-		missing, missing[0])
+		missing.ListIDs(), advised.ListIDs()[0])
 }

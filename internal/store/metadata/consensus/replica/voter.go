@@ -64,6 +64,9 @@ func (v *voter) handleTick() {
 	} else {
 		v.advanceElection()
 	}
+	if v.tick%(2*pollTicks) == 0 {
+		v.proposeMemberStates()
+	}
 	if v.incarnation == 0 { // The recovery ended by poll.
 		self, _ := v.state.FindMember(v.ID)
 		v.proposeBarrier(index.Process{Node: v.ID, Nonce: v.nonce, Address: v.Peers[v.ID]}, self.Incarnation)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
 
@@ -20,15 +21,24 @@ type checker struct {
 	log     map[uint64]*raftpb.Entry
 	digests map[segment.Key]segment.Digest
 	retired map[segment.TitleVersion]bool
+	// shrunkTolerance is the lowest f that a removal has left, or math.MaxInt.
+	shrunkTolerance int
 	// acknowledgedIndex is the highest applied index at which a proposal has returned.
 	acknowledgedIndex uint64
 }
 
 func newChecker() *checker {
 	return &checker{
-		leaders: map[uint64]*process{}, log: map[uint64]*raftpb.Entry{},
+		shrunkTolerance: math.MaxInt, leaders: map[uint64]*process{}, log: map[uint64]*raftpb.Entry{},
 		digests: map[segment.Key]segment.Digest{}, retired: map[segment.TitleVersion]bool{},
 	}
+}
+
+func (c *checker) clone() *checker {
+	cloned := *c
+	cloned.leaders, cloned.log = maps.Clone(c.leaders), maps.Clone(c.log)
+	cloned.digests, cloned.retired = maps.Clone(c.digests), maps.Clone(c.retired)
+	return &cloned
 }
 
 func checkProperty(isSatisfied bool, format string, arguments ...any) {
@@ -51,7 +61,13 @@ func (c *checker) checkVersion(entry model.Entry) {
 
 // checkChanges verifies that all processes apply the same log and see the same versions.
 func (p *process) checkChanges(changes index.Changes) {
+	if p.hasAbandonedDisk {
+		return // It replays its own log. If it ever votes, the whole log is checked.
+	}
 	state := p.storage.Index.GetState()
+	if state.RemovedNodes != 0 {
+		p.checker.shrunkTolerance = min(p.checker.shrunkTolerance, state.GetFaultTolerance())
+	}
 	if changes.IsReset {
 		p.coverage["snapshot"]++
 		p.checkedIndex = state.AppliedIndex
@@ -83,12 +99,12 @@ func (p *process) listEntries() (entries []model.Entry) {
 
 // checkFinalState requires that nodes can commit, and then that they hold identical
 // indexes with every version that was ever visible, and every shard that those name.
-func (w *world) checkFinalState(nodes []*node) {
-	w.waitUntilWritable(nodes)
+func (sim *cluster) checkFinalState(nodes []*node) {
+	sim.waitUntilWritable(nodes)
 	for _, node := range nodes {
-		w.commitBarrier(node)
+		sim.commitBarrier(node)
 	}
-	w.requireProgress("equal index states", func() bool {
+	sim.requireProgress("equal index states", func() bool {
 		return countNodes(nodes, func(n *node) bool {
 			return !reflect.DeepEqual(n.process.storage.Index.GetState(), nodes[0].process.storage.Index.GetState())
 		}) == 0
@@ -96,9 +112,9 @@ func (w *world) checkFinalState(nodes []*node) {
 	expected := nodes[0].process.listEntries()
 	for _, node := range nodes {
 		checkProperty(reflect.DeepEqual(node.process.listEntries(), expected), "node %d has different entries", node.id)
-		for key, digest := range w.checker.digests {
+		for key, digest := range sim.checker.digests {
 			entry, err := node.process.storage.Index.Lookup(key)
-			if w.checker.retired[key.Title] {
+			if sim.checker.retired[key.Title] {
 				checkProperty(errors.Is(err, model.ErrRetired), "retired key %s is visible", key)
 				continue
 			}
@@ -119,15 +135,15 @@ func countNodes(nodes []*node, isCounted func(*node) bool) (count int) {
 	return count
 }
 
-func (w *world) waitUntilWritable(nodes []*node) {
-	w.requireProgress("writable nodes", func() bool {
+func (sim *cluster) waitUntilWritable(nodes []*node) {
+	sim.requireProgress("writable nodes", func() bool {
 		return countNodes(nodes, func(n *node) bool { return n.getStatus().Reason != "" }) == 0
 	})
 }
 
 // commitBarrier returns once node has applied a new log entry.
-func (w *world) commitBarrier(node *node) {
+func (sim *cluster) commitBarrier(node *node) {
 	isApplied := false
 	node.propose(func([]index.Result) { isApplied = true })
-	w.requireProgress("a commit", func() bool { return isApplied })
+	sim.requireProgress("a commit", func() bool { return isApplied })
 }

@@ -12,19 +12,19 @@ import (
 
 // measureFailover injects a fault into the leader and f-1 other nodes, and
 // returns the simulated time until every remaining node has committed.
-func measureFailover(w *world, inject func(*node)) time.Duration {
-	nodes := w.listNodesFromLeader()
-	w.scheduleRepeatedly(20*time.Millisecond, time.Hour, w.runOperation)
-	w.runFor(300*time.Millisecond + w.drawDuration(200*time.Millisecond))
-	faultTolerance, startTime := (len(nodes)-1)/2, w.now
+func measureFailover(sim *cluster, inject func(*node)) time.Duration {
+	nodes := sim.listNodesFromLeader()
+	sim.scheduleRepeatedly(20*time.Millisecond, time.Hour, sim.runOperation)
+	sim.runFor(300*time.Millisecond + sim.drawDuration(200*time.Millisecond))
+	faultTolerance, startTime := (len(nodes)-1)/2, sim.now
 	for _, node := range nodes[:faultTolerance] {
 		inject(node)
 	}
 	for _, node := range nodes[faultTolerance:] {
-		w.commitBarrier(node)
+		sim.commitBarrier(node)
 	}
-	duration := w.now - startTime
-	w.requireProgress("a healthy leader", func() bool { return slices.Contains(nodes[faultTolerance:], w.findLeader()) })
+	duration := sim.now - startTime
+	sim.requireProgress("a healthy leader", func() bool { return slices.Contains(nodes[faultTolerance:], sim.findLeader()) })
 	return duration
 }
 
@@ -44,8 +44,8 @@ func TestCommitsResumeAfterFailureOfLeaderAndMinority(t *testing.T) {
 			t.Parallel()
 			var durations []time.Duration
 			for seed := range *seedCount/3 + 1 {
-				_, violation := simulate(seed, []int{3, 5, 9}[seed%3], discardLogger, func(w *world) {
-					durations = append(durations, measureFailover(w, test.inject))
+				_, violation := simulate(seed, []int{3, 5, 9}[seed%3], discardLogger, func(sim *cluster) {
+					durations = append(durations, measureFailover(sim, test.inject))
 				})
 				require.NoError(t, violation)
 			}
@@ -57,34 +57,34 @@ func TestCommitsResumeAfterFailureOfLeaderAndMinority(t *testing.T) {
 }
 
 func TestReturningFollowerCausesNoElection(t *testing.T) {
-	w, violation := simulate(1, 3, discardLogger, func(w *world) {
-		nodes := w.listNodesFromLeader()
+	sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
 		leader, follower := nodes[0], nodes[1]
-		w.blockLinks(model.NewNodeSet(leader.id), model.NewNodeSet(follower.id))
-		w.runFor(5 * time.Second)
-		w.healNetwork()
-		follower.process.pauseEndTime = w.now + 3*time.Second
-		w.runFor(5 * time.Second)
+		sim.blockLinks(model.NewNodeSet(leader.id), model.NewNodeSet(follower.id))
+		sim.runFor(5 * time.Second)
+		sim.healNetwork()
+		follower.process.pauseEndTime = sim.now + 3*time.Second
+		sim.runFor(5 * time.Second)
 		follower.kill()
 		follower.start()
-		w.checkFinalState(w.nodes)
+		sim.checkFinalState(sim.nodes)
 	})
 	require.NoError(t, violation)
-	require.Len(t, w.checker.leaders, 1)
+	require.Len(t, sim.checker.leaders, 1)
 }
 
 func TestElectionFinishesWhenEverySyncTakesHalfASecond(t *testing.T) {
 	for seed := range *seedCount/10 + 1 {
-		_, violation := simulate(seed, 5, discardLogger, func(w *world) {
-			w.waitUntilWritable(w.nodes)
-			w.scheduleRepeatedly(5*time.Millisecond, time.Hour, func() {
-				for _, node := range w.nodes {
-					node.diskStallEndTime = w.now + 500*time.Millisecond
+		_, violation := simulate(seed, 5, discardLogger, func(sim *cluster) {
+			sim.waitUntilWritable(sim.nodes)
+			sim.scheduleRepeatedly(5*time.Millisecond, time.Hour, func() {
+				for _, node := range sim.nodes {
+					node.diskStallEndTime = sim.now + 500*time.Millisecond
 				}
 			})
-			leader := w.findLeader()
+			leader := sim.findLeader()
 			leader.crash()
-			w.commitBarrier(w.nodes[leader.id%5])
+			sim.commitBarrier(sim.nodes[leader.id%5])
 		})
 		require.NoError(t, violation)
 	}

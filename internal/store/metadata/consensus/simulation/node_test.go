@@ -18,7 +18,7 @@ const dataDirectory = "/data"
 
 // node is one machine.
 type node struct {
-	*world
+	*cluster
 	id    model.NodeID
 	peers map[model.NodeID]string
 	disk  *vfs.MemFS
@@ -28,7 +28,11 @@ type node struct {
 	shards  map[shardID]uint64
 	process *process
 	// isDamaged holds from a loss of durable data until the next recovery completes.
-	isDamaged        bool
+	isDamaged bool
+	// hasVoted is set by the first recovery that completes.
+	hasVoted bool
+	// hasAbandonedDisk means that the other nodes were restored from a backup without this one, or that it copies from such a node.
+	hasAbandonedDisk bool
 	diskStallEndTime time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
 	ignoredRepliers model.NodeSet
@@ -47,12 +51,12 @@ type process struct {
 func formatAddress(id model.NodeID) string { return fmt.Sprint("node-", id) }
 
 // addNode starts the next node, with nodes 1 to peerCount as its peers.
-func (w *world) addNode(peerCount int) {
-	n := &node{world: w, id: model.NodeID(len(w.nodes) + 1), peers: map[model.NodeID]string{}, shards: map[shardID]uint64{}}
+func (sim *cluster) addNode(peerCount int) {
+	n := &node{cluster: sim, id: model.NodeID(len(sim.nodes) + 1), peers: map[model.NodeID]string{}, shards: map[shardID]uint64{}}
 	for id := range model.NodeID(peerCount) {
 		n.peers[id+1] = formatAddress(id + 1)
 	}
-	n.disk, w.nodes = vfs.NewCrashableMem(), append(w.nodes, n)
+	n.disk, sim.nodes = vfs.NewCrashableMem(), append(sim.nodes, n)
 	n.start()
 }
 
@@ -76,7 +80,7 @@ func (n *node) start() {
 	p.replica = replica.New(replica.Config{
 		ID: n.id, Peers: n.peers, Storage: opened, Environment: p, Logger: logger,
 		Random:    rand.New(rand.NewPCG(n.random.Uint64(), 0)),
-		OnChanges: p.checkChanges, CheckpointBytes: n.checkpointBytes, ChunkBytes: pickOne(n.world, 1<<10, 16<<10),
+		OnChanges: p.checkChanges, CheckpointBytes: n.checkpointBytes, ChunkBytes: pickOne(n.cluster, 1<<10, 16<<10),
 	})
 	n.process, p.status = p, p.replica.GetStatus()
 	p.scheduleTick(n.drawDuration(replica.TickInterval))
@@ -107,6 +111,12 @@ func (n *node) replaceDisk(disk *vfs.MemFS) {
 	clear(n.shards)
 }
 
+func (n *node) emptyAbandonedDisk() {
+	n.coverage["refused abandoned disk"]++
+	n.hasAbandonedDisk = false
+	n.restartWithDisk(vfs.NewCrashableMem())
+}
+
 func cloneDisk(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (p *process) scheduleTick(delay time.Duration) {
@@ -129,10 +139,23 @@ func (p *process) execute(call func()) {
 	}
 	call()
 	p.replica.Flush()
-	requireNoError(p.replica.Err())
+	switch err := p.replica.Err(); {
+	case errors.Is(err, replica.ErrExpelled):
+		p.coverage["expelled"]++
+		p.crash()
+		p.start()
+		return
+	case errors.Is(err, replica.ErrForeignDisk) && p.hasAbandonedDisk:
+		p.emptyAbandonedDisk()
+		return
+	default:
+		requireNoError(err)
+	}
 	couldWrite := p.status.CanWrite
 	p.status = p.replica.GetStatus()
 	p.isDamaged = p.isDamaged && p.status.IsRecovering
+	p.hasAbandonedDisk = p.hasAbandonedDisk && p.status.IsRecovering
+	p.hasVoted = p.hasVoted || !p.status.IsRecovering
 	if p.status.Leader == p.id {
 		p.checker.checkLeader(p)
 	}

@@ -12,13 +12,14 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seed-count", 30, "number of random fault schedules; 1 also prints the log")
-	firstSeed = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	seedCount       = flag.Uint64("seed-count", 30, "number of random fault schedules; 1 also prints the log")
+	shouldKeepGoing = flag.Bool("keep-going", false, "run the remaining schedules after a violation")
+	firstSeed       = flag.Uint64("first-seed", 1, "seed of the first schedule")
 
 	discardLogger = slog.New(slog.DiscardHandler)
 )
 
-func simulateRandomFaults(seed uint64, logger *slog.Logger) (*world, error) {
+func simulateRandomFaults(seed uint64, logger *slog.Logger) (*cluster, error) {
 	nodeCounts := []int{3, 3, 3, 3, 5, 5, 5, 4, 1, 9}
 	return simulate(seed, nodeCounts[seed%uint64(len(nodeCounts))], logger, runRandomFaults)
 }
@@ -30,23 +31,27 @@ func TestRandomFaultsViolateNoProperty(t *testing.T) {
 	}
 	var mutex sync.Mutex
 	coverage := map[string]int{}
-	runs, ctx := errgroup.WithContext(t.Context())
+	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && (*shouldKeepGoing || !t.Failed()); seed++ {
 		runs.Go(func() error {
-			w, violation := simulateRandomFaults(seed, logger)
+			sim, violation := simulateRandomFaults(seed, logger)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for name, count := range w.coverage {
+			for name, count := range sim.coverage {
 				coverage[name] += count
 			}
-			coverage["election"] += len(w.checker.leaders)
-			return violation
+			coverage["election"] += len(sim.checker.leaders)
+			if violation != nil {
+				t.Error(violation)
+			}
+			return nil
 		})
 	}
 	require.NoError(t, runs.Wait())
 	t.Log(coverage)
 	for _, name := range []string{
+		"removed node", "interrupted growth", "unmounted disks", "restored",
 		"snapshot", "damaged disk", "declared lost", "added node", "collected shard", "index.Commit applied",
 		"index.Commit conflict", "index.Commit not durable", "index.Commit retired", "index.ReplacePlacement applied",
 	} {
@@ -56,9 +61,9 @@ func TestRandomFaultsViolateNoProperty(t *testing.T) {
 
 func TestSeedDeterminesEveryMessage(t *testing.T) {
 	computeTrace := func(seed uint64) uint64 {
-		w, violation := simulateRandomFaults(seed, discardLogger)
+		sim, violation := simulateRandomFaults(seed, discardLogger)
 		require.NoError(t, violation)
-		return w.trace.Sum64()
+		return sim.trace.Sum64()
 	}
 	traces := map[uint64]bool{}
 	for seed := range *seedCount/20 + 1 {

@@ -42,19 +42,19 @@ func (n *node) propose(onApplied func([]index.Result), commands ...index.Command
 	p.execute(func() { p.replica.Propose(proposal) })
 }
 
-func (w *world) runOperation() {
-	title := segment.TitleVersion{TitleHash: uint64(w.now/time.Second) + w.random.Uint64N(2)}
-	key, node := title.Key(segment.Track720p, w.random.Uint32N(12)), pickOne(w, w.nodes...)
+func (sim *cluster) runOperation() {
+	title := segment.TitleVersion{TitleHash: uint64(sim.now/time.Second) + sim.random.Uint64N(2)}
+	key, node := title.Key(segment.Track720p, sim.random.Uint32N(12)), pickOne(sim, sim.nodes...)
 	if !node.getStatus().CanWrite {
 		return
 	}
-	switch choice := w.random.IntN(100); {
+	switch choice := sim.random.IntN(100); {
 	case choice < 70:
-		w.publishObject(key)
+		sim.publishObject(key)
 	case choice < 80:
 		if entry, err := node.process.storage.Index.Lookup(key); err == nil {
-			upload, faultTolerance := w.writeShards(key)
-			w.submitUpload(key, faultTolerance, index.ReplacePlacement{Key: key, ExpectedRevision: entry.Revision, Upload: upload})
+			upload, faultTolerance := sim.writeShards(key)
+			sim.submitUpload(key, faultTolerance, index.ReplacePlacement{Key: key, ExpectedRevision: entry.Revision, Upload: upload})
 		}
 	case choice < 86:
 		node.propose(func([]index.Result) {}, index.AbortUploads{BeforeIndex: node.process.storage.Index.GetState().AppliedIndex})
@@ -65,15 +65,15 @@ func (w *world) runOperation() {
 	}
 }
 
-func (w *world) publishObject(key segment.Key) {
-	upload, faultTolerance := w.writeShards(key)
+func (sim *cluster) publishObject(key segment.Key) {
+	upload, faultTolerance := sim.writeShards(key)
 	digest := segment.ComputeDigest(fmt.Append(nil, upload.ID))
-	w.submitUpload(key, faultTolerance, index.Commit{Key: key, Digest: digest, Upload: upload})
+	sim.submitUpload(key, faultTolerance, index.Commit{Key: key, Digest: digest, Upload: upload})
 }
 
-func (w *world) writeShards(key segment.Key) (upload model.Upload, faultTolerance int) {
-	upload.ID = model.UploadID(w.random.Uint64())
-	for _, node := range w.nodes {
+func (sim *cluster) writeShards(key segment.Key) (upload model.Upload, faultTolerance int) {
+	upload.ID = model.UploadID(sim.random.Uint64())
+	for _, node := range sim.nodes {
 		if node.getStatus().CanWrite {
 			state := node.process.storage.Index.GetState()
 			node.shards[shardID{key, upload.ID}] = state.AppliedIndex
@@ -82,24 +82,31 @@ func (w *world) writeShards(key segment.Key) (upload model.Upload, faultToleranc
 			faultTolerance = max(faultTolerance, state.GetFaultTolerance())
 		}
 	}
-	upload.DataShardCount = uint8(max(len(upload.Receipts)-faultTolerance-w.random.IntN(2), 1))
+	upload.DataShardCount = uint8(max(len(upload.Receipts)-faultTolerance-sim.random.IntN(2), 1))
 	return upload, faultTolerance
 }
 
 // submitUpload proposes command once or twice, sometimes after a long pause.
-func (w *world) submitUpload(key segment.Key, faultTolerance int, command index.Command) {
+func (sim *cluster) submitUpload(key segment.Key, faultTolerance int, command index.Command) {
 	checkResult := func(results []index.Result) {
 		outcome, entry := results[0].Outcome, results[0].Entry
-		w.coverage[fmt.Sprintf("%T %s", command, outcome)]++
+		sim.coverage[fmt.Sprintf("%T %s", command, outcome)]++
 		if outcome == index.Applied || outcome == index.Conflict {
 			checkProperty(entry.Key == key, "proposal for %s got the result for %s", key, entry.Key)
-			w.checker.checkVersion(entry)
+			sim.checker.checkVersion(entry)
 		}
 		spareCount := len(entry.Placement.Holders) - int(entry.Placement.DataShardCount)
-		checkProperty(outcome != index.Applied || spareCount >= faultTolerance, "key %s has %d spare shards", key, spareCount)
+		// A removal since the write can lower f.
+		minSpareCount := min(faultTolerance, sim.checker.shrunkTolerance)
+		checkProperty(outcome != index.Applied || spareCount >= minSpareCount, "key %s has %d spare shards", key, spareCount)
 	}
-	for range pickOne(w, 1, 1, 2) {
-		w.schedule(w.drawDuration(pickOne(w, 0, 0, 0, time.Second)), func() { pickOne(w, w.nodes...).propose(checkResult, command) })
+	for range pickOne(sim, 1, 1, 2) {
+		restoreCount := sim.restoreCount
+		sim.schedule(sim.drawDuration(pickOne(sim, 0, 0, 0, time.Second)), func() {
+			if sim.restoreCount == restoreCount {
+				pickOne(sim, sim.nodes...).propose(checkResult, command)
+			}
+		})
 	}
 }
 

@@ -14,7 +14,9 @@ const (
 	identityMarker = "identity"
 	identityFormat = "format-%d-node-%d-cluster-%016x"
 	// formatVersion covers the log, its commands and the index.
-	formatVersion = 2
+	formatVersion = 3
+	// Later formats only add to minFormatVersion, so an upgrade changes nothing but the marker.
+	minFormatVersion = 2
 )
 
 // loadIdentity refuses a directory of another format or another node.
@@ -31,11 +33,16 @@ func (s *Storage) loadIdentity() error {
 		id        model.NodeID
 		clusterID uint64
 	)
-	if _, err := fmt.Sscanf(identity, identityFormat, &version, &id, &clusterID); err != nil || version != formatVersion {
-		return fmt.Errorf("%s has identity %q, but this program reads only format %d", s.config.Directory, identity, formatVersion)
+	_, err = fmt.Sscanf(identity, identityFormat, &version, &id, &clusterID)
+	if err != nil || version < minFormatVersion || version > formatVersion {
+		return fmt.Errorf("%s has identity %q, but this program reads only formats %d to %d",
+			s.config.Directory, identity, minFormatVersion, formatVersion)
 	}
 	if id != s.config.ID {
 		return fmt.Errorf("%s belongs to store node %d, not to node %d", s.config.Directory, id, s.config.ID)
+	}
+	if version < formatVersion {
+		return s.saveIdentity(clusterID)
 	}
 	s.clusterID.Store(clusterID)
 	return nil

@@ -108,6 +108,7 @@ func (s *Storage) discardLog(cause error) (err error) {
 
 func (s *Storage) alignLog() error {
 	update := raftlog.Update{HardState: s.Log.GetMetadata().HardState}
+	update.HardState.IsBlank = update.HardState.IsBlank || s.Log.GetMetadata().Last.Index == 0
 	s.AlignUpdate(&update)
 	return s.Log.Save(update)
 }

@@ -4,46 +4,22 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/erasure"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// AddMember implements storepb.AdminServiceServer.
-func (s *server) AddMember(ctx context.Context, request *storepb.AddMemberRequest) (*storepb.Empty, error) {
-	id, err := convertNodeID(request.Id)
-	if err != nil {
-		return nil, err
-	}
-	return &storepb.Empty{}, s.consensus.AddMember(ctx, id, request.Address)
-}
-
-// DeclareLost implements storepb.AdminServiceServer.
-func (s *server) DeclareLost(ctx context.Context, request *storepb.DeclareLostRequest) (*storepb.Empty, error) {
-	id, err := convertNodeID(request.Id)
-	if err != nil {
-		return nil, err
-	}
-	return &storepb.Empty{}, s.consensus.DeclareLost(ctx, id)
-}
-
-func convertNodeID(id uint32) (model.NodeID, error) {
-	if id < 1 || id > model.MaxNodeCount {
-		return 0, fmt.Errorf("node ID is %d, expected 1 to %d", id, model.MaxNodeCount)
-	}
-	return model.NodeID(id), nil
-}
-
 // RecordWatchedTitles implements storepb.AdminServiceServer.
-func (s *server) RecordWatchedTitles(ctx context.Context, _ *storepb.Empty) (*storepb.Empty, error) {
-	s.waitingPurgeCount.Add(1)
-	defer s.waitingPurgeCount.Add(-1)
-	_, err := s.recordWatchedTitles(ctx, true)
-	return &storepb.Empty{}, err
+func (s *server) RecordWatchedTitles(ctx context.Context, _ *storepb.Empty) (*storepb.NodeClock, error) {
+	clock := &storepb.NodeClock{UnixTimeUs: time.Now().UnixMicro(), UptimeUs: time.Since(s.startTime).Microseconds()}
+	return clock, s.hub.RecordAllTitles(ctx)
 }
 
 // RetireTitles implements storepb.AdminServiceServer.
@@ -59,7 +35,7 @@ func (s *server) RetireTitles(ctx context.Context, request *storepb.RetireTitles
 		}
 		commands[offset] = index.RetireTitle{Title: title}
 	}
-	_, err := s.consensus.Propose(ctx, commands...)
+	_, err := s.proposeIfWritable(ctx, commands...)
 	return &storepb.Empty{}, err
 }
 
@@ -74,7 +50,7 @@ func (s *server) WaitReclaimed(ctx context.Context, _ *storepb.Empty) (*storepb.
 // ListTitles implements storepb.AdminServiceServer.
 func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.AdminService_ListTitlesServer) error {
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
-		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID}
+		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID, WatchedAtUnixS: max(title.WatchedAt.Unix(), 0)}
 		err := s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
 			usage.EntryCount++
 			usage.ShardBytes += int64(len(entry.Placement.Holders) * erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount)))
@@ -87,6 +63,19 @@ func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.Admi
 	})
 }
 
+// FindPurgedTitles implements storepb.AdminServiceServer.
+func (s *server) FindPurgedTitles(_ context.Context, selector *storepb.TitleSelector) (*storepb.TitleSelector, error) {
+	purged := &storepb.TitleSelector{}
+	for _, id := range selector.TitleIds {
+		if isFound, err := s.index.HasRetiredVersion(segment.HashTitle(id)); err != nil {
+			return nil, err
+		} else if isFound {
+			purged.TitleIds = append(purged.TitleIds, id)
+		}
+	}
+	return purged, nil
+}
+
 // ListEntries implements storepb.AdminServiceServer.
 func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.AdminService_ListEntriesServer) error {
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
@@ -97,9 +86,7 @@ func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.Adm
 }
 
 func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelector, visit func(index.Title) error) error {
-	// Watch times are rounded down to whole seconds.
-	cutoff := time.Now().Add(-time.Duration(selector.MinUnwatchedUs)*time.Microsecond - time.Second)
-	if err := s.waitForBarrier(ctx); err != nil {
+	if err := s.waitForBarrier(ctx); err != nil && s.consensus.GetStatus().Blocker != replica.MajorityLost {
 		return err
 	}
 	ids := selector.TitleIds
@@ -108,7 +95,7 @@ func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelecto
 	}
 	for _, id := range ids {
 		err := s.visitVersions(id, func(title index.Title) error {
-			if selector.MinUnwatchedUs > 0 && title.WatchedAt.After(cutoff) {
+			if !s.isSelected(title, selector) {
 				return ctx.Err()
 			}
 			return visit(title)
@@ -118,6 +105,22 @@ func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelecto
 		}
 	}
 	return nil
+}
+
+func (s *server) isSelected(title index.Title, selector *storepb.TitleSelector) bool {
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(title.ID, prefix) }
+	switch {
+	case len(selector.TitleIdPrefixes) > 0 && title.ID != "" && !slices.ContainsFunc(selector.TitleIdPrefixes, isPrefix):
+		return false
+	case selector.MinUnwatchedUs == 0:
+		return true
+	case title.WatchedAt.IsZero():
+		s.hub.MarkWatched(title.TitleVersion) // The age of a title with an unknown watch time counts from now.
+		return false
+	default:
+		// Watch times are rounded down to whole seconds.
+		return title.WatchedAt.Add(time.Second).UnixMicro() <= selector.WatchedBeforeUnixUs
+	}
 }
 
 // visitVersions visits the versions of the title id, or of all titles if id is empty.

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/admin"
+)
+
+// titleSelection is what the arguments and flags of a purge select.
+type titleSelection struct {
+	titles []*storepb.TitleUsage
+	// unknownIDs holds the arguments that name neither a stored or purged title nor a directory of stored ones.
+	unknownIDs []string
+	// unnamedCount is the number of title versions that may be in a selected directory.
+	unnamedCount int
+}
+
+func (s titleSelection) checkArguments() error {
+	var names []string
+	for _, id := range s.unknownIDs {
+		name, _ := segment.DecodeTitleID(id) // resolveTitleIDs has validated it.
+		names = append(names, fmt.Sprintf("%q", name))
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("the store has no segment of a title or directory %s", strings.Join(names, ", "))
+	}
+	return nil
+}
+
+func (o *purgeOptions) selectTitles(
+	ctx context.Context, store *admin.Client, arguments []string,
+) (selection titleSelection, err error) {
+	selector := &storepb.TitleSelector{MinUnwatchedUs: o.unwatchedFor.Microseconds()}
+	if len(arguments) > 0 {
+		if selector.TitleIds, err = selection.expandArguments(ctx, store, arguments); err != nil || len(selector.TitleIds) == 0 {
+			return selection, err
+		}
+	}
+	if o.selectsUnreadable {
+		selection.titles, err = store.ListDestroyedTitles(ctx, selector)
+	} else {
+		selection.titles, err = store.ListTitles(ctx, selector)
+	}
+	selection.titles = slices.DeleteFunc(selection.titles, isKeyCheckLog)
+	return selection, err
+}
+
+// expandArguments returns the IDs of the stored titles that arguments name, or that are in the directories that they name.
+func (s *titleSelection) expandArguments(ctx context.Context, store *admin.Client, arguments []string) ([]string, error) {
+	paths := make([]string, len(arguments))
+	for offset, argument := range arguments {
+		paths[offset] = strings.TrimPrefix(strings.TrimRight(argument, "/"), "./")
+	}
+	ids, err := resolveTitleIDs(paths)
+	if err != nil {
+		return nil, err
+	}
+	titles, err := store.ListTitles(ctx, &storepb.TitleSelector{TitleIds: ids})
+	if err != nil {
+		return nil, err
+	}
+	known, err := store.FindPurgedTitles(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	for _, title := range titles {
+		known = append(known, title.TitleId)
+	}
+	s.unknownIDs = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(known, id) })
+	contained, err := s.expandDirectories(ctx, store)
+	return slices.Compact(slices.Sorted(slices.Values(append(known, contained...)))), err
+}
+
+// expandDirectories returns the IDs of the titles below unknownIDs, and removes the directories from unknownIDs.
+func (s *titleSelection) expandDirectories(ctx context.Context, store *admin.Client) (ids []string, err error) {
+	if len(s.unknownIDs) == 0 {
+		return nil, nil
+	}
+	selector, separator := &storepb.TitleSelector{}, segment.EncodeTitleID("/")
+	for _, id := range s.unknownIDs {
+		selector.TitleIdPrefixes = append(selector.TitleIdPrefixes, id+separator)
+	}
+	titles, err := store.ListTitles(ctx, selector)
+	for _, title := range slices.DeleteFunc(titles, isKeyCheckLog) {
+		if title.TitleId == "" {
+			s.unnamedCount++
+			continue
+		}
+		ids = append(ids, title.TitleId)
+		s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(id string) bool { return strings.HasPrefix(title.TitleId, id+separator) })
+	}
+	return ids, err
+}

@@ -1,0 +1,159 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var storeNames = []string{"store-0", "store-1", "store-2"}
+
+// replaceStoreDirectories makes the directories of all store nodes in destination copies of those in source.
+func replaceStoreDirectories(t *testing.T, destination, source string) {
+	t.Helper()
+	for _, name := range storeNames {
+		require.NoError(t, os.RemoveAll(filepath.Join(destination, name)))
+		require.NoError(t, os.MkdirAll(filepath.Join(source, name), 0o700))
+		require.NoError(t, os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
+	}
+}
+
+// restartStore calls whileStopped while no store node runs.
+func restartStore(t *testing.T, cluster *localcluster.Cluster, whileStopped func()) {
+	t.Helper()
+	for _, name := range storeNames {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	whileStopped()
+	for _, name := range storeNames {
+		_, err := cluster.StartNode(name)
+		require.NoError(t, err)
+	}
+}
+
+// fetchCurrentSegment waits for a segment of the lowest rendition of the title's current version.
+func fetchCurrentSegment(t *testing.T, cluster *localcluster.Cluster, name string, index int) (path string, body []byte) {
+	t.Helper()
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	require.Eventually(t, func() bool {
+		title, err := gateway.GetTitle(t.Context(), segment.EncodeTitleID(name))
+		if err != nil {
+			return false
+		}
+		path = strings.Replace(title.Renditions[0].SegmentURLTemplate, "{index}", fmt.Sprint(index), 1)
+		result := sendRequest(t, http.MethodGet, gateway.BaseURL+path, nil)
+		body = result.Body
+		return result.Status == http.StatusOK
+	}, 30*time.Second, serverPollInterval, "segment %d of %s", index, name)
+	return path, body
+}
+
+func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
+	t.Parallel()
+	arguments, backup := buildFakeArguments("--restart=false"), t.TempDir()
+	cluster := startCluster(t, arguments...)
+	directory := cluster.DataDirectory
+	_, expected := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
+	require.Contains(t, runFailingProgram(t, "store", "init", "--data-dir", directory), "already hold a store")
+	restartStore(t, cluster, func() {
+		replaceStoreDirectories(t, backup, directory)
+		replaceStoreDirectories(t, directory, t.TempDir())
+	})
+	require.Eventually(t, func() bool {
+		return strings.Contains(string(sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/status", nil).Body), "mount their disks")
+	}, startTimeout, serverPollInterval)
+	require.NoError(t, cluster.Stop())
+	requireStartFailure(t, "mount their disks", directory, arguments...)
+	replaceStoreDirectories(t, directory, t.TempDir())
+	requireStartFailure(t, "mount their disks", directory, arguments...)
+
+	replaceStoreDirectories(t, directory, backup)
+	_, actual := fetchCurrentSegment(t, startClusterIn(t, directory, arguments...), "synthetic-1", 3)
+	require.Equal(t, expected, actual)
+}
+
+func TestPurgeAfterTheLossOfTwoDisksLetsTitlesPlayAgain(t *testing.T) {
+	t.Parallel()
+	for _, selection := range []string{"--unreadable", "synthetic-1"} {
+		t.Run(selection, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, buildFakeArguments()...)
+			directory := cluster.DataDirectory
+			oldPath, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
+			runProgram(t, playheadPath, "store", "wait", "--data-dir", directory)
+			require.NoError(t, cluster.Stop())
+			// Without the shards of the third node, the key record is destroyed wherever its copies were.
+			for _, name := range []string{"store-0", "store-1", "store-2/shards"} {
+				require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+			}
+			cluster = startClusterIn(t, directory, buildFakeArguments()...)
+			require.Contains(t, runProgram(t, playheadPath, "status", "--data-dir", directory), "playhead purge --unreadable")
+			require.Regexp(t, `Unreadable +[1-9]`, runFailingProgram(t, "verify", "--data-dir", directory))
+			require.Contains(t, runFailingProgram(t, "purge", "--data-dir", directory, "typo"), "mount their disks")
+
+			require.Contains(t, runProgram(t, playheadPath, "purge", "--data-dir", directory, selection), "Purged 1 title version")
+			newPath, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
+			require.NotEqual(t, oldPath, newPath)
+			runProgram(t, playheadPath, "store", "wait", "--data-dir", directory)
+		})
+	}
+}
+
+func TestRunningGatewayServesARestoredStore(t *testing.T) {
+	t.Parallel()
+	source, backup := createFilmSource(t, 4*time.Second), t.TempDir()
+	require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, "later.mp4")))
+	cluster := startCluster(t, source, "--restart=false", "--worker-slots=2")
+	savedPath, expected := fetchCurrentSegment(t, cluster, "film.mp4", 0)
+	restartStore(t, cluster, func() { replaceStoreDirectories(t, backup, cluster.DataDirectory) })
+	fetchCurrentSegment(t, cluster, "later.mp4", 0)
+	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "film.mp4")
+	require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, cluster.Gateways[0]+savedPath, nil).Status)
+
+	restartStore(t, cluster, func() { replaceStoreDirectories(t, cluster.DataDirectory, backup) })
+	waitForStatusOK(t, cluster.Gateways[0]+savedPath)
+	require.Equal(t, expected, sendRequest(t, http.MethodGet, cluster.Gateways[0]+savedPath, nil).Body)
+	fetchCurrentSegment(t, cluster, "later.mp4", 0)
+	runProgram(t, playheadPath, "store", "wait", "--data-dir", cluster.DataDirectory)
+	runProgram(t, playheadPath, "verify", "--data-dir", cluster.DataDirectory, "later.mp4")
+}
+
+func TestPurgeTakesADirectoryAndRejectsAMistypedName(t *testing.T) {
+	t.Parallel()
+	source := createFilmSource(t, 2*time.Second)
+	names := []string{"Physics 201/1.mp4", "Physics 201/week 2/2.mp4", "Physics 2010/1.mp4"}
+	for _, name := range names {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(source, name)), 0o700))
+		require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, name)))
+	}
+	cluster := startCluster(t, source, "--worker-slots=2")
+	for _, name := range names {
+		fetchCurrentSegment(t, cluster, name, 0)
+	}
+	// As in deploy/playhead.yaml, the store section sets a data-dir that is not that of a local cluster.
+	file, err := launcher.ReadClusterFile(cluster.DataDirectory)
+	require.NoError(t, err)
+	configPath := filepath.Join(t.TempDir(), "playhead.yaml")
+	config := fmt.Sprintf("stores: [%q]\nstore: {data-dir: %q}", file.ListAddresses(launcher.RoleStore)[0], t.TempDir())
+	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
+	location := "--config=" + configPath
+	runProgram(t, playheadPath, "store", "wait", location)
+
+	require.Contains(t, runFailingProgram(t, "purge", location, "Physics 20"), `title or directory "Physics 20"`)
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--dry-run", "./Physics 201/"), "would purge 2 title")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1h", "Physics 201"), "Purged 0 title")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "Physics 201"), "Purged 2 title versions")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, names[0]), "Purged 0 title", "a repetition is no error")
+}

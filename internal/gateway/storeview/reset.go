@@ -1,0 +1,25 @@
+package storeview
+
+// resetTitles discards everything that the store reported before it was restored to an earlier state.
+func (v *View) resetTitles() {
+	for offset := range v.shards {
+		owner := &v.shards[offset]
+		owner.mutex.Lock()
+		for version, title := range owner.titles {
+			if wasPurged := title.clearReadiness(); wasPurged {
+				// The subscription has ended, so the next use starts a new one.
+				delete(owner.titles, version)
+				v.titleCount.Add(-1)
+			}
+		}
+		owner.mutex.Unlock()
+	}
+	v.cache.InvalidateAll()
+}
+
+func (t *Title) clearReadiness() (wasPurged bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	clear(t.ready)
+	return t.isSynchronized && !t.isLive.Load()
+}

@@ -1,0 +1,121 @@
+package launcher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// Start-up stops waiting once the store has asked for an operator for this long. Advice
+	// gets more time, because the growth of a full store ends it.
+	blockerTimeout = 2 * time.Second
+	adviceTimeout  = 15 * time.Second
+)
+
+var errNeedsOperator = errors.New("the store needs an operator")
+
+func hasStoreFiles(directory string) bool {
+	paths, _ := fs.Glob(os.DirFS(directory), RoleStore+"-*/*") // The pattern is valid.
+	return len(paths) > 0
+}
+
+func newEmptyStoreError(directory string) error {
+	return fmt.Errorf("%s has held a store, but the data directories of its store nodes are empty: mount their disks, or "+
+		"restore them from a backup. To create a new store instead, delete %s", directory, filepath.Join(directory, layoutFileName))
+}
+
+// waitForCluster creates or grows the store, and waits until nodes are ready. The
+// store nodes come first in nodes, in the order of storeAddresses and of their IDs.
+func (l *launcher) waitForCluster(ctx context.Context, nodes []Node, storeAddresses []string) error {
+	store, err := l.config.ConnectToStore(storeAddresses)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	progress := rate.Sometimes{Interval: progressInterval}
+	progress.Do(func() {})
+	reportWait := func(cause error) { progress.Do(func() { l.printf("waiting: %v", cause) }) }
+	if l.layout.IsCreating {
+		if err := store.CreateStore(ctx, reportWait); err != nil && !errors.Is(err, admin.ErrStoreExists) {
+			return err
+		}
+		l.layout.IsCreating = false
+		if err := writeLayout(l.config.DataDirectory, l.layout); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(l.monitorStore(ctx, store)) }()
+	if err := l.growStore(ctx, store, storeAddresses, reportWait); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	for offset, node := range nodes {
+		isRemoved := node.Role == RoleStore && store.GetRemovedNodes().Contains(model.NodeID(offset+1))
+		if !isRemoved && !l.waitForNode(ctx, node) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// monitorStore returns an error once the store cannot become healthy by itself.
+func (l *launcher) monitorStore(ctx context.Context, store *admin.Client) error {
+	for lastNormalTime := time.Now(); wait.Sleep(ctx, readinessPollInterval) == nil; {
+		status, _ := store.GetStatus(ctx)
+		blocker, elapsed := store.GetBlocker(), time.Since(lastNormalTime)
+		switch {
+		case blocker < storepb.Blocker_NOT_CREATED && len(status.Advice) == 0:
+			lastNormalTime = time.Now()
+		case blocker == storepb.Blocker_NOT_CREATED && elapsed > blockerTimeout:
+			return newEmptyStoreError(l.config.DataDirectory)
+		case blocker == storepb.Blocker_MAJORITY_LOST && elapsed > blockerTimeout, elapsed > adviceTimeout:
+			return fmt.Errorf("%w: %s", errNeedsOperator, cmp.Or(status.WaitingFor, strings.Join(status.Advice, "; ")))
+		}
+	}
+	return ctx.Err()
+}
+
+// growStore adds the nodes that are not members, as after a restore from before a growth. During a
+// growth it also waits for the repair. If ctx is done first, the next run resumes the growth.
+func (l *launcher) growStore(ctx context.Context, store *admin.Client, addresses []string, reportWait func(error)) error {
+	if l.layout.IsGrowing {
+		l.printf("growing the store to %d nodes", len(addresses))
+	}
+	err := wait.NewBackoff(readinessPollInterval, readinessPollInterval).Retry(ctx, func() bool {
+		err := store.CheckReadiness()
+		for ordinal, address := range addresses {
+			if id := model.NodeID(ordinal + 1); err == nil && !store.GetRemovedNodes().Contains(id) {
+				err = store.AddMember(ctx, id, address)
+			}
+		}
+		if err != nil {
+			reportWait(err)
+		}
+		return err == nil
+	})
+	if err != nil || !l.layout.IsGrowing {
+		return err
+	}
+	err = store.WaitHealthy(ctx, func(status storeclient.Status) { reportWait(errors.New(admin.DescribeWait(status))) })
+	if err != nil {
+		return err
+	}
+	l.layout.IsGrowing = false
+	return writeLayout(l.config.DataDirectory, l.layout)
+}

@@ -1,0 +1,23 @@
+package dispatch
+
+import "time"
+
+// ResetReadiness discards what the store has reported, after model.EventReset. Nothing is claimed until new snapshots arrive.
+func (d *Dispatcher) ResetReadiness(now time.Duration) {
+	d.now = now
+	for version, reset := range d.titles {
+		for _, current := range reset.viewers {
+			current.removeMustReferences(current.Windows)
+		}
+		for _, current := range reset.tracks {
+			current.ready, current.counted = nil, nil
+		}
+		for _, current := range reset.viewers {
+			current.addMustReferences(now)
+		}
+		if reset.isRetired {
+			d.effects.Subscribe(version)
+		}
+		reset.hasSnapshot, reset.isRetired = false, false
+	}
+}

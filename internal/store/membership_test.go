@@ -1,0 +1,134 @@
+package store_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/store"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+func (c *testCluster) addMembers(nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
+		require.NoError(c.t, c.client.AddMember(c.ctx, n.config.ID, n.getAddress()))
+	}
+}
+
+func TestGrowthAfterDeclareLostRecodesEverySegment(t *testing.T) {
+	c := startCluster(t, 3)
+	entries := c.publishTitle("a", 30)
+	destroyNodes(c.nodes[2])
+	c.declareLost(c.nodes[2])
+	c.waitHealthy()
+	c.addMembers(c.startNewNodes(2)...)
+	c.waitHealthy()
+	require.Equal(t, 2, c.getStatus().FaultTolerance)
+	c.requireDurable(len(entries))
+}
+
+func TestFaultToleranceRisesOnlyAfterTheLastRecode(t *testing.T) {
+	c := startCluster(t, 1, func(config *store.Config) { config.RepairBytesPerSecond = 1 })
+	c.publishTitle("a", 1)
+	c.addMembers(c.startNewNodes(6)...)
+	for range 50 {
+		require.Zero(t, c.getStatus().FaultTolerance)
+		time.Sleep(pollInterval)
+	}
+}
+
+func TestLostDeclarationSurvivesDiskReplacement(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			c := startCluster(t, nodeCount)
+			entries, lost, others := c.publishTitle("a", 5), c.nodes[0], c.nodes[1:]
+			destroyNodes(lost)
+			c.declareLost(lost)
+			c.waitHealthy()
+			destroyNodes(others[0])
+			startNodes(others[0])
+			c.waitHealthy()
+			stopNodes(others...)
+			startNodes(others...)
+			c.waitHealthy()
+			require.Equal(t, storeclient.StateLost, c.getStatus().Members[0].State)
+			c.requireDurable(len(entries))
+		})
+	}
+}
+
+func TestAdvisedDeclarationEndsAnInterruptedGrowth(t *testing.T) {
+	t.Parallel()
+	for addedCount := range 2 {
+		t.Run(fmt.Sprint(addedCount, " of 2 nodes added"), func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.addMembers(c.startNewNodes(2)[:addedCount]...)
+			destroyNodes(c.nodes[4])
+			stopNodes(c.nodes[:4]...)
+			startNodes(c.nodes[:4]...)
+			c.waitUntil(func() bool { return strings.Contains(c.getStatus().WaitingFor, "declare-lost 5") }, "the advice")
+			_, err := c.client.DeclareLost(c.ctx, 9)
+			require.ErrorContains(t, err, "no reachable store node has node 9")
+			_, err = c.client.DeclareLost(c.ctx, 5)
+			require.NoError(t, err)
+			c.waitHealthy()
+			c.requireReadable(c.publishTitle("a", 1))
+		})
+	}
+}
+
+func TestAddingNodesToAFullStoreAllowsPublishes(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ addedCount, objectBytes int }{{2, 200_000}, {2, 20_000}, {1, 200_000}, {1, 20_000}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startCluster(t, 3, func(config *store.Config) { config.CapacityBytes = 2_000_000 })
+			var entries []model.Entry
+			publishSegment := func() error {
+				entry, _, err := c.client.Publish(c.ctx, newKey("a", len(entries)), newRandomBytes(test.objectBytes), false)
+				if err == nil {
+					entries = append(entries, entry)
+				}
+				return err
+			}
+			var err error
+			for err == nil {
+				err = publishSegment()
+			}
+			require.Equal(t, problem.StoreFull, problem.GetCode(err))
+			c.waitUntil(func() bool { return strings.Contains(fmt.Sprint(c.getStatus().Advice), "store add") }, "the advice")
+
+			c.config.CapacityBytes = 0
+			c.addMembers(c.startNewNodes(test.addedCount)...)
+			c.waitHealthy()
+			require.NoError(t, publishSegment())
+			c.requireDurable(len(entries))
+		})
+	}
+}
+
+func TestRemovedNodesLeaveASmallerDurableStore(t *testing.T) {
+	c := startCluster(t, 5)
+	entries, nodes := c.publishTitle("a", 15), c.listLeaderFirst()
+	ids := []model.NodeID{nodes[0].config.ID, nodes[1].config.ID, nodes[2].config.ID}
+	require.ErrorContains(t, c.client.SetDraining(c.ctx, ids, true), "at least 3 of the active nodes")
+	require.NoError(t, c.client.SetDraining(c.ctx, ids[:2], true))
+	entries = append(entries, c.publishTitle("during", 15)...)
+	c.waitHealthy()
+	require.Len(t, c.getStatus().Members, 3)
+	require.ErrorContains(t, c.client.AddMember(c.ctx, ids[0], nodes[0].getAddress()), "cannot be used again")
+
+	destroyNodes(nodes[:2]...)
+	stopNodes(nodes[2:]...)
+	startNodes(nodes[2:]...)
+	c.waitHealthy()
+	c.requireDurable(len(entries))
+	destroyNodes(nodes[2])
+	c.requireReadable(append(entries, c.publishTitle("after", 1)...))
+}

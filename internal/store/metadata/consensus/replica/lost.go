@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// A declaration that a node is lost is needed most when nothing can be committed. So each node
+// first records it in its hard state, for the poll, and a voter then commits it, for the placements.
+
+// ErrRunning means that the node to be declared lost has not been silent for long enough.
+var ErrRunning = errors.New("was running within the last second; stop it before declaring it lost")
+
+// DeclareLost records that the process of a node is not running, and calls
+// onDurable once that is on disk. A poll skips a node that all other nodes have
+// declared lost. Any message from the node withdraws the declaration. The node need not be
+// known here, because it may be in the configuration of a peer.
+func (r *Replica) DeclareLost(id model.NodeID, onDurable func()) error {
+	switch {
+	case id < 1 || id > model.MaxNodeCount:
+		return fmt.Errorf("store node ID is %d, expected 1 to %d", id, model.MaxNodeCount)
+	case r.isReachable(id):
+		return fmt.Errorf("store node %d %w", id, ErrRunning)
+	case !r.canDeclareLost(model.NewNodeSet(id)):
+		return fmt.Errorf("store nodes %v cannot all be lost, because the rest is not a majority; %s",
+			(r.writer.next.HardState.Lost | model.NewNodeSet(id)).ListIDs(), startAdvice)
+	}
+	r.writer.next.HardState.Lost |= model.NewNodeSet(id)
+	r.writer.addCallback(onDurable)
+	return nil
+}
+
+// getAwaitedNodes returns every node that a poll of this node or of a peer includes.
+func (r *Replica) getAwaitedNodes() model.NodeSet {
+	nodes := r.getKnownNodes()
+	if r.recovery != nil {
+		nodes |= r.recovery.getPolledNodes()
+	}
+	for _, peer := range r.peers {
+		nodes |= model.NodeSet(peer.poll.GetPoll().GetPolledNodes())
+	}
+	return nodes
+}
+
+func (r *Replica) canDeclareLost(nodes model.NodeSet) bool {
+	members := r.state.GetMemberSet()
+	if members == 0 {
+		members = r.getAwaitedNodes()
+	}
+	return (members &^ r.writer.next.HardState.Lost &^ nodes).HasMajorityOf(members)
+}
+
+// getAgreedLostNodes returns the nodes that are declared lost here and in every
+// reply. One node's declaration is not enough, because its disk may be old.
+func (c *recovery) getAgreedLostNodes() model.NodeSet {
+	lost := c.writer.next.HardState.Lost
+	removed := c.getRemovedNodes()
+	for reply := range c.iterateReplies() {
+		if removed.Contains(reply.from) || failpoint.IsActive(failpoint.UnilateralLostDeclaration) {
+			continue
+		}
+		lost &= model.NodeSet(reply.GetLostNodes())
+	}
+	return lost
+}
+
+// adoptLostNodes gives a blank log the committed declarations that its predecessor would have held.
+func (c *recovery) adoptLostNodes(reply *pollReply) {
+	for _, id := range model.NodeSet(reply.GetLostNodes() & reply.GetCommittedLostNodes()).ListIDs() {
+		if hardState := &c.writer.next.HardState; hardState.IsBlank && id != c.ID && c.peers[id].lastMessageTick == 0 {
+			hardState.Lost |= model.NewNodeSet(id)
+		}
+	}
+}
+
+// getLoggedMembers returns the members as they would be if all additions in the log were committed.
+func (c *recovery) getLoggedMembers() model.NodeSet {
+	return (c.state.GetMemberSet() | c.Storage.Log.GetMetadata().GetAddedNodes()) &^ c.state.RemovedNodes
+}
+
+// getNodesWithoutLog returns the members that may have acknowledged entries which the poll cannot find.
+// A node whose loss is committed has acknowledged nothing since.
+func (c *recovery) getNodesWithoutLog() model.NodeSet {
+	nodes := c.selectRepliers((*pollReply).GetIsBlank) | c.getAgreedLostNodes()&^c.state.LostNodes
+	if c.writer.next.HardState.IsBlank {
+		nodes |= model.NewNodeSet(c.ID)
+	}
+	return nodes & c.getLoggedMembers()
+}
+
+// isMajorityLost reports whether an entry may have been committed that no polled log holds. The
+// missing disks may only be unmounted, and publishing without them could create second versions.
+func (c *recovery) isMajorityLost() bool {
+	return c.clusterID != 0 && c.isPollComplete() && c.getNodesWithNewerLog() == 0 &&
+		c.getNodesWithoutLog().HasMajorityOf(c.getLoggedMembers())
+}
+
+// AcceptLoss lets the recovery continue from the newest remaining log, if Status.Blocker is MajorityLost.
+func (r *Replica) AcceptLoss() {
+	if r.recovery != nil && r.recovery.isMajorityLost() {
+		r.writer.next.HardState.IsBlank = false
+	}
+}

@@ -1,0 +1,151 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// Process identifies one run of a node.
+type Process struct {
+	Node    model.NodeID
+	Nonce   uint64
+	Address string
+}
+
+// StartIncarnation makes all earlier receipts of a node stale, if its incarnation
+// is still PreviousIncarnation. Package consensus proposes it on every start, and
+// it is the barrier of a recovery. It also ends a DeclareLost.
+type StartIncarnation struct {
+	Process
+	PreviousIncarnation uint64
+}
+
+func (c StartIncarnation) apply(tx *transaction) Result {
+	member, isFound := tx.state.FindMember(c.Node)
+	switch {
+	case !isFound:
+		return Result{Outcome: NotFound}
+	case member.Nonce == c.Nonce:
+		return Result{Outcome: Applied}
+	case member.Incarnation != c.PreviousIncarnation:
+		return Result{Outcome: Conflict}
+	}
+	member.Incarnation, member.Nonce, member.Address = tx.state.AppliedIndex, c.Nonce, c.Address
+	tx.state.PutMember(member)
+	tx.startEpoch(c.Nonce)
+	if tx.state.LostNodes.Contains(c.Node) {
+		tx.state.LostNodes &^= model.NewNodeSet(c.Node)
+		tx.recordMembershipChange()
+	}
+	tx.state.ClusterID = cmp.Or(tx.state.ClusterID, c.Nonce)
+	return Result{Outcome: Applied}
+}
+
+// AddMember adds a node, and starts its incarnation unless Nonce is 0. Only
+// package consensus proposes it, inside a Raft configuration change.
+type AddMember struct {
+	Process
+}
+
+func (c AddMember) apply(tx *transaction) Result {
+	switch {
+	case tx.state.GetMemberSet().Contains(c.Node):
+		return Result{Outcome: Applied}
+	case tx.state.RemovedNodes.Contains(c.Node):
+		return Result{Outcome: Conflict}
+	}
+	tx.state.PutMember(model.Member{ID: c.Node, Address: c.Address})
+	tx.recordMembershipChange()
+	return StartIncarnation{Process: c.Process}.apply(tx)
+}
+
+// DeclareLost stops placements from relying on a member, if its incarnation is still
+// Incarnation. It cancels all drains if too few members would remain active.
+type DeclareLost struct {
+	Node        model.NodeID
+	Incarnation uint64
+}
+
+func (c DeclareLost) apply(tx *transaction) Result {
+	state := &tx.state
+	if member, isFound := state.FindMember(c.Node); !isFound || member.Incarnation != c.Incarnation {
+		return Result{Outcome: Conflict}
+	}
+	if !state.LostNodes.Contains(c.Node) {
+		state.LostNodes |= model.NewNodeSet(c.Node)
+		state.RepairedTolerance = max(state.RepairedTolerance-1, 0)
+		if state.GetActiveNodes().Len() <= state.GetFaultTolerance() {
+			state.DrainingNodes = 0
+		}
+		tx.recordMembershipChange()
+	}
+	return Result{Outcome: Applied}
+}
+
+// SetDraining begins or cancels the removal of members. The outcome is NotDurable if
+// f or fewer members would remain active.
+type SetDraining struct {
+	Nodes      model.NodeSet
+	IsDraining bool
+}
+
+func (c SetDraining) apply(tx *transaction) Result {
+	state := &tx.state
+	draining := state.DrainingNodes &^ c.Nodes
+	switch {
+	case c.Nodes&^state.GetMemberSet()&^state.RemovedNodes != 0:
+		return Result{Outcome: NotFound}
+	case c.IsDraining && (state.GetActiveNodes()&^c.Nodes).Len() <= state.GetFaultTolerance():
+		return Result{Outcome: NotDurable}
+	case c.IsDraining:
+		draining |= c.Nodes &^ state.RemovedNodes
+	}
+	if draining != state.DrainingNodes {
+		state.DrainingNodes = draining
+		tx.recordMembershipChange()
+	}
+	return Result{Outcome: Applied}
+}
+
+// CompleteRepair states that every active member has audited and repaired its
+// entries since MembershipIndex. It has no effect after a later change.
+type CompleteRepair struct {
+	MembershipIndex uint64
+}
+
+func (c CompleteRepair) apply(tx *transaction) Result {
+	if c.MembershipIndex != tx.state.MembershipIndex {
+		return Result{Outcome: Conflict}
+	}
+	tx.state.RepairedIndex, tx.state.RepairedTolerance = c.MembershipIndex, tx.state.GetFaultTolerance()
+	return Result{Outcome: Applied}
+}
+
+// RemoveMember removes a member whose drain is complete. Only package consensus
+// proposes it, inside a Raft configuration change.
+type RemoveMember struct {
+	Node model.NodeID
+}
+
+func (c RemoveMember) apply(tx *transaction) Result {
+	state := &tx.state
+	if !state.DrainingNodes.Contains(c.Node) || !state.IsRepaired() {
+		return Result{Outcome: Conflict}
+	}
+	state.Members = slices.DeleteFunc(slices.Clone(state.Members), func(member model.Member) bool { return member.ID == c.Node })
+	state.RemovedNodes |= model.NewNodeSet(c.Node)
+	state.DrainingNodes &^= state.RemovedNodes
+	state.LostNodes &^= state.RemovedNodes
+	tx.recordMembershipChange()
+	return Result{Outcome: Applied}
+}
+
+func (tx *transaction) recordMembershipChange() {
+	state := &tx.state
+	state.MembershipIndex = state.AppliedIndex
+	if faultTolerance := state.GetFaultTolerance(); state.EntryCount == 0 || state.RepairedTolerance > faultTolerance {
+		state.RepairedTolerance = faultTolerance
+	}
+}
