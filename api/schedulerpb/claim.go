@@ -14,7 +14,7 @@ import (
 // EncodeAssignment converts assignment to its message.
 func EncodeAssignment(assignment claim.Assignment) *Assignment {
 	message := &Assignment{
-		IsAnswer: assignment.IsAnswer, IsBacklogged: assignment.IsBacklogged, Claims: encodeClaims(assignment.Claims),
+		IsAnswer: assignment.IsAnswer, Load: encodeLoad(assignment.Load), Claims: encodeClaims(assignment.Claims),
 		QueueSlackUs: assignment.QueueSlack.Microseconds(), HasBackground: assignment.HasBackground,
 	}
 	for _, join := range assignment.Joins {
@@ -33,7 +33,7 @@ func EncodeAssignment(assignment claim.Assignment) *Assignment {
 func (x *Assignment) Decode() (claim.Assignment, error) {
 	claims, err := decodeClaims(x.GetClaims())
 	assignment := claim.Assignment{
-		IsAnswer: x.GetIsAnswer(), IsBacklogged: x.GetIsBacklogged(), Claims: claims,
+		IsAnswer: x.GetIsAnswer(), Load: x.GetLoad().decode(), Claims: claims,
 		QueueSlack: DecodeDuration(x.GetQueueSlackUs()), HasBackground: x.GetHasBackground(),
 	}
 	for _, join := range x.GetJoins() {
@@ -52,6 +52,14 @@ func (x *Assignment) Decode() (claim.Assignment, error) {
 			claim.Truncation{ID: claim.ID(truncation.GetId()), End: truncation.GetEnd()})
 	}
 	return assignment, err
+}
+
+func encodeLoad(load claim.ShardLoad) *ShardLoad {
+	return &ShardLoad{ShardCount: uint32(load.ShardCount), Slots: load.Slots, LongestWaitUs: load.LongestWait.Microseconds()}
+}
+
+func (x *ShardLoad) decode() claim.ShardLoad {
+	return claim.ShardLoad{ShardCount: int(x.GetShardCount()), Slots: x.GetSlots(), LongestWait: DecodeDuration(x.GetLongestWaitUs())}
 }
 
 func encodeClaims(claims []claim.Claim) (messages []*Claim) {
@@ -113,7 +121,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 func EncodeReport(report claim.Report) *Report {
 	message := &Report{
 		PushCount: uint32(report.PushCount), RequestCount: uint32(report.RequestCount), IsHeartbeat: report.IsHeartbeat,
-		BackgroundShardCount: uint32(report.BackgroundShardCount), IsBacklogged: report.IsBacklogged,
+		BackgroundShardCount: uint32(report.BackgroundShardCount), OtherShards: encodeLoad(report.OtherShards),
 		SlotSlacksUs: make([]int64, len(report.Slots)),
 	}
 	for slot, slack := range report.Slots {
@@ -147,7 +155,7 @@ func EncodeReport(report claim.Report) *Report {
 func (x *Report) Decode() (report claim.Report, err error) {
 	report = claim.Report{
 		PushCount: int(x.GetPushCount()), RequestCount: int(x.GetRequestCount()), IsHeartbeat: x.GetIsHeartbeat(),
-		BackgroundShardCount: int(x.GetBackgroundShardCount()), IsBacklogged: x.GetIsBacklogged(),
+		BackgroundShardCount: int(x.GetBackgroundShardCount()), OtherShards: x.GetOtherShards().decode(),
 		Slots: make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
 	}
 	for slot, slack := range x.GetSlotSlacksUs() {

@@ -310,6 +310,66 @@ func (x *Truncation) GetEnd() uint32 {
 	return 0
 }
 
+type ShardLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Slots         float64                `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	LongestWaitUs int64                  `protobuf:"varint,3,opt,name=longest_wait_us,json=longestWaitUs,proto3" json:"longest_wait_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardLoad) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetSlots() float64 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetLongestWaitUs() int64 {
+	if x != nil {
+		return x.LongestWaitUs
+	}
+	return 0
+}
+
 type Assignment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsAnswer      bool                   `protobuf:"varint,1,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
@@ -318,7 +378,7 @@ type Assignment struct {
 	Truncations   []*Truncation          `protobuf:"bytes,4,rep,name=truncations,proto3" json:"truncations,omitempty"`
 	QueueSlackUs  int64                  `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
 	HasBackground bool                   `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
-	IsBacklogged  bool                   `protobuf:"varint,7,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
+	Load          *ShardLoad             `protobuf:"bytes,12,opt,name=load,proto3" json:"load,omitempty"`
 	Joins         []*Join                `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -326,7 +386,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +398,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +411,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Assignment) GetIsAnswer() bool {
@@ -396,11 +456,11 @@ func (x *Assignment) GetHasBackground() bool {
 	return false
 }
 
-func (x *Assignment) GetIsBacklogged() bool {
+func (x *Assignment) GetLoad() *ShardLoad {
 	if x != nil {
-		return x.IsBacklogged
+		return x.Load
 	}
-	return false
+	return nil
 }
 
 func (x *Assignment) GetJoins() []*Join {
@@ -425,7 +485,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +497,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +510,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Registration) GetName() string {
@@ -514,7 +574,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +586,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +599,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -614,14 +674,14 @@ type Report struct {
 	RequestCount         uint32                 `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	IsHeartbeat          bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	BackgroundShardCount uint32                 `protobuf:"varint,7,opt,name=background_shard_count,json=backgroundShardCount,proto3" json:"background_shard_count,omitempty"`
-	IsBacklogged         bool                   `protobuf:"varint,8,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
+	OtherShards          *ShardLoad             `protobuf:"bytes,12,opt,name=other_shards,json=otherShards,proto3" json:"other_shards,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +693,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +706,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetRegistration() *Registration {
@@ -698,11 +758,11 @@ func (x *Report) GetBackgroundShardCount() uint32 {
 	return 0
 }
 
-func (x *Report) GetIsBacklogged() bool {
+func (x *Report) GetOtherShards() *ShardLoad {
 	if x != nil {
-		return x.IsBacklogged
+		return x.OtherShards
 	}
-	return false
+	return nil
 }
 
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
@@ -735,7 +795,12 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"Truncation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\x8b\x03\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"j\n" +
+	"\tShardLoad\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12&\n" +
+	"\x0flongest_wait_us\x18\x03 \x01(\x03R\rlongestWaitUs\"\xa2\x03\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x124\n" +
@@ -745,9 +810,9 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"promotions\x12C\n" +
 	"\vtruncations\x18\x04 \x03(\v2!.playhead.scheduler.v1.TruncationR\vtruncations\x12$\n" +
 	"\x0equeue_slack_us\x18\x05 \x01(\x12R\fqueueSlackUs\x12%\n" +
-	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x12#\n" +
-	"\ris_backlogged\x18\a \x01(\bR\fisBacklogged\x121\n" +
-	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joins\"\xcc\x01\n" +
+	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x124\n" +
+	"\x04load\x18\f \x01(\v2 .playhead.scheduler.v1.ShardLoadR\x04load\x121\n" +
+	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joinsJ\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -768,7 +833,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12!\n" +
-	"\fencoded_part\x18\t \x01(\fR\vencodedPart\"\xf5\x02\n" +
+	"\fencoded_part\x18\t \x01(\fR\vencodedPart\"\x9b\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -777,8 +842,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"push_count\x18\x04 \x01(\rR\tpushCount\x12#\n" +
 	"\rrequest_count\x18\x05 \x01(\rR\frequestCount\x12!\n" +
 	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat\x124\n" +
-	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x12#\n" +
-	"\ris_backlogged\x18\b \x01(\bR\fisBacklogged2d\n" +
+	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x12C\n" +
+	"\fother_shards\x18\f \x01(\v2 .playhead.scheduler.v1.ShardLoadR\votherShardsJ\x04\b\b\x10\t2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 
@@ -794,35 +859,38 @@ func file_schedulerpb_claim_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_claim_proto_rawDescData
 }
 
-var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Claim)(nil),        // 0: playhead.scheduler.v1.Claim
 	(*Join)(nil),         // 1: playhead.scheduler.v1.Join
 	(*Promotion)(nil),    // 2: playhead.scheduler.v1.Promotion
 	(*Truncation)(nil),   // 3: playhead.scheduler.v1.Truncation
-	(*Assignment)(nil),   // 4: playhead.scheduler.v1.Assignment
-	(*Registration)(nil), // 5: playhead.scheduler.v1.Registration
-	(*Outcome)(nil),      // 6: playhead.scheduler.v1.Outcome
-	(*Report)(nil),       // 7: playhead.scheduler.v1.Report
-	(*TitleRef)(nil),     // 8: playhead.scheduler.v1.TitleRef
+	(*ShardLoad)(nil),    // 4: playhead.scheduler.v1.ShardLoad
+	(*Assignment)(nil),   // 5: playhead.scheduler.v1.Assignment
+	(*Registration)(nil), // 6: playhead.scheduler.v1.Registration
+	(*Outcome)(nil),      // 7: playhead.scheduler.v1.Outcome
+	(*Report)(nil),       // 8: playhead.scheduler.v1.Report
+	(*TitleRef)(nil),     // 9: playhead.scheduler.v1.TitleRef
 }
 var file_schedulerpb_claim_proto_depIdxs = []int32{
-	8,  // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
+	9,  // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
 	0,  // 1: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
 	0,  // 2: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
 	2,  // 3: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
 	3,  // 4: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
-	1,  // 5: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
-	0,  // 6: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
-	5,  // 7: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
-	6,  // 8: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
-	7,  // 9: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
-	4,  // 10: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 5: playhead.scheduler.v1.Assignment.load:type_name -> playhead.scheduler.v1.ShardLoad
+	1,  // 6: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
+	0,  // 7: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
+	6,  // 8: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
+	7,  // 9: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
+	4,  // 10: playhead.scheduler.v1.Report.other_shards:type_name -> playhead.scheduler.v1.ShardLoad
+	8,  // 11: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
+	5,  // 12: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_claim_proto_init() }
@@ -837,7 +905,7 @@ func file_schedulerpb_claim_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_claim_proto_rawDesc), len(file_schedulerpb_claim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

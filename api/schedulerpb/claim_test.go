@@ -34,7 +34,7 @@ var (
 			BusyTime: time.Second, IsCostSample: true, Err: problem.Errorf(problem.WrongKey, "no identity matches"),
 		}},
 		Slots:     claim.Slots{claim.IdleSlack, claim.ReservedSlack},
-		PushCount: 1, RequestCount: 2, IsHeartbeat: true, BackgroundShardCount: 3, IsBacklogged: true,
+		PushCount: 1, RequestCount: 2, IsHeartbeat: true, BackgroundShardCount: 3, OtherShards: claim.ShardLoad{Slots: 1.5},
 	}
 )
 
@@ -44,7 +44,8 @@ func TestMessagesRoundTrip(t *testing.T) {
 	require.Equal(t, sampleReport, report)
 
 	expected := claim.Assignment{
-		IsAnswer: true, Claims: sampleClaims, QueueSlack: claim.IdleSlack, HasBackground: true, IsBacklogged: true,
+		IsAnswer: true, Claims: sampleClaims, QueueSlack: claim.IdleSlack, HasBackground: true,
+		Load:       claim.ShardLoad{ShardCount: 1, Slots: 2.5, LongestWait: time.Second},
 		Joins:      []claim.Join{{Claim: sampleClaims[1], Parts: [][]byte{{1}, {2}}}},
 		Promotions: []claim.Promotion{{ID: 2, DueIn: -time.Second}}, Truncations: []claim.Truncation{{ID: 3, End: 4}},
 	}

@@ -34,7 +34,8 @@ func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
 	message := &Demand{
 		Id: uint64(id), Title: EncodeTitleRef(stated.Title), Rate: stated.Rate, SourceCosts: stated.SourceCosts,
 		PositionUs: stated.Position.Microseconds(), AgeUs: stated.Age.Microseconds(),
-		SinceSeekUs: stated.SinceSeek.Microseconds(), SeekIntervalUs: stated.SeekInterval.Microseconds(),
+		SinceSeekUs: stated.SinceSeek.Microseconds(),
+		SessionId:   uint64(stated.Session.ID), Client: stated.Session.Client, Stage: uint32(stated.Session.Stage),
 		Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
 	}
 	for _, track := range stated.Tracks {
@@ -51,8 +52,9 @@ func (x *Demand) Decode() (demand.Demand, error) {
 	stated := demand.Demand{
 		Title: x.GetTitle().Decode(), Rate: x.GetRate(), SourceCosts: x.GetSourceCosts(),
 		Position: DecodeDuration(x.GetPositionUs()), Age: DecodeDuration(x.GetAgeUs()),
-		SinceSeek: DecodeDuration(x.GetSinceSeekUs()), SeekInterval: DecodeDuration(x.GetSeekIntervalUs()),
-		Windows: make([]demand.Window, 0, len(x.GetWindows())/valuesPerWindow),
+		SinceSeek: DecodeDuration(x.GetSinceSeekUs()),
+		Session:   demand.Session{ID: demand.ID(x.GetSessionId()), Client: x.GetClient(), Stage: demand.Stage(x.GetStage())},
+		Windows:   make([]demand.Window, 0, len(x.GetWindows())/valuesPerWindow),
 	}
 	for _, track := range x.GetTracks() {
 		stated.Tracks = append(stated.Tracks, segment.Track(track))

@@ -107,13 +107,15 @@ type Demand struct {
 	PositionUs int64                  `protobuf:"varint,4,opt,name=position_us,json=positionUs,proto3" json:"position_us,omitempty"`
 	Rate       float64                `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`
 	// Three values for each window: tier, start index and end index.
-	Windows        []uint32 `protobuf:"varint,6,rep,packed,name=windows,proto3" json:"windows,omitempty"`
-	AgeUs          int64    `protobuf:"varint,7,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
-	SinceSeekUs    int64    `protobuf:"varint,8,opt,name=since_seek_us,json=sinceSeekUs,proto3" json:"since_seek_us,omitempty"`
-	SeekIntervalUs int64    `protobuf:"varint,9,opt,name=seek_interval_us,json=seekIntervalUs,proto3" json:"seek_interval_us,omitempty"`
-	SourceCosts    []byte   `protobuf:"bytes,10,opt,name=source_costs,json=sourceCosts,proto3" json:"source_costs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Windows       []uint32 `protobuf:"varint,6,rep,packed,name=windows,proto3" json:"windows,omitempty"`
+	AgeUs         int64    `protobuf:"varint,7,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	SinceSeekUs   int64    `protobuf:"varint,8,opt,name=since_seek_us,json=sinceSeekUs,proto3" json:"since_seek_us,omitempty"`
+	SourceCosts   []byte   `protobuf:"bytes,10,opt,name=source_costs,json=sourceCosts,proto3" json:"source_costs,omitempty"`
+	SessionId     uint64   `protobuf:"varint,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Client        uint64   `protobuf:"fixed64,12,opt,name=client,proto3" json:"client,omitempty"`
+	Stage         uint32   `protobuf:"varint,13,opt,name=stage,proto3" json:"stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -202,18 +204,32 @@ func (x *Demand) GetSinceSeekUs() int64 {
 	return 0
 }
 
-func (x *Demand) GetSeekIntervalUs() int64 {
-	if x != nil {
-		return x.SeekIntervalUs
-	}
-	return 0
-}
-
 func (x *Demand) GetSourceCosts() []byte {
 	if x != nil {
 		return x.SourceCosts
 	}
 	return nil
+}
+
+func (x *Demand) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *Demand) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Demand) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
 }
 
 // An empty batch is a heartbeat.
@@ -567,7 +583,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\xbe\x02\n" +
+	"generation\"\xe7\x02\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x16\n" +
@@ -577,10 +593,14 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x18\n" +
 	"\awindows\x18\x06 \x03(\rR\awindows\x12\x15\n" +
 	"\x06age_us\x18\a \x01(\x03R\x05ageUs\x12\"\n" +
-	"\rsince_seek_us\x18\b \x01(\x03R\vsinceSeekUs\x12(\n" +
-	"\x10seek_interval_us\x18\t \x01(\x03R\x0eseekIntervalUs\x12!\n" +
+	"\rsince_seek_us\x18\b \x01(\x03R\vsinceSeekUs\x12!\n" +
 	"\fsource_costs\x18\n" +
-	" \x01(\fR\vsourceCosts\"\xaf\x01\n" +
+	" \x01(\fR\vsourceCosts\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\v \x01(\x04R\tsessionId\x12\x16\n" +
+	"\x06client\x18\f \x01(\x06R\x06client\x12\x14\n" +
+	"\x05stage\x18\r \x01(\rR\x05stageJ\x04\b\t\x10\n" +
+	"\"\xaf\x01\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +

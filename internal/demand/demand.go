@@ -66,9 +66,7 @@ type Demand struct {
 	Age time.Duration
 	// SinceSeek is the time from the last play or seek to the statement.
 	SinceSeek time.Duration
-	// SeekInterval is a moving average of the time between this viewer's seeks,
-	// or zero before the first seek.
-	SeekInterval time.Duration
+	Session   Session
 }
 
 // Admission reports which tiers a scheduler currently refuses. The zero value admits all.

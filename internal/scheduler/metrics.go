@@ -32,6 +32,8 @@ func (s *server) listMetricsLocked() (metrics []prometheus.Metric) {
 	add(counter, "wasted_seconds_total", counters.WastedTime.Seconds(), "Slot time of cancelled and failed encodes.")
 	add(gauge, "must_load", s.dispatcher.ComputeMustLoad(), "This shard's must work over the capacity of all workers.")
 	add(gauge, "wait_target_seconds", s.dispatcher.GetWaitTarget().Seconds(), "Cold must wait above which a segment is split.")
+	add(gauge, "admitted_slots", s.dispatcher.DescribeLoad().Slots, "Slots that this shard's admitted sessions keep busy.")
+	add(gauge, "waiting_sessions", float64(s.dispatcher.CountWaitingSessions()), "Sessions that wait for admission.")
 	add(gauge, "worker_slots", float64(s.dispatcher.CountSlots()), "Slots on workers that take claims.")
 	add(gauge, "accepting", convertBool(s.checkAcceptanceLocked() == nil), "1 while the shard accepts demand.")
 	for tier, isBusy := range s.dispatcher.GetAdmission().IsBusy {

@@ -154,3 +154,29 @@ func BenchmarkFullScale(b *testing.B) {
 		})
 	}
 }
+
+func simulateAtLoad(t *testing.T, name string, peakLoad float64, selected Config, workerCount int) *report.Report {
+	config, generated := buildConfig(t, nil, selected, workerCount), workload.Config{Name: name, Duration: 3 * time.Minute, Seed: 77}
+	var err error
+	generated.ViewerCount, err = workload.FindViewerCount(generated, config.Cluster, peakLoad)
+	require.NoError(t, err)
+	config.Trace, err = workload.BuildTrace(generated)
+	require.NoError(t, err)
+	return simulate(t, config)
+}
+
+func TestSplittingHalvesTheWaitOfWholeSegments(t *testing.T) {
+	split := simulateAtLoad(t, "browse", 0.9, Config{Name: Deadline, ShardCount: 2}, 100)
+	whole := simulateAtLoad(t, "browse", 0.9, Config{Name: "edf", LookAhead: 6 * time.Second}, 100)
+	require.Zero(t, split.MustLateCount)
+	require.Less(t, split.ColdMustWait.P99, whole.ColdMustWait.P99/2)
+}
+
+func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
+	for _, name := range []string{"arrivals", "linear-arrivals"} {
+		result := simulateAtLoad(t, name, 3, Config{Name: Deadline, ShardCount: 2}, 20)
+		require.Less(t, result.RebufferRatio, 0.01, name)
+		require.Greater(t, *result.PlayedEncodeRatio, 0.8, name)
+		require.Greater(t, simulateAtLoad(t, name, 3, Config{Name: "edf"}, 20).RebufferRatio, 0.1, name)
+	}
+}

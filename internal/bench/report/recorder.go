@@ -14,8 +14,8 @@ const IntervalLength = 5 * time.Second
 
 // Counters accumulates the waits that began, and the playback that happened, in one period.
 type Counters struct {
-	MustWait, ColdMustWait, ColdSeekWait histogram.Histogram
-	LateCount, AbandonedCount            int64
+	MustWait, ColdMustWait, ColdSeekWait, AdmittedSeekWait histogram.Histogram
+	LateCount, AbandonedCount                              int64
 	// LastLateAt is the trace time at which the last late wait ended.
 	LastLateAt          time.Duration
 	PlayTime, StallTime time.Duration
@@ -51,6 +51,9 @@ func (c *Counters) addWait(wait viewer.Wait) {
 	if wait.IsCold && wait.IsSeek {
 		c.ColdSeekWait.Add(wait.Duration)
 	}
+	if wait.IsCold && wait.IsSeek && wait.HasPlayed {
+		c.AdmittedSeekWait.Add(wait.Duration)
+	}
 }
 
 // Merge adds the counts of other.
@@ -58,6 +61,7 @@ func (c *Counters) Merge(other Counters) {
 	c.MustWait.Merge(other.MustWait)
 	c.ColdMustWait.Merge(other.ColdMustWait)
 	c.ColdSeekWait.Merge(other.ColdSeekWait)
+	c.AdmittedSeekWait.Merge(other.AdmittedSeekWait)
 	c.LateCount += other.LateCount
 	c.AbandonedCount += other.AbandonedCount
 	c.PlayTime += other.PlayTime

@@ -39,6 +39,7 @@ type Experience struct {
 	MustWait           client.Distribution `json:"must_wait_s"`
 	ColdMustWait       client.Distribution `json:"cold_must_wait_s"`
 	ColdSeekWait       client.Distribution `json:"cold_seek_wait_s"`
+	AdmittedSeekWait   client.Distribution `json:"admitted_seek_wait_s"`
 	MustLateCount      int64               `json:"must_late_count"`
 	AbandonedCount     int64               `json:"abandoned_count"`
 	RebufferRatio      float64             `json:"rebuffer_ratio"`
@@ -64,7 +65,7 @@ type Interval struct {
 func (c *Counters) Summarize() Experience {
 	return Experience{
 		MustWait: c.MustWait.Summarize(), ColdMustWait: c.ColdMustWait.Summarize(), ColdSeekWait: c.ColdSeekWait.Summarize(),
-		MustLateCount: c.LateCount, AbandonedCount: c.AbandonedCount,
+		MustLateCount: c.LateCount, AbandonedCount: c.AbandonedCount, AdmittedSeekWait: c.AdmittedSeekWait.Summarize(),
 		RebufferRatio: computeRatio(c.StallTime, c.StallTime+c.PlayTime), StalledViewerCount: len(c.StallTimeByViewer),
 	}
 }

@@ -119,7 +119,7 @@ func (v *Viewer) leaveMustWindow(entry *bufferEntry) {
 
 func (v *Viewer) recordWait(entry *bufferEntry, isCold bool, latencies Latencies) {
 	v.population.config.Recorder.RecordWait(Wait{
-		Segment: entry.segment, EnteredAt: entry.enteredAt, Duration: v.population.now - entry.enteredAt,
+		Segment: entry.segment, EnteredAt: entry.enteredAt, Duration: v.population.now - entry.enteredAt, HasPlayed: v.hasPlayed,
 		IsCold: isCold, IsSeek: entry.isSeekTarget, IsAbandoned: !entry.isReceived, Cause: entry.cause, Latencies: latencies,
 	})
 }

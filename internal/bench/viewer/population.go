@@ -64,6 +64,8 @@ type Wait struct {
 	Cause               Cause
 	// IsCold reports that the segment was not ready when it was requested.
 	IsCold bool
+	// HasPlayed reports that the viewer had played something earlier in its session.
+	HasPlayed bool
 	// IsSeek reports that the segment was the first after a play or seek.
 	IsSeek bool
 	// IsAbandoned reports that the segment left the window before it arrived.

@@ -23,6 +23,7 @@ type Viewer struct {
 
 	population *Population
 	isActive   bool
+	hasPlayed  bool
 	// isSeeking holds from a play or seek until playback can start.
 	isSeeking bool
 	// cause is that of the event being applied, and otherwise CausePlayback.
@@ -88,7 +89,7 @@ func (v *Viewer) endSession(end string) {
 		config.Service.CloseSession(v)
 	}
 	v.SessionNumber++
-	v.isActive, v.wakeAt = false, eventqueue.Never
+	v.isActive, v.hasPlayed, v.wakeAt = false, false, eventqueue.Never
 }
 
 // movePlayhead accounts for the time since movedAt. A timer fires at every
@@ -101,6 +102,7 @@ func (v *Viewer) movePlayhead() {
 	}
 	if current, recorder := &v.buffer[0], v.population.config.Recorder; current.isPlayable {
 		v.Position = min(v.Position+time.Duration(float64(now-start)*v.Rate), v.Title.Duration)
+		v.hasPlayed = true
 		recorder.RecordPlay(current.playableSegment, start, now)
 	} else {
 		recorder.RecordStall(v.Index, current.segment, start, now)

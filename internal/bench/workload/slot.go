@@ -33,6 +33,9 @@ const (
 	surgeArrivalStart, surgeArrivalEnd     = 0.25, 0.35
 	surgeDepartureStart, surgeDepartureEnd = 0.6, 0.65
 
+	// Most viewers of the arrivals workloads come between these times.
+	arrivalsStart, arrivalsEnd = 20, 25
+
 	// endMarginSeconds keeps a must window at the highest rate inside its stretch.
 	endMarginSeconds = 10
 )
@@ -102,6 +105,9 @@ func newSlot(config Config, profile profile, catalog catalog, index int) *slot {
 		s.now = duration * s.drawUniform(surgeArrivalStart, surgeArrivalEnd)
 		s.endAt = duration * s.drawUniform(surgeDepartureStart, surgeDepartureEnd)
 	}
+	if profile.hasArrivals && index%6 != 0 {
+		s.now = min(s.drawUniform(arrivalsStart, arrivalsEnd), duration/2)
+	}
 	if config.StormAt > 0 && index%10 < stormShare*10 {
 		s.stormAt = config.StormAt.Seconds() + stormSeconds*computeQuantile(7)
 		s.now = min(s.now, s.stormAt)
@@ -136,6 +142,10 @@ func (s *slot) generatePlay() {
 		s.startPlay(s.catalog.stormTitle, func() float64 { return s.catalog.stormPositionSeconds })
 	} else {
 		s.startPlay(s.drawTitle(), s.drawStartPosition)
+	}
+	if s.profile.isLinear {
+		s.advanceTo(min(s.stormAt, s.endAt))
+		return
 	}
 	stopAt := min(s.now+s.drawLogNormal(s.medianWatchTime, watchSigma), s.stormAt, s.endAt)
 	pauseAt := s.now + s.drawExponential(pauseIntervalSeconds)

@@ -53,6 +53,10 @@ type profile struct {
 	hasStorm     bool
 	// hasSurge makes half of the viewers present only in the middle of the trace.
 	hasSurge bool
+	// hasArrivals makes five of six viewers arrive together while the others play, and stay.
+	hasArrivals bool
+	// isLinear makes each viewer play one title without a seek, pause or switch.
+	isLinear bool
 }
 
 var profiles = []profile{
@@ -61,6 +65,8 @@ var profiles = []profile{
 	{name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.9764},
 	{name: "storm", seekIntervalSeconds: 60, zipfExponent: 0.6, hasStorm: true},
 	{name: "overload", seekIntervalSeconds: 60, zipfExponent: 0.8, openingShare: 0.5, hasSurge: true},
+	{name: "arrivals", seekIntervalSeconds: 60, zipfExponent: 0.6, hasArrivals: true},
+	{name: "linear-arrivals", zipfExponent: 0.6, openingShare: 1, hasArrivals: true, isLinear: true},
 }
 
 // ListNames returns the names of the workloads.

@@ -37,7 +37,7 @@ func computeWorkAtLoad(t *testing.T, name string, peakLoad float64) *report.Must
 
 func TestWorkloadsAreFrozen(t *testing.T) {
 	checksum := crc32.NewIEEE()
-	for _, name := range ListNames() {
+	for _, name := range []string{"browse", "scatter", "archive", "storm", "overload"} {
 		lines, err := Generate(Config{Name: name, ViewerCount: 200, Duration: 5 * time.Minute, Seed: 1})
 		require.NoError(t, err)
 		require.NoError(t, trace.Write(checksum, lines))

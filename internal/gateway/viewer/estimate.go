@@ -39,6 +39,10 @@ func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
 func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraCount uint32, hint Hint) {
 	e := v.getEstimate(key.Track)
 	isSequential := key.Title == e.latestKey.Title && key.Index >= e.latestKey.Index && key.Index <= e.latestKey.Index+e.extraCount+1
+	if key.Track.Kind() == segment.KindVideo && isSequential && key.Index != e.latestKey.Index &&
+		v.findHeldRequest(e.latestKey) == nil {
+		v.advanceStage(demand.Playing)
+	}
 	e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))
 	if hint.HasBufferLength || hint.HasRate {
 		e.rateFilter = rateFilter{}

@@ -163,6 +163,7 @@ func BuildRequestDemand(
 ) demand.Demand {
 	return demand.Demand{
 		Title: title.TitleRef, Tracks: []segment.Track{key.Track}, Position: segment.StartOf(key.Index) - lead, Rate: 1,
+		Session:     demand.Session{Stage: demand.LoneRequest},
 		SourceCosts: demand.SelectSourceCosts(title.SourceCosts, segment.StartOf(key.Index)-lead),
 		Windows:     []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + extraCount + 1}}},
 	}

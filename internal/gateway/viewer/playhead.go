@@ -36,9 +36,8 @@ type playhead struct {
 	rate      float64
 	updatedAt time.Duration
 
-	seekAt       time.Duration
-	seekInterval time.Duration
-	bucketLevel  time.Duration
+	seekAt      time.Duration
+	bucketLevel time.Duration
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
@@ -71,7 +70,7 @@ func (p *playhead) moveTo(now time.Duration, title segment.TitleVersion, positio
 		interval := now - p.seekAt
 		// The must window grows with the rate, so a false rate of 4 would otherwise triple the work per charge.
 		cost = min(scaleDuration(seekCost, max(rate/2, 1)), maxSeekCostRate*interval)
-		p.seekAt, p.seekInterval = now, (cmp.Or(p.seekInterval, interval)+interval)/2
+		p.seekAt = now
 	default:
 		// Playback took place while the bucket leaked, so it is charged before the leak is applied.
 		p.bucketLevel += scaleDuration((position - p.position).Abs(), 1/max(p.rate, 1))
@@ -94,6 +93,6 @@ func (p *playhead) buildDemand(
 ) demand.Demand {
 	return demand.Demand{
 		Title: title.TitleRef, Tracks: tracks, Position: position, Rate: p.rate, Windows: windows,
-		SinceSeek: now - p.seekAt, SeekInterval: p.seekInterval, SourceCosts: demand.SelectSourceCosts(title.SourceCosts, position),
+		SinceSeek: now - p.seekAt, SourceCosts: demand.SelectSourceCosts(title.SourceCosts, position),
 	}
 }

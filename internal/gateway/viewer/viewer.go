@@ -51,8 +51,9 @@ func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
 
 // Viewer is the state of one session. It is not safe for concurrent use.
 type Viewer struct {
-	sink    Sink
-	firstID demand.ID
+	sink Sink
+	// session.ID is the first of the viewer's demand IDs.
+	session demand.Session
 	// sent holds the demand in force for each slot, or nil.
 	sent []*demand.Demand
 
@@ -68,8 +69,19 @@ type Viewer struct {
 
 // New returns a viewer without demand, which uses the IDs [firstID, firstID+IDCount).
 func New(sink Sink, firstID demand.ID) *Viewer {
-	return &Viewer{sink: sink, firstID: firstID, sent: make([]*demand.Demand, firstHeldSlot)}
+	return &Viewer{sink: sink, session: demand.Session{ID: firstID, Stage: demand.LoneRequest}, sent: make([]*demand.Demand, firstHeldSlot)}
 }
+
+// SetClient sets demand.Session.Client.
+func (v *Viewer) SetClient(client uint64) { v.session.Client = client }
+
+// ObservePlaylist records a request for a playlist, which tells a player from a download tool.
+func (v *Viewer) ObservePlaylist() { v.advanceStage(demand.Newcomer) }
+
+// HasPlayed reports whether the playhead has ever advanced.
+func (v *Viewer) HasPlayed() bool { return v.session.Stage == demand.Playing }
+
+func (v *Viewer) advanceStage(stage demand.Stage) { v.session.Stage = min(v.session.Stage, stage) }
 
 // UpdateDemand expires demand and promotes held requests as time passes.
 func (v *Viewer) UpdateDemand(now time.Duration) {
@@ -108,7 +120,7 @@ func (v *Viewer) HasHeldRequests() bool {
 
 func (v *Viewer) sendIfChanged(slot int, next demand.Demand) {
 	sent := v.sent[slot]
-	if sent == nil || sent.Title.TitleVersion != next.Title.TitleVersion || sent.Rate != next.Rate ||
+	if sent == nil || sent.Title.TitleVersion != next.Title.TitleVersion || sent.Rate != next.Rate || sent.Session != v.session ||
 		!slices.Equal(sent.Windows, next.Windows) || !slices.Equal(sent.Tracks, next.Tracks) {
 		v.sendDemand(slot, next)
 	}
@@ -120,10 +132,11 @@ func (v *Viewer) sendDemand(slot int, next demand.Demand) {
 		if v.sent[slot] == nil {
 			v.sent[slot] = new(demand.Demand)
 		}
+		next.Session = v.session
 		*v.sent[slot] = next
-		v.sink.SetDemand(v.firstID+demand.ID(slot), next)
+		v.sink.SetDemand(v.session.ID+demand.ID(slot), next)
 	} else if v.sent[slot] != nil {
 		v.sent[slot] = nil
-		v.sink.WithdrawDemand(v.firstID + demand.ID(slot))
+		v.sink.WithdrawDemand(v.session.ID + demand.ID(slot))
 	}
 }

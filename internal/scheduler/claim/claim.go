@@ -88,8 +88,16 @@ type Assignment struct {
 	QueueSlack time.Duration
 	// HasBackground reports whether the shard has unclaimed background work.
 	HasBackground bool
-	// IsBacklogged reports whether the shard is in sustained overload.
-	IsBacklogged bool
+	Load          ShardLoad
+}
+
+// ShardLoad is what one shard needs to know of others to admit sessions.
+type ShardLoad struct {
+	ShardCount int
+	// Slots is the number of slots that the admitted sessions keep busy.
+	Slots float64
+	// LongestWait is the rank of the first waiting session, as a waiting time, or zero if none waits.
+	LongestWait time.Duration
 }
 
 // Registration describes a worker. The first Report on a connection carries it.
@@ -119,8 +127,8 @@ type Report struct {
 	// BackgroundShardCount is the number of shards that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundShardCount int
-	// IsBacklogged reports whether any shard is in sustained overload.
-	IsBacklogged bool
+	// OtherShards combines the loads of all shards but the receiver.
+	OtherShards ShardLoad
 }
 
 // NeedsAnswer reports whether the shard answers the report.

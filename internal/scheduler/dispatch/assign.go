@@ -32,7 +32,7 @@ func (d *Dispatcher) pushCursor(target *worker, head *cursor, slack time.Duratio
 	if d.pushClaim(target, head, d.planClaim(target, head, slack)) == nil {
 		return false
 	}
-	d.admitViewer(head, slack)
+	d.startViewer(head, slack)
 	d.updateCursor(head)
 	return true
 }
@@ -70,7 +70,7 @@ func (d *Dispatcher) answerRequests(requester *worker, count int) {
 		case slack > shareQueueSlack && d.isShareDue() && d.claimBackground(requester, shareClaimSlack):
 		case head != nil:
 			d.sendClaim(requester, head, d.planClaim(requester, head, slack))
-			d.admitViewer(head, slack)
+			d.startViewer(head, slack)
 			d.updateCursor(head)
 		case !d.claimBackground(requester, claim.BackgroundSlack):
 			return
@@ -95,7 +95,7 @@ func (d *Dispatcher) computeQueueSlack() time.Duration {
 func (d *Dispatcher) planClaim(holder *worker, first *cursor, slack time.Duration) claim.Claim {
 	planned := claim.Claim{
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
-		Slack: slack, IsBlocking: first.isBlocking(),
+		Slack: slack, IsBlocking: first.isBlocking() && !d.isBulk(first.viewer.session),
 	}
 	planned.Part, _ = d.choosePart(first, holder)
 	planned.Cost = d.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)

@@ -132,7 +132,7 @@ func (d *Dispatcher) findBackgroundSegment(next *title) *cursor {
 		next.backgroundOffset = (next.backgroundOffset + 1) % len(next.viewers)
 		current := next.viewers[next.backgroundOffset]
 		for _, window := range current.Windows {
-			if window.Tier != demand.Background {
+			if window.Tier != demand.Background || current.session.isWaiting() {
 				continue
 			}
 			for _, candidate := range current.cursors {

@@ -76,6 +76,7 @@ func newCostModel() costModel {
 		model.costs[profile].mean = float64(time.Second)
 		model.sizes[profile].mean = float64(rendition.BitsPerSecond) / 8 * segment.Duration.Seconds()
 	}
+	model.costs[segment.KindVideo].mean = float64(time.Second)
 	return model
 }
 
@@ -141,10 +142,21 @@ func (m *costModel) scaleWork(work float64, estimated *track, holder *worker) ti
 	return time.Duration(work * m.costs[findProfile(estimated.id)].mean * titleFactor * holder.getCostFactor())
 }
 
+// getUnitCost returns the nanoseconds for one unit of video work, over all renditions.
+func (m *costModel) getUnitCost() float64 { return m.costs[segment.KindVideo].mean }
+
 // recordCost learns from the step that held has finished.
 func (m *costModel) recordCost(held *lease, cost time.Duration) {
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
 	average.addSample(sample, profileWindow)
+	if held.Track.Kind() == segment.KindVideo {
+		m.costs[segment.KindVideo].addSample(sample, profileWindow)
+		for profile := kindCount; profile < profileCount; profile++ {
+			if m.costs[profile].sampleCount == 0 {
+				m.costs[profile].mean = m.getUnitCost()
+			}
+		}
+	}
 	titleFactor, workerFactor := held.track.title.getCostFactor(held.Track), held.holder.getCostFactor()
 	// After the first step of a claim, the title's factor includes this worker's deviation.
 	if held.Track.Kind() == segment.KindVideo && held.nextIndex == held.Segments.Start {

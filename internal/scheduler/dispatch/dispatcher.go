@@ -49,8 +49,10 @@ type Dispatcher struct {
 	effects Effects
 	now     time.Duration
 
-	viewers map[GatewayID]map[demand.ID]*viewer
-	titles  map[segment.TitleVersion]*title
+	viewers  map[GatewayID]map[demand.ID]*viewer
+	sessions map[sessionKey]*session
+	clients  map[uint64]*clientState
+	titles   map[segment.TitleVersion]*title
 	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
 	queues [classCount]minHeap[*cursor]
 	// rescans holds titles by the time at which their cursors must be recomputed.
@@ -73,18 +75,24 @@ type Dispatcher struct {
 	hedgeCount int
 	// waitTarget is the time after its entry into a must window by which a segment should be encoded.
 	waitTarget time.Duration
+	// queueSlack is the moving average of the slack of the most urgent queued work, up to spareSlack.
+	queueSlack time.Duration
 
 	background     backgroundState
 	storeAdmission demand.Admission
-	overload       overloadState
-	costs          costModel
-	statistics     statistics
+	admission      admissionState
+	// overloadedUntil is the time until which far tiers are refused.
+	overloadedUntil time.Duration
+	costs           costModel
+	statistics      statistics
 }
 
 // New returns a dispatcher without demand or workers.
 func New(config Config, effects Effects) *Dispatcher {
 	return &Dispatcher{
-		config: config, effects: effects, nextClaimID: config.FirstClaimID, costs: newCostModel(), waitTarget: minWaitTarget,
+		config: config, effects: effects, nextClaimID: config.FirstClaimID, costs: newCostModel(),
+		waitTarget: minWaitTarget, queueSlack: spareSlack,
+		sessions: map[sessionKey]*session{}, clients: map[uint64]*clientState{},
 		viewers: map[GatewayID]map[demand.ID]*viewer{}, titles: map[segment.TitleVersion]*title{},
 		workers: map[WorkerID]*worker{}, background: backgroundState{shardCount: 1},
 	}
@@ -100,7 +108,9 @@ func (d *Dispatcher) SetDemand(now time.Duration, gateway GatewayID, id demand.I
 	if current == nil {
 		current = newViewer(gateway)
 		d.viewers[gateway][id] = current
+		d.joinSession(current, id, stated)
 	}
+	current.session.setStage(stated.Session.Stage)
 	d.restateViewer(current, stated)
 }
 
@@ -110,6 +120,7 @@ func (d *Dispatcher) WithdrawDemand(now time.Duration, gateway GatewayID, id dem
 	if current := d.viewers[gateway][id]; current != nil {
 		delete(d.viewers[gateway], id)
 		d.detachViewer(current)
+		d.leaveSession(current)
 	}
 }
 
@@ -150,6 +161,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 func (d *Dispatcher) Flush(now time.Duration) {
 	d.now = now
 	d.rescanTitles()
+	d.admitWaitingSessions()
 	d.pushRetries()
 	d.pushClaims()
 	for len(d.unflushed) > 0 {

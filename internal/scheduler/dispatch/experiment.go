@@ -16,8 +16,6 @@ func xf(name string, value float64) float64 {
 
 func xd(name string, value float64) time.Duration { return time.Duration(xf(name, value) * 1e9) }
 
-var xFloor = xf("FLOOR", 0)
-
 var xTrace = xd("TRACE", 0)
 
 func (d *Dispatcher) xlog(t *title, format string, values ...any) {

@@ -83,8 +83,13 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 		return
 	}
 	viewers := held.track.title.viewers
-	isWaiting := func(candidate *viewer) bool { return candidate.findTier(index) == demand.Must }
-	first := &cursor{viewer: viewers[slices.IndexFunc(viewers, isWaiting)], track: held.track, index: index, entersAt: d.now}
+	offset := slices.IndexFunc(viewers, func(candidate *viewer) bool {
+		return candidate.findTier(index) == demand.Must && (index < held.nextIndex || !d.isBulk(candidate.session))
+	})
+	if offset < 0 {
+		return
+	}
+	first := &cursor{viewer: viewers[offset], track: held.track, index: index, entersAt: d.now}
 	// A hedge is never more urgent than a new must segment, so it displaces no must work.
 	hedge := d.planClaim(target, first, -d.costs.estimateCost(first.viewer, held.track, step{index: index}, nil))
 	if !held.Part.IsWhole() {

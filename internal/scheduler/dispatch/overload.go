@@ -7,14 +7,17 @@ import (
 )
 
 // queueClass selects how urgent a cursor can become. While work fits, no cursor
-// reaches the floor of its class, and the three queues act as one.
+// reaches the floor of its class, and the queues act as one.
 type queueClass int
 
 // The classes are in the order in which a cursor passes through them.
 const (
-	// classStarting holds work for viewers who wait after a play or seek. Its floor is
-	// admission control: they start only with the capacity that playing viewers do not use.
-	classStarting queueClass = iota
+	// classBulk holds the requests of download tools. Its floor leaves them the capacity that viewers do not need.
+	classBulk queueClass = iota
+	// classNewcomer and classSeeking hold the first segment after a play and after a seek. Their floors
+	// let a viewer start only with the capacity that playing viewers do not use.
+	classNewcomer
+	classSeeking
 	// classPlaying holds work for viewers whose playback would stall without it. It has no floor.
 	classPlaying
 	// classLookAhead holds work outside the must windows. Its floor keeps it behind all must work.
@@ -22,11 +25,12 @@ const (
 	classCount
 )
 
+// slackFloors holds the slack below which work of each class becomes more urgent only slowly.
+var slackFloors = [classCount]time.Duration{
+	classBulk: 2 * time.Second, classNewcomer: -xd("NEWFLOOR", 1.8), classSeeking: -xd("SEEKFLOOR", 2.2), classPlaying: distantPast, classLookAhead: -xd("FLOOR", 0),
+}
+
 const (
-	// startingFloor leaves a playing viewer time to meet the 3 s deadline. In a sustained
-	// overload, backlogFloor leaves it a larger buffer against stalls instead.
-	startingFloor = -2200 * time.Millisecond
-	backlogFloor  = -1400 * time.Millisecond
 	// ageingDivisor slows the loss of slack below a floor. The loss keeps waiting
 	// viewers in order across shards, and ends every wait.
 	ageingDivisor = 64
@@ -34,75 +38,69 @@ const (
 	viewerCredit    = 4 * time.Second
 	maxViewerCredit = time.Minute
 
-	// overloadWait is the queueing time of a must segment that indicates overload, and backlogWait sustained overload.
+	// overloadWait is the queueing time of a must segment that indicates overload.
 	overloadWait = 2 * time.Second
-	backlogWait  = 5 * time.Second
-	// overloadHold is the time for which either state lasts after its last evidence.
+	// overloadHold is the time for which that state lasts after its last evidence.
 	overloadHold   = time.Second
 	busyRetryAfter = 5 * time.Second
 )
 
-// overloadState holds the times at which the states of overload end.
-type overloadState struct {
-	overloadedUntil time.Duration
-	// shardBackloggedUntil follows this shard's queue, and clusterBackloggedUntil those of all shards.
-	shardBackloggedUntil, clusterBackloggedUntil time.Duration
-}
-
-func classifyCursor(current *cursor) queueClass {
+func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
 	switch owner := current.viewer; {
+	case d.isBulk(owner.session):
+		return classBulk
 	case owner.findTier(current.index) != demand.Must:
 		return classLookAhead
-	case !owner.isAdmitted && current.isBlocking():
-		return classStarting
-	default:
+	case owner.hasStarted || !current.isBlocking():
 		return classPlaying
+	case owner.session.stage == demand.Newcomer:
+		return classNewcomer
+	default:
+		return classSeeking
 	}
 }
 
 // limitUrgency applies the floor of class to slack.
-func (d *Dispatcher) limitUrgency(class queueClass, slack time.Duration) time.Duration {
-	floor := -time.Duration(xFloor * 1e9)
-	if class == classStarting {
-		floor = startingFloor
-		if d.now < d.overload.clusterBackloggedUntil {
-			floor = backlogFloor
-		}
+func limitUrgency(class queueClass, slack time.Duration) time.Duration {
+	if floor := slackFloors[class]; slack < floor {
+		slack = floor + (slack-floor)/ageingDivisor
 	}
-	if class == classPlaying || slack >= floor {
-		return slack
+	if class == classBulk {
+		return max(slack, spareSlack)
 	}
-	return floor + (slack-floor)/ageingDivisor
+	return slack
 }
 
-// computeViewerCredit favours a must segment for which several viewers wait.
-func computeViewerCredit(current *cursor) time.Duration {
-	return min(time.Duration(current.track.pending[current.index].viewerCount-1)*viewerCredit, maxViewerCredit)
+// computeViewerCredit favours a must segment for which several viewers wait. pending may be nil.
+func computeViewerCredit(pending *pendingSegment) time.Duration {
+	if pending == nil {
+		return 0
+	}
+	return min(time.Duration(max(pending.viewerCount-1, 0))*viewerCredit, maxViewerCredit)
 }
 
-// admitViewer records a claim for the cursor's segment, made with the given slack.
-func (d *Dispatcher) admitViewer(claimed *cursor, slack time.Duration) {
-	if owner := claimed.viewer; claimed.isBlocking() && !owner.isAdmitted {
-		owner.isAdmitted, owner.admittedAt, owner.admissionKey = true, d.now, d.now+slack
+// startViewer records a claim for the cursor's segment, made with the given slack.
+func (d *Dispatcher) startViewer(claimed *cursor, slack time.Duration) {
+	if owner := claimed.viewer; claimed.isBlocking() && !owner.hasStarted {
+		owner.hasStarted, owner.firstClaimAt, owner.firstClaimKey = true, d.now, d.now+slack
 	}
 }
 
 func (d *Dispatcher) detectOverload() {
-	for _, class := range [...]queueClass{classPlaying, classStarting} {
+	isOverloaded := len(d.admission.waiting) > 0 && d.now-d.admission.waiting[0].value.arrivedAt > overloadWait
+	for class := classNewcomer; class <= classPlaying; class++ {
 		first := d.findClassHead(class)
-		if first != nil && d.now-first.entersAt > overloadWait {
-			d.overload.overloadedUntil = d.now + overloadHold
-		}
-		if first != nil && d.now-first.entersAt > backlogWait {
-			d.overload.shardBackloggedUntil = d.now + overloadHold
-		}
+		isOverloaded = isOverloaded || first != nil && d.now-first.entersAt > overloadWait
+	}
+	if isOverloaded {
+		d.overloadedUntil = d.now + overloadHold
 	}
 }
 
 // GetAdmission returns the tiers that the shard refuses as busy. Their demand stays queued.
 func (d *Dispatcher) GetAdmission() demand.Admission {
 	admission := d.storeAdmission
-	isOverloaded := d.now < max(d.overload.overloadedUntil, d.overload.clusterBackloggedUntil)
+	isOverloaded := d.now < d.overloadedUntil
 	admission.IsBusy[demand.Soon] = admission.IsBusy[demand.Soon] || isOverloaded
 	admission.IsBusy[demand.Background] = admission.IsBusy[demand.Background] || isOverloaded
 	admission.WaitingTitles = d.background.waitingTitles

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -31,12 +32,13 @@ var (
 // cost extra CPU, so a cluster without spare capacity splits only its costliest segments.
 func (d *Dispatcher) updateWaitTarget() {
 	slack := spareSlack
-	for class := range classCount {
+	for class := classNewcomer; class < classCount; class++ {
 		if first := d.findClassHead(class); first != nil {
-			slack = min(slack, max(first.node.key-d.now, -demand.MustDeadline))
+			slack = min(slack, max(first.entersAt-d.computeLeadTime(first)-d.now, first.node.key-d.now, -demand.MustDeadline))
 		}
 	}
-	d.waitTarget += (minWaitTarget + time.Duration(targetSlope*float64(spareSlack-slack)) - d.waitTarget) / xTicks
+	d.queueSlack += (slack - d.queueSlack) / xTicks
+	d.waitTarget = minWaitTarget + time.Duration(targetSlope*float64(spareSlack-d.queueSlack))
 }
 
 var xTicks = time.Duration(xf("TICKS", 20))
@@ -56,12 +58,12 @@ func (d *Dispatcher) GetWaitTarget() time.Duration { return d.waitTarget }
 // the wait target, or else as many as are worth their cost. isFaster compares that with wholeCost.
 func (d *Dispatcher) planSplit(first *cursor, wholeCost time.Duration) (partCost time.Duration, isFaster bool) {
 	pending := first.track.pending[first.index]
-	if first.track.id.Kind() != segment.KindVideo || pending != nil && pending.hasSplitFailed {
+	if first.track.id.Kind() != segment.KindVideo || pending != nil && pending.hasSplitFailed || d.isBulk(first.viewer.session) {
 		return wholeCost, false
 	}
-	timeLeft, margin := max(first.entersAt-d.now, 0), 1.0
+	timeLeft, margin := max(first.entersAt-d.now, 0), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
 	if !first.track.hasCostSample() {
-		margin = unknownCostRatio
+		margin *= unknownCostRatio
 	}
 	computeWait := func(cost time.Duration) time.Duration { return time.Duration(margin*float64(cost)) - timeLeft }
 	// The segments of a must window must all find workers, and the first of them has priority.

@@ -35,7 +35,7 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 	d.delayStoppedPlayhead(current)
 	isFound := false
 	for _, window := range current.viewer.Windows {
-		if window.Tier == demand.Background || !current.track.title.isSchedulable() {
+		if window.Tier == demand.Background || !current.track.title.isSchedulable() || current.viewer.session.isWaiting() {
 			continue
 		}
 		index := d.findClaimable(current.track, window, current)
@@ -51,13 +51,15 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 		return
 	}
 	key := current.entersAt - d.computeLeadTime(current)
-	class := classifyCursor(current)
+	class := d.classifyCursor(current)
 	switch {
-	case class == classStarting:
-		key -= computeViewerCredit(current)
-	case class == classPlaying && current.entersAt <= current.viewer.admittedAt:
-		// The rest of the must window follows the admitting claim at the same urgency.
-		key = current.viewer.admissionKey + current.computeOrderOffset()
+	case class == classBulk:
+		key += time.Duration(current.viewer.session.client.loneRequestCount) * time.Second
+	case class == classNewcomer || class == classSeeking:
+		key -= computeViewerCredit(current.track.pending[current.index])
+	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:
+		// The rest of the must window follows the first claim at the same urgency.
+		key = current.viewer.firstClaimKey + current.computeOrderOffset()
 	}
 	d.queues[class].set(&current.node, key)
 }
@@ -120,7 +122,7 @@ func (d *Dispatcher) findClaimable(current *track, window demand.Window, urgent 
 			break
 		}
 		for _, held := range slices.Backward(pending.leases) {
-			if urgent != nil {
+			if urgent != nil && !d.isBulk(urgent.viewer.session) {
 				d.expediteLease(held, urgent, index)
 			}
 		}
@@ -142,7 +144,7 @@ func (d *Dispatcher) findHead() (*cursor, time.Duration) {
 	headSlack := claim.IdleSlack
 	for class := range classCount {
 		if first := d.findClassHead(class); first != nil {
-			if slack := d.limitUrgency(class, first.node.key-d.now); slack < headSlack {
+			if slack := limitUrgency(class, first.node.key-d.now); slack < headSlack {
 				head, headSlack = first, slack
 			}
 		}

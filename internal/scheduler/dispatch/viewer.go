@@ -21,6 +21,7 @@ const (
 type viewer struct {
 	demand.Demand
 	gateway GatewayID
+	session *session
 	// isHandedOver means that the viewer is being removed but continues through another gateway or shard.
 	isHandedOver bool
 	title        *title
@@ -38,14 +39,14 @@ type viewer struct {
 	playsAt time.Duration
 	// isAdvancing means that the playhead is playing and has moved forward since the previous statement.
 	isAdvancing bool
-	// isAdmitted means that the segment at the playhead has been ready or claimed since the last seek.
-	isAdmitted bool
-	// admissionKey is the queue key of the claim that admitted the viewer at admittedAt.
-	admittedAt, admissionKey time.Duration
+	// hasStarted means that the segment at the playhead has been ready or claimed since the last seek.
+	hasStarted bool
+	// firstClaimKey is the queue key of the claim for the segment at the playhead, made at firstClaimAt.
+	firstClaimAt, firstClaimKey time.Duration
 }
 
 func newViewer(gateway GatewayID) *viewer {
-	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast, admittedAt: distantPast}
+	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast, firstClaimAt: distantPast}
 }
 
 // findTier returns the most urgent tier whose window holds index, or demand.TierCount.
@@ -111,7 +112,7 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 	}
 	previousWindows := current.Windows
 	isContinued := current.isContinuedBy(stated, statedAt)
-	current.isAdmitted = current.isAdmitted && isContinued
+	current.hasStarted = current.hasStarted && isContinued
 	current.isAdvancing = isContinued && stated.Rate > 0 && stated.Position > current.Position
 	current.Demand, current.statedAt, current.playsAt = stated, statedAt, statedAt
 	current.startedAt = max(current.startedAt, statedAt-stated.SinceSeek)
@@ -185,14 +186,11 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 	if !current.title.isSchedulable() {
 		return
 	}
-	for demanded, index := range current.iterateMustSegments(current.Windows) {
-		if !demanded.counted.Contains(index) {
-			demanded.counted.Add(index)
-			d.statistics.recordMustWork(d.costs.estimateCost(current, demanded, step{index: index, isContinuation: true}, nil))
-		}
+	if d.reviewAdmission(current); !current.session.isWaiting() {
+		d.countMustWork(current)
 	}
 	isMissing := func(queued *cursor) bool { return !queued.track.ready.Contains(segment.IndexAt(current.Position)) }
-	current.isAdmitted = current.isAdmitted || !slices.ContainsFunc(current.cursors, isMissing)
+	current.hasStarted = current.hasStarted || !slices.ContainsFunc(current.cursors, isMissing)
 	for _, queued := range current.cursors {
 		d.updateCursor(queued)
 	}

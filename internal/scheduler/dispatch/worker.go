@@ -55,9 +55,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	}
 	d.rankWorker(sender)
 	d.background.shardCount = max(report.BackgroundShardCount, 1)
-	if report.IsBacklogged {
-		d.overload.clusterBackloggedUntil = now + overloadHold
-	}
+	d.admission.otherShards = report.OtherShards
 	for _, outcome := range report.Outcomes {
 		d.applyOutcome(sender, outcome)
 	}
@@ -145,7 +143,7 @@ func (d *Dispatcher) sendAssignment(receiver *worker) {
 		receiver.assignment.QueueSlack = claim.IdleSlack
 	}
 	receiver.assignment.HasBackground = d.background.rotation.Len() > 0
-	receiver.assignment.IsBacklogged = d.now < d.overload.shardBackloggedUntil
+	receiver.assignment.Load = d.DescribeLoad()
 	d.effects.SendAssignment(receiver.id, receiver.assignment)
 	receiver.assignment, receiver.hasUnsentAssignment = claim.Assignment{}, false
 }

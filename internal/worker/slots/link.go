@@ -31,7 +31,7 @@ type link struct {
 	queueStartAt  time.Duration
 	hasWork       bool
 	hasBackground bool
-	isBacklogged  bool
+	load          claim.ShardLoad
 
 	// report accumulates the next report. It is sent once it needs an answer or isReportDue is set.
 	report      claim.Report
@@ -62,7 +62,7 @@ func (l *link) recordAssignment(now time.Duration, assignment claim.Assignment) 
 	l.hasAnswered, l.isPolled, l.silentTicks = true, false, 0
 	l.queueStartAt, l.hasWork = now+assignment.QueueSlack, assignment.QueueSlack != claim.IdleSlack
 	l.queueSlack = assignment.QueueSlack
-	l.hasBackground, l.isBacklogged = assignment.HasBackground, assignment.IsBacklogged
+	l.hasBackground, l.load = assignment.HasBackground, assignment.Load
 	if assignment.IsAnswer {
 		l.unanswered = slices.Delete(l.unanswered, 0, min(len(l.unanswered), 1))
 		return
@@ -200,7 +200,10 @@ func (m *Manager) relayShardStates(report *claim.Report) {
 		if !shardLink.isResponsive() {
 			continue
 		}
-		report.IsBacklogged = report.IsBacklogged || shardLink.isBacklogged
+		if others := &report.OtherShards; report != &shardLink.report {
+			others.ShardCount++
+			others.Slots, others.LongestWait = others.Slots+shardLink.load.Slots, max(others.LongestWait, shardLink.load.LongestWait)
+		}
 		if shardLink.hasBackground {
 			report.BackgroundShardCount++
 		}

@@ -55,8 +55,9 @@ func (g *gateway) getSession(owner *viewer.Viewer) *session {
 	current := g.sessionsByViewer[owner.Index]
 	if current == nil || current.number != owner.SessionNumber {
 		current = &session{gateway: g, owner: owner, number: owner.SessionNumber}
-		current.core = gatewayviewer.New(current, demand.ID(g.sessionCount*gatewayviewer.IDCount))
 		g.sessionCount++
+		current.core = gatewayviewer.New(current, demand.ID(g.sessionCount*gatewayviewer.IDCount))
+		current.core.ObservePlaylist()
 		g.sessionsByViewer[owner.Index], g.liveSessions = current, append(g.liveSessions, current)
 	}
 	current.activeAt = g.Now()

@@ -1,0 +1,127 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var (
+	// maxAdmittedLoad is the share of the slots up to which newcomers are admitted.
+	maxAdmittedLoad = xf("THETA", 0.95)
+	// No newcomer is admitted while the average queue slack is below minAdmissionSlack.
+	minAdmissionSlack = -xd("GATE", 1.3)
+)
+
+const (
+	// maxPlayingLoad is that share for a session that has played another title or a ready stretch.
+	maxPlayingLoad = 1.05
+	// relayPeriod is the time in which the other shards learn of an admission.
+	relayPeriod = 300 * time.Millisecond
+	// clientLoadDelay is the waiting time that a client's use of all slots outweighs.
+	clientLoadDelay = 10 * time.Minute
+)
+
+// admissionState decides which sessions get work. A session that is admitted is served until it
+// ends, so the test is whether its sustained cost fits beside that of the others.
+type admissionState struct {
+	// waiting holds the sessions that get no work, the next to be admitted first.
+	waiting minHeap[*session]
+	// load is the sum over all sessions, and unrelayedLoad the part of it that is newly admitted.
+	load, unrelayedLoad decayingSum
+	otherShards         claim.ShardLoad
+}
+
+// estimateLoad returns the load that playback would add, which is zero if its video is ready or already needed by others.
+func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
+	for _, member := range estimated.viewers {
+		var cost time.Duration
+		needsVideo := false
+		for _, queued := range member.cursors {
+			for _, window := range member.Windows {
+				needsVideo = needsVideo || window.Tier == demand.Must && queued.track.id.Kind() == segment.KindVideo &&
+					member.title.isSchedulable() && queued.track.counted.NextMissing(window.Start) < window.End &&
+					queued.track.hasMissingNear(window.Start)
+			}
+			cost += d.costs.estimateCost(member, queued.track, step{index: segment.IndexAt(member.Position), isContinuation: true}, nil)
+		}
+		if needsVideo {
+			load = max(load, float64(cost)/d.costs.getUnitCost()/member.computePlayTime(segment.Duration).Seconds())
+		}
+	}
+	return load
+}
+
+// reviewAdmission moves the session of current into or out of the waiting queue.
+func (d *Dispatcher) reviewAdmission(current *viewer) {
+	reviewed := current.session
+	if reviewed.isAdmitted || reviewed.stage == demand.LoneRequest {
+		return
+	}
+	if d.estimateLoad(reviewed) == 0 {
+		reviewed.waitingNode.remove()
+		return
+	}
+	clientShare := d.convertToSlots(reviewed.client.load.add(d.now, loadPeriod, 0)) / float64(max(d.slotCount, 1))
+	// Rounding keeps the sessions of one client in order while its load fluctuates.
+	key := reviewed.arrivedAt + time.Duration(min(clientShare, 0.25)*float64(clientLoadDelay)).Round(time.Minute)
+	for _, queued := range current.cursors {
+		if queued.track.id.Kind() == segment.KindVideo {
+			key -= computeViewerCredit(queued.track.pending[segment.IndexAt(current.Position)])
+		}
+	}
+	if reviewed.stage == demand.Playing {
+		key -= time.Hour
+	}
+	d.admission.waiting.set(&reviewed.waitingNode, key)
+}
+
+func (d *Dispatcher) convertToSlots(load float64) float64 {
+	return load * d.costs.getUnitCost() / float64(time.Second)
+}
+
+// CountWaitingSessions returns the number of sessions that wait for admission.
+func (d *Dispatcher) CountWaitingSessions() int { return len(d.admission.waiting) }
+
+// DescribeLoad returns the load of the shard's admitted sessions.
+func (d *Dispatcher) DescribeLoad() claim.ShardLoad {
+	described := claim.ShardLoad{ShardCount: 1, Slots: d.convertToSlots(d.admission.load.add(d.now, loadPeriod, 0))}
+	if len(d.admission.waiting) > 0 {
+		described.LongestWait = max(d.now-d.admission.waiting[0].key+clientLoadDelay, 1)
+	}
+	return described
+}
+
+// admitWaitingSessions admits sessions in order while they fit, counting those that the other shards admit meanwhile.
+func (d *Dispatcher) admitWaitingSessions() {
+	for state := &d.admission; len(state.waiting) > 0; {
+		first, own := state.waiting[0].value, d.DescribeLoad()
+		load := d.estimateLoad(first)
+		otherLoad := state.unrelayedLoad.add(d.now, relayPeriod, 0)
+		if state.otherShards.LongestWait > own.LongestWait {
+			otherLoad += load
+		}
+		usedSlots := own.Slots + state.otherShards.Slots
+		neededSlots := usedSlots + d.convertToSlots(load+otherLoad*float64(state.otherShards.ShardCount))
+		isIdle := usedSlots < d.convertToSlots(load)/100
+		hasRoom := neededSlots <= maxAdmittedLoad*float64(d.slotCount) && d.queueSlack >= minAdmissionSlack ||
+			first.stage == demand.Playing && (usedSlots <= maxPlayingLoad*float64(d.slotCount) || d.slotCount == 0)
+		if load > 0 && !isIdle && !hasRoom {
+			return
+		}
+		first.waitingNode.remove()
+		first.isAdmitted, first.admittedAt = true, d.now
+		// The average decays for up to a must horizon before playback adds its first segment.
+		d.addLoad(first, load*(1+demand.MustHorizon.Seconds()/loadPeriod.Seconds()))
+		state.unrelayedLoad.add(d.now, relayPeriod, load)
+		for _, member := range first.viewers {
+			member.startedAt, member.playsAt = d.now, max(member.playsAt, d.now)
+			d.enqueueViewer(member)
+			if len(member.title.viewers) > len(first.viewers) && len(state.waiting) > 0 {
+				d.scheduleRescan(member.title, d.now) // Sessions at the same position now add no load.
+			}
+		}
+	}
+}
