@@ -23,8 +23,8 @@ const (
 
 // These constants are fitted to ffmpeg. Their unit is the work of one 720p segment within a run.
 const (
-	videoStartupWork, otherStartupWork = 0.05, 1
-	prerollWorkPerSecond               = 0.1
+	videoStartupWork, otherStartupWork = 0.06, 1
+	prerollWorkPerSecond               = 0.12
 	// typicalSourceBytes is the size of a segment at 5 Mbit/s. Work grows with about the cube root of the size.
 	typicalSourceBytes = 1_250_000
 )

@@ -66,7 +66,7 @@ func limitUrgency(class queueClass, slack time.Duration) time.Duration {
 		slack = floor + (slack-floor)/ageingDivisor
 	}
 	if class == classBulk {
-		return max(slack, spareSlack)
+		return max(slack, urgentSlack)
 	}
 	return slack
 }

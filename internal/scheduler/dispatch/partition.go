@@ -12,15 +12,15 @@ import (
 
 const (
 	maxPartCount = 8
-	minPartUnits = 4
+	minPartUnits = 6
 )
 
 var (
 	// minWaitTarget is the wait for a cold must segment that splitting aims at while capacity is spare.
 	minWaitTarget = xd("TARGET", 0.75)
 	// spareSlack is the slack of a slot's work from which the slot counts as spare capacity.
-	spareSlack  = xd("SPARE", 0.75)
-	targetSlope = xf("SLOPE", 1)
+	spareSlack  = xd("SPARE", 0)
+	targetSlope = xf("SLOPE", 1.5)
 	// minPartGain is the share of the time limit that one more part must save.
 	minPartGain = xf("GAIN", 1)
 	// unknownCostRatio is the margin for a title of which no encode has been timed.
@@ -58,7 +58,8 @@ func (d *Dispatcher) GetWaitTarget() time.Duration { return d.waitTarget }
 // the wait target, or else as many as are worth their cost. isFaster compares that with wholeCost.
 func (d *Dispatcher) planSplit(first *cursor, wholeCost time.Duration) (partCost time.Duration, isFaster bool) {
 	pending := first.track.pending[first.index]
-	if first.track.id.Kind() != segment.KindVideo || pending != nil && pending.hasSplitFailed || d.isBulk(first.viewer.session) {
+	if first.track.id.Kind() != segment.KindVideo || pending != nil && pending.hasSplitFailed ||
+		d.isBulk(first.viewer.session) || first.viewer.findTier(first.index) == demand.Background {
 		return wholeCost, false
 	}
 	timeLeft, margin := max(first.entersAt-d.now, 0), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
