@@ -324,8 +324,16 @@ components:
 
     Status:
       type: object
-      required: [nodes, worker_slots, busy_slots, encoder, encode_time_s, must_load, gateway, store, errors]
+      required: [health, faults, nodes, worker_slots, busy_slots, encoder, encode_time_s, must_load, gateway, store, errors]
       properties:
+        health: {type: string, enum: [failing, degraded, overloaded, healthy], description: That of the first fault.}
+        faults:
+          type: array
+          description: Everything that is wrong, worst first.
+          items:
+            type: object
+            properties: {health: {type: string, enum: [failing, degraded, overloaded]}, detail: {type: string}}
+        has_scheduler_data: {type: boolean, description: "If false, the figures from worker_slots to hot_titles are unknown."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         worker_slots: {type: integer}
         busy_slots: {type: integer}
@@ -347,8 +355,10 @@ components:
             total: {type: number}
             wasted: {type: number}
         must_load: {type: number, description: Recent must work over worker capacity.}
+        overdue_count: {type: integer, description: Must segments that are still missing after 3 s.}
         must_wait_s:
           type: object
+          description: Cold must waits of the last 30 s. An unfinished or abandoned wait counts once it has passed 3 s.
           properties:
             count: {type: integer}
             p50: {type: number}
@@ -371,6 +381,7 @@ components:
         name: {type: string}
         role: {type: string, enum: [gateway, scheduler, worker, store]}
         address: {type: string}
+        version: {type: string}
         healthy: {type: boolean}
         detail: {type: string}
         slots: {type: integer}
@@ -385,6 +396,8 @@ components:
         held_request_count: {type: integer}
         cache_bytes: {type: integer}
         segments_served_total: {type: integer}
+        bytes_served_total: {type: integer}
+        watch_time_total_s: {type: integer, description: "Time for which playheads, stated or estimated, were playing."}
         store_reads_total: {type: integer}
         busy_responses_total: {type: integer}
         busy_windows_total: {$ref: "#/components/schemas/CountByTier"}
@@ -396,6 +409,7 @@ components:
         waiting_for: {type: string}
         advice: {type: array, items: {type: string}}
         segment_count: {type: integer}
+        time_until_full_s: {type: number, description: From the growth of up to an hour. Absent if no member is growing.}
         fault_tolerance: {type: integer}
         members:
           type: array
@@ -403,6 +417,8 @@ components:
             type: object
             properties:
               id: {type: integer}
+              label: {type: string, description: "Name, ID and address, as faults give them."}
+              version: {type: string}
               name: {type: string}
               address: {type: string}
               state: {type: string, enum: [healthy, repairing, recovering, draining, unreachable, lost]}

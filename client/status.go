@@ -3,7 +3,13 @@ package client
 // Status is the state of a cluster. A part that the gateway could not reach is
 // zero, and Errors says why.
 type Status struct {
-	Nodes []Node `json:"nodes"`
+	// Health is HealthHealthy, or the worst Fault.Health in Faults.
+	Health string `json:"health"`
+	// Faults lists everything that is wrong, worst first.
+	Faults []Fault `json:"faults"`
+	// HasSchedulerData is false if no scheduler answered. The figures from WorkerSlots to HotTitles are then unknown.
+	HasSchedulerData bool   `json:"has_scheduler_data"`
+	Nodes            []Node `json:"nodes"`
 	// WorkerSlots is the number of concurrent encodes that the connected workers offer.
 	WorkerSlots int             `json:"worker_slots"`
 	BusySlots   int             `json:"busy_slots"`
@@ -12,8 +18,11 @@ type Status struct {
 	EncodeTime EncodeTime `json:"encode_time_s"`
 	// MustLoad is recent must work over worker capacity, as the schedulers estimate it.
 	MustLoad float64 `json:"must_load"`
-	// MustWait is the recent time from must demand for a missing segment until it was ready.
+	// MustWait is the recent time from must demand for a missing segment until it was ready. A
+	// wait that is unfinished or was abandoned counts once it has passed 3 s.
 	MustWait Distribution `json:"must_wait_s"`
+	// OverdueCount is the number of must segments that are still missing after 3 s.
+	OverdueCount int64 `json:"overdue_count"`
 	// QueueDepth counts the segments that are demanded and not claimed.
 	QueueDepth ByTier[int64] `json:"queue_depth"`
 	// BusyTiers lists the tiers that a scheduler or the store currently refuses.
@@ -25,6 +34,23 @@ type Status struct {
 	Errors    []string      `json:"errors"`
 }
 
+// Values of Status.Health, worst first.
+const (
+	// HealthFailing means that viewers get errors, or no new segments.
+	HealthFailing = "failing"
+	// HealthDegraded means that a part is faulty, and the rest makes up for it.
+	HealthDegraded   = "degraded"
+	HealthOverloaded = "overloaded"
+	HealthHealthy    = "healthy"
+)
+
+// Fault is one thing that is wrong with a cluster.
+type Fault struct {
+	// Health is the value of Status.Health that the fault implies.
+	Health string `json:"health"`
+	Detail string `json:"detail"`
+}
+
 // Node is one process of the cluster.
 type Node struct {
 	Name string `json:"name"`
@@ -32,6 +58,7 @@ type Node struct {
 	Role      string `json:"role"`
 	Address   string `json:"address,omitempty"`
 	IsHealthy bool   `json:"healthy"`
+	Version   string `json:"version,omitempty"`
 	// Detail says why the node is not healthy.
 	Detail string `json:"detail,omitempty"`
 	// Slots and BusySlots are set for workers.
@@ -81,6 +108,10 @@ type GatewayStatus struct {
 	// SegmentsServedTotal counts successful segment responses, and StoreReadsTotal the store reads behind them.
 	SegmentsServedTotal int64 `json:"segments_served_total"`
 	StoreReadsTotal     int64 `json:"store_reads_total"`
+	// BytesServedTotal counts the bodies of all responses.
+	BytesServedTotal int64 `json:"bytes_served_total"`
+	// WatchSecondsTotal is the time for which playheads, stated or estimated, were playing.
+	WatchSecondsTotal int64 `json:"watch_time_total_s"`
 	// BusyResponsesTotal counts responses with code "busy".
 	BusyResponsesTotal int64 `json:"busy_responses_total"`
 	// BusyWindowsTotal counts demand windows that were answered with StatusBusy.
@@ -96,6 +127,8 @@ type StoreStatus struct {
 	// Advice names each fault of a writable store that needs an operator, and the command that resolves it.
 	Advice       []string `json:"advice,omitempty"`
 	SegmentCount int64    `json:"segment_count"`
+	// SecondsUntilFull extrapolates the growth of up to an hour. It is nil if no member is growing.
+	SecondsUntilFull *float64 `json:"time_until_full_s,omitempty"`
 	// FaultTolerance is the number of members whose loss destroys no ready segment.
 	FaultTolerance int           `json:"fault_tolerance"`
 	Members        []StoreMember `json:"members"`
@@ -104,7 +137,10 @@ type StoreStatus struct {
 // StoreMember describes one store node.
 type StoreMember struct {
 	ID uint64 `json:"id"`
-	// Name is empty if the member has not been reached.
+	// Label combines Name, ID and Address. Everything that an operator sees uses it.
+	Label string `json:"label"`
+	// Name and Version are empty if the member has never been reached.
+	Version string `json:"version,omitempty"`
 	Name    string `json:"name,omitempty"`
 	Address string `json:"address"`
 	// State is "healthy", "repairing", "recovering", "draining", "unreachable" or "lost".

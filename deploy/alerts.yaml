@@ -103,6 +103,37 @@ groups:
         annotations:
           summary: "No scheduler has accepted demand for 10 s."
 
+  - name: playhead-access
+    rules:
+      - alert: GatewayDown
+        expr: up{job="playhead-gateway"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Its viewers have moved to the other gateways."
+
+      - alert: AllGatewaysDown
+        expr: absent(up{job="playhead-gateway"} == 1)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway is up, so nobody can watch."
+
+      - alert: SourceUnreadable
+        expr: >-
+          playhead_gateway_source_readable == 0
+          or sum without (code) (rate(playhead_gateway_problems_total{code="source_unavailable"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} or its workers cannot read the source. Only ready segments play."
+
+      - alert: CertificateExpiresSoon
+        expr: playhead_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
   - name: playhead-capacity
     rules:
       # Publishes fail at 97% of the capacity. A node whose use is not growing has no value.

@@ -93,6 +93,7 @@ func TestAlertRulesNameExistingMetricsAndDetectFaults(t *testing.T) {
 		{[]string{"store-0", "scheduler-0"}, []string{"StoreNodeUnhealthy", "StoreFaultToleranceExhausted", "SchedulerDown"}},
 		{[]string{"store-1", "worker-0", "worker-1"}, []string{"IndexHasNoLeader", "NoWorkerSlots"}},
 		{[]string{"scheduler-1"}, []string{"SchedulingStopped"}},
+		{[]string{"gateway-0"}, []string{"GatewayDown", "AllGatewaysDown"}},
 	} {
 		for _, name := range fault.nodes {
 			require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))

@@ -675,8 +675,10 @@ type Report struct {
 	IsHeartbeat          bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	BackgroundShardCount uint32                 `protobuf:"varint,7,opt,name=background_shard_count,json=backgroundShardCount,proto3" json:"background_shard_count,omitempty"`
 	OtherShards          *ShardLoad             `protobuf:"bytes,12,opt,name=other_shards,json=otherShards,proto3" json:"other_shards,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set with the registration, and while the worker drains.
+	Node          *NodeState `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -765,6 +767,13 @@ func (x *Report) GetOtherShards() *ShardLoad {
 	return nil
 }
 
+func (x *Report) GetNode() *NodeState {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
@@ -833,7 +842,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12!\n" +
-	"\fencoded_part\x18\t \x01(\fR\vencodedPart\"\x9b\x03\n" +
+	"\fencoded_part\x18\t \x01(\fR\vencodedPart\"\xd1\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -843,7 +852,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\rrequest_count\x18\x05 \x01(\rR\frequestCount\x12!\n" +
 	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat\x124\n" +
 	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x12C\n" +
-	"\fother_shards\x18\f \x01(\v2 .playhead.scheduler.v1.ShardLoadR\votherShardsJ\x04\b\b\x10\t2d\n" +
+	"\fother_shards\x18\f \x01(\v2 .playhead.scheduler.v1.ShardLoadR\votherShards\x124\n" +
+	"\x04node\x18\r \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04nodeJ\x04\b\b\x10\t2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 
@@ -871,6 +881,7 @@ var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Outcome)(nil),      // 7: playhead.scheduler.v1.Outcome
 	(*Report)(nil),       // 8: playhead.scheduler.v1.Report
 	(*TitleRef)(nil),     // 9: playhead.scheduler.v1.TitleRef
+	(*NodeState)(nil),    // 10: playhead.scheduler.v1.NodeState
 }
 var file_schedulerpb_claim_proto_depIdxs = []int32{
 	9,  // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
@@ -884,13 +895,14 @@ var file_schedulerpb_claim_proto_depIdxs = []int32{
 	6,  // 8: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
 	7,  // 9: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
 	4,  // 10: playhead.scheduler.v1.Report.other_shards:type_name -> playhead.scheduler.v1.ShardLoad
-	8,  // 11: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
-	5,  // 12: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 11: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
+	8,  // 12: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
+	5,  // 13: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_claim_proto_init() }

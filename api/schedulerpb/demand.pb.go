@@ -232,6 +232,67 @@ func (x *Demand) GetStage() uint32 {
 	return 0
 }
 
+// NodeState is what a gateway or worker says about itself for the cluster status.
+type NodeState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	IsDraining    bool                   `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	Fault         string                 `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeState) Reset() {
+	*x = NodeState{}
+	mi := &file_schedulerpb_demand_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeState) ProtoMessage() {}
+
+func (x *NodeState) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_demand_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
+func (*NodeState) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeState) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeState) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *NodeState) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
 // An empty batch is a heartbeat.
 type DemandBatch struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -240,14 +301,15 @@ type DemandBatch struct {
 	// Set on the first batch of a stream.
 	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
 	// Demand that has moved to another shard. Its running encodes are finished.
-	MovedIds      []uint64 `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
+	MovedIds      []uint64   `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
+	Node          *NodeState `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DemandBatch) Reset() {
 	*x = DemandBatch{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[2]
+	mi := &file_schedulerpb_demand_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +321,7 @@ func (x *DemandBatch) String() string {
 func (*DemandBatch) ProtoMessage() {}
 
 func (x *DemandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[2]
+	mi := &file_schedulerpb_demand_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +334,7 @@ func (x *DemandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandBatch.ProtoReflect.Descriptor instead.
 func (*DemandBatch) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{2}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DemandBatch) GetStated() []*Demand {
@@ -303,6 +365,13 @@ func (x *DemandBatch) GetMovedIds() []uint64 {
 	return nil
 }
 
+func (x *DemandBatch) GetNode() *NodeState {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
 type DemandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent in answer to a batch, at most once per scheduler tick.
@@ -314,7 +383,7 @@ type DemandReply struct {
 
 func (x *DemandReply) Reset() {
 	*x = DemandReply{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[3]
+	mi := &file_schedulerpb_demand_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +395,7 @@ func (x *DemandReply) String() string {
 func (*DemandReply) ProtoMessage() {}
 
 func (x *DemandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[3]
+	mi := &file_schedulerpb_demand_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +408,7 @@ func (x *DemandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandReply.ProtoReflect.Descriptor instead.
 func (*DemandReply) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{3}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DemandReply) GetState() *ShardState {
@@ -378,7 +447,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[4]
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +459,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[4]
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +472,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{4}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardState) GetName() string {
@@ -472,7 +541,7 @@ type WorkerList struct {
 
 func (x *WorkerList) Reset() {
 	*x = WorkerList{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +553,7 @@ func (x *WorkerList) String() string {
 func (*WorkerList) ProtoMessage() {}
 
 func (x *WorkerList) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +566,7 @@ func (x *WorkerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
 func (*WorkerList) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerList) GetAddresses() []string {
@@ -521,7 +590,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[6]
+	mi := &file_schedulerpb_demand_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +602,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[6]
+	mi := &file_schedulerpb_demand_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +615,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Failure) GetKey() []byte {
@@ -600,12 +669,18 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"session_id\x18\v \x01(\x04R\tsessionId\x12\x16\n" +
 	"\x06client\x18\f \x01(\x06R\x06client\x12\x14\n" +
 	"\x05stage\x18\r \x01(\rR\x05stageJ\x04\b\t\x10\n" +
-	"\"\xaf\x01\n" +
+	"\"\\\n" +
+	"\tNodeState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +
+	"\vis_draining\x18\x02 \x01(\bR\n" +
+	"isDraining\x12\x14\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05fault\"\xe5\x01\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12\x1b\n" +
-	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIdsJ\x04\b\x03\x10\x04\"\x82\x01\n" +
+	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIds\x124\n" +
+	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04nodeJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
 	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xc8\x02\n" +
@@ -644,29 +719,31 @@ func file_schedulerpb_demand_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_demand_proto_rawDescData
 }
 
-var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_schedulerpb_demand_proto_goTypes = []any{
 	(*TitleRef)(nil),    // 0: playhead.scheduler.v1.TitleRef
 	(*Demand)(nil),      // 1: playhead.scheduler.v1.Demand
-	(*DemandBatch)(nil), // 2: playhead.scheduler.v1.DemandBatch
-	(*DemandReply)(nil), // 3: playhead.scheduler.v1.DemandReply
-	(*ShardState)(nil),  // 4: playhead.scheduler.v1.ShardState
-	(*WorkerList)(nil),  // 5: playhead.scheduler.v1.WorkerList
-	(*Failure)(nil),     // 6: playhead.scheduler.v1.Failure
+	(*NodeState)(nil),   // 2: playhead.scheduler.v1.NodeState
+	(*DemandBatch)(nil), // 3: playhead.scheduler.v1.DemandBatch
+	(*DemandReply)(nil), // 4: playhead.scheduler.v1.DemandReply
+	(*ShardState)(nil),  // 5: playhead.scheduler.v1.ShardState
+	(*WorkerList)(nil),  // 6: playhead.scheduler.v1.WorkerList
+	(*Failure)(nil),     // 7: playhead.scheduler.v1.Failure
 }
 var file_schedulerpb_demand_proto_depIdxs = []int32{
 	0, // 0: playhead.scheduler.v1.Demand.title:type_name -> playhead.scheduler.v1.TitleRef
 	1, // 1: playhead.scheduler.v1.DemandBatch.stated:type_name -> playhead.scheduler.v1.Demand
-	4, // 2: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.ShardState
-	6, // 3: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
-	5, // 4: playhead.scheduler.v1.ShardState.workers:type_name -> playhead.scheduler.v1.WorkerList
-	2, // 5: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
-	3, // 6: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 2: playhead.scheduler.v1.DemandBatch.node:type_name -> playhead.scheduler.v1.NodeState
+	5, // 3: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.ShardState
+	7, // 4: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
+	6, // 5: playhead.scheduler.v1.ShardState.workers:type_name -> playhead.scheduler.v1.WorkerList
+	3, // 6: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
+	4, // 7: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_demand_proto_init() }
@@ -680,7 +757,7 @@ func file_schedulerpb_demand_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_demand_proto_rawDesc), len(file_schedulerpb_demand_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,8 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -11,12 +15,14 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 )
 
+const unknownValue = "unknown"
+
 func newStatusCommand() *cobra.Command {
 	var options gatewayClientOptions
-	var isJSON bool
+	var isJSON, isCheck bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the load, queues, workers and store of a cluster",
+		Short: "Show the health, load, queues, workers and store of a cluster",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			gateway, err := options.newClient()
@@ -27,25 +33,74 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printDocument(command.OutOrStdout(), status, isJSON, describeStatus)
+			if !isCheck {
+				return printDocument(command.OutOrStdout(), status, isJSON, describeStatus)
+			}
+			if err = printDocument(command.OutOrStdout(), status, isJSON, describeHealth); len(status.Faults) > 0 {
+				return fmt.Errorf("the cluster is %s", status.Health)
+			}
+			return err
 		},
 	}
 	options.addFlags(command.Flags())
 	command.Flags().BoolVar(&isJSON, "json", false, "print the document of GET /v1/status")
+	command.Flags().BoolVar(&isCheck, "check", false, "print only the health and the faults, and exit with 1 if there is a fault")
 	return command
 }
 
+func describeHealth(text *report, status *client.Status) {
+	text.addRow("Health", status.Health)
+	for _, fault := range status.Faults {
+		text.addRow("Fault", fault.Detail)
+	}
+}
+
 func describeStatus(text *report, status *client.Status) {
+	gateway, store := status.Gateway, status.Store
+	describeHealth(text, status)
+	text.addRow("Gateway", fmt.Sprintf("%s: %d sessions, %d held requests, %d busy responses, %s served, %s watched",
+		gateway.Name, gateway.SessionCount, gateway.HeldRequestCount, gateway.BusyResponsesTotal,
+		humanize.Bytes(uint64(gateway.BytesServedTotal)), time.Duration(gateway.WatchSecondsTotal)*time.Second))
+	if slices.ContainsFunc(store.Members, func(member client.StoreMember) bool { return member.DiskTotalBytes > 0 }) {
+		text.addRow("Store", fmt.Sprintf("%s segments, fault tolerance %d, writable: %t, %s",
+			humanize.Comma(store.SegmentCount), store.FaultTolerance, store.IsWritable, formatForecast(store.SecondsUntilFull)))
+	} else {
+		text.addRow("Store", unknownValue)
+	}
+	if status.HasSchedulerData {
+		describeScheduling(text, status)
+	} else {
+		text.addRow("Must load", unknownValue)
+	}
+	describeNodes(text, status.Nodes)
+	describeStoreMembers(text, store.Members)
+	if len(status.HotTitles) > 0 {
+		text.startTable("VIEWERS", "TITLE")
+	}
+	for _, title := range status.HotTitles {
+		text.addRow(title.ViewerCount, title.Name)
+	}
+}
+
+func formatForecast(secondsUntilFull *float64) string {
+	if secondsUntilFull == nil {
+		return "not growing"
+	}
+	fullAt := time.Unix(int64(min(max(*secondsUntilFull, 1), math.MaxInt32/2)), 0)
+	return humanize.RelTime(time.Unix(0, 0), fullAt, "until full", "")
+}
+
+func describeScheduling(text *report, status *client.Status) {
 	wait, encodeTime, gateway := status.MustWait, status.EncodeTime, status.Gateway
 	text.addRow("Must load", formatShare(status.MustLoad, 1))
-	text.addRow("Must wait", fmt.Sprintf("p50 %.2fs, p99 %.2fs, max %.2fs over %d cold segments (promise: %s)",
-		wait.P50, wait.P99, wait.Max, wait.Count, demand.MustDeadline))
+	if wait.Count == 0 {
+		text.addRow("Must wait", "no recent cold segment")
+	} else {
+		text.addRow("Must wait", fmt.Sprintf("p50 %.2fs, p99 %.2fs, max %.2fs over %d cold segments, %d still overdue (promise: %s)",
+			wait.P50, wait.P99, wait.Max, wait.Count, status.OverdueCount, demand.MustDeadline))
+	}
 	text.addRow("Worker slots", fmt.Sprintf("%d of %d in use", status.BusySlots, status.WorkerSlots))
 	text.addRow("Encode time", fmt.Sprintf("%.0fs, %s wasted", encodeTime.Total, formatShare(encodeTime.Wasted, encodeTime.Total)))
-	text.addRow("Gateway", fmt.Sprintf("%s: %d sessions, %d held requests, %d busy responses",
-		gateway.Name, gateway.SessionCount, gateway.HeldRequestCount, gateway.BusyResponsesTotal))
-	text.addRow("Store", fmt.Sprintf("%s segments, fault tolerance %d, writable: %t",
-		humanize.Comma(status.Store.SegmentCount), status.Store.FaultTolerance, status.Store.IsWritable))
 
 	text.startTable("TIER", "QUEUED", "ENCODE TIME", "REFUSED WINDOWS", "BUSY")
 	addTierRow := func(tier string, queuedCount, refusedCount int64, seconds float64) {
@@ -54,22 +109,13 @@ func describeStatus(text *report, status *client.Status) {
 	addTierRow(client.TierMust, status.QueueDepth.Must, gateway.BusyWindowsTotal.Must, encodeTime.Must)
 	addTierRow(client.TierSoon, status.QueueDepth.Soon, gateway.BusyWindowsTotal.Soon, encodeTime.Soon)
 	addTierRow(client.TierBackground, status.QueueDepth.Background, gateway.BusyWindowsTotal.Background, encodeTime.Background)
-
-	describeNodes(text, status.Nodes)
-	describeStoreMembers(text, status.Store.Members)
-	if len(status.HotTitles) > 0 {
-		text.startTable("VIEWERS", "TITLE")
-	}
-	for _, title := range status.HotTitles {
-		text.addRow(title.ViewerCount, title.Name)
-	}
-	describeFaults(text, status)
 }
 
 func describeNodes(text *report, nodes []client.Node) {
-	totalByRole, healthyByRole := map[string]int{}, map[string]int{}
+	totalByRole, healthyByRole, countByVersion := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, node := range nodes {
 		totalByRole[node.Role]++
+		countByVersion[cmp.Or(node.Version, unknownValue)]++
 		if node.IsHealthy {
 			healthyByRole[node.Role]++
 		}
@@ -78,10 +124,14 @@ func describeNodes(text *report, nodes []client.Node) {
 	for _, role := range []string{"gateway", "scheduler", "worker", "store"} {
 		text.addRow(role, fmt.Sprintf("%d of %d", healthyByRole[role], totalByRole[role]))
 	}
+	text.startTable("NODES", "VERSION")
+	for _, version := range slices.Sorted(maps.Keys(countByVersion)) {
+		text.addRow(countByVersion[version], version)
+	}
 }
 
 func describeStoreMembers(text *report, members []client.StoreMember) {
-	text.startTable("STORE", "ADDRESS", "STORED", "DISK", "STATE")
+	text.startTable("STORE", "STORED", "DISK", "STATE")
 	for _, member := range members {
 		state := member.State
 		if state == "repairing" {
@@ -90,26 +140,12 @@ func describeStoreMembers(text *report, members []client.StoreMember) {
 		if member.IsLeader {
 			state += ", leader"
 		}
-		diskUse := formatShare(float64(member.DiskUsedBytes), float64(member.DiskTotalBytes))
-		text.addRow(member.ID, member.Address, humanize.Bytes(uint64(member.StoredBytes)), diskUse, state)
-	}
-}
-
-func describeFaults(text *report, status *client.Status) {
-	faults := slices.Clone(status.Errors)
-	if status.Store.WaitingFor != "" {
-		faults = append(faults, status.Store.WaitingFor)
-	}
-	for _, node := range status.Nodes {
-		if !node.IsHealthy {
-			faults = append(faults, node.Name+": "+node.Detail)
+		stored, diskUse := unknownValue, unknownValue
+		if member.DiskTotalBytes > 0 {
+			stored = humanize.Bytes(uint64(member.StoredBytes))
+			diskUse = formatShare(float64(member.DiskUsedBytes), float64(member.DiskTotalBytes))
 		}
-	}
-	if len(faults) > 0 {
-		text.startTable("FAULTS")
-	}
-	for _, fault := range faults {
-		text.addRow(fault)
+		text.addRow(member.Label, stored, diskUse, state)
 	}
 }
 

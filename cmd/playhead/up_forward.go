@@ -48,9 +48,9 @@ func formatArguments(flag *pflag.Flag, workingDirectory string) (arguments []str
 	return arguments
 }
 
-// resolvePath makes a relative path absolute. It leaves an empty path or a URL unchanged.
+// resolvePath makes a relative path absolute. It leaves an empty path, "-" or a URL unchanged.
 func resolvePath(workingDirectory, path string) string {
-	if path == "" || filepath.IsAbs(path) || strings.Contains(path, "://") {
+	if path == "" || path == "-" || filepath.IsAbs(path) || strings.Contains(path, "://") {
 		return path
 	}
 	return filepath.Join(workingDirectory, path)

@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"sync"
 	"sync/atomic"
 
+	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
@@ -45,6 +47,8 @@ type Config struct {
 	TokenKeysPath string
 	// CORSOrigins lists the other origins whose pages may call the API.
 	CORSOrigins []string
+	// AccessLogPath is empty by default, because a line costs CPU and disk for every segment: see journal/health.md.
+	AccessLogPath string
 }
 
 // Run serves viewers until ctx is done and the requests in progress have drained.
@@ -56,11 +60,12 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if config.CacheBytes < minCacheBytes {
 		return fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, minCacheBytes)
 	}
-	limit := memory.ReadLimit()
-	if maxBytes := uint64(limit / 2); config.CacheBytes > maxBytes {
-		n.Logger.Warn("--cache-bytes is reduced to half of the memory limit", "cache_bytes", maxBytes)
-		config.CacheBytes = maxBytes
+	accessLog, flushAccessLog, err := openAccessLog(config.AccessLogPath, n.Logger)
+	if err != nil {
+		return err
 	}
+	defer flushAccessLog()
+	cacheBytes, maxResponseBytes := fitIntoMemory(memory.ReadLimit(), config.CacheBytes, n.Logger)
 
 	// The components outlive ctx, because draining requests still need their demand and events.
 	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
@@ -68,7 +73,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	defer components.Wait()
 	defer stopComponents()
 	view := storeview.New(storeview.Config{
-		Store: config.Store, CacheBytes: config.CacheBytes,
+		Store: config.Store, CacheBytes: cacheBytes,
 		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
 	})
 	components.Go(func() { view.Run(componentContext) })
@@ -88,6 +93,10 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() {
 		cluster.monitorCluster(componentContext, func() bool { return isClusterReachable(componentContext, config.Store, router) })
 	})
+	monitor, forecast := &health.Monitor{}, &health.DiskForecast{}
+	go monitor.WatchSource(componentContext, config.Catalog)
+	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
+	defer startReports(router, monitor)()
 
 	mux := http.NewServeMux()
 	mux.Handle("/", web.NewHandler())
@@ -95,8 +104,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	httpapi.RegisterRoutes(mux, httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Store: config.Store, TokenKeys: tokenKeys,
-		MaxResponseBytes:  limit.FitSize(max(minResponseBytes, int64(config.CacheBytes)), 4),
-		GetClusterContext: cluster.getContext,
+		MaxResponseBytes: maxResponseBytes, GetClusterContext: cluster.getContext,
+		Monitor: monitor, Forecast: forecast, AccessLog: accessLog,
 	})
 	listener, err := n.ListenHTTP(ctx, config.Listen)
 	if err != nil {
@@ -105,6 +114,14 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.SetReadinessCheck(newReadinessCheck(ctx, cluster, router, config.Store))
 	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
+}
+
+// fitIntoMemory gives the cache at most half of limit, and the segments being sent at most a quarter.
+func fitIntoMemory(limit memory.Limit, requestedBytes uint64, logger *slog.Logger) (cacheBytes uint64, maxResponseBytes int64) {
+	if cacheBytes = min(requestedBytes, uint64(limit/2)); cacheBytes < requestedBytes {
+		logger.Warn("--cache-bytes is reduced to half of the memory limit", "cache_bytes", cacheBytes)
+	}
+	return cacheBytes, limit.FitSize(max(minResponseBytes, int64(cacheBytes)), 4)
 }
 
 func loadTokenKeys(n *node.Node, config Config) (*token.Keys, error) {

@@ -107,3 +107,9 @@ func TestIsolationIgnoresAShortOutageAndEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestCacheAndResponsesFitIntoTheMemoryLimit(t *testing.T) {
+	cacheBytes, maxResponseBytes := fitIntoMemory(1<<30, 4<<30, slog.New(slog.DiscardHandler))
+	require.EqualValues(t, 512<<20, cacheBytes)
+	require.EqualValues(t, 256<<20, maxResponseBytes)
+}

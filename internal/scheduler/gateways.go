@@ -42,6 +42,7 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 	defer s.update(func(now time.Duration) {
 		s.dispatcher.RemoveGateway(now, sender.id)
 		delete(s.gateways, sender.id)
+		s.gatewayRoster.removeStream(now, sender.name)
 	})
 	return sender.outbox.Exchange(demands.Send, func() error {
 		batch, err := demands.Recv()
@@ -59,9 +60,11 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 			s.sendStateLocked(sender)
 		}
 		sender.silentTicks = 0
-		if batch.GetGatewayName() != "" {
+		if batch.GetGatewayName() != "" && sender.name == "" && !sender.outbox.IsClosed() {
 			sender.name = batch.GetGatewayName()
+			s.gatewayRoster.addStream(sender.name)
 		}
+		s.gatewayRoster.setState(sender.name, batch.GetNode())
 		for _, id := range batch.GetMovedIds() {
 			s.dispatcher.HandOverDemand(now, sender.id, demand.ID(id))
 		}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -44,25 +46,39 @@ func (s *server) buildDocument(
 
 // buildStatusLocked releases the mutex at intervals.
 func (s *server) buildStatusLocked() schedulerpb.ShardStatus {
-	status := s.dispatcher.BuildStatus(func() {
+	status, waits := s.dispatcher.BuildStatus(func() {
 		s.mutex.Unlock()
 		runtime.Gosched()
 		s.mutex.Lock()
 	})
-	nodes := []client.Node{{Name: s.node.Name, Role: "scheduler", IsHealthy: true}}
-	if err := s.checkAcceptanceLocked(); err != nil {
-		nodes[0].IsHealthy, nodes[0].Detail = false, err.Error()
-	}
-	for _, listed := range s.gateways {
-		if listed.name != "" {
-			nodes = append(nodes, client.Node{Name: listed.name, Role: "gateway", IsHealthy: true})
-		}
-	}
-	status.Nodes = append(nodes, status.Nodes...)
+	status.Nodes = s.listNodesLocked(status.Nodes)
 	for tier, isBusy := range s.dispatcher.GetAdmission().IsBusy {
 		if isBusy {
 			status.BusyTiers = append(status.BusyTiers, demand.Tier(tier).String())
 		}
 	}
-	return schedulerpb.ShardStatus{Status: status, MustWaits: s.dispatcher.MergeMustWaits()}
+	return schedulerpb.ShardStatus{Status: status, MustWaits: waits}
+}
+
+// listNodesLocked returns the shard and then its peers. A node that runs with a fault is healthy and has a detail.
+func (s *server) listNodesLocked(workers []client.Node) []client.Node {
+	nodes := []client.Node{{Name: s.node.Name, Role: "scheduler", Version: buildinfo.GetVersion(), IsHealthy: true}}
+	if err := s.checkAcceptanceLocked(); err != nil {
+		nodes[0].IsHealthy, nodes[0].Detail = false, err.Error()
+	}
+	for _, listed := range s.gateways {
+		if state := s.gatewayRoster.getState(listed.name); listed.name != "" {
+			nodes = append(nodes,
+				client.Node{Name: listed.name, Role: "gateway", Version: state.GetVersion(), IsHealthy: true, Detail: state.GetFault()})
+		}
+	}
+	for offset, listed := range workers {
+		workers[offset].Version = s.workerRoster.getState(listed.Name).GetVersion()
+	}
+	workers = slices.DeleteFunc(workers, func(listed client.Node) bool {
+		return s.workerRoster.getState(listed.Name).GetIsDraining()
+	})
+	now := time.Since(s.startedAt)
+	return slices.Concat(nodes, workers,
+		s.gatewayRoster.listDepartures(now, "gateway"), s.workerRoster.listDepartures(now, "worker"))
 }

@@ -75,11 +75,12 @@ type server struct {
 	lifetime context.Context
 	inputs   chan func(now time.Duration)
 
-	mutex           sync.Mutex
-	dispatcher      *dispatch.Dispatcher
-	gateways        map[dispatch.GatewayID]*gateway
-	workers         map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
-	workerAddresses workerAddresses
+	mutex                       sync.Mutex
+	dispatcher                  *dispatch.Dispatcher
+	gateways                    map[dispatch.GatewayID]*gateway
+	workers                     map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
+	workerAddresses             workerAddresses
+	gatewayRoster, workerRoster roster
 	// connectionCount numbers the streams of gateways and workers.
 	connectionCount  uint64
 	isDraining       bool
@@ -96,6 +97,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	shard := &server{
 		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),
 		node: self, store: config.Store, startedAt: time.Now(),
+		gatewayRoster: roster{}, workerRoster: roster{},
 		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]{},
 	}
 	shard.dispatcher = dispatch.New(

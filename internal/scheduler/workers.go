@@ -13,6 +13,7 @@ import (
 func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServer) error {
 	outbox := stream.NewOutbox[claim.Assignment](reports.Context())
 	var id dispatch.WorkerID
+	var name string
 	s.update(func(time.Duration) {
 		s.connectionCount++
 		id = dispatch.WorkerID(s.connectionCount)
@@ -22,6 +23,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		s.dispatcher.RemoveWorker(now, id)
 		delete(s.workers, id)
 		s.workerAddresses.removeWorker(id)
+		s.workerRoster.removeStream(now, name)
 	})
 	send := func(assignment claim.Assignment) error { return reports.Send(schedulerpb.EncodeAssignment(assignment)) }
 	return outbox.Exchange(send, func() error {
@@ -32,6 +34,15 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		report, err := message.Decode()
 		if err != nil {
 			return err
+		}
+		if message.GetNode() != nil {
+			s.update(func(time.Duration) {
+				if report.Registration != nil && name == "" && !outbox.IsClosed() {
+					name = report.Registration.Name
+					s.workerRoster.addStream(name)
+				}
+				s.workerRoster.setState(name, message.GetNode())
+			})
 		}
 		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {

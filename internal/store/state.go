@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -61,7 +62,8 @@ func (s *server) refreshState() {
 func (s *server) collectState() *storepb.NodeState {
 	status, replicated := s.consensus.GetStatus(), s.index.GetState()
 	state := &storepb.NodeState{
-		Id: uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
+		Version: buildinfo.GetVersion(),
+		Id:      uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
 		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
 		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(replicated),
 		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker),

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/stream"
 )
@@ -39,7 +40,13 @@ func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
 		w.manager.Connect(now, shard)
 	})
 	defer w.update(func(now time.Duration) { w.manager.Disconnect(now, shard) })
-	send := func(report claim.Report) error { return assignments.Send(schedulerpb.EncodeReport(report)) }
+	send := func(report claim.Report) error {
+		message := schedulerpb.EncodeReport(report)
+		if isDraining := w.isDraining.Load(); isDraining || report.Registration != nil {
+			message.Node = &schedulerpb.NodeState{Version: buildinfo.GetVersion(), IsDraining: isDraining}
+		}
+		return assignments.Send(message)
+	}
 	return outbox.Exchange(send, func() error {
 		message, err := assignments.Recv()
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,7 @@ type worker struct {
 	// lifetime ends after the drain. It bounds everything in goroutines.
 	lifetime   context.Context
 	goroutines sync.WaitGroup
+	isDraining atomic.Bool
 
 	mutex   sync.Mutex
 	manager *slots.Manager
@@ -138,6 +140,7 @@ func (w *worker) checkReadiness() error {
 }
 
 func (w *worker) drain() {
+	w.isDraining.Store(true)
 	w.update(w.manager.Drain)
 	ctx, cancel := context.WithTimeout(w.lifetime, drainTimeout)
 	defer cancel()

@@ -8,7 +8,7 @@ const MIN_SPAN_MS = 30_000;
  * @param {Element} svg
  * @param {Sample[]} samples Oldest first, and not empty.
  * @param {object} options
- * @param {Record<string, (sample: Sample) => number>} options.series The value of each line, by CSS class.
+ * @param {Record<string, (sample: Sample) => number | undefined>} options.series The lines by CSS class. Undefined is a gap.
  * @param {number} options.threshold
  * @param {number} options.gridStep The distance between grid lines is a multiple of it.
  * @param {(value: number) => string} options.formatValue
@@ -19,7 +19,8 @@ export function drawChart(svg, samples, { series, threshold, gridStep, formatVal
   const bottom = svg.clientHeight - MARGIN.bottom;
   const endMs = samples[samples.length - 1].timeMs;
   const spanMs = Math.max(endMs - samples[0].timeMs, MIN_SPAN_MS);
-  const maxValue = Math.max(threshold, ...Object.values(series).flatMap((getValue) => samples.map(getValue)));
+  const values = Object.values(series).flatMap((getValue) => samples.map((sample) => getValue(sample) ?? 0));
+  const maxValue = Math.max(threshold, ...values);
   const interval = Math.ceil(maxValue / GRID_INTERVAL_COUNT / gridStep) * gridStep;
   const computeX = (/** @type {Sample} */ { timeMs }) => right - ((endMs - timeMs) / spanMs) * (right - left);
   const computeY = (/** @type {number} */ value) => bottom - (value / interval / GRID_INTERVAL_COUNT) * (bottom - top);
@@ -33,12 +34,25 @@ export function drawChart(svg, samples, { series, threshold, gridStep, formatVal
   appendShape(svg, "text", { x: left, y: bottom + 18 }).append(`${Math.round(spanMs / 1000)} s ago`);
   appendShape(svg, "text", { x: right, y: bottom + 18, "text-anchor": "end" }).append("now");
   for (const [className, getValue] of Object.entries(series)) {
-    const points = samples.map((sample) => `${computeX(sample)},${computeY(getValue(sample))}`).join(" ");
-    appendShape(svg, "path", { class: `area ${className}`, d: `M${points}V${bottom}H${computeX(samples[0])}Z` });
-    appendShape(svg, "polyline", { class: className, points });
+    for (const run of splitAtGaps(samples.map((sample) => [computeX(sample), computeY(getValue(sample) ?? NaN)]))) {
+      const points = run.join(" ");
+      appendShape(svg, "path", { class: `area ${className}`, d: `M${points}V${bottom}H${run[0][0]}Z` });
+      appendShape(svg, "polyline", { class: className, points });
+    }
   }
   appendShape(svg, "path", { class: "threshold", d: `M${left},${computeY(threshold)}H${right}` });
   appendShape(svg, "text", { x: left + 4, y: computeY(threshold) + 14 }).append(`${formatValue(threshold)} limit`);
+}
+
+/** Returns the runs of points [x, y] between those whose y is NaN. @param {number[][]} points */
+function splitAtGaps(points) {
+  /** @type {number[][][]} */
+  const runs = [[]];
+  for (const point of points) {
+    if (Number.isNaN(point[1])) runs.push([]);
+    else runs[runs.length - 1].push(point);
+  }
+  return runs.filter((run) => run.length > 0);
 }
 
 /**

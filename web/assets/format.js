@@ -18,3 +18,10 @@ export function formatBytes(bytes) {
   const exponent = Math.floor(Math.log10(Math.max(bytes, 1)) / 3);
   return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${BYTE_UNITS[exponent]}`;
 }
+
+/** Returns a rough duration, such as "3 days". @param {number} seconds */
+export function formatDuration(seconds) {
+  const units = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
+  const [unit, unitSeconds] = units.find(([, length]) => seconds >= 2 * length) ?? ["second", 1];
+  return new Intl.NumberFormat("en", { style: "unit", unit, maximumFractionDigits: 0 }).format(seconds / unitSeconds);
+}

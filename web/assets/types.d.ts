@@ -61,7 +61,12 @@ export interface TrackTimeline {
   demanded: Record<Tier, IndexRange[]>;
 }
 
+export type Health = "failing" | "degraded" | "overloaded" | "healthy";
+
 export interface Status {
+  health: Health;
+  faults: { health: Health; detail: string }[];
+  has_scheduler_data: boolean;
   nodes: ClusterNode[];
   worker_slots: number;
   busy_slots: number;
@@ -71,12 +76,19 @@ export interface Status {
   queue_depth: Record<Tier, number>;
   busy_tiers: Tier[];
   hot_titles: (TitleSummary & { viewer_count: number })[];
-  gateway: { name: string; session_count: number; busy_responses_total: number; busy_windows_total: Record<Tier, number> };
-  store: { writable: boolean; waiting_for?: string; segment_count: number; fault_tolerance: number; members: StoreMember[] };
-  errors: string[];
+  gateway: {
+    name: string;
+    session_count: number;
+    bytes_served_total: number;
+    watch_time_total_s: number;
+    busy_responses_total: number;
+    busy_windows_total: Record<Tier, number>;
+  };
+  store: { time_until_full_s?: number; segment_count: number; fault_tolerance: number; members: StoreMember[] };
 }
 
 export interface ClusterNode {
+  version?: string;
   name: string;
   role: string;
   healthy: boolean;
@@ -85,6 +97,7 @@ export interface ClusterNode {
 }
 
 export interface StoreMember {
+  label: string;
   id: number;
   address: string;
   state: string;

@@ -26,8 +26,24 @@ test("the cluster page follows demand, the loss of a store node and the loss of 
   process.kill(Number(process.env.STORE_PID), "SIGKILL");
   await waitForText(page, "#store-members", "unreachable");
   await waitForText(page, "#health", "Degraded");
+  await waitForText(page, "#status-error", /store-2 \(ID 3, [\d.:]+\): unreachable/);
+  await waitForText(page, "#store-members tr", /^store-2 \(ID 3, [\d.:]+\) unknownunreachable$/);
+  await page.locator("#store-members tr:last-child td:first-child").selectText();
   await checkLayout(page, "cluster");
+  assert.match(await page.evaluate(() => String(getSelection())), /^store-2/, "an update cleared the selection");
 
   await page.context().setOffline(true);
   await waitForText(page, "#status-error", "The gateway is unreachable");
+  await waitForText(page, "body.stale #health", "No data since");
+});
+
+test("the cluster page shows every kind of fault, and no zero for an unknown value", async (testContext) => {
+  const page = await createPage(testContext);
+  const faults = [{ health: "degraded", detail: "first" }, { health: "overloaded", detail: "second" }];
+  const status = await (await page.request.get("/v1/status")).json();
+  await page.route("/v1/status", (route) => route.fulfill({ json: { ...status, health: "degraded", faults, has_scheduler_data: false } }));
+  await page.goto("/cluster");
+  await waitForText(page, "#health", "DegradedOverloaded");
+  await waitForText(page, "#must-load", "unknown");
+  assert.equal(await page.locator(".chart polyline").count(), 0);
 });

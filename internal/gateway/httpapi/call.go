@@ -46,6 +46,9 @@ type call struct {
 	version segment.TitleVersion
 	session sessions.ID
 
+	// recorder is the value of writer.
+	recorder responseRecorder
+
 	cluster context.Context
 	ctx     context.Context
 	cancel  context.CancelFunc

@@ -18,6 +18,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
@@ -84,7 +85,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 		Catalog: h.catalog, View: view,
 		Titles:   titles.NewResolver(titles.Config{Catalog: h.catalog, Profile: profile, View: view, Store: h.store}),
 		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, MaxResponseBytes: 1 << 30,
-		GetClusterContext: context.Background,
+		GetClusterContext: context.Background, Monitor: &health.Monitor{}, Forecast: &health.DiskForecast{},
 	}
 	for _, option := range options {
 		option(&h.Config)

@@ -15,6 +15,7 @@ const metricPrefix = "playhead_gateway_"
 // counters holds the totals that both /metrics and /v1/status report.
 type counters struct {
 	segmentsServed   atomic.Int64
+	bytesServed      atomic.Int64
 	demandStatements atomic.Int64
 	busyWindows      [demand.TierCount]atomic.Int64
 	problems         map[problem.Code]*atomic.Int64
@@ -31,6 +32,8 @@ func (s *server) registerMetrics() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(load()) })
 	}
 	addCounter("segments_served_total", "Successful segment responses.", nil, s.counters.segmentsServed.Load)
+	addCounter("bytes_served_total", "Response body bytes before compression.", nil, s.counters.bytesServed.Load)
+	addCounter("watch_seconds_total", "Time for which playheads were playing.", nil, s.Sessions.CountWatchSeconds)
 	addCounter("store_reads_total", "Segments and manifests read from the store.", nil, s.View.CountReads)
 	addCounter("demand_statements_total", "Valid demand statements.", nil, s.counters.demandStatements.Load)
 	for tier := range demand.Tier(demand.TierCount) {
@@ -42,6 +45,12 @@ func (s *server) registerMetrics() {
 		s.counters.problems[code] = new(atomic.Int64)
 		addCounter("problems_total", "Error responses.", prometheus.Labels{"code": string(code)}, s.counters.problems[code].Load)
 	}
+	addGauge("source_readable", "1 if the last test of the source succeeded.", func() int64 {
+		if s.Monitor.IsSourceReadable() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("sessions", "Sessions in memory.", s.Sessions.CountSessions)
 	addGauge("held_requests", "Requests that are demand for a missing segment.", s.Sessions.CountHeldRequests)
 	addGauge("subscribed_titles", "Title versions whose readiness is watched.", s.View.CountTitles)

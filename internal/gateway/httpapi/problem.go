@@ -68,6 +68,9 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	}
 	header.Set("Content-Type", "application/problem+json")
 	header["Cache-Control"] = cacheNever
+	if status >= http.StatusInternalServerError && code != problem.Busy {
+		s.Monitor.RecordServerError(err)
+	}
 	if status >= http.StatusInternalServerError {
 		header.Set("Retry-After", "1")
 	} else if status == http.StatusUnauthorized {

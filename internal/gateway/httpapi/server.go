@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
@@ -50,6 +51,10 @@ type Config struct {
 	Store       Store
 	// GetClusterContext returns a context that ends with cause ErrIsolated when the gateway reaches no other node.
 	GetClusterContext func() context.Context
+	Monitor           *health.Monitor
+	Forecast          *health.DiskForecast
+	// AccessLog is nil if requests are not logged.
+	AccessLog *slog.Logger
 	// TokenKeys is nil if every request is allowed.
 	TokenKeys *token.Keys
 	// MaxResponseBytes bounds the total size of the distinct segments that are being sent.
@@ -102,9 +107,7 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s.registerMetrics()
 	for _, route := range routes {
 		var handler http.HandlerFunc = func(writer http.ResponseWriter, request *http.Request) {
-			if err := s.serveRoute(&route, writer, request); err != nil {
-				s.writeProblem(writer, request, err)
-			}
+			s.serveRecorded(writer, request, func(c *call) error { return s.serveRoute(&route, c) })
 		}
 		if route.isCompressed {
 			handler = gzhttp.GzipHandler(handler)
@@ -112,17 +115,19 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 		mux.Handle(route.path, handler)
 	}
 	mux.HandleFunc("/v1/", func(writer http.ResponseWriter, request *http.Request) {
-		s.writeProblem(writer, request, problem.Errorf(codeNotFound, "the API has no path %.200q", request.URL.Path))
+		s.serveRecorded(writer, request, func(*call) error {
+			return problem.Errorf(codeNotFound, "the API has no path %.200q", request.URL.Path)
+		})
 	})
 }
 
-func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveRoute(route *route, c *call) error {
+	request := c.request
 	if request.Method != route.method && (request.Method != http.MethodHead || route.method != http.MethodGet) {
 		allowed := strings.Replace(route.method, http.MethodGet, "GET, HEAD", 1)
-		writer.Header().Set("Allow", allowed)
+		c.writer.Header().Set("Allow", allowed)
 		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, allowed)
 	}
-	c := &call{writer: writer, request: request, query: request.URL.Query(), cluster: s.GetClusterContext()}
 	var err error
 	if c.grant, err = s.authenticator.authenticateCall(c); err != nil {
 		return err

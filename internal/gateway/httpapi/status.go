@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -45,17 +47,23 @@ func (s *server) getStatus(c *call) error {
 	}
 	status.BusyTiers, status.HotTitles = replaceNil(status.BusyTiers), replaceNil(status.HotTitles)
 	status.Errors, status.Store.Members = replaceNil(status.Errors), replaceNil(store.Members)
+	status.Store.SecondsUntilFull = s.Forecast.AddSamples(time.Now(), store.Members)
+	health.AssessStatus(&status)
 	return c.writeJSON(status)
 }
 
 // addNodes adds the nodes that the schedulers do not report.
 func (s *server) addNodes(status *client.Status) {
-	if !slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.Name == s.GatewayName }) {
-		status.Nodes = append(status.Nodes, client.Node{Name: s.GatewayName, Role: "gateway", IsHealthy: true})
+	fault := s.Monitor.DescribeFault()
+	self := client.Node{Name: s.GatewayName, Role: "gateway", Version: buildinfo.GetVersion(), IsHealthy: fault == "", Detail: fault}
+	if offset := slices.IndexFunc(status.Nodes, func(node client.Node) bool { return node.Name == self.Name }); offset >= 0 {
+		status.Nodes[offset] = self
+	} else {
+		status.Nodes = append(status.Nodes, self)
 	}
 	for _, member := range status.Store.Members {
 		node := client.Node{
-			Name: cmp.Or(member.Name, member.Address), Role: "store", Address: member.Address,
+			Name: cmp.Or(member.Name, member.Address), Role: "store", Address: member.Address, Version: member.Version,
 			IsHealthy: member.State == storeclient.StateHealthy,
 		}
 		if !node.IsHealthy {
@@ -71,6 +79,7 @@ func (s *server) describeGateway() client.GatewayStatus {
 		Name: s.GatewayName, SessionCount: s.Sessions.CountSessions(), HeldRequestCount: s.Sessions.CountHeldRequests(),
 		CacheBytes: s.View.CountCacheBytes(), StoreReadsTotal: s.View.CountReads(),
 		SegmentsServedTotal: s.counters.segmentsServed.Load(), BusyResponsesTotal: s.counters.problems[problem.Busy].Load(),
+		BytesServedTotal: s.counters.bytesServed.Load(), WatchSecondsTotal: s.Sessions.CountWatchSeconds(),
 		BusyWindowsTotal: client.ByTier[int64]{
 			Must: busyWindows[demand.Must].Load(), Soon: busyWindows[demand.Soon].Load(),
 			Background: busyWindows[demand.Background].Load(),

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -186,7 +187,8 @@ func TestOperatorReports(t *testing.T) {
 		require.Equal(h, []string{"no scheduler answers"}, status.Errors)
 		require.Equal(h, filmName, status.HotTitles[0].Name)
 		require.Equal(h, []client.Node{
-			{Name: "gateway-0", Role: "gateway", IsHealthy: true}, {Name: "store-0", Role: "store", Detail: "repairing"},
+			{Name: "gateway-0", Role: "gateway", IsHealthy: true, Version: buildinfo.GetVersion()},
+			{Name: "store-0", Role: "store", Detail: "repairing"},
 		}, status.Nodes)
 		require.Zero(h, h.schedulers.statementCount)
 	})

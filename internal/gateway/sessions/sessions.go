@@ -43,6 +43,8 @@ type Table struct {
 	lastDemandID atomic.Uint64
 	sessionCount atomic.Int64
 	heldCount    atomic.Int64
+	// playingUpdateCount counts the periodic updates that found a session playing.
+	playingUpdateCount atomic.Int64
 }
 
 type shard struct {
@@ -136,6 +138,11 @@ func (t *Table) CountSessions() int64 { return t.sessionCount.Load() }
 // CountHeldRequests returns the number of HoldRequest calls that were not released.
 func (t *Table) CountHeldRequests() int64 { return t.heldCount.Load() }
 
+// CountWatchSeconds returns the total time for which sessions were playing.
+func (t *Table) CountWatchSeconds() int64 {
+	return t.playingUpdateCount.Load() / int64(time.Second/viewer.UpdateInterval)
+}
+
 // allocateDemandIDs returns the first of viewer.IDCount unused IDs.
 func (t *Table) allocateDemandIDs() demand.ID { return demand.ID(t.lastDemandID.Add(viewer.IDCount)) }
 
@@ -144,6 +151,9 @@ func (t *Table) updateShard(owner *shard) {
 	defer owner.mutex.Unlock()
 	now := time.Since(t.startedAt)
 	for id, current := range owner.sessions {
+		if current.IsPlaying() {
+			t.playingUpdateCount.Add(1)
+		}
 		if current.UpdateDemand(now); now-current.usedAt > idleTimeout {
 			t.removeUnlessHoldingLocked(owner, id, now)
 		}

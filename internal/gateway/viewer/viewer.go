@@ -113,6 +113,11 @@ func (v *Viewer) WithdrawDemand(now time.Duration) {
 	v.UpdateDemand(now)
 }
 
+// IsPlaying reports whether the stated or an estimated playhead has demand and is not paused.
+func (v *Viewer) IsPlaying() bool {
+	return slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool { return sent != nil && sent.Rate > 0 })
+}
+
 // HasHeldRequests reports whether any HoldRequest awaits its ReleaseRequest.
 func (v *Viewer) HasHeldRequests() bool {
 	return slices.ContainsFunc(v.held, func(held heldRequest) bool { return held.requestCount > 0 })

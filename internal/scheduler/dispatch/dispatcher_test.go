@@ -187,7 +187,7 @@ func TestInspectionDescribesTheQueue(t *testing.T) {
 	h.stateDemand(2, newDemand("a", 1, 1))
 	claims := h.requestClaims(2)
 	h.completeClaim(claims[0], time.Second)
-	status := h.BuildStatus(func() {})
+	status, _ := h.BuildStatus(func() {})
 	require.Equal(t, client.ByTier[int64]{Must: 2, Soon: 27, Background: segmentCount - 31}, status.QueueDepth)
 	require.Equal(t, 2, status.HotTitles[0].ViewerCount)
 	require.InDelta(t, 1, status.EncodeTime.Total, 0)

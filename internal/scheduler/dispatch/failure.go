@@ -74,6 +74,7 @@ func (d *Dispatcher) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	failed.workers = nil
+	d.statistics.recordFinalFailure(d.now, held.Title.ID, err)
 	failedTrack.title.hasFailure = true
 	var notified []GatewayID
 	for _, current := range failedTrack.title.viewers {

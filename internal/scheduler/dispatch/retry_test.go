@@ -54,7 +54,8 @@ func TestAWorkerThatFailsWhereOthersSucceedIsQuarantined(t *testing.T) {
 		h.completeClaim(second, time.Second)
 	}
 	require.Empty(t, h.failures)
-	require.True(t, slices.ContainsFunc(h.BuildStatus(func() {}).Nodes, func(node client.Node) bool {
+	status, _ := h.BuildStatus(func() {})
+	require.True(t, slices.ContainsFunc(status.Nodes, func(node client.Node) bool {
 		return node.Detail == "fails where other workers succeed: no frames"
 	}))
 	sendHeartbeats := func() []claim.Claim {

@@ -1,10 +1,13 @@
 package dispatch
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/histogram"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
@@ -36,6 +39,10 @@ type statistics struct {
 	// rotationCount selects the current bucket, which began at rotatedAt.
 	rotationCount int
 	rotatedAt     time.Duration
+	// lastFailure is the latest error that reached viewers.
+	lastFailure             error
+	lastFailureAt           time.Duration
+	encodeCountSinceFailure int
 }
 
 type bucket struct {
@@ -75,7 +82,29 @@ func (s *statistics) recordEncodeTime(outcome claim.Outcome) {
 	s.EncodeTime[outcome.Tier] += outcome.BusyTime
 	if outcome.Kind != claim.Encoded {
 		s.WastedTime += outcome.BusyTime
+	} else {
+		s.encodeCountSinceFailure++
 	}
+}
+
+func (s *statistics) recordFinalFailure(now time.Duration, titleID string, err error) {
+	if code := problem.GetCode(err); code != problem.TitleNotFound && code != problem.VersionGone {
+		s.lastFailure, s.lastFailureAt, s.encodeCountSinceFailure = fmt.Errorf("%s in title %s: %w", code, titleID, err), now, 0
+	}
+}
+
+// listFaults reports a recent failure until an encode succeeds. One that is not
+// the title's own is reported for longer than the interval of its retries.
+func (s *statistics) listFaults(now time.Duration) []client.Fault {
+	age, health := now-s.lastFailureAt, client.HealthFailing
+	isPermanent := problem.GetCode(s.lastFailure).IsPermanent()
+	if s.lastFailure == nil || age > bucketCount*bucketDuration ||
+		s.encodeCountSinceFailure > 0 && (isPermanent || age > 2*mustRetryDelay) {
+		return nil
+	} else if isPermanent {
+		health = client.HealthDegraded
+	}
+	return []client.Fault{{Health: health, Detail: fmt.Sprintf("encodes fail with %v", s.lastFailure)}}
 }
 
 // GetCounters returns the shard's totals.

@@ -3,9 +3,12 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/histogram"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -16,10 +19,11 @@ const (
 	titlesPerYield = 128
 )
 
-// BuildStatus returns the shard's workers and queue figures. It visits every
-// viewer, so it calls yield often; during yield the dispatcher may handle other inputs.
-func (d *Dispatcher) BuildStatus(yield func()) client.Status {
-	status := client.Status{MustLoad: d.ComputeMustLoad()}
+// BuildStatus returns the shard's workers, queue figures and recent cold must waits. It visits
+// every viewer, so it calls yield often; during yield the dispatcher may handle other inputs.
+func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogram) {
+	status := client.Status{MustLoad: d.ComputeMustLoad(), Faults: d.statistics.listFaults(d.now)}
+	waits := d.MergeMustWaits()
 	var seconds [demand.TierCount]float64
 	for tier, encodeTime := range d.statistics.EncodeTime {
 		seconds[tier] = encodeTime.Seconds()
@@ -39,6 +43,12 @@ func (d *Dispatcher) BuildStatus(yield func()) client.Status {
 	for _, listed := range d.titles {
 		for _, current := range listed.tracks {
 			current.addQueueDepths(&depths)
+			for _, pending := range current.pending {
+				if pending.viewerCount > 0 && pending.isOverdue(d.now) {
+					waits.Add(d.now - pending.enteredAt)
+					status.OverdueCount++
+				}
+			}
 		}
 		status.HotTitles = addHotTitle(status.HotTitles, listed)
 		if visitedCount++; visitedCount%titlesPerYield == 0 {
@@ -46,7 +56,12 @@ func (d *Dispatcher) BuildStatus(yield func()) client.Status {
 		}
 	}
 	status.QueueDepth = convertByTier(depths)
-	return status
+	return status, waits
+}
+
+// isOverdue reports whether the must wait for the segment has passed its deadline. A refusal with the cause ends the wait.
+func (p *pendingSegment) isOverdue(now time.Duration) bool {
+	return now-p.enteredAt > demand.MustDeadline && (p.failure == nil || !problem.GetCode(p.failure.err).IsPermanent())
 }
 
 func convertByTier[Value any](values [demand.TierCount]Value) client.ByTier[Value] {
@@ -62,9 +77,9 @@ func (d *Dispatcher) describeWorker(w *worker) client.Node {
 	case w.silentTicks > urgentLeaseTicks && !node.IsHealthy:
 		node.Detail = "sends no heartbeats"
 	case d.isFaulty(w):
-		node.IsHealthy, node.Detail = false, "fails where other workers succeed: "+w.faults.lastErr.Error()
+		node.IsHealthy, node.Detail = true, "fails where other workers succeed: "+w.faults.lastErr.Error()
 	case !node.IsHealthy:
-		node.Detail = "is draining or cannot publish"
+		node.Detail = "cannot publish"
 	}
 	return node
 }

@@ -123,7 +123,7 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 		d.attachViewer(current)
 	}
 	current.addMustReferences(max(earliestEntry, current.startedAt))
-	current.removeMustReferences(previousWindows)
+	d.removeMustReferences(current, previousWindows)
 	d.cancelAbandonedLeases(current)
 	d.sendKnownFailures(current)
 	d.enqueueViewer(current)
@@ -142,7 +142,7 @@ func (d *Dispatcher) attachViewer(current *viewer) {
 }
 
 func (d *Dispatcher) detachViewer(current *viewer) {
-	current.removeMustReferences(current.Windows)
+	d.removeMustReferences(current, current.Windows)
 	current.Windows = nil
 	d.cancelAbandonedLeases(current)
 	for _, removed := range current.cursors {
@@ -172,10 +172,12 @@ func (v *viewer) addMustReferences(earliestEntry time.Duration) {
 	}
 }
 
-func (v *viewer) removeMustReferences(windows []demand.Window) {
+func (d *Dispatcher) removeMustReferences(v *viewer, windows []demand.Window) {
 	for current, index := range v.iterateMustSegments(windows) {
 		if pending := current.pending[index]; pending != nil {
-			pending.viewerCount--
+			if pending.viewerCount--; pending.viewerCount == 0 && pending.isOverdue(d.now) {
+				d.statistics.getCurrentBucket().mustWaits.Add(d.now - pending.enteredAt)
+			}
 			current.deleteIfUnused(index, pending)
 		}
 	}

@@ -60,10 +60,11 @@ func (r *Router) GetStatus(ctx context.Context) (client.Status, error) {
 		})
 	}
 	group.Wait()
-	if slices.Contains(errs, nil) {
+	merged := mergeStatus(parts)
+	if merged.HasSchedulerData = slices.Contains(errs, nil); merged.HasSchedulerData {
 		errs = nil
 	}
-	return mergeStatus(parts), errors.Join(errs...)
+	return merged, errors.Join(errs...)
 }
 
 func (r *Router) inspectOwner(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
@@ -96,6 +97,8 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 		addByTier(&merged.EncodeTime.ByTier, part.Status.EncodeTime.ByTier)
 		merged.EncodeTime.Total += part.Status.EncodeTime.Total
 		merged.EncodeTime.Wasted += part.Status.EncodeTime.Wasted
+		merged.Faults = append(merged.Faults, part.Status.Faults...)
+		merged.OverdueCount += part.Status.OverdueCount
 		merged.MustLoad += part.Status.MustLoad
 		addByTier(&merged.QueueDepth, part.Status.QueueDepth)
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)
@@ -108,8 +111,9 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 	slices.SortStableFunc(merged.HotTitles, func(left, right client.HotTitle) int { return right.ViewerCount - left.ViewerCount })
 	merged.HotTitles = merged.HotTitles[:min(len(merged.HotTitles), hotTitleCount)]
 	merged.Nodes = mergeNodes(merged.Nodes)
-	for _, listed := range merged.Nodes {
+	for offset, listed := range merged.Nodes {
 		if listed.IsHealthy {
+			merged.Nodes[offset].IsHealthy = listed.Detail == ""
 			merged.WorkerSlots += listed.Slots
 			merged.BusySlots += listed.BusySlots
 		}
@@ -117,11 +121,14 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 	return merged
 }
 
-// mergeNodes sorts nodes and keeps one entry for each: a healthy one, if any shard reports one.
+// mergeNodes sorts nodes and keeps one entry for each: a healthy one if any shard
+// reports one, because the others may be cut off, and among those one with a fault.
 func mergeNodes(nodes []client.Node) []client.Node {
+	healthRanks := map[bool]int{true: 0, false: 1}
 	slices.SortFunc(nodes, func(left, right client.Node) int {
 		return cmp.Or(cmp.Compare(left.Role, right.Role), len(left.Name)-len(right.Name),
-			cmp.Compare(left.Name, right.Name), cmp.Compare(left.Detail, right.Detail))
+			cmp.Compare(left.Name, right.Name), healthRanks[left.IsHealthy]-healthRanks[right.IsHealthy],
+			cmp.Compare(right.Detail, left.Detail))
 	})
 	return slices.CompactFunc(nodes, func(left, right client.Node) bool {
 		return left.Role == right.Role && left.Name == right.Name

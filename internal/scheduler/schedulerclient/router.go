@@ -5,9 +5,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
@@ -32,8 +36,9 @@ type Config struct {
 // Router keeps each demand stated on the live shard that owns its title, and
 // restates it elsewhere when that shard fails. No method waits for the network.
 type Router struct {
-	config Config
-	shards []*shard
+	nodeState atomic.Pointer[schedulerpb.NodeState]
+	config    Config
+	shards    []*shard
 
 	mutex   sync.Mutex
 	demands map[demand.ID]*routedDemand
@@ -74,6 +79,15 @@ func (r *Router) Run(ctx context.Context) {
 		group.Go(func() { shard.run(ctx) })
 	}
 	group.Wait()
+}
+
+// ReportState sets what the gateway tells every shard about itself from now on.
+func (r *Router) ReportState(fault string, isDraining bool) {
+	r.nodeState.Store(
+		&schedulerpb.NodeState{Version: buildinfo.GetVersion(), Fault: strings.ToValidUTF8(fault, "?"), IsDraining: isDraining})
+	for _, shard := range r.shards {
+		shard.hasChanges.Notify()
+	}
 }
 
 // SetDemand states or replaces the demand with the given id.

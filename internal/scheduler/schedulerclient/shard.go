@@ -111,6 +111,7 @@ func (s *shard) monitorHeartbeats(ctx context.Context) error {
 
 func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
 	for batch := (&schedulerpb.DemandBatch{GatewayName: s.router.config.GatewayName}); ; batch = s.takeBatch() {
+		batch.Node = s.router.nodeState.Load()
 		if err := stream.Send(batch); err != nil {
 			return err
 		}

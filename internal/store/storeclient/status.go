@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -81,7 +82,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		status.SegmentCount = max(status.SegmentCount, int64(state.GetEntryCount()))
 		status.Members = append(status.Members, client.StoreMember{
 			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, newest),
-			Name: state.GetName(), IsLeader: state.GetLeaderId() == uint32(member.ID),
+			Name: member.GetState().GetName(), Version: member.GetState().GetVersion(), Label: formatLabel(member),
+			IsLeader:    state.GetLeaderId() == uint32(member.ID),
 			StoredBytes: state.GetShardBytes(), DiskUsedBytes: state.GetShardBytes(), DiskTotalBytes: state.GetCapacityBytes(),
 			RepairProgress: state.GetRepair().GetScannedRatio(),
 		})
@@ -148,4 +150,8 @@ func describeHealth(member transport.Member, state, newest *storepb.NodeState) s
 // IsPending reports whether member is neither healthy nor declared lost.
 func IsPending(member client.StoreMember) bool {
 	return member.State != StateHealthy && member.State != StateLost
+}
+
+func formatLabel(member transport.Member) string {
+	return fmt.Sprintf("%s (ID %d, %s)", cmp.Or(member.GetState().GetName(), "store node"), member.ID, member.Address)
 }

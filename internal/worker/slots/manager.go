@@ -227,6 +227,9 @@ func (m *Manager) Tick(now time.Duration) {
 func (m *Manager) Drain(now time.Duration) {
 	m.advanceTime(now)
 	m.isDraining = true
+	for _, shardLink := range m.links {
+		shardLink.isReportDue = true
+	}
 	for _, held := range m.running {
 		if end := held.nextIndex + 1; end < held.Segments.End {
 			held.Segments.End = end

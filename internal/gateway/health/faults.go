@@ -1,0 +1,81 @@
+// Package health derives the faults of a cluster from its status, so that every view of it agrees.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+)
+
+const (
+	maxMustLoad = 0.9
+	// A store node refuses look-ahead work at nearlyFullRatio of its capacity, and publishes at fullRatio.
+	nearlyFullRatio = 0.9
+	fullRatio       = 0.97
+)
+
+var healthOrder = []string{client.HealthFailing, client.HealthDegraded, client.HealthOverloaded}
+
+type faultList []client.Fault
+
+func (l *faultList) addFault(health, format string, arguments ...any) {
+	*l = append(*l, client.Fault{Health: health, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+// AssessStatus completes status.Faults, which holds those of the schedulers, and sets status.Health.
+func AssessStatus(status *client.Status) {
+	faults := append(faultList{}, status.Faults...)
+	for _, text := range status.Errors {
+		faults.addFault(client.HealthFailing, "%s", text)
+	}
+	faults.addStoreFaults(&status.Store)
+	faults.addLoadFaults(status)
+	for _, node := range status.Nodes {
+		if !node.IsHealthy && node.Role != "store" {
+			faults.addFault(client.HealthDegraded, "%s: %s", node.Name, node.Detail)
+		}
+	}
+	slices.SortStableFunc(faults, func(a, b client.Fault) int {
+		return cmp.Compare(slices.Index(healthOrder, a.Health), slices.Index(healthOrder, b.Health))
+	})
+	if status.Faults, status.Health = faults, client.HealthHealthy; len(faults) > 0 {
+		status.Health = faults[0].Health
+	}
+}
+
+func (l *faultList) addStoreFaults(store *client.StoreStatus) {
+	if store.WaitingFor != "" {
+		l.addFault(client.HealthFailing, "%s", store.WaitingFor)
+	}
+	for _, advice := range store.Advice {
+		l.addFault(client.HealthDegraded, "%s", advice)
+	}
+	for _, member := range store.Members {
+		// An operator has already dealt with a lost member.
+		if member.State != "healthy" && member.State != "lost" {
+			l.addFault(client.HealthDegraded, "%s: %s", member.Label, member.State)
+		}
+		const advice = "purge titles or add store nodes"
+		if ratio := float64(member.DiskUsedBytes) / float64(member.DiskTotalBytes); ratio >= fullRatio {
+			l.addFault(client.HealthFailing, "%s is full: %s", member.Label, advice)
+		} else if ratio >= nearlyFullRatio {
+			l.addFault(client.HealthDegraded, "%s is %.0f%% full: %s", member.Label, 100*ratio, advice)
+		}
+	}
+}
+
+func (l *faultList) addLoadFaults(status *client.Status) {
+	switch {
+	case !status.HasSchedulerData:
+	case status.WorkerSlots == 0:
+		l.addFault(client.HealthFailing, "no worker takes claims")
+	case status.MustLoad > maxMustLoad || slices.Contains(status.BusyTiers, client.TierMust):
+		l.addFault(client.HealthOverloaded, "must load is %.0f%%: add workers", 100*status.MustLoad)
+	}
+	if status.OverdueCount > 0 {
+		l.addFault(client.HealthOverloaded, "%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)
+	}
+}

@@ -1,0 +1,78 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	sourceCheckInterval = 5 * time.Second
+	sourceCheckTimeout  = 5 * time.Second
+	// absentTitleName is looked up to test the source, which takes no listing.
+	absentTitleName = "playhead-health-check"
+	// errorRetention is the time for which an error response is a fault of the gateway.
+	errorRetention = 10 * time.Second
+)
+
+// Monitor finds the faults of one gateway. The zero value is ready, and safe for concurrent use.
+type Monitor struct {
+	mutex       sync.Mutex
+	sourceErr   error
+	responseErr error
+	respondedAt time.Time
+}
+
+// WatchSource tests catalog until ctx is done. A hung mount can keep it from returning.
+func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, sourceCheckInterval) {
+		timer := time.AfterFunc(sourceCheckTimeout, func() { m.setSourceError(fmt.Errorf("no answer within %s", sourceCheckTimeout)) })
+		checkContext, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
+		_, err := catalog.GetRevision(checkContext, absentTitleName)
+		timer.Stop()
+		cancel()
+		if problem.GetCode(err) == problem.TitleNotFound {
+			err = nil
+		}
+		m.setSourceError(err)
+	}
+}
+
+func (m *Monitor) setSourceError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sourceErr = err
+}
+
+// IsSourceReadable reports the result of the last test.
+func (m *Monitor) IsSourceReadable() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.sourceErr == nil
+}
+
+// RecordServerError notes that a request has failed through no fault of the client or the title.
+func (m *Monitor) RecordServerError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.responseErr, m.respondedAt = err, time.Now()
+}
+
+// DescribeFault returns "" if the gateway has no fault.
+func (m *Monitor) DescribeFault() string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case m.sourceErr != nil:
+		return fmt.Sprintf("cannot read the source: %.300v", m.sourceErr)
+	case time.Since(m.respondedAt) < errorRetention:
+		return fmt.Sprintf("answers with %s: %.300v", problem.GetCode(m.responseErr), m.responseErr)
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/gateway/health"
+	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	reportInterval = time.Second
+	// drainNoticeDelay lets the last report reach the schedulers before the gateway exits.
+	drainNoticeDelay = 100 * time.Millisecond
+)
+
+// startReports tells the schedulers the gateway's fault. stop tells them that it has drained.
+func startReports(router *schedulerclient.Router, monitor *health.Monitor) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
+			router.ReportState(monitor.DescribeFault(), false)
+		}
+	})
+	return func() {
+		cancel()
+		reporter.Wait()
+		router.ReportState("", true)
+		time.Sleep(drainNoticeDelay)
+	}
+}
+
+// sampleDisks feeds forecast until ctx is done, so that the first status request already has a history.
+func sampleDisks(ctx context.Context, store httpapi.Store, forecast *health.DiskForecast) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
+		status, _ := store.GetStatus(ctx) // An unreachable store has no members.
+		forecast.AddSamples(time.Now(), status.Members)
+	}
+}
