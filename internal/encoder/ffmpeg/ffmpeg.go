@@ -6,8 +6,11 @@ package ffmpeg
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+
+	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -15,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // Config configures an Encoder.
@@ -39,6 +43,9 @@ type Encoder struct {
 	usesBFrames bool
 
 	originalMaxBitsPerSecond int
+	headers                  *transcode.HeaderCache
+	// localProbes holds probes of titles whose stored data has another titleDataFormat.
+	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
 }
 
 // New fails if ffmpeg is missing or unusable. The caller must Close the result.
@@ -56,17 +63,40 @@ func New(config Config) (*Encoder, error) {
 	return &Encoder{
 		logger: cmp.Or(config.Logger, slog.Default()), runner: runner, usesBFrames: config.UsesBFrames,
 		originalMaxBitsPerSecond: config.OriginalMaxBitsPerSecond,
+		headers:                  transcode.NewHeaderCache(), localProbes: newProbeCache(),
 	}, nil
 }
 
 // Encode implements encoder.Encoder.
 func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {
+	return e.runDiagnosed(ctx, func() error {
+		return e.encodeJob(ctx, job, func(index uint32, data []byte) error {
+			job.Segments.Start = index + 1
+			return emit(index, data)
+		})
+	})
+}
+
+// Probe implements encoder.Encoder.
+func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (result encoder.Probe, err error) {
+	err = e.runDiagnosed(ctx, func() error {
+		result, err = e.probeFile(ctx, title, file)
+		return err
+	})
+	return result, err
+}
+
+func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {
 	reader, err := openTitle(ctx, job, e.logger)
+	if errors.Is(err, errTitleDataFormat) {
+		reader, err = e.openByProbing(ctx, job)
+	}
 	if err != nil {
 		return err
 	}
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs, Emit: emit,
+		Headers: e.headers,
 	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
 	if job.IsBlocking && (job.Threads > 1 || job.Track.Kind() == segment.KindAudio) {

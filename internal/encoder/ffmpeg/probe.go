@@ -31,8 +31,7 @@ type titleProbe struct {
 	pages  container.Pages
 }
 
-// Probe implements encoder.Encoder.
-func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,

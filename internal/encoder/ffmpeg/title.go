@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 
@@ -61,11 +60,8 @@ type titleReader struct {
 
 func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titleReader, error) {
 	var data titleData
-	if err := json.Unmarshal(job.Manifest.EncoderData, &data); err != nil {
-		return nil, fmt.Errorf("decode the encoder data of the manifest: %w", err)
-	}
-	if data.Format != titleDataFormat {
-		return nil, fmt.Errorf("encoder data of the manifest has format %d, expected %d", data.Format, titleDataFormat)
+	if err := json.Unmarshal(job.Manifest.EncoderData, &data); err != nil || data.Format != titleDataFormat {
+		return nil, errTitleDataFormat
 	}
 	return &titleReader{
 		data: data, source: mpeg.ApplySpans(source.NewReader(ctx, job.File), data.Spans),

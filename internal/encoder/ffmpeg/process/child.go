@@ -21,6 +21,10 @@ const maxLogBytes = 1024
 // logInternals matches the parts of a log that mean nothing to a viewer.
 var logInternals = regexp.MustCompile(`\[[^]]* @ \w+\] |http://\S+ |Format not on whitelist '.*'`)
 
+// resourceErrors matches the messages of a process that lacks memory, threads or files.
+var resourceErrors = regexp.MustCompile(`(?i)cannot allocate memory|out of memory|malloc of size|` +
+	`resource temporarily unavailable|too many open files`)
+
 // child is a started process and the parent's ends of its pipes.
 type child struct {
 	arguments                      []string
@@ -61,7 +65,8 @@ func startProcess(command Command, environment ...string) (*child, error) {
 	if command.IsProbe {
 		cmd = exec.Command("ffprobe")
 	}
-	var log logTail
+	// ffmpeg continues after some failed allocations, with frames missing.
+	log := logTail{onResourceError: func() { _ = cmd.Process.Kill() }}
 	cmd.Args = slices.Concat(cmd.Args, []string{"-v", "error"}, command.Arguments)
 	cmd.Env = slices.Concat(listLoaderEnvironment(), environment)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdinReader, stdoutWriter, &log
@@ -82,7 +87,9 @@ func startProcess(command Command, environment ...string) (*child, error) {
 	go func() {
 		defer close(c.exited)
 		// A process that a signal ended says nothing about the source, so it yields no ExitError.
-		if err := cmd.Wait(); cmd.ProcessState.ExitCode() > 0 && cmd.ProcessState.ExitCode() != exitCodeAfterSignal {
+		if err := cmd.Wait(); log.resourceError != nil {
+			c.exitErr = fmt.Errorf("%s lacks resources on the worker: %s", cmd.Args[0], log.resourceError)
+		} else if cmd.ProcessState.ExitCode() > 0 && cmd.ProcessState.ExitCode() != exitCodeAfterSignal {
 			c.exitErr = &ExitError{Log: log.summarizeErrors()}
 		} else if err != nil {
 			c.exitErr = fmt.Errorf("run %s: %w", cmd.Args[0], err)
@@ -171,16 +178,25 @@ func closeFiles(files ...*os.File) {
 }
 
 // logTail keeps the last maxLogBytes written to it.
-type logTail []byte
+type logTail struct {
+	text []byte
+	// resourceError is the first match of resourceErrors, at which onResourceError is called.
+	resourceError   []byte
+	onResourceError func()
+}
 
 func (l *logTail) Write(data []byte) (int, error) {
-	*l = append(*l, data...)
-	*l = (*l)[max(len(*l)-maxLogBytes, 0):]
+	l.text = append(l.text, data...)
+	if match := resourceErrors.Find(l.text); match != nil && l.resourceError == nil {
+		l.resourceError = match
+		l.onResourceError()
+	}
+	l.text = l.text[max(len(l.text)-maxLogBytes, 0):]
 	return len(data), nil
 }
 
 // summarizeErrors returns one short line that can be shown to a viewer.
 func (l *logTail) summarizeErrors() string {
-	text := strings.TrimSpace(logInternals.ReplaceAllString(string(*l), ""))
+	text := strings.TrimSpace(logInternals.ReplaceAllString(string(l.text), ""))
 	return fmt.Sprintf("%.200s", strings.ReplaceAll(text, "\n", "; "))
 }

@@ -7,23 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
-	"regexp"
-	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/dimora/playhead/internal/encoder"
 )
-
-// Major versions of libavformat.
-const (
-	libavformatOfFFmpeg5 = 59
-	libavformatOfFFmpeg7 = 61
-	libavformatOfFFmpeg8 = 62
-)
-
-var libavformatVersion = regexp.MustCompile(`libavformat +(\d+)\.`)
 
 // Command describes one run of ffmpeg or ffprobe.
 type Command struct {
@@ -59,41 +48,25 @@ func (e *ExitError) Error() string { return fmt.Sprintf("ffmpeg failed: %q", e.L
 
 // Runner starts processes. It is safe for concurrent use.
 type Runner struct {
-	// HasZscale means that ffmpeg is built with libzimg.
-	HasZscale bool
-
-	libavformatVersion int
-	pool               pool
+	installation atomic.Pointer[installation]
+	pool         pool
 }
 
 // NewRunner checks that PATH has a usable ffmpeg and ffprobe.
 func NewRunner() (*Runner, error) {
-	const requirement = "the ffmpeg encoder needs ffmpeg and ffprobe 5.1 or later, built with libx264, on PATH"
-	if _, err := exec.LookPath("ffprobe"); err != nil {
-		return nil, fmt.Errorf("%s: %w", requirement, err)
-	}
-	output, err := exec.Command("ffmpeg", "-version").Output()
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", requirement, err)
-	}
-	majorVersion := 0
-	if match := libavformatVersion.FindSubmatch(output); match != nil {
-		majorVersion, _ = strconv.Atoi(string(match[1]))
-	}
-	if majorVersion < libavformatOfFFmpeg5 || !strings.Contains(string(output), "--enable-libx264") {
-		return nil, fmt.Errorf("%s: found %.40q", requirement, output)
-	}
-	return &Runner{HasZscale: strings.Contains(string(output), "--enable-libzimg"), libavformatVersion: majorVersion}, nil
+	runner := &Runner{}
+	runner.installation.Store(&installation{})
+	return runner, runner.ReloadInstallation()
 }
 
 // ListDeferredArguments returns the output options that apply command.Filter and command.EncoderOptions.
 // ffmpeg reads both from pipes after it has opened its input, so one spare process can serve any of them.
 func (r *Runner) ListDeferredArguments(command Command) []string {
-	arguments := []string{"-/filter", "pipe:3"}
-	if r.libavformatVersion < libavformatOfFFmpeg7 {
+	arguments, version := []string{"-/filter", "pipe:3"}, r.GetVersion()
+	if version < libavformatOfFFmpeg7 {
 		arguments[0] = "-filter_script"
 	}
-	if r.libavformatVersion < libavformatOfFFmpeg8 {
+	if version < libavformatOfFFmpeg8 {
 		return append(arguments, "-fpre", "/dev/fd/4")
 	}
 	// ffmpeg 8.1 and later ignore the codec options of a preset file.

@@ -1,11 +1,14 @@
 package transcode
 
 import (
+	"context"
+	"io"
 	"slices"
 	"strconv"
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/segment"
@@ -25,6 +28,16 @@ var encoderArguments = []string{
 func AddSpare(runner *process.Runner, threadCount int) {
 	job := &Job{Job: encoder.Job{Track: segment.Track720p, Threads: threadCount}, Runner: runner}
 	runner.AddSpare(job.buildCommand(input.NewPipedCommand(nil), "", encoderArguments))
+}
+
+// CheckEncoder encodes a video input as a job would, and discards the result.
+func CheckEncoder(ctx context.Context, runner *process.Runner, inputArguments []string) error {
+	job := &Job{Job: encoder.Job{Track: segment.Track720p, Threads: 1}, Runner: runner}
+	command := process.Command{Arguments: inputArguments, EncoderOptions: []string{"preset=veryfast", "threads=1"}}
+	return runner.Run(ctx, job.buildCommand(command, outputFormatFilter, encoderArguments), func(output io.Reader) error {
+		_, err := flv.NewReader(output).ReadPacket()
+		return err
+	})
 }
 
 // countThreads returns the number of threads of each of the decoder, the filters and the encoder.

@@ -29,6 +29,10 @@ type Job struct {
 	// long as it fails with ErrWrongFrames or a process.ExitError.
 	TryInputs func(ctx context.Context, window input.Window, attempt func(input.Input) error) error
 	Emit      func(index uint32, data []byte) error
+	Headers   *HeaderCache
+
+	// hasInBandHeaders puts the SPS and PPS before each keyframe.
+	hasInBandHeaders bool
 }
 
 func (j *Job) getTrackInfo() *segment.TrackInfo { return j.Manifest.FindTrack(j.Track) }

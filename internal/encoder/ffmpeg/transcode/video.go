@@ -1,7 +1,6 @@
 package transcode
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,11 +30,12 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		Start: job.Origin + computeSamplingTime(video, firstFrame), End: job.Origin + computeSamplingTime(video, endFrame-1),
 	}
 	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
-	return job.TryInputs(ctx, window, func(in input.Input) error {
+	job.hasInBandHeaders = job.Headers.isForeign(job.getTrackInfo().InitSegment)
+	attempt := func(in input.Input) error {
 		// An earlier attempt can have emitted segments.
 		firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
 		filter := buildTimingFilter(video, in, job.Origin, firstFrame, endFrame) + "," +
-			buildPictureFilter(video, job.getTrackInfo(), job.Runner.HasZscale)
+			buildPictureFilter(video, job.getTrackInfo(), job.Runner.HasZscale())
 		if endFrame < job.computeFirstFrame(job.Segments.End) && !hasBFrames {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
@@ -47,7 +47,15 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
 			return job.emitVideoSegments(flv.NewReader(output), firstFrame, hasBFrames)
 		})
-	})
+	}
+	err := job.TryInputs(ctx, window, attempt)
+	if errors.Is(err, ErrForeignHeaders) && !job.hasInBandHeaders {
+		job.hasInBandHeaders = true
+		if err = job.TryInputs(ctx, window, attempt); err == nil {
+			job.Headers.addForeign(job.getTrackInfo().InitSegment)
+		}
+	}
+	return err
 }
 
 // planKeyframes returns the keyint of x264 and the output arguments that make the first frame of each
@@ -95,12 +103,8 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64, hasBFrame
 		if err := validateSamples(samples, start, end); err != nil {
 			return err
 		}
-		initSegment, _, err := fmp4.BuildVideoInit(clock, packets.Configuration)
-		if err != nil {
+		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {
 			return err
-		}
-		if !bytes.Equal(initSegment, track.InitSegment) {
-			return fmt.Errorf("SPS or PPS of track %s differs from its init segment: workers need the same x264 version", j.Track)
 		}
 		if err := j.emitSamples(clock, samples); err != nil {
 			return err

@@ -1,0 +1,43 @@
+package ffmpeg
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+)
+
+const selfTestInput = "color=size=1280x720:duration=0.2"
+
+// runDiagnosed keeps a fault of this worker from being reported as one of the
+// source. It repeats operation if ffmpeg was upgraded since the last check.
+func (e *Encoder) runDiagnosed(ctx context.Context, operation func() error) error {
+	if err := e.runner.CheckInstallation(); err != nil {
+		return err
+	}
+	version := e.runner.GetVersion()
+	err := operation()
+	if !isDecodingFailure(err) && !errors.Is(err, transcode.ErrForeignHeaders) {
+		return err
+	}
+	if err := e.runner.ReloadInstallation(); err != nil {
+		return err
+	}
+	if e.runner.GetVersion() != version {
+		return e.runDiagnosed(ctx, operation)
+	}
+	if err := e.runSelfTest(ctx); err != nil {
+		return fmt.Errorf("the worker fails on a generated test picture too: %w", err)
+	}
+	return err
+}
+
+func (e *Encoder) runSelfTest(ctx context.Context) error {
+	arguments := []string{"-f", "lavfi", "-i", selfTestInput}
+	if _, err := e.runner.ReadOutput(ctx, process.Command{IsProbe: true, Arguments: arguments}, 0); err != nil {
+		return err
+	}
+	return transcode.CheckEncoder(ctx, e.runner, arguments)
+}

@@ -1,0 +1,111 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/google/renameio/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// wrapFFmpeg puts a script on PATH that sources the returned file and then runs ffmpeg.
+func wrapFFmpeg(t *testing.T) (scriptPath string) {
+	program, err := exec.LookPath("ffmpeg")
+	require.NoError(t, err)
+	scriptPath = writeTemporaryFile(t, "script", nil)
+	wrapper := fmt.Appendf(nil, "#!/bin/sh\n. %s\nexec %s \"$@\"\n", scriptPath, program)
+	require.NoError(t, renameio.WriteFile(filepath.Join(filepath.Dir(scriptPath), "ffmpeg"), wrapper, 0o700))
+	t.Setenv("PATH", filepath.Dir(scriptPath)+":"+os.Getenv("PATH"))
+	return scriptPath
+}
+
+func formatVersionScript(version string) []byte {
+	return fmt.Appendf(nil, `[ "$1" = -version ] && printf 'ffmpeg --enable-libx264\nlibavformat    %s.100\n' && exit`, version)
+}
+
+func TestAFaultOfTheWorkerIsNotOneOfTheSource(t *testing.T) {
+	data := signal{extension: "mp4"}.generateSource(t)
+	scriptPath := wrapFFmpeg(t)
+	for script, expected := range map[string]string{
+		"ulimit -v 20000":                          "needs ffmpeg",
+		`[ "$1" = -version ] || exit 1`:            "test picture",
+		"echo Cannot allocate memory >&2; sleep 1": "lacks resources",
+	} {
+		require.NoError(t, os.WriteFile(scriptPath, nil, 0o600))
+		title := probeTitle(t, data)
+		require.NoError(t, os.WriteFile(scriptPath, []byte(script), 0o600))
+		_, err := title.encodeRun(t, segment.Track360p, 0, 1)
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, problem.Internal, problem.GetCode(err))
+	}
+}
+
+func TestFFmpegIsUpgradedUnderARunningEncoder(t *testing.T) {
+	data := signal{extension: "mp4"}.generateSource(t)
+	probed, scriptPath := probeTitle(t, data), wrapFFmpeg(t)
+	require.NoError(t, os.WriteFile(scriptPath, formatVersionScript("59. 16"), 0o600))
+	_, err := New(Config{})
+	require.ErrorContains(t, err, "5.1 or later", "ffmpeg 5.0 lacks -fps_mode")
+
+	otherVersion := "59. 27"
+	if probed.encoder.runner.GetVersion() < 61_000 {
+		otherVersion = "62.  3"
+	}
+	require.NoError(t, os.WriteFile(scriptPath, formatVersionScript(otherVersion), 0o600))
+	title := newTestTitle(t, data)
+	title.Probe = probed.Probe
+	require.NoError(t, os.WriteFile(scriptPath, nil, 0o600))
+	require.Len(t, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)), 163)
+}
+
+func TestSegmentsPlayBetweenThoseOfAnotherX264(t *testing.T) {
+	t.Parallel()
+	data := signal{extension: "mp4"}.generateSource(t)
+	title := probeTitle(t, data)
+	track := title.Manifest.FindTrack(segment.Track360p)
+	clock := fmp4.NewVideoClock(track.FrameRate, false)
+	// This preset has another profile and entropy coder.
+	packets := flv.NewReader(bytes.NewReader(
+		generateFile(t, "flv", "-i %s -an -c:v libx264 -preset ultrafast -g 50", writeTemporaryFile(t, "a.mp4", data))))
+	segments := make([][]byte, 3)
+	var expected []int
+	for index := range segments {
+		var samples []fmp4.Sample
+		for range 50 {
+			packet, err := packets.ReadPacket()
+			require.NoError(t, err)
+			samples = append(samples, fmp4.Sample{Data: packet.Data, FrameNumber: int64(len(expected)), IsKeyframe: packet.IsKeyframe})
+			expected = append(expected, len(expected))
+		}
+		var err error
+		segments[index], err = fmp4.BuildSegment(clock, uint32(index), samples)
+		require.NoError(t, err)
+	}
+	var err error
+	track.InitSegment, _, err = fmp4.BuildVideoInit(clock, packets.Configuration)
+	require.NoError(t, err)
+	encoded, err := title.encodeRun(t, segment.Track360p, 1, 2)
+	require.NoError(t, err)
+	require.Equal(t, expected, decodeFrameNumbers(t, slices.Concat(track.InitSegment, segments[0], encoded[0], segments[2])))
+}
+
+func TestTitleDataOfAnotherReleaseIsProbedAgain(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, signal{extension: "mkv"}.generateSource(t))
+	expected := title.encodeTrack(t, segment.Track360p, 2)
+	title.Manifest.EncoderData, title.IndexPages = []byte(`{"Format": 99, "Description": []}`), nil
+	require.True(t, bytes.Equal(expected, title.encodeTrack(t, segment.Track360p, 2)))
+	title.Manifest.Duration /= 2
+	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
+	require.ErrorIs(t, err, segment.ErrSuperseded)
+}

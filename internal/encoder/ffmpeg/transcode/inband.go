@@ -1,0 +1,73 @@
+package transcode
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/mp4"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// inBandParameterID differs from the ID in init segments, so that a decoder keeps the headers of both.
+	inBandParameterID     = 1
+	maxForeignHeaderCount = 1024
+)
+
+// ErrForeignHeaders means that a player could not decode the output of x264.
+var ErrForeignHeaders = errors.New("the SPS or PPS of the track differs from its init segment")
+
+// HeaderCache holds the init segments that another version of x264 made. Segments for
+// them carry their own SPS and PPS, so they play between the stored ones.
+type HeaderCache struct{ foreign *lru.Cache[string, struct{}] }
+
+// NewHeaderCache returns an empty cache.
+func NewHeaderCache() *HeaderCache {
+	foreign, _ := lru.New[string, struct{}](maxForeignHeaderCount) // Only a size below 1 is an error.
+	return &HeaderCache{foreign: foreign}
+}
+
+func (c *HeaderCache) isForeign(initSegment []byte) bool {
+	return c.foreign.Contains(string(initSegment))
+}
+
+func (c *HeaderCache) addForeign(initSegment []byte) { c.foreign.Add(string(initSegment), struct{}{}) }
+
+// formatHeaderParameters returns a suffix for x264-params.
+func (j *Job) formatHeaderParameters() string {
+	if j.hasInBandHeaders {
+		return fmt.Sprint(":repeat-headers=1:sps-id=", inBandParameterID)
+	}
+	return ""
+}
+
+// checkHeaders checks that a player has the SPS and PPS of an AVC configuration record when it decodes keyframe.
+func (j *Job) checkHeaders(configuration, keyframe []byte) error {
+	record, err := avc.DecodeAVCDecConfRec(configuration)
+	if err != nil {
+		return fmt.Errorf("parse the AVC configuration record: %w", err)
+	}
+	carrier := j.getTrackInfo().InitSegment
+	if j.hasInBandHeaders {
+		if carrier = keyframe; !hasPictureSize(j.getTrackInfo()) {
+			return ErrForeignHeaders
+		}
+	}
+	for _, header := range slices.Concat(record.SPSnalus, record.PPSnalus) {
+		if !bytes.Contains(carrier, header) {
+			return ErrForeignHeaders
+		}
+	}
+	return nil
+}
+
+// hasPictureSize reports whether the init segment of track, from which players take the size, states that of track.
+func hasPictureSize(track *segment.TrackInfo) bool {
+	file, err := mp4.DecodeFile(bytes.NewReader(track.InitSegment))
+	return err == nil && int(file.Moov.Trak.Tkhd.Width>>16) == track.Width && int(file.Moov.Trak.Tkhd.Height>>16) == track.Height
+}
