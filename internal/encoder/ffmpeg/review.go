@@ -31,6 +31,8 @@ type review struct {
 var defectChecks = []func(*review, context.Context) error{
 	(*review).compareStreams,
 	(*review).compareTracks,
+	(*review).checkAudio,
+	(*review).checkMatroskaSubtitles,
 }
 
 func newDefect(format string, arguments ...any) error {

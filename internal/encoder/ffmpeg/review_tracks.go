@@ -1,0 +1,92 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// storedSubtitleLookBehind is how far before a segment stored probes made a job search for Matroska cues.
+	storedSubtitleLookBehind = 10 * time.Second
+	// maxSubtitleReviewBytes is the size of the largest source whose subtitle blocks are all read.
+	maxSubtitleReviewBytes = 64 << 20
+)
+
+func (r *review) checkAudio(context.Context) error {
+	for offset, audio := range r.current.data.Description.Audio {
+		if !slices.Equal(audio.Gains, r.stored.data.Description.Audio[offset].Gains) {
+			return newDefect("the channels of audio stream %d are mixed differently now", audio.Index)
+		}
+	}
+	if r.current.data.Matroska == nil {
+		return nil
+	}
+	isLaced, err := r.current.data.Matroska.HasLacedPCM(container.NewReader(r.current.source))
+	if isLaced {
+		return newDefect("laced PCM had clicks at segment boundaries")
+	}
+	return err
+}
+
+func (r *review) checkMatroskaSubtitles(context.Context) error {
+	if r.current.data.Matroska == nil {
+		return nil
+	}
+	for _, stream := range r.current.data.Description.Subtitles {
+		check := r.checkSubtitleBlocks
+		if r.current.source.Size() > maxSubtitleReviewBytes {
+			check = r.checkSubtitleCuePoints
+		}
+		if err := check(stream); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *review) checkSubtitleBlocks(stream *probe.Stream) error {
+	reader, origin := container.NewReader(r.current.source), r.current.data.Description.Origin
+	window := input.Window{Stream: stream, Kind: segment.KindSubtitles, Start: origin, End: origin + r.currentManifest.Duration}
+	excerpt, err := r.current.data.Matroska.FindExcerpt(reader, r.current.loadPage, window)
+	if err != nil {
+		return err
+	}
+	for _, sample := range excerpt.Samples {
+		if packet, err := excerpt.ReadPayload(reader, sample); err != nil {
+			return err
+		} else if stream.Codec == "webvtt" && !bytes.HasPrefix(packet, []byte("\n\n")) {
+			return newDefect("subtitle stream %d showed cue identifiers or settings as text", stream.Index)
+		}
+	}
+	return r.checkCueDurations(stream, excerpt.Samples)
+}
+
+func (r *review) checkSubtitleCuePoints(stream *probe.Stream) error {
+	cuePage := r.current.data.Matroska.Tracks[stream.Index].Subtitles.CuePage
+	if stream.Codec == "webvtt" {
+		return newDefect("subtitle stream %d may have shown cue identifiers or settings as text", stream.Index)
+	} else if cuePage == nil {
+		return nil
+	}
+	page, err := r.current.loadPage(*cuePage)
+	if err != nil {
+		return err
+	}
+	return r.checkCueDurations(stream, slices.Collect(container.DecodeSamples(page)))
+}
+
+func (r *review) checkCueDurations(stream *probe.Stream, cues []container.Sample) error {
+	for _, cue := range cues {
+		if duration := r.current.data.Matroska.Timescale.ConvertToDuration(cue.Duration); duration > storedSubtitleLookBehind {
+			return newDefect("a cue of subtitle stream %d lasts %s, and its end was missing", stream.Index, duration)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package ffmpeg
+
+import (
+	"context"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+func TestReviewFindsWrongAudioAndSubtitles(t *testing.T) {
+	t.Parallel()
+	embedCue := func(timing string) []byte {
+		cues := writeTemporaryFile(t, "a.vtt", []byte("WEBVTT\n\n"+timing+"\ntext\n"))
+		return generateFile(t, "mkv", "-f lavfi -i sine=d=20 -i %s -c copy", cues)
+	}
+	for expected, data := range map[string][]byte{
+		"":                  embedCue("00:01.000 --> 00:09.000"),
+		"settings as text":  embedCue("00:01.000 --> 00:09.000 line:0"),
+		"lasts 18s":         embedCue("00:01.000 --> 00:19.000"),
+		"laced PCM":         buildLacedPCM(),
+		"mixed differently": generateFile(t, "mkv", "%s -c:a pcm_s16le", formatToneInput(0, 3, "3.0")),
+	} {
+		title := probeTitle(t, data)
+		title.Manifest.EncoderData = regexp.MustCompile(`,"Gains":.*?\]\]`).ReplaceAll(title.Manifest.EncoderData, nil)
+		_, err := title.encoder.Review(t.Context(), encoder.Job{
+			Manifest: title.Manifest, File: title.file,
+			LoadIndexPage: func(_ context.Context, page uint32) ([]byte, error) { return title.IndexPages[page], nil },
+		})
+		if expected == "" {
+			require.NoError(t, err)
+			continue
+		}
+		require.ErrorIs(t, err, segment.ErrSuperseded)
+		require.ErrorContains(t, err, expected)
+	}
+}
