@@ -72,11 +72,12 @@ func TestSeekIntoALongMatroskaSubtitleShowsIt(t *testing.T) {
 
 func TestClosedCaptionTrackBecomesWebVTT(t *testing.T) {
 	t.Parallel()
-	// The pop-on caption "OK" is erased after 5 s.
-	captions := writeTemporaryFile(t, "a.scc", []byte("Scenarist_SCC V1.0\n\n00:00:00:00\t942c\n\n00:00:10:00\t942c\n\n"+
+	// The pop-on caption "OO" is still shown at the last packet that the probe reads.
+	captions := writeTemporaryFile(t, "a.scc", []byte("Scenarist_SCC V1.0\n\n"+
+		"00:00:00:00\t9420 9452 4f4f 942f\n\n00:00:30:00\t942c\n\n"+
 		"00:00:50:00\t9420 9420 9452 9452 4fcb 942f 942f\n\n00:00:55:00\t942c 942c\n\n00:00:58:00\t8080\n\n"))
 	title := probeTitle(t, generateFile(t, "mov", "%s -i %s -map 0 -map 1 -c:s copy", longVideoInput, captions))
-	require.Empty(t, title.encodeCues(t, 0))
+	require.Equal(t, "00:00:00.000 --> 00:00:30.000\nOO\n\n", title.encodeCues(t, 0))
 	require.Equal(t, "00:00:50.000 --> 00:00:55.000\nOK\n\n", title.encodeCues(t, 27))
 }
 

@@ -92,6 +92,8 @@ func AddSpare(runner *process.Runner) { runner.AddSpare(newHeadCommand(nil)) }
 
 func newHeadCommand(source *io.SectionReader, arguments ...string) process.Command {
 	command := newCommand(source, append(arguments,
+		// Without real_time, ffprobe 5.1 prints a CEA-608 caption that is still shown at the end in an endless loop.
+		"-real_time", "1",
 		"-of", "json", "-skip_frame", "nokey", "-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
 		"format=format_name,nb_programs,start_time,duration:stream:packet=stream_index,pts,pos,flags:"+
 			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
