@@ -23,7 +23,7 @@ export function createHlsConfig(hlsClass) {
     // The bandwidth test starts on the lowest rendition, so the start would wait for two cold renditions.
     testBandwidth: false,
     startLevel: -1,
-    abrEwmaDefaultEstimate: 10_000_000,
+    abrEwmaDefaultEstimate: 20_000_000,
     capLevelToPlayerSize: true,
     // Requests stay within the soon window.
     maxMaxBufferLength: 30,

@@ -4,7 +4,9 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
@@ -48,10 +50,10 @@ func AssessStatus(status *client.Status) {
 
 func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 	if store.WaitingFor != "" {
-		l.addFault(client.HealthFailing, "%s", store.WaitingFor)
+		l.addFault(client.HealthFailing, "%s", labelMembers(store.Members, store.WaitingFor))
 	}
 	for _, advice := range store.Advice {
-		l.addFault(client.HealthDegraded, "%s", advice)
+		l.addFault(client.HealthDegraded, "%s", labelMembers(store.Members, advice))
 	}
 	for _, member := range store.Members {
 		// An operator has already dealt with a lost member.
@@ -78,4 +80,21 @@ func (l *faultList) addLoadFaults(status *client.Status) {
 	if status.OverdueCount > 0 {
 		l.addFault(client.HealthOverloaded, "%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)
 	}
+}
+
+var memberIDs = regexp.MustCompile(`store nodes? (\d+|\[[\d ]+\])`)
+
+// labelMembers replaces the IDs in a message of the store, which can be mistaken for the numbers in other nodes' names.
+func labelMembers(members []client.StoreMember, message string) string {
+	return memberIDs.ReplaceAllStringFunc(message, func(match string) string {
+		var labels []string
+		for id := range strings.FieldsSeq(strings.Trim(memberIDs.FindStringSubmatch(match)[1], "[]")) {
+			offset := slices.IndexFunc(members, func(member client.StoreMember) bool { return fmt.Sprint(member.ID) == id })
+			if offset < 0 {
+				return match
+			}
+			labels = append(labels, members[offset].Label)
+		}
+		return strings.Join(labels, ", ")
+	})
 }

@@ -40,3 +40,12 @@ func TestForecastFollowsTheMemberThatFillsFirst(t *testing.T) {
 	require.InDelta(t, 120, *forecast.AddSamples(start.Add(time.Minute), listMembers(810, 370)), 1e-6)
 	require.Nil(t, forecast.AddSamples(start.Add(61*time.Minute), listMembers(810, 370)))
 }
+
+func TestStoreMessagesUseLabels(t *testing.T) {
+	status := client.Status{Store: client.StoreStatus{
+		WaitingFor: "store node 12 waits for store nodes [1 12]",
+		Members:    []client.StoreMember{{ID: 1, Label: "first"}, {ID: 12, Label: "last"}},
+	}}
+	AssessStatus(&status)
+	require.Equal(t, "last waits for first, last", status.Faults[0].Detail)
+}

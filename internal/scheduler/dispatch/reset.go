@@ -7,7 +7,7 @@ func (d *Dispatcher) ResetReadiness(now time.Duration) {
 	d.now = now
 	for version, reset := range d.titles {
 		for _, current := range reset.viewers {
-			current.removeMustReferences(current.Windows)
+			d.removeMustReferences(current, current.Windows)
 		}
 		for _, current := range reset.tracks {
 			current.ready, current.counted = nil, nil

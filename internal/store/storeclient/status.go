@@ -82,7 +82,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		status.SegmentCount = max(status.SegmentCount, int64(state.GetEntryCount()))
 		status.Members = append(status.Members, client.StoreMember{
 			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, newest),
-			Name: member.GetState().GetName(), Version: member.GetState().GetVersion(), Label: formatLabel(member),
+			Name: member.GetLastState().GetName(), Version: member.GetLastState().GetVersion(), Label: formatLabel(member),
 			IsLeader:    state.GetLeaderId() == uint32(member.ID),
 			StoredBytes: state.GetShardBytes(), DiskUsedBytes: state.GetShardBytes(), DiskTotalBytes: state.GetCapacityBytes(),
 			RepairProgress: state.GetRepair().GetScannedRatio(),
@@ -153,5 +153,5 @@ func IsPending(member client.StoreMember) bool {
 }
 
 func formatLabel(member transport.Member) string {
-	return fmt.Sprintf("%s (ID %d, %s)", cmp.Or(member.GetState().GetName(), "store node"), member.ID, member.Address)
+	return fmt.Sprintf("%s (ID %d, %s)", cmp.Or(member.GetLastState().GetName(), "store node"), member.ID, member.Address)
 }

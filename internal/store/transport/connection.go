@@ -32,6 +32,8 @@ type Connection struct {
 	local Handler
 	// state is nil while there is no stream.
 	state atomic.Pointer[storepb.NodeState]
+	// lastState outlasts the stream.
+	lastState atomic.Pointer[storepb.NodeState]
 	// isSilent is set while a heartbeat is overdue.
 	isSilent atomic.Bool
 	// stop ends the goroutine that maintains the stream.
@@ -112,6 +114,9 @@ func (c *Connection) CheckPublish() *storepb.Response {
 	}
 	return nil
 }
+
+// GetLastState returns the state that the node last reported on any stream, or nil.
+func (c *Connection) GetLastState() *storepb.NodeState { return c.lastState.Load() }
 
 // GetReachableState is GetState, but also returns nil while a heartbeat is overdue.
 func (c *Connection) GetReachableState() *storepb.NodeState {

@@ -115,6 +115,7 @@ func (s *clientStream) receiveResponses() error {
 				s.connection.setRequestQueue(s.requests)
 			}
 			s.connection.state.Store(batch.State)
+			s.connection.lastState.Store(batch.State)
 			s.pool.UpdateMembers()
 		}
 		for _, response := range batch.Responses {

@@ -65,6 +65,7 @@ func (r *Runner) ReloadInstallation() error {
 	if version < libavformatOfFFmpeg51 || !strings.Contains(string(output), "--enable-libx264") {
 		return fmt.Errorf("%s: found %.40q", requirement, output)
 	}
-	r.installation.Store(&installation{file: file, version: version, hasZscale: strings.Contains(string(output), "--enable-libzimg")})
+	hasZscale := strings.Contains(string(output), "--enable-libzimg")
+	r.installation.Store(&installation{file: file, version: version, hasZscale: hasZscale})
 	return nil
 }
