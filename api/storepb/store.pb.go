@@ -381,8 +381,6 @@ type Request struct {
 	Shard   uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
 	Address uint64 `protobuf:"varint,9,opt,name=address,proto3" json:"address,omitempty"`
 	Size    uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
-	// The request and its response may wait briefly for others, to share one message.
-	IsBatched bool `protobuf:"varint,11,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	// Another node may already be coordinating this publish.
 	IsRepeated bool   `protobuf:"varint,12,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	Provenance []byte `protobuf:"bytes,13,opt,name=provenance,proto3" json:"provenance,omitempty"`
@@ -490,13 +488,6 @@ func (x *Request) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
-}
-
-func (x *Request) GetIsBatched() bool {
-	if x != nil {
-		return x.IsBatched
-	}
-	return false
 }
 
 func (x *Request) GetIsRepeated() bool {
@@ -1266,7 +1257,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"~\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\x97\x03\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xfe\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1278,15 +1269,13 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x05shard\x18\b \x01(\rR\x05shard\x12\x18\n" +
 	"\aaddress\x18\t \x01(\x04R\aaddress\x12\x12\n" +
 	"\x04size\x18\n" +
-	" \x01(\rR\x04size\x12\x1d\n" +
-	"\n" +
-	"is_batched\x18\v \x01(\bR\tisBatched\x12\x1f\n" +
+	" \x01(\rR\x04size\x12\x1f\n" +
 	"\vis_repeated\x18\f \x01(\bR\n" +
 	"isRepeated\x12\x1e\n" +
 	"\n" +
 	"provenance\x18\r \x01(\fR\n" +
 	"provenance\x12%\n" +
-	"\x0eis_replacement\x18\x0e \x01(\bR\risReplacement\"\xdf\x01\n" +
+	"\x0eis_replacement\x18\x0e \x01(\bR\risReplacementJ\x04\b\v\x10\f\"\xdf\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +

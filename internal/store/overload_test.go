@@ -32,7 +32,7 @@ func (c *testCluster) offerPublishes(clients []*admin.Client, publishCount, obje
 		for offset, client := range clients {
 			publishes.Go(func() {
 				key := newKey(fmt.Sprint("title-", offset), segmentIndex)
-				if _, _, err := client.PublishBatched(ctx, key, newRandomBytes(objectBytes), false); err == nil {
+				if _, _, err := client.Publish(ctx, key, newRandomBytes(objectBytes), false); err == nil {
 					commitCount.Add(1)
 				}
 			})

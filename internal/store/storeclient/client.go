@@ -15,7 +15,6 @@ import (
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -140,63 +139,10 @@ func (c *Client) openObject(entry model.Entry, stored []byte) (Object, error) {
 func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (model.Entry, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return c.requestEntry(ctx, key, key, &c.lookupLatency, retryWithBackoff, &storepb.Request{Operation: operation})
+	call := c.newEntryCall(key, &c.lookupLatency, &storepb.Request{Operation: operation})
+	return call.decodeResult(retryWithBackoff(ctx, func() bool { return call.sendAttempt(ctx, key) }))
 }
-
-// requestEntry sends copies of template for key until a node gives a definite
-// response or ctx ends. It returns the entry and the data of that response.
-// routingKey selects the node that is asked first.
-func (c *Client) requestEntry(
-	ctx context.Context, key, routingKey segment.Key, latency *transport.LatencyEstimator,
-	retry retryPolicy, template *storepb.Request,
-) (model.Entry, []byte, error) {
-	encodedKey := key.AppendTo(make([]byte, 0, segment.KeySize))
-	var last *storepb.Response
-	requestCount := 0
-	fanout := transport.Fanout{
-		RequiredCount: 1,
-		NewRequest: func(int) *storepb.Request {
-			requestCount++
-			return &storepb.Request{
-				Operation: template.Operation, Key: encodedKey, IsBatched: template.IsBatched, IsRepeated: requestCount > 1,
-				Data: template.Data, Checksum: template.Checksum, IsSealed: template.IsSealed, Upload: template.Upload,
-				Provenance: template.Provenance,
-			}
-		},
-		AcceptResponse: func(_ int, response *storepb.Response) bool {
-			last = response
-			return response.Code != storepb.Code_UNAVAILABLE
-		},
-	}
-	err := retry(ctx, func() bool {
-		fanout.Members = placement.RotateByKey(c.pool.GetMembers(), routingKey)
-		return fanout.SendHedged(ctx, latency, len(template.Data))
-	})
-	if err != nil {
-		return model.Entry{}, nil, fmt.Errorf("the store is unavailable: %s: %w", cmp.Or(last.GetMessage(), "no node responds"), err)
-	}
-	entry, err := decodeResponse(key, last)
-	return entry, last.Data, err
-}
-
-// retryPolicy calls send until it returns true. It returns the error of ctx if that ends first.
-type retryPolicy func(ctx context.Context, send func() bool) error
 
 func retryWithBackoff(ctx context.Context, send func() bool) error {
 	return wait.NewBackoff(minRetryDelay, maxRetryDelay).Retry(ctx, send)
-}
-
-func decodeResponse(key segment.Key, response *storepb.Response) (model.Entry, error) {
-	switch response.Code {
-	case storepb.Code_OK:
-		return model.DecodeEntry(response.Entry)
-	case storepb.Code_NOT_FOUND:
-		return model.Entry{}, model.ErrNotFound
-	case storepb.Code_RETIRED:
-		return model.Entry{}, problem.Errorf(problem.VersionGone, "%w", model.ErrRetired)
-	case storepb.Code_FULL:
-		return model.Entry{}, problem.Errorf(problem.StoreFull, "%s", response.Message)
-	default:
-		return model.Entry{}, fmt.Errorf("the store rejected the request for %s: %s", key, response.Message)
-	}
 }

@@ -32,31 +32,9 @@ func (c *Client) Publish(
 	return c.PublishContent(ctx, key, Content{Data: data, IsSealed: isSealed})
 }
 
-// PublishBatched is Publish, but a small object waits up to transport.TickInterval.
-// All that wait together go to one node in one message, which costs less CPU at both ends.
-// While the store is overloaded, a larger object waits for the calls of Publish.
-func (c *Client) PublishBatched(
-	ctx context.Context, key segment.Key, data []byte, isSealed bool,
-) (winner model.Entry, isWinner bool, err error) {
-	return c.PublishContent(ctx, key, Content{Data: data, IsSealed: isSealed, IsDeferrable: true})
-}
-
 // PublishContent is Publish with all options.
 func (c *Client) PublishContent(
 	ctx context.Context, key segment.Key, content Content,
-) (winner model.Entry, isWinner bool, err error) {
-	if len(content.Data) > maxBatchedBytes || !content.IsDeferrable {
-		return c.publishThrough(ctx, key, key, content)
-	}
-	tick, err := transport.WaitForTick(ctx)
-	if err != nil {
-		return model.Entry{}, false, err
-	}
-	return c.publishThrough(ctx, key, segment.Key{Index: c.coordinatorSeed + tick}, content)
-}
-
-func (c *Client) publishThrough(
-	ctx context.Context, key, routingKey segment.Key, content Content,
 ) (winner model.Entry, isWinner bool, err error) {
 	data := content.Data
 	if content.IsSealed {
@@ -70,14 +48,13 @@ func (c *Client) publishThrough(
 	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
 	request := &storepb.Request{
 		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: content.IsSealed, Upload: upload,
-		IsBatched: routingKey != key, Provenance: content.Provenance,
+		Provenance: content.Provenance,
 	}
 	if err := request.CheckSizes(); err != nil {
 		return model.Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
 	}
-	isUrgent := !content.IsDeferrable
-	retry := func(ctx context.Context, send func() bool) error { return c.retryPublish(ctx, request, isUrgent, send) }
-	winner, _, err = c.requestEntry(ctx, key, routingKey, &c.publishLatency, retry, request)
+	call := c.newEntryCall(key, &c.publishLatency, request)
+	winner, _, err = call.decodeResult(c.retryPublish(ctx, call, !content.IsDeferrable))
 	if winner.Revision > 0 {
 		// A recode between two attempts has replaced the upload ID.
 		return winner, winner.Digest == segment.ComputeDigest(data), nil
@@ -86,10 +63,14 @@ func (c *Client) publishThrough(
 }
 
 // retryPublish keeps the window slot during the backoff, so that the window also limits the rate of failed attempts.
-func (c *Client) retryPublish(ctx context.Context, request *storepb.Request, isUrgent bool, send func() bool) error {
-	backoff := wait.NewBackoff(minResendDelay, maxResendDelay)
-	attempt := func() bool {
-		if send() {
+func (c *Client) retryPublish(ctx context.Context, call *entryCall, isUrgent bool) error {
+	backoff, byteCount := wait.NewBackoff(minResendDelay, maxResendDelay), len(call.template.Data)
+	attempt := func(batch transport.Batch) bool {
+		routingKey := call.key
+		if batch.HasWaited && byteCount <= maxBatchedBytes {
+			routingKey = segment.Key{Index: batch.Number} // The batch goes to one node, in one message.
+		}
+		if call.sendAttempt(ctx, routingKey) {
 			return true
 		}
 		if slices.ContainsFunc(c.pool.GetMembers(), func(member transport.Member) bool { return member.CheckPublish() == nil }) {
@@ -101,13 +82,9 @@ func (c *Client) retryPublish(ctx context.Context, request *storepb.Request, isU
 		}
 		return false
 	}
-	if request.IsBatched {
-		// A full window would split each batch into single messages, which adds load when the store is slow.
-		return retryWithBackoff(ctx, attempt)
-	}
 	// A client that is still connecting has seen no overload.
 	err := retryWithBackoff(ctx, func() bool { return len(c.pool.GetMembers()) > 0 })
-	for err == nil && !c.publishWindow.RunAttempt(ctx, isUrgent, len(request.Data), attempt) {
+	for err == nil && !c.publishWindow.RunAttempt(ctx, isUrgent, byteCount, attempt) {
 		err = ctx.Err()
 	}
 	return err

@@ -146,8 +146,7 @@ func (c *Connection) startCall(request *storepb.Request, offset int, completed c
 	case c.local != nil:
 		c.local.HandleRequest(request, func(response *storepb.Response) { c.completeCall(started.id, response) })
 	case requests != nil:
-		delay, _ := getBatchDelays(request)
-		requests.push(request, delay)
+		requests.push(request)
 	default:
 		c.completeCall(started.id, c.newUnreachableFailure())
 	}

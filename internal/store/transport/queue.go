@@ -1,11 +1,10 @@
 package transport
 
 import (
+	"runtime"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -15,15 +14,6 @@ const (
 	// messageOverheadBytes estimates the encoded size of a message without its data.
 	messageOverheadBytes = 128
 )
-
-// getBatchDelays returns the times for which request and its response may wait for
-// others. Batched requests start together, and end within a few disk syncs of each other.
-func getBatchDelays(request *storepb.Request) (requestDelay, responseDelay time.Duration) {
-	if request.IsBatched {
-		return 3 * time.Millisecond, 20 * time.Millisecond
-	}
-	return 0, 0
-}
 
 // sendQueue collects the messages that accumulate while the previous batch is
 // sent, so batches grow with load and an idle stream adds no delay.
@@ -41,23 +31,19 @@ func newSendQueue[Message interface{ GetData() []byte }]() *sendQueue[Message] {
 	return &sendQueue[Message]{nonEmpty: wait.NewSignal(), pacer: NewPacer()}
 }
 
-// push adds message to the next batch. If the queue was empty, that batch starts after delay.
-func (q *sendQueue[Message]) push(message Message, delay time.Duration) {
+func (q *sendQueue[Message]) push(message Message) {
 	q.mutex.Lock()
 	q.messages = append(q.messages, message)
-	isFirst := len(q.messages) == 1
 	q.mutex.Unlock()
-	if delay == 0 {
-		q.nonEmpty.Notify()
-	} else if isFirst {
-		time.AfterFunc(delay, q.nonEmpty.Notify)
-	}
+	q.nonEmpty.Notify()
 }
 
 // popBatch removes the oldest messages, up to the first that passes maxBatchBytes.
 func (q *sendQueue[Message]) popBatch() []Message {
 	if !q.hasBacklog {
 		q.pacer.WaitForBatch()
+		// On one core, the sender would otherwise run after each of the goroutines that woke together.
+		runtime.Gosched()
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -99,10 +99,9 @@ func (s *serverStream) receiveRequests() error {
 				return err
 			}
 			id := request.Id
-			_, delay := getBatchDelays(request)
 			s.handler.HandleRequest(request, func(response *storepb.Response) {
 				response.Id = id
-				s.responses.push(pendingResponse{response, reservedBytes}, delay)
+				s.responses.push(pendingResponse{response, reservedBytes})
 			})
 		}
 	}

@@ -126,7 +126,7 @@ func (s *clientStream) receiveResponses() error {
 
 func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 	for tick := 1; ; tick++ {
-		if _, err := WaitForTick(ctx); err != nil {
+		if err := waitForTick(ctx); err != nil {
 			return err
 		}
 		ticks := s.unansweredTicks.Load()
@@ -147,9 +147,9 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 
 var tickOrigin = time.Now()
 
-// WaitForTick waits for the next multiple of TickInterval and returns its number.
+// waitForTick waits for the next multiple of TickInterval.
 // All callers in a process wake together, which interrupts an encode only once.
-func WaitForTick(ctx context.Context) (uint32, error) {
+func waitForTick(ctx context.Context) error {
 	elapsed := time.Since(tickOrigin)
-	return uint32(elapsed/TickInterval) + 1, wait.Sleep(ctx, TickInterval-elapsed%TickInterval)
+	return wait.Sleep(ctx, TickInterval-elapsed%TickInterval)
 }

@@ -13,7 +13,7 @@ import (
 func runAttempts(ctx context.Context, window *Window, count int, latency time.Duration) {
 	var attempts sync.WaitGroup
 	for range count {
-		attempts.Go(func() { window.RunAttempt(ctx, false, 0, func() bool { time.Sleep(latency); return true }) })
+		attempts.Go(func() { window.RunAttempt(ctx, false, 0, func(Batch) bool { time.Sleep(latency); return true }) })
 	}
 	attempts.Wait()
 }
@@ -37,11 +37,35 @@ func TestWindowAdmitsUrgentAttemptsFirstAndRemovesCanceledOnes(t *testing.T) {
 		defer cancel()
 		go runAttempts(ctx, window, 1000, time.Second)
 		synctest.Wait()
-		require.True(t, window.RunAttempt(ctx, true, 0, func() bool { return true }))
+		require.True(t, window.RunAttempt(ctx, true, 0, func(Batch) bool { return true }))
 		require.Equal(t, time.Second, time.Since(startTime))
 		time.Sleep(3 * time.Second)
 		synctest.Wait()
 		require.Zero(t, window.inFlightWeight)
 		require.Zero(t, window.otherWaiters.Len())
+	})
+}
+
+func TestFullWindowAdmitsBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = 60
+		window, batches := NewWindow(), make(chan Batch, initialWindowSize+waiterCount)
+		var attempts sync.WaitGroup
+		for offset := range cap(batches) {
+			attempts.Go(func() {
+				window.RunAttempt(t.Context(), true, 0, func(batch Batch) bool {
+					batches <- batch
+					time.Sleep(time.Duration(1000+offset) * time.Microsecond)
+					return true
+				})
+			})
+		}
+		attempts.Wait()
+		lengths := map[Batch]int{}
+		for range cap(batches) {
+			lengths[<-batches]++
+		}
+		require.Equal(t, initialWindowSize, lengths[Batch{}])
+		require.LessOrEqual(t, len(lengths)-1, waiterCount/minBatchWeight)
 	})
 }
