@@ -59,6 +59,9 @@ func formatResult(result *checker.Result) string {
 	for _, trend := range result.Trends {
 		fmt.Fprintf(&text, "  %s %s by quarter: %.0f\n", trend.Node, trend.Gauge, trend.Medians)
 	}
+	for _, name := range slices.Sorted(maps.Keys(result.Counters)) {
+		fmt.Fprintf(&text, "  %s: at least %.0f\n", name, result.Counters[name])
+	}
 	for _, promise := range checker.Promises {
 		verdict := result.Verdicts[promise]
 		fmt.Fprintf(&text, "%-9s  %d violations in %d checks\n", promise, verdict.ViolationCount, verdict.CheckedCount)

@@ -6,4 +6,4 @@ package failpoint
 func IsActive(Name) bool { return false }
 
 // PauseIfSignaled does nothing: this build has no failpoints.
-func PauseIfSignaled(Name) {}
+func PauseIfSignaled(Hook) {}

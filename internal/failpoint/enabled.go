@@ -13,21 +13,23 @@ import (
 
 var (
 	activeNames  = strings.Split(os.Getenv(EnvironmentVariable), ",")
-	pauseSignals = make(chan os.Signal, 1)
+	pauseSignals = map[Hook]chan os.Signal{}
 )
 
-func init() { signal.Notify(pauseSignals, syscall.SIGUSR2) }
+func init() {
+	for _, hook := range []Hook{CommitHook, PartHook, JoinHook} {
+		pauseSignals[hook] = make(chan os.Signal, 1)
+		signal.Notify(pauseSignals[hook], syscall.Signal(hook))
+	}
+}
 
 // IsActive reports whether EnvironmentVariable lists name.
 func IsActive(name Name) bool { return slices.Contains(activeNames, string(name)) }
 
-// PauseIfSignaled stops the process until SIGCONT, once for each SIGUSR2, if name is active.
-func PauseIfSignaled(name Name) {
-	if !IsActive(name) {
-		return
-	}
+// PauseIfSignaled stops the process if hook is armed.
+func PauseIfSignaled(hook Hook) {
 	select {
-	case <-pauseSignals:
+	case <-pauseSignals[hook]:
 		// A signal to this thread stops it before the call returns.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()

@@ -12,10 +12,21 @@ const (
 // Name identifies a failpoint.
 type Name string
 
-// Hooks, under which the program is still correct.
+// Hook is a point at which a process stops itself until SIGCONT. Its value is the real-time signal that arms it once.
+type Hook int
+
+// The hooks.
 const (
 	// CommitHook is between an upload's shards and its commit.
-	CommitHook Name = "commit-hook"
+	CommitHook Hook = 40 + iota
+	// PartHook is between the encode of a part and its report.
+	PartHook
+	// JoinHook is between the join of a segment's parts and its publish.
+	JoinHook
+)
+
+// Failpoints under which the program is still correct.
+const (
 	// EagerSplits splits every urgent segment, however cheap it is.
 	EagerSplits Name = "eager-splits"
 	// SmallBuffers makes a short run fill every cache, compact the databases, rotate shard files and copy snapshots.

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -17,21 +18,22 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	requestsPerGateway = 16
-	// maxFailureCount ends an audit early, because each unreadable segment takes 8 s.
-	maxFailureCount = 1
-)
+const requestsPerGateway = 16
 
 // Run fetches each ready segment of source once, from one of gateways, and writes the outcomes to output.
 // The gateways should have just started and have no other clients.
 func Run(ctx context.Context, gateways []*client.Client, source history.Source, output *history.Writer) error {
 	readyByStream := map[history.Stream]segment.IndexSet{}
+	var withdrawals history.Withdrawals
+	if err := source(withdrawals.AddEvent); err != nil {
+		return err
+	}
 	err := source(func(event *history.Event) {
-		if stream, indexes := event.GetReadyRange(); !indexes.IsEmpty() {
+		if stream, indexes := event.GetReadyRange(); !indexes.IsEmpty() && math.IsInf(withdrawals.FindExpiry(event.Interval), 1) {
 			ready := readyByStream[stream]
 			ready.AddRange(indexes)
 			readyByStream[stream] = ready
@@ -62,20 +64,22 @@ func auditGateway(ctx context.Context, gateway *client.Client, segments []histor
 	if err != nil {
 		return err
 	}
-	var receivedCount, failureCount atomic.Int64
+	var receivedCount atomic.Int64
+	// hasFailed ends the audit early, because each unreadable segment takes 8 s.
+	var hasFailed atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(requestsPerGateway)
 	for _, id := range segments {
 		group.Go(func() error {
-			if failureCount.Load() >= maxFailureCount {
+			if hasFailed.Load() {
 				return nil
 			}
 			event, _ := FetchSegment(ctx, gateway, id, history.ClientAudit)
 			output.WriteEvent(event)
 			if event.Fetch.Code == "" {
 				receivedCount.Add(1)
-			} else {
-				failureCount.Add(1)
+			} else if event.Fetch.Code != string(problem.VersionGone) {
+				hasFailed.Store(true)
 			}
 			return ctx.Err()
 		})

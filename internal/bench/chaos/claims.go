@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -94,15 +95,17 @@ func pauseMidPublish(i *injection) error {
 	return pauseNodes(i)
 }
 
-// pauseBeforeCommit pauses the node that coordinates a publish, after every shard is synced.
-func pauseBeforeCommit(i *injection) error {
-	i.signalTargets(syscall.SIGUSR2)
-	for start := time.Now(); !i.targets[0].isStopped(); {
-		if wait.Sleep(i.ctx, pollInterval) != nil || time.Since(start) > recoveryTimeout {
-			return fmt.Errorf("%s coordinated no publish within %s", i.targets[0].Name, recoveryTimeout)
+// injectAtHook returns a fault that calls inject once its target has stopped itself at hook.
+func injectAtHook(hook failpoint.Hook, inject func(*injection) error) faultKind {
+	return faultKind{isScripted: true, inject: func(i *injection) error {
+		signalNodes(i.targets, syscall.Signal(hook))
+		for start := time.Now(); !i.targets[0].isStopped(); {
+			if wait.Sleep(i.ctx, pollInterval) != nil || time.Since(start) > recoveryTimeout {
+				return fmt.Errorf("%s did not reach hook %d within %s", i.targets[0].Name, hook, recoveryTimeout)
+			}
 		}
-	}
-	return pauseNodes(i)
+		return inject(i)
+	}}
 }
 
 func (n *node) isStopped() bool {

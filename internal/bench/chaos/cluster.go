@@ -3,6 +3,8 @@ package chaos
 import (
 	"context"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/dimora/playhead/internal/bench/chaos/virtualnet"
 	"github.com/dimora/playhead/internal/bench/history"
@@ -12,9 +14,14 @@ import (
 // cluster holds the nodes of a run.
 type cluster struct {
 	network *virtualnet.Network
-	nodes   []*node
+	// nodes run unless a fault is in force. No slice of nodes is changed in place.
+	nodes []*node
 	// spareNodes are store nodes that are not started with the others.
 	spareNodes []*node
+	// lostNodes are store nodes that stay down until the operator brings them back.
+	lostNodes []*node
+	// spareTolerance is f less the number of lost members.
+	spareTolerance int
 }
 
 func startCluster(config Config, recorded *history.Writer) (*cluster, error) {
@@ -39,24 +46,40 @@ func startCluster(config Config, recorded *history.Writer) (*cluster, error) {
 			}
 		}
 	}
-	return c, c.startNodes(c.nodes)
+	c.spareTolerance = (len(c.listNodes(launcher.RoleStore)) - 1) / 2
+	c.updatePeers(c.nodes)
+	return c, forEachNode(c.nodes, (*node).start)
 }
 
-// startNodes first updates the peers that every node gets at its next start.
-func (c *cluster) startNodes(nodes []*node) error {
-	peerArguments := launcher.BuildPeerArguments(describeNodes(c.nodes))
-	for _, n := range c.nodes {
+// updatePeers makes nodes list all running and lost nodes from their next start on.
+func (c *cluster) updatePeers(nodes []*node) {
+	var peers []string
+	for _, store := range slices.Concat(c.listNodes(launcher.RoleStore), c.lostNodes) {
+		peers = append(peers, store.formatPeer())
+	}
+	peerArguments := launcher.BuildPeerArguments(c.describeConfiguredNodes())
+	peerArguments[launcher.RoleStore] = []string{"--peers", strings.Join(peers, ",")}
+	for _, n := range nodes {
 		n.peerArguments = peerArguments[n.Role]
 	}
-	return forEachNode(nodes, (*node).start)
 }
 
-func describeNodes(nodes []*node) *launcher.ClusterFile {
+func (c *cluster) describeConfiguredNodes() *launcher.ClusterFile {
 	file := &launcher.ClusterFile{}
-	for _, n := range nodes {
+	for _, n := range slices.Concat(c.nodes, c.lostNodes) {
 		file.Nodes = append(file.Nodes, n.Node)
 	}
 	return file
+}
+
+func excludeNodes(nodes, excluded []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excluded, n) })
+}
+
+func signalNodes(nodes []*node, signal syscall.Signal) {
+	for _, n := range nodes {
+		n.sendSignal(signal)
+	}
 }
 
 func (c *cluster) listNodes(role string) []*node {

@@ -15,9 +15,12 @@ import (
 const (
 	gatewayCount, schedulerCount = 2, 2
 	minStoreCount, maxStoreCount = 3, 15
+	ffmpegSeedPeriod             = 5
 	maxLoad                      = 3
 	maxWorkerCount               = 200
 	minDuration, maxDuration     = 5 * time.Second, 2 * time.Hour
+	// ffmpegCost is about the CPU time of a cold segment of a generated title, with its audio and its share of a probe.
+	ffmpegCost = 300 * time.Millisecond
 	// The store keeps a small segment as whole copies, and a large one as erasure-coded shards.
 	smallSegmentBytes, largeSegmentBytes = 4 << 10, 80 << 10
 )
@@ -39,7 +42,7 @@ type Config struct {
 	Load float64
 	// StartBuffer is viewer.Player.StartBuffer.
 	StartBuffer time.Duration
-	// Encoder is set by Run, except for FakeCost.
+	// Encoder is set by Run, except for Name and FakeCost.
 	Encoder encoder.Settings
 }
 
@@ -49,7 +52,7 @@ func (c *Config) applyDefaults() error {
 		return err
 	}
 	chosen := c.getScenario()
-	c.StoreCount = cmp.Or(c.StoreCount, []int{3, 5, 9}[c.Seed%3])
+	c.StoreCount = cmp.Or(c.StoreCount, chosen.storeCount, []int{3, 5, 9}[c.Seed%3])
 	c.WorkerCount = cmp.Or(c.WorkerCount, chosen.workerCount, 3)
 	if len(c.FaultKinds) == 0 {
 		c.FaultKinds = c.listRandomKinds()
@@ -60,8 +63,14 @@ func (c *Config) applyDefaults() error {
 			c.Duration += planned.delay + planned.faults[0].duration + time.Second
 		}
 	}
+	if chosen.drawsEncoder && c.Seed%ffmpegSeedPeriod == 0 {
+		c.Encoder.Name = cmp.Or(c.Encoder.Name, encoder.NameFFmpeg)
+	}
+	if c.usesFFmpeg() {
+		chosen.cost = ffmpegCost
+	}
 	c.Encoder = encoder.Settings{
-		Name: encoder.NameFake, FakeCost: cmp.Or(c.Encoder.FakeCost, chosen.cost, 100*time.Millisecond),
+		Name: cmp.Or(c.Encoder.Name, encoder.NameFake), FakeCost: cmp.Or(c.Encoder.FakeCost, chosen.cost, 100*time.Millisecond),
 		FakeDeterministic: c.Seed%2 == 0,
 	}
 	if !chosen.hasRealSizes {
@@ -82,6 +91,8 @@ func (c *Config) validate() error {
 		}
 	}
 	switch required := c.getScenario().requiredPatch; {
+	case c.Encoder.Name != encoder.NameFake && (!c.usesFFmpeg() || !c.getScenario().drawsEncoder):
+		return fmt.Errorf("--encoder is %q, expected fake, or ffmpeg in a random scenario or split-workers", c.Encoder.Name)
 	case c.StoreCount < minStoreCount || c.StoreCount > maxStoreCount:
 		return fmt.Errorf("--stores is %d, expected %d to %d", c.StoreCount, minStoreCount, maxStoreCount)
 	case c.WorkerCount < 2 || c.WorkerCount > maxWorkerCount:
@@ -104,6 +115,8 @@ func requireMember(flagName, value string, members []string) error {
 	}
 	return nil
 }
+
+func (c Config) usesFFmpeg() bool { return c.Encoder.Name == encoder.NameFFmpeg }
 
 func (c Config) hasPatch(name string) bool { return name == "" || slices.Contains(c.Patches, name) }
 

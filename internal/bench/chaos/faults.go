@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/chaos/faultfs"
 	"github.com/dimora/playhead/internal/bench/chaos/patch"
 	"github.com/dimora/playhead/internal/bench/chaos/virtualnet"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -34,7 +35,9 @@ type faultKind struct {
 	isDestructive bool
 	endsProcess   bool
 	// isScripted faults need an otherwise healthy cluster, so random schedules leave them out.
-	isScripted    bool
+	isScripted bool
+	// needsOperator faults are alone in their round, and choose their own targets.
+	needsOperator bool
 	requiredPatch string
 }
 
@@ -58,9 +61,22 @@ var faultKinds = map[string]faultKind{
 	"full-disk":           {inject: fillDisks, role: launcher.RoleStore},
 	"slow-disk":           {inject: slowDisks, role: launcher.RoleStore},
 	"stalled-disk":        {inject: stallDisks, role: launcher.RoleStore},
-	"growth":              {inject: growStore, isScripted: true},
-	"declare-lost":        {inject: declareNodesLost, isScripted: true, isDestructive: true},
-	"pause-before-commit": {inject: pauseBeforeCommit, isScripted: true},
+	"growth":              withOperator(addAllSpares),
+	"add":                 withOperator(addSomeSpares),
+	"interrupted-growth":  withOperator(interruptGrowth),
+	"declare-lost":        withOperator(loseMinority),
+	"return":              withOperator(returnLostNodes),
+	"remove":              withOperator(removeNode),
+	"purge":               withOperator(purgeTitles),
+	"backup":              withOperator(backUpStore),
+	"restore":             withOperator(restoreStore),
+	"unmounted-disks":     withOperator(unmountDisks),
+	"destroyed-majority":  withOperator(destroyMajority),
+	"pause-before-commit": injectAtHook(failpoint.CommitHook, pauseNodes),
+	"pause-in-part":       injectAtHook(failpoint.PartHook, pauseNodes),
+	"kill-in-part":        injectAtHook(failpoint.PartHook, killNodes),
+	"pause-in-join":       injectAtHook(failpoint.JoinHook, pauseNodes),
+	"kill-in-join":        injectAtHook(failpoint.JoinHook, killNodes),
 	"pause-mid-encode":    {inject: pauseMidEncode, isScripted: true},
 	"pause-mid-publish":   {inject: pauseMidPublish, isScripted: true},
 }
@@ -71,10 +87,13 @@ func ListFaultKinds() []string { return slices.Sorted(maps.Keys(faultKinds)) }
 // injection is one fault in progress. No other fault has any of its targets.
 type injection struct {
 	*run
+	operation
 	ctx      context.Context
 	targets  []*node
 	duration time.Duration
 	seed     uint64
+	// random is for the goroutine that calls faultKind.inject.
+	random *rand.Rand
 	// peerNames is set by a fault that affects only some links of its targets.
 	peerNames []string
 }
@@ -90,12 +109,6 @@ func (i *injection) newRandom(target *node) *rand.Rand {
 	return rand.New(rand.NewPCG(i.config.Seed^i.seed, uint64(slices.Index(i.targets, target))))
 }
 
-func (i *injection) signalTargets(signal syscall.Signal) {
-	for _, target := range i.targets {
-		target.sendSignal(signal)
-	}
-}
-
 // diskChange is applied to an unmounted disk.
 type diskChange func(*faultfs.Disk, *rand.Rand)
 
@@ -104,11 +117,7 @@ func (i *injection) restartTargets(signal syscall.Signal, downtime time.Duration
 	return forEachNode(i.targets, func(target *node) error {
 		target.stop(signal)
 		if changeDisk != nil && target.disk != nil {
-			if err := syscall.Unmount(target.DataDir, 0); err != nil {
-				return err
-			}
-			changeDisk(target.disk, i.newRandom(target))
-			if err := target.disk.Mount(target.DataDir); err != nil {
+			if err := target.remountDisk(func() { changeDisk(target.disk, i.newRandom(target)) }); err != nil {
 				return err
 			}
 		}
@@ -122,13 +131,13 @@ func killNodes(i *injection) error { return i.restartTargets(syscall.SIGKILL, i.
 func drainNodes(i *injection) error { return i.restartTargets(syscall.SIGTERM, i.duration, nil) }
 
 func pauseNodes(i *injection) error {
-	i.signalTargets(syscall.SIGSTOP)
-	return i.holdFault(func() { i.signalTargets(syscall.SIGCONT) })
+	signalNodes(i.targets, syscall.SIGSTOP)
+	return i.holdFault(func() { signalNodes(i.targets, syscall.SIGCONT) })
 }
 
 func stepClocks(i *injection) error {
-	i.signalTargets(syscall.SIGUSR1)
-	return i.holdFault(func() { i.signalTargets(syscall.SIGUSR1) })
+	signalNodes(i.targets, syscall.SIGUSR1)
+	return i.holdFault(func() { signalNodes(i.targets, syscall.SIGUSR1) })
 }
 
 // haltMachines is a kill after which peers receive no FIN or RST until the restart.
@@ -166,10 +175,8 @@ func listHosts(nodes []*node) (hosts []*virtualnet.Host) {
 }
 
 // listPeerHosts returns the hosts of all other nodes. It leaves out the viewers, who still reach a partitioned gateway.
-func (i *injection) listPeerHosts() []*virtualnet.Host { return listHosts(i.excludeTargets(i.nodes)) }
-
-func (i *injection) excludeTargets(nodes []*node) []*node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(i.targets, n) })
+func (i *injection) listPeerHosts() []*virtualnet.Host {
+	return listHosts(excludeNodes(i.nodes, i.targets))
 }
 
 func (i *injection) dropBothWays(peers []*virtualnet.Host, lossRatio float64) (removeRules func()) {

@@ -4,57 +4,154 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os/exec"
 	"slices"
-	"strings"
+	"sync"
 	"syscall"
+	"time"
 
-	"github.com/dimora/playhead/internal/bench/checker"
+	"github.com/dimora/playhead/internal/bench/chaos/faultfs"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// This file holds the operator's procedures that change the set of store nodes.
+// This file holds the operator's actions that change the set of store nodes.
 
-// runStoreCommand runs "playhead store" with arguments, and records its failure.
-func (i *injection) runStoreCommand(arguments ...string) {
-	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
-	defer cancel()
-	addresses := strings.Join(describeNodes(i.nodes).ListAddresses(launcher.RoleStore), ",")
-	arguments = slices.Concat([]string{launcher.RoleStore}, arguments, []string{"--insecure", "--stores", addresses})
-	if output, err := exec.CommandContext(ctx, i.config.Program, arguments...).CombinedOutput(); err != nil {
-		i.history.WriteFailure(checker.Recovery, fmt.Errorf("playhead store %s: %w: %s", arguments[1], err, findLastLine(output)))
-	}
+// maxInterruptionDelay is about the time that a command takes to commit its changes.
+const maxInterruptionDelay = 800 * time.Millisecond
+
+// drawStores returns count running store nodes.
+func (i *injection) drawStores(count int) []*node {
+	stores := i.listNodes(launcher.RoleStore)
+	i.random.Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
+	return stores[:count]
 }
 
-// growStore adds the spare store nodes, and returns when the store reports that the growth is complete.
-func growStore(i *injection) error {
-	arguments := []string{"add"}
-	i.targets = i.spareNodes
-	for _, added := range i.targets {
-		i.nodes = append(i.nodes, added)
-		arguments = append(arguments, fmt.Sprint(len(i.listNodes(launcher.RoleStore)), "=", added.Address))
+// cutStorePower restarts stores at once, after a power loss.
+func (i *injection) cutStorePower(stores []*node) error {
+	i.isOutage = i.isOutage || len(stores) > i.spareTolerance
+	return cutPower(&injection{run: i.run, ctx: i.ctx, targets: stores, seed: i.random.Uint64()})
+}
+
+// interruptCommand kills a command at a random step.
+func (i *injection) interruptCommand(arguments ...string) {
+	ctx, cancel := context.WithTimeout(i.ctx, drawDuration(i.random, drawDuration(i.random, maxInterruptionDelay)+1))
+	defer cancel()
+	_ = i.runOperatorCommand(ctx, arguments...)
+}
+
+// completeCommand runs a command. One time in three, a power loss of some store nodes interrupts a first attempt.
+func (i *injection) completeCommand(arguments ...string) error {
+	if i.random.IntN(3) == 0 {
+		i.interruptCommand(arguments...)
+		if err := i.cutStorePower(i.drawStores(1 + i.random.IntN(len(i.listNodes(launcher.RoleStore))))); err != nil {
+			return err
+		}
+		if err := i.waitUntilWritable(); err != nil {
+			return err
+		}
 	}
-	if len(i.targets) == 0 {
+	return i.runOperatorCommand(i.ctx, arguments...)
+}
+
+// startSpares starts count new store nodes. One time in three, the other nodes keep their old lists of peers.
+func (i *injection) startSpares(count int) error {
+	i.targets, i.spareNodes = i.spareNodes[:count], i.spareNodes[count:]
+	i.nodes = slices.Concat(i.nodes, i.targets)
+	if i.updatePeers(i.targets); i.random.IntN(3) > 0 {
+		i.updatePeers(i.nodes)
+	}
+	return forEachNode(i.targets, (*node).start)
+}
+
+func buildAddArguments(added []*node) []string {
+	arguments := []string{"store", "add"}
+	for _, n := range added {
+		arguments = append(arguments, n.formatPeer())
+	}
+	return arguments
+}
+
+func (i *injection) addSpares(count int) error {
+	if err := i.startSpares(count); err != nil || count == 0 {
+		return err
+	}
+	return i.completeCommand(buildAddArguments(i.targets)...)
+}
+
+func addAllSpares(i *injection) error { return i.addSpares(len(i.spareNodes)) }
+
+func addSomeSpares(i *injection) error {
+	return i.addSpares(min(1+i.random.IntN(3), len(i.spareNodes)))
+}
+
+// interruptGrowth starts two nodes, loses the second before or after it has become a member, and adds the first.
+func interruptGrowth(i *injection) error {
+	if err := i.startSpares(2); err != nil {
+		return err
+	}
+	_ = wait.Sleep(i.ctx, drawDuration(i.random, 2*maxUptime))
+	i.interruptCommand(buildAddArguments(i.targets[:1+i.random.IntN(2)])...)
+	if err := i.loseNodes(i.targets[1:]); err != nil {
+		return err
+	}
+	if err := i.waitUntilWritable(); err != nil {
+		return err
+	}
+	return i.runOperatorCommand(i.ctx, buildAddArguments(i.targets[:1])...)
+}
+
+// loseNodes stops nodes until they return. Half of the time, all other store nodes lose power too.
+func (i *injection) loseNodes(lost []*node) error {
+	stopNodes(lost, syscall.SIGKILL)
+	i.nodes, i.lostNodes = excludeNodes(i.nodes, lost), slices.Concat(i.lostNodes, lost)
+	i.spareTolerance -= len(lost)
+	if i.random.IntN(2) == 0 {
 		return nil
 	}
-	err := i.startNodes(i.targets)
-	i.runStoreCommand(arguments...)
-	return err
+	return i.cutStorePower(i.listNodes(launcher.RoleStore))
 }
 
-// declareNodesLost kills every store node and restarts all but the targets, which it
-// declares lost. After the repair the targets return with empty disks.
-func declareNodesLost(i *injection) error {
-	stores := i.listNodes(launcher.RoleStore)
-	for _, store := range stores {
-		store.stop(syscall.SIGKILL)
+func loseMinority(i *injection) error {
+	i.targets = i.drawStores(1 + i.random.IntN(i.spareTolerance))
+	// A client needs the address of a node that is not lost.
+	i.updatePeers(i.nodes)
+	return i.loseNodes(i.targets)
+}
+
+// returnLostNodes starts some lost nodes, each with its old disk or an empty one.
+func returnLostNodes(i *injection) error {
+	count := 1 + i.random.IntN(len(i.lostNodes))
+	i.targets, i.lostNodes = i.lostNodes[:count], i.lostNodes[count:]
+	i.nodes = slices.Concat(i.nodes, i.targets)
+	i.updatePeers(i.targets)
+	erased := slices.DeleteFunc(slices.Clone(i.targets), func(*node) bool { return i.random.IntN(2) == 0 })
+	if err := cmp.Or(replaceDisks(erased, nil), forEachNode(i.targets, (*node).start)); err != nil {
+		return err
 	}
-	err := i.startNodes(i.excludeTargets(stores))
-	_ = wait.Sleep(i.ctx, i.duration)
-	for _, target := range i.targets {
-		i.runStoreCommand("declare-lost", fmt.Sprint(slices.Index(stores, target)+1))
+	// A node that was lost during a growth may not be a member yet.
+	return i.runOperatorCommand(i.ctx, buildAddArguments(i.targets)...)
+}
+
+func removeNode(i *injection) error {
+	i.targets = i.drawStores(1)
+	if err := i.completeCommand("store", "remove", fmt.Sprint(i.targets[0].id)); err != nil {
+		return err
 	}
-	i.runStoreCommand("wait")
-	return cmp.Or(err, eraseDisks(i))
+	stopNodes(i.targets, syscall.SIGTERM)
+	i.nodes = excludeNodes(i.nodes, i.targets)
+	i.updatePeers(i.nodes)
+	return nil
+}
+
+// replaceDisks gives each stopped node its element of snapshots, or else an empty disk.
+func replaceDisks(nodes []*node, snapshots map[*node]faultfs.Snapshot) error {
+	return forEachNode(nodes, func(n *node) error { return n.remountDisk(func() { n.disk.RestoreSnapshot(snapshots[n]) }) })
+}
+
+func stopNodes(nodes []*node, signal syscall.Signal) {
+	var group sync.WaitGroup
+	for _, n := range nodes {
+		group.Go(func() { n.stop(signal) })
+	}
+	group.Wait()
 }

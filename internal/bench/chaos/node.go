@@ -33,6 +33,8 @@ const (
 // node is one machine: a host, a disk if it is a store node, and a process.
 type node struct {
 	launcher.Node
+	// id is the ID of a store node.
+	id            int
 	peerArguments []string
 	host          *virtualnet.Host
 	disk          *faultfs.Disk
@@ -48,7 +50,7 @@ type process struct {
 }
 
 func (n *node) configure(config Config, role string, ordinal int) error {
-	n.Name, n.Role = fmt.Sprintf("%s-%d", role, ordinal), role
+	n.Name, n.Role, n.id = fmt.Sprintf("%s-%d", role, ordinal), role, ordinal+1
 	metricsAddress := fmt.Sprint(n.host.Address, ":", metricsPort)
 	n.Address, n.MetricsURL = fmt.Sprint(n.host.Address, ":", servicePort), "http://"+metricsAddress+"/metrics"
 	n.LogFile = filepath.Join(config.Directory, n.Name+".log")
@@ -60,20 +62,33 @@ func (n *node) configure(config Config, role string, ordinal int) error {
 	}
 	switch role {
 	case launcher.RoleWorker, launcher.RoleGateway:
-		n.Argv = append(n.Argv, "--encoder=fake", fmt.Sprint("--fake-cost=", config.Encoder.FakeCost),
-			fmt.Sprint("--fake-segment-bytes=", config.Encoder.FakeSegmentBytes),
-			fmt.Sprint("--fake-deterministic=", config.Encoder.FakeDeterministic))
+		n.Argv = append(n.Argv, config.listEncoderArguments(role)...)
 	case launcher.RoleStore:
 		n.DataDir, n.disk = filepath.Join(config.Directory, n.Name), faultfs.NewDisk()
 		// Each start scrubs the disk, and a repair is complete only after that.
-		n.Argv = append(n.Argv, fmt.Sprint("--id=", ordinal+1), "--data-dir", filepath.Join(n.DataDir, "data"),
+		n.Argv = append(n.Argv, fmt.Sprint("--id=", n.id), "--data-dir", filepath.Join(n.DataDir, "data"),
 			"--scrub-rate=256MiB")
+		if config.usesFFmpeg() && config.Encoder.FakeSegmentBytes == largeSegmentBytes {
+			// The generated titles have segments of 1 to 3 KiB.
+			n.Argv = append(n.Argv, "--max-copy-size=1KiB")
+		}
 		if err := os.Mkdir(n.DataDir, 0o700); err != nil {
 			return err
 		}
 		return n.disk.Mount(n.DataDir)
 	}
 	return nil
+}
+
+func (n *node) formatPeer() string { return fmt.Sprint(n.id, "=", n.Address) }
+
+// remountDisk calls changeDisk while the disk of the stopped node is unmounted.
+func (n *node) remountDisk(changeDisk func()) error {
+	if err := syscall.Unmount(n.DataDir, 0); err != nil {
+		return err
+	}
+	changeDisk()
+	return n.disk.Mount(n.DataDir)
 }
 
 func (n *node) start() error {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"github.com/dimora/playhead/internal/bench/audit"
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
-	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -30,16 +30,21 @@ const (
 // prober makes the requests that viewers do not: cold segments at a fixed rate, whose
 // waits bound every interruption, and a second fetch of segments that were just reported ready.
 type prober struct {
+	config     Config
 	history    *history.Writer
 	gateways   []*client.Client
 	titleCount atomic.Int64
 	// readBacks receives the farthest segment of each ready report, and coldReports each response after an encode.
 	readBacks   chan history.Segment
 	coldReports chan struct{}
+
+	mutex sync.Mutex
+	// receivedSegments holds the segments that a client had to wait for, in the order of their arrival.
+	receivedSegments []history.Segment
 }
 
-func newProber(recorded *history.Writer) *prober {
-	p := &prober{history: recorded, readBacks: make(chan history.Segment, 64), coldReports: make(chan struct{})}
+func newProber(config Config, recorded *history.Writer) *prober {
+	p := &prober{config: config, history: recorded, readBacks: make(chan history.Segment, 64), coldReports: make(chan struct{})}
 	recorded.OnEvent = p.observeEvent
 	return p
 }
@@ -54,12 +59,27 @@ func sendIfPossible[Value any](channel chan<- Value, value Value) {
 func (p *prober) observeEvent(event *history.Event) {
 	if event.Fetch != nil && event.Fetch.WasCold {
 		sendIfPossible(p.coldReports, struct{}{})
+		p.mutex.Lock()
+		p.receivedSegments = append(p.receivedSegments, event.Fetch.Segment)
+		p.mutex.Unlock()
 	}
 	if event.Demand != nil || event.Fetch != nil && event.Fetch.WasCold && event.Fetch.Client == history.ClientViewer {
 		if stream, ready := event.GetReadyRange(); !ready.IsEmpty() {
 			sendIfPossible(p.readBacks, history.Segment{Stream: stream, Index: ready.End - 1})
 		}
 	}
+}
+
+// drawReadySegments returns the newest segment that a client has waited for, and two others.
+func (p *prober) drawReadySegments(random *rand.Rand) (segments []history.Segment) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, ratio := range []float64{1, random.Float64(), random.Float64()} {
+		if count := len(p.receivedSegments); count > 0 {
+			segments = append(segments, p.receivedSegments[int(ratio*float64(count-1))])
+		}
+	}
+	return segments
 }
 
 // waitForReadyReport returns when the next new segment reaches a client, the worst moment for a fault.
@@ -90,9 +110,38 @@ func (p *prober) sendRequests(ctx context.Context, probeInterval time.Duration) 
 	}
 }
 
+func (p *prober) addTitle() (string, error) {
+	return p.config.provideTitle(firstProbeTitle + int(p.titleCount.Add(1)))
+}
+
+// playSegment requests id in the current version of its title, until it is received or ctx is done.
+func (p *prober) playSegment(ctx context.Context, gateway *client.Client, id history.Segment) error {
+	for cause := "no response"; ; {
+		var failure string
+		if title, err := gateway.GetTitle(ctx, id.Title); err != nil {
+			failure = err.Error()
+		} else {
+			id.Version = title.Version
+			event, _ := audit.FetchSegment(ctx, gateway, id, history.ClientReadBack)
+			if p.history.WriteEvent(event); event.Fetch.Code == "" {
+				return nil
+			}
+			failure = event.Fetch.Error
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("%s does not play on %s: %s", id, gateway.BaseURL, cause)
+		}
+		cause = failure
+		_ = wait.Sleep(ctx, probeRetryDelay)
+	}
+}
+
 // findColdSegment returns the first segment of a new title, so that probes spread over the schedulers.
 func (p *prober) findColdSegment(ctx context.Context, gateway *client.Client, track string) (history.Segment, error) {
-	titleID := fake.FormatTitleID(firstProbeTitle + int(p.titleCount.Add(1)))
+	titleID, err := p.addTitle()
+	if err != nil {
+		return history.Segment{}, err
+	}
 	title, err := gateway.GetTitle(ctx, titleID)
 	if err != nil {
 		return history.Segment{}, err
@@ -118,7 +167,7 @@ func (p *prober) readBack(ctx context.Context, gateway *client.Client, id histor
 		return
 	}
 	first, gateway := rand.IntN(len(body)), p.gateways[rand.IntN(len(p.gateways))]
-	last := first + rand.IntN(len(body)-first)
+	last, start := first+rand.IntN(len(body)-first), time.Now()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, gateway.BaseURL+id.FormatURL(), nil)
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, last))
 	response, err := gateway.HTTPClient.Do(request)
@@ -127,7 +176,14 @@ func (p *prober) readBack(ctx context.Context, gateway *client.Client, id histor
 	}
 	defer response.Body.Close()
 	part, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode < http.StatusInternalServerError && !bytes.Equal(part, body[first:last+1]) {
+	switch digest := strings.Trim(response.Header.Get("ETag"), `"`); {
+	case err != nil || response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusGone:
+	case response.StatusCode == http.StatusPartialContent && digest != event.Fetch.Digest:
+		// The checker knows whether a restore excuses the second version.
+		second := *event.Fetch
+		second.Gateway, second.Digest, second.WasCold = gateway.BaseURL, digest, false
+		p.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Fetch: &second})
+	case !bytes.Equal(part, body[first:last+1]):
 		p.history.WriteFailure(checker.Integrity, fmt.Errorf("bytes %d-%d of %s from %s differ from the whole segment (status %d)",
 			first, last, id, gateway.BaseURL, response.StatusCode))
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/bench/audit"
+	"github.com/dimora/playhead/internal/bench/calibration"
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
@@ -37,34 +39,57 @@ type run struct {
 	prober   *prober
 	// hasDamage is set from a fault that destroys data until its repair is complete.
 	hasDamage bool
+	// titles is nil with the fake encoder, and backup until the operator has made one.
+	titles *calibration.Catalog
+	backup *backup
 }
 
-func executeRun(ctx context.Context, config Config, recorded *history.Writer) (err error) {
-	r := &run{config: config, history: recorded}
-	r.prober = newProber(recorded)
-	if r.cluster, err = startCluster(config, recorded); err != nil {
+func executeRun(ctx context.Context, config Config, recorded *history.Writer) error {
+	r, frames := &run{config: config, history: recorded, prober: newProber(config, recorded)}, newFrameChecker()
+	if err := r.setUpCluster(ctx, frames); err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
+	}
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	err := r.runUnderLoad(ctx, config.getScenario().planRounds(config, random))
+	if err == nil {
+		err = r.auditStore(ctx, random)
+	}
+	if err != nil && !errors.Is(err, errNotRecovered) {
+		return err
+	}
+	frames.verifyFrames(ctx, recorded)
+	return nil
+}
+
+func (r *run) setUpCluster(ctx context.Context, frames *frameChecker) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
+	defer cancel()
+	if r.config.usesFFmpeg() {
+		if r.titles, err = createSource(ctx, r.config); err != nil {
+			return err
+		}
+	}
+	if r.cluster, err = startCluster(r.config, r.history); err != nil {
 		return err
 	}
 	if r.gateways, err = load.NewGateways(r.listGatewayURLs(), ""); err != nil {
 		return err
 	}
 	r.prober.gateways = r.gateways.ListClients()
-	(&injection{run: r, ctx: ctx}).runStoreCommand("init")
-	if err := r.waitForRecovery(ctx, true); err != nil {
-		return fmt.Errorf("start the cluster: %w", err)
+	if _, err := r.runCommand(ctx, "store", "init"); err != nil {
+		return err
 	}
-	random := rand.New(rand.NewPCG(config.Seed, 0))
-	if err = r.runUnderLoad(ctx, config.getScenario().planRounds(config, random)); err == nil {
-		err = r.auditStore(ctx, random)
+	if err := r.waitForRecovery(ctx, true); err != nil || !r.config.usesFFmpeg() {
+		return err
 	}
-	if errors.Is(err, errNotRecovered) {
-		return nil
+	for _, gateway := range r.gateways.ListClients() {
+		gateway.HTTPClient.Transport = recordingTransport{Transport: gateway.HTTPClient.Transport.(*http.Transport), frames: frames}
 	}
-	return err
+	return r.fetchInitSegments(ctx)
 }
 
 func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
-	replayed, err := chooseTrace(r.config)
+	replayed, err := chooseTrace(r.config, r.titles)
 	if err != nil {
 		return err
 	}
@@ -91,13 +116,18 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 	return group.Wait()
 }
 
-// requireRecovery records a cluster that does not recover, and makes each node log its goroutines.
+// requireRecovery records a cluster that does not recover.
 func (r *run) requireRecovery(ctx context.Context, needsRepair bool) error {
 	err := r.waitForRecovery(ctx, needsRepair)
 	if err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	r.history.WriteFailure(checker.Recovery, fmt.Errorf("%w: %w", errNotRecovered, err))
+	return r.abortRun(ctx, checker.Recovery, err)
+}
+
+// abortRun records that cause violates promise, and makes each node log its goroutines.
+func (r *run) abortRun(ctx context.Context, promise string, cause error) error {
+	r.history.WriteFailure(promise, fmt.Errorf("%w: %w", errNotRecovered, cause))
 	for _, n := range r.nodes {
 		n.dumpGoroutines()
 	}
@@ -106,12 +136,15 @@ func (r *run) requireRecovery(ctx context.Context, needsRepair bool) error {
 }
 
 func (r *run) runRound(ctx context.Context, current round) error {
+	current = r.fitRound(current)
 	// P1 covers a minority of damaged disks at a time.
 	isDestructive := current.countDamagedDisks() > 0
-	if err := r.requireRecovery(ctx, r.hasDamage && (isDestructive || r.config.getScenario().waitsForRepair)); err != nil {
+	needsRepair := r.hasDamage && (isDestructive || current.needsOperator() || r.config.getScenario().waitsForRepair)
+	if err := r.requireRecovery(ctx, needsRepair); err != nil {
 		return err
 	}
-	r.hasDamage = r.hasDamage || isDestructive
+	r.hasDamage = r.hasDamage && !needsRepair || isDestructive
+	outageRoles := current.listOutageRoles(r.spareTolerance)
 	_ = wait.Sleep(ctx, current.delay)
 	start, leaderOrdinal := time.Now(), 0
 	if current.isLeaderRelative {
@@ -122,14 +155,18 @@ func (r *run) runRound(ctx context.Context, current round) error {
 		group.Go(func() error { return r.runFault(ctx, planned, leaderOrdinal) })
 	}
 	err := group.Wait()
-	for _, role := range current.listOutageRoles(r.config) {
+	for _, role := range outageRoles {
 		r.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Outage: &history.Outage{Role: role}})
+	}
+	if err == nil && len(r.lostNodes) > 0 && !current.needsOperator() {
+		return r.resumeAfterFaults(ctx)
 	}
 	return err
 }
 
 func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) error {
 	injection := &injection{run: r, ctx: ctx, duration: planned.duration, seed: planned.seed}
+	injection.random = injection.newRandom(nil)
 	candidates := r.listNodes(planned.role)
 	for _, ordinal := range planned.ordinals {
 		if planned.role == launcher.RoleStore {
@@ -145,8 +182,12 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 		Interval: history.NewIntervalSince(start),
 		Fault: &history.Fault{
 			Kind: planned.kind, Role: planned.role, Nodes: listNames(injection.targets), Peers: injection.peerNames,
+			NeedsOperator: faultKinds[planned.kind].needsOperator,
 		},
 	})
+	if injection.isOutage {
+		r.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Outage: &history.Outage{Role: planned.role}})
+	}
 	return err
 }
 
@@ -164,7 +205,7 @@ func (r *run) auditStore(ctx context.Context, random *rand.Rand) error {
 	if err := cmp.Or(forEachNode(gateways, (*node).start), r.requireRecovery(ctx, false), r.history.Flush()); err != nil {
 		return err
 	}
-	for _, n := range slices.Concat(r.listNodes(launcher.RoleWorker), stores[:r.config.countTolerated(launcher.RoleStore)]) {
+	for _, n := range slices.Concat(r.listNodes(launcher.RoleWorker), stores[:r.spareTolerance]) {
 		n.stop(syscall.SIGKILL)
 	}
 	return audit.Run(ctx, r.gateways.ListClients(), r.config.openHistory(), r.history)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/checker"
@@ -18,6 +19,8 @@ const (
 	samplesPerScrape = 5
 )
 
+var sampledCounters = []string{"playhead_scheduler_splits_total", "playhead_parts_started_total", "playhead_joins_started_total"}
+
 // recordSamples records the node's resource use, and its run-queue delay, which
 // tells a slow node from a machine that had no CPU for it.
 func (n *node) recordSamples(ctx context.Context) {
@@ -26,6 +29,8 @@ func (n *node) recordSamples(ctx context.Context) {
 		sample := &history.Sample{Node: n.Name, PID: n.process.Load().Process.Pid}
 		if count%samplesPerScrape == 0 {
 			sample.Gauges = n.scrapeMetrics(ctx)
+			sample.Counters = maps.Clone(sample.Gauges)
+			maps.DeleteFunc(sample.Counters, func(name string, _ float64) bool { return !slices.Contains(sampledCounters, name) })
 			maps.DeleteFunc(sample.Gauges, func(name string, _ float64) bool { return checker.GaugeTolerances[name] == 0 })
 		}
 		delays := readRunQueueDelays(sample.PID)

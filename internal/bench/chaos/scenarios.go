@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/chaos/patch"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/launcher"
 )
 
@@ -17,7 +18,7 @@ const (
 	roundDelay    = 1500 * time.Millisecond
 )
 
-// scenario is a kind of run. Config.applyDefaults replaces a zero duration, cost or workerCount.
+// scenario is a kind of run. Config.applyDefaults replaces a zero duration, cost or count.
 type scenario struct {
 	planRounds     func(Config, *rand.Rand) []round
 	duration, cost time.Duration
@@ -27,15 +28,25 @@ type scenario struct {
 	waitsForRepair bool
 	// hasSpareStores starts the run with minStoreCount of the store nodes.
 	hasSpareStores bool
-	requiredPatch  string
+	storeCount     int
+	// drawsEncoder makes one seed in ffmpegSeedPeriod use ffmpeg.
+	drawsEncoder  bool
+	requiredPatch string
 }
 
 var scenarios = map[string]scenario{
-	"random":          {planRounds: planRandomFaults, duration: 20 * time.Second},
-	"random-minority": {planRounds: planMinorityFaults, duration: 20 * time.Second, waitsForRepair: true},
-	"each-fault":      {planRounds: planEachFault, waitsForRepair: true},
-	"soak":            {planRounds: planSoak, duration: 20 * time.Minute},
-	"no-faults":       {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
+	"random":          {planRounds: planRandomFaults, duration: 20 * time.Second, drawsEncoder: true},
+	"random-minority": {planRounds: planMinorityFaults, duration: 20 * time.Second, waitsForRepair: true, drawsEncoder: true},
+	"random-operator": {
+		planRounds: planOperatorActions, duration: time.Minute, hasSpareStores: true, storeCount: 9, drawsEncoder: true,
+	},
+	"split-workers": {
+		planRounds: planSplitFaults, duration: 40 * time.Second, cost: 300 * time.Millisecond, workerCount: 6, drawsEncoder: true,
+		requiredPatch: string(failpoint.EagerSplits),
+	},
+	"each-fault": {planRounds: planEachFault, waitsForRepair: true},
+	"soak":       {planRounds: planSoak, duration: 20 * time.Minute},
+	"no-faults":  {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
 	"destroy-minority": {
 		planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
@@ -78,7 +89,9 @@ func planRandomFaults(config Config, random *rand.Rand) []round {
 
 // planMinorityFaults has no outage, so P4 applies to every wait.
 func planMinorityFaults(config Config, random *rand.Rand) []round {
-	isOutage := func(planned round) bool { return len(planned.listOutageRoles(config)) > 0 }
+	isOutage := func(planned round) bool {
+		return len(planned.listOutageRoles(config.countTolerated(launcher.RoleStore))) > 0
+	}
 	return slices.DeleteFunc(planRandomFaults(config, random), isOutage)
 }
 
@@ -140,9 +153,39 @@ func planGrowth(config Config, _ *rand.Rand) []round {
 	}
 }
 
-func planLostNodes(config Config, _ *rand.Rand) []round {
-	planned := newRound("declare-lost", launcher.RoleStore, time.Second, config.listTolerated(launcher.RoleStore)...)
-	return []round{planned, planned}
+func planLostNodes(_ Config, random *rand.Rand) (rounds []round) {
+	for _, kind := range []string{"declare-lost", "return", "declare-lost"} {
+		rounds = append(rounds, newOperatorRound(kind, random))
+	}
+	return rounds
+}
+
+func newOperatorRound(kind string, random *rand.Rand) round {
+	action := fault{kind: kind, role: launcher.RoleStore, seed: random.Uint64(), duration: drawDuration(random, faultDuration)}
+	return round{delay: drawDuration(random, time.Second), faults: []fault{action}}
+}
+
+// planOperatorActions replaces three in four random rounds with an action of the operator.
+func planOperatorActions(config Config, random *rand.Rand) []round {
+	rounds := planRandomFaults(config, random)
+	for index := range rounds {
+		if random.IntN(4) > 0 {
+			rounds[index] = newOperatorRound(anyOperatorAction, random)
+			rounds[index].isOptional = true
+		}
+	}
+	return rounds
+}
+
+// planSplitFaults kills and pauses workers that have encoded a part and not reported it, or joined parts and not published them.
+func planSplitFaults(config Config, random *rand.Rand) (rounds []round) {
+	kinds := []string{"kill-in-part", "pause-in-join", "kill-in-join", "pause-in-part"}
+	for index := range int(config.Duration / time.Second) {
+		planned := newRound(kinds[index%len(kinds)], launcher.RoleWorker, drawDuration(random, faultDuration), index%config.WorkerCount)
+		planned.delay, planned.isOptional = 0, index >= len(kinds)
+		rounds = append(rounds, planned)
+	}
+	return rounds
 }
 
 func planWorkerPauses(config Config, _ *rand.Rand) []round {

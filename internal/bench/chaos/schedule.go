@@ -13,6 +13,8 @@ const (
 	maxFaultsPerRound = 3
 	// One in outagePeriod random faults may affect any number of the nodes of its role.
 	outagePeriod = 5
+	// anyOperatorAction is the kind of a fault that is drawn when its round starts.
+	anyOperatorAction = "operator"
 )
 
 // fault is one planned fault.
@@ -34,21 +36,66 @@ type round struct {
 	isOptional bool
 }
 
-// listOutageRoles returns the roles of which the round disables more nodes than P4 tolerates.
-func (r round) listOutageRoles(config Config) []string {
-	nodeCounts := map[string]int{}
+// listOutageRoles returns the roles of which the round disables more nodes than P4 tolerates: storeTolerance, or else one.
+func (r round) listOutageRoles(storeTolerance int) []string {
+	nodeCounts := map[string]int{launcher.RoleStore: 1 - storeTolerance}
 	for _, planned := range r.faults {
-		switch planned.kind {
-		case "clock-jump":
-		case "declare-lost":
-			nodeCounts[planned.role] = config.StoreCount
-		default:
+		if planned.kind != "clock-jump" {
 			nodeCounts[planned.role] += len(planned.ordinals)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(launcher.Roles), func(role string) bool {
-		return nodeCounts[role] <= config.countTolerated(role)
-	})
+	return slices.DeleteFunc(slices.Clone(launcher.Roles), func(role string) bool { return nodeCounts[role] <= 1 })
+}
+
+func (r round) needsOperator() bool {
+	return slices.ContainsFunc(r.faults, func(planned fault) bool { return faultKinds[planned.kind].needsOperator })
+}
+
+// operatorActions lists each action that a random schedule draws, the more often the likelier it is.
+var operatorActions = []string{
+	"add", "add", "interrupted-growth", "interrupted-growth", "declare-lost", "declare-lost", "return", "return", "remove",
+	"purge", "purge", "backup", "restore", "restore", "restore", "unmounted-disks", "destroyed-majority",
+}
+
+// isPossible reports whether the current members allow an action of the operator.
+func (r *run) isPossible(action string) bool {
+	switch action {
+	case "add":
+		return len(r.spareNodes) > 0
+	case "interrupted-growth":
+		return len(r.spareNodes) > 1
+	case "declare-lost":
+		return r.spareTolerance > 0
+	case "return":
+		return len(r.lostNodes) > 0
+	case "remove":
+		return len(r.lostNodes) == 0 && len(r.listNodes(launcher.RoleStore)) > minStoreCount
+	case "restore":
+		return r.backup != nil
+	default:
+		return true
+	}
+}
+
+// fitRound adapts a round, which was planned for all store nodes, to those that the operator's actions have left.
+func (r *run) fitRound(planned round) round {
+	fitted, storeCount := planned, len(r.listNodes(launcher.RoleStore))
+	fitted.faults = nil
+	for _, added := range planned.faults {
+		for random := rand.New(rand.NewPCG(added.seed, 1)); added.kind == anyOperatorAction || !r.isPossible(added.kind); {
+			added.kind = operatorActions[random.IntN(len(operatorActions))]
+		}
+		if added.role == launcher.RoleStore {
+			added.ordinals = slices.DeleteFunc(slices.Clone(added.ordinals), func(ordinal int) bool { return ordinal >= storeCount })
+		}
+		if faultKinds[added.kind].isDestructive {
+			added.ordinals = added.ordinals[:min(len(added.ordinals), r.spareTolerance-fitted.countDamagedDisks())]
+		}
+		if len(added.ordinals) > 0 || faultKinds[added.kind].needsOperator {
+			fitted.faults = append(fitted.faults, added)
+		}
+	}
+	return fitted
 }
 
 func (r round) countDamagedDisks() (count int) {

@@ -11,7 +11,7 @@ import (
 )
 
 func planScenario(t *testing.T, name string, seed uint64) (Config, []round) {
-	config := Config{Scenario: name, Seed: seed, Load: 0.8, Patches: []string{patch.ClockHook, patch.CommitHook}}
+	config := Config{Scenario: name, Seed: seed, Load: 0.8, Patches: patch.Names}
 	require.NoError(t, config.applyDefaults())
 	return config, config.getScenario().planRounds(config, rand.New(rand.NewPCG(seed, 0)))
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/calibration"
 	"github.com/dimora/playhead/internal/bench/load"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
@@ -31,10 +32,12 @@ func (c Config) computeProbeInterval() time.Duration {
 
 // chooseTrace returns, of several scatter traces, the one whose mean load is nearest
 // to the target. With few workers, one viewer more or less changes the load by several percent.
-func chooseTrace(config Config) (best *trace.Trace, err error) {
+func chooseTrace(config Config, titles *calibration.Catalog) (best *trace.Trace, err error) {
 	viewerLoad, bestDistance := config.Load-probeLoad, math.Inf(1)
 	for candidate := range uint64(candidateCount) {
-		generation := workload.Config{Name: "scatter", Duration: config.Duration, Seed: config.Seed*candidateCount + candidate}
+		generation := workload.Config{
+			Name: "scatter", Duration: config.Duration, Seed: config.Seed*candidateCount + candidate, Titles: titles,
+		}
 		peakLoad := viewerLoad + maxPeakExcess*float64(candidate%3)/2
 		if generation.ViewerCount, err = workload.FindViewerCount(generation, config.describeRemainingWorkers(), peakLoad); err != nil {
 			continue

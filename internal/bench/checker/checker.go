@@ -22,12 +22,18 @@ const (
 	Resumption    = "P6"
 	// Recovery means that no node exits by itself, and that all become healthy once the faults end.
 	Recovery = "recovery"
+	// DeadEnd means that the commands which status and the docs name make the store healthy and writable again.
+	DeadEnd = "dead-end"
+	// Retirement means that no segment is served after its purge.
+	Retirement = "purge"
 	// Resources means that memory, goroutines and descriptors do not grow.
 	Resources = "resources"
 )
 
 // Promises lists every promise, in the order of a report.
-var Promises = []string{Durability, Integrity, SingleVersion, Deadline, Shedding, Resumption, Recovery, Resources}
+var Promises = []string{
+	Durability, Integrity, SingleVersion, Deadline, Shedding, Resumption, Recovery, DeadEnd, Retirement, Resources,
+}
 
 const maxExampleCount = 10
 
@@ -51,6 +57,8 @@ type Result struct {
 	RunQueueRatio float64       `json:"run_queue_ratio"`
 	Faults        []FaultEffect `json:"faults,omitempty"`
 	Trends        []Trend       `json:"trends,omitempty"`
+	// Counters holds the sum of history.Sample.Counters over all processes.
+	Counters map[string]float64 `json:"counters,omitempty"`
 }
 
 // ListViolatedPromises returns the promises that have violations. isSafetyOnly leaves out those about time.
@@ -63,7 +71,8 @@ func (r *Result) ListViolatedPromises(isSafetyOnly bool) []string {
 type checker struct {
 	Result
 	start, scoreStart float64
-	pages             map[history.Segment]*segmentPage
+	pages             map[pageKey]*segmentPage
+	withdrawals       history.Withdrawals
 	outages           []*history.Event
 	samples           []*history.Event
 	// longWaits holds the end of each wait that is longer than the deadline of P4.
@@ -74,13 +83,20 @@ type checker struct {
 func Check(source history.Source) (*Result, error) {
 	c := &checker{
 		Result: Result{Verdicts: map[string]*Verdict{}}, start: math.Inf(1),
-		pages: map[history.Segment]*segmentPage{}, longWaits: map[waitID]float64{},
+		pages: map[pageKey]*segmentPage{}, longWaits: map[waitID]float64{},
 	}
 	for _, promise := range Promises {
 		c.Verdicts[promise] = &Verdict{}
 	}
 	if err := source(c.collectFacts); err != nil {
 		return nil, err
+	}
+	if c.withdrawals.HasRestore() {
+		// A restore changes the expiry of the reports before it.
+		c.pages, c.ReadyCount = map[pageKey]*segmentPage{}, 0
+		if err := source(c.collectReadyReports); err != nil {
+			return nil, err
+		}
 	}
 	slices.SortFunc(c.Faults, func(left, right FaultEffect) int { return cmp.Compare(left.Start, right.Start) })
 	if err := source(c.checkEvent); err != nil {
@@ -91,7 +107,7 @@ func Check(source history.Source) (*Result, error) {
 		c.checkLongWait(id, c.longWaits[id])
 	}
 	c.checkResources()
-	c.RunQueueRatio = c.computeRunQueueRatio()
+	c.RunQueueRatio, c.Counters = c.computeRunQueueRatio(), c.sumCounters()
 	for index := range c.Faults {
 		c.Faults[index].Start -= c.start
 		c.Faults[index].End -= c.start
@@ -105,6 +121,7 @@ func Check(source history.Source) (*Result, error) {
 func (c *checker) collectFacts(event *history.Event) {
 	c.start = min(c.start, event.Start)
 	c.collectReadyReports(event)
+	c.withdrawals.AddEvent(event)
 	switch {
 	case event.Fault != nil:
 		c.Faults = append(c.Faults, FaultEffect{
@@ -127,17 +144,27 @@ func (c *checker) checkEvent(event *history.Event) {
 	switch {
 	case event.Fetch != nil:
 		c.checkBytes(event)
-		c.checkDurability(event)
-		c.checkRefusal(event, event.Fetch.Request)
-		c.measureWait(event)
+		c.countAuditedSegment(event)
+		if purge := c.withdrawals.FindPurge(event.Fetch.Stream, event.End); purge != nil {
+			c.checkRetirement(event, purge)
+		} else {
+			c.checkDurability(event)
+		}
+		c.checkRefusal(event, event.Fetch.Stream)
+		// The viewers of a history keep requesting a retired URL.
+		if !c.withdrawals.WasPurged(event.Fetch.Stream, event.End) {
+			c.measureWait(event)
+		}
 	case event.Demand != nil:
-		c.checkRefusal(event, event.Demand.Request)
+		c.checkRefusal(event, event.Demand.Stream)
 		c.checkWindows(event)
 	case event.Audit != nil && event.Audit.StoreReadCount < event.Audit.ReceivedCount:
 		c.addViolation(Durability, event.End, "the audit is inconclusive: %s served %d segments with %d store reads; restart it first",
 			event.Audit.Gateway, event.Audit.ReceivedCount, event.Audit.StoreReadCount)
 	case event.Failure != nil:
 		c.addViolation(event.Failure.Promise, event.End, "%s", event.Failure.Detail)
+	case event.Fault != nil && event.Fault.NeedsOperator:
+		c.Verdicts[DeadEnd].CheckedCount++
 	case event.Fault != nil:
 		c.Verdicts[Recovery].CheckedCount++
 	}

@@ -97,6 +97,36 @@ func TestIntegrityAndSingleVersion(t *testing.T) {
 	requireVerdict(t, "", newFetch(2, 3, 8, history.Fetch{Digest: "a"}), newFetch(2, 3, 9, history.Fetch{Digest: "b"}))
 }
 
+func newPurge(start, end float64) history.Event {
+	purge := &history.Purge{Versions: []string{stream.Version}}
+	return history.Event{Interval: history.Interval{Start: start, End: end}, Purge: purge}
+}
+
+func newRestore(backupTime, start, end float64) history.Event {
+	return history.Event{Interval: history.Interval{Start: start, End: end}, Restore: &history.Restore{BackupTime: backupTime}}
+}
+
+func TestPurge(t *testing.T) {
+	gone := history.Fetch{Client: history.ClientAudit, Request: history.Request{Code: "version_gone", Status: 410}}
+	requireVerdict(t, "", newPurge(2, 4), newFetch(3, 3, 2, history.Fetch{Digest: "a"}), newFetch(5, 6, 2, gone))
+	requireVerdict(t, "purge", newPurge(2, 4), newFetch(5, 6, 2, history.Fetch{Digest: "a"}))
+	requireVerdict(t, "purge", newPurge(2, 4), newFetch(5, 6, 2, history.Fetch{Client: history.ClientAudit}))
+	requireVerdict(t, "P5", newPurge(7, 8), newFetch(5, 6, 9, gone))
+	requireVerdict(t, "", newPurge(2, 4), newRestore(1.5, 5, 6), newFetch(7, 8, 2, history.Fetch{Digest: "a"}))
+	requireVerdict(t, "P1", newPurge(2, 4), newRestore(1.5, 5, 6), newFetch(7, 8, 2, gone))
+	requireVerdict(t, "purge", newPurge(2, 4), newRestore(4.5, 5, 6), newFetch(7, 8, 2, history.Fetch{Digest: "a"}))
+}
+
+func TestRestoreExcusesOnlyWhatFollowedItsBackup(t *testing.T) {
+	first, second, restore := history.Fetch{Digest: "a"}, history.Fetch{Digest: "b"}, newRestore(2, 6, 8)
+	requireVerdict(t, "", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, first), newFetch(9, 9, 9, second))
+	requireVerdict(t, "P3", restore, newFetch(3, 3, 9, first), newFetch(4, 4, 9, second))
+	requireVerdict(t, "P3", restore, newFetch(9, 9, 9, first), newFetch(10, 10, 9, second))
+	requireVerdict(t, "P3", restore, newFetch(3, 3, 2, first), newFetch(7, 7, 2, second))
+	requireVerdict(t, "P3", restore, newFetch(3, 3, 2, first), newFetch(9, 9, 2, second))
+	requireVerdict(t, "P1", restore, newFetch(9, 9, 2, history.Fetch{Client: history.ClientAudit}))
+}
+
 func TestDeadline(t *testing.T) {
 	requireVerdict(t, "", newWait(2, 5))
 	requireVerdict(t, "P4", newWait(2, 5.01))

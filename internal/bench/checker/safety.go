@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dimora/playhead/client"
@@ -22,7 +23,10 @@ func (c *checker) checkBytes(event *history.Event) {
 		return
 	}
 	c.Verdicts[Integrity].CheckedCount++
-	state := c.findReadySegment(fetch.Segment)
+	state := c.findReadySegment(event)
+	if state == nil {
+		return
+	}
 	if state.digest == "" {
 		state.digest = fetch.Digest
 		return
@@ -33,18 +37,36 @@ func (c *checker) checkBytes(event *history.Event) {
 	}
 }
 
+func (c *checker) countAuditedSegment(event *history.Event) {
+	if event.Fetch.Client != history.ClientAudit {
+		return
+	}
+	if state := c.findReadySegment(event); state != nil && !state.isAudited {
+		state.isAudited = true
+		c.AuditedCount++
+	}
+}
+
+// checkRetirement tests a fetch that began after the end of the purge of its version.
+func (c *checker) checkRetirement(event, purge *history.Event) {
+	if event.Start < purge.End {
+		return
+	}
+	c.Verdicts[Retirement].CheckedCount++
+	if fetch := event.Fetch; fetch.Digest != "" || fetch.Client == history.ClientAudit && fetch.Code != string(problem.VersionGone) {
+		c.addViolation(Retirement, event.End, "%s was purged at %.3f s, but %s answered %q, expected %s",
+			fetch.Segment, purge.End-c.start, fetch.Gateway, cmp.Or(fetch.Error, "200"), problem.VersionGone)
+	}
+}
+
 // checkDurability tests a fetch that began after its segment was reported ready.
 func (c *checker) checkDurability(event *history.Event) {
-	fetch, state := event.Fetch, c.findReadySegment(event.Fetch.Segment)
+	fetch, state := event.Fetch, c.findReadySegment(event)
 	isAudit := fetch.Client == history.ClientAudit
 	if state == nil || event.Start < state.readyAt && !isAudit {
 		return
 	}
 	c.Verdicts[Durability].CheckedCount++
-	if isAudit && !state.isAudited {
-		state.isAudited = true
-		c.AuditedCount++
-	}
 	isPropagated := (state.readyGateway.Value() == fetch.Gateway || state.readyAt < event.Start-propagationSeconds) &&
 		!c.hasRecentFault(event)
 	switch {
@@ -67,14 +89,15 @@ func (c *checker) hasRecentFault(event *history.Event) bool {
 }
 
 // checkRefusal tests an error response. Every request of a history is valid, so
-// the only correct error is an explicit refusal that says when to retry.
-func (c *checker) checkRefusal(event *history.Event, request history.Request) {
+// the only correct error is an explicit refusal that says when to retry, or the retirement of a purged title.
+func (c *checker) checkRefusal(event *history.Event, stream history.Stream) {
+	request := event.GetRequest()
 	if request.Code != "" && request.Code != history.CodeCanceled && request.Session != "" {
 		for _, effect := range c.listFaults(event.Interval) {
 			effect.ErrorCounts[request.Code]++
 		}
 	}
-	if request.Status == 0 {
+	if request.Status == 0 || request.Code == string(problem.VersionGone) && c.withdrawals.WasPurged(stream, event.End) {
 		return
 	}
 	c.Verdicts[Shedding].CheckedCount++

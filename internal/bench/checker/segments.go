@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math"
 	"unique"
 
 	"github.com/dimora/playhead/internal/bench/history"
@@ -11,6 +12,13 @@ const pageLength = 32
 
 // segmentPage holds consecutive segments of one stream.
 type segmentPage [pageLength]segmentState
+
+type pageKey struct {
+	stream history.Stream
+	number uint32
+	// expiry is the start of the restore that undoes the page's ready reports, or +Inf.
+	expiry float64
+}
 
 type segmentState struct {
 	// readyAt is the end of the first response that reported the segment ready.
@@ -24,17 +32,18 @@ type segmentState struct {
 
 func (c *checker) collectReadyReports(event *history.Event) {
 	stream, ready := event.GetReadyRange()
+	expiry := c.withdrawals.FindExpiry(event.Interval)
 	var page *segmentPage
-	for index := ready.Start; index < ready.End; index++ {
+	for index := ready.Start; index < ready.End && event.End < expiry; index++ {
 		if page == nil || index%pageLength == 0 {
-			key := history.Segment{Stream: stream, Index: index / pageLength}
+			key := pageKey{stream: stream, number: index / pageLength, expiry: expiry}
 			if page = c.pages[key]; page == nil {
 				page = &segmentPage{}
 				c.pages[key] = page
 			}
 		}
 		state := &page[index%pageLength]
-		if !state.isReady {
+		if !state.isReady && math.IsInf(expiry, 1) {
 			c.ReadyCount++
 		}
 		if !state.isReady || event.End < state.readyAt {
@@ -43,11 +52,19 @@ func (c *checker) collectReadyReports(event *history.Event) {
 	}
 }
 
-// findReadySegment returns nil if the history never reports id ready.
-func (c *checker) findReadySegment(id history.Segment) *segmentState {
-	page := c.pages[history.Segment{Stream: id.Stream, Index: id.Index / pageLength}]
-	if page == nil || !page[id.Index%pageLength].isReady {
-		return nil
+// findReadySegment returns nil unless the segment of a fetch was reported ready by its end, and no restore had undone that.
+func (c *checker) findReadySegment(event *history.Event) *segmentState {
+	id := event.Fetch.Segment
+	for _, expiry := range c.withdrawals.ListExpiries(event.Interval) {
+		page := c.pages[pageKey{stream: id.Stream, number: id.Index / pageLength, expiry: expiry}]
+		if page == nil || expiry <= event.End {
+			continue
+		}
+		// An audit can run on a machine with another clock.
+		state := &page[id.Index%pageLength]
+		if state.isReady && (state.readyAt <= event.End || event.Fetch.Client == history.ClientAudit) {
+			return state
+		}
 	}
-	return &page[id.Index%pageLength]
+	return nil
 }

@@ -48,6 +48,8 @@ type Event struct {
 	Audit   *Audit   `json:"audit,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
 	Outage  *Outage  `json:"outage,omitempty"`
+	Purge   *Purge   `json:"purge,omitempty"`
+	Restore *Restore `json:"restore,omitempty"`
 	Sample  *Sample  `json:"sample,omitempty"`
 	Failure *Failure `json:"failure,omitempty"`
 }
@@ -185,6 +187,8 @@ type Fault struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Peers is set if the fault affects only the links to these nodes.
 	Peers []string `json:"peers,omitempty"`
+	// NeedsOperator is set if the fault is an operator's action, or ends only through one.
+	NeedsOperator bool `json:"operator,omitempty"`
 }
 
 // Outage means that faults affected every node of a role, or a majority of the store nodes.
@@ -200,6 +204,8 @@ type Sample struct {
 	RunQueueSeconds float64 `json:"run_queue_s"`
 	// Gauges holds resource use, by Prometheus metric name.
 	Gauges map[string]float64 `json:"gauges,omitempty"`
+	// Counters holds the totals since the start of the process that show which paths a run has covered.
+	Counters map[string]float64 `json:"counters,omitempty"`
 }
 
 // Failure is a violation that the fault injector saw itself, such as a node that crashed.

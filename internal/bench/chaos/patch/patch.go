@@ -21,8 +21,8 @@ const (
 	// ClockHook steps the wall clock of a process at each SIGUSR1, and leaves its monotonic clock, as
 	// settimeofday does. It is the only patch that is no failpoint, because it changes package time.
 	ClockHook = "clock-hook"
-	// CommitHook makes a store node that has received SIGUSR2 stop itself between an upload's shards and its commit.
-	CommitHook = string(failpoint.CommitHook)
+	// CommitHook provides each failpoint.Hook. Every program with failpoints has it.
+	CommitHook = "commit-hook"
 
 	clockBuildTag  = "clockhook"
 	programPackage = "github.com/dimora/playhead/cmd/playhead"
@@ -30,7 +30,8 @@ const (
 
 // Names lists all patches.
 var Names = []string{
-	ClockHook, CommitHook, string(failpoint.SmallBuffers), string(failpoint.LastWriteWins), string(failpoint.OneShardTooFew),
+	ClockHook, CommitHook, string(failpoint.SmallBuffers), string(failpoint.EagerSplits),
+	string(failpoint.LastWriteWins), string(failpoint.OneShardTooFew),
 	string(failpoint.AcknowledgeBeforeSync), string(failpoint.IndexOffByOne), string(failpoint.ReadyOffByOne),
 }
 

@@ -115,8 +115,11 @@ func createDevice(address netip.Addr) (*os.File, error) {
 	sendRequest(socket, unix.SIOCSIFNETMASK)
 	request.SetUint32(maxPacketBytes)
 	sendRequest(socket, unix.SIOCSIFMTU)
-	request.SetUint16(unix.IFF_UP)
-	sendRequest(socket, unix.SIOCSIFFLAGS)
+	for _, name := range []string{"lo", request.Name()} {
+		request, _ = unix.NewIfreq(name)
+		request.SetUint16(unix.IFF_UP)
+		sendRequest(socket, unix.SIOCSIFFLAGS)
+	}
 	return os.NewFile(uintptr(device), request.Name()), err
 }
 

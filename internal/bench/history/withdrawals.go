@@ -1,0 +1,75 @@
+package history
+
+import (
+	"math"
+	"slices"
+)
+
+// Purge is an operator's deletion of title versions. At its end every gateway has been in contact with the store.
+type Purge struct {
+	// Titles lacks those whose ID the store had not recorded.
+	Titles   []string `json:"titles"`
+	Versions []string `json:"versions"`
+}
+
+// Restore is an operator's return to an earlier state of the store. It undoes the commits and purges after BackupTime.
+// It starts before the store stops, and ends once every gateway has been in contact with the restored store.
+type Restore struct {
+	BackupTime float64 `json:"backup_s"`
+}
+
+// Withdrawals holds the purges and restores of a history, which are the only events that excuse a missing segment.
+type Withdrawals struct {
+	restores []*Event
+	purges   []*Event
+}
+
+// AddEvent ignores all other events.
+func (w *Withdrawals) AddEvent(event *Event) {
+	switch {
+	case event.Restore != nil:
+		w.restores = append(w.restores, event)
+	case event.Purge != nil:
+		w.purges = append(w.purges, event)
+	}
+}
+
+// HasRestore reports whether the history has a restore.
+func (w *Withdrawals) HasRestore() bool { return len(w.restores) > 0 }
+
+// ListExpiries returns, latest first, +Inf and the start of each restore that undoes what happened during interval.
+func (w *Withdrawals) ListExpiries(interval Interval) []float64 {
+	expiries := []float64{math.Inf(1)}
+	for _, event := range w.restores {
+		if interval.Overlaps(Interval{Start: event.Restore.BackupTime, End: event.End}) {
+			expiries = append(expiries, event.Start)
+		}
+	}
+	slices.Sort(expiries)
+	slices.Reverse(expiries)
+	return expiries
+}
+
+// FindExpiry returns the time at which a restore undoes what happened during interval, or +Inf.
+func (w *Withdrawals) FindExpiry(interval Interval) float64 {
+	return slices.Min(w.ListExpiries(interval))
+}
+
+// FindPurge returns the purge that covers stream at the time at, or nil.
+func (w *Withdrawals) FindPurge(stream Stream, at float64) *Event {
+	for _, event := range w.purges {
+		if event.Start <= at && at < w.FindExpiry(Interval{Start: event.End, End: event.End}) &&
+			slices.Contains(event.Purge.Versions, stream.Version) {
+			return event
+		}
+	}
+	return nil
+}
+
+// WasPurged reports whether a purge of any version of the stream's title started before the time at.
+func (w *Withdrawals) WasPurged(stream Stream, at float64) bool {
+	return slices.ContainsFunc(w.purges, func(event *Event) bool {
+		return event.Start <= at &&
+			(slices.Contains(event.Purge.Titles, stream.Title) || slices.Contains(event.Purge.Versions, stream.Version))
+	})
+}
