@@ -56,6 +56,27 @@ paths:
         "200": {$ref: "#/components/responses/Playlist"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/titles/{id}/original.m3u8:
+    get:
+      operationId: getOriginalPlaylist
+      summary: Get a multivariant playlist with only the original. A title without one answers 404.
+      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
+
+  /v1/titles/{id}/encoded.m3u8:
+    get:
+      operationId: getEncodedPlaylist
+      summary: Get a multivariant playlist with only the encoded tracks.
+      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
+
+  /v1/titles/{id}/all.m3u8:
+    get:
+      operationId: getCompletePlaylist
+      summary: Get the multivariant playlist, with the renditions that the original makes redundant.
+      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
+
   /v1/titles/{id}/{version}/{track}/playlist.m3u8:
     get:
       operationId: getMediaPlaylist
@@ -80,7 +101,7 @@ paths:
         - name: file
           in: path
           required: true
-          description: The initialization segment, or the segment that covers media time [2*INDEX, 2*INDEX+2).
+          description: The initialization segment, or the segment at INDEX of the media playlist.
           schema: {type: string, pattern: '^(init\.mp4|[0-9]+\.(m4s|vtt))$'}
         - $ref: "#/components/parameters/session"
         - name: CMCD
@@ -181,7 +202,7 @@ components:
   schemas:
     SessionID: {type: string, minLength: 1, maxLength: 128, description: Chosen by the client. It should be unguessable.}
     Version: {type: string, pattern: "^[0-9a-f]{16}$"}
-    TrackName: {type: string, pattern: "^(360p|720p|1080p|(audio|subtitles)-[0-9]+)$"}
+    TrackName: {type: string, pattern: "^((360p|720p|1080p)(-aligned)?|original|(audio|original-audio|subtitles)-[0-9]+)$"}
     Tier: {type: string, enum: [must, soon, background]}
 
     Problem:
@@ -221,6 +242,24 @@ components:
         renditions: {type: array, description: "Video tracks, lowest first.", items: {$ref: "#/components/schemas/Track"}}
         audio_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         subtitle_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+        original:
+          description: The source's own video, cut at its keyframes. Absent if the video must be encoded.
+          type: object
+          required: [name, playlist_url, segment_count, segment_url_template, audio_tracks]
+          properties:
+            name: {type: string, enum: [original]}
+            playlist_url: {type: string, description: A multivariant playlist. Its media playlist has the times of the segments.}
+            segment_count: {type: integer}
+            segment_url_template: {type: string, pattern: '^/.*\{index\}'}
+            init_url: {type: string}
+            codec: {type: string}
+            bits_per_second: {type: integer}
+            width: {type: integer}
+            height: {type: integer}
+            audio_tracks:
+              type: array
+              description: The title's audio tracks, each replaced by its copy if it has one.
+              items: {$ref: "#/components/schemas/Track"}
         warnings:
           type: array
           description: The streams and subtitle files that have no track, each with its cause. Untrusted text.
@@ -296,6 +335,20 @@ components:
       properties:
         version: {$ref: "#/components/schemas/Version"}
         segment_count: {type: integer}
+        original:
+          type: array
+          description: The copied tracks.
+          items:
+            type: object
+            required: [name, ready]
+            properties:
+              name: {$ref: "#/components/schemas/TrackName"}
+              ready:
+                type: array
+                items:
+                  type: object
+                  required: [start, end, start_s, end_s]
+                  properties: {start: {type: integer}, end: {type: integer}, start_s: {type: number}, end_s: {type: number}}
         tracks:
           type: array
           items:
@@ -435,6 +488,17 @@ components:
         title: {type: string}
         version: {$ref: "#/components/schemas/Version"}
         index: {type: integer}
+        original:
+          type: array
+          description: The copied tracks, and those that cannot be copied.
+          items:
+            type: object
+            required: [track, state]
+            properties:
+              track: {$ref: "#/components/schemas/TrackName"}
+              state: {type: string, enum: [ready, undemanded, ineligible]}
+              index: {type: integer}
+              reason: {type: string, description: Why the track is ineligible.}
         segments:
           type: array
           items:

@@ -160,6 +160,8 @@ const (
 	StateQueued     = "queued"
 	StateFailed     = "failed"
 	StateUndemanded = "undemanded"
+	// StateIneligible occurs only in a CopyExplanation.
+	StateIneligible = "ineligible"
 )
 
 // Explanation says why the segments at one position of a title are or are not ready.
@@ -169,6 +171,17 @@ type Explanation struct {
 	Index   uint32 `json:"index"`
 	// Segments has one element for each track.
 	Segments []SegmentExplanation `json:"segments"`
+	// Original has one element for each track that is copied from the source, or was considered for that.
+	Original []CopyExplanation `json:"original"`
+}
+
+// CopyExplanation is the state of the copied segment at a position, or the reason that a track cannot be copied.
+type CopyExplanation struct {
+	Track string `json:"track"`
+	// State is StateReady, StateUndemanded or StateIneligible.
+	State  string `json:"state"`
+	Index  uint32 `json:"index"`
+	Reason string `json:"reason,omitempty"`
 }
 
 // SegmentExplanation is the scheduling state of one segment.

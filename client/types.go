@@ -42,13 +42,25 @@ type Title struct {
 	Renditions     []Track `json:"renditions"`
 	AudioTracks    []Track `json:"audio_tracks"`
 	SubtitleTracks []Track `json:"subtitle_tracks"`
+	// Original is nil if the video must be encoded.
+	Original *Original `json:"original,omitempty"`
 	// Warnings name the streams and subtitle files that have no track, each with its cause. They are untrusted text.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
+// Original is the rendition that holds the source's own video. Its segments start at
+// the source's keyframes, and their durations are in its media playlist.
+type Original struct {
+	Track
+	// PlaylistURL locates a multivariant playlist without the encoded renditions.
+	PlaylistURL string `json:"playlist_url"`
+	// AudioTracks is Title.AudioTracks, with each track that needs no encode replaced by its copy.
+	AudioTracks []Track `json:"audio_tracks"`
+}
+
 // Track is one sequence of segments: a video rendition, an audio track or a subtitle track.
 type Track struct {
-	// Name is "360p", "720p", "1080p", "audio-N" or "subtitles-N".
+	// Name is "360p", "720p", "1080p", "original", "audio-N", "original-audio-N" or "subtitles-N".
 	Name         string `json:"name"`
 	SegmentCount int    `json:"segment_count"`
 	// SegmentURLTemplate contains "{index}".
@@ -137,6 +149,21 @@ type Timeline struct {
 	Version      string          `json:"version"`
 	SegmentCount int             `json:"segment_count"`
 	Tracks       []TrackTimeline `json:"tracks"`
+	// Original lists the copied tracks, which have no scheduling state.
+	Original []CopyTimeline `json:"original,omitempty"`
+}
+
+// CopyTimeline is the state of one copied track.
+type CopyTimeline struct {
+	Name  string       `json:"name"`
+	Ready []TimedRange `json:"ready"`
+}
+
+// TimedRange is a range of segments and the media time that it covers.
+type TimedRange struct {
+	IndexRange
+	StartSeconds float64 `json:"start_s"`
+	EndSeconds   float64 `json:"end_s"`
 }
 
 // TrackTimeline is the state of one track. Its lists can overlap: ready takes

@@ -32,7 +32,9 @@ func TestBrowserPlaysTheDemo(t *testing.T) {
 	requireBrowser(t)
 	directory := t.TempDir()
 	runProgram(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, filepath.Join(directory, "archive"))
-	startServer(t, newChildCommand(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, "DEMO_LISTEN=127.0.0.1:0", "demo"))
+	// The script tests cold encodes, which the originals of these titles would avoid.
+	startServer(t, newChildCommand(t, "make", "-C", "..", "DEMO_DIRECTORY="+directory, "DEMO_LISTEN=127.0.0.1:0",
+		"PLAYHEAD_ORIGINAL_MAX_BITRATE=0", "demo"))
 	require.NoError(t, newBrowserTest(t, "player", waitForGatewayURL(t, filepath.Join(directory, "data"))).Run())
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -49,6 +50,9 @@ func describeExplanation(text *report, explanation *client.Explanation) {
 	text.startTable("TRACK", "STATE", "DETAIL")
 	for _, explained := range explanation.Segments {
 		text.addRow(explained.Track, explained.State, strings.Join(listSegmentDetails(explained), "; "))
+	}
+	for _, copied := range explanation.Original {
+		text.addRow(copied.Track, copied.State, cmp.Or(copied.Reason, fmt.Sprintf("segment %d, copied on request", copied.Index)))
 	}
 }
 

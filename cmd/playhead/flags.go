@@ -67,7 +67,7 @@ func validateSource(encoderName, location, parameter string) error {
 
 func (f *contentFlags) openCatalog(self *node.Node) (source.Catalog, error) {
 	if f.encoder.Name == encoder.NameFake {
-		return fake.Catalog{GOPs: f.encoder.FakeGOPs}, nil
+		return fake.Catalog{GOPs: f.encoder.FakeGOPs, HasOriginals: f.encoder.FakeOriginals}, nil
 	}
 	if err := objectstore.CheckLocation(f.archive.Location); err != nil {
 		self.Logger.Error("--source counts as not mounted until it appears", "error", err)

@@ -34,6 +34,9 @@ func newGatewayCommand() *cobra.Command {
 					return err
 				}
 				defer config.Store.Close()
+				if content.segmentKeys != nil {
+					config.Sealer = content.segmentKeys
+				}
 				return content.runDuringKeyCheck(ctx, config.Store, func(ctx context.Context) error {
 					return gateway.Run(ctx, self, config)
 				})

@@ -1,18 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/remux"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/worker"
 	"github.com/dimora/playhead/internal/worker/executor"
@@ -29,6 +34,10 @@ type workerOptions struct {
 	contentFlags
 	slots, cores int
 	usesBFrames  bool
+
+	listen                   string
+	originalMaxBitsPerSecond uint32
+	storesOnlyDigests        bool
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -59,6 +68,12 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&options.slots, "slots", computeDefaultSlots(), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
+	flags.StringVar(&options.listen, "listen", "",
+		"address at which gateways request originals (default: a free port, on loopback if the schedulers are)")
+	flags.Uint32Var(&options.originalMaxBitsPerSecond, "original-max-bitrate", remux.DefaultMaxBitsPerSecond,
+		"highest peak bit/s at which a new title's video is offered without an encode (0: never)")
+	flags.BoolVar(&options.storesOnlyDigests, "original-digest-only", false,
+		"store only the digests of originals, whose segments then need the source and a worker")
 	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", defaultCacheBytes,
 		"size of a worker's cache of source bytes")
@@ -87,22 +102,43 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		return err
 	}
 	defer segmentEncoder.Close()
-	config := executor.Config{Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store}
+	config := executor.Config{
+		Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store, StoresOnlyDigests: o.storesOnlyDigests,
+	}
 	if o.segmentKeys != nil {
 		config.Sealer = o.segmentKeys
 	}
 	tasks := executor.New(config)
 	defer tasks.Close()
 	return o.runAfterKeyCheck(ctx, self, store, catalog, func(ctx context.Context) error {
+		listener, err := o.openListener(ctx, self)
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
 		return worker.Run(ctx, self, worker.Config{
 			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
+			Listener: listener, Remuxer: tasks,
 		})
 	})
+}
+
+// openListener returns nil if no title can have an original.
+func (o *workerOptions) openListener(ctx context.Context, self *node.Node) (net.Listener, error) {
+	if o.encoder.Name == encoder.NameFake && !o.encoder.FakeOriginals {
+		return nil, nil
+	}
+	if slices.ContainsFunc(o.schedulers, func(address string) bool { return !rpc.IsLoopback(address) }) {
+		return self.Listen(ctx, cmp.Or(o.listen, ":0"))
+	}
+	return self.Listen(ctx, cmp.Or(o.listen, "127.0.0.1:0"))
 }
 
 func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
 	if o.encoder.Name == encoder.NameFake {
 		return fake.Encoder{Settings: o.encoder}, nil
 	}
-	return ffmpeg.New(ffmpeg.Config{Logger: self.Logger, UsesBFrames: o.usesBFrames, UrgentThreadCount: o.cores})
+	return ffmpeg.New(ffmpeg.Config{
+		Logger: self.Logger, UsesBFrames: o.usesBFrames, UrgentThreadCount: o.cores,
+		OriginalMaxBitsPerSecond: int(o.originalMaxBitsPerSecond),
+	})
 }

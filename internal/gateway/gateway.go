@@ -24,6 +24,7 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/token"
+	"github.com/dimora/playhead/internal/worker/workerclient"
 	"github.com/dimora/playhead/web"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	Schedulers []string
 	Store      *storeclient.Client
 	Catalog    source.Catalog
+	// Sealer opens what workers send of encrypted titles. It is nil without segment keys.
+	Sealer storeclient.Sealer
 	// Profile is the encoding profile of the cluster's workers.
 	Profile string
 	// CacheBytes bounds the cache of verified segments.
@@ -78,8 +81,11 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	})
 	components.Go(func() { view.Run(componentContext) })
 	components.Go(func() { memory.PaceCollector(componentContext, view.CountCacheBytes) })
+	workers := workerclient.NewPool(n.Transport, config.Sealer, n.Logger)
+	components.Go(func() { workers.Run(componentContext) })
 	router, err := schedulerclient.NewRouter(schedulerclient.Config{
 		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,
+		OnWorkers: workers.SetWorkers,
 	})
 	if err != nil {
 		return err
@@ -103,7 +109,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.RegisterHealthRoutes(mux)
 	httpapi.RegisterRoutes(mux, httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
-		Sessions: table, Schedulers: router, Store: config.Store, TokenKeys: tokenKeys,
+		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
 		MaxResponseBytes: maxResponseBytes, GetClusterContext: cluster.getContext,
 		Monitor: monitor, Forecast: forecast, AccessLog: accessLog,
 	})

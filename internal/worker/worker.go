@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +45,9 @@ type Config struct {
 	Cores    int
 	Settings encoder.Settings
 	Executor Executor
-	// Address is where gateways reach the worker's remux service, or empty.
-	Address string
+	// Listener, if set, accepts gateways for Remuxer. Run closes it.
+	Listener net.Listener
+	Remuxer  Remuxer
 }
 
 // worker implements slots.Effects.
@@ -80,6 +82,14 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	running := newWorker(lifetime, self, config)
 	defer running.goroutines.Wait()
 	defer stop()
+	if config.Listener != nil {
+		running.address = config.Listener.Addr().String()
+		running.goroutines.Go(func() {
+			if err := serveRemuxes(lifetime, self, config.Remuxer, config.Listener); err != nil {
+				self.Logger.Error("remuxes are no longer served", "error", err)
+			}
+		})
+	}
 	for shard, address := range config.Schedulers {
 		connection, err := self.Transport.Dial(address)
 		if err != nil {
@@ -96,7 +106,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 
 func newWorker(lifetime context.Context, self *node.Node, config Config) *worker {
 	created := &worker{
-		node: self, executor: config.Executor, address: config.Address, startedAt: time.Now(), lifetime: lifetime,
+		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
 	}
 	created.manager = slots.NewManager(slots.Config{

@@ -2,8 +2,12 @@
 /** @import {PlaybackEngine, PlaybackOptions} from "./types.js" */
 import { sendRequest } from "./api.js";
 import { createHlsConfig } from "./hls-config.js";
+import { findLevel, getHlsTracks, parseTrackName } from "./hls-tracks.js";
 
 const HLS_MODULE_URL = "./vendor/hls.js";
+const SWITCH_LEAD_SECONDS = 4;
+const BOUNDARY_TOLERANCE_SECONDS = 0.1;
+const STATUS_UNPROCESSABLE = 422;
 
 /** @type {typeof Hls | undefined} Undefined if the binary was built without npm. */
 const hlsClass = await import(HLS_MODULE_URL).then((module) => module.default, () => undefined);
@@ -29,8 +33,8 @@ function createNativeEngine(video, { title, playlistUrl, onError }) {
   video.src = playlistUrl;
   return {
     getTracks() {
-      const rendition = title.renditions.find(({ height }) => height === video.videoHeight);
-      return rendition && { rendition: rendition.name };
+      const rendition = [title.original, ...title.renditions].find((track) => track?.height === video.videoHeight);
+      return rendition && { rendition: rendition.name, audio: title.original?.audio_tracks.find((track) => track.default)?.name };
     },
     close() {
       video.onerror = null;
@@ -49,31 +53,42 @@ function createNativeEngine(video, { title, playlistUrl, onError }) {
 function createHlsEngine(HlsPlayer, video, { title, playlistUrl, onTrackChange, onError }) {
   const { Events } = HlsPlayer;
   const hls = new HlsPlayer(createHlsConfig(HlsPlayer));
+  let isSwitchPending = false;
   for (const event of [Events.LEVEL_SWITCHING, Events.AUDIO_TRACK_SWITCHING, Events.SUBTITLE_TRACK_SWITCH]) {
     hls.on(event, onTrackChange);
   }
   hls.on(Events.ERROR, async (_, data) => {
-    // A gateway's 4xx status is permanent for all renditions, so trying the others only delays the message.
+    // Packets that cannot be copied can still be encoded.
+    if (data.response?.code === STATUS_UNPROCESSABLE && parseTrackName(data.response.url) === "original" && hls.levels.length > 1) {
+      hls.loadLevel = -1;
+      hls.removeLevel(findLevel(hls, "original"));
+      hls.startLoad(video.currentTime, true);
+      return;
+    }
+    // Any other 4xx status is permanent for all renditions, so trying the others only delays the message.
     if (!data.fatal && Math.floor((data.response?.code ?? 0) / 100) !== 4) return;
     hls.stopLoad();
     onError(await findCause(data));
   });
   // A seek can pass the damaged part of a title.
   video.onseeking = () => hls.loadingEnabled || hls.startLoad(video.currentTime);
-  hls.loadSource(playlistUrl);
+  // The menu also offers the renditions that the default playlist leaves out.
+  hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", "/all.m3u8?") : playlistUrl);
   hls.attachMedia(video);
   return {
-    getTracks() {
-      const level = parseTrackName(hls.levels[hls.loadLevel]?.uri);
-      if (!level) return undefined;
-      return {
-        rendition: title.renditions.length > 0 ? level : undefined,
-        audio: parseTrackName(hls.audioTracks[hls.audioTrack]?.url),
-        subtitles: parseTrackName(hls.subtitleTracks[hls.subtitleTrack]?.url),
-      };
+    getTracks: () => getHlsTracks(hls),
+    reportReadiness(readyUntil) {
+      // nextLevel discards the buffer from about this fragment on, which would stall playback while that is being encoded.
+      const fragment = hls.latestLevelDetails?.fragments.find(({ start }) => start > video.currentTime + SWITCH_LEAD_SECONDS);
+      if (!isSwitchPending || !fragment || readyUntil < fragment.end - BOUNDARY_TOLERANCE_SECONDS) return;
+      isSwitchPending = false;
+      hls.nextLevel = hls.manualLevel;
     },
     selectTrack(kind, name) {
-      if (kind === "rendition") hls.nextLevel = hls.levels.findIndex(({ uri }) => parseTrackName(uri) === name);
+      if (kind === "rendition") {
+        isSwitchPending = !video.paused && name !== "" && name !== "original";
+        hls[isSwitchPending ? "loadLevel" : "nextLevel"] = findLevel(hls, name);
+      }
       if (kind === "audio") hls.audioTrack = hls.audioTracks.findIndex(({ url }) => parseTrackName(url) === name);
       if (kind === "subtitles") hls.subtitleTrack = hls.subtitleTracks.findIndex(({ url }) => parseTrackName(url) === name);
     },
@@ -82,11 +97,6 @@ function createHlsEngine(HlsPlayer, video, { title, playlistUrl, onTrackChange, 
       hls.destroy();
     },
   };
-}
-
-/** @param {string | undefined} playlistUrl A URL whose path ends in TRACK/playlist.m3u8. */
-function parseTrackName(playlistUrl) {
-  return playlistUrl && new URL(playlistUrl).pathname.split("/").at(-2);
 }
 
 /**

@@ -1,4 +1,5 @@
-/** @import {default as Hls, HlsConfig, FragmentLoaderConstructor, Loader, LoaderContext} from "hls.js" */
+/** @import {default as Hls, CapLevelController, HlsConfig, FragmentLoaderConstructor, Loader, LoaderContext} from "hls.js" */
+import { findLevel } from "./hls-tracks.js";
 
 /**
  * Returns the hls.js settings for segments that are encoded on demand. journal/web-player.md has the measurements.
@@ -18,7 +19,24 @@ export function createHlsConfig(hlsClass) {
       Object.defineProperty(loading, "start", { get: () => loading.first || performance.now(), set() {} });
     }
   }
+  /** Caps the level at the original, whatever the size of the element: it needs no encode, and no rendition is better. */
+  class OriginalCapController extends /** @type {typeof CapLevelController} */ (hlsClass.DefaultConfig.capLevelController) {
+    #player;
+
+    /** @param {Hls} player */
+    constructor(player) {
+      super(player);
+      this.#player = player;
+    }
+
+    /** @param {number} highestLevel */
+    getMaxLevel(highestLevel) {
+      const level = findLevel(this.#player, "original");
+      return level < 0 ? super.getMaxLevel(highestLevel) : level;
+    }
+  }
   return {
+    capLevelController: OriginalCapController,
     fLoader: /** @type {FragmentLoaderConstructor} */ (/** @type {unknown} */ (TransferTimeLoader)),
     // The bandwidth test starts on the lowest rendition, so the start would wait for two cold renditions.
     testBandwidth: false,

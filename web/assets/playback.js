@@ -51,7 +51,11 @@ function startEngine(title, signal) {
   /** @type {PlaybackEngine | undefined} */
   let engine = undefined;
   const reporter = new DemandReporter(video, {
-    titleId: title.id, token, getTracks: () => engine?.getTracks(), onResult: showDemandResult,
+    titleId: title.id, token, getTracks: () => engine?.getTracks(),
+    onResult(result) {
+      showDemandResult(result);
+      engine?.reportReadiness?.(result.ready_until_s);
+    },
   });
   signal.addEventListener("abort", () => {
     reporter.close();
@@ -144,7 +148,7 @@ function showTrackMenus(title, { selectTrack }) {
   if (!selectTrack) return;
   /** @type {[keyof TrackSelection, string, Track[]][]} */
   const menus = [
-    ["rendition", "Quality", [{ name: "", label: "Auto" }, ...title.renditions]],
+    ["rendition", "Quality", [{ name: "", label: "Auto" }, ...title.renditions, ...(title.original ? [title.original] : [])]],
     ["audio", "Audio", title.audio_tracks],
     ["subtitles", "Subtitles", [{ name: "", label: "Off" }, ...title.subtitle_tracks]],
   ];

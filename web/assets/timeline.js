@@ -14,7 +14,12 @@ const TICK_PIXELS = 130;
  * @param {Timeline} timeline
  * @param {(string | undefined)[]} activeNames The tracks that the player loads.
  */
-export function drawTimeline(video, { tracks, segment_count: segmentCount }, activeNames) {
+export function drawTimeline(video, { tracks: encodedTracks, original = [], segment_count: segmentCount }, activeNames) {
+  const copiedTracks = original.map(({ name, ready }) => ({
+    name, encoding: [], demanded: { must: [], soon: [], background: [] },
+    ready: ready.map((range) => ({ start: range.start_s / SEGMENT_SECONDS, end: range.end_s / SEGMENT_SECONDS })),
+  }));
+  const tracks = [...copiedTracks.slice(0, 1), ...encodedTracks, ...copiedTracks.slice(1)];
   const mainTrack = tracks.find(({ name }) => activeNames.includes(name)) ?? tracks[0];
   const readyCount = mainTrack.ready.reduce((sum, { start, end }) => sum + end - start, 0);
   setTexts({ "encoded-share": formatPercent(readyCount / segmentCount) });

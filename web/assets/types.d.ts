@@ -18,6 +18,7 @@ export interface Title extends TitleSummary {
   renditions: Track[];
   audio_tracks: Track[];
   subtitle_tracks: Track[];
+  original?: Track & { playlist_url: string; audio_tracks: Track[] };
 }
 
 export interface Track {
@@ -52,6 +53,7 @@ export interface IndexRange {
 export interface Timeline {
   segment_count: number;
   tracks: TrackTimeline[];
+  original?: { name: string; ready: { start_s: number; end_s: number }[] }[];
 }
 
 export interface TrackTimeline {
@@ -114,6 +116,8 @@ export interface PlaybackEngine {
   getTracks(): TrackSelection | undefined;
   /** An empty name selects the automatic rendition, or no subtitles. Absent if the browser selects the tracks. */
   selectTrack?(kind: keyof TrackSelection, name: string): void;
+  /** Takes `ready_until_s` of the tracks that getTracks returns. */
+  reportReadiness?(readyUntil: number): void;
   close(): void;
 }
 

@@ -34,7 +34,7 @@ test("errors name their cause, and title names stay text", async (testContext) =
 
 test("playback runs up to a damaged segment, shows its problem document, and resumes after a seek", async (testContext) => {
   const page = await createPage(testContext);
-  await page.route(/p\/2\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "source_damaged", detail: "chunk 7" } }));
+  await page.route(/(p|original)\/2\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "source_damaged", detail: "chunk 7" } }));
   await page.goto(`/?title=film.mp4#token=${playbackToken}`);
   await waitForText(page, "#playback-error", /The source is damaged.*chunk 7/);
   await waitForPosition(page, 3.5);

@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"context"
 	"errors"
+	"io"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
@@ -12,9 +13,9 @@ import (
 )
 
 // planOriginal adds the copied tracks to manifest, or the reasons that there are none.
-func (p *titleProbe) planOriginal(manifest *segment.Manifest, maxBitsPerSecond int) (err error) {
+func (p *titleProbe) planOriginal(content *io.SectionReader, manifest *segment.Manifest, maxBitsPerSecond int) (err error) {
 	source := &remux.Source{
-		Content: p.source, Description: p.data.Description, Index: p.data.getIndex(), LoadPage: p.pages.LoadPage, Pages: p.pages,
+		Content: content, Description: p.data.Description, Index: p.data.getIndex(), LoadPage: p.pages.LoadPage, Pages: p.pages,
 	}
 	p.data.Remux, err = remux.NewPlan(source, manifest, maxBitsPerSecond)
 	return err

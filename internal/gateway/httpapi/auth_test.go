@@ -32,6 +32,7 @@ func TestEveryRouteChecksTheToken(t *testing.T) {
 	for _, route := range routes {
 		runTest(t, func(h *harness) {
 			h.publishSegment(0)
+			h.addOriginal()
 			url := strings.NewReplacer(
 				"{id}", filmID, "{version}", film.Version.String(), "{track}", "360p", "{file}", "0.m4s", "{session_id}", "s",
 			).Replace(route.path) + "?position_s=0&title=" + filmID

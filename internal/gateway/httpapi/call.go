@@ -52,6 +52,8 @@ type call struct {
 	cluster context.Context
 	ctx     context.Context
 	cancel  context.CancelFunc
+	// heldAt is zero unless the request has waited for a segment to become ready.
+	heldAt time.Time
 	// releaseDemand ends the demand of a held request.
 	releaseDemand func()
 	// needsGracePeriod is false if the windows of a session outlast the request anyway.

@@ -39,16 +39,29 @@ func (s *server) putDemand(c *call) error {
 		manifest = s.updateSubtitles(c, title, manifest)
 	}
 	statement, err := buildStatement(&document, title, manifest.Manifest)
-	if err != nil {
+	tracks, trackErr := selectTracks(&document, manifest.Manifest)
+	if err := cmp.Or(err, trackErr); err != nil {
 		return err
+	}
+	for _, track := range tracks {
+		if !track.IsCopied() {
+			statement.Tracks = append(statement.Tracks, track.ToEncoded())
+		}
 	}
 	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: title.Version.String()}
 	var intervals []viewer.Interval
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		intervals, result.IsStale = v.StateDemand(now, statement)
 	})
-	result.Windows = s.reportWindows(title.TitleHash, intervals)
-	result.ReadyUntilSeconds = max(document.PositionSeconds, convertToSeconds(s.findReadyEnd(&statement)))
+	readyEnd := manifest.Duration
+	for _, name := range tracks {
+		track := manifest.FindTrack(name)
+		if readyEnd = min(readyEnd, s.findReadyEnd(title, manifest.Manifest, track, statement.Position)); name.IsCopied() {
+			s.prefetchCopiedSegments(title, name, manifest.GetTimeline(track), intervals)
+		}
+	}
+	result.Windows = s.reportWindows(&statement, intervals)
+	result.ReadyUntilSeconds = max(document.PositionSeconds, convertToSeconds(readyEnd))
 	s.counters.demandStatements.Add(1)
 	return c.writeJSON(&result)
 }
@@ -103,13 +116,12 @@ func buildStatement(document *client.Demand, title segment.TitleRef, manifest *s
 			"position_s is %g, expected 0 to %g", document.PositionSeconds, convertToSeconds(manifest.Duration))
 	}
 	statement.Position = convertFromSeconds(document.PositionSeconds, manifest.Duration)
-	var trackErr, windowErr error
-	statement.Tracks, trackErr = selectTracks(document, manifest)
-	statement.Intervals, windowErr = convertWindows(document.Windows, manifest.Duration)
+	var err error
+	statement.Intervals, err = convertWindows(document.Windows, manifest.Duration)
 	if title.Revision == "" {
 		statement.Intervals = []viewer.Interval{} // No worker could open the source.
 	}
-	return statement, cmp.Or(trackErr, windowErr)
+	return statement, err
 }
 
 // convertWindows preserves the difference between nil and empty windows.
@@ -152,6 +164,9 @@ func selectTracks(document *client.Demand, manifest *segment.Manifest) ([]segmen
 		if selection.name == "" {
 			if audio := playlist.FindDefaultAudio(manifest); audio != nil && selection.kind == segment.KindAudio {
 				tracks = append(tracks, audio.Track)
+				if tracks[0].IsCopied() || tracks[0].IsAligned() {
+					tracks[1] = manifest.PreferCopy(audio.Track)
+				}
 			}
 			continue
 		}
@@ -167,16 +182,26 @@ func selectTracks(document *client.Demand, manifest *segment.Manifest) ([]segmen
 	return tracks, nil
 }
 
-// findReadyEnd returns the start of the first segment from the position on that is missing in one of the tracks.
-func (s *server) findReadyEnd(statement *viewer.Statement) time.Duration {
-	title := s.View.AcquireTitle(statement.Title.ID, statement.Title.TitleVersion)
-	defer title.Release()
-	index := title.FindNextMissing(statement.Tracks, segment.IndexAt(statement.Position))
-	return min(segment.StartOf(failpoint.ChooseValue(failpoint.ReadyOffByOne, index, index+1)), statement.Title.Duration)
+// findReadyEnd returns the start of the first segment of track, from position on, that is missing.
+func (s *server) findReadyEnd(
+	title segment.TitleRef, manifest *segment.Manifest, track *segment.TrackInfo, position time.Duration,
+) time.Duration {
+	readiness, timeline := s.View.AcquireTitle(title.ID, title.TitleVersion), manifest.GetTimeline(track)
+	defer readiness.Release()
+	index := timeline.FindIndex(position)
+	if track.Track.IsAligned() {
+		index = findMissingAligned(readiness, manifest, track, index)
+	} else {
+		index = readiness.FindNextMissing([]segment.Track{track.Track}, index)
+	}
+	return timeline.GetStart(failpoint.ChooseValue(failpoint.ReadyOffByOne, index, index+1))
 }
 
-func (s *server) reportWindows(titleHash uint64, intervals []viewer.Interval) []client.WindowStatus {
-	scheduler, store := s.Schedulers.GetAdmission(titleHash), s.Store.GetAdmission()
+func (s *server) reportWindows(statement *viewer.Statement, intervals []viewer.Interval) []client.WindowStatus {
+	scheduler, store := demand.Admission{}, s.Store.GetAdmission()
+	if len(statement.Tracks) > 0 {
+		scheduler = s.Schedulers.GetAdmission(statement.Title.TitleHash)
+	}
 	windows := make([]client.WindowStatus, len(intervals))
 	for offset, interval := range intervals {
 		window := &windows[offset]

@@ -55,6 +55,7 @@ type harness struct {
 	store      *fakeStore
 	schedulers *fakeSchedulers
 	catalog    *fakeCatalog
+	workers    fakeWorkers
 }
 
 // runTest runs test in virtual time, on a gateway whose one title has been probed.
@@ -85,7 +86,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 		Catalog: h.catalog, View: view,
 		Titles:   titles.NewResolver(titles.Config{Catalog: h.catalog, Profile: profile, View: view, Store: h.store}),
 		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, MaxResponseBytes: 1 << 30,
-		GetClusterContext: context.Background, Monitor: &health.Monitor{}, Forecast: &health.DiskForecast{},
+		GetClusterContext: context.Background, Monitor: &health.Monitor{}, Forecast: &health.DiskForecast{}, Workers: &h.workers,
 	}
 	for _, option := range options {
 		option(&h.Config)

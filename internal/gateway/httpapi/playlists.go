@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"crypto/rand"
 	"net/url"
+	"path"
 	"strings"
 
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 func (s *server) getMultivariantPlaylist(c *call) error {
@@ -17,8 +20,15 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 	if err != nil {
 		return err
 	}
+	selection := playlist.Selection(path.Base(c.request.URL.Path))
+	if selection == playlist.SelectOriginal && manifest.FindTrack(segment.TrackOriginal) == nil {
+		return problem.Errorf(codeTrackNotFound,
+			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
+	} else if selection != playlist.SelectOriginal && !s.canOfferOriginal(title, manifest) {
+		selection = playlist.SelectEncoded
+	}
 	setPlaylistHeaders(c)
-	return playlist.WriteMultivariant(c.writer, manifest.Manifest, title.Version, formatChildQuery(c))
+	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, title.Version, formatChildQuery(c))
 }
 
 func (s *server) getMediaPlaylist(c *call) error {

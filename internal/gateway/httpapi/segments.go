@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -23,8 +24,8 @@ func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), hint.SessionID))); err != nil {
 		return key, err
 	}
-	if c.session.Name != "" {
-		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) { v.ObserveRequest(now, key, hint) })
+	if !key.Track.IsCopied() && !key.Track.IsAligned() {
+		s.observeRequest(c, key, 0, hint)
 	}
 	return key, nil
 }
@@ -36,11 +37,17 @@ func (s *server) getSegment(c *call) error {
 	}
 	title := s.View.AcquireTitle(c.titleID, key.Title)
 	defer title.Release()
-	object := title.GetCached(key)
-	if object == nil {
-		if object, err = s.fetchSegment(c, title, key); err != nil {
-			return err
+	object, err := s.fetchSegment(c, title, key)
+	if err != nil {
+		if !c.heldAt.IsZero() || key.Track.IsCopied() {
+			err = s.explainWorkerFailure(c, key.Title.Version, err)
 		}
+		return err
+	}
+	if !c.heldAt.IsZero() {
+		wait := time.Since(c.heldAt)
+		s.counters.encodeWait.Observe(wait.Seconds())
+		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
 	}
 	return s.writeObject(c, key.Track, object)
 }
@@ -66,46 +73,58 @@ func readHint(c *call) viewer.Hint {
 	return viewer.ParseCMCD(strings.Join(lists, ","))
 }
 
-// fetchSegment reads a segment from the store, and holds the request while the segment is missing.
+// fetchSegment returns the segment at key, and holds the request while it is missing.
 func (s *server) fetchSegment(c *call, title *storeview.Title, key segment.Key) (*storeview.Object, error) {
-	var heldAt time.Time
-	object, err := title.Fetch(c.getContext(), key, func() error {
-		if err := s.demandSegment(c, key); err != nil {
-			return err
-		}
-		heldAt = time.Now()
-		if c.session.Name != "" && title.HasFailures() {
-			// If the session's windows already covered key, its failure may have come before this request.
-			s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) { v.RestateDemand(now) })
-		}
-		return nil
-	})
-	if heldAt.IsZero() {
-		return object, err
+	if key.Track.IsAligned() {
+		return s.joinAlignedSegment(c, title, key)
 	}
-	if err == nil {
-		wait := time.Since(heldAt)
-		s.counters.encodeWait.Observe(wait.Seconds())
-		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
+	if object := title.GetCached(key); object != nil {
+		return object, nil
+	} else if key.Track.IsCopied() {
+		return s.fetchCopiedSegment(c, title, key)
 	}
-	return object, s.explainWorkerFailure(c, key.Title.Version, err)
+	return title.Fetch(c.getContext(), key, func() error { return s.demandSegments(c, title, key, 0) })
 }
 
-// demandSegment checks that the missing segment at key can be encoded, and makes the call demand for it.
-func (s *server) demandSegment(c *call, key segment.Key) error {
-	manifest, _, err := s.findTrack(c, key)
+// observeRequest tells the call's session that it requests the encoded segment at key and the extraCount after it.
+func (s *server) observeRequest(c *call, key segment.Key, extraCount uint32, hint viewer.Hint) {
+	if c.session.Name != "" {
+		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
+			v.ObserveJoinedRequest(now, key, extraCount, hint)
+		})
+	}
+}
+
+// findSegment is findTrack, and also checks the index of key.
+func (s *server) findSegment(c *call, key segment.Key) (titles.Manifest, *segment.TrackInfo, error) {
+	manifest, track, err := s.findTrack(c, key)
+	if err != nil {
+		return manifest, nil, err
+	}
+	if count := manifest.GetTimeline(track).CountSegments(); key.Index >= count {
+		err = problem.Errorf(codeSegmentNotFound, "segment index is %d, expected 0 to %d in title %q", key.Index, count-1, c.titleID)
+	}
+	return manifest, track, err
+}
+
+// demandSegments checks that the segment at key can be encoded, and makes the call demand for it and the extraCount after it.
+func (s *server) demandSegments(c *call, readiness *storeview.Title, key segment.Key, extraCount uint32) error {
+	manifest, _, err := s.findSegment(c, key)
 	if err != nil {
 		return err
-	}
-	if key.Index >= manifest.SegmentCount() {
-		return problem.Errorf(codeSegmentNotFound,
-			"segment index is %d, expected 0 to %d in title %q", key.Index, manifest.SegmentCount()-1, c.titleID)
 	}
 	title, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, key.Title.Version)
 	if err != nil {
 		return err
 	}
-	return s.holdRequest(c, viewer.NewTitle(title, manifest.Manifest), key)
+	if err := s.holdRequest(c, viewer.NewTitle(title, manifest.Manifest), key, extraCount); err != nil {
+		return err
+	}
+	if c.heldAt = time.Now(); c.session.Name != "" && readiness.HasFailures() {
+		// If the session's windows already covered key, its failure may have come before this request.
+		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) { v.RestateDemand(now) })
+	}
+	return nil
 }
 
 func (s *server) getInitSegment(c *call) error {

@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/health"
@@ -21,6 +24,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/token"
 )
 
@@ -38,6 +42,12 @@ type Store interface {
 	GetStatus(ctx context.Context) (client.StoreStatus, error)
 }
 
+// Workers builds the segments of copied tracks, as workerclient.Pool does.
+type Workers interface {
+	HasReachableWorker() bool
+	Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (storeclient.Object, bool, error)
+}
+
 // Config holds the components behind the API.
 type Config struct {
 	GatewayName string
@@ -49,6 +59,7 @@ type Config struct {
 	Sessions    *sessions.Table
 	Schedulers  Schedulers
 	Store       Store
+	Workers     Workers
 	// GetClusterContext returns a context that ends with cause ErrIsolated when the gateway reaches no other node.
 	GetClusterContext func() context.Context
 	Monitor           *health.Monitor
@@ -66,6 +77,7 @@ type server struct {
 	authenticator *authenticator
 	counters      counters
 	sendBudget    *sendbudget.Budget
+	prefetchSlots *semaphore.Weighted
 }
 
 // access is the token that a route requires.
@@ -92,6 +104,9 @@ var routes = []route{
 	{http.MethodGet, "/v1/titles/{id}", accessTitle, (*server).getTitle, false},
 	{http.MethodGet, "/v1/titles/{id}/timeline", accessTitle, (*server).getTimeline, false},
 	{http.MethodGet, "/v1/titles/{id}/" + playlist.FileName, accessTitle, (*server).getMultivariantPlaylist, false},
+	{http.MethodGet, "/v1/titles/{id}/" + string(playlist.SelectAll), accessTitle, (*server).getMultivariantPlaylist, false},
+	{http.MethodGet, "/v1/titles/{id}/" + string(playlist.SelectOriginal), accessTitle, (*server).getMultivariantPlaylist, false},
+	{http.MethodGet, "/v1/titles/{id}/" + string(playlist.SelectEncoded), accessTitle, (*server).getMultivariantPlaylist, false},
 	{http.MethodGet, trackPath + playlist.FileName, accessTitle, (*server).getMediaPlaylist, true},
 	{http.MethodGet, trackPath + playlist.InitFileName, accessTitle, (*server).getInitSegment, false},
 	{http.MethodGet, trackPath + "{file}", accessTitle, (*server).getSegment, false},
@@ -103,7 +118,10 @@ var routes = []route{
 
 // RegisterRoutes adds every path under /v1/ to mux, and the API's metrics to config.Metrics.
 func RegisterRoutes(mux *http.ServeMux, config Config) {
-	s := &server{Config: config, authenticator: newAuthenticator(config.TokenKeys), sendBudget: sendbudget.New(config.MaxResponseBytes)}
+	s := &server{
+		Config: config, authenticator: newAuthenticator(config.TokenKeys), sendBudget: sendbudget.New(config.MaxResponseBytes),
+		prefetchSlots: semaphore.NewWeighted(maxPrefetchCount),
+	}
 	s.registerMetrics()
 	for _, route := range routes {
 		var handler http.HandlerFunc = func(writer http.ResponseWriter, request *http.Request) {

@@ -110,6 +110,7 @@ func (s *server) getTimeline(c *call) error {
 		}
 		timeline.Tracks = append(timeline.Tracks, track)
 	}
+	timeline.Original = s.listCopiedTimelines(title, manifest)
 	return c.writeJSON(timeline)
 }
 
@@ -137,6 +138,7 @@ func (s *server) explainPosition(c *call) error {
 		state.Track, state.Claims = info.Track.String(), replaceNil(state.Claims)
 		explanation.Segments = append(explanation.Segments, state)
 	}
+	explanation.Original = s.explainOriginal(title, manifest, convertFromSeconds(seconds, manifest.Duration))
 	return c.writeJSON(explanation)
 }
 

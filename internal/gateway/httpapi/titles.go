@@ -66,6 +66,7 @@ func (s *server) getTitle(c *call) error {
 		Renditions:     describeTracks(title, manifest.Manifest, segment.KindVideo),
 		AudioTracks:    describeTracks(title, manifest.Manifest, segment.KindAudio),
 		SubtitleTracks: describeTracks(title, manifest.Manifest, segment.KindSubtitles),
+		Original:       describeOriginal(title, manifest.Manifest),
 		Warnings:       manifest.Warnings,
 	}
 	return c.writeJSON(document)
@@ -86,24 +87,27 @@ func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind seg
 		}
 	}
 	for _, info := range manifest.Tracks {
-		if info.Track.Kind() != kind {
-			continue
+		if info.Track.Kind() == kind {
+			tracks = append(tracks, describeTrack(title, manifest, &info, displayNames[info.Track]))
 		}
-		directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, cmp.Or(info.Version, title.Version), info.Track)
-		track := client.Track{
-			Name: info.Track.String(), SegmentCount: int(manifest.SegmentCount()),
-			SegmentURLTemplate: directory + "{index}" + playlist.GetSegmentExtension(info.Track),
-			Codec:              info.Codec, BitsPerSecond: info.BitsPerSecond, Width: info.Width, Height: info.Height,
-			Language: info.Language, Label: info.Label, DisplayName: displayNames[info.Track], IsDefault: info.IsDefault,
-			IsForced: info.Roles.IsForced, IsCommentary: info.Roles.IsCommentary, IsDescription: info.Roles.IsDescription,
-			IsForHearingImpaired: info.Roles.IsForHearingImpaired,
-		}
-		if len(info.InitSegment) > 0 {
-			track.InitURL = directory + playlist.InitFileName
-		}
-		tracks = append(tracks, track)
 	}
 	return tracks
+}
+
+func describeTrack(title segment.TitleRef, manifest *segment.Manifest, info *segment.TrackInfo, displayName string) client.Track {
+	directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, cmp.Or(info.Version, title.Version), info.Track)
+	track := client.Track{
+		Name: info.Track.String(), SegmentCount: int(manifest.GetTimeline(info).CountSegments()),
+		SegmentURLTemplate: directory + "{index}" + playlist.GetSegmentExtension(info.Track),
+		Codec:              info.Codec, BitsPerSecond: info.BitsPerSecond, Width: info.Width, Height: info.Height,
+		Language: info.Language, Label: info.Label, DisplayName: displayName, IsDefault: info.IsDefault,
+		IsForced: info.Roles.IsForced, IsCommentary: info.Roles.IsCommentary, IsDescription: info.Roles.IsDescription,
+		IsForHearingImpaired: info.Roles.IsForHearingImpaired,
+	}
+	if len(info.InitSegment) > 0 {
+		track.InitURL = directory + playlist.InitFileName
+	}
+	return track
 }
 
 // resolveCurrentVersion returns the current version of the call's title, and has it probed or reviewed if necessary.
@@ -142,7 +146,7 @@ func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Mani
 			return err
 		}
 		isHeld = true
-		return s.holdRequest(c, viewer.Title{TitleRef: title}, version.Key(segment.TrackManifest, 0))
+		return s.holdRequest(c, viewer.Title{TitleRef: title}, version.Key(segment.TrackManifest, 0), 0)
 	})
 	if isHeld {
 		err = s.explainWorkerFailure(c, version.Version, err)
@@ -150,13 +154,13 @@ func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Mani
 	return manifest, err
 }
 
-// holdRequest makes the call demand for key, instead of what it waited for before.
-func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key) (err error) {
+// holdRequest makes the call demand for key and the extraCount segments after it, instead of what it waited for before.
+func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key, extraCount uint32) (err error) {
 	if c.releaseDemand != nil {
 		c.releaseDemand()
 	}
 	c.needsGracePeriod = c.session.Name == "" || key.Track == segment.TrackManifest
-	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, 0)
+	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, extraCount)
 	return err
 }
 

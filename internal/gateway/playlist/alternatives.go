@@ -81,7 +81,9 @@ func writeGroup(output io.Writer, mediaType string, tracks []Alternative, format
 			fmt.Fprint(output, ",AUTOSELECT=YES")
 			isSelectorUsed[selector] = true
 		}
-		if track.Track.Kind() == segment.KindAudio {
+		if track.IsMono {
+			fmt.Fprint(output, `,CHANNELS="1"`)
+		} else if track.Track.Kind() == segment.KindAudio {
 			fmt.Fprint(output, `,CHANNELS="2"`)
 		}
 		fmt.Fprintf(output, ",URI=\"%s\"\n", formatURI(track.Track))

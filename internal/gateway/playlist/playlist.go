@@ -43,15 +43,23 @@ func filterTracks(manifest *segment.Manifest, kind segment.TrackKind) []segment.
 	return slices.DeleteFunc(slices.Clone(manifest.Tracks), func(track segment.TrackInfo) bool { return track.Track.Kind() != kind })
 }
 
-// WriteMultivariant writes the playlist that lists every track of one title
+// WriteMultivariant writes the playlist that lists the selected tracks of one title
 // version. query is empty or starts with "?", and is URL-encoded.
-func WriteMultivariant(writer io.Writer, manifest *segment.Manifest, version segment.Version, query string) error {
+func WriteMultivariant(
+	writer io.Writer, manifest *segment.Manifest, selection Selection, version segment.Version, query string,
+) error {
 	output := bufio.NewWriter(writer)
 	fmt.Fprint(output, header)
+	variants, audioTracks := listVariants(manifest, selection), ListAlternatives(manifest, segment.KindAudio)
+	// All variants share their audio, so that a switch between them does not interrupt it.
+	for offset, track := range audioTracks {
+		if len(variants) > 0 && variants[0].Track.IsCopied() {
+			audioTracks[offset].TrackInfo = *manifest.FindTrack(manifest.PreferCopy(track.Track))
+		}
+	}
 	formatURI := func(track segment.Track) string {
 		return fmt.Sprintf("%s/%s/%s%s", cmp.Or(manifest.FindTrack(track).Version, version), track, FileName, query)
 	}
-	variants, audioTracks := filterTracks(manifest, segment.KindVideo), ListAlternatives(manifest, segment.KindAudio)
 	audio := cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{})
 	var groups string
 	if len(audioTracks) > 1 || len(audioTracks) == 1 && len(variants) > 0 {
@@ -83,14 +91,14 @@ func computePeakBitrate(track *segment.TrackInfo) int {
 	if track.Track.Kind() == segment.KindAudio && track.BitsPerSecond > 0 {
 		return peakAudioBitsPerSecond
 	}
-	return int(float64(track.BitsPerSecond) * peakVideoRatio)
+	return cmp.Or(track.PeakBitsPerSecond, int(float64(track.BitsPerSecond)*peakVideoRatio))
 }
 
 // WriteMedia writes the playlist that lists every segment of track. query is as for WriteMultivariant.
 func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.TrackInfo, query string) error {
-	targetDuration := segment.Duration
-	for index := range manifest.SegmentCount() {
-		targetDuration = max(targetDuration, computeSegmentDuration(manifest, track, index).Round(time.Second))
+	timeline, targetDuration := manifest.GetTimeline(track), segment.Duration
+	for index := range timeline.CountSegments() {
+		targetDuration = max(targetDuration, computeSegmentDuration(timeline, track, index).Round(time.Second))
 	}
 	output := bufio.NewWriterSize(writer, 32<<10)
 	fmt.Fprintf(output, "%s#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n",
@@ -100,9 +108,9 @@ func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.Tra
 	}
 	suffix := GetSegmentExtension(track.Track) + query + "\n"
 	var entry []byte
-	for index := range manifest.SegmentCount() {
+	for index := range timeline.CountSegments() {
 		entry = append(entry[:0], "#EXTINF:"...)
-		entry = strconv.AppendFloat(entry, computeSegmentDuration(manifest, track, index).Seconds(), 'f', 6, 64)
+		entry = strconv.AppendFloat(entry, computeSegmentDuration(timeline, track, index).Seconds(), 'f', 6, 64)
 		entry = append(strconv.AppendUint(append(entry, ",\n"...), uint64(index), 10), suffix...)
 		if _, err := output.Write(entry); err != nil {
 			return err
@@ -114,14 +122,14 @@ func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.Tra
 
 // computeSegmentDuration returns the time from the segment's first frame to that
 // of the next segment, or to the end of the title.
-func computeSegmentDuration(manifest *segment.Manifest, track *segment.TrackInfo, index uint32) time.Duration {
+func computeSegmentDuration(timeline segment.Timeline, track *segment.TrackInfo, index uint32) time.Duration {
 	computeStart := func(index uint32) time.Duration {
 		rate := track.FrameRate
-		if rate.Frames == 0 {
-			return segment.StartOf(index)
+		if rate.Frames == 0 || timeline.Starts != nil {
+			return timeline.GetStart(index)
 		}
 		// Whole microseconds are printed exactly, so rounding errors do not accumulate over a playlist.
 		return time.Duration(rate.FirstFrame(index)*rate.Seconds*1e6/rate.Frames) * time.Microsecond
 	}
-	return max(min(computeStart(index+1), manifest.Duration)-computeStart(index), time.Millisecond)
+	return max(min(computeStart(index+1), timeline.End)-computeStart(index), time.Millisecond)
 }

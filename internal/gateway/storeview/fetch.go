@@ -44,16 +44,30 @@ func (t *Title) Fetch(ctx context.Context, key segment.Key, onMissing func() err
 	if err := t.WaitUntilSynchronized(ctx); err != nil {
 		return nil, err
 	}
-	fetch, isReady := t.joinFetch(key)
+	fetch, isReady := t.joinFetch(key, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
+		select {
+		case signal := <-fetch.signals:
+			if signal.err != nil {
+				return nil, signal.err
+			}
+			return t.readObject(ctx, key, signal.entry)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
 	defer t.leaveFetch(key, fetch)
 	if !isReady {
 		if err := onMissing(); err != nil {
 			return t.confirmMissing(ctx, key, err)
 		}
 	}
+	return fetch.waitForResult(ctx)
+}
+
+func (f *sharedFetch) waitForResult(ctx context.Context) (*Object, error) {
 	select {
-	case <-fetch.done:
-		return fetch.object, fetch.err
+	case <-f.done:
+		return f.object, f.err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
@@ -69,7 +83,10 @@ func (t *Title) confirmMissing(ctx context.Context, key segment.Key, cause error
 	return nil, cause
 }
 
-func (t *Title) joinFetch(key segment.Key) (fetch *sharedFetch, isReady bool) {
+// loadFunc does the work of a fetch. ctx ends when the last waiter leaves.
+type loadFunc func(ctx context.Context, fetch *sharedFetch) (*Object, error)
+
+func (t *Title) joinFetch(key segment.Key, load loadFunc) (fetch *sharedFetch, isReady bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isReady = t.ready[key.Track].Contains(key.Index)
@@ -83,7 +100,7 @@ func (t *Title) joinFetch(key segment.Key) (fetch *sharedFetch, isReady bool) {
 		if isReady {
 			fetch.sendSignal(fetchSignal{})
 		}
-		go t.runFetch(ctx, key, fetch)
+		go t.runFetch(ctx, key, fetch, load)
 	}
 	fetch.waiterCount++
 	return fetch, isReady
@@ -104,15 +121,8 @@ func (t *Title) removeFetchLocked(key segment.Key, fetch *sharedFetch) {
 	}
 }
 
-func (t *Title) runFetch(ctx context.Context, key segment.Key, fetch *sharedFetch) {
-	select {
-	case signal := <-fetch.signals:
-		if fetch.err = signal.err; fetch.err == nil {
-			fetch.object, fetch.err = t.readObject(ctx, key, signal.entry)
-		}
-	case <-ctx.Done():
-		return
-	}
+func (t *Title) runFetch(ctx context.Context, key segment.Key, fetch *sharedFetch, load loadFunc) {
+	fetch.object, fetch.err = load(ctx, fetch)
 	t.mutex.Lock()
 	t.removeFetchLocked(key, fetch)
 	t.mutex.Unlock()
@@ -123,32 +133,40 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.En
 	if object := t.GetCached(key); object != nil {
 		return object, nil
 	}
-	if err := t.view.readSlots.Acquire(ctx, 1); err != nil {
-		return nil, context.Cause(ctx)
+	stored, err := t.view.readStored(ctx, key, entry)
+	if err != nil {
+		return nil, err
 	}
-	defer t.view.readSlots.Release(1)
-	var stored storeclient.Object
-	var err error
+	return t.CacheObject(key, stored)
+}
+
+func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Entry) (stored storeclient.Object, err error) {
+	if err := v.readSlots.Acquire(ctx, 1); err != nil {
+		return stored, context.Cause(ctx)
+	}
+	defer v.readSlots.Release(1)
 	if entry != nil {
-		stored, err = t.view.store.Read(ctx, *entry)
+		stored, err = v.store.Read(ctx, *entry)
 	} else {
-		stored, err = t.view.store.Get(ctx, key)
+		stored, err = v.store.Get(ctx, key)
 	}
 	switch {
 	case err == nil:
-		t.view.readCount.Add(1)
-		return t.cacheObject(key, NewObject(stored))
+		v.readCount.Add(1)
+		return stored, nil
 	case errors.Is(err, model.ErrRetired):
-		return nil, ErrPurged
+		return stored, ErrPurged
 	case problem.GetCode(err) == problem.Internal:
-		return nil, problem.Errorf(problem.Busy, "read from the store: %w", err)
+		return stored, problem.Errorf(problem.Busy, "read from the store: %w", err)
 	default:
-		return nil, err
+		return stored, err
 	}
 }
 
-// cacheObject holds the mutex, so that a purge either precedes it or finds key among the ready ones.
-func (t *Title) cacheObject(key segment.Key, object *Object) (*Object, error) {
+// CacheObject adds verified bytes that are committed, or derive from committed ones.
+// It holds the mutex, so that a purge either precedes it or finds key among the ready ones.
+func (t *Title) CacheObject(key segment.Key, verified storeclient.Object) (*Object, error) {
+	object := NewObject(verified)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isLive.Load() {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/dimora/playhead/internal/source"
 )
 
 // entryOverheadBytes is charged for each block, so that tiny blocks are bounded too.
@@ -93,7 +95,9 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 		}
 		key := blockKey{contentID, content.LocateBlock(position)}
 		loading := c.startLoad(ctx, key, content)
-		c.readAhead(ctx, key, content)
+		if source.AllowsReadAhead(ctx) {
+			c.readAhead(ctx, key, content)
+		}
 		select {
 		case <-loading.isLoaded:
 		case <-ctx.Done():

@@ -39,8 +39,12 @@ type Config struct {
 	// Profile is encoder.Settings.Profile of Encoder.
 	Profile string
 	Store   provenance.Store
-	// Sealer is required only for the parts of encrypted titles.
+	// Sealer is required only for encrypted titles.
 	Sealer storeclient.Sealer
+	// StoresOnlyDigests publishes the digest of each copied segment instead of its bytes, which saves over 99% of
+	// the writes. It is off by default because those segments then need the source and a worker. Turn it on if the
+	// source is durable: see journal/originals.md.
+	StoresOnlyDigests bool
 }
 
 // Task is one claim: a run of segments, or a probe if Track is segment.TrackManifest.
@@ -104,6 +108,14 @@ func (e *Executor) Close() {
 // Execute returns when the task's last encode ends, which frees the slot.
 // Cancelling ctx stops the encode, but finished segments are still published.
 func (e *Executor) Execute(ctx context.Context, task Task) error {
+	if task.Track == segment.TrackManifest {
+		return e.useSource(ctx, task, e.probeTitle)
+	}
+	return e.useSource(ctx, task, e.encodeSegments)
+}
+
+// useSource calls use with the name of the task's title, while task.file is open.
+func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx context.Context, task Task, name string) error) error {
 	title := task.Title
 	if segment.NewTitleRef(title.ID, title.Revision, e.config.Profile, title.Generation) != title {
 		return fmt.Errorf("version %s of title %s is not for profile %s: gateways and workers need the same --encoder",
@@ -119,25 +131,29 @@ func (e *Executor) Execute(ctx context.Context, task Task) error {
 	}
 	defer file.Close()
 	task.file = e.guard.TrackFile(title, file)
-	if task.Track == segment.TrackManifest {
-		return e.explainFailure(ctx, task, e.probeTitle(ctx, task, name))
-	}
-	return e.explainFailure(ctx, task, e.encodeSegments(ctx, task, name))
+	return e.explainFailure(ctx, task, use(ctx, task, name))
 }
 
-func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) error {
+func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encoder.Job, error) {
 	isSealed := task.file.IsEncrypted()
 	manifest, err := e.loadManifest(ctx, task.Title.TitleVersion, name, isSealed)
 	if err != nil {
-		return fmt.Errorf("load the manifest of title %s: %w", task.Title.ID, err)
+		return encoder.Job{}, fmt.Errorf("load the manifest of title %s: %w", task.Title.ID, err)
 	}
-	if manifest.FindTrack(task.Track) == nil || task.Segments.End > manifest.SegmentCount() {
-		return fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
+	if track := manifest.FindTrack(task.Track); track == nil || task.Segments.End > manifest.GetTimeline(track).CountSegments() {
+		return encoder.Job{}, fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
 	}
-	job := encoder.Job{
+	return encoder.Job{
 		Title: task.Title, Manifest: manifest, File: task.file, Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
 		LoadIndexPage: e.newPageLoader(task, manifest),
+	}, nil
+}
+
+func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) error {
+	job, err := e.buildJob(ctx, task, name)
+	if err != nil {
+		return err
 	}
 	publish := func(index uint32, data []byte) error {
 		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
@@ -227,14 +243,19 @@ func (e *Executor) enqueuePublish(
 	return nil
 }
 
-func (e *Executor) publishObject(ctx context.Context, task Task, track segment.Track, index uint32, data []byte) (err error) {
-	key := task.Title.Key(track, index)
+func (e *Executor) publishObject(ctx context.Context, task Task, track segment.Track, index uint32, data []byte) error {
+	_, err := e.commitObject(ctx, task, task.Title.Key(track, index), data)
+	return err
+}
+
+// commitObject makes key ready, and reports whether it holds this data.
+func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key, data []byte) (isWinner bool, err error) {
 	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted(), IsDeferrable: task.IsBatched}
 	if content.Provenance, err = task.file.GetProvenance(ctx); err != nil {
-		return err
+		return false, err
 	}
-	if _, _, err := e.config.Store.PublishContent(ctx, key, content); err != nil {
-		return fmt.Errorf("publish %s: %w", key, err)
+	if _, isWinner, err = e.config.Store.PublishContent(ctx, key, content); err != nil {
+		return false, fmt.Errorf("publish %s: %w", key, err)
 	}
-	return task.file.ConfirmPublish(ctx, content.Provenance)
+	return isWinner, task.file.ConfirmPublish(ctx, content.Provenance)
 }

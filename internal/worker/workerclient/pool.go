@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -28,6 +29,7 @@ const (
 // Pool holds a connection to each worker. It is safe for concurrent use.
 type Pool struct {
 	transport rpc.Transport
+	sealer    storeclient.Sealer
 	logger    *slog.Logger
 
 	mutex   sync.RWMutex
@@ -40,9 +42,9 @@ type worker struct {
 	isAvoided   atomic.Bool
 }
 
-// NewPool returns a pool without workers. The caller must call Run.
-func NewPool(transport rpc.Transport, logger *slog.Logger) *Pool {
-	return &Pool{transport: transport, logger: logger, workers: map[string]*worker{}}
+// NewPool returns a pool without workers. sealer is required only for encrypted titles. The caller must call Run.
+func NewPool(transport rpc.Transport, sealer storeclient.Sealer, logger *slog.Logger) *Pool {
+	return &Pool{transport: transport, sealer: sealer, logger: logger, workers: map[string]*worker{}}
 }
 
 // Run keeps the connections open until ctx is done.

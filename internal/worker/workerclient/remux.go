@@ -6,6 +6,8 @@ import (
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -21,22 +23,34 @@ const (
 	workerPollInterval = 50 * time.Millisecond
 )
 
-// Remux returns the first successful response to request, for a segment that starts at position.
+// Remux returns the segment of request, which starts at position, and whether this call made it ready.
 // It tries other workers while they are slow or unreachable, until ctx is done.
 func (p *Pool) Remux(
 	ctx context.Context, request *workerpb.RemuxRequest, position time.Duration,
-) (*workerpb.RemuxResponse, error) {
+) (built storeclient.Object, isCommitted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	routingHash := request.GetTitle().GetVersion() + uint64(position/routingPeriod)
-	for {
-		if response, err := p.sendHedged(ctx, request, routingHash); response != nil || err != nil {
-			return response, err
-		}
-		if wait.Sleep(ctx, workerPollInterval) != nil {
-			return nil, context.Cause(ctx)
+	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
+	for err == nil {
+		var response *workerpb.RemuxResponse
+		if response, err = p.sendHedged(ctx, request, uint64(key.Title.Version)+uint64(position/routingPeriod)); response != nil {
+			built, err = p.openResponse(key, response)
+			return built, response.GetIsCommitted(), err
+		} else if err == nil {
+			err = wait.Sleep(ctx, workerPollInterval)
 		}
 	}
+	return built, false, err
+}
+
+func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (built storeclient.Object, err error) {
+	if built.Data, built.IsSealed = response.GetData(), response.GetIsSealed(); built.IsSealed && p.sealer == nil {
+		err = problem.Errorf(problem.WrongKey, "%s is sealed and no segment key is configured", key)
+	} else if built.IsSealed {
+		built.Data, err = p.sealer.Open(key, built.Data)
+	}
+	built.Digest = segment.ComputeDigest(built.Data)
+	return built, err
 }
 
 // sendHedged asks each worker at most once. It returns neither a response nor an error if none answers.

@@ -1,0 +1,56 @@
+package httpapi
+
+import (
+	"sort"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// joinAlignedSegment returns a segment of an aligned track. It holds the request until all its sources are ready.
+func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment.Key) (*storeview.Object, error) {
+	manifest, track, err := s.findSegment(c, key)
+	if err != nil {
+		return nil, err
+	}
+	cut := fragment.NewCut(manifest.Manifest, track, key.Index)
+	firstKey, extraCount := key.Title.Key(key.Track.ToEncoded(), cut.Sources.Start), uint32(cut.Sources.Len()-1)
+	s.observeRequest(c, firstKey, extraCount, readHint(c))
+	if object := title.GetCached(key); object != nil {
+		return object, nil
+	}
+	stateDemand := sync.OnceValue(func() error { return s.demandSegments(c, title, firstKey, extraCount) })
+	sources := make([][]byte, cut.Sources.Len())
+	group, ctx := errgroup.WithContext(c.getContext())
+	for offset := range sources {
+		group.Go(func() error {
+			object, err := title.Fetch(ctx, key.Title.Key(firstKey.Track, firstKey.Index+uint32(offset)), stateDemand)
+			if err != nil {
+				return err
+			}
+			sources[offset] = object.Data
+			return s.Titles.CheckSealing(c.titleID, object)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	data, err := cut.Join(sources)
+	if err != nil {
+		return nil, err
+	}
+	return title.CacheObject(key, storeclient.Object{Data: data, Digest: segment.ComputeDigest(data), IsSealed: manifest.IsSealed})
+}
+
+// findMissingAligned returns the first segment of an aligned track, from index on, that has a missing source.
+func findMissingAligned(title *storeview.Title, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) uint32 {
+	missing := title.FindNextMissing([]segment.Track{track.Track.ToEncoded()}, fragment.NewCut(manifest, track, index).Sources.Start)
+	return index + uint32(sort.Search(len(track.Starts)-int(index), func(offset int) bool {
+		return fragment.NewCut(manifest, track, index+uint32(offset)).Sources.End > missing
+	}))
+}

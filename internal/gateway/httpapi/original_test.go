@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// fakeWorkers builds formatSegmentBody in a second.
+type fakeWorkers struct {
+	remuxCount atomic.Int64
+	// loseRace, if set, runs instead of a publish.
+	loseRace func()
+}
+
+func (*fakeWorkers) HasReachableWorker() bool { return true }
+
+func (w *fakeWorkers) Remux(_ context.Context, request *workerpb.RemuxRequest, _ time.Duration) (storeclient.Object, bool, error) {
+	w.remuxCount.Add(1)
+	time.Sleep(time.Second)
+	if w.loseRace != nil {
+		w.loseRace()
+	}
+	data := []byte(formatSegmentBody(request.GetIndex()))
+	return storeclient.Object{Data: data, Digest: segment.ComputeDigest(data)}, request.GetShouldPublish() && w.loseRace == nil, nil
+}
+
+// addOriginal gives film an original with segments of 9 s, and a copy of its default audio.
+func (h *harness) addOriginal() {
+	manifest, video := *filmManifest, segment.TrackInfo{Track: segment.TrackOriginal}
+	for start := time.Duration(0); start < manifest.Duration; start += 9 * time.Second {
+		video.Starts = append(video.Starts, start)
+	}
+	manifest.Tracks = slices.Clone(manifest.Tracks)
+	manifest.Tracks[0].FrameRate = segment.FrameRate{Frames: 25, Seconds: 1}
+	manifest.Original = segment.Original{
+		Tracks: []segment.TrackInfo{video, {Track: audioTrack.ToCopied()}}, HasAlignedRenditions: true,
+	}
+	h.publishManifest(film, &manifest, false)
+}
+
+func formatFilmURL(path string) string { return fmt.Sprintf("%s/%s/%s", filmURL, film.Version, path) }
+
+func TestDemandForAnOriginalIsAcceptedUnderOverload(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.addOriginal()
+		h.schedulers.admission.IsBusy = [demand.TierCount]bool{true, true, true}
+		stateDemand := func() client.DemandResult {
+			return decodeResponse[client.DemandResult](h, h.putDemand(`"rendition": "original", "position_s": 16`))
+		}
+		result := stateDemand()
+		require.Equal(h, client.StatusAccepted, result.Windows[0].Status)
+		require.EqualValues(h, 16, result.ReadyUntilSeconds)
+		response := h.sendGet(formatFilmURL("original/1.m4s?session=s"))
+		require.Equal(h, formatSegmentBody(1), response.Body.String())
+		require.Equal(h, "encode-wait;dur=1000.0", response.Header().Get("Server-Timing"))
+		time.Sleep(time.Second)
+		require.EqualValues(h, 20, stateDemand().ReadyUntilSeconds)
+		require.EqualValues(h, 4, h.workers.remuxCount.Load(), "two video and two audio segments, each built once")
+		require.Empty(h, h.schedulers.listDemands())
+		require.EqualValues(h, 27, decodeResponse[client.Timeline](h, h.sendGet(filmURL+"/timeline")).Original[0].Ready[0].EndSeconds)
+		require.Equal(h, 111, decodeResponse[client.Title](h, h.sendGet(filmURL)).Original.SegmentCount)
+		h.requireProblem(h.sendGet(formatFilmURL("original/111.m4s")), http.StatusNotFound, codeSegmentNotFound)
+	})
+}
+
+func TestOnlyTheCommittedVersionOfACopiedSegmentIsSent(t *testing.T) {
+	newRecord := func(body string) string {
+		return string(segment.EncodeDigestRecord(segment.ComputeDigest([]byte(body))))
+	}
+	for stored, expected := range map[string]string{
+		newRecord(formatSegmentBody(3)): formatSegmentBody(3), newRecord("other"): "", "other": "other",
+	} {
+		for _, isRace := range []bool{false, true} {
+			runTest(t, func(h *harness) {
+				h.addOriginal()
+				publish := func() { h.store.publishObject(film.Key(segment.TrackOriginal, 3), []byte(stored), false) }
+				if h.workers.loseRace = publish; !isRace {
+					publish()
+				}
+				if response := h.sendGet(formatFilmURL("original/3.m4s")); expected == "" {
+					h.requireProblem(response, http.StatusUnprocessableEntity, problem.SourceDamaged)
+				} else {
+					require.Equal(h, expected, response.Body.String())
+				}
+			})
+		}
+	}
+}
+
+func TestRequestForAnAlignedSegmentIsMustDemandForAllItsSources(t *testing.T) {
+	for _, query := range []string{"", "?session=s"} {
+		runTest(t, func(h *harness) {
+			h.addOriginal()
+			waitForResponse := h.startHeldGet(formatFilmURL("360p-aligned/1.m4s" + query))
+			require.True(h, slices.ContainsFunc(h.schedulers.listDemands(), func(stated demand.Demand) bool {
+				return stated.Tracks[0] == segment.Track360p && stated.Windows[0] == newWindow(demand.Must, 4, 9)
+			}), "%v", h.schedulers.listDemands())
+			h.requireProblem(waitForResponse(), http.StatusServiceUnavailable, problem.Busy)
+		})
+	}
+}

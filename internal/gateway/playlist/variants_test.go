@@ -1,0 +1,46 @@
+package playlist
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+func TestVariantsLeadToTheOriginalAndNeverMixLongSegmentsWithTheGrid(t *testing.T) {
+	for _, testCase := range []struct {
+		selection                     Selection
+		bitsPerSecond, segmentSeconds int
+		hasAlignedRenditions          bool
+		expected                      string
+	}{
+		{SelectDefault, 100_000, 2, false, "[original 360p]"},
+		{SelectDefault, 3_000_000, 2, false, "[original 360p]"},
+		{SelectDefault, 5_000_000, 2, false, "[original 360p 720p]"},
+		{SelectDefault, 3_000_000, 9, true, "[original 360p-aligned]"},
+		{SelectDefault, 3_000_000, 9, false, "[360p 720p 1080p]"},
+		{SelectAll, 3_000_000, 2, false, "[original 360p 720p 1080p]"},
+		{SelectOriginal, 3_000_000, 9, false, "[original]"},
+		{SelectEncoded, 3_000_000, 9, true, "[360p 720p 1080p]"},
+	} {
+		manifest := &segment.Manifest{Duration: time.Duration(testCase.segmentSeconds) * time.Second}
+		manifest.Original = segment.Original{HasAlignedRenditions: testCase.hasAlignedRenditions, Tracks: []segment.TrackInfo{{
+			Track: segment.TrackOriginal, Starts: segment.StartTimes{0},
+			BitsPerSecond: testCase.bitsPerSecond, PeakBitsPerSecond: testCase.bitsPerSecond * 3 / 2,
+		}}}
+		for _, rendition := range segment.Renditions {
+			manifest.Tracks = append(manifest.Tracks, segment.TrackInfo{Track: rendition.Track, BitsPerSecond: rendition.BitsPerSecond})
+		}
+		var tracks []segment.Track
+		variants := listVariants(manifest, testCase.selection)
+		for offset, variant := range variants {
+			if tracks = append(tracks, variant.Track); offset > 0 && tracks[0].IsCopied() && testCase.selection == SelectDefault {
+				require.Greater(t, computePeakBitrate(&variants[0]), computePeakBitrate(&variant))
+			}
+		}
+		require.Equal(t, testCase.expected, fmt.Sprint(tracks), "%+v", testCase)
+	}
+}

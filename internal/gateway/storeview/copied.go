@@ -1,0 +1,62 @@
+package storeview
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// RemuxFunc has a worker build one copied segment. isCommitted reports that this call made exactly those bytes ready.
+type RemuxFunc func(ctx context.Context, shouldPublish bool) (built storeclient.Object, isCommitted bool, err error)
+
+// FetchCopied returns the segment of a copied track at key. It calls remux, once for all concurrent
+// requests, if the segment is not ready or the store holds only its digest.
+func (t *Title) FetchCopied(ctx context.Context, key segment.Key, remux RemuxFunc) (*Object, error) {
+	if err := t.WaitUntilSynchronized(ctx); err != nil {
+		return nil, err
+	}
+	fetch, _ := t.joinFetch(key, func(ctx context.Context, _ *sharedFetch) (*Object, error) {
+		if object := t.GetCached(key); object != nil {
+			return object, nil
+		}
+		object, err := t.loadCopied(ctx, key, remux)
+		if err != nil {
+			return nil, err
+		}
+		return t.CacheObject(key, object)
+	})
+	defer t.leaveFetch(key, fetch)
+	return fetch.waitForResult(ctx)
+}
+
+func (t *Title) loadCopied(ctx context.Context, key segment.Key, remux RemuxFunc) (built storeclient.Object, err error) {
+	if !t.IsReady(key.Track, key.Index) {
+		var isCommitted bool
+		if built, isCommitted, err = remux(ctx, true); isCommitted || errors.Is(err, context.Canceled) {
+			return built, err
+		}
+	}
+	// Readiness can lag, so the store may have the segment even if the remux failed.
+	stored, readErr := t.view.readStored(ctx, key, nil)
+	if readErr != nil {
+		return stored, cmp.Or(err, readErr)
+	}
+	expected, isRecord := segment.DecodeDigestRecord(stored.Data)
+	if !isRecord {
+		return stored, nil
+	}
+	if built.Data == nil && err == nil {
+		built, _, err = remux(ctx, false)
+	}
+	if err == nil && built.Digest != expected {
+		err = problem.Errorf(problem.SourceDamaged,
+			"segment %d of track %s differs from its committed digest: the source has changed", key.Index, key.Track)
+	}
+	// The caller refuses an unsealed object of an encrypted title, and so also an unsealed record.
+	built.IsSealed = built.IsSealed && stored.IsSealed
+	return built, err
+}

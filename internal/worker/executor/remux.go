@@ -1,0 +1,44 @@
+package executor
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// Remux builds a segment of a copied track, and publishes it if request says so. It takes no slot
+// and bypasses the publish queue, so it never waits for an encode.
+func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	index, response := request.GetIndex(), &workerpb.RemuxResponse{}
+	task := Task{
+		Title: request.GetTitle().Decode(), Track: segment.Track(request.GetTrack()),
+		Segments: segment.Range{Start: index, End: index + 1},
+	}
+	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
+		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
+	}
+	return response, e.useSource(source.WithoutReadAhead(ctx), task, func(ctx context.Context, task Task, name string) error {
+		job, err := e.buildJob(ctx, task, name)
+		if err != nil {
+			return err
+		}
+		if response.Data, err = e.config.Encoder.Remux(ctx, job); err != nil {
+			return err
+		}
+		if stored := response.Data; request.GetShouldPublish() {
+			if e.config.StoresOnlyDigests {
+				stored = segment.EncodeDigestRecord(segment.ComputeDigest(stored))
+			}
+			if response.IsCommitted, err = e.commitObject(ctx, task, task.Title.Key(task.Track, index), stored); err != nil {
+				return err
+			}
+		}
+		if response.IsSealed = job.File.IsEncrypted(); response.IsSealed {
+			response.Data, err = e.config.Sealer.Seal(task.Title.Key(task.Track, index), response.Data)
+		}
+		return err
+	})
+}
