@@ -1,0 +1,174 @@
+// Checks the frames that players present. Each title shows its frame number as bars, least significant bit on the left.
+/** @import {Page} from "playwright-core" */
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import puppeteer from "puppeteer-core";
+import { createPage, seekVideo } from "./browser.js";
+
+const TIMEOUT_MS = 90_000;
+const POLL_INTERVAL_MS = 50;
+const FRAME_SECONDS = 1001 / 30000;
+const ORIGINAL_HEIGHT = 432;
+// The first, second and last frames of segments, and frames within long GOPs.
+const SEEK_FRAMES = [1500, 240, 239, 1081, 73, 720, 1333, 1];
+// A mixed segment boundary freezes the picture for seconds. The default leaves room for a loaded machine.
+const MAX_FREEZE_SECONDS = Number(process.env.MAX_FREEZE_SECONDS ?? 1.5);
+const SWITCH_COUNT = Number(process.env.SWITCH_COUNT ?? 2);
+
+// Each page defines selectHeight, which switches the rendition without a pause.
+const STOCK_PLAYERS = {
+  "hls.js": ["hls.js/dist/hls.min.js", `
+    const hls = new Hls();
+    hls.on(Hls.Events.ERROR, (_, data) => data.fatal && reportError(data.error));
+    hls.loadSource(url);
+    hls.attachMedia(video);
+    window.selectHeight = (height) => (hls.nextLevel = hls.levels.findIndex((level) => level.height === height));`],
+  Shaka: ["shaka-player/dist/shaka-player.compiled.js", `
+    const player = new shaka.Player();
+    player.addEventListener("error", ({ detail }) => reportError(detail));
+    // At its defaults Shaka takes about 20 s to reach the highest variant.
+    player.configure({ abr: { useNetworkInformation: false, defaultBandwidthEstimate: 1e7 } });
+    await player.attach(video);
+    await player.load(url);
+    window.selectHeight = (height) => {
+      player.configure({ abr: { enabled: false } });
+      player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === height));
+    };`],
+};
+
+// Playwright drives only its own build of Firefox. The methods of a page that these tests call are the same.
+const firefoxBrowser = await puppeteer.launch({
+  browser: "firefox", executablePath: execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim(),
+});
+after(() => firefoxBrowser.close());
+
+/**
+ * Opens a title, and records each presented frame in window.presented.
+ * @param {Page} page
+ * @param {keyof typeof STOCK_PLAYERS | "built-in"} player
+ * @param {string} title
+ */
+async function openTitle(page, player, title) {
+  if (player === "built-in") {
+    await page.goto(`/?title=${title}`);
+  } else {
+    const [library, script] = STOCK_PLAYERS[player];
+    // Any document of the gateway's origin without a content security policy can host a player.
+    await page.goto(`${process.env.GATEWAY_URL}/healthz`);
+    await page.addScriptTag({ path: fileURLToPath(import.meta.resolve(library)) });
+    await page.evaluate(`(async () => {
+      const video = document.body.appendChild(Object.assign(document.createElement("video"), { autoplay: true, muted: true }));
+      const url = "/v1/titles/${title}/playlist.m3u8";
+      ${script}
+    })()`);
+  }
+  await page.$eval("video", (video) => {
+    const bitCount = 12;
+    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(bitCount, 1).getContext("2d"));
+    context.imageSmoothingEnabled = false;
+    const presented = (/** @type {any} */ (window).presented = /** @type {object[]} */ ([]));
+    video.requestVideoFrameCallback(function recordFrame(timeMs, { height }) {
+      context.drawImage(video, 0, 0, bitCount, 1);
+      const pixels = new Uint32Array(context.getImageData(0, 0, bitCount, 1).data.buffer);
+      presented.push({ timeMs, height, number: pixels.reduce((sum, pixel, bit) => sum + (((pixel >> 7) & 1) << bit), 0) });
+      video.requestVideoFrameCallback(recordFrame);
+    });
+  });
+  await waitForHeight(page, ORIGINAL_HEIGHT);
+}
+
+/**
+ * Returns the longest time for which the picture stood still, or the longest part of the video that was left out.
+ * @param {{timeMs: number, number: number}[]} frames
+ */
+function measureFreeze(frames) {
+  const changes = frames.filter((frame, index) => frame.number !== frames[index - 1]?.number);
+  return Math.max(...changes.slice(1).flatMap(({ timeMs, number }, index) => [
+    (timeMs - changes[index].timeMs) / 1000, Math.abs(number - changes[index].number) * FRAME_SECONDS,
+  ]));
+}
+
+/**
+ * @param {Page} page
+ * @returns {Promise<{timeMs: number, number: number, height: number}[]>}
+ */
+function takeFrames(page) {
+  return page.evaluate(() => /** @type {any} */ (window).presented.splice(0));
+}
+
+/**
+ * Waits until a property of the presented frame at index has the expected value.
+ * @param {Page} page
+ * @param {number} index
+ * @param {string} property
+ * @param {number} expected
+ */
+async function waitForFrame(page, index, property, expected) {
+  for (const deadline = Date.now() + TIMEOUT_MS; ; await setTimeout(POLL_INTERVAL_MS)) {
+    const frame = await page.evaluate((offset) => /** @type {any} */ (window).presented.at(offset), index);
+    if (frame?.[property] === expected) return;
+    assert.ok(Date.now() < deadline, `the presented frame is ${JSON.stringify(frame)}, expected ${property} ${expected}`);
+  }
+}
+
+/**
+ * @param {Page} page
+ * @param {number} height
+ */
+async function waitForHeight(page, height) {
+  await waitForFrame(page, -15, "height", height);
+}
+
+/** @param {Page} page */
+async function checkSeeks(page) {
+  await page.$eval("video", (video) => video.pause());
+  for (const number of SEEK_FRAMES) {
+    await seekVideo(page, (number + 0.5) * FRAME_SECONDS);
+    await waitForFrame(page, -1, "number", number);
+    const frame = (await takeFrames(page)).at(-1);
+    assert.deepEqual([frame?.number, frame?.height], [number, ORIGINAL_HEIGHT]);
+  }
+}
+
+test("measureFreeze detects a stall, a repeated picture and a skip", () => {
+  const measure = (/** @type {number[][]} */ ...frames) => measureFreeze(frames.map(([timeMs, number]) => ({ timeMs, number })));
+  assert.equal(measure([0, 1], [40, 2], [2040, 3]), 2);
+  assert.equal(measure([0, 1], [1000, 1], [2000, 2]), 2);
+  assert.equal(measure([0, 1], [40, 61]), 60 * FRAME_SECONDS);
+});
+
+describe("originals", { concurrency: true }, () => {
+  for (const title of ["long-gop.mp4", "short-gop.mkv"]) {
+    for (const player of /** @type {const} */ (["built-in", "hls.js", "Shaka"])) {
+      test(`${player} switches from and to the original of ${title} without a freeze`, async (testContext) => {
+        const page = await createPage(testContext);
+        await openTitle(page, player, title);
+        await takeFrames(page);
+        for (let count = 0; count < SWITCH_COUNT; count++) {
+          const [name, height] = count % 2 === 0 ? ["360p", 360] : ["original", ORIGINAL_HEIGHT];
+          await (player === "built-in" ? page.getByLabel("Quality").selectOption(name) : page.evaluate(`selectHeight(${height})`));
+          await waitForHeight(page, height);
+        }
+        const seconds = measureFreeze(await takeFrames(page));
+        testContext.diagnostic(`longest freeze: ${seconds.toFixed(2)} s`);
+        assert.ok(seconds <= MAX_FREEZE_SECONDS, `the picture froze for ${seconds} s`);
+      });
+
+      test(`${player} starts on the original of ${title} and seeks exactly`, async (testContext) => {
+        const page = await createPage(testContext);
+        await openTitle(page, player, title);
+        await checkSeeks(page);
+      });
+    }
+
+    test(`hls.js in Firefox starts on the original of ${title} and seeks exactly`, async (testContext) => {
+      const page = /** @type {Page} */ (/** @type {unknown} */ (await (await firefoxBrowser.createBrowserContext()).newPage()));
+      testContext.after(() => page.close());
+      await openTitle(page, "hls.js", title);
+      await checkSeeks(page);
+    });
+  }
+});
