@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -45,6 +48,20 @@ func TestWarmEncodesExactlyItsRangeAtBackgroundPriority(t *testing.T) {
 	require.Positive(t, status.EncodeTime.Background)
 	require.Zero(t, status.EncodeTime.Must+status.EncodeTime.Soon)
 	require.Regexp(t, `worker +2 of 2\nstore +3 of 3`, runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL))
+}
+
+func TestWarmTakesADirectory(t *testing.T) {
+	t.Parallel()
+	source := createFilmSource(t, 2*time.Second)
+	require.NoError(t, os.MkdirAll(filepath.Join(source, "term 1", "week"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(source, "term 1", "notes.txt"), []byte("not video"), 0o600))
+	for _, name := range []string{"term 1/a.mp4", "term 1/week/b.mp4", "term 10.mp4"} {
+		require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, name)))
+	}
+	gatewayURL := startCluster(t, source, "--worker-slots", "2").Gateways[0]
+	output, err := exec.CommandContext(t.Context(), playheadPath, "warm", "--gateway", gatewayURL, "term 1/").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "2/2")
 }
 
 func TestExplainShowsDeadlineRankAndClaim(t *testing.T) {

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"path"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -15,11 +16,12 @@ func newWarmCommand() *cobra.Command {
 	var request warm.Request
 	var from, to string
 	command := &cobra.Command{
-		Use:   "warm TITLE...",
+		Use:   "warm {TITLE | DIRECTORY}...",
 		Short: "Encode titles, or a range of each, at background priority",
 		Long: `Encode titles at background priority, and wait until every segment is ready.
 
 TITLE is an ID or a path within the source. Audio and subtitles are included.
+DIRECTORY selects every media file below it.
 An interrupt withdraws the demand, and a second run encodes only what is missing.`,
 		Example: "  playhead warm premiere.mp4\n  playhead warm --to 2:00 --renditions 720p episode-1.mkv episode-2.mkv",
 		Args:    cobra.MinimumNArgs(1),
@@ -28,7 +30,7 @@ An interrupt withdraws the demand, and a second run encodes only what is missing
 				return err
 			}
 			for _, argument := range arguments {
-				request.TitleIDs = append(request.TitleIDs, parseTitleArgument(argument))
+				request.TitleIDs = append(request.TitleIDs, parseTitleArgument(path.Clean(argument)))
 			}
 			gateway, err := options.newClient()
 			if err != nil {

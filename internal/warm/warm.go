@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -36,6 +37,7 @@ const (
 
 // Request selects the segments to encode.
 type Request struct {
+	// TitleIDs can also hold the encoded paths of directories.
 	TitleIDs []string
 	// Renditions names video tracks that every title must have. Empty selects all.
 	Renditions []string
@@ -61,16 +63,23 @@ type Plan struct {
 
 // NewPlan looks up every title, so that a wrong argument fails before any segment is encoded.
 func NewPlan(ctx context.Context, gateway *client.Client, request Request) (*Plan, error) {
-	demandsByTitle := make([][]client.Demand, len(request.TitleIDs))
+	titles, err := expandDirectories(ctx, gateway, request.TitleIDs)
+	if err != nil {
+		return nil, err
+	}
+	demandsByTitle := make([][]client.Demand, len(titles))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentProbes)
-	for index, id := range request.TitleIDs {
+	for index, selected := range titles {
 		group.Go(func() error {
-			title, err := gateway.GetTitle(ctx, id)
+			title, err := gateway.GetTitle(ctx, selected.id)
+			if selected.isInDirectory && hasProblemCode(err, problem.UnsupportedMedia) {
+				return nil
+			}
 			if err == nil {
 				demandsByTitle[index], err = buildDemands(title, request)
 			}
-			return addTitleToError(id, err)
+			return addTitleToError(selected.id, err)
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -26,7 +26,7 @@ test("the cluster page follows demand, the loss of a store node and the loss of 
   process.kill(Number(process.env.STORE_PID), "SIGKILL");
   await waitForText(page, "#store-members", "unreachable");
   await waitForText(page, "#health", "Degraded");
-  await waitForText(page, "#status-error", /store-2 \(ID 3, [\d.:]+\): unreachable/);
+  await waitForText(page, "#status-error", /store-2 \(ID 3, [\d.:]+\) is unreachable/);
   await waitForText(page, "#store-members tr", /^store-2 \(ID 3, [\d.:]+\) unknownunreachable$/);
   await page.locator("#store-members tr:last-child td:first-child").selectText();
   await checkLayout(page, "cluster");

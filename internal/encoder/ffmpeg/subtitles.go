@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// captionMargin covers the loading of a CEA-608 caption and the 16 s after which a decoder erases it.
+	// captionMargin covers the loading of a CEA-608 caption and the 16 s after which a television erases it.
 	captionMargin   = 32 * time.Second
 	maxCaptionBytes = 4 << 20
 )

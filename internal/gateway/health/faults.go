@@ -56,8 +56,9 @@ func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 		l.addFault(client.HealthDegraded, "%s", labelMembers(store.Members, advice))
 	}
 	for _, member := range store.Members {
+		isNamed := slices.ContainsFunc(*l, func(fault client.Fault) bool { return strings.HasPrefix(fault.Detail, member.Label) })
 		// An operator has already dealt with a lost member.
-		if member.State != "healthy" && member.State != "lost" {
+		if member.State != "healthy" && member.State != "lost" && !isNamed {
 			l.addFault(client.HealthDegraded, "%s: %s", member.Label, member.State)
 		}
 		const advice = "purge titles or add store nodes"
