@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -36,10 +37,12 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 		return nil, err
 	}
 	command := exec.CommandContext(ctx, "/proc/self/exe", SandboxCommand)
+	command.Stdin = bytes.NewReader(encoded)
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return !strings.HasPrefix(variable, "PATH=") && !strings.HasPrefix(variable, "LD_LIBRARY_PATH=")
+	})
 	// Few threads make each node behave as on a small machine, and keep concurrent runs cheap.
-	command.Stdin, command.Env = bytes.NewReader(encoded), []string{
-		"GOMAXPROCS=4", "PATH=" + os.Getenv("PATH"), failpoint.EnvironmentVariable + "=" + strings.Join(config.Patches, ","),
-	}
+	command.Env = append(command.Env, "GOMAXPROCS=4", failpoint.EnvironmentVariable+"="+strings.Join(config.Patches, ","))
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWPID | syscall.CLONE_NEWNS | syscall.CLONE_NEWNET,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
