@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
 	"time"
 )
@@ -69,4 +71,25 @@ func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segmen
 		segment.EncodeWait, _ = time.ParseDuration(milliseconds + "ms")
 	}
 	return segment, nil
+}
+
+// GetSegmentDurations returns the duration of each segment of track, from its media playlist.
+func (c *Client) GetSegmentDurations(ctx context.Context, track Track) ([]time.Duration, error) {
+	response, err := c.sendRequest(ctx, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var durations []time.Duration
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		if text, isDuration := strings.CutPrefix(lines.Text(), "#EXTINF:"); isDuration {
+			duration, err := time.ParseDuration(strings.TrimSuffix(text, ",") + "s")
+			if err != nil {
+				return nil, fmt.Errorf("parse the playlist of track %s: %w", track.Name, err)
+			}
+			durations = append(durations, duration)
+		}
+	}
+	return durations, lines.Err()
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/framecode"
+	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 )
@@ -132,4 +135,24 @@ func TestBrowsersPresentTheExactFramesOfOriginals(t *testing.T) {
 			"-force_key_frames", "expr:"+keyframes, "-c:a", "aac", "-aac_coder", "fast", filepath.Join(source, name))
 	}
 	require.NoError(t, newBrowserTest(t, "original", startCluster(t, source, "--worker-slots", "2").Gateways[0]).Run())
+}
+
+func TestLoadVerifiesOriginalsWithLongGOPs(t *testing.T) {
+	t.Parallel()
+	source, directory := t.TempDir(), t.TempDir()
+	video := framecode.Video{SegmentCount: 20, CellPixels: 8, KeyframeInterval: 5 * time.Second}
+	require.NoError(t, video.WriteFile(t.Context(), filepath.Join(source, "film.mkv")))
+	require.NoError(t, os.WriteFile(directory+"/trace", []byte(`{"at_s": 0.5, "viewer": 1, "title": "film.mkv", "rendition": "360p"}
+		{"at_s": 0.5, "viewer": 2, "title": "film.mkv", "rendition": "original", "position_s": 23}
+		{"at_s": 4, "viewer": 2, "end": "close"}`), 0o600))
+	cluster := startCluster(t, source, "--workers", "1", "--original-digest-only")
+	runProgram(t, benchPath, "load", "--originals", "--gateway", cluster.Gateways[0],
+		"--trace", directory+"/trace", "--report", directory+"/report")
+	encoded, err := os.ReadFile(directory + "/report")
+	require.NoError(t, err)
+	var result report.Report
+	require.NoError(t, json.Unmarshal(encoded, &result))
+	require.Empty(t, result.Violations)
+	require.Positive(t, result.ColdMustWait.Count)
+	require.Zero(t, sumWorkerMetric(t, cluster, encodesStartedMetric))
 }

@@ -26,6 +26,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Var(&config.Shard, "shard", "play only this part of the viewers")
 	flags.DurationVar(&config.DemandTimeout, "demand-timeout", load.DefaultDemandTimeout,
 		"time without an answer to its demand after which a viewer leaves a gateway")
+	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
 	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")

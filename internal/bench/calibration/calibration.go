@@ -124,7 +124,8 @@ func (c *Catalog) DescribeTitles(replayed *trace.Trace) error {
 		*title = calibrated
 	}
 	for title, tracks := range replayed.ListPlayedTracks(trace.Shard{}) {
-		if highest := slices.Max(tracks); highest.Ordinal() >= title.CountRenditions() {
+		highest := slices.Max(append(slices.DeleteFunc(tracks, segment.Track.IsCopied), segment.Track360p))
+		if highest.Ordinal() >= title.CountRenditions() {
 			return fmt.Errorf("title %.80q has no rendition %s", title.ID, highest)
 		}
 	}

@@ -31,6 +31,10 @@ func (r *replay) StartFetch(fetch *viewer.Fetch) {
 		if title == nil {
 			return
 		}
+		fetchVideo, audioTracks := r.fetchSegment, title.AudioTracks
+		if id.Track = r.selectTrack(title, id.Track); id.Track == segment.TrackOriginal && title.Original != nil {
+			fetchVideo, audioTracks = r.fetchOriginal, title.Original.AudioTracks
+		}
 		rendition := findRendition(title, id.Track)
 		if rendition == nil {
 			r.results <- func() { r.recorder.AddViolation(fmt.Sprintf("title %.80q has no rendition %s", title.ID, id.Track)) }
@@ -39,7 +43,7 @@ func (r *replay) StartFetch(fetch *viewer.Fetch) {
 		latencies := viewer.Latencies{Title: time.Since(start)}
 		var audioRequest sync.WaitGroup
 		var wasAudioCold bool
-		if audio := findTrack(title.AudioTracks, func(track client.Track) bool { return track.IsDefault }); audio != nil {
+		if audio := findTrack(audioTracks, func(track client.Track) bool { return track.IsDefault }); audio != nil {
 			audioRequest.Go(func() {
 				audioID := id
 				audioID.Track, _ = segment.ParseTrack(audio.Name)
@@ -47,7 +51,7 @@ func (r *replay) StartFetch(fetch *viewer.Fetch) {
 				latencies.Audio = time.Since(start)
 			})
 		}
-		wasCold := r.fetchSegment(ctx, session, id, rendition, cmcd)
+		wasCold := fetchVideo(ctx, session, id, rendition, cmcd)
 		latencies.Video = time.Since(start)
 		if audioRequest.Wait(); ctx.Err() == nil {
 			r.results <- func() {
@@ -88,7 +92,11 @@ func (r *replay) fetchSegment(
 		if err != nil {
 			return err
 		}
-		if err := verifyMedia(initSegment, exchange.Segment.Data, id.Index, int(id.Index)+1 == track.SegmentCount); err != nil {
+		expected := newGridExtent(id.Index, int(id.Index)+1 == track.SegmentCount)
+		if expected.hasPhase = id.Track.IsCopied() && id.Track.Kind() == segment.KindAudio; id.Track == segment.TrackOriginal {
+			expected.start, expected.end = state.originalTimeline.GetStart(id.Index), state.originalTimeline.GetStart(id.Index+1)
+		}
+		if err := verifyMedia(initSegment, exchange.Segment.Data, expected); err != nil {
 			return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, track.Name, id.Index, err)
 		}
 		return nil

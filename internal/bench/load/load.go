@@ -34,6 +34,8 @@ type Config struct {
 	Trace    *trace.Trace
 	Shard    trace.Shard
 	Player   viewer.Player
+	// PrefersOriginals makes viewers play the original of each title that has one, whatever rendition the trace names.
+	PrefersOriginals bool
 	// ReadyAtStart holds the ready segments of calibrated titles, which cannot be looked up without a probe.
 	ReadyAtStart trace.SegmentSet
 	// DemandTimeout is the time without an answer to its demand after which a viewer

@@ -46,8 +46,8 @@ func buildMediaSegment(t testing.TB, startSeconds int, frames ...[]byte) []byte 
 
 func TestVerifyMediaDetectsEachFault(t *testing.T) {
 	initSegment, correct := buildInitSegment(t, "video"), buildMediaSegment(t, 6, idrFrame, nonIDRFrame)
-	require.NoError(t, verifyMedia(initSegment, correct, 3, false))
-	require.NoError(t, verifyMedia(initSegment, buildMediaSegment(t, 6, idrFrame), 3, true))
+	require.NoError(t, verifyMedia(initSegment, correct, newGridExtent(3, false)))
+	require.NoError(t, verifyMedia(initSegment, buildMediaSegment(t, 6, idrFrame), newGridExtent(3, true)))
 	for expected, body := range map[string][]byte{
 		"covers 7.000 s to 8.000 s": buildMediaSegment(t, 7, idrFrame),
 		"covers 5.000 s to 8.000 s": buildMediaSegment(t, 5, idrFrame, idrFrame, idrFrame),
@@ -59,7 +59,7 @@ func TestVerifyMediaDetectsEachFault(t *testing.T) {
 		"sync sample":               nil,
 		"malformed fMP4":            correct[:len(correct)-1],
 	} {
-		require.ErrorContains(t, verifyMedia(initSegment, body, 3, false), expected)
+		require.ErrorContains(t, verifyMedia(initSegment, body, newGridExtent(3, false)), expected)
 	}
 }
 
@@ -67,8 +67,8 @@ func FuzzVerifyMediaAcceptsAtMostOneIndex(f *testing.F) {
 	initSegment := buildInitSegment(f, "video")
 	f.Add(buildMediaSegment(f, 6, idrFrame, nonIDRFrame))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if verifyMedia(initSegment, body, 3, false) == nil {
-			require.Error(t, verifyMedia(initSegment, body, 1<<30, false))
+		if verifyMedia(initSegment, body, newGridExtent(3, false)) == nil {
+			require.Error(t, verifyMedia(initSegment, body, newGridExtent(1<<30, false)))
 		}
 	})
 }

@@ -23,16 +23,17 @@ const (
 
 // StateDemand implements viewer.Service.
 func (r *replay) StateDemand(owner *viewer.Viewer) {
-	session, titleIndex := r.getSession(owner), owner.Title.Index
+	session, titleIndex, track := r.getSession(owner), owner.Title.Index, owner.Track
 	session.sequence++
 	stated := &client.Demand{
-		Title: owner.Title.ID, Rendition: owner.Track.String(),
-		PositionSeconds: owner.Position.Seconds(), Rate: owner.Rate, Sequence: session.sequence,
+		Title: owner.Title.ID, PositionSeconds: owner.Position.Seconds(), Rate: owner.Rate, Sequence: session.sequence,
 	}
 	r.startRequest(func() {
-		if r.waitForTitle(session.ctx, session, titleIndex) == nil {
+		title := r.waitForTitle(session.ctx, session, titleIndex)
+		if title == nil {
 			return
 		}
+		stated.Rendition = r.selectTrack(title, track).String()
 		exchange := Exchange{Method: http.MethodPut, Demand: stated}
 		r.sendWithFailover(r.ctx, session, r.DemandTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
 			exchange.DemandResult, err = gateway.PutDemand(ctx, session.id, *stated)

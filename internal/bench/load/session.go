@@ -19,8 +19,9 @@ type session struct {
 	sequence     uint64
 	fetchCancels map[*viewer.Fetch]context.CancelFunc
 
-	mutex sync.Mutex
-	route *route
+	mutex     sync.Mutex
+	route     *route
+	originals []*heldOriginal
 }
 
 // route is a session's choice of gateway.

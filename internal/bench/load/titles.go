@@ -18,9 +18,10 @@ const maxConcurrentLookups = 64
 
 // titleState is what the viewers have learned about one title.
 type titleState struct {
-	// lookupSemaphore guards document. It is held during a look-up.
-	lookupSemaphore chan struct{}
-	document        *client.Title
+	// lookupSemaphore guards document and originalTimeline. It is held during a look-up.
+	lookupSemaphore  chan struct{}
+	document         *client.Title
+	originalTimeline *segment.Timeline
 	// initSegments maps an init URL to its bytes.
 	initSegments sync.Map
 }
@@ -127,6 +128,9 @@ func (r *replay) addReadySegments(ctx context.Context, segments trace.SegmentSet
 }
 
 func findRendition(title *client.Title, track segment.Track) *client.Track {
+	if track == segment.TrackOriginal && title.Original != nil {
+		return &title.Original.Track
+	}
 	return findTrack(title.Renditions, func(listed client.Track) bool { return listed.Name == track.String() })
 }
 

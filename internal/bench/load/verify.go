@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/bits"
@@ -38,8 +40,19 @@ func VerifyContent(titleID, trackName string, index uint32, body []byte) error {
 	return nil
 }
 
-// verifyMedia checks that an fMP4 segment covers its 2 s to the frame and starts with a keyframe. It decodes nothing.
-func verifyMedia(initSegment, body []byte, index uint32, isLast bool) error {
+// extent is the media time that a segment must cover.
+type extent struct {
+	start, end time.Duration
+	// hasPhase allows for copied audio, whose frames can all be up to one frame later than encoded ones.
+	isLast, hasPhase bool
+}
+
+func newGridExtent(index uint32, isLast bool) extent {
+	return extent{start: segment.StartOf(index), end: segment.StartOf(index + 1), isLast: isLast}
+}
+
+// verifyMedia checks that an fMP4 segment covers its time to the frame and starts with a keyframe. It decodes nothing.
+func verifyMedia(initSegment, body []byte, expected extent) error {
 	track, samples, err := parseSamples(initSegment, body)
 	if err != nil {
 		return err
@@ -66,13 +79,17 @@ func verifyMedia(initSegment, body []byte, index uint32, isLast bool) error {
 			return errors.New("it does not start with an IDR frame")
 		}
 	}
-	length := timescale * uint64(segment.Duration.Seconds())
-	isFirstFrameOf := func(index uint32, time uint64, frameDuration uint32) bool {
-		return time >= uint64(index)*length && time < uint64(index)*length+uint64(frameDuration)
+	isFirstFrameFrom := func(boundary time.Duration, ticks uint64, frameDuration uint32) bool {
+		if expected.hasPhase {
+			frameDuration *= 2
+		}
+		boundaryTicks := uint64(math.Round(boundary.Seconds() * float64(timescale)))
+		return ticks >= boundaryTicks && ticks < boundaryTicks+uint64(frameDuration)
 	}
-	if !isFirstFrameOf(index, first.DecodeTime, first.Dur) || !isLast && !isFirstFrameOf(index+1, end, last.Dur) {
-		return fmt.Errorf("it covers %.3f s to %.3f s, expected %s from %s",
-			float64(first.DecodeTime)/float64(timescale), float64(end)/float64(timescale), segment.Duration, segment.StartOf(index))
+	if !isFirstFrameFrom(expected.start, first.DecodeTime, first.Dur) ||
+		!expected.isLast && !isFirstFrameFrom(expected.end, end, last.Dur) {
+		return fmt.Errorf("it covers %.3f s to %.3f s, expected %s to %s",
+			float64(first.DecodeTime)/float64(timescale), float64(end)/float64(timescale), expected.start, expected.end)
 	}
 	return nil
 }

@@ -14,7 +14,9 @@ const referencePartCount = 4
 // ComputeCost returns the reference encode time of a segment of replayed: unsplit and without pre-roll.
 func (c *Cluster) ComputeCost(replayed *trace.Trace, id trace.SegmentID) time.Duration {
 	title := replayed.Titles[id.TitleIndex]
-	if title.Cost == nil {
+	if id.Track.IsCopied() {
+		return 0
+	} else if title.Cost == nil {
 		return fake.ComputeCost(c.Encoder, title.Number, id.Track, id.Index)
 	}
 	length := min(segment.Duration, max(title.Duration-segment.StartOf(id.Index), 0))
@@ -25,7 +27,9 @@ func (c *Cluster) ComputeCost(replayed *trace.Trace, id trace.SegmentID) time.Du
 // For a real title, it assumes the part that ends the longest GOP.
 func (c *Cluster) computeLongestPartCost(replayed *trace.Trace, id trace.SegmentID) (longest time.Duration) {
 	title := replayed.Titles[id.TitleIndex]
-	if title.Cost != nil {
+	if id.Track.IsCopied() {
+		return 0
+	} else if title.Cost != nil {
 		preroll := max(title.Cost.LongestGOP-segment.Duration/referencePartCount, 0)
 		return c.ComputeCost(replayed, id)/referencePartCount + time.Duration(title.Cost.DecodeRatio*float64(preroll))
 	}

@@ -5,6 +5,7 @@ package simulator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -95,6 +96,9 @@ type Simulation struct {
 
 // Run simulates config.Trace to its end. It fails only if ctx ends.
 func Run(ctx context.Context, config Config) (*report.Measurements, error) {
+	if slices.ContainsFunc(config.Trace.Events, func(event trace.Event) bool { return event.Track.IsCopied() }) {
+		return nil, errors.New("the trace plays an original, which no scheduling policy handles")
+	}
 	s := newSimulation(config)
 	pool, step := startLoopPool(s.concurrentLoops), time.Second
 	defer pool.close()

@@ -140,8 +140,8 @@ func convertLine(line Line) (Event, error) {
 	event := Event{At: ConvertSeconds(*line.AtSeconds), End: line.End}
 	if line.Rendition != "" {
 		track, err := segment.ParseTrack(line.Rendition)
-		if err != nil || track.Kind() != segment.KindVideo {
-			return event, fmt.Errorf("rendition is %.40q, expected 360p, 720p or 1080p", line.Rendition)
+		if err != nil || track.Kind() != segment.KindVideo || track.IsAligned() {
+			return event, fmt.Errorf("rendition is %.40q, expected 360p, 720p, 1080p or original", line.Rendition)
 		}
 		event.Track = track
 	}

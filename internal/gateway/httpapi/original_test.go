@@ -28,7 +28,9 @@ type fakeWorkers struct {
 
 func (*fakeWorkers) HasReachableWorker() bool { return true }
 
-func (w *fakeWorkers) Remux(_ context.Context, request *workerpb.RemuxRequest, _ time.Duration) (storeclient.Object, bool, error) {
+func (w *fakeWorkers) Remux(
+	_ context.Context, request *workerpb.RemuxRequest, _ time.Duration,
+) (storeclient.Object, bool, error) {
 	w.remuxCount.Add(1)
 	time.Sleep(time.Second)
 	if w.loseRace != nil {
