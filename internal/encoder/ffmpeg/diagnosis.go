@@ -19,7 +19,7 @@ func (e *Encoder) runDiagnosed(ctx context.Context, operation func() error) erro
 	}
 	version := e.runner.GetVersion()
 	err := operation()
-	if !isDecodingFailure(err) && !errors.Is(err, transcode.ErrForeignHeaders) {
+	if !isDecodingFailure(err) && !errors.Is(err, transcode.ErrForeignHeaders) && !errors.Is(err, transcode.ErrDamagedFrame) {
 		return err
 	}
 	if err := e.runner.ReloadInstallation(); err != nil {

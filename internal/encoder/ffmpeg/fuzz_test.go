@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"testing"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -28,16 +28,42 @@ func FuzzContainers(f *testing.F) {
 	f.Add(generateFile(f, "vob", "-f lavfi -i sine=r=48000:d=0.1 -c:a pcm_dvd"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
-		spans, err := mpeg.FindSpans(source)
-		require.NoError(t, err)
-		shifted, err := io.ReadAll(mpeg.ApplySpans(source, spans))
-		require.NoError(t, err)
-		require.Len(t, shifted, len(data))
-
 		const firstLPCMStreamID = 0xA0
 		_, lpcmErr := mpeg.BuildLPCMInput(container.NewReader(source), input.Window{Stream: &probe.Stream{ID: firstLPCMStreamID}})
-		for _, err := range []error{lpcmErr, feedIndexedVideo(container.NewReader(source))} {
-			require.True(t, err == nil || isDecodingFailure(err) || problem.GetCode(err) == problem.SourceDamaged, "%v", err)
+		for _, err := range []error{
+			lpcmErr, feedIndexedVideo(container.NewReader(source)),
+			readMPEGVideo(t, source, probe.FormatMPEGTS, 0x100), readMPEGVideo(t, source, probe.FormatMPEGPS, 0x1E0),
+		} {
+			require.True(t, err == nil || isDamage(err), "%v", err)
+		}
+	})
+}
+
+func readMPEGVideo(t *testing.T, source *io.SectionReader, format string, streamID int64) error {
+	description := &probe.Description{Format: format, Video: &probe.Video{Stream: probe.Stream{ID: streamID, End: time.Minute}}}
+	program := mpeg.SelectStreams(source, []int64{streamID})
+	layout, _, err := mpeg.SurveySource(program, description)
+	require.NoError(t, err)
+	shifted, err := io.ReadAll(mpeg.ApplySpans(program, layout.Spans))
+	require.NoError(t, err)
+	require.Len(t, shifted, int(source.Size()))
+	window := input.Window{Stream: &description.Video.Stream, Kind: segment.KindVideo, Start: 2 * time.Second, End: time.Minute}
+	_, readErr := io.ReadAll(layout.ListSeekingInputs(source, description, window)[0].Command.Source)
+	_, _, err = mpeg.FindVideoExcerpt(source, description, window)
+	return cmp.Or(readErr, err)
+}
+
+// FuzzBitstream requires that no configuration record or packet makes a bitstream parser panic.
+func FuzzBitstream(f *testing.F) {
+	for record, options := range map[string]string{"avcC": h264Options, "hvcC": hevcOptions} {
+		data := generateFile(f, "mp4", "-f lavfi -i color=s=64x64:d=0.04 %s", options)
+		f.Add(data[bytes.LastIndex(data, []byte(record))+len(record):], data[bytes.Index(data, []byte("mdat"))+4:])
+	}
+	f.Fuzz(func(t *testing.T, configuration, packet []byte) {
+		for _, codec := range []string{"h264", "hevc", "mpeg2video"} {
+			video := &probe.Video{Stream: probe.Stream{Codec: codec}, PixelAspectRatio: -1}
+			require.False(t, container.HasBitstreamAspectRatio(video, configuration, packet))
+			require.True(t, container.MayChangeFormat(codec, configuration, packet) || len(configuration) > 0)
 		}
 	})
 }

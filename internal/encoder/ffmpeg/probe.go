@@ -11,7 +11,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/matroska"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/problem"
@@ -59,18 +58,10 @@ func (p *titleProbe) describeSource(ctx context.Context) error {
 		return err
 	}
 	description, err := probe.Describe(ctx, p.runner, head)
-	if err != nil {
+	if p.data.Description = description; err != nil || !description.IsMPEG() {
 		return err
 	}
-	// Programs have separate clocks, which would look like discontinuities.
-	if description.IsMPEG() && description.ProgramCount <= 1 {
-		if p.data.Spans, err = mpeg.FindSpans(p.source); len(p.data.Spans) > 0 {
-			p.source = mpeg.ApplySpans(p.source, p.data.Spans)
-			description, err = probe.Describe(ctx, p.runner, p.source)
-		}
-	}
-	p.data.Description = description
-	return err
+	return p.surveyMPEG(ctx)
 }
 
 // indexSource builds the index, if the container has one, and finds the end of each stream.
@@ -79,6 +70,8 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 	case description.Format == probe.FormatMP4 && p.tables != nil:
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		return nil
+	case description.IsMPEG():
+		return p.measureMPEGEnds(ctx)
 	case description.Format == probe.FormatMatroska:
 		p.data.Matroska, err = matroska.BuildIndex(container.NewReader(p.source), description, &p.pages)
 		if !errors.Is(err, container.ErrUnsupported) {
@@ -90,11 +83,14 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 }
 
 func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segment.Manifest, error) {
-	tracks, err := listMediaTracks(p.data.Description, p.usesBFrames)
-	if err != nil {
+	if err := p.indexSource(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.indexSource(ctx); err != nil {
+	if err := p.refineVideo(ctx); err != nil {
+		return nil, err
+	}
+	tracks, err := listMediaTracks(p.data.Description, p.usesBFrames)
+	if err != nil {
 		return nil, err
 	}
 	subtitleTracks, err := p.listSubtitleTracks(ctx, file)

@@ -33,6 +33,9 @@ var defectChecks = []func(*review, context.Context) error{
 	(*review).compareTracks,
 	(*review).checkAudio,
 	(*review).checkMatroskaSubtitles,
+	(*review).compareVideo,
+	(*review).checkLastGOPs,
+	(*review).checkKeyframes,
 }
 
 func newDefect(format string, arguments ...any) error {

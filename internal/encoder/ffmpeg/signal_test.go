@@ -50,8 +50,9 @@ func (s signal) generateSource(t testing.TB) []byte {
 
 // decodeFrameNumbers returns the number in each frame of a video track. Bars in the lower half add higher bits.
 func decodeFrameNumbers(t *testing.T, track []byte) (numbers []int) {
-	pixels := runFFmpeg(t, track,
-		"-xerror -i - -vf scale=%d:2:flags=area,format=gray -fps_mode passthrough -f rawvideo -", barCount)
+	pixels := runFFmpeg(t, nil,
+		"-xerror -i %s -vf scale=%d:2:flags=area,format=gray,setpts=N/TB -fps_mode passthrough -f rawvideo -",
+		writeTemporaryFile(t, "track", track), barCount)
 	for frame := range slices.Chunk(pixels, 2*barCount) {
 		number := 0
 		for bit, pixel := range frame {

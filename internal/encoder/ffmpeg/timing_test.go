@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math"
@@ -69,7 +70,33 @@ func removeVUI(t *testing.T, data []byte) []byte {
 	return nil
 }
 
+// skipFirstSecond adds an edit list.
+func skipFirstSecond(t *testing.T, data []byte) []byte {
+	return generateFile(t, "mp4", "-ss 1 -i %s -c copy", writeTemporaryFile(t, "whole.mp4", data))
+}
+
+// shiftSyncSamples makes the stss box list the frame after each keyframe but the first.
+func shiftSyncSamples(_ *testing.T, data []byte) []byte {
+	table := data[bytes.LastIndex(data, []byte("stss"))+8:]
+	for entry := range slices.Chunk(table[8:4+4*binary.BigEndian.Uint32(table)], 4) {
+		binary.BigEndian.PutUint32(entry, binary.BigEndian.Uint32(entry)+1)
+	}
+	return data
+}
+
+// newRemovedBoxCase returns an MP4 source without its last box of boxType.
+func newRemovedBoxCase(boxType, options string) timingCase {
+	return timingCase{
+		signal: signal{extension: "mp4", options: options}, mayFallBack: true,
+		rewriteSource: func(_ *testing.T, data []byte) []byte {
+			copy(data[bytes.LastIndex(data, []byte(boxType)):], "free")
+			return data
+		},
+	}
+}
+
 const (
+	mpeg4Options         = "-c:v mpeg4 -q:v 3 -g 40 -sc_threshold 1000000000" + aacOptions
 	mpeg2Options         = "-c:v mpeg2video -q:v 3 -g 15 -bf 2 "
 	dvdOptions           = mpeg2Options + "-b:v 2M -minrate 2M -maxrate 2M -bufsize 1M "
 	vp8Options           = "-c:v libvpx -deadline realtime -b:v 500k -g 37 "
@@ -84,9 +111,7 @@ var commonTimingCases = map[string]timingCase{
 	"mp4_fragmented": newCase("mp4", mainOptions+"-movflags frag_keyframe+delay_moov", 0),
 	"mp4_edit_list": {
 		signal: signal{extension: "mp4"}, audio: sweepExpectation{skippedSeconds: 1},
-		rewriteSource: func(t *testing.T, data []byte) []byte {
-			return generateFile(t, "mp4", "-ss 1 -i %s -c copy", writeTemporaryFile(t, "whole.mp4", data))
-		},
+		rewriteSource: skipFirstSecond,
 	},
 	"mp4_without_reorder_depth": {signal: signal{extension: "mp4", options: mainOptions + "-g 50"}, rewriteSource: removeVUI},
 	"mkv_60fps_open_gop": {signal: signal{
@@ -108,33 +133,49 @@ var commonTimingCases = map[string]timingCase{
 			}.generateSource(t)...)
 		},
 	},
-	"avi_b_frames": newCase("avi", h264Options+"-c:a pcm_s16le", 22050),
-	"mp3":          newCase("mp3", "-vn -q:a 0", 44100),
+	"avi_b_frames":         newCase("avi", h264Options+"-c:a pcm_s16le", 22050),
+	"mp4_nonstandard_rate": {signal: signal{extension: "mp4", frameRate: 30036.0 / 1001, options: mainOptions + "-g 250"}},
+	"mp4_wrong_sync_samples": {
+		signal: signal{extension: "mp4", options: mpeg4Options}, rewriteSource: shiftSyncSamples, mayFallBack: true,
+	},
+	"mp4_short_open_gops": {
+		signal: signal{extension: "mp4", frameRate: 2, options: mainOptions + "-g 5 -x264opts open-gop=1"},
+	},
+	"mxf_b_frames":               newCase("mxf", h264Options+"-c:a pcm_s16le", 0),
+	"vob_many_frames_per_packet": newCase("vob", mpeg2Options+"-c:a ac3", 0),
+	"mp3":                        newCase("mp3", "-vn -q:a 0", 44100),
 }
 
 var rareTimingCases = map[string]timingCase{
-	"mp4_runs":             {signal: signal{extension: "mp4"}, runLength: 3},
-	"mp4_negative_offsets": newCase("mp4", mainOptions+"-movflags negative_cts_offsets", 0),
-	"mp4_late_start":       {signal: signal{extension: "mp4", options: mainOptions + "-output_ts_offset 7.3"}},
-	"mp4_late_audio":       newGapCase("mp4", interval{}, interval{0, 3}),
-	"mp4_short_video":      newGapCase("mp4", interval{1.6, 7}, interval{}),
-	"mp4_hevc":             newCase("mp4", hevcOptions+"-c:a ac3", 0),
-	"mp4_1fps":             {signal: signal{extension: "mp4", frameRate: 1}},
-	"mp4_120fps":           {signal: signal{extension: "mp4", frameRate: 120}},
-	"mp4_intra_refresh":    {signal: signal{extension: "mp4", options: mainOptions + "-intra-refresh 1"}, mayFallBack: true},
-	"mov_prores":           newCase("mov", "-c:v prores_ks -c:a pcm_s24le", 96000),
-	"mkv_gaps":             newGapCase("mkv", interval{1, 4.6}, interval{1.5, 4.5}),
-	"mkv_short_audio":      newGapCase("mkv", interval{}, interval{1, 7}),
-	"mkv_av1_flac":         newCase("mkv", "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 37 -c:a flac", 96000),
-	"mkv_truehd":           newCase("mkv", h264Options+"-c:a truehd -strict -2", 0),
-	"mkv_8khz":             newCase("mkv", h264Options+"-c:a pcm_s16le", 8000),
-	"mkv_negative_gop":     {signal: signal{extension: "mkv", options: mainOptions + negativeStartOptions + "-0.5"}},
-	"mkv_negative_pcm":     newCase("mkv", h264Options+"-c:a pcm_s24le -ar 48000"+negativeStartOptions+"-2.3", 44100),
-	"mkv_all_negative":     newCase("mkv", mainOptions+negativeStartOptions+"-20", 0),
-	"webm_negative_opus":   newCase("webm", vp8Options+"-c:a libopus -b:a 160k"+negativeStartOptions+"-3", 0),
-	"vob_lpcm_16_bit":      newCase("vob", dvdOptions+"-c:a pcm_dvd -sample_fmt s16", 0),
-	"vob_lpcm_96khz":       newCase("vob", mpeg2Options+"-c:a pcm_dvd -f dvd", 96000),
-	"vob_lpcm_raw":         newCase("vob", mpeg2Options+"-c:a pcm_s16be -f dvd", 0),
+	"mp4_runs":              {signal: signal{extension: "mp4"}, runLength: 3},
+	"mp4_negative_offsets":  newCase("mp4", mainOptions+"-movflags negative_cts_offsets", 0),
+	"mp4_late_start":        {signal: signal{extension: "mp4", options: mainOptions + "-output_ts_offset 7.3"}},
+	"mp4_late_audio":        newGapCase("mp4", interval{}, interval{0, 3}),
+	"mp4_short_video":       newGapCase("mp4", interval{1.6, 7}, interval{}),
+	"mp4_hevc":              newCase("mp4", hevcOptions+"-c:a ac3", 0),
+	"mp4_1fps":              {signal: signal{extension: "mp4", frameRate: 1}},
+	"mp4_120fps":            {signal: signal{extension: "mp4", frameRate: 120}},
+	"mp4_intra_refresh":     {signal: signal{extension: "mp4", options: mainOptions + "-intra-refresh 1"}, mayFallBack: true},
+	"mp4_h264_without_stss": newRemovedBoxCase("stss", mainOptions),
+	"mp4_hevc_without_stss": newRemovedBoxCase("stss", hevcOptions+aacOptions),
+	"mp4_vp9_without_stss":  newRemovedBoxCase("stss", "-c:v libvpx-vp9 -deadline realtime -g 37"+aacOptions),
+	"mp4_without_ctts":      newRemovedBoxCase("ctts", mainOptions+"-movflags negative_cts_offsets"),
+	"mxf_open_gop":          newCase("mxf", h264Options+"-x264opts open-gop=1 -g 35 -c:a pcm_s16le", 0),
+	"mxf_one_b_frame":       newCase("mxf", h264Options+"-bf 1 -g 12 -c:a pcm_s16le", 0),
+	"mov_animation":         newCase("mov", "-c:v qtrle -g 37"+aacOptions, 0),
+	"mov_prores":            newCase("mov", "-c:v prores_ks -c:a pcm_s24le", 96000),
+	"mkv_gaps":              newGapCase("mkv", interval{1, 4.6}, interval{1.5, 4.5}),
+	"mkv_short_audio":       newGapCase("mkv", interval{}, interval{1, 7}),
+	"mkv_av1_flac":          newCase("mkv", "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 37 -c:a flac", 96000),
+	"mkv_truehd":            newCase("mkv", h264Options+"-c:a truehd -strict -2", 0),
+	"mkv_8khz":              newCase("mkv", h264Options+"-c:a pcm_s16le", 8000),
+	"mkv_negative_gop":      {signal: signal{extension: "mkv", options: mainOptions + negativeStartOptions + "-0.5"}},
+	"mkv_negative_pcm":      newCase("mkv", h264Options+"-c:a pcm_s24le -ar 48000"+negativeStartOptions+"-2.3", 44100),
+	"mkv_all_negative":      newCase("mkv", mainOptions+negativeStartOptions+"-20", 0),
+	"webm_negative_opus":    newCase("webm", vp8Options+"-c:a libopus -b:a 160k"+negativeStartOptions+"-3", 0),
+	"vob_lpcm_16_bit":       newCase("vob", dvdOptions+"-c:a pcm_dvd -sample_fmt s16", 0),
+	"vob_lpcm_96khz":        newCase("vob", mpeg2Options+"-c:a pcm_dvd -f dvd", 96000),
+	"vob_lpcm_raw":          newCase("vob", mpeg2Options+"-c:a pcm_s16be -f dvd", 0),
 	"vob_lpcm_mono": {
 		signal: signal{extension: "vob", options: dvdOptions + "-c:a pcm_dvd", audioFilter: "pan=mono|c0=1.414*c0"},
 		// Only the first audio packet starts with a whole block. It becomes padding.
@@ -142,24 +183,25 @@ var rareTimingCases = map[string]timingCase{
 			return bytes.Replace(data, []byte{0, 0, 1, 0xBD}, []byte{0, 0, 1, 0xBE}, 1)
 		},
 	},
-	"mpg_lpcm":      newCase("mpg", mpeg2Options+"-c:a pcm_s16be", 0),
-	"webm_vorbis":   newCase("webm", "-c:v libvpx-vp9 -deadline realtime -g 37 -c:a libvorbis -q:a 8", 44100),
-	"ts_gaps":       newGapCase("ts", interval{1, 4.6}, interval{1.5, 4.5}),
-	"ts_interlaced": newCase("ts", mpeg2Options+"-flags +ilme+ildct -c:a mp2", 0),
-	"m2ts":          newCase("m2ts", hevcOptions+"-c:a eac3", 0),
-	"vob":           newCase("vob", dvdOptions+"-c:a ac3", 0),
-	"mpg":           newCase("mpg", "-c:v mpeg1video -q:v 3 -c:a mp2", 44100),
-	"avi_mpeg4":     newCase("avi", "-c:v mpeg4 -q:v 3 -bf 2 -c:a libmp3lame -q:a 0", 44100),
-	"avi_mjpeg":     newCase("avi", "-c:v mjpeg -pix_fmt yuvj422p -c:a adpcm_ms", 0),
-	"flv_gaps":      newGapCase("flv", interval{1, 4.6}, interval{1.5, 4.5}),
-	"wmv":           newCase("wmv", "-c:v wmv2 -q:v 3 -c:a wmav2 -b:a 192k", 0),
-	"ogv":           newCase("ogv", "-c:v libtheora -q:v 7 -c:a libvorbis -q:a 8", 44100),
-	"mxf":           newCase("mxf", mpeg2Options+"-c:a pcm_s16le", 0),
-	"m4a":           newCase("m4a", "-vn"+aacOptions, 0),
-	"aac":           newCase("aac", "-vn"+aacOptions, 0),
-	"opus":          newCase("opus", "-vn -b:a 160k", 0),
-	"flac":          newCase("flac", "-vn", 44100),
-	"wav":           newCase("wav", "-vn", 16000),
+	"mpg_lpcm":            newCase("mpg", mpeg2Options+"-c:a pcm_s16be", 0),
+	"webm_vorbis":         newCase("webm", "-c:v libvpx-vp9 -deadline realtime -g 37 -c:a libvorbis -q:a 8", 44100),
+	"ts_nonstandard_rate": {signal: signal{extension: "ts", frameRate: 12.25}},
+	"ts_gaps":             newGapCase("ts", interval{1, 4.6}, interval{1.5, 4.5}),
+	"ts_interlaced":       newCase("ts", mpeg2Options+"-flags +ilme+ildct -c:a mp2", 0),
+	"m2ts":                newCase("m2ts", hevcOptions+"-c:a eac3", 0),
+	"vob":                 newCase("vob", dvdOptions+"-c:a ac3", 0),
+	"mpg":                 newCase("mpg", "-c:v mpeg1video -q:v 3 -c:a mp2", 44100),
+	"avi_mpeg4":           newCase("avi", "-c:v mpeg4 -q:v 3 -bf 2 -c:a libmp3lame -q:a 0", 44100),
+	"avi_mjpeg":           newCase("avi", "-c:v mjpeg -pix_fmt yuvj422p -c:a adpcm_ms", 0),
+	"flv_gaps":            newGapCase("flv", interval{1, 4.6}, interval{1.5, 4.5}),
+	"wmv":                 newCase("wmv", "-c:v wmv2 -q:v 3 -c:a wmav2 -b:a 192k", 0),
+	"ogv":                 newCase("ogv", "-c:v libtheora -q:v 7 -c:a libvorbis -q:a 8", 44100),
+	"mxf":                 newCase("mxf", mpeg2Options+"-c:a pcm_s16le", 0),
+	"m4a":                 newCase("m4a", "-vn"+aacOptions, 0),
+	"aac":                 newCase("aac", "-vn"+aacOptions, 0),
+	"opus":                newCase("opus", "-vn -b:a 160k", 0),
+	"flac":                newCase("flac", "-vn", 44100),
+	"wav":                 newCase("wav", "-vn", 16000),
 }
 
 func TestTiming(t *testing.T) {
@@ -177,11 +219,7 @@ func TestTiming(t *testing.T) {
 
 func (c timingCase) checkTitle(t *testing.T) {
 	t.Parallel()
-	data := c.generateSource(t)
-	if c.rewriteSource != nil {
-		data = c.rewriteSource(t, data)
-	}
-	title := probeTitle(t, data)
+	title := probeTitle(t, c.generateRewrittenSource(t))
 	seconds := title.Manifest.Duration.Seconds()
 	require.InDelta(t, signalSeconds-c.audio.skippedSeconds, seconds, max(1/c.getFrameRate(), 0.07))
 	require.NotNil(t, title.Manifest.FindTrack(firstAudioTrack))
@@ -204,7 +242,7 @@ func (c timingCase) checkTitle(t *testing.T) {
 
 func (c timingCase) listExpectedFrames(seconds float64) (numbers []int) {
 	rate := c.getFrameRate()
-	step, first := int(math.Ceil(rate/30)), int(c.audio.skippedSeconds*rate)
+	step, first := max(int(math.Round(rate/30)), 1), int(c.audio.skippedSeconds*rate)
 	for number := first; number < first+int(math.Round(seconds*rate)); number += step {
 		if c.still.contains(float64(number) / rate) {
 			numbers = append(numbers, int(c.still.start*rate))

@@ -5,6 +5,7 @@ package container
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"math"
@@ -12,11 +13,15 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // ErrUnsupported means that only ffmpeg can demultiplex a source, or a part of it.
 var ErrUnsupported = errors.New("malformed or unsupported container structure")
+
+// ErrOverwritten means that a part of a source was replaced by other bytes, which ffmpeg would skip or conceal.
+var ErrOverwritten = problem.Errorf(problem.SourceDamaged, "the source is damaged")
 
 // Index locates the packets of a source.
 type Index interface {
@@ -26,7 +31,7 @@ type Index interface {
 	FindExcerpt(reader *Reader, loadPage PageLoader, window input.Window) (*Excerpt, error)
 	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
 	ListExtents(pages Pages, stream *probe.Stream, sourceSize int64) iter.Seq[Extent]
-	// ReadCodecConfiguration returns the AVCDecoderConfigurationRecord or AudioSpecificConfig
+	// ReadCodecConfiguration returns the AVC or HEVC decoder configuration record, or the AudioSpecificConfig
 	// of a stream. It fails with ErrUnsupported if the packets are compressed or encrypted.
 	ReadCodecConfiguration(loadPage PageLoader, streamIndex int) ([]byte, error)
 	// SplitFrames returns the codec frames in the bytes of one sample.
@@ -128,6 +133,9 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 			data, err := reader.ReadRange(sample.Offset, sample.Size)
 			if err != nil {
 				return err
+			}
+			if IsZeroFilled(window.Stream.Codec, data[e.PayloadOffset:]) {
+				return fmt.Errorf("%w: the packet at offset %d is zero-filled", ErrOverwritten, sample.Offset)
 			}
 			if sample.PTS < firstShownPTS && isDisposable(data[e.PayloadOffset:]) {
 				continue

@@ -29,8 +29,12 @@ type Input struct {
 	// MayStartLate means that the first decoded frame can follow the start of
 	// the window although the stream has earlier frames.
 	MayStartLate bool
-	// MayStartBetweenKeyframes means that the first frames can lack their references.
-	MayStartBetweenKeyframes bool
+	// SeekMargin is how long before the window ffmpeg starts to read.
+	SeekMargin time.Duration
+	// HasConstantFormat means that all frames have the size, aspect ratio and scan type of the stream's first.
+	HasConstantFormat bool
+	// MayLosePackets means that decoding errors are concealed, as by a broadcast receiver.
+	MayLosePackets bool
 }
 
 // NewPipedCommand returns the command of an input to which feed writes an MP4 or Matroska file with one stream.
@@ -57,30 +61,36 @@ const seekMarginFactor = 4
 
 // ListSeekingInputs returns inputs in which ffmpeg demultiplexes source itself.
 // Each seeks further back than the one before, and the last cannot start late.
-func ListSeekingInputs(source *io.SectionReader, description *probe.Description, window Window) []Input {
-	selector := fmt.Sprint("0:", window.Stream.Index)
+// timestampOffset converts the timestamps in source to those of window.
+func ListSeekingInputs(
+	source *io.SectionReader, timestampOffset time.Duration, description *probe.Description, window Window,
+) []Input {
+	const minAnalysisBytes = 16_000_000
+	analysisBytes, analysisDuration := minAnalysisBytes+window.Stream.StartOffset, window.Stream.Start-description.Start+time.Second
+	if description.IsMPEG() && window.Stream.StartOffset > 0 {
+		analysisDuration = time.Second // source starts at that offset.
+	}
 	margin := time.Millisecond // Some demuxers round to the nearest frame.
 	if description.IsMPEG() {
-		// Streams are numbered in the order of discovery, and a seek ignores keyframes.
-		selector, margin = fmt.Sprint("0:i:", window.Stream.ID), 2*time.Second
+		margin = 2 * time.Second // A seek ignores keyframes.
 	} else if window.Kind == segment.KindAudio {
 		margin = time.Second
 	}
-	analysisDuration := window.Stream.Start - description.Start + time.Second
 	newInput := func(seekArguments ...string) Input {
 		arguments := slices.Concat(
-			[]string{"-f", description.Format, "-probesize", "16M", "-analyzeduration", fmt.Sprint(analysisDuration.Microseconds())},
-			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", selector})
+			[]string{"-f", description.Format, "-probesize", fmt.Sprint(analysisBytes)},
+			[]string{"-analyzeduration", fmt.Sprint(analysisDuration.Microseconds())},
+			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", "0:" + description.FormatSelector(window.Stream)})
 		return Input{
 			Command:         process.Command{Source: source, Arguments: arguments},
-			TimestampOffset: -window.Stream.DecoderDelay,
-			MayStartLate:    len(seekArguments) > 0, MayStartBetweenKeyframes: len(seekArguments) > 0,
+			TimestampOffset: timestampOffset - window.Stream.DecoderDelay,
+			MayStartLate:    len(seekArguments) > 0, SeekMargin: margin, MayLosePackets: description.IsMPEG(),
 		}
 	}
 	var inputs []Input
-	target := min(window.Start, window.Stream.End)
-	for ; target-margin > window.Stream.Start+time.Second; margin = max(margin*seekMarginFactor, time.Second) {
-		position := fmt.Sprint((target - margin).Microseconds(), "us")
+	target, earliestTarget := min(window.Start, window.Stream.End), max(window.Stream.Start, timestampOffset)+time.Second
+	for ; target-margin > earliestTarget; margin = max(margin*seekMarginFactor, time.Second) {
+		position := fmt.Sprint((target - margin - timestampOffset).Microseconds(), "us")
 		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", position))
 		if window.Kind == segment.KindAudio && margin > MaxInterleaveError {
 			inputs[len(inputs)-1].MayStartLate = false // The window starts in a gap.

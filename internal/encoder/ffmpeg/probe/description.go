@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -28,13 +29,17 @@ type Description struct {
 	Origin time.Duration
 	// DeclaredDuration is the container's own figure, which can be 0 or an estimate.
 	DeclaredDuration time.Duration `json:"-"`
-	ProgramCount     int           `json:"-"`
+	// ProgramStreamIDs lists the streams of the played program, if a transport stream has others.
+	ProgramStreamIDs []int64 `json:",omitempty"`
 	// Video is nil for an audio-only source.
 	Video     *Video
 	Audio     []*Audio
 	Subtitles []*Stream
 	// Warnings become segment.Manifest.Warnings.
 	Warnings []string `json:"-"`
+
+	// reports holds every stream of the played program.
+	reports []streamReport
 }
 
 // Stream holds the properties common to all kinds of stream.
@@ -45,6 +50,8 @@ type Stream struct {
 	Codec string
 	// Start is the timestamp of the first decodable frame. No frame lies after End.
 	Start, End time.Duration
+	// StartOffset is set if the stream starts too late for ffmpeg's analysis of the source. It precedes the first packet.
+	StartOffset int64 `json:",omitempty"`
 	// DecoderDelay is how much later than its presentation time ffmpeg stamps a decoded frame.
 	DecoderDelay time.Duration
 	// Language is a BCP 47 tag or empty.
@@ -60,14 +67,23 @@ type Stream struct {
 // Video describes a video stream.
 type Video struct {
 	Stream
-	// Width and Height are the stored dimensions.
+	// Width and Height are the stored dimensions, without Crop.
 	Width, Height int
+	Crop          Crop `json:",omitzero"`
 	// PixelAspectRatio is the width of a stored pixel divided by its height.
 	PixelAspectRatio float64
+	// FollowsAspectChanges means that each decoded frame states its own ratio, which the container does not override.
+	FollowsAspectChanges bool `json:",omitempty"`
 	// The displayed picture is the stored one transposed, then flipped, as these fields say.
 	IsTransposed, IsFlippedHorizontally, IsFlippedVertically bool
 	// MayBeInterlaced means that some frames can carry the interlaced flag.
 	MayBeInterlaced bool
+	// FieldOrder is "tff" or "bff" if the container marks the video as interlaced, but the frames do not.
+	FieldOrder string `json:",omitempty"`
+	// HasUnorderedTimestamps means that the container stamps reordered frames in decoding order.
+	HasUnorderedTimestamps bool `json:",omitempty"`
+	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
+	X264Build int `json:",omitempty"`
 	// FrameRate is the constant output rate.
 	FrameRate segment.FrameRate
 	// SourceFrameDuration is the nominal duration of a source frame, at most that of an output frame.
@@ -78,7 +94,12 @@ type Video struct {
 	PixelFormat string
 	// The colour properties use ffmpeg's names and are empty if unknown.
 	ColorSpace, ColorPrimaries, ColorTransfer string
+
+	mayExceedFrameRate bool
 }
+
+// Crop counts the pixels at each edge of a decoded frame that the container hides.
+type Crop struct{ Left, Top, Right, Bottom int }
 
 // Audio describes an audio stream.
 type Audio struct {
@@ -123,3 +144,11 @@ func (d *Description) SetOrigin() {
 
 // IsMPEG reports whether the source is an MPEG transport or program stream.
 func (d *Description) IsMPEG() bool { return d.Format == FormatMPEGTS || d.Format == FormatMPEGPS }
+
+// FormatSelector returns ffmpeg's specifier of stream. MPEG streams are numbered in the order of discovery, which varies.
+func (d *Description) FormatSelector(stream *Stream) string {
+	if d.IsMPEG() {
+		return fmt.Sprint("i:", stream.ID)
+	}
+	return fmt.Sprint(stream.Index)
+}

@@ -36,13 +36,32 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 	if err != nil {
 		return nil, err
 	}
+	var arguments []string
+	if isIncomplete, err := lacksDeclaredFLVStream(source, head); err != nil {
+		return nil, err
+	} else if isIncomplete {
+		arguments = exhaustiveAnalysisArguments
+		if head, err = readHead(ctx, runner, source, arguments...); err != nil {
+			return nil, err
+		}
+	}
+	return describeHead(ctx, runner, source, head, arguments)
+}
+
+// describeHead completes head, which ffprobe has reported when given arguments.
+func describeHead(
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, head *report, arguments []string,
+) (*Description, error) {
 	description := &Description{Start: time.Duration(head.Format.StartTime), DeclaredDuration: time.Duration(head.Format.Duration)}
 	description.Format, _, _ = strings.Cut(head.Format.Name, ",")
-	description.ProgramCount = head.Format.ProgramCount
-	for _, stream := range selectStreams(head.Streams) {
-		stream.setEntries(head.Entries)
+	for index := range head.Streams {
+		head.Streams[index].setEntries(head.Entries)
+	}
+	description.selectProgram(head)
+	for _, stream := range selectStreams(description.reports) {
 		if needsMorePackets(&stream, description.Format) {
-			streamHead, err := readHead(ctx, runner, source, "-select_streams", strconv.Itoa(stream.Index))
+			selection := []string{"-select_streams", strconv.Itoa(stream.Index)}
+			streamHead, err := readHead(ctx, runner, source, slices.Concat(arguments, selection)...)
 			if err != nil {
 				return nil, err
 			}
@@ -53,7 +72,10 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 			description.Subtitles = append(description.Subtitles, new(describeStream(&stream)))
 		case len(stream.packets) == 0:
 		case stream.Type == "video":
-			description.Video = describeVideo(&stream, description.Format)
+			description.Video = describeVideo(&stream, description.Format, description.DeclaredDuration)
+			if err := (Scanner{runner, source, description}).examineBitstream(ctx, &stream); err != nil {
+				return nil, err
+			}
 		case len(stream.frames) > 0:
 			description.Audio = append(description.Audio, describeAudio(&stream))
 		}
@@ -61,8 +83,13 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 	if len(description.ListMediaStreams()) == 0 {
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
+	for _, stream := range description.ListMediaStreams() {
+		if description.Format == formatFLV {
+			stream.StartOffset = stream.FirstPacketOffset
+		}
+	}
 	assignChannels(description)
-	description.Warnings = listIgnoredStreams(head.Streams, description)
+	description.Warnings = listIgnoredStreams(description.reports, description)
 	description.SetOrigin()
 	return description, nil
 }
@@ -83,7 +110,7 @@ func newCommand(source *io.SectionReader, arguments ...string) process.Command {
 	// The limits let ffprobe find an audio stream that starts late in a container without a header.
 	limits := []string{"-analyzeduration", "15M", "-probesize", "16M"}
 	return process.Command{
-		IsProbe: true, IsUrgent: true, Source: source, Arguments: slices.Concat(arguments, limits, sourceproxy.ListInputArguments()),
+		IsProbe: true, IsUrgent: true, Source: source, Arguments: slices.Concat(limits, arguments, sourceproxy.ListInputArguments()),
 	}
 }
 
@@ -95,7 +122,7 @@ func newHeadCommand(source *io.SectionReader, arguments ...string) process.Comma
 		// Without real_time, ffprobe 5.1 prints a CEA-608 caption that is still shown at the end in an endless loop.
 		"-real_time", "1",
 		"-of", "json", "-skip_frame", "nokey", "-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
-		"format=format_name,nb_programs,start_time,duration:stream:packet=stream_index,pts,pos,flags:"+
+		"format=format_name,start_time,duration:program=program_id:stream:packet=stream_index,pts,pos,flags:"+
 			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
 	command.IsRecurring = len(arguments) == 0
 	return command
@@ -113,32 +140,12 @@ func readHead(ctx context.Context, runner *process.Runner, source *io.SectionRea
 	return &head, nil
 }
 
-// selectStreams returns the largest video stream other than cover art, the audio streams and the text subtitle streams.
-func selectStreams(streams []streamReport) []streamReport {
-	var video, audio, subtitles []streamReport
-	for _, stream := range streams {
-		switch {
-		case mayHoldText(&stream) && len(subtitles) < maxStreamsPerKind:
-			stream.Type, stream.Codec = "subtitle", cmp.Or(stream.Codec, stream.CodecTag)
-			subtitles = append(subtitles, stream)
-		case stream.Codec == "" || stream.ChannelCount > maxChannelCount:
-		case stream.Type == "video" && stream.Width > 0 && stream.Height > 0 && stream.Disposition["attached_pic"] == 0:
-			video = append(video, stream)
-		case stream.Type == "audio" && stream.SampleRate > 0 && len(audio) < maxStreamsPerKind:
-			audio = append(audio, stream)
-		}
-	}
-	slices.SortStableFunc(video, func(a, b streamReport) int { return cmp.Compare(b.Width*b.Height, a.Width*a.Height) })
-	return slices.Concat(video[:min(len(video), 1)], audio, subtitles)
-}
-
 func describeStream(report *streamReport) Stream {
 	stream := Stream{
-		Index: report.Index, Codec: report.Codec, IsDefault: report.Disposition["default"] != 0,
+		Index: report.Index, ID: report.getID(), Codec: report.Codec, IsDefault: report.Disposition["default"] != 0,
 		Language: normalizeLanguage(report.Tags["language"]),
 		Label:    fmt.Sprintf("%.100s", cmp.Or(report.Tags["title"], report.Tags["name"])), Roles: describeRoles(report),
 	}
-	stream.ID, _ = strconv.ParseInt(report.ID, 0, 64)
 	if len(report.packets) > 0 && report.packets[0].PTS != nil {
 		stream.FirstPacketOffset, stream.FirstPacketPTS = report.packets[0].Position, *report.packets[0].PTS
 	}

@@ -1,6 +1,8 @@
 package probe
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -10,11 +12,13 @@ import (
 // report is the JSON output of ffprobe.
 type report struct {
 	Format struct {
-		Name         string  `json:"format_name"`
-		ProgramCount int     `json:"nb_programs"`
-		StartTime    seconds `json:"start_time"`
-		Duration     seconds `json:"duration"`
+		Name      string  `json:"format_name"`
+		StartTime seconds `json:"start_time"`
+		Duration  seconds `json:"duration"`
 	} `json:"format"`
+	Programs []struct {
+		Streams []streamReport `json:"streams"`
+	} `json:"programs"`
 	Streams []streamReport `json:"streams"`
 	Entries []entryReport  `json:"packets_and_frames"`
 }
@@ -40,6 +44,8 @@ type streamReport struct {
 	SampleAspectRatio ratio  `json:"sample_aspect_ratio"`
 	BaseFrameRate     ratio  `json:"r_frame_rate"`
 	AverageFrameRate  ratio  `json:"avg_frame_rate"`
+	FrameCount        int64  `json:"nb_frames,string"`
+	Profile           string `json:"profile"`
 	ReorderDepth      int    `json:"has_b_frames"`
 	NALLengthSize     int    `json:"nal_length_size,string"`
 	FieldOrder        string `json:"field_order"`
@@ -49,6 +55,9 @@ type streamReport struct {
 	ColorTransfer     string `json:"color_transfer"`
 	SideData          []struct {
 		DisplayMatrix string `json:"displaymatrix"`
+		// DolbyVisionCompatibility identifies the standard that the base layer conforms to. 0 is none.
+		DolbyVisionCompatibility int `json:"dv_bl_signal_compatibility_id"`
+		DolbyVisionProfile       int `json:"dv_profile"`
 	} `json:"side_data_list"`
 
 	// packets and frames are the first ones of the stream.
@@ -81,6 +90,29 @@ func (s *streamReport) setEntries(entries []entryReport) {
 			s.frames = append(s.frames, entry)
 		}
 	}
+}
+
+// getStatistic returns a Matroska tag that a muxer has written, with or without a language.
+func (s *streamReport) getStatistic(name string) string {
+	return cmp.Or(s.Tags[name], s.Tags[name+"-eng"])
+}
+
+// getDeclaredFrameCount returns 0 if the container does not state the count.
+func (s *streamReport) getDeclaredFrameCount() int64 {
+	count, _ := strconv.ParseInt(s.getStatistic("NUMBER_OF_FRAMES"), 10, 64)
+	return cmp.Or(s.FrameCount, count)
+}
+
+// getDeclaredDuration returns 0 if the container does not state the duration.
+func (s *streamReport) getDeclaredDuration() time.Duration {
+	var hours, minutes, rest float64
+	_, _ = fmt.Sscanf(s.getStatistic("DURATION"), "%f:%f:%f", &hours, &minutes, &rest)
+	return cmp.Or(convertSeconds(3600*hours+60*minutes+rest), time.Duration(s.Duration))
+}
+
+func (s *streamReport) getID() int64 {
+	id, _ := strconv.ParseInt(s.ID, 0, 64)
+	return id
 }
 
 func (s *streamReport) convertTimestamp(ticks int64) time.Duration {

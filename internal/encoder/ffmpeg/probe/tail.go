@@ -31,7 +31,7 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 	streams := description.ListMediaStreams()
 	for _, interval := range append(intervals, "%") {
 		ends, err := scanEnds(ctx, runner, source, interval)
-		if _, hasSeekFailed := errors.AsType[*process.ExitError](err); err != nil && !hasSeekFailed {
+		if err != nil && !hasSeekFailed(err) {
 			return err
 		}
 		if err == nil && SetEnds(streams, ends) {
@@ -39,6 +39,12 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 		}
 	}
 	return problem.Errorf(problem.UnsupportedMedia, "the source has no video or audio packet with a timestamp")
+}
+
+// hasSeekFailed reports whether ffprobe has given up on a source that it could open before.
+func hasSeekFailed(err error) bool {
+	_, hasExited := errors.AsType[*process.ExitError](err)
+	return hasExited
 }
 
 // SetEnds applies ends, which maps stream indexes to measured ends, and reports

@@ -7,24 +7,30 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// targetFrameRate is the rate towards which higher rates are divided, and the rate of sources that have none.
-	targetFrameRate = 30
-	// maxNominalFrameRate separates frame rates from time bases that ffprobe reports in their place.
-	maxNominalFrameRate = 250
-	// minFrameRate puts a frame in every segment.
-	minFrameRate = 0.5
-	// maxFrameRateNumerator keeps the MP4 timescale within 32 bits.
-	maxFrameRateNumerator = 1_000_000
+// minInterlacedSize is the smallest picture that the deinterlacer accepts.
+const minInterlacedSize = 16
+
+// Codecs whose frames can become interlaced, or change their size or aspect ratio, within a stream.
+var (
+	interlaceableCodecs = []string{"h264", "mpeg2video", "mpeg4", "vc1", "dvvideo", "prores", "dnxhd", "ffv1"}
+	resizableCodecs     = []string{
+		"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "vc1", "dvvideo", "vp8", "vp9", "av1", "h263", "flv1", "mjpeg",
+	}
 )
 
-var standardFrameRates = []ratio{{24000, 1001}, {24, 1}, {25, 1}, {30000, 1001}, {30, 1}, {50, 1}, {60000, 1001}, {60, 1}}
+// ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
+func (v *Video) ComputeAspectRatio() float64 {
+	return float64(v.Width) * v.PixelAspectRatio / float64(v.Height)
+}
 
-func describeVideo(report *streamReport, format string) *Video {
+// CanBecomeInterlaced reports whether interlaced frames can follow progressive ones.
+func (v *Video) CanBecomeInterlaced() bool {
+	return slices.Contains(interlaceableCodecs, v.Codec) && min(v.Width, v.Height) >= minInterlacedSize
+}
+
+func describeVideo(report *streamReport, format string, duration time.Duration) *Video {
 	video := &Video{
 		Stream: describeStream(report), Width: report.Width, Height: report.Height, PixelFormat: report.PixelFormat,
 		PixelAspectRatio: cmp.Or(report.SampleAspectRatio.getValue(), 1), NALLengthSize: report.NALLengthSize,
@@ -39,9 +45,10 @@ func describeVideo(report *streamReport, format string) *Video {
 			break
 		}
 	}
-	video.MayBeInterlaced = slices.Contains([]string{"tt", "bb", "tb", "bt"}, report.FieldOrder) || report.Codec == "mpeg2video" ||
-		slices.ContainsFunc(report.frames, func(frame entryReport) bool { return frame.IsInterlaced != 0 })
-	video.FrameRate, video.SourceFrameDuration = chooseFrameRate(report.BaseFrameRate, report.AverageFrameRate)
+	video.FollowsAspectChanges = slices.Contains(resizableCodecs, video.Codec)
+	describeInterlacing(report, format, video)
+	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
+	video.mayExceedFrameRate = mayExceedFrameRate(report, video)
 	if format == "avi" {
 		// AVI has no PTS, so a frame gets the DTS of the packet that flushes it from the reorder buffer.
 		video.DecoderDelay = time.Duration(report.ReorderDepth) * video.SourceFrameDuration
@@ -61,36 +68,15 @@ func describeVideo(report *streamReport, format string) *Video {
 	return video
 }
 
-// chooseFrameRate returns the output rate and Video.SourceFrameDuration.
-func chooseFrameRate(base, average ratio) (segment.FrameRate, time.Duration) {
-	nominal := findNominalFrameRate(base, average)
-	if nominal.getValue() < minFrameRate {
-		nominal = ratio{1, 1}
-	}
-	if nominal.numerator > maxFrameRateNumerator {
-		nominal = ratio{int64(math.Round(nominal.getValue() * 1001)), 1001}
-	}
-	decimation := max(int64(math.Round(nominal.getValue()/targetFrameRate)), 1)
-	divisor := computeGCD(nominal.numerator, nominal.denominator*decimation)
-	rate := segment.FrameRate{Frames: nominal.numerator / divisor, Seconds: nominal.denominator * decimation / divisor}
-	return rate, convertSeconds(1 / nominal.getValue())
-}
+// firstFields maps ffprobe's field orders to the field that is displayed first.
+var firstFields = map[string]string{"tt": "tff", "tb": "tff", "bb": "bff", "bt": "bff"}
 
-// findNominalFrameRate reconciles ffprobe's two rates. base is the lowest rate
-// that fits the first timestamps, so it is the field rate of interlaced video
-// and can be arbitrarily high or low if the frame rate varies.
-func findNominalFrameRate(base, average ratio) ratio {
-	isPlausible := base.getValue() > 0 && base.getValue() <= maxNominalFrameRate
-	measureError := func(rate ratio) float64 { return math.Abs(average.getValue()/rate.getValue() - 1) }
-	nearest := slices.MinFunc(standardFrameRates, func(a, b ratio) int { return cmp.Compare(measureError(a), measureError(b)) })
-	switch {
-	case isPlausible && (average.getValue() == 0 || measureError(base) < 0.01):
-		return base
-	case measureError(nearest) < 0.01 && (!isPlausible || base.getValue() > 2.5*average.getValue()):
-		return nearest
-	case isPlausible && base.getValue() >= min(average.getValue(), targetFrameRate/2):
-		return base
-	default:
-		return ratio{targetFrameRate, 1}
+func describeInterlacing(report *streamReport, format string, video *Video) {
+	hasFlaggedFrames := report.Codec == "mpeg2video" ||
+		slices.ContainsFunc(report.frames, func(frame entryReport) bool { return frame.IsInterlaced != 0 })
+	video.MayBeInterlaced = hasFlaggedFrames || firstFields[report.FieldOrder] != ""
+	// MPEG streams have no field order of their own.
+	if !hasFlaggedFrames && format != FormatMPEGTS && format != FormatMPEGPS {
+		video.FieldOrder = firstFields[report.FieldOrder]
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,20 +15,12 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 )
 
-const maxLogBytes = 1024
-
-// logInternals matches the parts of a log that mean nothing to a viewer.
-var logInternals = regexp.MustCompile(`\[[^]]* @ \w+\] |http://\S+ |Format not on whitelist '.*'`)
-
-// resourceErrors matches the messages of a process that lacks memory, threads or files.
-var resourceErrors = regexp.MustCompile(`(?i)cannot allocate memory|out of memory|malloc of size|` +
-	`resource temporarily unavailable|too many open files`)
-
 // child is a started process and the parent's ends of its pipes.
 type child struct {
 	arguments                      []string
 	process                        *os.Process
 	stdin, filter, options, stdout *os.File
+	log                            *logReader
 	// proxy is nil unless the process reads Command.Source.
 	proxy *sourceproxy.Proxy
 	// exitErr is valid once exited is closed.
@@ -59,38 +50,40 @@ func startProcess(command Command, environment ...string) (*child, error) {
 	filterReader, filterWriter, filterErr := os.Pipe()
 	optionsReader, optionsWriter, optionsErr := os.Pipe()
 	stdoutReader, stdoutWriter, stdoutErr := os.Pipe()
-	defer closeFiles(stdinReader, filterReader, optionsReader, stdoutWriter)
+	stderrReader, stderrWriter, stderrErr := os.Pipe()
+	defer closeFiles(stdinReader, filterReader, optionsReader, stdoutWriter, stderrWriter)
 
 	cmd := exec.Command("ffmpeg", "-nostdin")
 	if command.IsProbe {
 		cmd = exec.Command("ffprobe")
 	}
-	// ffmpeg continues after some failed allocations, with frames missing.
-	log := logTail{onResourceError: func() { _ = cmd.Process.Kill() }}
-	cmd.Args = slices.Concat(cmd.Args, []string{"-v", "error"}, command.Arguments)
+	cmd.Args = slices.Concat(cmd.Args, logArguments, command.Arguments)
 	cmd.Env = slices.Concat(listLoaderEnvironment(), environment)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdinReader, stdoutWriter, &log
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdinReader, stdoutWriter, stderrWriter
 	cmd.ExtraFiles = []*os.File{filterReader, optionsReader}
 	cmd.SysProcAttr = newProcessAttributes()
-	err := errors.Join(stdinErr, filterErr, optionsErr, stdoutErr)
+	err := errors.Join(stdinErr, filterErr, optionsErr, stdoutErr, stderrErr)
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
-		closeFiles(stdinWriter, filterWriter, optionsWriter, stdoutReader)
+		closeFiles(stdinWriter, filterWriter, optionsWriter, stdoutReader, stderrReader)
 		return nil, fmt.Errorf("start %s: %w", cmd.Args[0], err)
 	}
 	c := &child{
 		arguments: command.Arguments, process: cmd.Process, exited: make(chan struct{}),
 		stdin: stdinWriter, filter: filterWriter, options: optionsWriter, stdout: stdoutReader,
+		log: newLogReader(stderrReader, cmd.Process),
 	}
 	go func() {
 		defer close(c.exited)
+		c.log.readToEnd()
+		closeFiles(stderrReader)
 		// A process that a signal ended says nothing about the source, so it yields no ExitError.
-		if err := cmd.Wait(); log.resourceError != nil {
-			c.exitErr = fmt.Errorf("%s lacks resources on the worker: %s", cmd.Args[0], log.resourceError)
+		if err := cmd.Wait(); c.log.resourceError != "" {
+			c.exitErr = fmt.Errorf("%s lacks resources on the worker: %s", cmd.Args[0], c.log.resourceError)
 		} else if cmd.ProcessState.ExitCode() > 0 && cmd.ProcessState.ExitCode() != exitCodeAfterSignal {
-			c.exitErr = &ExitError{Log: log.summarizeErrors()}
+			c.exitErr = &ExitError{Log: c.log.summarizeErrors()}
 		} else if err != nil {
 			c.exitErr = fmt.Errorf("run %s: %w", cmd.Args[0], err)
 		}
@@ -175,28 +168,4 @@ func closeFiles(files ...*os.File) {
 	for _, file := range files {
 		file.Close()
 	}
-}
-
-// logTail keeps the last maxLogBytes written to it.
-type logTail struct {
-	text []byte
-	// resourceError is the first match of resourceErrors, at which onResourceError is called.
-	resourceError   []byte
-	onResourceError func()
-}
-
-func (l *logTail) Write(data []byte) (int, error) {
-	l.text = append(l.text, data...)
-	if match := resourceErrors.Find(l.text); match != nil && l.resourceError == nil {
-		l.resourceError = match
-		l.onResourceError()
-	}
-	l.text = l.text[max(len(l.text)-maxLogBytes, 0):]
-	return len(data), nil
-}
-
-// summarizeErrors returns one short line that can be shown to a viewer.
-func (l *logTail) summarizeErrors() string {
-	text := strings.TrimSpace(logInternals.ReplaceAllString(string(l.text), ""))
-	return fmt.Sprintf("%.200s", strings.ReplaceAll(text, "\n", "; "))
 }

@@ -29,6 +29,8 @@ type Command struct {
 	// Feed writes the standard input. If it fails, the process is killed before
 	// it can take the failure for the end of the stream.
 	Feed func(io.Writer) error
+	// VisitLogLine, if set, gets each warning and error before the output that follows it can be read.
+	VisitLogLine func(line string)
 	// IsRecurring means that a command with the same Arguments is likely to follow.
 	IsRecurring bool
 	// IsUrgent keeps spare processes from loading while the command runs.
@@ -112,6 +114,7 @@ func runChild(ctx context.Context, child *child, command Command, consume func(i
 		cancel(nil)
 		<-fed
 	}()
+	child.log.setVisitor(command.VisitLogLine)
 	go child.supervise(ctx, command.Suspension)
 	go func() {
 		defer close(fed)
@@ -119,7 +122,7 @@ func runChild(ctx context.Context, child *child, command Command, consume func(i
 			cancel(err)
 		}
 	}()
-	output := &outputReader{ctx: ctx, pipe: child.stdout}
+	output := &outputReader{ctx: ctx, child: child}
 	err := consume(output)
 	if output.isAtEOF {
 		if exitErr := child.waitForExit(); exitErr != nil {
@@ -148,12 +151,15 @@ func (r *Runner) ReadOutput(ctx context.Context, command Command, maxBytes int) 
 // that output can be the result of a failed source read.
 type outputReader struct {
 	ctx     context.Context
-	pipe    io.Reader
+	child   *child
 	isAtEOF bool
 }
 
 func (r *outputReader) Read(buffer []byte) (int, error) {
-	count, err := r.pipe.Read(buffer)
+	count, err := r.child.stdout.Read(buffer)
+	if hasResourceError := r.child.log.catchUp(); hasResourceError {
+		count, err = 0, io.EOF
+	}
 	if r.ctx.Err() != nil {
 		return 0, context.Cause(r.ctx)
 	}

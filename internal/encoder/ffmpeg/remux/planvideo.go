@@ -120,6 +120,8 @@ func checkPicture(video *probe.Video, sps *avc.SPS) error {
 		return newRefusal("a frame lasts %s, expected at least %s", video.SourceFrameDuration, minFrameDuration)
 	case !sps.FrameMbsOnlyFlag || video.MayBeInterlaced:
 		return newRefusal("the video is interlaced")
+	case video.HasUnorderedTimestamps:
+		return newRefusal("the container stamps frames in decoding order")
 	case video.IsTransposed || video.IsFlippedHorizontally || video.IsFlippedVertically:
 		return newRefusal("the video is rotated or flipped")
 	case math.Abs(video.PixelAspectRatio-1) > maxAspectError || math.Abs(computePixelAspectRatio(sps)-1) > maxAspectError:

@@ -1,6 +1,7 @@
 package transcode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		// An earlier attempt can have emitted segments.
 		firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
 		filter := buildTimingFilter(video, in, job.Origin, firstFrame, endFrame) + "," +
-			buildPictureFilter(video, job.getTrackInfo(), job.Runner.HasZscale())
+			buildPictureFilter(video, in, job.getTrackInfo(), job.Runner.HasZscale())
 		if endFrame < job.computeFirstFrame(job.Segments.End) && !hasBFrames {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
@@ -44,8 +45,10 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		in.Command.EncoderOptions = job.listX264Options(hasBFrames, keyframeInterval)
 		command := job.buildCommand(in.Command, filter, slices.Concat(encoderArguments, keyframeArguments))
 		command.IsRecurring = command.IsRecurring && keyframeArguments == nil
+		monitor := newDamageMonitor(in, video.End-job.Origin)
+		command.VisitLogLine = monitor.visitLine
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
-			return job.emitVideoSegments(flv.NewReader(output), firstFrame, hasBFrames)
+			return job.emitVideoSegments(flv.NewReader(output), monitor, firstFrame, hasBFrames)
 		})
 	}
 	err := job.TryInputs(ctx, window, attempt)
@@ -83,7 +86,7 @@ func (j *Job) planKeyframes() (interval string, arguments []string) {
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.
-func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64, hasBFrames bool) error {
+func (j *Job) emitVideoSegments(packets *flv.Reader, monitor *damageMonitor, firstFrame int64, hasBFrames bool) error {
 	track := j.getTrackInfo()
 	clock := fmp4.NewVideoClock(track.FrameRate, hasBFrames)
 	framesPerSecond := float64(track.FrameRate.Frames) / float64(track.FrameRate.Seconds)
@@ -100,7 +103,7 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, firstFrame int64, hasBFrame
 			number := firstFrame + int64(math.Round(packet.PresentationTime.Seconds()*framesPerSecond))
 			samples = append(samples, fmp4.Sample{Data: packet.Data, FrameNumber: number, IsKeyframe: packet.IsKeyframe})
 		}
-		if err := validateSamples(samples, start, end); err != nil {
+		if err := cmp.Or(monitor.checkSegment(j.Segments.Start), validateSamples(samples, start, end)); err != nil {
 			return err
 		}
 		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {

@@ -32,26 +32,68 @@ func computeSamplingTime(video *probe.Video, frameNumber int64) time.Duration {
 func buildTimingFilter(video *probe.Video, in input.Input, origin time.Duration, firstFrame, endFrame int64) string {
 	// Output frame n of the fps filter is the last input frame before time n+1.
 	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
-	filter := fmt.Sprintf("settb=AVTB,setpts=PTS-(%d),fps=%d/%d:round=down:eof_action=pass",
-		shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
-	if in.MayStartBetweenKeyframes {
-		// Some decoders output the frames before the first keyframe, without their references.
-		filter = "select='st(0,max(ld(0),key))'," + filter
-	}
+	// Earlier frames all get the first microsecond, so that the last of them is output even if no frame follows.
+	filter := fmt.Sprintf("%s,setpts='max(PTS-(%d),1)',fps=%d/%d:round=down:eof_action=pass",
+		buildInputFilter(video, in), shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
 	if !in.MayStartLate {
-		// The first source frame is repeated from media time 0.
-		filter += fmt.Sprintf(":start_time=%f", -ComputeFrameTime(video.FrameRate, firstFrame).Seconds())
+		filter += ":start_time=0" // The first source frame is repeated until it is due.
 	}
 	return fmt.Sprintf("%s,tpad=stop=-1:stop_mode=clone,trim=start_pts=0:end_pts=%d", filter, endFrame-firstFrame)
 }
 
-// buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.
-func buildPictureFilter(video *probe.Video, track *segment.TrackInfo, hasZscale bool) string {
-	var filters []string
-	if video.MayBeInterlaced {
-		// yadif cannot follow a change of resolution. The scaler passes other frames through.
-		filters = append(filters, fmt.Sprintf("scale=%d:%d:interl=-1,yadif=deint=interlaced", video.Width, video.Height))
+// buildInputFilter drops the frames that a seek has left without references or a true timestamp. Its time base is 1 µs.
+func buildInputFilter(video *probe.Video, in input.Input) string {
+	filter := buildStartFilter("1")
+	if in.MayStartLate {
+		// Containers flag keyframes wrongly, so the decoder decides, unless it reports no picture types.
+		condition := "key+not(pict_type)"
+		if video.Codec == "h264" && in.Command.Feed == nil {
+			condition = fmt.Sprintf("key*lt(t,%f)", (video.End - in.TimestampOffset - video.ComputeRecoveryDuration()).Seconds())
+		}
+		filter = buildStartFilter(condition)
 	}
+	if filter += ",settb=AVTB"; !video.HasUnorderedTimestamps {
+		return filter
+	}
+	start := fmt.Sprint((video.Start - in.TimestampOffset).Microseconds())
+	if in.MayStartLate {
+		// The highest timestamp so far is the true one of a frame that follows a run of B-frames.
+		filter += ",setpts='st(0,if(N,max(ld(0),PTS),PTS))',select='st(1,max(ld(1),gt(ld(0),st(0,eq(pict_type,B)))))'"
+		start = "STARTPTS"
+	}
+	return fmt.Sprintf("%s,setpts=%s+N*%f", filter, start, video.SourceFrameDuration.Seconds()*1e6)
+}
+
+// MaxAspectChange is the relative change of the display aspect ratio up to which a frame is stretched, not padded.
+const MaxAspectChange = 0.025
+
+// listGeometryFilters make frames progressive, and give them the shape of the first ones.
+func listGeometryFilters(video *probe.Video, in input.Input) (filters []string) {
+	crop := video.Crop
+	fullWidth, fullHeight := video.Width+crop.Left+crop.Right, video.Height+crop.Top+crop.Bottom
+	if video.FieldOrder != "" {
+		filters = append(filters, "setfield="+video.FieldOrder)
+	}
+	// yadif and crop cannot follow a change of resolution. The scaler passes other frames through.
+	if video.MayBeInterlaced || !in.HasConstantFormat && video.CanBecomeInterlaced() {
+		filters = append(filters, fmt.Sprintf("scale=%d:%d:interl=-1,yadif=deint=interlaced", fullWidth, fullHeight))
+	}
+	if crop != (probe.Crop{}) {
+		return append(filters, fmt.Sprintf("scale=%d:%d,crop=%d:%d:%d:%d:exact=1",
+			fullWidth, fullHeight, video.Width, video.Height, crop.Left, crop.Top))
+	}
+	if !video.FollowsAspectChanges || in.HasConstantFormat {
+		return filters
+	}
+	change := fmt.Sprintf("st(0,dar/%f);", video.ComputeAspectRatio())
+	return append(filters, fmt.Sprintf("scale=eval=frame:w='%[1]sif(lt(ld(0),1-%[2]g),2*ceil(%[3]d*ld(0)/2),%[3]d)':"+
+		"h='%[1]sif(gt(ld(0),1+%[2]g),2*ceil(%[4]d/ld(0)/2),%[4]d)',pad=%[3]d:%[4]d:-1:-1:eval=frame",
+		change, MaxAspectChange, video.Width+video.Width%2, video.Height+video.Height%2))
+}
+
+// buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.
+func buildPictureFilter(video *probe.Video, in input.Input, track *segment.TrackInfo, hasZscale bool) string {
+	filters := listGeometryFilters(video, in)
 	width, height := track.Width, track.Height
 	if video.IsTransposed {
 		width, height = height, width

@@ -47,6 +47,10 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 			return nil, fmt.Errorf("%w: stream %d has no track entry", container.ErrUnsupported, stream.Index)
 		}
 		entry := entries[stream.Index]
+		if video := description.Video; video != nil && stream == &video.Stream {
+			applyCrop(video, entry.findChild(idVideo))
+			entry = removeGeometry(entry)
+		}
 		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
 		if slices.Contains(description.Subtitles, stream) {
 			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)

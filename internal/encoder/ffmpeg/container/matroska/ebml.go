@@ -27,6 +27,16 @@ const (
 	idTrackType            = 0x83
 	idCodecID              = 0x86
 	idCodecDelay           = 0x56AA
+	idVideo                = 0xE0
+	idPixelWidth           = 0xB0
+	idPixelHeight          = 0xBA
+	idPixelCropBottom      = 0x54AA
+	idPixelCropTop         = 0x54BB
+	idPixelCropLeft        = 0x54CC
+	idPixelCropRight       = 0x54DD
+	idDisplayWidth         = 0x54B0
+	idDisplayHeight        = 0x54BA
+	idDisplayUnit          = 0x54B2
 	idAudio                = 0xE1
 	idChannels             = 0x9F
 	idBitDepth             = 0x6264
@@ -107,6 +117,20 @@ func (e element) listChildren(id uint64) iter.Seq[element] {
 			}
 			rest = rest[child.getEnd():]
 		}
+	}
+}
+
+// removeChildren returns a copy of the element without the children that have one of ids.
+func (e element) removeChildren(ids ...uint64) (kept element) {
+	for {
+		child := parseHeader(e, 0)
+		if child.id == 0 || child.getEnd() > int64(len(e)) {
+			return kept
+		}
+		if !slices.Contains(ids, child.id) {
+			kept = append(kept, e[:child.getEnd()]...)
+		}
+		e = e[child.getEnd():]
 	}
 }
 

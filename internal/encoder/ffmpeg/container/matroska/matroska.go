@@ -2,6 +2,8 @@
 package matroska
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -117,6 +119,10 @@ func (i *Index) selectSamples(reader *container.Reader, offset int64, window inp
 		sample.IsKeyframe = sample.IsKeyframe || window.Kind != segment.KindVideo && window.Stream.Codec != "truehd"
 		return (trackNumber != expectedNumber || selection.AddSample(sample)) && sample.PTS <= scanEnd
 	})
+	if errors.Is(err, container.ErrUnsupported) && len(selection.GetSamples()) > 0 {
+		// ffmpeg would skip to the next cluster, and the filters would hide the loss.
+		err = fmt.Errorf("%w: %s", container.ErrOverwritten, err.Error())
+	}
 	return selection.GetSamples(), err
 }
 

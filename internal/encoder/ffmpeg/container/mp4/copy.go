@@ -24,8 +24,8 @@ func (i Index) ReadCodecConfiguration(loadPage container.PageLoader, streamIndex
 		return nil, err
 	}
 	entries := box(header).findBox("moov", "trak", "mdia", "minf", "stbl", "stsd").skipBytes(2 * wordBytes)
-	for _, entryType := range []string{"avc1", "avc3"} {
-		if record := entries.findBox(entryType).skipBytes(visualEntryBytes).findBox("avcC"); record != nil {
+	for _, types := range [][2]string{{"avc1", "avcC"}, {"avc3", "avcC"}, {"hvc1", "hvcC"}, {"hev1", "hvcC"}} {
+		if record := entries.findBox(types[0]).skipBytes(visualEntryBytes).findBox(types[1]); record != nil {
 			return record, nil
 		}
 	}

@@ -1,9 +1,9 @@
 package mp4
 
 import (
-	"bytes"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 )
@@ -15,6 +15,9 @@ const (
 )
 
 var identityMatrix = buildWords(1<<16, 0, 0, 0, 1<<16, 0, 0, 0, 1<<30)
+
+// geometryBoxRemover matches a box by its size and type.
+var geometryBoxRemover = strings.NewReplacer("\x00\x00\x10pasp", "\x00\x00\x10free", "\x00\x00\x28clap", "\x00\x00\x28free")
 
 // buildHeader returns the moov box of a fragmented file whose only track has
 // the timescale, handler and sample description of the mdia box media.
@@ -47,7 +50,10 @@ func newMuxer(header []byte, samples []container.Sample) *muxer {
 	return m
 }
 
-func (m *muxer) BuildHeader() []byte { return bytes.Clone(m.header) }
+// BuildHeader disables the pasp and clap boxes, so that every version of ffmpeg yields frames as the bitstream describes them.
+func (m *muxer) BuildHeader() []byte {
+	return []byte(geometryBoxRemover.Replace(string(m.header)))
+}
 
 func (m *muxer) BuildSampleHeader(index int) []byte {
 	sample, decodeTime := m.samples[index], m.decodeTimes[index]-m.tickOffset

@@ -1,6 +1,6 @@
-// Package mpeg removes timestamp discontinuities from MPEG transport and
-// program streams, in which ffmpeg can seek only if timestamps are continuous.
-// It also demultiplexes DVD LPCM.
+// Package mpeg gives random access to MPEG transport and program streams, in which
+// ffmpeg can seek only if one clock runs through the file without a jump or a repeat.
+// It also demultiplexes the LPCM and the MPEG video of program streams.
 package mpeg
 
 import (
@@ -8,6 +8,16 @@ import (
 	"slices"
 	"sort"
 )
+
+// Layout describes the timestamps of a source. It is zero for most. Its JSON form is stored.
+type Layout struct {
+	Spans []Span `json:",omitempty"`
+	// Checkpoints is set if some stream must be read in sections.
+	Checkpoints []Checkpoint `json:",omitempty"`
+}
+
+// maxInterleaveBytes bounds how far from a jump a frame of its other side can lie.
+const maxInterleaveBytes = 16 << 20
 
 // Span is a byte range with continuous timestamps. It ends where the next starts. Its JSON form is stored.
 type Span struct {
@@ -25,39 +35,50 @@ func ApplySpans(source *io.SectionReader, spans []Span) *io.SectionReader {
 	if len(spans) == 0 {
 		return source
 	}
-	return io.NewSectionReader(shiftedReader{source, spans}, 0, source.Size())
+	return rewriteHeaders(source, func(h header, _ []byte, _ int) {
+		for field := range slices.Chunk(h.fields, timestampBytes) {
+			ticks := parseTimestamp(field)
+			putTimestamp(field, ticks+findSpan(spans, h.offset, ticks).Shift)
+		}
+	})
 }
 
-type shiftedReader struct {
-	source *io.SectionReader
-	spans  []Span
+func findSpan(spans []Span, offset, ticks int64) Span {
+	next := sort.Search(len(spans), func(index int) bool { return spans[index].Offset > offset })
+	// Far from a jump, a wraparound would reverse the comparison with its threshold.
+	isNear := func(span Span) bool {
+		return span.Threshold != nil && max(span.Offset-offset, offset-span.Offset) < maxInterleaveBytes
+	}
+	if next < len(spans) && isNear(spans[next]) && subtractTimestamps(ticks, *spans[next].Threshold) >= 0 {
+		return spans[next]
+	}
+	if isNear(spans[next-1]) && subtractTimestamps(ticks, *spans[next-1].Threshold) < 0 {
+		return spans[next-2]
+	}
+	return spans[next-1]
+}
+
+// rewriteHeaders returns a view of source in which rewrite has changed each PES header, which lies at position of data.
+func rewriteHeaders(source *io.SectionReader, rewrite func(h header, data []byte, position int)) *io.SectionReader {
+	return io.NewSectionReader(rewritingReader{source, rewrite}, 0, source.Size())
+}
+
+type rewritingReader struct {
+	source  *io.SectionReader
+	rewrite func(h header, data []byte, position int)
 }
 
 // ReadAt is called only with ranges inside the source.
-func (r shiftedReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	start := max(offset-maxHeaderBytes, 0)
+func (r rewritingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	start := max(offset-transportPacketBytes, 0)
 	data, err := readRange(r.source, start, offset+int64(len(buffer))+maxHeaderBytes)
 	if err != nil {
 		return 0, err
 	}
-	for _, header := range slices.Collect(listHeaders(data, start)) {
-		for field := range slices.Chunk(header.fields, timestampBytes) {
-			ticks := parseTimestamp(field)
-			putTimestamp(field, ticks+r.findSpan(header.offset, ticks).Shift)
-		}
+	for _, h := range slices.Collect(listHeaders(data, start)) {
+		r.rewrite(h, data, int(h.offset-start))
 	}
 	return copy(buffer, data[offset-start:]), nil
-}
-
-func (r shiftedReader) findSpan(offset, ticks int64) Span {
-	next := sort.Search(len(r.spans), func(index int) bool { return r.spans[index].Offset > offset })
-	if next < len(r.spans) && r.spans[next].Threshold != nil && subtractTimestamps(ticks, *r.spans[next].Threshold) >= 0 {
-		return r.spans[next]
-	}
-	if threshold := r.spans[next-1].Threshold; threshold != nil && subtractTimestamps(ticks, *threshold) < 0 {
-		return r.spans[next-2]
-	}
-	return r.spans[next-1]
 }
 
 // readRange returns the part of [start, end) that lies inside source.

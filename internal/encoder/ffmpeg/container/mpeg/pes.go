@@ -21,6 +21,8 @@ var startCodePrefix = []byte{0, 0, 1}
 type header struct {
 	offset   int64
 	streamID byte
+	// id is probe.Stream.ID. Only identifyHeaders sets it.
+	id int64
 	// fields aliases the PTS and, if present, the DTS.
 	fields []byte
 }
@@ -45,6 +47,21 @@ func listHeaders(data []byte, offset int64) iter.Seq[header] {
 			}
 		}
 	}
+}
+
+// identifyHeaders returns the headers in data, which lies at offset, whose streams it can identify.
+func identifyHeaders(data []byte, offset int64, isTransport bool) (headers []header) {
+	for h := range listHeaders(data, offset) {
+		if position := int(h.offset - offset); isTransport {
+			h.id = findPID(data, position)
+		} else {
+			h.id = findProgramStreamID(data[position:])
+		}
+		if h.id != unknownStreamID {
+			headers = append(headers, h)
+		}
+	}
+	return headers
 }
 
 // findTimestampFields returns nil unless packet starts with a video, audio or private PES header that has timestamps.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -16,6 +17,11 @@ const (
 	maxSearchBytes = 2 << 20
 	// scanBytes is the size of a range that is scanned instead of bisected.
 	scanBytes = 512 << 10
+	// maxFullScanBytes is the size of a source that is scanned as a whole.
+	maxFullScanBytes = 64 << 20
+	// An outlier is one of the ranges whose durations deviate most from their sizes, and by a multiple of the median deviation.
+	maxOutlierCount = 4
+	outlierFactor   = 3
 	// maxBisectionCount bounds the reads of one file.
 	maxBisectionCount = 256
 	// Jumps within these limits are gaps or jitter. The forward limit is ffmpeg's.
@@ -30,44 +36,73 @@ var pictureStartCode = []byte{0, 0, 1, 0}
 // search finds the discontinuities of one reference stream.
 type search struct {
 	source         *io.SectionReader
-	streamID       byte
+	isTransport    bool
+	referenceID    int64
 	ticksPerByte   float64
 	bisectionCount int
 	spans          []Span
+
+	mutex sync.Mutex
+	// firstOffsets maps the ID of each stream to its earliest header that was read.
+	firstOffsets map[int64]int64
 }
 
-// FindSpans returns the spans of a single-program source, or nil if it is
-// continuous. A source of up to 16 MB is scanned. In a larger one, ranges whose
-// duration does not fit their size are bisected, so a jump that is small
-// against 1/32 of the title can go unnoticed.
-func FindSpans(source *io.SectionReader) ([]Span, error) {
-	head, err := readRange(source, 0, scanBytes)
-	headers := slices.Collect(listHeaders(head, 0))
+// findSpans sets spans, and returns evenly spaced headers of the reference stream. A small source
+// is scanned. In a larger one, ranges whose duration does not fit their size are bisected.
+func (s *search) findSpans() (bounds []header, err error) {
+	_, headers, err := s.readHeaders(0, scanBytes)
 	if len(headers) == 0 {
 		return nil, err
 	}
 	first := headers[max(slices.IndexFunc(headers, header.isVideo), 0)]
-	s := &search{source: source, streamID: first.streamID, spans: []Span{{Shift: firstDecodeTime - first.getDecodeTime()}}}
-	bounds, err := s.sampleHeaders()
-	if len(bounds) < 2 || err != nil {
-		return nil, err
+	s.referenceID, s.spans = first.id, []Span{{Shift: firstDecodeTime - first.getDecodeTime()}}
+	if bounds, err = s.sampleHeaders(); len(bounds) < 2 || err != nil {
+		return bounds, err
 	}
 	var rates []float64
 	for index, high := range bounds[1:] {
-		low := bounds[index]
-		rates = append(rates, float64(measureDistance(low, high))/float64(high.offset-low.offset))
+		rates = append(rates, float64(measureDistance(bounds[index], high))/float64(high.offset-bounds[index].offset))
 	}
 	slices.Sort(rates)
 	s.ticksPerByte = max(rates[len(rates)/2], 0)
+	var deviations []int64
 	for index, high := range bounds[1:] {
-		if err := s.bisectRange(bounds[index], high); err != nil {
+		deviations = append(deviations, s.measureDeviation(bounds[index], high))
+	}
+	sorted := slices.Sorted(slices.Values(deviations))
+	minOutlier := max(sorted[max(len(sorted)-maxOutlierCount, 0)], outlierFactor*sorted[len(sorted)/2], maxBackwardJump/2)
+	for index, high := range bounds[1:] {
+		if err := s.bisectRange(bounds[index], high, deviations[index] >= minOutlier); err != nil {
 			return nil, err
 		}
 	}
-	if len(s.spans) == 1 || len(s.spans) > maxBisectionCount {
-		return nil, nil
+	if len(s.spans) > maxBisectionCount {
+		s.spans = s.spans[:1]
 	}
-	return s.spans, nil
+	return bounds, nil
+}
+
+// readHeaders returns the bytes and the headers in [start, end).
+func (s *search) readHeaders(start, end int64) ([]byte, []header, error) {
+	data, err := readRange(s.source, start, end)
+	headers := identifyHeaders(data, start, s.isTransport)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, h := range headers {
+		if offset, isKnown := s.firstOffsets[h.id]; !isKnown || h.offset < offset {
+			s.firstOffsets[h.id] = h.offset
+		}
+	}
+	return data, headers, err
+}
+
+func (s *search) estimateDistance(from, to header) int64 {
+	return int64(s.ticksPerByte * float64(to.offset-from.offset))
+}
+
+func (s *search) measureDeviation(from, to header) int64 {
+	deviation := measureDistance(from, to) - s.estimateDistance(from, to)
+	return max(deviation, -deviation)
 }
 
 func measureDistance(from, to header) int64 {
@@ -98,22 +133,22 @@ func (s *search) sampleHeaders() ([]header, error) {
 func (s *search) searchHeaders(start, step int64) (headers []header, err error) {
 	for count := int64(0); count < maxSearchBytes/searchBytes && len(headers) == 0 && err == nil; count++ {
 		offset := max(start+count*step, 0)
-		var data []byte
-		data, err = readRange(s.source, offset, offset+searchBytes+maxHeaderBytes)
-		headers = slices.DeleteFunc(slices.Collect(listHeaders(data, offset)), s.isOtherStream)
+		_, headers, err = s.readHeaders(offset, offset+searchBytes+maxHeaderBytes)
+		headers = slices.DeleteFunc(headers, s.isOtherStream)
 	}
 	return headers, err
 }
 
-func (s *search) isOtherStream(h header) bool { return h.streamID != s.streamID }
+func (s *search) isOtherStream(h header) bool { return h.id != s.referenceID }
 
-func (s *search) bisectRange(low, high header) error {
+// bisectRange searches both halves of a range whose duration is implausible, and the less plausible half of an outlier.
+func (s *search) bisectRange(low, high header, isOutlier bool) error {
 	size := high.offset - low.offset
-	if size <= scanBytes {
+	if size <= scanBytes || s.source.Size() <= maxFullScanBytes {
 		return s.scanRange(low, high)
 	}
-	actual, expected := measureDistance(low, high), int64(s.ticksPerByte*float64(size))
-	if actual > expected/4 && actual < expected*3/2+maxForwardJump || s.bisectionCount >= maxBisectionCount {
+	actual, expected := measureDistance(low, high), s.estimateDistance(low, high)
+	if !isOutlier && actual > expected/4 && actual < expected*3/2+maxForwardJump || s.bisectionCount >= maxBisectionCount {
 		return nil
 	}
 	s.bisectionCount++
@@ -124,17 +159,17 @@ func (s *search) bisectRange(low, high header) error {
 	case headers[0].offset >= high.offset:
 		return s.scanRange(low, high)
 	}
-	if err := s.bisectRange(low, headers[0]); err != nil {
+	isFirstWorse := s.measureDeviation(low, headers[0]) > s.measureDeviation(headers[0], high)
+	if err := s.bisectRange(low, headers[0], isOutlier && isFirstWorse); err != nil {
 		return err
 	}
-	return s.bisectRange(headers[0], high)
+	return s.bisectRange(headers[0], high, isOutlier && !isFirstWorse)
 }
 
 // scanRange adds a span for each jump after low, up to and including high.
 func (s *search) scanRange(low, high header) error {
 	start := max(low.offset-searchBytes, 0) // Earlier headers give the frame duration.
-	data, err := readRange(s.source, start, high.offset+maxHeaderBytes)
-	all := slices.Collect(listHeaders(data, start))
+	data, all, err := s.readHeaders(start, high.offset+maxHeaderBytes)
 	references := slices.DeleteFunc(slices.Clone(all), s.isOtherStream)
 	frameDuration := int64(ticksPerSecond / 25)
 	for index := 1; index < len(references); index++ {

@@ -1,0 +1,153 @@
+package container
+
+import (
+	"bytes"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/hevc"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+const (
+	// PacketPrefixBytes covers the headers that precede the picture data of a keyframe.
+	PacketPrefixBytes = 4 << 10
+	// zeroPrefixBytes exceeds any start code or length field.
+	zeroPrefixBytes = 8
+)
+
+// headerCodecs start every packet with a header that has a bit set.
+var headerCodecs = []string{
+	"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "h263", "vp8", "vp9", "av1", "mjpeg", "prores", "dnxhd", "jpeg2000",
+	"aac", "ac3", "eac3", "mp2", "mp3", "dts", "flac",
+}
+
+// hevcZeroRun cannot occur inside a NAL unit.
+var hevcZeroRun = make([]byte, 256)
+
+// IsZeroFilled reports whether packet lies in a range that an incomplete copy or a disk fault has left zero.
+func IsZeroFilled(codec string, packet []byte) bool {
+	if len(packet) < zeroPrefixBytes || !slices.Contains(headerCodecs, codec) {
+		return false
+	}
+	content := bytes.TrimRight(packet, "\x00")
+	// The other decoders report a packet that is zero in part.
+	return len(content) == 0 || codec == "hevc" && bytes.Contains(content, hevcZeroRun)
+}
+
+// MayChangeFormat reports whether the keyframe that starts with prefix can differ in size,
+// aspect ratio or scan type from what configuration, the codec's configuration record, states.
+func MayChangeFormat(codec string, configuration, prefix []byte) bool {
+	lengthFieldOffset, isSupported := map[string]int{"h264": 4, "hevc": 21}[codec]
+	if !isSupported || lengthFieldOffset >= len(configuration) {
+		return true
+	}
+	for unit := range listNALUnits(prefix, int(configuration[lengthFieldOffset]&3)+1) {
+		isSPS := codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS ||
+			codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS
+		if isSPS && !bytes.Contains(configuration, bytes.TrimRight(unit, "\x00")) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasNonIDRSlice reports whether an H.264 packet holds a picture that does not reset the decoder.
+func HasNonIDRSlice(packet []byte, lengthSize int) bool {
+	for unit := range listNALUnits(packet, lengthSize) {
+		if avc.GetNaluType(unit[0]) == avc.NALU_NON_IDR {
+			return true
+		}
+	}
+	return false
+}
+
+// listNALUnits iterates over the units in data up to the first empty one. The last can be incomplete.
+func listNALUnits(data []byte, lengthSize int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := data; len(rest) > lengthSize; {
+			unit := rest[lengthSize:][:min(ParseUint(rest[:lengthSize]), uint64(len(rest)-lengthSize))]
+			if len(unit) == 0 || !yield(unit) {
+				return
+			}
+			rest = rest[lengthSize+len(unit):]
+		}
+	}
+}
+
+// HasBitstreamAspectRatio reports whether the bitstream is known to state the pixel aspect ratio
+// of video, as opposed to the container. prefix is the start of the first packet.
+func HasBitstreamAspectRatio(video *probe.Video, configuration, prefix []byte) bool {
+	var width, height uint
+	switch video.Codec {
+	case "h264":
+		width, height = parseH264AspectRatio(configuration)
+	case "hevc":
+		width, height = parseHEVCAspectRatio(configuration)
+	case "mpeg2video":
+		if _, header, _ := bytes.Cut(prefix, []byte{0, 0, 1, 0xB3}); len(header) > 3 {
+			displayRatio := map[byte][2]uint{2: {4, 3}, 3: {16, 9}, 4: {221, 100}}[header[3]>>4]
+			width, height = max(displayRatio[0]*uint(video.Height), 1), max(displayRatio[1]*uint(video.Width), 1)
+		}
+	case "vp8", "vp9", "av1":
+		width, height = 1, 1
+	}
+	return height > 0 && math.Abs(float64(width)/float64(height)/video.PixelAspectRatio-1) < 0.01
+}
+
+// parseH264AspectRatio returns 0:0 for an invalid configuration, and 1:1 if it states no ratio.
+func parseH264AspectRatio(configuration []byte) (width, height uint) {
+	record, err := avc.DecodeAVCDecConfRec(configuration)
+	if err != nil || len(record.SPSnalus) == 0 {
+		return 0, 0
+	}
+	if sps, err := avc.ParseSPSNALUnit(record.SPSnalus[0], false); err != nil {
+		return 0, 0
+	} else if sps.VUI != nil && sps.VUI.SampleAspectRatioHeight > 0 {
+		return sps.VUI.SampleAspectRatioWidth, sps.VUI.SampleAspectRatioHeight
+	}
+	return 1, 1
+}
+
+// parseHEVCAspectRatio is parseH264AspectRatio for HEVC.
+func parseHEVCAspectRatio(configuration []byte) (width, height uint) {
+	record, err := hevc.DecodeHEVCDecConfRec(configuration)
+	units := record.GetNalusForType(hevc.NALU_SPS)
+	if err != nil || len(units) == 0 {
+		return 0, 0
+	}
+	if sps, err := hevc.ParseSPSNALUnit(units[0]); err != nil {
+		return 0, 0
+	} else if sps.VUI != nil && sps.VUI.SampleAspectRatioHeight > 0 {
+		return sps.VUI.SampleAspectRatioWidth, sps.VUI.SampleAspectRatioHeight
+	}
+	return 1, 1
+}
+
+// IsDisposableH264 reports whether no other frame can refer to the frame in
+// packet, which is a sequence of NAL units with prefixes of lengthSize bytes.
+func IsDisposableH264(packet []byte, lengthSize int) bool {
+	const referenceMask = 0x60 // nal_ref_idc, which is also nonzero in parameter sets.
+	hasSlice := false
+	for len(packet) > lengthSize {
+		length := ParseUint(packet[:lengthSize])
+		packet = packet[lengthSize:]
+		if length == 0 || length > uint64(len(packet)) || packet[0]&referenceMask != 0 {
+			return false
+		}
+		hasSlice = hasSlice || avc.GetNaluType(packet[0]) == avc.NALU_NON_IDR
+		packet = packet[length:]
+	}
+	return hasSlice
+}
+
+// ParseUint returns the big-endian integer in data.
+func ParseUint(data []byte) (value uint64) {
+	for _, octet := range data {
+		value = value<<8 | uint64(octet)
+	}
+	return value
+}

@@ -1,0 +1,52 @@
+package mpeg
+
+import (
+	"io"
+	"slices"
+)
+
+const (
+	transportPacketBytes = 188
+	transportSyncByte    = 0x47
+	unknownStreamID      = -1
+)
+
+// findPID returns the PID of the transport packet whose payload starts with the PES header at position of data.
+func findPID(data []byte, position int) int64 {
+	const headerBytes, unitStartFlag, adaptationFlag = 4, 0x40, 0x20
+	for start := position - headerBytes; start >= max(position-transportPacketBytes, 0); start-- {
+		packet, payloadOffset := data[start:], headerBytes
+		if packet[3]&adaptationFlag != 0 {
+			payloadOffset += 1 + int(packet[headerBytes])
+		}
+		if packet[0] == transportSyncByte && packet[1]&unitStartFlag != 0 && start+payloadOffset == position {
+			return int64(packet[1]&0x1F)<<8 | int64(packet[2])
+		}
+	}
+	return unknownStreamID
+}
+
+// findProgramStreamID returns ffmpeg's ID of the video or audio stream to which a packet of a program stream belongs.
+func findProgramStreamID(packet []byte) int64 {
+	const firstAudioSubstreamID = 0x80
+	if packet[3] != privateStreamID {
+		return 0x100 | int64(packet[3])
+	}
+	if payload := findPayload(packet); len(payload) > 0 && payload[0] >= firstAudioSubstreamID {
+		return int64(payload[0])
+	}
+	return unknownStreamID
+}
+
+// SelectStreams returns a view of a transport stream in which only the PIDs in streamIDs have PES packets.
+// ffmpeg would otherwise seek by the clock of another program. Without streamIDs it returns source.
+func SelectStreams(source *io.SectionReader, streamIDs []int64) *io.SectionReader {
+	if len(streamIDs) == 0 {
+		return source
+	}
+	return rewriteHeaders(source, func(_ header, data []byte, position int) {
+		if pid := findPID(data, position); pid != unknownStreamID && !slices.Contains(streamIDs, pid) {
+			data[position] = 0xFF
+		}
+	})
+}

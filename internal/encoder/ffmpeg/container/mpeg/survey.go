@@ -1,0 +1,76 @@
+package mpeg
+
+import (
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+// maxLateStreamCount bounds the searches and processes for streams that the start of a source lacks.
+const maxLateStreamCount = 8
+
+// LateStream is a stream that starts after the part of the source that ffmpeg analyses.
+type LateStream struct {
+	// ID and StartOffset are those of probe.Stream.
+	ID, StartOffset int64
+}
+
+// SurveySource returns the layout of source, and the streams that description lacks.
+func SurveySource(source *io.SectionReader, description *probe.Description) (layout Layout, lateStreams []LateStream, err error) {
+	s := &search{source: source, isTransport: description.Format == probe.FormatMPEGTS, firstOffsets: map[int64]int64{}}
+	bounds, err := s.findSpans()
+	if len(bounds) == 0 || err != nil {
+		return layout, nil, err
+	}
+	layout = Layout{Spans: s.spans, Checkpoints: s.listCheckpoints(bounds)}
+	lateIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.firstOffsets)), description.IsStreamKnown)
+	for _, id := range lateIDs[:min(len(lateIDs), maxLateStreamCount)] {
+		late := LateStream{ID: id}
+		if late.StartOffset, err = s.findStreamStart(id); err != nil {
+			return layout, nil, err
+		}
+		lateStreams = append(lateStreams, late)
+	}
+	return layout, lateStreams, nil
+}
+
+// Simplify returns the part of the layout that a source without a late stream needs.
+func (l Layout) Simplify() Layout {
+	switch {
+	case l.HasRepeatedTimestamps():
+		return l
+	case len(l.Spans) > 1:
+		return Layout{Spans: l.Spans}
+	default:
+		return Layout{}
+	}
+}
+
+func (s *search) listCheckpoints(bounds []header) []Checkpoint {
+	// The distance between two bounds can exceed half the period of the timestamps, but cannot be very negative.
+	const expectedDistance = 12 * 3600 * ticksPerSecond
+	ticks := int64(firstDecodeTime)
+	checkpoints := []Checkpoint{{Time: timescale.ConvertToDuration(ticks)}}
+	for _, bound := range bounds[1:] {
+		shifted := bound.getDecodeTime() + findSpan(s.spans, bound.offset, bound.getDecodeTime()).Shift
+		ticks += expectedDistance + subtractTimestamps(shifted, ticks+expectedDistance)
+		checkpoints = append(checkpoints, Checkpoint{Offset: bound.offset, Time: timescale.ConvertToDuration(ticks)})
+	}
+	return checkpoints
+}
+
+// findStreamStart bisects the source for an offset just before the first packet of a stream that was seen.
+func (s *search) findStreamStart(id int64) (int64, error) {
+	for low := int64(0); low < s.firstOffsets[id]; {
+		start := max(min((low+s.firstOffsets[id])/2, s.firstOffsets[id]-maxSearchBytes), low)
+		if _, _, err := s.readHeaders(max(start-transportPacketBytes, 0), start+maxSearchBytes+maxHeaderBytes); err != nil {
+			return 0, err
+		}
+		if start == low || s.firstOffsets[id] >= start+maxSearchBytes {
+			low = start + maxSearchBytes
+		}
+	}
+	return max(s.firstOffsets[id]-transportPacketBytes, 0), nil
+}

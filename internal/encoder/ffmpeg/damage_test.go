@@ -1,0 +1,80 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+func clearSecondHalf(data []byte) { clear(data[len(data)/2:]) }
+
+// getMiddleRange returns bytes of segment 1 of the test signal.
+func getMiddleRange(data []byte) []byte { return data[len(data)*40/100 : len(data)*44/100] }
+
+func clearMiddleRange(data []byte) { clear(getMiddleRange(data)) }
+
+func randomizeMiddleRange(data []byte) { _, _ = rand.NewChaCha8([32]byte{}).Read(getMiddleRange(data)) }
+
+// generateDamagedSource returns the test signal, with noise that gives the frames similar sizes, after applyDamage.
+func generateDamagedSource(t *testing.T, extension, options string, applyDamage func([]byte)) []byte {
+	data := signal{extension: extension, options: options + " -an", videoFilter: "noise=alls=20:allf=t"}.generateSource(t)
+	applyDamage(data)
+	return data
+}
+
+func TestDamagedFramesAreRefused(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		extension, options string
+		applyDamage        func([]byte)
+		isEndIntact        bool
+	}{
+		"mp4_zero_filled_half": {"mp4", h264Options + "-movflags faststart", clearSecondHalf, false},
+		"mp4_random_bytes":     {"mp4", h264Options, randomizeMiddleRange, true},
+		"mp4_hevc_hole":        {"mp4", hevcOptions + "-crf 15", clearMiddleRange, true},
+		"mkv_hole":             {"mkv", h264Options, clearMiddleRange, true},
+		"ts_hole":              {"ts", h264Options + "-crf 15", clearMiddleRange, true},
+		"avi_hole":             {"avi", mpeg4Options, clearMiddleRange, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateDamagedSource(t, testCase.extension, testCase.options, testCase.applyDamage))
+			require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 0))
+			segments, err := title.encodeRun(t, segment.Track360p, 1, 2)
+			require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
+			require.Empty(t, segments)
+			if testCase.isEndIntact {
+				require.Equal(t, listNumbers(150, 163), title.decodeSegment(t, 3))
+			}
+		})
+	}
+}
+
+// generateOldX264Source returns lossless H.264 whose first packet names x264 build 148. For that build
+// ffmpeg predicts 8x8 blocks differently, so the frames show whether the decoder knew the build.
+func generateOldX264Source(t *testing.T) []byte {
+	data := generateFile(t, "mp4",
+		"-f lavfi -i testsrc2=s=64x64:r=5:d=4 -qp 0 -g 5 -x264opts partitions=i8x8:8x8dct=1 -colorspace bt709")
+	return regexp.MustCompile(`x264 - core \d{3}`).ReplaceAll(data, []byte("x264 - core 148"))
+}
+
+func TestDecoderKnowsTheX264BuildAfterASeek(t *testing.T) {
+	t.Parallel()
+	data := generateOldX264Source(t)
+	decodeLastFrame := func(data []byte) []byte {
+		pixels := runFFmpeg(t, nil, "-i %s -vf scale=16:16:flags=area,format=gray -f rawvideo -", writeTemporaryFile(t, "video", data))
+		return pixels[len(pixels)-256:]
+	}
+	isSimilar := func(a, b byte) bool { return max(a, b)-min(a, b) <= 20 }
+	expected := decodeLastFrame(data)
+	withoutBuild := decodeLastFrame(bytes.Replace(data, []byte("x264 - core"), []byte("other coder"), 1))
+	require.False(t, slices.EqualFunc(expected, withoutBuild, isSimilar))
+	require.True(t, slices.EqualFunc(expected, decodeLastFrame(probeTitle(t, data).encodeTrack(t, segment.Track360p, 1)), isSimilar))
+}

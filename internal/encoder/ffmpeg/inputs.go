@@ -1,0 +1,146 @@
+package ffmpeg
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// tryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
+func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attempt func(input.Input) error) (err error) {
+	if buildInput := r.selectDemultiplexer(window); buildInput != nil {
+		var in input.Input
+		if in, err = buildInput(window); err == nil {
+			err = attempt(r.addDecoderOptions(in, window))
+		}
+		if !isDecodingFailure(err) {
+			return err
+		}
+		r.logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
+	}
+	for _, in := range r.listSeekingInputs(window) {
+		if err = attempt(r.addDecoderOptions(in, window)); !isDecodingFailure(err) {
+			return err
+		}
+		r.logger.DebugContext(ctx, "seek did not yield the segment", "error", err)
+	}
+	return err
+}
+
+// selectDemultiplexer returns nil if only ffmpeg can find the packets of window.
+func (r *titleReader) selectDemultiplexer(window input.Window) func(input.Window) (input.Input, error) {
+	switch description, isVideo := r.data.Description, window.Kind == segment.KindVideo; {
+	case isVideo && description.Video.HasUnorderedTimestamps:
+		return nil
+	case r.data.getIndex().HasStream(window.Stream.Index):
+		return r.buildIndexedInput
+	case isVideo && r.data.CanDemultiplexVideo(description):
+		return r.buildProgramStreamInput
+	case description.Format == probe.FormatMPEGPS && window.Stream.Codec == probe.CodecDVDLPCM:
+		return func(window input.Window) (input.Input, error) {
+			return mpeg.BuildLPCMInput(container.NewReader(r.source), window)
+		}
+	default:
+		return nil
+	}
+}
+
+func (r *titleReader) listSeekingInputs(window input.Window) []input.Input {
+	if r.data.Description.IsMPEG() {
+		return r.data.ListSeekingInputs(r.source, r.data.Description, window)
+	}
+	return input.ListSeekingInputs(r.source, 0, r.data.Description, window)
+}
+
+func (r *titleReader) addDecoderOptions(in input.Input, window input.Window) input.Input {
+	video := r.data.Description.Video
+	if window.Kind == segment.KindVideo && video.HasUnorderedTimestamps {
+		in.Command.Arguments = append([]string{"-fflags", "+nofillin"}, in.Command.Arguments...) // An inferred DTS would be wrong.
+	}
+	if window.Kind == segment.KindVideo && video.X264Build > 0 {
+		in.Command.Arguments = append([]string{"-x264_build", strconv.Itoa(video.X264Build)}, in.Command.Arguments...)
+		in.Command.IsRecurring = false
+	}
+	return in
+}
+
+func (r *titleReader) buildProgramStreamInput(window input.Window) (input.Input, error) {
+	excerpt, reader, err := mpeg.FindVideoExcerpt(r.source, r.data.Description, window)
+	if err != nil {
+		return input.Input{}, err
+	}
+	in := excerpt.BuildInput(reader, window, keepEveryPacket)
+	in.MayLosePackets = true
+	return in, nil
+}
+
+func keepEveryPacket([]byte) (isDisposable bool) { return false }
+
+func (r *titleReader) buildIndexedInput(window input.Window) (input.Input, error) {
+	reader, video, isVideo := container.NewReader(r.source), r.data.Description.Video, window.Kind == segment.KindVideo
+	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
+	if isOpenGOP {
+		// A short window grows forwards, or backwards at the end of the stream, and every packet is decoded.
+		start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
+		if start+4*duration > min(window.End, video.End) {
+			window.Start, window.End = min(start, video.End-duration), max(window.End, start+duration)
+			excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+		}
+	}
+	if err != nil {
+		return input.Input{}, err
+	}
+	if len(excerpt.Samples) == 0 && !isVideo {
+		return input.NewEmptyAudioInput(), nil
+	}
+	in := excerpt.BuildInput(reader, window, func(payload []byte) bool {
+		return isVideo && video.Codec == "h264" && container.IsDisposableH264(payload, video.NALLengthSize)
+	})
+	in.HasConstantFormat = isVideo && r.hasConstantFormat(reader, excerpt)
+	return in, nil
+}
+
+// startsWithIDR is true if in doubt.
+func startsWithIDR(reader *container.Reader, excerpt *container.Excerpt, lengthSize int) bool {
+	if len(excerpt.Samples) == 0 {
+		return true
+	}
+	packet, err := excerpt.ReadPayload(reader, excerpt.Samples[0])
+	return err != nil || !container.HasNonIDRSlice(packet, lengthSize)
+}
+
+// hasConstantFormat examines the keyframes of a video excerpt. It leaves read errors to the encode, which meets them in order.
+func (r *titleReader) hasConstantFormat(reader *container.Reader, excerpt *container.Excerpt) bool {
+	video := r.data.Description.Video
+	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
+	return err == nil && !slices.ContainsFunc(excerpt.Samples, func(sample container.Sample) bool {
+		if !sample.IsKeyframe {
+			return false
+		}
+		sample.Size = min(sample.Size, container.PacketPrefixBytes)
+		prefix, err := excerpt.ReadPayload(reader, sample)
+		return err != nil || container.MayChangeFormat(video.Codec, configuration, prefix)
+	})
+}
+
+// isDecodingFailure reports whether err comes from the content of a source, and another input may avoid it.
+func isDecodingFailure(err error) bool {
+	_, hasExited := errors.AsType[*process.ExitError](err)
+	return hasExited || errors.Is(err, transcode.ErrWrongFrames) || errors.Is(err, container.ErrUnsupported)
+}
+
+// isDamage reports whether err comes from the content of a source, as opposed to reading it.
+func isDamage(err error) bool {
+	return isDecodingFailure(err) || problem.GetCode(err) == problem.SourceDamaged
+}

@@ -1,0 +1,97 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// generateLongTransportStream returns 28 hours with a frame every 8 s, whose numbers count from 0 to 150 repeatedly.
+func generateLongTransportStream(t *testing.T) []byte {
+	clip := signal{extension: "mp4", options: h264Options + "-an -bf 0 -r 1/8 -frames:v 151", videoFilter: "setpts=8*N/TB"}
+	return generateFile(t, "ts", "-stream_loop -1 -i %s -t 100800 -c copy -pat_period 600 -sdt_period 600",
+		writeTemporaryFile(t, "clip.mp4", clip.generateSource(t)))
+}
+
+func TestTransportStreamOutlastsItsTimestamps(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateLongTransportStream(t))
+	require.InDelta(t, 100800, title.Manifest.Duration.Seconds(), 8)
+	for _, index := range []uint32{9, 24001, 47670, 47723, 50395} {
+		require.Equal(t, []int{int(index) / 4 % 151}, slices.Compact(title.decodeSegment(t, index)), "segment %d", index)
+	}
+}
+
+func TestOneProgramOfATransportStreamIsPlayed(t *testing.T) {
+	t.Parallel()
+	const programs = " -program st=0:st=1 -program st=2:st=3 -max_interleave_delta 1"
+	played := signal{extension: "ts", videoFilter: jumpFilter, audioFilter: "a" + jumpFilter}.generateSource(t)
+	other := generateFile(t, "ts", "-f lavfi -i color=s=64x64:d=6 -f lavfi -i sine=d=6 -output_ts_offset 777")
+	title := probeTitle(t, generateFile(t, "ts", "-copyts -i %s -i %s -map 0 -map 1 -c copy"+programs,
+		writeTemporaryFile(t, "other.ts", other), writeTemporaryFile(t, "played.ts", played)))
+	require.Len(t, title.Manifest.Tracks, 2)
+	require.Equal(t, listNumbers(0, 163), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
+	require.NoError(t, primedAudio.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))))
+}
+
+// generateSmallJump returns 11 and then 8 repetitions of 6 s of the test signal. Between them the timestamps go back by 2 s.
+func generateSmallJump(t *testing.T, options string) []byte {
+	clip := writeTemporaryFile(t, "clip.mp4", signal{extension: "mp4", options: h264Options + "-an -t 6"}.generateSource(t))
+	return slices.Concat(
+		generateFile(t, "ts", "-stream_loop 10 -i %s -c copy -output_ts_offset 1 %s", clip, options),
+		generateFile(t, "ts", "-stream_loop 7 -i %s -c copy -output_ts_offset 65 %s", clip, options))
+}
+
+func TestSmallJumpInALargeStreamIsRemoved(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateSmallJump(t, "-muxrate 5M"))
+	require.Greater(t, title.file.Size(), int64(64<<20))
+	require.Equal(t, 114*time.Second, title.Manifest.Duration)
+	require.Equal(t, listNumbers(100, 150), title.decodeSegment(t, 32))
+	require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 33))
+}
+
+// editTitleData changes the encoder data of the title's manifest.
+func (title *testTitle) editTitleData(t *testing.T, edit func(*titleData)) {
+	var data titleData
+	require.NoError(t, json.Unmarshal(title.Manifest.EncoderData, &data))
+	edit(&data)
+	var err error
+	title.Manifest.EncoderData, err = json.Marshal(data)
+	require.NoError(t, err)
+}
+
+func TestJumpThatTheProbeMissedIsRefused(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateSmallJump(t, ""))
+	title.editTitleData(t, func(data *titleData) { data.Spans = data.Spans[:1] })
+	require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 30))
+	_, err := title.encodeRun(t, segment.Track360p, 32, 33)
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+	require.ErrorContains(t, err, "timestamps jump back by 2s")
+}
+
+func TestSoftTelecineInAProgramStream(t *testing.T) {
+	t.Parallel()
+	film := signal{extension: "m2v", frameRate: 30000.0 / 1001, options: "-q:v 3 -flags +ildct -an -frames:v 120"}
+	stream := film.generateSource(t)
+	// The flags top_field_first and repeat_first_field of each picture coding extension get the 3:2 cadence.
+	pictureCount := 0
+	for _, extension := range bytes.Split(stream, []byte{0, 0, 1, 0xB5})[1:] {
+		if extension[0]>>4 == 8 {
+			extension[3], extension[4] = extension[3]&^0x82|[]byte{0x82, 0, 0x02, 0x80}[pictureCount%4], extension[4]|0x80
+			pictureCount++
+		}
+	}
+	title := probeTitle(t, generateFile(t, "vob", "-fflags +genpts -i %s -c copy", writeTemporaryFile(t, "film.m2v", stream)))
+	require.InDelta(t, 5, title.Manifest.Duration.Seconds(), 0.05)
+	require.Equal(t, listNumbers(0, 120), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
+	require.Empty(t, title.warnings.String())
+}

@@ -1,0 +1,94 @@
+package probe
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	// x264NameSearchBytes reaches from the first packet to the SEI message in which x264 names its build.
+	x264NameSearchBytes = 8 << 10
+	// Earlier builds of x264 deviate from the standard in direct prediction, and in 4:4:4 and lossless coding.
+	firstConformingX264Build    = 34
+	firstConforming444X264Build = 151
+)
+
+var (
+	x264Name = regexp.MustCompile(`x264 - core (\d{1,3})\D`)
+	// proprietaryDolbyVisionProfiles store IPT colour, which only per-frame metadata
+	// maps to a picture, unless they declare a compatible base layer.
+	proprietaryDolbyVisionProfiles = []int{1, 3, 5, 10, 20}
+)
+
+// ComputeRecoveryDuration returns how much H.264 must follow an open-GOP keyframe at which decoding
+// starts. At the end of its input, ffmpeg drops the frames that it has decoded before it output that keyframe.
+func (v *Video) ComputeRecoveryDuration() time.Duration {
+	const maxReorderDepth = 16
+	return 2 * maxReorderDepth * v.SourceFrameDuration
+}
+
+// examineBitstream finds the properties of the video stream that break its decoding, or its decoding after a seek.
+func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) error {
+	for _, sideData := range report.SideData {
+		if slices.Contains(proprietaryDolbyVisionProfiles, sideData.DolbyVisionProfile) && sideData.DolbyVisionCompatibility == 0 {
+			return problem.Errorf(problem.UnsupportedMedia, "the video is Dolby Vision profile %d, which has no HDR10, HLG or SDR "+
+				"base layer, so its colours cannot be converted", sideData.DolbyVisionProfile)
+		}
+	}
+	if report.Codec == "h264" {
+		if err := s.findX264Build(report); err != nil {
+			return err
+		}
+	}
+	if mayHaveUnorderedTimestamps(report) && !s.Description.IsMPEG() {
+		return s.checkTimestampOrder(ctx)
+	}
+	return nil
+}
+
+func (s Scanner) findX264Build(report *streamReport) error {
+	data, err := io.ReadAll(io.NewSectionReader(s.Source, report.packets[0].Position, x264NameSearchBytes))
+	if match := x264Name.FindSubmatch(data); match != nil {
+		build, _ := strconv.Atoi(string(match[1]))
+		if build < firstConformingX264Build || build < firstConforming444X264Build && strings.Contains(report.Profile, "4:4:4") {
+			s.Description.Video.X264Build = build
+		}
+	}
+	return err
+}
+
+// mayHaveUnorderedTimestamps reports whether the first packets have rising PTS although the decoder reorders frames.
+func mayHaveUnorderedTimestamps(report *streamReport) bool {
+	for index, packet := range report.packets {
+		if packet.PTS == nil || index > 0 && *packet.PTS < *report.packets[index-1].PTS {
+			return false
+		}
+	}
+	isPredicted := func(packet entryReport) bool { return !strings.HasPrefix(packet.Flags, "K") }
+	return report.ReorderDepth > 0 && slices.ContainsFunc(report.packets, isPredicted)
+}
+
+// checkTimestampOrder decodes the first frames, whose PTS must rise. If they do not, ffmpeg
+// stamps each frame with the DTS of the packet that flushes it from the reorder buffer.
+func (s Scanner) checkTimestampOrder(ctx context.Context) error {
+	video := s.Description.Video
+	var times []time.Duration
+	return s.scanVideo(ctx, func(frame scanRecord) {
+		presentationTime, hasPresentationTime := frame.getTime("pts_time")
+		decodeTime, hasDecodeTime := frame.getTime("pkt_dts_time")
+		if hasPresentationTime && hasDecodeTime && len(times) > 0 && presentationTime < times[len(times)-1] {
+			video.HasUnorderedTimestamps = true
+			video.DecoderDelay = decodeTime - video.Start - time.Duration(len(times))*video.SourceFrameDuration
+		}
+		times = append(times, presentationTime)
+	}, "-read_intervals", fmt.Sprint("%+#", headPacketCount/2), "-skip_loop_filter", "all", "-fflags", "+nofillin",
+		"-show_entries", "frame=pts_time,pkt_dts_time")
+}

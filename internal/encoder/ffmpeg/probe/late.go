@@ -1,0 +1,79 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	formatFLV = "flv"
+	// firstUnlistedIndex is added to the ID of a stream that has no index, because no header lists it.
+	firstUnlistedIndex = 1000
+)
+
+// exhaustiveAnalysisArguments let ffprobe read on until it has found the streams that an FLV header declares.
+var exhaustiveAnalysisArguments = []string{"-analyzeduration", "100G", "-probesize", "256M"}
+
+func lacksDeclaredFLVStream(source *io.SectionReader, head *report) (bool, error) {
+	const flagsOffset, videoFlag, audioFlag = 4, 1, 4
+	if head.Format.Name != formatFLV {
+		return false, nil
+	}
+	flags := []byte{0}
+	_, err := source.ReadAt(flags, flagsOffset)
+	lacksPackets := func(streamType string) bool {
+		return !slices.ContainsFunc(head.Streams, func(stream streamReport) bool {
+			stream.setEntries(head.Entries)
+			return stream.Type == streamType && len(stream.packets) > 0
+		})
+	}
+	return flags[0]&videoFlag != 0 && lacksPackets("video") || flags[0]&audioFlag != 0 && lacksPackets("audio"), err
+}
+
+// IsStreamKnown reports whether Describe has seen enough of the MPEG stream with id to play or to reject it.
+func (d *Description) IsStreamKnown(id int64) bool {
+	return slices.ContainsFunc(d.reports, func(stream streamReport) bool {
+		isOtherKind := stream.Codec != "" && stream.Type != "audio" && (stream.Type != "video" || d.Video != nil)
+		return stream.getID() == id && (stream.Width > 0 || stream.SampleRate > 0 || isOtherKind)
+	})
+}
+
+// AddLateStream adds the MPEG stream with id, if it is decodable. section starts at startOffset
+// of the source, just before the stream, and its timestamps are timestampOffset too low.
+func (d *Description) AddLateStream(
+	ctx context.Context, runner *process.Runner, id int64,
+	section *io.SectionReader, startOffset int64, timestampOffset time.Duration,
+) error {
+	arguments := []string{"-f", d.Format, "-select_streams", d.FormatSelector(&Stream{ID: id})}
+	var late *Description
+	head, err := readHead(ctx, runner, section, arguments...)
+	if err == nil {
+		head.Programs = nil
+		late, err = describeHead(ctx, runner, section, head, arguments)
+	}
+	if hasSeekFailed(err) || problem.GetCode(err) == problem.UnsupportedMedia {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	stream := late.ListMediaStreams()[0]
+	stream.Index, stream.StartOffset = firstUnlistedIndex+int(id), startOffset
+	if listed := slices.IndexFunc(d.reports, func(report streamReport) bool { return report.getID() == id }); listed >= 0 {
+		stream.Index = d.reports[listed].Index
+	}
+	if late.Video != nil {
+		late.Video.Start += timestampOffset
+	} else {
+		late.Audio[0].MoveStart(stream.Start + timestampOffset)
+	}
+	d.Video, d.Audio = cmp.Or(d.Video, late.Video), append(d.Audio, late.Audio...)
+	d.Warnings = listIgnoredStreams(d.reports, d)
+	d.SetOrigin()
+	return nil
+}

@@ -1,0 +1,82 @@
+package probe
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+)
+
+const (
+	// maxFullScanBytes is the size up to which a scan reads the whole source.
+	maxFullScanBytes = 32 << 20
+	// scanIntervalCount is the number of evenly spaced positions at which a larger source is read.
+	scanIntervalCount = 16
+	// wholeSource is a read interval of ffprobe.
+	wholeSource = "%"
+)
+
+// scanRecord is a packet or frame in ffprobe's compact output.
+type scanRecord string
+
+func (r scanRecord) isFrame() bool { return strings.HasPrefix(string(r), "frame|") }
+
+func (r scanRecord) getField(name string) string {
+	_, rest, _ := strings.Cut(string(r), "|"+name+"=")
+	value, _, _ := strings.Cut(rest, "|")
+	return value
+}
+
+// getTime returns the first of the named fields that has a value.
+func (r scanRecord) getTime(names ...string) (instant time.Duration, isKnown bool) {
+	for _, name := range names {
+		if value := seconds(0); value.UnmarshalText([]byte(r.getField(name))) == nil {
+			return time.Duration(value), true
+		}
+	}
+	return 0, false
+}
+
+// Scanner examines more of a video stream than Describe does. Each call starts a process.
+type Scanner struct {
+	Runner      *process.Runner
+	Source      *io.SectionReader
+	Description *Description
+}
+
+func (s Scanner) isComplete() bool {
+	return s.Source.Size() <= maxFullScanBytes || s.Description.Video.End <= s.Description.Video.Start
+}
+
+// formatIntervals returns ffprobe's read intervals for packetCount packets at each position.
+func (s Scanner) formatIntervals(packetCount int) string {
+	video, intervals := s.Description.Video, fmt.Sprint("%+#", packetCount)
+	for index := range time.Duration(scanIntervalCount) {
+		position := video.Start + (video.End-video.Start)*(2*index+1)/(2*scanIntervalCount)
+		intervals += fmt.Sprintf(",%f%%+#%d", position.Seconds(), packetCount)
+	}
+	return intervals
+}
+
+// scanVideo calls visit for each packet or frame that ffprobe reports when given arguments.
+func (s Scanner) scanVideo(ctx context.Context, visit func(scanRecord), arguments ...string) error {
+	selector := s.Description.FormatSelector(&s.Description.Video.Stream)
+	command := newCommand(s.Source, append(arguments, "-of", "compact", "-select_streams", selector)...)
+	err := s.Runner.Run(ctx, command, func(output io.Reader) error {
+		lines := bufio.NewScanner(output)
+		for lines.Scan() {
+			if record := scanRecord(lines.Text()); record.isFrame() || strings.HasPrefix(lines.Text(), "packet|") {
+				visit(record)
+			}
+		}
+		return lines.Err()
+	})
+	if hasSeekFailed(err) {
+		return nil
+	}
+	return err
+}

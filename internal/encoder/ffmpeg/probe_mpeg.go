@@ -1,0 +1,75 @@
+package ffmpeg
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+// surveyMPEG reduces a transport or program stream to one program with a continuous clock, and adds its late streams.
+func (p *titleProbe) surveyMPEG(ctx context.Context) error {
+	head := p.data.Description
+	program := mpeg.SelectStreams(p.source, head.ProgramStreamIDs)
+	layout, lateStreams, err := mpeg.SurveySource(program, head)
+	if err != nil {
+		return err
+	}
+	applyLayout := func(layout mpeg.Layout) (err error) {
+		p.data.Layout, p.data.Description, p.source = layout, head, mpeg.ApplySpans(program, layout.Spans)
+		if len(layout.Spans) > 0 || len(head.ProgramStreamIDs) > 0 {
+			p.data.Description, err = probe.Describe(ctx, p.runner, p.source)
+		}
+		return err
+	}
+	if len(lateStreams) > 0 {
+		if err := applyLayout(layout); err != nil {
+			return err
+		}
+		for _, late := range lateStreams {
+			section := layout.FindSection(p.source, late.StartOffset, 0, 0)
+			err := p.data.Description.AddLateStream(ctx, p.runner, late.ID, section.Source, late.StartOffset, section.TimestampOffset)
+			if err != nil {
+				return err
+			}
+		}
+		if len(p.data.Description.ListMediaStreams()) > len(head.ListMediaStreams()) {
+			return nil
+		}
+	}
+	return applyLayout(layout.Simplify())
+}
+
+// measureMPEGEnds is probe.MeasureEnds for a transport or program stream.
+func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
+	description := p.data.Description
+	section, tail := mpeg.Section{Source: p.source}, *description
+	if p.data.HasRepeatedTimestamps() {
+		end := p.data.Checkpoints[len(p.data.Checkpoints)-1].Time
+		section = p.data.FindSection(p.source, 0, end, end)
+		tail.DeclaredDuration = end - section.TimestampOffset - tail.Start
+	}
+	if err := probe.MeasureEnds(ctx, p.runner, section.Source, &tail); err != nil {
+		return err
+	}
+	for _, stream := range description.ListMediaStreams() {
+		stream.End += section.TimestampOffset
+	}
+	if !p.data.CanDemultiplexVideo(description) {
+		return nil
+	}
+	video := &description.Video.Stream
+	window := input.Window{Stream: video, Start: video.End, End: video.End + input.MaxInterleaveError}
+	excerpt, _, err := mpeg.FindVideoExcerpt(p.source, description, window)
+	if isDamage(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	video.End = video.Start
+	for _, sample := range excerpt.Samples {
+		video.End = max(video.End, excerpt.Timescale.ConvertToDuration(sample.PTS+sample.Duration))
+	}
+	return nil
+}

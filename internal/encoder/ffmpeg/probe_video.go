@@ -1,0 +1,31 @@
+package ffmpeg
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+)
+
+// refineVideo corrects the description of the video with what only the index or a scan reveals.
+func (p *titleProbe) refineVideo(ctx context.Context) error {
+	video, index := p.data.Description.Video, p.data.getIndex()
+	if video == nil {
+		return nil
+	}
+	if index.HasStream(video.Index) && video.FollowsAspectChanges {
+		configuration, _ := index.ReadCodecConfiguration(p.pages.LoadPage, video.Index) // Most codecs have none.
+		prefix, err := container.NewReader(p.source).ReadAtMost(video.FirstPacketOffset, container.PacketPrefixBytes)
+		if err != nil {
+			return err
+		}
+		video.FollowsAspectChanges = container.HasBitstreamAspectRatio(video, configuration, prefix)
+	}
+	if !p.data.MP4.HasStream(video.Index) {
+		return probe.Scanner{Runner: p.runner, Source: p.source, Description: p.data.Description}.CorrectFrameRate(ctx)
+	}
+	if video.CanHaveFasterPassages() {
+		video.RaiseFrameRate(p.data.MP4.ListFrameIntervals(p.pages, video.Index))
+	}
+	return nil
+}

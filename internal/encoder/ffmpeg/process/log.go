@@ -1,0 +1,101 @@
+package process
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+const maxLogBytes = 1024
+
+// logArguments make a process tag each line with its level, and write every repetition of it.
+var logArguments = []string{"-v", "repeat+level+warning"}
+
+// logInternals matches the parts of a log that mean nothing to a viewer.
+var logInternals = regexp.MustCompile(
+	`\[[^]]* @ \w+\] |\[(warning|error|fatal|panic)\] |http://\S+ |pipe:0: |Format not on whitelist '.*'`)
+
+// resourceErrors matches the messages of a process that lacks memory, threads or files.
+var resourceErrors = regexp.MustCompile(`(?i)cannot allocate memory|out of memory|malloc of size|` +
+	`resource temporarily unavailable|too many open files`)
+
+// logReader reads the standard error stream of a process.
+type logReader struct {
+	pipe    syscall.RawConn
+	process *os.Process
+
+	mutex       sync.Mutex
+	partialLine []byte
+	// errorTail holds the last maxLogBytes of the lines that are not warnings.
+	errorTail []byte
+	// resourceError is the first match of resourceErrors.
+	resourceError string
+	visitLine     func(line string)
+}
+
+func newLogReader(pipe *os.File, process *os.Process) *logReader {
+	connection, _ := pipe.SyscallConn() // Fails only for a nil file.
+	return &logReader{pipe: connection, process: process}
+}
+
+func (l *logReader) setVisitor(visitLine func(line string)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.visitLine = visitLine
+}
+
+// readToEnd returns when the process has exited.
+func (l *logReader) readToEnd() { _ = l.pipe.Read(l.drainPipe) }
+
+// catchUp returns once every line that the process has written so far was visited.
+func (l *logReader) catchUp() (hasResourceError bool) {
+	_ = l.pipe.Control(func(descriptor uintptr) { l.drainPipe(descriptor) }) // Fails only after readToEnd.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.resourceError != ""
+}
+
+// drainPipe reads until the pipe, which is non-blocking, is empty.
+func (l *logReader) drainPipe(descriptor uintptr) (hasEnded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for {
+		var buffer [maxLogBytes]byte
+		count, err := syscall.Read(int(descriptor), buffer[:])
+		if count <= 0 {
+			return !errors.Is(err, syscall.EAGAIN)
+		}
+		for part := range bytes.Lines(buffer[:count]) {
+			if l.partialLine = append(l.partialLine, part...); part[len(part)-1] == '\n' || len(l.partialLine) > maxLogBytes {
+				l.addLine(string(l.partialLine))
+				l.partialLine = l.partialLine[:0]
+			}
+		}
+	}
+}
+
+func (l *logReader) addLine(line string) {
+	message := logInternals.ReplaceAllString(line, "")
+	if l.visitLine != nil {
+		l.visitLine(strings.TrimSpace(message))
+	}
+	if l.resourceError == "" && resourceErrors.MatchString(line) {
+		// ffmpeg continues after some failed allocations, with frames missing.
+		l.resourceError = resourceErrors.FindString(line)
+		_ = l.process.Kill() // Fails only if the process has exited.
+	}
+	if !strings.Contains(line, "[warning]") {
+		l.errorTail = append(l.errorTail, message...)
+		l.errorTail = l.errorTail[max(len(l.errorTail)-maxLogBytes, 0):]
+	}
+}
+
+// summarizeErrors returns one short line that can be shown to a viewer. It must follow readToEnd.
+func (l *logReader) summarizeErrors() string {
+	return fmt.Sprintf("%.200s", strings.ReplaceAll(strings.TrimSpace(string(l.errorTail)), "\n", "; "))
+}

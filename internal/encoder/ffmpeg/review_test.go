@@ -1,0 +1,86 @@
+package ffmpeg
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+func (c timingCase) generateRewrittenSource(t *testing.T) []byte {
+	if c.rewriteSource != nil {
+		return c.rewriteSource(t, c.generateSource(t))
+	}
+	return c.generateSource(t)
+}
+
+func TestReviewFindsVideoDefects(t *testing.T) {
+	t.Parallel()
+	for cause, generateSource := range map[string]func(*testing.T) []byte{
+		"one frame early":  commonTimingCases["mp4_nonstandard_rate"].generateRewrittenSource,
+		"is no keyframe":   commonTimingCases["mp4_wrong_sync_samples"].generateRewrittenSource,
+		"repeated a frame": commonTimingCases["mp4_short_open_gops"].generateRewrittenSource,
+		"decoding order":   commonTimingCases["mxf_b_frames"].generateRewrittenSource,
+		"share a packet":   commonTimingCases["vob_many_frames_per_packet"].generateRewrittenSource,
+		"x264 build":       generateOldX264Source,
+		"aspect ratio":     func(t *testing.T) []byte { return generateAspectChange(t, "ts", mpeg2Options) },
+		"picture format":   func(t *testing.T) []byte { return generateAspectChange(t, "mkv", h264Options) },
+		"crop":             func(t *testing.T) []byte { return generateCroppedSquare(t, "", "--cropping 0:0,24,0,24") },
+		"scan type": func(t *testing.T) []byte {
+			path := writeTemporaryFile(t, "small.ts", generateLateInterlacing(t, "ts"))
+			return generateFile(t, "ts", "-i %s -c copy -muxrate 50M", path)
+		},
+		"zero-filled": func(t *testing.T) []byte {
+			return generateDamagedSource(t, "mp4", h264Options+"-movflags faststart", clearSecondHalf)
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateSource(t))
+			_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+			require.ErrorIs(t, err, segment.ErrSuperseded)
+			require.ErrorContains(t, err, cause)
+		})
+	}
+}
+
+func TestReviewFindsChangedTracks(t *testing.T) {
+	t.Parallel()
+	data := signal{extension: "mp4"}.generateSource(t)
+	for cause, editProbe := range map[string]func(*testTitle){
+		"duration":   func(title *testTitle) { title.Manifest.Duration /= 2 },
+		"frame rate": func(title *testTitle) { title.Manifest.Tracks[0].FrameRate.Frames = 1 },
+		"other streams": func(title *testTitle) {
+			title.editTitleData(t, func(data *titleData) { data.Description.Audio = nil })
+		},
+	} {
+		title := probeTitle(t, data)
+		editProbe(title)
+		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		require.ErrorIs(t, err, segment.ErrSuperseded)
+		require.ErrorContains(t, err, cause)
+	}
+}
+
+func TestReviewKeepsTheTracksOfACorrectTitle(t *testing.T) {
+	t.Parallel()
+	for name, data := range map[string][]byte{
+		"mp4": commonTimingCases["mp4"].generateSource(t), "open GOP": commonTimingCases["mkv_60fps_open_gop"].generateSource(t),
+		"webm":      commonTimingCases["webm_without_cues"].generateSource(t),
+		"large mp4": generateLargeSource(t, "mp4", "", 100), "large ts": generateLargeSource(t, "ts", "", 100),
+	} {
+		title := probeTitle(t, data, source.Sidecar{Suffix: ".en.srt", Data: []byte(subRipFile)})
+		stored, subtitleTrack := title.Manifest, segment.NewTrack(segment.KindSubtitles, 0)
+		storedCues, err := title.encodeRun(t, subtitleTrack, 0, 2)
+		require.NoError(t, err)
+		title.encoder.usesBFrames, title.file.sidecars = true, nil
+		title.Probe, err = title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		require.NoError(t, err, name)
+		require.Equal(t, stored.Tracks, title.Manifest.Tracks)
+		cues, err := title.encodeRun(t, subtitleTrack, 0, 2)
+		require.NoError(t, err)
+		require.Equal(t, storedCues, cues)
+	}
+}

@@ -1,0 +1,77 @@
+package transcode
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// The start filter logs one of these for each frame, up to the first that it accepts.
+	rejectedMessage, acceptedMessage = "0.000000", "1.000000"
+	// maxTruncationErrorCount is the number of messages that the incomplete last frame of a recording can cause.
+	maxTruncationErrorCount = 2
+)
+
+// ErrDamagedFrame means that the decoder has reported an error.
+var ErrDamagedFrame = problem.Errorf(problem.SourceDamaged, "a video frame that the segment needs is damaged")
+
+// damageMessage matches what the supported versions of ffmpeg log for a frame that a decoder has concealed or rejected.
+var damageMessage = regexp.MustCompile(
+	`^(corrupt decoded frame|Error while decoding stream|Decoding error|Error submitting packet to decoder)`)
+
+// buildStartFilter drops the frames before the first one for which the expression condition is true.
+func buildStartFilter(condition string) string {
+	const warningLevel = 24
+	return fmt.Sprintf("select='if(ld(0),1,st(0,print(gt(%s,0),%d)))'", condition, warningLevel)
+}
+
+// damageMonitor finds decoding errors in the log of ffmpeg, which would otherwise conceal them or repeat a frame.
+// Errors before the first frame that the filters accept are an effect of the seek, and do not count.
+type damageMonitor struct {
+	in input.Input
+	// lastIndex is the first segment whose decoding can reach the last frame.
+	lastIndex uint32
+
+	mutex       sync.Mutex
+	hasStarted  bool
+	errorCount  int
+	lastMessage string
+}
+
+// newDamageMonitor returns the monitor of one input for a video that ends at the media time end.
+func newDamageMonitor(in input.Input, end time.Duration) *damageMonitor {
+	return &damageMonitor{in: in, lastIndex: segment.IndexAt(end - time.Second)}
+}
+
+func (m *damageMonitor) visitLine(line string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case line == acceptedMessage:
+		m.hasStarted = true
+	case line == rejectedMessage:
+		m.errorCount = 0
+	// The message about a concealed frame directly precedes that frame.
+	case damageMessage.MatchString(line) && (m.hasStarted || strings.HasPrefix(line, "corrupt")):
+		m.errorCount, m.lastMessage = m.errorCount+1, line
+	}
+}
+
+// checkSegment must follow the last packet of the segment at index.
+func (m *damageMonitor) checkSegment(index uint32) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// An index delivers only complete packets.
+	mayBeTruncated := m.in.Command.Feed == nil && index >= m.lastIndex && m.errorCount <= maxTruncationErrorCount
+	if m.errorCount > 0 && !m.in.MayLosePackets && !mayBeTruncated {
+		return fmt.Errorf("%w: %.200s", ErrDamagedFrame, m.lastMessage)
+	}
+	return nil
+}
