@@ -99,7 +99,8 @@ func TestNginxAuthorizesEveryRequestAndSharesItsCache(t *testing.T) {
 	sealedPath := getSegmentPath("sealed.age") + mintToken("sealed.age")
 	requireCacheStatus(proxy.baseURL+sealedPath, "")
 	proxy.requireNothingOnDisk(t, sealedPath)
-	memoryProxy := startNginx(t, cluster.Gateways, "#proxy_cache_path /dev/shm", "proxy_cache_path "+t.TempDir(), "#memory", "memory")
+	memoryProxy := startNginx(t, cluster.Gateways,
+		"#proxy_cache_path /dev/shm", "proxy_cache_path "+t.TempDir(), "#memory", "memory")
 	requireCacheStatus(memoryProxy.baseURL+sealedPath, "MISS")
 	requireCacheStatus(memoryProxy.baseURL+sealedPath, "HIT")
 	memoryProxy.requireNothingOnDisk(t, sealedPath)

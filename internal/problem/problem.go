@@ -22,6 +22,8 @@ const (
 	SourceDamaged Code = "source_damaged"
 	// UnsupportedMedia means that the source holds no playable video or audio.
 	UnsupportedMedia Code = "unsupported_media"
+	// SourceArchived means that an object of the source must be restored before it can be read.
+	SourceArchived Code = "source_archived"
 	// SourceUnavailable means that a read of the source failed or timed out.
 	SourceUnavailable Code = "source_unavailable"
 	// StoreFull means that the store refuses publishes for lack of disk space.
@@ -34,7 +36,8 @@ const (
 
 // IsPermanent reports whether an immediate retry, on any worker, would fail in the same way.
 func (c Code) IsPermanent() bool {
-	return c == TitleNotFound || c == VersionGone || c == WrongKey || c == SourceDamaged || c == UnsupportedMedia
+	return c == TitleNotFound || c == VersionGone || c == WrongKey || c == SourceDamaged || c == UnsupportedMedia ||
+		c == SourceArchived
 }
 
 // Error is an error with a Code. Its text is shown to viewers, so it holds no

@@ -9,6 +9,7 @@ const REQUEST_TIMEOUT_MS = 10_000;
 /** @type {Record<string, string>} */
 const HEADING_BY_CODE = {
   busy: "The cluster is busy",
+  source_archived: "This title is archived, and must be restored first",
   source_damaged: "The source is damaged",
   source_unavailable: "The source is unavailable",
   store_full: "The store is full",

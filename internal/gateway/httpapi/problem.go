@@ -45,6 +45,7 @@ var statusByCode = map[problem.Code]int{
 	problem.WrongKey:          http.StatusUnprocessableEntity,
 	problem.SourceDamaged:     http.StatusUnprocessableEntity,
 	problem.UnsupportedMedia:  http.StatusUnprocessableEntity,
+	problem.SourceArchived:    http.StatusUnprocessableEntity,
 	problem.Internal:          http.StatusInternalServerError,
 	problem.SourceUnavailable: http.StatusBadGateway,
 	problem.Busy:              http.StatusServiceUnavailable,

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -14,7 +16,7 @@ const (
 	maxSidecarBytes = 32 << 20
 )
 
-// ReadSidecars sets Sidecar.Err for a file that is damaged or over the limits,
+// ReadSidecars sets Sidecar.Err for a file that is damaged, forbidden or over the limits,
 // so that it does not stop the title from playing.
 func (f *file) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
 	sidecars, err := findSidecars(ctx, f.catalog.store, f.name)
@@ -30,7 +32,7 @@ func (f *file) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
 			return sidecars[:index+1], nil
 		}
 		sidecar.Data, sidecar.Err = f.readSidecar(ctx, path.Join(path.Dir(f.name), sidecar.Name), remainingBytes)
-		if sidecar.Err != nil && !problem.GetCode(sidecar.Err).IsPermanent() {
+		if sidecar.Err != nil && !problem.GetCode(sidecar.Err).IsPermanent() && !errors.Is(sidecar.Err, fs.ErrPermission) {
 			return nil, sidecar.Err
 		}
 		remainingBytes -= int64(len(sidecar.Data))

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -33,8 +35,10 @@ const (
 
 // s3Store is a Store in an S3 bucket. The revision of an object is its ETag.
 type s3Store struct {
-	reader, writer *minio.Client
-	bucket         string
+	environment s3Environment
+	transport   http.RoundTripper
+	clients     atomic.Pointer[s3Clients]
+	bucket      string
 	// prefix is empty or ends with "/".
 	prefix string
 }
@@ -42,8 +46,8 @@ type s3Store struct {
 func (*s3Store) IsRemote() bool { return true }
 
 func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
-	return retryRequest(ctx, Object{Name: name}, 0, func(ctx context.Context) (Object, error) {
-		info, err := s.reader.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+	return retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client minio.Core) (Object, error) {
+		info, err := client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 		if err == nil && info.ETag == "" {
 			err = newMissingError(Object{Name: name}) // Some servers answer for a directory.
 		}
@@ -59,8 +63,8 @@ func (s *s3Store) ReadRange(ctx context.Context, object Object, buffer []byte, o
 	if object.Revision != "" {
 		options.Set("If-Match", `"`+object.Revision+`"`)
 	}
-	_, err := retryRequest(ctx, object, len(buffer), func(ctx context.Context) (int, error) {
-		body, info, header, err := minio.Core{Client: s.reader}.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
+	_, err := retryRequest(ctx, s, object, len(buffer), func(ctx context.Context, client minio.Core) (int, error) {
+		body, info, header, err := client.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
 		if err != nil {
 			return 0, err
 		}
@@ -103,10 +107,15 @@ func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Ent
 }
 
 func (s *s3Store) FindSuffixes(ctx context.Context, stem string, _ []string) (suffixes []string, err error) {
-	page, err := s.fetchListPage(ctx, stem+".", "")
-	for _, suffix := range page.suffixes {
-		if !strings.HasSuffix(suffix, "/") {
-			suffixes = append(suffixes, "."+suffix)
+	for page := (listPage{}); err == nil; {
+		page, err = s.fetchListPage(ctx, stem+".", page.nextToken)
+		for _, suffix := range page.suffixes {
+			if !strings.HasSuffix(suffix, "/") {
+				suffixes = append(suffixes, "."+suffix)
+			}
+		}
+		if page.nextToken == "" {
+			break
 		}
 	}
 	return suffixes, err
@@ -119,14 +128,14 @@ type listPage struct {
 }
 
 func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (listPage, error) {
-	prefix := s.prefix + namePrefix
-	return retryRequest(ctx, Object{Name: namePrefix}, 0, func(ctx context.Context) (page listPage, err error) {
+	prefix, object := s.prefix+namePrefix, Object{Name: namePrefix}
+	return retryRequest(ctx, s, object, 0, func(ctx context.Context, client minio.Core) (page listPage, err error) {
 		// The call that exposes page boundaries takes no context. The transport's timeouts end an abandoned one.
 		var result minio.ListBucketV2Result
 		done := make(chan error, 1)
 		go func() {
 			var err error
-			result, err = minio.Core{Client: s.reader}.ListObjectsV2(s.bucket, prefix, "", token, "/", listPageKeys)
+			result, err = client.ListObjectsV2(s.bucket, prefix, "", token, "/", listPageKeys)
 			done <- err
 		}()
 		select {
@@ -149,21 +158,22 @@ func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
+	_, _ = s.Stat(ctx, name) // It finds the bucket's region, because content cannot be sent twice.
 	options := minio.PutObjectOptions{PartSize: uploadPartBytes}
-	if _, err := s.writer.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
+	if _, err := s.clients.Load().writer.Client.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
 		return fmt.Errorf("upload %q: %w", name, err)
 	}
 	return nil
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {
-	return s.writer.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	return s.clients.Load().writer.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 }
 
 // retryRequest repeats request after timeouts, connection failures, throttling and
 // server errors. responseBytes is the expected size of the response body.
 func retryRequest[Result any](
-	ctx context.Context, object Object, responseBytes int, request func(context.Context) (Result, error),
+	ctx context.Context, store *s3Store, object Object, responseBytes int, request func(context.Context, minio.Core) (Result, error),
 ) (Result, error) {
 	delays := backoff.NewExponentialBackOff()
 	delays.InitialInterval, delays.Multiplier = firstRetryDelay, 3
@@ -172,13 +182,17 @@ func retryRequest[Result any](
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		timeout *= 2
-		result, err := request(attemptContext)
-		return result, convertS3Error(object, err)
+		clients := store.clients.Load()
+		result, err := request(attemptContext, clients.reader)
+		if store.followRegion(attemptContext, clients, object, err) {
+			result, err = request(attemptContext, store.clients.Load().reader)
+		}
+		return result, store.convertError(object, err)
 	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttempts))
 }
 
-// convertS3Error attaches a problem code, and marks errors that a retry would repeat.
-func convertS3Error(object Object, err error) error {
+// convertError attaches a problem code, and marks errors that a retry would repeat.
+func (s *s3Store) convertError(object Object, err error) error {
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		err = urlError.Err
 	}
@@ -190,6 +204,15 @@ func convertS3Error(object Object, err error) error {
 		return backoff.Permanent(newGoneError(object.Name))
 	case status == http.StatusNotFound && response.Code != minio.NoSuchBucket:
 		return backoff.Permanent(newMissingError(object))
+	case response.Code == "InvalidObjectState":
+		return backoff.Permanent(problem.Errorf(problem.SourceArchived,
+			"%q is in an archive storage class: restore it in S3 first (InvalidObjectState)", object.Name))
+	case response.Code == minio.AccessDenied && s.environment.credentials == nil:
+		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
+			"read %q from S3 without credentials: %s: %w", object.Name, response.Code, fs.ErrPermission))
+	case response.Code == minio.AccessDenied:
+		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
+			"read %q from S3: %s: %w", object.Name, response.Code, fs.ErrPermission))
 	case status == 0, status >= http.StatusInternalServerError,
 		status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
 		return problem.Errorf(problem.SourceUnavailable, "read %q from S3: %w", object.Name, err)

@@ -1,22 +1,17 @@
 package objectstore
 
 import (
-	"cmp"
-	"errors"
+	"context"
 	"fmt"
-	"net/url"
-	"os"
-	"path/filepath"
+	"net/http"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
-	s3Scheme          = "s3://"
-	defaultS3Endpoint = "https://s3.amazonaws.com"
+	s3Scheme = "s3://"
 	// maxIdleConnections covers the parallel read-ahead of a worker's slots.
 	maxIdleConnections = 64
 )
@@ -30,35 +25,55 @@ func openS3(bucketPath string) (Store, error) {
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
 	}
-	// Reads are retried by retryRequest, which also covers a failure within the response body.
-	reader, err := newS3Client(1)
+	environment, err := loadS3Environment(context.Background())
 	if err != nil {
 		return nil, err
 	}
-	writer, err := newS3Client(minio.MaxRetry)
-	return &s3Store{reader: reader, writer: writer, bucket: bucket, prefix: prefix}, err
-}
-
-// newS3Client configures a client from the AWS environment variables. Credentials
-// come from the environment or the shared credentials file, and never from an
-// instance metadata service. Without any, requests are anonymous.
-func newS3Client(maxAttempts int) (*minio.Client, error) {
-	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultS3Endpoint))
-	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || endpoint.User != nil || len(endpoint.Path) > 1 {
-		return nil, errors.New("AWS_ENDPOINT_URL is not http://HOST[:PORT] or https://HOST[:PORT]")
-	}
-	isSecure := endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(isSecure)
+	transport, err := minio.DefaultTransport(environment.endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = maxIdleConnections
-	credentialsFile := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join("/", os.Getenv("HOME"), ".aws", "credentials"))
-	return minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{Filename: credentialsFile},
-		}),
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Secure: isSecure, Transport: transport, MaxRetries: maxAttempts,
-	})
+	store := &s3Store{environment: environment, transport: transport, bucket: bucket, prefix: prefix}
+	return store, store.selectRegion(environment.region)
+}
+
+// s3Clients address the bucket in one region.
+type s3Clients struct {
+	// reader makes one attempt, because retryRequest also covers a failure within the response body.
+	reader, writer minio.Core
+	region         string
+}
+
+func (s *s3Store) selectRegion(region string) (err error) {
+	newClient := func(maxAttempts int) (*minio.Client, error) {
+		return minio.New(s.environment.endpoint.Host, &minio.Options{
+			Creds: s.environment.credentials, Region: region, Secure: s.environment.endpoint.Scheme == "https",
+			Transport: s.transport, MaxRetries: maxAttempts,
+		})
+	}
+	clients := &s3Clients{region: region}
+	if clients.reader.Client, err = newClient(1); err != nil {
+		return err
+	}
+	if clients.writer.Client, err = newClient(minio.MaxRetry); err == nil {
+		s.clients.Store(clients)
+	}
+	return err
+}
+
+// followRegion moves to the bucket's region, if that explains why a request of used failed for object.
+func (s *s3Store) followRegion(ctx context.Context, used *s3Clients, object Object, failure error) (hasMoved bool) {
+	response := minio.ToErrorResponse(failure)
+	if response.StatusCode == http.StatusBadRequest && response.Region == "" {
+		// The response to a HEAD request has no body that could name the region.
+		var options minio.GetObjectOptions
+		options.Set("Range", "bytes=0-0")
+		body, _, _, err := used.reader.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
+		if response = minio.ToErrorResponse(err); err == nil {
+			body.Close()
+		}
+	}
+	return response.StatusCode < http.StatusNotFound && response.Region != "" && response.Region != used.region &&
+		s.selectRegion(response.Region) == nil
 }

@@ -61,13 +61,22 @@ func Start(t testing.TB) string {
 	return "http://" + address
 }
 
-// SetEnvironment points the AWS environment variables at endpointURL until the test ends.
+// SetEnvironment hides the machine's AWS configuration, and points S3 and STS at endpointURL, until the test ends.
 func SetEnvironment(t testing.TB, endpointURL string) {
-	t.Setenv("AWS_ENDPOINT_URL_S3", endpointURL)
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+			require.NoError(t, os.Unsetenv(name))
+		}
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	t.Setenv("AWS_ENDPOINT_URL", endpointURL)
+	t.Setenv("AWS_ENDPOINT_URL_STS", endpointURL) // The SDK's credential providers ignore AWS_ENDPOINT_URL.
 	t.Setenv("AWS_REGION", region)
 	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
-	t.Setenv("AWS_SESSION_TOKEN", "")
 }
 
 func allocatePorts(t testing.TB) (arguments []string, s3Address string) {

@@ -1,0 +1,212 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/s3test"
+)
+
+// TestMain sends every request for a host other than loopback to a proxy that refuses it and fails the run.
+func TestMain(m *testing.M) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		log.Fatalf("a test addressed the external host %s", request.Host)
+	}))
+	defer proxy.Close()
+	for name, value := range map[string]string{"HTTP_PROXY": proxy.URL, "HTTPS_PROXY": proxy.URL, "NO_PROXY": ""} {
+		if err := errors.Join(os.Setenv(name, value), os.Setenv(strings.ToLower(name), value)); err != nil {
+			panic(err)
+		}
+	}
+	m.Run()
+}
+
+// startMock points S3 and STS at handle.
+func startMock(t *testing.T, handle http.HandlerFunc) {
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
+	s3test.SetEnvironment(t, server.URL)
+}
+
+func serveObject(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("ETag", `"1"`)
+	http.ServeContent(writer, request, "", time.Unix(1e9, 0), strings.NewReader("video"))
+}
+
+func writeS3Error(writer http.ResponseWriter, status int, code string) {
+	writer.WriteHeader(status)
+	fmt.Fprintf(writer, "<Error><Code>%s</Code><Message>refused</Message></Error>", code)
+}
+
+func openMockStore(t *testing.T) Store {
+	store, err := Open(Config{Location: s3test.Location})
+	require.NoError(t, err)
+	return store
+}
+
+func TestBucketInAnotherRegionNeedsNoLocationPermission(t *testing.T) {
+	for _, status := range []int{http.StatusMovedPermanently, http.StatusBadRequest} {
+		for _, configuredRegion := range []string{"", "us-west-2"} {
+			startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				switch {
+				case request.URL.Query().Has("location"):
+					writeS3Error(writer, http.StatusForbidden, "AccessDenied")
+				case !strings.Contains(request.Header.Get("Authorization"), "/eu-south-1/s3/"):
+					writer.Header().Set("X-Amz-Bucket-Region", "eu-south-1")
+					writer.WriteHeader(status)
+				case request.URL.Query().Has("list-type"):
+					fmt.Fprint(writer, "<ListBucketResult/>")
+				default:
+					serveObject(writer, request)
+				}
+			})
+			t.Setenv("AWS_REGION", configuredRegion)
+			_, err := openMockStore(t).Stat(t.Context(), "film.mp4")
+			require.NoError(t, err)
+			data, err := ReadBytes(t.Context(), openMockStore(t), Object{Name: "film.mp4"}, 1, 3)
+			require.NoError(t, err)
+			require.Equal(t, "ide", string(data))
+			_, err = openMockStore(t).FindSuffixes(t.Context(), "film", nil)
+			require.NoError(t, err)
+			require.NoError(t, openMockStore(t).Put(t.Context(), "film.mp4", strings.NewReader("video"), 5))
+		}
+	}
+}
+
+func TestRegionThatOnlyAnErrorBodyNames(t *testing.T) {
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.Header.Get("Authorization"), "/eu-south-1/s3/") {
+			serveObject(writer, request)
+			return
+		}
+		writer.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(writer, "<Error><Code>AuthorizationHeaderMalformed</Code><Region>eu-south-1</Region></Error>")
+	})
+	_, err := openMockStore(t).Stat(t.Context(), "film.mp4")
+	require.NoError(t, err)
+}
+
+func TestArchivedObjectIsAPermanentFailure(t *testing.T) {
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead {
+			serveObject(writer, request)
+		} else {
+			writeS3Error(writer, http.StatusForbidden, "InvalidObjectState")
+		}
+	})
+	store := openMockStore(t)
+	object, err := store.Stat(t.Context(), "film.mp4")
+	require.NoError(t, err)
+	_, err = ReadBytes(t.Context(), store, object, 0, 1)
+	require.Equal(t, problem.SourceArchived, problem.GetCode(err))
+	require.True(t, problem.GetCode(err).IsPermanent())
+}
+
+func TestFindSuffixesReadsEveryPage(t *testing.T) {
+	pages := []string{"<Contents><Key>titles/film.de.srt</Key></Contents>", "", "<Contents><Key>titles/film.it.srt</Key></Contents>"}
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		index, _ := strconv.Atoi(request.URL.Query().Get("continuation-token"))
+		fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>%t</IsTruncated>"+
+			"<NextContinuationToken>%d</NextContinuationToken>%s</ListBucketResult>", index < len(pages)-1, index+1, pages[index])
+	})
+	suffixes, err := openMockStore(t).FindSuffixes(t.Context(), "film", nil)
+	require.NoError(t, err)
+	require.Equal(t, []string{".de.srt", ".it.srt"}, suffixes)
+}
+
+const testProfiles = `
+[profile static]
+region = eu-south-1
+aws_access_key_id = STATIC
+aws_secret_access_key = secret
+[profile process]
+credential_process = echo '{"Version": 1, "AccessKeyId": "PROCESS", "SecretAccessKey": "secret"}'
+[profile role]
+role_arn = arn:aws:iam::123456789012:role/reader
+source_profile = static
+[profile broken-process]
+credential_process = echo leaked-secret
+[profile partial]
+aws_access_key_id = PARTIAL
+`
+
+// startCredentialMock serves S3 and STS under testProfiles. The result holds the latest Authorization header of an S3 request.
+func startCredentialMock(t *testing.T) *atomic.Value {
+	var authorization atomic.Value
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPost:
+			fmt.Fprint(writer, "<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>ROLE</AccessKeyId>"+
+				"<SecretAccessKey>secret</SecretAccessKey><SessionToken>token</SessionToken>"+
+				"<Expiration>2999-01-01T00:00:00Z</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>")
+		case request.URL.Query().Has("location"):
+			fmt.Fprint(writer, "<LocationConstraint/>")
+		default:
+			authorization.Store(request.Header.Get("Authorization"))
+			serveObject(writer, request)
+		}
+	})
+	path := filepath.Join(t.TempDir(), "config")
+	require.NoError(t, os.WriteFile(path, []byte(testProfiles), 0o600))
+	t.Setenv("AWS_CONFIG_FILE", path)
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION"} {
+		t.Setenv(name, "")
+	}
+	return &authorization
+}
+
+func TestProfilesSelectCredentialsAndRegion(t *testing.T) {
+	for profile, expected := range map[string]string{
+		"": "^$", "static": `=STATIC/\d+/eu-south-1/`, "process": "=PROCESS/", "role": "=ROLE/",
+	} {
+		authorization := startCredentialMock(t)
+		t.Setenv("AWS_PROFILE", profile)
+		_, err := openMockStore(t).Stat(t.Context(), "film.mp4")
+		require.NoError(t, err, profile)
+		require.Regexp(t, expected, authorization.Load())
+	}
+}
+
+func TestProfileSelectsTheEndpoint(t *testing.T) {
+	startCredentialMock(t)
+	require.NoError(t, os.WriteFile(os.Getenv("AWS_CONFIG_FILE"), []byte("[default]\nendpoint_url = http://127.0.0.1:9"), 0o600))
+	require.NoError(t, os.Unsetenv("AWS_ENDPOINT_URL"))
+	environment, err := loadS3Environment(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "http://127.0.0.1:9", environment.endpoint.String())
+}
+
+func TestBrokenCredentialsNeverBecomeAnonymous(t *testing.T) {
+	for _, test := range []struct{ variable, value, expected string }{
+		{"AWS_PROFILE", "misspelt", "misspelt"},
+		{"AWS_PROFILE", "partial", "credentials"},
+		{"AWS_PROFILE", "broken-process", "cannot get the S3 credentials"},
+		{"AWS_ACCESS_KEY_ID", "KEY", "AWS_ACCESS_KEY_ID is set"},
+		{"AWS_SHARED_CREDENTIALS_FILE", filepath.Join(t.TempDir(), "absent"), "no such file"},
+	} {
+		authorization := startCredentialMock(t)
+		t.Setenv(test.variable, test.value)
+		store, err := Open(Config{Location: s3test.Location})
+		if err == nil {
+			_, err = store.Stat(t.Context(), "film.mp4")
+		}
+		require.ErrorContains(t, err, test.expected, test.value)
+		require.NotContains(t, err.Error(), "leaked-secret")
+		require.Nil(t, authorization.Load(), test.value)
+	}
+}
