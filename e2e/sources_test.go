@@ -94,3 +94,15 @@ func TestManifestRefusesChunksWithoutTheFirstOrLast(t *testing.T) {
 		require.NoError(t, os.Rename(archive.getPath("removed"), path))
 	}
 }
+
+func TestOnboardedTitlePlaysWithSeparateManifests(t *testing.T) {
+	t.Parallel()
+	archive, manifests := writeSampleArchive(t), t.TempDir()
+	arguments := []string{"onboard", archive.directory, "--chunks", "part*", "--manifests", manifests,
+		"--identity", archive.identityFile, "--key-command", "cat " + writeGCMChunks(t, archive, "film")}
+	require.Contains(t, runProgram(t, playheadPath, arguments...), "1 written, 0 skipped")
+	require.Contains(t, runProgram(t, playheadPath, arguments...), "0 written, 1 skipped")
+	require.NoFileExists(t, archive.getPath("film.playhead"))
+	cluster := startCluster(t, append(archive.getUpArguments(), "--manifests", manifests)...)
+	requireListedTitlesPlay(t, &client.Client{BaseURL: cluster.Gateways[0]}, "clear.mp4", "sealed.mp4.age", "film.playhead")
+}

@@ -21,6 +21,6 @@ func main() {
 	cli.AddCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(), newExplainCommand(), newWarmCommand(), newPurgeCommand(), newVerifyCommand())
 	cli.AddCommandGroup(root, "Encrypt titles and control access:",
-		newKeygenCommand(), newSealCommand(), newManifestCommand(), newTokenCommand(), newCertsCommand())
+		newKeygenCommand(), newSealCommand(), newManifestCommand(), newOnboardCommand(), newTokenCommand(), newCertsCommand())
 	os.Exit(cli.Execute(root))
 }

@@ -53,7 +53,7 @@ func (o sealOptions) openChunkedTitle(ctx context.Context, writer sealed.Writer,
 	if err != nil {
 		return nil, err
 	}
-	return sealed.OpenChunkedTitle(ctx, manifestFile)
+	return sealed.OpenChunkedTitle(ctx, manifestFile, sealed.MaxGCMChunkBytes)
 }
 
 func isSameLocation(first, second string) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -26,23 +27,30 @@ func (o *sealOutputOptions) addFlags(command *cobra.Command) {
 	flags.BoolVar(&o.shouldReplace, "force", false, "replace OUTPUT if it exists")
 }
 
-// openWriter returns a writer for the store that holds location, and the object's name in that store.
-func (o sealOutputOptions) openWriter(ctx context.Context, location string) (writer sealed.Writer, name string, err error) {
+func (o sealOutputOptions) loadRecipients() (recipients []age.Recipient, _ error) {
 	for _, text := range o.recipients {
 		recipient, err := sealed.ParseRecipient(text)
 		if err != nil {
-			return writer, "", fmt.Errorf("--recipient: %w", err)
+			return nil, fmt.Errorf("--recipient: %w", err)
 		}
-		writer.Recipients = append(writer.Recipients, recipient)
+		recipients = append(recipients, recipient)
 	}
 	identities, err := sealed.LoadIdentities(o.identityFiles)
 	switch {
 	case err != nil:
-		return writer, "", fmt.Errorf("--identity: %w", err)
-	case len(writer.Recipients)+len(identities) == 0:
-		return writer, "", errors.New(`--recipient or --identity is required: "playhead keygen FILE" creates both`)
-	case len(writer.Recipients) == 0:
-		writer.Recipients = append(writer.Recipients, identities[0].Recipient)
+		return nil, fmt.Errorf("--identity: %w", err)
+	case len(recipients)+len(identities) == 0:
+		return nil, errors.New(`--recipient or --identity is required: "playhead keygen FILE" creates both`)
+	case len(recipients) == 0:
+		recipients = append(recipients, identities[0].Recipient)
+	}
+	return recipients, nil
+}
+
+// openWriter returns a writer for the store that holds location, and the object's name in that store.
+func (o sealOutputOptions) openWriter(ctx context.Context, location string) (writer sealed.Writer, name string, err error) {
+	if writer.Recipients, err = o.loadRecipients(); err != nil {
+		return writer, "", err
 	}
 	if writer.Store, name, err = objectstore.OpenParent(location); err != nil {
 		return writer, "", fmt.Errorf("OUTPUT: %w", err)

@@ -25,7 +25,9 @@ import (
 // Values of Config.CacheBytes. The minimum holds two of the largest blocks.
 const (
 	DefaultCacheBytes = 80 << 20
-	MinCacheBytes     = 20 << 20
+	// DefaultChunkCacheBytes holds four of the largest AES-256-GCM chunks, which can only be read whole.
+	DefaultChunkCacheBytes = cachedChunkCount*sealed.MaxGCMChunkBytes + 1<<20
+	MinCacheBytes          = 20 << 20
 )
 
 // journal/source-range-reads.md has the measurements behind the block and read-ahead sizes.
@@ -33,6 +35,8 @@ const (
 	localBlockBytes      = 4 * sealed.AgeUnitBytes
 	remoteBlockBytes     = 16 * sealed.AgeUnitBytes
 	remoteReadAheadBytes = 6 * remoteBlockBytes
+	// cachedChunkCount is the least number of GCM chunks that stay cached, if necessary in part.
+	cachedChunkCount = 4
 	// fileCacheBytes bounds the keys and manifests of recently opened titles.
 	fileCacheBytes = 2 * sealed.MaxManifestBytes
 )
@@ -42,10 +46,14 @@ type Config struct {
 	// Location and ShouldUseChangeTime are those of objectstore.Config.
 	Location            string
 	ShouldUseChangeTime bool
+	// ManifestLocation optionally holds chunk manifests, under the names that they would have in Location.
+	ManifestLocation string
 	// IdentityFiles hold age identities. Only Catalog.Open needs them.
 	IdentityFiles []string
 	// CacheBytes bounds the plaintext held in memory. Zero means DefaultCacheBytes.
 	CacheBytes int64
+	// ChunkCacheBytes is the same for titles with AES-256-GCM chunks. Zero means DefaultChunkCacheBytes.
+	ChunkCacheBytes int64
 	// Metrics optionally receives the playhead_source_* metrics.
 	Metrics prometheus.Registerer
 }
@@ -58,11 +66,15 @@ type IdentityUse struct {
 
 // Catalog implements source.Catalog.
 type Catalog struct {
-	store      objectstore.Store
-	identities []sealed.Identity
-	blockBytes int64
-	blocks     *blockcache.Cache
-	files      *otter.Cache[objectstore.Object, *file]
+	store         objectstore.Store
+	identities    []sealed.Identity
+	blockBytes    int64
+	blocks        *blockcache.Cache
+	gcmChunks     *blockcache.Cache
+	gcmBlockBytes int64
+	// manifests is nil without Config.ManifestLocation.
+	manifests objectstore.Store
+	files     *otter.Cache[objectstore.Object, *file]
 
 	usedIdentityIDs sync.Map
 	identityUses    chan IdentityUse
@@ -79,11 +91,18 @@ func Open(config Config) (*Catalog, error) {
 	return New(store, config)
 }
 
-// New returns the catalog of store. It ignores the fields of config that select a store.
+// New returns the catalog of store. It ignores config.Location.
 func New(store objectstore.Store, config Config) (*Catalog, error) {
 	identities, err := sealed.LoadIdentities(config.IdentityFiles)
 	if err != nil {
 		return nil, fmt.Errorf("--identity: %w", err)
+	}
+	var manifests objectstore.Store
+	if config.ManifestLocation != "" {
+		if manifests, err = objectstore.Open(objectstore.Config{Location: config.ManifestLocation}); err != nil {
+			return nil, fmt.Errorf("--manifests: %w", err)
+		}
+		store = manifestOverlay{store, manifests}
 	}
 	// The kernel reads ahead in local files.
 	var blockBytes, readAheadBytes int64 = localBlockBytes, 0
@@ -91,18 +110,21 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 		blockBytes, readAheadBytes = remoteBlockBytes, remoteReadAheadBytes
 	}
 	blocks := blockcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes), readAheadBytes)
+	chunkCacheBytes := cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes)
+	gcmChunks := blockcache.New(chunkCacheBytes, readAheadBytes)
 	metrics := promauto.With(config.Metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source plaintext cached in memory."},
-		func() float64 { return float64(blocks.GetUsedBytes()) })
-	readBytes := metrics.NewCounter(prometheus.CounterOpts{
+		func() float64 { return float64(blocks.GetUsedBytes() + gcmChunks.GetUsedBytes()) })
+	counted := &objectstore.CountingStore{Store: store}
+	metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "playhead_source_read_bytes_total", Help: "Bytes read from the source, read-ahead included.",
-	})
+	}, func() float64 { return float64(counted.ReadBytes.Load()) })
 	return &Catalog{
-		store: countingStore{store, readBytes}, identities: identities, blockBytes: blockBytes, blocks: blocks,
+		store: counted, manifests: manifests, gcmChunks: gcmChunks, identities: identities, blockBytes: blockBytes, blocks: blocks,
 		files: otter.Must(&otter.Options[objectstore.Object, *file]{
 			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
 		}),
-		identityUses: make(chan IdentityUse, len(identities)),
+		gcmBlockBytes: chunkCacheBytes / cachedChunkCount, identityUses: make(chan IdentityUse, len(identities)),
 	}, nil
 }
 
@@ -171,17 +193,4 @@ func checkTitleName(name string) error {
 		return problem.Errorf(problem.TitleNotFound, "%.200q is not a title: it is a hidden file, a subtitle file or not a path", name)
 	}
 	return nil
-}
-
-type countingStore struct {
-	objectstore.Store
-	readBytes prometheus.Counter
-}
-
-func (s countingStore) ReadRange(ctx context.Context, object objectstore.Object, buffer []byte, offset int64) error {
-	err := s.Store.ReadRange(ctx, object, buffer, offset)
-	if err == nil {
-		s.readBytes.Add(float64(len(buffer)))
-	}
-	return err
 }

@@ -79,9 +79,15 @@ func testExistingChunks(t *testing.T, f *fixture) {
 }
 
 func TestConcurrentReadersOfLargeGCMChunksDoNotEvictEachOther(t *testing.T) {
+	t.Run("SmallCache", func(t *testing.T) { requireEachChunkIsReadOnce(t, 20<<20, 100) })
+	t.Run("DefaultCache", func(t *testing.T) { requireEachChunkIsReadOnce(t, 0, 1<<20) })
+}
+
+// requireEachChunkIsReadOnce alternates between two chunks, and advances by stepBytes with each read.
+func requireEachChunkIsReadOnce(t *testing.T, cacheBytes, stepBytes int64) {
 	const chunkBytes = 17 << 20
 	f, key, plaintext := newFixture(t, t.TempDir()), generateBytes(1, 32), generateBytes(2, chunkBytes)
-	f.config.CacheBytes = 20 << 20
+	f.config.CacheBytes, f.config.ChunkCacheBytes = MinCacheBytes, cacheBytes
 	f.writeObject("film/0", encryptGCM(t, key, plaintext))
 	inspector := sealed.Inspector{Store: f.writer.Store, GCMKeys: [][]byte{key}, OnChunkVerified: func() {}}
 	chunks, err := inspector.DescribeChunks(t.Context(), "film.playhead", []string{"film/0", "film/0"})
@@ -90,7 +96,7 @@ func TestConcurrentReadersOfLargeGCMChunksDoNotEvictEachOther(t *testing.T) {
 	opened, err := f.openTitle("film.playhead")
 	require.NoError(t, err)
 	for step := range int64(10) {
-		buffer, offset := make([]byte, 100), 9<<20+100*step
+		buffer, offset := make([]byte, 100), 7<<20+stepBytes*step
 		_, err := opened.ReadAt(t.Context(), buffer, step%2*chunkBytes+offset)
 		require.NoError(t, err)
 		require.Equal(t, plaintext[offset:][:100], buffer)

@@ -18,6 +18,7 @@ const fileOverheadBytes = 4 << 10
 type file struct {
 	blockcache.Content
 	catalog   *Catalog
+	cache     *blockcache.Cache
 	name      string
 	contentID string
 	// identityID is empty for a plain file.
@@ -41,7 +42,7 @@ func (c *Catalog) OpenObject(ctx context.Context, name string) (source.File, err
 func (c *Catalog) newPlainFile(object objectstore.Object) *file {
 	return &file{
 		Content: plainContent{store: c.store, object: object, blockBytes: c.blockBytes}, catalog: c, name: object.Name,
-		contentID: fmt.Sprint(object.Name, "\x00", object.Revision, object.Stamp), memoryBytes: fileOverheadBytes,
+		contentID: fmt.Sprint(object.Name, "\x00", object.Revision, object.Stamp), memoryBytes: fileOverheadBytes, cache: c.blocks,
 	}
 }
 
@@ -55,14 +56,20 @@ func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*fil
 	}
 	opened.Content, opened.identityID = ageFile, ageFile.Identity.GetID()
 	if sealed.IsManifestName(object.Name) {
-		opened.Content, err = sealed.OpenChunkedTitle(ctx, ageFile)
+		title, err := sealed.OpenChunkedTitle(ctx, ageFile, c.gcmBlockBytes)
+		if err != nil {
+			return nil, err
+		}
+		if opened.Content = title; title.HasGCMChunks() {
+			opened.cache = c.gcmChunks
+		}
 		opened.memoryBytes += uint32(ageFile.Size())
 	}
-	return opened, err
+	return opened, nil
 }
 
 func (f *file) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	return f.catalog.blocks.ReadAt(ctx, f.contentID, f.Content, buffer, offset)
+	return f.cache.ReadAt(ctx, f.contentID, f.Content, buffer, offset)
 }
 
 func (f *file) IsEncrypted() bool { return f.identityID != "" }

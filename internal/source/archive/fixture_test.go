@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"filippo.io/age"
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/keyfile"
@@ -146,5 +145,5 @@ func getCatalog(opened source.File) *Catalog {
 }
 
 func getReadBytes(opened source.File) int {
-	return int(testutil.ToFloat64(getCatalog(opened).store.(countingStore).readBytes))
+	return int(getCatalog(opened).store.(*objectstore.CountingStore).ReadBytes.Load())
 }

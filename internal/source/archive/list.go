@@ -25,9 +25,9 @@ var errPageFull = errors.New("the page is full")
 
 // pageWalk is the part of a depth-first walk that fills one page.
 type pageWalk struct {
-	store objectstore.Store
-	limit int
-	names []string
+	store, manifests objectstore.Store
+	limit            int
+	names            []string
 	// lastPath leads from the root to the last entry visited. It becomes the cursor.
 	lastPath                             []objectstore.Entry
 	remainingFiles, remainingDirectories int
@@ -41,7 +41,8 @@ func (c *Catalog) List(ctx context.Context, cursor string, limit int) (names []s
 		return nil, "", problem.Errorf(problem.TitleNotFound, "cursor %.80q is malformed", cursor)
 	}
 	walk := pageWalk{
-		store: c.store, limit: max(limit, 1), remainingFiles: maxSkippedFiles, remainingDirectories: maxLocalDirectories,
+		store: c.store, manifests: c.manifests, limit: max(limit, 1),
+		remainingFiles: maxSkippedFiles, remainingDirectories: maxLocalDirectories,
 	}
 	if c.store.IsRemote() {
 		walk.remainingDirectories = maxRemoteDirectories
@@ -80,13 +81,23 @@ func (w *pageWalk) visitEntry(ctx context.Context, directory string, entryPath [
 	entry := entryPath[len(entryPath)-1]
 	name := joinEntryName(directory, entry)
 	isTitle := !entry.IsDirectory() && checkTitleName(name) == nil
+	if manifestName := name + sealed.ManifestExtension; entry.IsDirectory() && w.manifests != nil && isVisiblePath(manifestName) {
+		_, err := w.manifests.Stat(ctx, manifestName)
+		if isTitle = err == nil; isTitle {
+			name = manifestName
+		} else if problem.GetCode(err) != problem.TitleNotFound {
+			return err
+		}
+	}
 	if (isTitle && len(w.names) == w.limit) || w.remainingFiles == 0 || w.remainingDirectories == 0 {
 		return errPageFull
 	}
 	w.lastPath = entryPath
 	switch {
 	case isTitle:
-		w.names = append(w.names, name)
+		if w.names = append(w.names, name); entry.IsDirectory() {
+			w.remainingDirectories--
+		}
 	case entry.IsDirectory() && !slices.Contains(w.names, name+sealed.ManifestExtension):
 		w.remainingDirectories--
 		return w.visitSubdirectory(ctx, name, entryPath, nil)

@@ -44,18 +44,25 @@ func (s *directoryStore) ListDirectory(_ context.Context, directory string, afte
 				return
 			}
 			for _, name := range batch.names {
-				// Lstat keeps the walk out of symbolic links to directories, which can form cycles.
-				if info, err := root.Lstat(path.Join(directory, name)); err == nil && info.IsDir() {
-					name += "/"
-				} else if root.checkRegularFile(path.Join(directory, name)) != nil {
-					continue
-				}
-				if !yield(Entry{Name: name, Position: strconv.FormatInt(batch.position, 10)}, nil) {
+				entry, isListed := root.describeEntry(directory, name)
+				if entry.Position = strconv.FormatInt(batch.position, 10); isListed && !yield(entry, nil) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func (r sourceRoot) describeEntry(directory, name string) (entry Entry, isListed bool) {
+	// Lstat keeps the walk out of symbolic links to directories, which can form cycles.
+	if info, err := r.Lstat(path.Join(directory, name)); err == nil && info.IsDir() {
+		return Entry{Name: name + "/"}, true
+	}
+	info, err := r.Stat(path.Join(directory, name))
+	if err != nil || !info.Mode().IsRegular() {
+		return Entry{}, false
+	}
+	return Entry{Name: name, Size: info.Size()}, true
 }
 
 func (s *directoryStore) FindSuffixes(_ context.Context, stem string, candidates []string) ([]string, error) {

@@ -95,7 +95,7 @@ func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Ent
 				return
 			}
 			for _, name := range page.suffixes {
-				if name > resume.Name && !yield(Entry{Name: name, Position: resume.Position}, nil) {
+				if name > resume.Name && !yield(Entry{Name: name, Size: page.sizes[name], Position: resume.Position}, nil) {
 					return
 				}
 			}
@@ -124,6 +124,7 @@ func (s *s3Store) FindSuffixes(ctx context.Context, stem string, _ []string) (su
 type listPage struct {
 	// suffixes holds the sorted keys and common prefixes, without the listed prefix.
 	suffixes  []string
+	sizes     map[string]int64
 	nextToken string
 }
 
@@ -143,8 +144,10 @@ func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (
 		case <-ctx.Done():
 			return page, ctx.Err()
 		}
+		page.sizes = map[string]int64{}
 		for _, object := range result.Contents {
-			page.suffixes = append(page.suffixes, strings.TrimPrefix(object.Key, prefix))
+			suffix := strings.TrimPrefix(object.Key, prefix)
+			page.suffixes, page.sizes[suffix] = append(page.suffixes, suffix), object.Size
 		}
 		for _, common := range result.CommonPrefixes {
 			page.suffixes = append(page.suffixes, strings.TrimPrefix(common.Prefix, prefix))

@@ -57,6 +57,8 @@ func (o Object) HasStamp() bool { return o.Stamp != source.Stamp{} }
 type Entry struct {
 	// Name is relative to the listed directory. A subdirectory's ends with "/".
 	Name string
+	// Size is the length of an object.
+	Size int64
 	// Position lets the store read again the batch of entries that holds this one.
 	Position string
 }
@@ -106,9 +108,14 @@ func OpenParent(location string) (Store, string, error) {
 	if info, err := os.Stat(location); name == "" || name == "-" || (err == nil && !info.Mode().IsRegular()) {
 		return nil, "", fmt.Errorf("%q does not name a regular file", location)
 	}
-	parent = cmp.Or(parent, ".")
-	store, err := Open(Config{Location: parent, MayBeEmpty: true})
-	return store, name, cmp.Or(err, CheckLocation(parent))
+	store, err := OpenExisting(cmp.Or(parent, "."))
+	return store, name, err
+}
+
+// OpenExisting is Open for a command: a directory must exist, and may be empty.
+func OpenExisting(location string) (Store, error) {
+	store, err := Open(Config{Location: location, MayBeEmpty: true})
+	return store, cmp.Or(err, CheckLocation(location))
 }
 
 // ReadBytes returns length bytes of object at offset.

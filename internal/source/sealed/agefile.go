@@ -45,7 +45,27 @@ type AgeFile struct {
 func OpenAgeFile(
 	ctx context.Context, store objectstore.Store, object objectstore.Object, identities []Identity, blockBytes int64,
 ) (*AgeFile, error) {
-	header, nonce, err := readAgeHeader(ctx, store, object)
+	file, err := openAgeHeader(ctx, store, object, identities, maxHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	file.blockBytes = blockBytes
+	_, err = file.LoadBlock(ctx, blockcache.Block{Start: (countAgeUnits(file.Size()) - 1) * AgeUnitBytes, End: file.Size()})
+	if errors.Is(err, errAuthentication) {
+		return nil, newTruncationError(object)
+	}
+	return file, err
+}
+
+func newTruncationError(object objectstore.Object) error {
+	return problem.Errorf(problem.SourceDamaged, "%q is truncated, or its last chunk is damaged", object.Name)
+}
+
+// openAgeHeader authenticates only the header. It reads headBytes, and twice as many while the header is longer.
+func openAgeHeader(
+	ctx context.Context, store objectstore.Store, object objectstore.Object, identities []Identity, headBytes int64,
+) (*AgeFile, error) {
+	header, nonce, err := readAgeHeader(ctx, store, object, headBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -56,22 +76,20 @@ func OpenAgeFile(
 	headerBytes := int64(len(header) + ageNonceBytes)
 	payloadBytes := object.Size - headerBytes
 	unitCount := (payloadBytes + AgeUnitBytes + tagBytes - 1) / (AgeUnitBytes + tagBytes)
-	file := &AgeFile{Identity: identity, store: store, object: object, blockBytes: blockBytes, chunk: Chunk{
+	file := &AgeFile{Identity: identity, store: store, object: object, chunk: Chunk{
 		Name: object.Name, Cipher: CipherAge, Size: payloadBytes - unitCount*tagBytes, StoredSize: object.Size,
 		Key: fileKey, Nonce: nonce,
 	}}
-	err = errAuthentication
-	if file.Size() >= 0 && file.chunk.computeHeaderBytes() == headerBytes {
-		_, err = file.LoadBlock(ctx, blockcache.Block{Start: (unitCount - 1) * AgeUnitBytes, End: file.Size()})
+	if file.Size() < 0 || file.chunk.computeHeaderBytes() != headerBytes {
+		return nil, newTruncationError(object)
 	}
-	if errors.Is(err, errAuthentication) {
-		return nil, problem.Errorf(problem.SourceDamaged, "%q is truncated, or its last chunk is damaged", object.Name)
-	}
-	return file, err
+	return file, nil
 }
 
-func readAgeHeader(ctx context.Context, store objectstore.Store, object objectstore.Object) (header, nonce []byte, err error) {
-	head, err := objectstore.ReadBytes(ctx, store, object, 0, min(object.Size, maxHeaderBytes))
+func readAgeHeader(
+	ctx context.Context, store objectstore.Store, object objectstore.Object, headBytes int64,
+) (header, nonce []byte, err error) {
+	head, err := objectstore.ReadBytes(ctx, store, object, 0, min(object.Size, headBytes))
 	switch {
 	case err != nil:
 		return nil, nil, err
@@ -84,6 +102,9 @@ func readAgeHeader(ctx context.Context, store objectstore.Store, object objectst
 	// The library's error is omitted because it quotes the file's content.
 	header, err = age.ExtractHeader(bytes.NewReader(head))
 	if err != nil || len(head) < len(header)+ageNonceBytes {
+		if headBytes < min(object.Size, maxHeaderBytes) {
+			return readAgeHeader(ctx, store, object, 2*headBytes)
+		}
 		return nil, nil, problem.Errorf(problem.SourceDamaged,
 			"%q has no valid age header in its first %d bytes", object.Name, len(head))
 	}

@@ -12,10 +12,6 @@ import (
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
-// gcmBlockBytes is the most that is cached of one read of a GCM chunk. Caching
-// larger chunks whole lets a few concurrent readers evict each other on every read.
-const gcmBlockBytes = 8 << 20
-
 // ChunkedTitle is the blockcache.Content of a manifest and its chunks. Reads of
 // chunks need no pinned revision: only the object that the manifest describes
 // passes authentication.
@@ -23,11 +19,13 @@ type ChunkedTitle struct {
 	manifestFile *AgeFile
 	chunks       []*Chunk
 	// endOffsets holds the plaintext offset at which each chunk ends.
-	endOffsets []int64
+	endOffsets    []int64
+	gcmBlockBytes int64
 }
 
 // OpenChunkedTitle reads the manifest in manifestFile. It reads no chunk.
-func OpenChunkedTitle(ctx context.Context, manifestFile *AgeFile) (*ChunkedTitle, error) {
+// A GCM chunk over gcmBlockBytes has several blocks, each of which costs a read of the whole chunk.
+func OpenChunkedTitle(ctx context.Context, manifestFile *AgeFile, gcmBlockBytes int64) (*ChunkedTitle, error) {
 	name := manifestFile.object.Name
 	if manifestFile.Size() > MaxManifestBytes {
 		return nil, problem.Errorf(problem.SourceDamaged,
@@ -41,13 +39,18 @@ func OpenChunkedTitle(ctx context.Context, manifestFile *AgeFile) (*ChunkedTitle
 	if err != nil {
 		return nil, problem.Errorf(problem.SourceDamaged, "manifest %q is invalid: %w", name, err)
 	}
-	title := &ChunkedTitle{manifestFile: manifestFile, chunks: manifest.Chunks}
+	title := &ChunkedTitle{manifestFile: manifestFile, chunks: manifest.Chunks, gcmBlockBytes: gcmBlockBytes}
 	var endOffset int64
 	for _, chunk := range title.chunks {
 		endOffset += chunk.Size
 		title.endOffsets = append(title.endOffsets, endOffset)
 	}
 	return title, nil
+}
+
+// HasGCMChunks reports whether any chunk has CipherGCM.
+func (t *ChunkedTitle) HasGCMChunks() bool {
+	return slices.ContainsFunc(t.chunks, func(chunk *Chunk) bool { return chunk.Cipher == CipherGCM })
 }
 
 // Size implements blockcache.Content.
@@ -57,7 +60,7 @@ func (t *ChunkedTitle) Size() int64 { return t.endOffsets[len(t.endOffsets)-1] }
 func (t *ChunkedTitle) LocateBlock(offset int64) blockcache.Block {
 	index, extent := t.locateChunk(offset)
 	if t.chunks[index].Cipher == CipherGCM {
-		return extent.LocateSubblock(offset, gcmBlockBytes)
+		return extent.LocateSubblock(offset, t.gcmBlockBytes)
 	}
 	return extent.LocateSubblock(offset, t.manifestFile.blockBytes)
 }

@@ -38,7 +38,7 @@ func GenerateIdentity(isPostQuantum bool) (secretKey, publicKey string, err erro
 	if err != nil {
 		return "", "", err
 	}
-	identity, err := parseIdentity(generated.String())
+	identity, err := ParseIdentity(generated.String())
 	return generated.String(), fmt.Sprint(identity.Recipient), err
 }
 
@@ -46,7 +46,7 @@ func GenerateIdentity(isPostQuantum bool) (secretKey, publicKey string, err erro
 func LoadIdentities(paths []string) ([]Identity, error) {
 	var identities []Identity
 	for _, path := range paths {
-		parsed, err := keyfile.Parse(path, parseIdentity)
+		parsed, err := keyfile.Parse(path, ParseIdentity)
 		if err != nil {
 			return nil, err
 		}
@@ -55,7 +55,8 @@ func LoadIdentities(paths []string) ([]Identity, error) {
 	return identities, nil
 }
 
-func parseIdentity(line string) (Identity, error) {
+// ParseIdentity parses an age secret key.
+func ParseIdentity(line string) (Identity, error) {
 	if identity, err := age.ParseX25519Identity(line); err == nil {
 		return Identity{secret: identity, Recipient: identity.Recipient()}, nil
 	}

@@ -79,10 +79,9 @@ func (i Inspector) describeChunk(ctx context.Context, name string, index int) (*
 }
 
 func (i Inspector) describeGCMChunk(ctx context.Context, object objectstore.Object, index int) (*Chunk, error) {
-	chunk := &Chunk{Cipher: CipherGCM, Size: object.Size - gcmNonceBytes - tagBytes, StoredSize: object.Size}
-	if chunk.Size < 1 || chunk.Size > MaxGCMChunkBytes {
-		return nil, fmt.Errorf("%q is not an age file, and its %d bytes are not an AES-256-GCM chunk of 1 to %d plaintext bytes",
-			object.Name, object.Size, MaxGCMChunkBytes)
+	chunk, err := newGCMChunk(object)
+	if err != nil {
+		return nil, err
 	}
 	stored, err := objectstore.ReadBytes(ctx, i.Store, object, 0, object.Size)
 	if err != nil {

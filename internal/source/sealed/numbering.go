@@ -20,15 +20,12 @@ var digitsPattern = regexp.MustCompile(`\d+`)
 func ListChunkNames(ctx context.Context, store objectstore.Store, manifestName string) ([]string, error) {
 	directory := getChunkDirectory(manifestName)
 	var names []string
-	sortKeys := map[string]string{}
 	for entry, err := range store.ListDirectory(ctx, directory, objectstore.Entry{}) {
 		if err != nil {
 			return nil, err
 		}
 		if !entry.IsDirectory() && !strings.HasPrefix(entry.Name, ".") {
-			name := path.Join(path.Base(directory), entry.Name)
-			names = append(names, name)
-			sortKeys[name] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+			names = append(names, path.Join(path.Base(directory), entry.Name))
 		}
 		if len(names) > MaxChunkCount {
 			return nil, fmt.Errorf("directory %q has more than %d chunks", directory, MaxChunkCount)
@@ -37,17 +34,24 @@ func ListChunkNames(ctx context.Context, store objectstore.Store, manifestName s
 	if len(names) == 0 {
 		return nil, fmt.Errorf("directory %q has no chunks", directory)
 	}
-	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
-	return names, checkNumbering(names)
+	if err := SortChunkNames(names); err != nil {
+		return nil, fmt.Errorf("%w: if none is missing, pass them in order as CHUNK arguments", err)
+	}
+	return names, nil
 }
 
-// checkNumbering fails unless names count up from 0 or 1. A manifest over a gap or a stray file would play wrong video.
-func checkNumbering(names []string) error {
+// SortChunkNames sorts names in natural order, and fails unless they count up from
+// 0 or 1. A manifest over a gap or a stray file would play wrong video.
+func SortChunkNames(names []string) error {
+	sortKeys := map[string]string{}
+	for _, name := range names {
+		sortKeys[name] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
 	for index := 1; index < len(names); index++ {
 		previousNumber, number := findChunkNumbers(names[index-1], names[index])
 		if number != previousNumber+1 || (number != index && number != index+1) {
-			return fmt.Errorf("chunks are not numbered consecutively from 0 or 1 at %q and %q: "+
-				"if none is missing, pass them in order as CHUNK arguments", names[index-1], names[index])
+			return fmt.Errorf("chunks are not numbered consecutively from 0 or 1 at %q and %q", names[index-1], names[index])
 		}
 	}
 	return nil

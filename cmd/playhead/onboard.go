@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/onboard"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+type onboardOptions struct {
+	sealOutputOptions
+	config                                                 onboard.Config
+	manifestLocation, aesKeyFile, keyTableFile, keyCommand string
+}
+
+func newOnboardCommand() *cobra.Command {
+	var options onboardOptions
+	command := &cobra.Command{
+		Use:   "onboard ARCHIVE --chunks PATTERN",
+		Short: "Write the manifests of all chunked titles in an archive, without reading the titles",
+		Long: `Write NAME.playhead for each directory NAME below ARCHIVE that has files matching
+--chunks. Only the two ends of each chunk are read. Titles that have a manifest
+are skipped, so an interrupted run resumes.`,
+		Example: "  playhead onboard s3://archive --chunks 'part-*' --identity archive.key --title-keys keys.csv",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := options.completeConfig(arguments[0]); err != nil {
+				return err
+			}
+			return options.onboardArchive(command)
+		},
+	}
+	options.addFlags(command)
+	flags, config := command.Flags(), &options.config
+	flags.Lookup("force").Usage = "replace existing manifests"
+	flags.StringVar(&config.ChunkPattern, "chunks", "", "pattern of the chunks' file names, such as 'part-*'")
+	flags.StringVar(&options.manifestLocation, "manifests", "", "directory or s3:// URL for the manifests (default: ARCHIVE)")
+	flags.StringVar(&options.aesKeyFile, "aes-keys", "", "file with the AES-256 key of all titles")
+	flags.StringVar(&options.keyTableFile, "title-keys", "", "CSV file of DIRECTORY,KEY records")
+	flags.StringVar(&options.keyCommand, "key-command", "", "shell command that prints the keys of the directory in $1")
+	flags.StringVar((*string)(&config.AssociatedData), "associated-data", "",
+		"associated data of each chunk, with {path}, {directory}, {file}, {index}, {index+1}, {index:be32} or {index:be64}")
+	flags.BoolVar(&config.AssumesComplete, "assume-complete", false, "accept titles whose first or last chunk could be missing")
+	flags.BoolVar(&config.ChecksAllKeys, "check-keys", false, "always read one AES chunk of each title, to check its key")
+	flags.IntVar(&config.Parallelism, "parallel-titles", 16, "number of titles in progress")
+	command.MarkFlagsMutuallyExclusive("aes-keys", "title-keys", "key-command")
+	cobra.CheckErr(command.MarkFlagRequired("chunks"))
+	return command
+}
+
+func (o *onboardOptions) completeConfig(location string) (err error) {
+	config := &o.config
+	if config.Parallelism < 1 {
+		return fmt.Errorf("--parallel-titles is %d, expected at least 1", config.Parallelism)
+	}
+	if err := config.AssociatedData.Validate(); err != nil {
+		return fmt.Errorf("--associated-data: %w", err)
+	}
+	if config.Archive, err = objectstore.OpenExisting(location); err != nil {
+		return fmt.Errorf("ARCHIVE: %w", err)
+	}
+	if config.Writer.Store, err = objectstore.OpenExisting(cmp.Or(o.manifestLocation, location)); err != nil {
+		return fmt.Errorf("--manifests: %w", err)
+	}
+	if config.Writer.Recipients, err = o.loadRecipients(); err != nil {
+		return err
+	}
+	config.ShouldReplace = o.shouldReplace
+	return o.selectKeySource()
+}
+
+func (o *onboardOptions) selectKeySource() (err error) {
+	var keys onboard.Keys
+	o.config.GetKeys = func(context.Context, string) (onboard.Keys, error) { return keys, nil }
+	switch {
+	case o.keyCommand != "":
+		o.config.GetKeys = onboard.KeyCommand(o.keyCommand).GetKeys
+	case o.keyTableFile != "":
+		file, err := os.Open(o.keyTableFile)
+		if err != nil {
+			return fmt.Errorf("--title-keys: %w", err)
+		}
+		defer file.Close()
+		table, err := onboard.ReadKeyTable(file)
+		if err != nil {
+			return fmt.Errorf("--title-keys: %w", err)
+		}
+		o.config.GetKeys = table.GetKeys
+	case o.aesKeyFile != "":
+		if keys.AESKeys, err = keyfile.Parse(o.aesKeyFile, sealed.ParseGCMKey); err != nil {
+			return fmt.Errorf("--aes-keys: %w", err)
+		}
+	}
+	keys.Identities, err = sealed.LoadIdentities(o.identityFiles)
+	return err
+}
+
+func (o *onboardOptions) onboardArchive(command *cobra.Command) error {
+	archive := &objectstore.CountingStore{Store: o.config.Archive}
+	bar := newProgressBar(-1, "onboarding", progressbar.OptionSetItsString("titles"))
+	var mutex sync.Mutex
+	var counts [onboard.OutcomeCount]int
+	o.config.Archive, o.config.OnTitle = archive, func(directory string, outcome onboard.Outcome, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if counts[outcome]++; err != nil {
+			_ = bar.Clear()
+			command.PrintErrf("%q: %v\n", directory, err)
+		}
+		_ = bar.Add(1)
+	}
+	err := closeProgressBar(bar, onboard.Run(command.Context(), o.config))
+	fmt.Fprintf(command.OutOrStdout(), "Titles: %d written, %d skipped, %d failed. Read %s of the archive.\n",
+		counts[onboard.Written]+counts[onboard.WrittenUnchecked], counts[onboard.Skipped], counts[onboard.Failed],
+		humanize.Bytes(uint64(archive.ReadBytes.Load())))
+	if count := counts[onboard.WrittenUnchecked]; count > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "The AES keys of %d titles are checked only when they play, or by --check-keys.\n", count)
+	}
+	switch {
+	case err != nil:
+		return err
+	case counts[onboard.Failed] > 0:
+		return fmt.Errorf("%d titles failed: run the command again to retry them", counts[onboard.Failed])
+	case counts == [onboard.OutcomeCount]int{}:
+		return fmt.Errorf("no directory below ARCHIVE has a file that matches --chunks %q", o.config.ChunkPattern)
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+package archive
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// manifestOverlay is an archive whose chunk manifests may be in a separate store, under the same names.
+type manifestOverlay struct {
+	objectstore.Store
+	manifests objectstore.Store
+}
+
+func (o manifestOverlay) Stat(ctx context.Context, name string) (objectstore.Object, error) {
+	if sealed.IsManifestName(name) {
+		if object, err := o.manifests.Stat(ctx, name); problem.GetCode(err) != problem.TitleNotFound {
+			return object, err
+		}
+	}
+	return o.Store.Stat(ctx, name)
+}
+
+func (o manifestOverlay) ReadRange(ctx context.Context, object objectstore.Object, buffer []byte, offset int64) error {
+	if sealed.IsManifestName(object.Name) {
+		if _, err := o.manifests.Stat(ctx, object.Name); problem.GetCode(err) != problem.TitleNotFound {
+			return o.manifests.ReadRange(ctx, object, buffer, offset)
+		}
+	}
+	return o.Store.ReadRange(ctx, object, buffer, offset)
+}

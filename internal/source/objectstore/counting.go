@@ -1,0 +1,21 @@
+package objectstore
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// CountingStore counts the bytes that are read from a Store.
+type CountingStore struct {
+	Store
+	ReadBytes atomic.Int64
+}
+
+// ReadRange implements Store.
+func (s *CountingStore) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	err := s.Store.ReadRange(ctx, object, buffer, offset)
+	if err == nil {
+		s.ReadBytes.Add(int64(len(buffer)))
+	}
+	return err
+}

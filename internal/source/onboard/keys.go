@@ -1,0 +1,107 @@
+package onboard
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// Keys open the chunks of one title.
+type Keys struct {
+	Identities []sealed.Identity
+	// AESKeys holds one key for all chunks, or one for each.
+	AESKeys [][]byte
+}
+
+// addKey parses an AES key or an age identity. Its error does not quote text.
+func (k *Keys) addKey(text string) error {
+	text = strings.TrimSpace(text)
+	if key, err := sealed.ParseGCMKey(text); err == nil {
+		k.AESKeys = append(k.AESKeys, key)
+	} else if identity, err := sealed.ParseIdentity(text); err == nil {
+		k.Identities = append(k.Identities, identity)
+	} else {
+		return errors.New("expected an AES-256 key in hexadecimal or base64, or an age identity")
+	}
+	return nil
+}
+
+func (k *Keys) selectAESKey(index, chunkCount int) ([]byte, error) {
+	if len(k.AESKeys) != 1 && len(k.AESKeys) != chunkCount {
+		return nil, fmt.Errorf("chunk %d is not an age file, and the title has %d AES keys, expected 1 or %d",
+			index, len(k.AESKeys), chunkCount)
+	}
+	return k.AESKeys[index%len(k.AESKeys)], nil
+}
+
+// KeyTable holds the keys of each title.
+type KeyTable map[string]Keys
+
+// ReadKeyTable reads CSV records of a title's directory and its keys. The first record may be a header.
+func ReadKeyTable(input io.Reader) (KeyTable, error) {
+	reader := csv.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, true
+	table := KeyTable{}
+	for isFirst := true; ; isFirst = false {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return table, nil
+		} else if err != nil {
+			return nil, err
+		}
+		directory := normalizeDirectory(record[0])
+		keys := table[directory]
+		for _, field := range record[1:] {
+			if err := keys.addKey(field); err != nil && !isFirst && strings.TrimSpace(field) != "" {
+				line, _ := reader.FieldPos(0)
+				return nil, fmt.Errorf("line %d: %w", line, err)
+			}
+		}
+		table[directory] = keys
+	}
+}
+
+func normalizeDirectory(directory string) string { return norm.NFC.String(path.Clean(directory)) }
+
+// GetKeys implements Config.GetKeys.
+func (t KeyTable) GetKeys(_ context.Context, directory string) (Keys, error) {
+	keys := t[normalizeDirectory(directory)]
+	if len(keys.AESKeys)+len(keys.Identities) == 0 {
+		return keys, errors.New("the key table has no record DIRECTORY,KEY with a valid key for this title")
+	}
+	return keys, nil
+}
+
+// KeyCommand is a shell command that prints the keys of the title in $1, one on each line.
+type KeyCommand string
+
+// GetKeys implements Config.GetKeys.
+func (c KeyCommand) GetKeys(ctx context.Context, directory string) (keys Keys, err error) {
+	command := exec.CommandContext(ctx, "sh", "-c", string(c), "sh", directory)
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		return keys, fmt.Errorf("run the key command: %w", err)
+	}
+	for line := range bytes.Lines(output) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && line[0] != '#' {
+			if err := keys.addKey(string(line)); err != nil {
+				return keys, fmt.Errorf("output of the key command: %w", err)
+			}
+		}
+	}
+	return keys, nil
+}

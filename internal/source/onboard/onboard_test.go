@@ -1,0 +1,189 @@
+package onboard
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+const chunkBytes = 64 << 10
+
+// fixture is an archive with separate manifests. The AES key of a title is the SHA-256 of its directory.
+type fixture struct {
+	testing.TB
+	config        Config
+	archive       *objectstore.CountingStore
+	catalogConfig archive.Config
+	plaintext     []byte
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{TB: t, plaintext: make([]byte, 3*chunkBytes+chunkBytes/2), catalogConfig: archive.Config{
+		Location: t.TempDir(), ManifestLocation: t.TempDir(), IdentityFiles: []string{filepath.Join(t.TempDir(), "key")},
+	}}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(f.plaintext)
+	secretKey, _, err := sealed.GenerateIdentity(false)
+	require.NoError(t, err)
+	require.NoError(t, keyfile.Create(f.catalogConfig.IdentityFiles[0], secretKey))
+	identity, _ := sealed.ParseIdentity(secretKey)
+	chunks, _ := objectstore.OpenExisting(f.catalogConfig.Location)
+	manifests, _ := objectstore.OpenExisting(f.catalogConfig.ManifestLocation)
+	f.archive = &objectstore.CountingStore{Store: chunks}
+	f.config = Config{
+		Archive: f.archive, Writer: sealed.Writer{Store: manifests, Recipients: []age.Recipient{identity.Recipient}},
+		ChunkPattern: "part-*", AssociatedData: "{path}#{index}", Parallelism: 4,
+		GetKeys: func(_ context.Context, directory string) (Keys, error) {
+			key := sha256.Sum256([]byte(directory))
+			return Keys{Identities: []sealed.Identity{identity}, AESKeys: [][]byte{key[:]}}, nil
+		},
+	}
+	return f
+}
+
+func (f *fixture) writeGCMTitle(directory string) {
+	key := sha256.Sum256([]byte(directory))
+	block, _ := aes.NewCipher(key[:])
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	for index, part := range slices.Collect(slices.Chunk(f.plaintext, chunkBytes)) {
+		stored := aead.Seal(nil, nil, part, fmt.Appendf(nil, "%s#%d", directory, index))
+		require.NoError(f, f.archive.Put(f.Context(), fmt.Sprint(directory, "/part-", index), bytes.NewReader(stored), -1))
+	}
+}
+
+func (f *fixture) runOnboarding() map[string]Outcome {
+	var mutex sync.Mutex
+	outcomes := map[string]Outcome{}
+	f.config.OnTitle = func(directory string, outcome Outcome, _ error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		outcomes[directory] = outcome
+	}
+	require.NoError(f, Run(f.Context(), f.config))
+	return outcomes
+}
+
+func (f *fixture) readTitle(name string) ([]byte, error) {
+	catalog, err := archive.Open(f.catalogConfig)
+	require.NoError(f, err)
+	file, err := catalog.OpenObject(f.Context(), name)
+	require.NoError(f, err)
+	return io.ReadAll(source.NewReader(f.Context(), file))
+}
+
+func TestOnboardingReadsLittleAndResumes(t *testing.T) {
+	f := newFixture(t)
+	f.writeGCMTitle("2019/gcm")
+	f.writeGCMTitle("gap")
+	require.NoError(t, f.archive.Delete(t.Context(), "gap/part-1"))
+	require.NoError(t, f.archive.Put(t.Context(), "2019/gcm/poster-1.jpg", strings.NewReader("image"), -1))
+	writer := sealed.Writer{Store: f.archive, Recipients: f.config.Writer.Recipients}
+	for index, part := range slices.Collect(slices.Chunk(f.plaintext, chunkBytes)) {
+		require.NoError(t, writer.WriteAgeFile(t.Context(), fmt.Sprint("age/part-", index), bytes.NewReader(part)))
+		writer.Recipients = slices.Repeat(writer.Recipients[:1], 2) // The header then needs a second read.
+	}
+	require.Equal(t, map[string]Outcome{"2019/gcm": WrittenUnchecked, "age": Written, "gap": Failed}, f.runOnboarding())
+	require.Less(t, int(f.archive.ReadBytes.Load()), 2*len(f.plaintext)/100)
+	f.writeGCMTitle("gap")
+	require.Equal(t, map[string]Outcome{"2019/gcm": Skipped, "age": Skipped, "gap": WrittenUnchecked}, f.runOnboarding())
+
+	catalog, err := archive.Open(f.catalogConfig)
+	require.NoError(t, err)
+	var cursor string
+	for _, expected := range []string{"2019/gcm.playhead", "age.playhead", "gap.playhead"} {
+		var names []string
+		names, cursor, err = catalog.List(t.Context(), cursor, 1)
+		require.NoError(t, err)
+		require.Equal(t, []string{expected}, names)
+		plaintext, err := f.readTitle(expected)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(f.plaintext, plaintext), expected)
+	}
+	require.Empty(t, cursor)
+}
+
+func TestWrongAssociatedDataNeverPlays(t *testing.T) {
+	f := newFixture(t)
+	f.writeGCMTitle("film")
+	f.config.AssociatedData, f.config.ChecksAllKeys = "{path}#{index+1}", true
+	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+	f.config.ChecksAllKeys = false
+	f.runOnboarding()
+	_, err := f.readTitle("film.playhead")
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+}
+
+func TestMissingLastChunkIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.writeGCMTitle("film")
+	require.NoError(t, f.archive.Delete(t.Context(), "film/part-3"))
+	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+}
+
+var testKey = strings.Repeat("07", 32)
+
+func TestKeySources(t *testing.T) {
+	const directory = "caf\u00e9, $(false)"
+	table, err := ReadKeyTable(strings.NewReader("\ufefftitle,key\r\n\"./cafe\u0301, $(false)/\", " + testKey + " ,\r\n\r\n"))
+	require.NoError(t, err)
+	command := KeyCommand(`test "$1" = '` + directory + `' && echo ` + testKey)
+	for _, getKeys := range []func(context.Context, string) (Keys, error){table.GetKeys, command.GetKeys} {
+		keys, err := getKeys(t.Context(), directory)
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{bytes.Repeat([]byte{7}, 32)}, keys.AESKeys)
+		_, err = getKeys(t.Context(), "other")
+		require.Error(t, err)
+	}
+	_, err = ReadKeyTable(strings.NewReader("a," + testKey + "\nb,secret"))
+	require.ErrorContains(t, err, "line 2")
+	require.NotContains(t, err.Error(), "secret")
+}
+
+func FuzzReadKeyTable(f *testing.F) {
+	f.Add("film," + testKey)
+	f.Fuzz(func(t *testing.T, text string) {
+		table, _ := ReadKeyTable(strings.NewReader(text))
+		for _, keys := range table {
+			for _, key := range keys.AESKeys {
+				require.Len(t, key, 32)
+			}
+		}
+	})
+}
+
+// BenchmarkOnboarding reports the share of the bytes of 10,000 titles that onboarding reads.
+func BenchmarkOnboarding(b *testing.B) {
+	const titleCount = 10_000
+	f := newFixture(b)
+	for index := range titleCount {
+		f.writeGCMTitle(fmt.Sprint(index/100, "/", index))
+	}
+	f.config.ShouldReplace = true
+	for b.Loop() {
+		outcomes := f.runOnboarding()
+		require.Len(b, outcomes, titleCount)
+		for _, outcome := range outcomes {
+			require.Equal(b, WrittenUnchecked, outcome)
+		}
+	}
+	b.ReportMetric(100*float64(f.archive.ReadBytes.Load())/float64(b.N*titleCount*len(f.plaintext)), "%read")
+}

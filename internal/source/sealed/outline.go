@@ -1,0 +1,52 @@
+package sealed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+// firstHeaderReadBytes holds an age header with one X25519 recipient.
+const firstHeaderReadBytes = 256
+
+// OutlineChunk describes the chunk in object from its header and its tag. It authenticates
+// no ciphertext, and leaves the Name, and the Key and AssociatedData of a GCM chunk, to the caller.
+func OutlineChunk(
+	ctx context.Context, store objectstore.Store, object objectstore.Object, identities []Identity,
+) (*Chunk, error) {
+	file, err := openAgeHeader(ctx, store, object, identities, firstHeaderReadBytes)
+	var chunk *Chunk
+	if errors.Is(err, ErrNotEncrypted) {
+		if chunk, err = newGCMChunk(object); err == nil {
+			chunk.Nonce, err = objectstore.ReadBytes(ctx, store, object, 0, gcmNonceBytes)
+		}
+	} else if err == nil {
+		chunk = &file.chunk
+	}
+	if err != nil {
+		return nil, err
+	}
+	chunk.Tag, err = readTag(ctx, store, object)
+	return chunk, err
+}
+
+func newGCMChunk(object objectstore.Object) (*Chunk, error) {
+	chunk := &Chunk{Cipher: CipherGCM, Size: object.Size - gcmNonceBytes - tagBytes, StoredSize: object.Size}
+	if chunk.Size < 1 || chunk.Size > MaxGCMChunkBytes {
+		return nil, fmt.Errorf("%q is not an age file, and its %d bytes are not an AES-256-GCM chunk of 1 to %d plaintext bytes",
+			object.Name, object.Size, MaxGCMChunkBytes)
+	}
+	return chunk, nil
+}
+
+// AuthenticateObject reads all of object, and fails unless it is the chunk.
+func (c *Chunk) AuthenticateObject(ctx context.Context, store objectstore.Store, object objectstore.Object) error {
+	_, err := c.decryptBlock(ctx, store, object, blockcache.Block{End: c.Size})
+	if errors.Is(err, errAuthentication) {
+		return fmt.Errorf("%q is damaged, or has another key or other associated data: %w", object.Name, err)
+	}
+	return err
+}
