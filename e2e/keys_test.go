@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/keyfile"
 )
 
 func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {
@@ -93,4 +95,28 @@ func TestResealingLeavesNoChunkUnderTheOldKey(t *testing.T) {
 		require.Contains(t, runFailingProgram(t, "seal", "-i", oldKey, path, input+".age"), "wrong key")
 	}
 	runProgram(t, playheadPath, "seal", "-i", newKey, title, input+".age")
+}
+
+func TestLostSegmentKeyIsReportedAndPurged(t *testing.T) {
+	t.Parallel()
+	archive, dataDirectory, keys := writeSampleArchive(t), t.TempDir(), t.TempDir()
+	oldFile, newFile := filepath.Join(keys, "old"), filepath.Join(keys, "new")
+	lostID := strings.TrimSpace(runProgram(t, playheadPath, "keygen", "--kind", "segment", oldFile))
+	runProgram(t, playheadPath, "keygen", "--kind", "segment", newFile)
+	require.NoError(t, keyfile.Append(newFile, "lost "+lostID))
+	archive.sealCopy(t, archive.identityFile, "later.age")
+	cluster := startClusterIn(t, dataDirectory, append(archive.getUpArguments(), "--segment-keys", oldFile)...)
+	getStatus := func(id string) int { return sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/titles/"+id, nil).Status }
+	require.Equal(t, http.StatusOK, getStatus("sealed.mp4.age"))
+	require.NoError(t, cluster.Stop())
+
+	cluster = startClusterIn(t, dataDirectory, append(archive.getUpArguments(), "--segment-keys", newFile)...)
+	require.Equal(t, http.StatusOK, getStatus("later.age"))
+	require.Equal(t, http.StatusUnprocessableEntity, getStatus("sealed.mp4.age"))
+	require.Contains(t, runFailingProgram(t, "verify", "--data-dir", dataDirectory), "--segment-key "+lostID+"`:\nsealed.mp4.age")
+	purged := runProgram(t, playheadPath, "purge", "--data-dir", dataDirectory, "--segment-key", lostID)
+	require.Contains(t, purged, "sealed.mp4.age")
+	require.NotContains(t, purged, "later.age")
+	runProgram(t, playheadPath, "verify", "--data-dir", dataDirectory)
+	require.Equal(t, http.StatusOK, getStatus("sealed.mp4.age"))
 }

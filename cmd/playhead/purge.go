@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/keycheck"
+	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 )
@@ -23,6 +24,7 @@ import (
 type purgeOptions struct {
 	unwatchedFor                time.Duration
 	selectsUnreadable, isDryRun bool
+	segmentKeyID                string
 }
 
 func newPurgeCommand() *cobra.Command {
@@ -38,13 +40,17 @@ func newPurgeCommand() *cobra.Command {
 	flags.DurationVar(&options.unwatchedFor, "unwatched-for", 0, "select titles unwatched for at least this long, such as 720h")
 	flags.BoolVar(&options.selectsUnreadable, "unreadable", false,
 		"select titles with destroyed segments, and resume publishing after the loss of most disks")
+	flags.StringVar(&options.segmentKeyID, "segment-key", "", "select titles with segments under the key with this ID")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "list the titles without deleting them")
 	return withStoreClient(command, options.runPurge)
 }
 
 func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arguments []string) error {
-	if o.unwatchedFor < 0 || (len(arguments) == 0 && o.unwatchedFor < time.Microsecond && !o.selectsUnreadable) {
-		return errors.New("name at least one title or directory, or give --unreadable or a positive --unwatched-for")
+	if o.unwatchedFor < 0 || (len(arguments) == 0 && o.unwatchedFor < time.Microsecond && !o.selectsUnreadable && o.segmentKeyID == "") {
+		return errors.New("name at least one title or directory, or give --unreadable, --segment-key or a positive --unwatched-for")
+	}
+	if o.segmentKeyID != "" && !keyring.IsKeyID(o.segmentKeyID) {
+		return errors.New("--segment-key is not a key ID of 16 hexadecimal digits")
 	}
 	selection, err := o.selectTitles(command.Context(), store, arguments)
 	if err != nil {

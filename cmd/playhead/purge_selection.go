@@ -47,6 +47,13 @@ func (o *purgeOptions) selectTitles(
 		selection.titles, err = store.ListTitles(ctx, selector)
 	}
 	selection.titles = slices.DeleteFunc(selection.titles, isKeyCheckLog)
+	if err != nil || o.segmentKeyID == "" {
+		return selection, err
+	}
+	audit, err := store.Verify(ctx, selector, 1)
+	selection.titles = slices.DeleteFunc(selection.titles, func(title *storepb.TitleUsage) bool {
+		return countSealedSegments(audit, strings.ToLower(o.segmentKeyID), title) == 0
+	})
 	return selection, err
 }
 

@@ -37,20 +37,24 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = printDocument(command.OutOrStdout(), audit, *isJSON, describeAudit)
+		result, keyErr := auditKeys(command.Context(), store, selector, audit)
+		err = printDocument(command.OutOrStdout(), result, *isJSON, describeAudit)
 		if failedCount := audit.AtRiskCount + audit.UnreadableCount; failedCount > 0 {
 			return fmt.Errorf("%d of %d segments failed the audit", failedCount, audit.CheckedCount)
+		} else if result.LostKeyCount > 0 {
+			return fmt.Errorf("%d of %d segments are sealed with a lost key", result.LostKeyCount, audit.CheckedCount)
 		}
-		return err
+		return cmp.Or(keyErr, err)
 	})
 }
 
-func describeAudit(text *report, audit admin.Audit) {
+func describeAudit(text *report, audit verifyResult) {
 	text.addRow("Checked", fmt.Sprintf("%d segments, %s", audit.CheckedCount, humanize.Bytes(uint64(audit.CheckedBytes))))
 	text.addRow("Durable", fmt.Sprintf("%d survive the loss of any %d of %d nodes",
 		audit.CheckedCount-audit.AtRiskCount-audit.UnreadableCount, audit.FaultTolerance, audit.NodeCount))
 	text.addRow("At risk", audit.AtRiskCount)
 	text.addRow("Unreadable", audit.UnreadableCount)
+	describeKeys(text, audit.SegmentKeys)
 	if len(audit.Findings) > 0 {
 		text.startTable("SEGMENT", "READABLE", "INTACT ON NODES", "NODES REQUIRED")
 	}

@@ -27,13 +27,17 @@ const (
 // it before it publishes, because an object sealed with the wrong key is permanent.
 func CheckSegmentKeys(ctx context.Context, store Store, keys *keyring.Keyring) error {
 	log := recordLog{store: store, name: segmentKeyLogName}
-	return log.synchronize(ctx, record{KeyID: keys.GetActiveID()}, func(used record) error {
+	err := log.synchronize(ctx, record{KeyID: keys.GetActiveID()}, func(used record) error {
 		if keys.IsListed(used.KeyID) {
 			return nil
 		}
 		return problem.Errorf(problem.WrongKey, "wrong key: --segment-keys lacks key %[1]s, with which this cluster seals "+
 			"segments. Use the key file of the other nodes or, if that key is lost, add the line \"lost %[1]s\"", used.KeyID)
 	})
+	if err != nil {
+		return err
+	}
+	return recordLostKeys(ctx, store, keys)
 }
 
 // CheckIdentities fails with problem.WrongKey if catalog lacks an identity that

@@ -41,6 +41,8 @@ type record struct {
 	KeyID string `json:"key_id"`
 	// TitleID is a title that the key decrypted, for an identity.
 	TitleID string `json:"title_id,omitempty"`
+	// IsLost is used only in the log of lost keys, where the last record of a key counts.
+	IsLost bool `json:"lost,omitempty"`
 }
 
 // recordLog is an append-only list in consecutive write-once objects.
@@ -74,7 +76,7 @@ func (l *recordLog) readAndAppend(ctx context.Context, own record, check func(re
 		key := title.Key(segment.TrackSourceIndex, uint32(len(l.records)))
 		object, err := l.store.Get(ctx, key)
 		if errors.Is(err, model.ErrNotFound) {
-			if own.KeyID == "" || slices.ContainsFunc(l.records, func(seen record) bool { return seen.KeyID == own.KeyID }) {
+			if own.KeyID == "" || l.isRecorded(own) {
 				return nil
 			}
 			object, err = l.publishRecord(ctx, key, own)
@@ -91,6 +93,15 @@ func (l *recordLog) readAndAppend(ctx context.Context, own record, check func(re
 		}
 		l.records = append(l.records, next)
 	}
+}
+
+func (l *recordLog) isRecorded(own record) bool {
+	for _, seen := range slices.Backward(l.records) {
+		if seen.KeyID == own.KeyID {
+			return seen.IsLost == own.IsLost
+		}
+	}
+	return false
 }
 
 // publishRecord returns the object that won key, which may be that of another node.

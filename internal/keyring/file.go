@@ -34,6 +34,12 @@ func ComputeKeyID(line string) (string, error) {
 	return hex.EncodeToString(key.id), err
 }
 
+// IsKeyID reports whether text has the form of a key ID.
+func IsKeyID(text string) bool {
+	_, isValid := decodeHexAfter(text, "", keyIDBytes)
+	return isValid
+}
+
 // Create writes a key file with one new key. It fails with fs.ErrExist if path exists.
 func Create(path string) error { return keyfile.Create(path, GenerateKey()) }
 

@@ -34,6 +34,8 @@ const (
 	recordIndexCount = 1 << 28
 	// clockMargin allows for coarse file times, and for the offset between the clocks of two machines.
 	clockMargin = 2 * time.Second
+	// acceptanceLifetime bounds the time for which a store that was restored from a backup lacks a record.
+	acceptanceLifetime = 5 * time.Minute
 	// checkTimeout allows a comparison to read 40 GB at 25 MB/s.
 	checkTimeout             = 30 * time.Minute
 	maxConcurrentComparisons = 4
@@ -77,7 +79,7 @@ type copyKey struct {
 type Guard struct {
 	config      Config
 	hostName    string
-	accepted    *otter.Cache[copyKey, struct{}]
+	accepted    *otter.Cache[copyKey, time.Time]
 	checks      singleflight.Group
 	comparisons *semaphore.Weighted
 }
@@ -87,7 +89,7 @@ func NewGuard(config Config) *Guard {
 	hostName, _ := os.Hostname() // Machines without a name count as one, and so compare more.
 	return &Guard{
 		config: config, hostName: hostName, comparisons: semaphore.NewWeighted(maxConcurrentComparisons),
-		accepted: otter.Must(&otter.Options[copyKey, struct{}]{MaximumSize: maxAcceptedCopies}),
+		accepted: otter.Must(&otter.Options[copyKey, time.Time]{MaximumSize: maxAcceptedCopies}),
 	}
 }
 
@@ -138,7 +140,7 @@ func (g *Guard) waitForCheck(ctx context.Context, title segment.TitleRef, file s
 // that started it, because a long comparison would otherwise never end.
 func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile) <-chan singleflight.Result {
 	key := copyKey{title.TitleVersion, file.GetStamp()}
-	if _, isAccepted := g.accepted.GetIfPresent(key); isAccepted {
+	if acceptedAt, _ := g.accepted.GetIfPresent(key); time.Since(acceptedAt) < acceptanceLifetime {
 		return nil
 	}
 	return g.checks.DoChan(fmt.Sprint(key), func() (any, error) {
@@ -150,7 +152,7 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile) <-ch
 		} else if !isMatch {
 			return nil, g.rejectCopy(ctx, title, key.stamp)
 		}
-		g.accepted.Set(key, struct{}{})
+		g.accepted.Set(key, time.Now())
 		return nil, nil
 	})
 }

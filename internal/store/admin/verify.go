@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/erasure"
 	"github.com/dimora/playhead/internal/store/model"
@@ -38,6 +39,8 @@ type Audit struct {
 	Findings []Finding `json:"findings"`
 	// DestroyedTitles holds each title version with an object that is unreadable even if all unreachable nodes return.
 	DestroyedTitles map[segment.TitleVersion]bool `json:"-"`
+	// SealedCounts holds the number of readable objects by segment key ID and title version.
+	SealedCounts map[string]map[segment.TitleVersion]int64 `json:"-"`
 }
 
 // Finding describes one object that fails the audit.
@@ -48,6 +51,7 @@ type Finding struct {
 	IntactNodes   []int `json:"intact_nodes"`
 	RequiredCount int   `json:"required_count"`
 	isDestroyed   bool
+	keyID         string
 }
 
 // Verify checks that each selected object survives the loss of any minority. It
@@ -60,7 +64,7 @@ func (c *Client) Verify(ctx context.Context, selector *storepb.TitleSelector, sa
 	}
 	v := &verifier{client: c, audit: Audit{
 		NodeCount: len(members), FaultTolerance: transport.GetFaultTolerance(members), Findings: []Finding{},
-		DestroyedTitles: map[segment.TitleVersion]bool{},
+		DestroyedTitles: map[segment.TitleVersion]bool{}, SealedCounts: map[string]map[segment.TitleVersion]int64{},
 	}}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(verifyConcurrency)
@@ -97,6 +101,12 @@ func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
 	defer v.mutex.Unlock()
 	v.audit.CheckedCount++
 	v.audit.CheckedBytes += int64(entry.Size)
+	if finding.keyID != "" {
+		if v.audit.SealedCounts[finding.keyID] == nil {
+			v.audit.SealedCounts[finding.keyID] = map[segment.TitleVersion]int64{}
+		}
+		v.audit.SealedCounts[finding.keyID][entry.Key.Title]++
+	}
 	switch {
 	case len(finding.IntactNodes) >= finding.RequiredCount:
 		return nil
@@ -127,6 +137,9 @@ func (v *verifier) inspectShards(ctx context.Context, entry model.Entry) Finding
 	}
 	if finding.IsReadable = err == nil; !finding.IsReadable {
 		return finding
+	}
+	if entry.IsSealed {
+		finding.keyID = keyring.ReadKeyID(data)
 	}
 	expectedShards := erasure.Encode(data, dataShardCount, len(shards))
 	for _, holder := range entry.Placement.Holders {
