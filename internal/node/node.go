@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
@@ -78,6 +79,10 @@ func Run(ctx context.Context, role string, config Config, runRole func(context.C
 	node, err := newFromConfig(role, config)
 	if err != nil {
 		return err
+	}
+	// A core dump of the node or of its ffmpeg would write keys or plaintext to disk.
+	if err := syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}); err != nil {
+		return fmt.Errorf("disable core dumps: %w", err)
 	}
 	memory.ReadLimit().ApplyToRuntime()
 	listener, err := node.ListenHTTP(ctx, config.MetricsListen)

@@ -38,7 +38,9 @@ func (t *Title) Release() {
 
 // WaitUntilSynchronized waits for the store's first report on the title. It returns ErrPurged after a purge.
 func (t *Title) WaitUntilSynchronized(ctx context.Context) error {
-	if t.isLive.Load() {
+	if t.view.isCutOff.Load() {
+		return errCutOff
+	} else if t.isLive.Load() {
 		return nil
 	}
 	select {
@@ -82,8 +84,8 @@ func (t *Title) HasFailures() bool { return t.hasFailures.Load() }
 
 // GetCached returns the object at key if it can be served without waiting, or nil.
 func (t *Title) GetCached(key segment.Key) *Object {
-	if !t.isLive.Load() {
-		// The title may have been purged while it was not subscribed.
+	if !t.isLive.Load() || t.view.isCutOff.Load() {
+		// The title may have been purged while no event could arrive.
 		return nil
 	}
 	object, _ := t.view.cache.GetIfPresent(key)

@@ -59,6 +59,7 @@ type View struct {
 	readSlots *semaphore.Weighted
 	shards    [shardCount]shard
 
+	isCutOff   atomic.Bool
 	titleCount atomic.Int64
 	readCount  atomic.Int64
 }

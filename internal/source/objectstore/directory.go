@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -30,6 +32,7 @@ var errNotRegular = errors.New("it is not a regular file")
 // directoryStore is a Store on a file system. It holds no descriptor between calls.
 type directoryStore struct {
 	Config
+	listings *otter.Cache[listingKey, listing]
 	// mountedRoot is the directory that Location named when a file was last found in it.
 	mountedRoot atomic.Pointer[fs.FileInfo]
 }

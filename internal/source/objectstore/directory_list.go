@@ -75,13 +75,12 @@ func (s *directoryStore) FindSuffixes(_ context.Context, stem string, candidates
 		return nil, err
 	}
 	directory, baseName := path.Split(stem)
-	names, isComplete, err := root.readSortedNames(directory)
-	if isComplete {
+	listing, err := s.loadListing(root, directory)
+	if listing.isComplete {
 		candidates = nil
-		for _, name := range names {
-			if strings.HasPrefix(name, baseName+".") {
-				candidates = append(candidates, name[len(baseName):])
-			}
+		index, _ := slices.BinarySearch(listing.names, baseName+".")
+		for ; index < len(listing.names) && strings.HasPrefix(listing.names[index], baseName+"."); index++ {
+			candidates = append(candidates, listing.names[index][len(baseName):])
 		}
 	}
 	isAbsent := func(suffix string) bool { return root.checkRegularFile(stem+suffix) != nil }

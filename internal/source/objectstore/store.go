@@ -84,7 +84,7 @@ func Open(config Config) (Store, error) {
 	if bucketPath, isS3 := strings.CutPrefix(config.Location, s3Scheme); isS3 {
 		return openS3(bucketPath)
 	}
-	return &directoryStore{Config: config}, nil
+	return &directoryStore{Config: config, listings: newListingCache()}, nil
 }
 
 // CheckLocation fails unless location is an s3:// URL or an existing directory.
