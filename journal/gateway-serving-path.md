@@ -68,3 +68,16 @@ Three runs of commit 1693fd7, which includes this change, on the quiet machine:
 | The same at 750 kB | 23.9 to 24.9 ms | | |
 
 Demand statements and the 750 kB cold wait are worse than in the first table. Other commits lie between the two, and the cause was not isolated.
+
+## Stalled readers
+
+Clients that stopped reading held the send budget until the 2-minute timeout. A shorter timeout drops slow links. Writing in pieces with a
+deadline each costs system calls on every response. Chosen: only when the budget is exhausted, read `TCP_INFO` of each transfer, and close
+those with under 16 KiB acknowledged for a second, longest first, a quarter of the budget at a time. A request that does not fit drops its
+body and waits, because waiting with it would be the unbounded memory that the budget prevents.
+
+## Caching behind nginx
+
+nginx retries by status alone. Retrying every 503 would send a refused prefetch to a gateway without its session, where it looks like a seek,
+so an isolated gateway answers 504 to a proxy that identifies itself. With `auth_request`, the cache key is the raw path, as the gateway saw
+it, and not nginx's normalized `$uri`. The memory cache for encrypted titles is off by default because tmpfs can be swapped.

@@ -44,3 +44,17 @@ directory `NAME`. That costs at most one `Stat` for each directory.
 Independently sealed chunks do not record their index or count. Probing the plaintext would not help either: a transport stream
 plays without its first chunk. Always requiring the count would burden the common case, so `--chunk-count` is required only
 where the chunks do not show both ends: a number 0, and a last size that differs from the uniform size of the others.
+
+## Onboarding an archive
+
+`playhead manifest` authenticates every byte, which is petabytes for a whole archive. The manifest needs only each chunk's size (from
+the listing), header and tag, and playback authenticates anyway. The reader of age files fetched 64 KiB for the header and the last unit
+for the length, twice a 64 KiB chunk, and a `Stat` in a directory samples another 8 KiB. `onboard` starts with 256 bytes and doubles.
+On 10,000 GCM titles of 3.5 chunks of 64 KiB it reads 0.495% of the bytes.
+
+What it gives up: a GCM key can be checked only against a whole chunk. Always reading one would pass 1% for any title of under 100
+chunks, so that is automatic only up to 0.5%, and `--check-keys` otherwise. `--chunks` is required because a guess is unsafe:
+`lecture1.mp4.age` and `lecture2.mp4.age` look exactly like two chunks.
+
+Keeping 8 MiB of a 64 MiB chunk made a viewer read it eight times. Raising the one block cache to hold four would cost every worker
+180 MiB, since an LRU always fills, so GCM titles have a cache of their own. The scheduler does not yet count a chunk read in a claim's cost.

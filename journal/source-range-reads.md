@@ -59,6 +59,7 @@ It is checked after every block read. Holding a descriptor instead would survive
 
 Subtitle files are not part of the revision. Finding them lists the directory, which a look-up must not do, and a corrected
 subtitle would discard the title's video. They are read once for each version, so old and new cues never mix.
+source-changes.md closes the missed edit, and gives changed subtitles their own version.
 
 ## Listing
 
