@@ -219,7 +219,7 @@ components:
             invalid_request, invalid_demand, unauthorized, token_expired, forbidden, not_found, title_not_found,
             track_not_found, segment_not_found, method_not_allowed, version_gone, precondition_failed,
             request_too_large, range_not_satisfiable, wrong_key, source_damaged, unsupported_media, internal,
-            source_unavailable, busy, store_full]
+            source_archived, source_unavailable, busy, store_full]
 
     TitleList:
       type: object

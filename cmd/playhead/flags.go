@@ -33,6 +33,8 @@ func (f *contentFlags) addFlags(flags *pflag.FlagSet) {
 	f.node.AddFlags(flags)
 	f.encoder.AddFlags(flags)
 	flags.StringVar(&f.archive.Location, "source", "", "directory or s3:// URL of the titles")
+	flags.StringVar(&f.archive.ManifestLocation, "manifests", "", "directory or s3:// URL of chunk manifests outside the source")
+	cobra.CheckErr(cobra.MarkFlagDirname(flags, "manifests"))
 	flags.BoolVar(&f.archive.ShouldUseChangeTime, "source-ctime", false,
 		"give a plain file a new version whenever its change time moves, by chmod too")
 	flags.StringSliceVar(&f.schedulers, "schedulers", nil, "addresses of all schedulers")

@@ -56,6 +56,9 @@ func newWorkerCommand() *cobra.Command {
 			if options.archive.CacheBytes < archive.MinCacheBytes {
 				return fmt.Errorf("--source-cache-bytes is %d, expected at least %d", options.archive.CacheBytes, archive.MinCacheBytes)
 			}
+			if size := options.archive.ChunkCacheBytes; size < archive.MinCacheBytes {
+				return fmt.Errorf("--chunk-cache-bytes is %d, expected at least %d", size, archive.MinCacheBytes)
+			}
 			if err := options.validate(); err != nil {
 				return err
 			}
@@ -77,6 +80,9 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", defaultCacheBytes,
 		"size of a worker's cache of source bytes")
+	flags.Int64Var(&options.archive.ChunkCacheBytes, "chunk-cache-bytes",
+		max(memory.ReadLimit().FitSize(archive.DefaultChunkCacheBytes, cacheLimitDivisor), archive.MinCacheBytes),
+		"size of a worker's cache of AES-256-GCM chunks")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
 	return command
 }

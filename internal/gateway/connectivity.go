@@ -58,13 +58,17 @@ func (c *connectivity) monitorCluster(ctx context.Context, isReachable func() bo
 	}
 }
 
-// isClusterReachable uses the network only while no store node sends heartbeats.
-func isClusterReachable(ctx context.Context, store httpapi.Store, schedulers httpapi.Schedulers) bool {
+func isStoreReachable(ctx context.Context, store httpapi.Store) bool {
 	storeStatus, _ := store.GetStatus(ctx)
 	isReachable := func(member client.StoreMember) bool {
 		return member.State != storeclient.StateUnreachable && member.State != storeclient.StateLost
 	}
-	if slices.ContainsFunc(storeStatus.Members, isReachable) {
+	return slices.ContainsFunc(storeStatus.Members, isReachable)
+}
+
+// isClusterReachable uses the network only while no store node sends heartbeats.
+func isClusterReachable(ctx context.Context, store httpapi.Store, schedulers httpapi.Schedulers) bool {
+	if isStoreReachable(ctx, store) {
 		return true
 	}
 	// Unlike GetStatus, this fails at once if no scheduler sends heartbeats.

@@ -95,6 +95,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { table.Run(componentContext) })
 	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
+	components.Go(func() {
+		view.MonitorStore(componentContext, func() bool { return isStoreReachable(componentContext, config.Store) })
+	})
 	cluster := newConnectivity()
 	components.Go(func() {
 		cluster.monitorCluster(componentContext, func() bool { return isClusterReachable(componentContext, config.Store, router) })
