@@ -19,8 +19,7 @@ func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment
 		return nil, err
 	}
 	cut := fragment.NewCut(manifest.Manifest, track, key.Index)
-	firstKey, extraCount := key.Title.Key(key.Track.ToEncoded(), cut.Sources.Start), uint32(cut.Sources.Len()-1)
-	s.observeRequest(c, firstKey, extraCount, readHint(c))
+	firstKey, extraCount := s.observeAlignedRequest(c, key, cut.Sources)
 	if object := title.GetCached(key); object != nil {
 		return object, nil
 	}
@@ -53,4 +52,11 @@ func findMissingAligned(title *storeview.Title, manifest *segment.Manifest, trac
 	return index + uint32(sort.Search(len(track.Starts)-int(index), func(offset int) bool {
 		return fragment.NewCut(manifest, track, index+uint32(offset)).Sources.End > missing
 	}))
+}
+
+// observeAlignedRequest reports a request for key to its session, as one for the encoded segments in sources.
+func (s *server) observeAlignedRequest(c *call, key segment.Key, sources segment.Range) (first segment.Key, extraCount uint32) {
+	first, extraCount = key.Title.Key(key.Track.ToEncoded(), sources.Start), uint32(sources.Len()-1)
+	s.observeRequest(c, first, extraCount, readHint(c))
+	return first, extraCount
 }

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"net/http"
+
+	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
 // The headers by which a caching proxy such as deploy/nginx.conf works with a gateway. Neither grants any access.
@@ -16,7 +18,7 @@ const (
 // authorizeSegment makes the checks of a request for a segment, and moves its session's playhead, without reading it.
 func (s *server) authorizeSegment(c *call) error {
 	if c.request.PathValue("file") != "" {
-		if _, err := s.observeSegmentRequest(c); err != nil {
+		if err := s.observeCachedRequest(c); err != nil {
 			return err
 		}
 	}
@@ -32,4 +34,16 @@ func (s *server) authorizeSegment(c *call) error {
 	c.writer.Header()["Cache-Control"] = cacheNever
 	c.writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+func (s *server) observeCachedRequest(c *call) error {
+	key, err := s.observeSegmentRequest(c)
+	if err != nil || !key.Track.IsAligned() {
+		return err
+	}
+	manifest, track, err := s.findSegment(c, key)
+	if err == nil {
+		s.observeAlignedRequest(c, key, fragment.NewCut(manifest.Manifest, track, key.Index).Sources)
+	}
+	return err
 }

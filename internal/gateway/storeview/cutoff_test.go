@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 func TestCacheOutlivesOnlyAShortLossOfTheStore(t *testing.T) {
@@ -18,7 +19,7 @@ func TestCacheOutlivesOnlyAShortLossOfTheStore(t *testing.T) {
 		var key segment.Key
 		title := view.AcquireTitle("film", key.Title)
 		title.applyEvent(model.Event{Kind: model.EventSnapshot})
-		object, err := title.cacheObject(key, &Object{})
+		object, err := title.CacheObject(key, storeclient.Object{})
 		require.NoError(t, err)
 		var isReachable atomic.Bool
 		go view.MonitorStore(t.Context(), isReachable.Load)
