@@ -51,6 +51,8 @@ func newGatewayCommand() *cobra.Command {
 		"size of a gateway's segment cache; the default shrinks under a memory limit")
 	flags.StringVar(&config.TokenKeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
+	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil,
+		"addresses or networks of the proxies whose X-Forwarded-For header names the client")
 	flags.StringVar(&config.AccessLogPath, "access-log", "", "file that gets a JSON line for each request, or - for standard output")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "access-log"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 
@@ -50,6 +51,8 @@ type Config struct {
 	TokenKeysPath string
 	// CORSOrigins lists the other origins whose pages may call the API.
 	CORSOrigins []string
+	// TrustedProxies lists the networks, in CIDR notation, whose X-Forwarded-For header names the client.
+	TrustedProxies []string
 	// AccessLogPath is empty by default, because a line costs CPU and disk for every segment: see journal/health.md.
 	AccessLogPath string
 }
@@ -57,7 +60,8 @@ type Config struct {
 // Run serves viewers until ctx is done and the requests in progress have drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
 	tokenKeys, err := loadTokenKeys(n, config)
-	if err := errors.Join(err, validateOrigins(config.CORSOrigins)); err != nil {
+	trustedProxies, proxyErr := parseTrustedProxies(config.TrustedProxies)
+	if err := errors.Join(err, proxyErr, validateOrigins(config.CORSOrigins)); err != nil {
 		return err
 	}
 	if config.CacheBytes < minCacheBytes {
@@ -114,7 +118,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
 		MaxResponseBytes: maxResponseBytes, GetClusterContext: cluster.getContext,
-		Monitor: monitor, Forecast: forecast, AccessLog: accessLog,
+		Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	})
 	listener, err := n.ListenHTTP(ctx, config.Listen)
 	if err != nil {
@@ -131,6 +135,19 @@ func fitIntoMemory(limit memory.Limit, requestedBytes uint64, logger *slog.Logge
 		logger.Warn("--cache-bytes is reduced to half of the memory limit", "cache_bytes", cacheBytes)
 	}
 	return cacheBytes, limit.FitSize(max(minResponseBytes, int64(cacheBytes)), 4)
+}
+
+func parseTrustedProxies(texts []string) (networks []netip.Prefix, _ error) {
+	for _, text := range texts {
+		network, err := netip.ParsePrefix(text)
+		if address, addressErr := netip.ParseAddr(text); addressErr == nil {
+			network = netip.PrefixFrom(address, address.BitLen())
+		} else if err != nil {
+			return nil, fmt.Errorf("--trusted-proxies has %q, expected an IP address or a network such as 10.0.0.0/8", text)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
 }
 
 func loadTokenKeys(n *node.Node, config Config) (*token.Keys, error) {

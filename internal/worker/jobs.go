@@ -32,7 +32,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		w.partsStarted.Inc()
 	}
 	task := executor.Task{
-		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part, IsBatched: started.IsBatched,
+		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		OnEncoded: func(_ uint32, encodedPart []byte) {
 			w.update(func(now time.Duration) {

@@ -102,7 +102,7 @@ func (c *call) selectSession(name string) error {
 		return problem.Errorf(codeInvalidRequest,
 			"session ID %.40q has more than %d bytes or a control character", name, maxSessionNameBytes)
 	}
-	c.session = sessions.ID{Scope: c.grant.TitleID, Name: name}
+	c.session.Scope, c.session.Name = c.grant.TitleID, name
 	return nil
 }
 

@@ -6,8 +6,10 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -39,6 +41,9 @@ func (s *server) getMediaPlaylist(c *call) error {
 	manifest, track, err := s.findTrack(c, key)
 	if err != nil {
 		return err
+	}
+	if c.session.Name != "" {
+		s.Sessions.UseViewer(c.session, func(_ time.Duration, v *viewer.Viewer) { v.ObservePlaylist() })
 	}
 	setPlaylistHeaders(c)
 	return playlist.WriteMedia(c.writer, manifest.Manifest, track, formatChildQuery(c))

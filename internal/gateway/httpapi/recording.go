@@ -57,7 +57,7 @@ func (s *server) logAccess(c *call, duration time.Duration, err error) {
 		code = problem.GetCode(err)
 	}
 	s.AccessLog.LogAttrs(c.request.Context(), slog.LevelInfo, "request",
-		slog.String("node", s.GatewayName), slog.String("client", c.request.RemoteAddr),
+		slog.String("node", s.GatewayName), slog.String("client", findClientAddress(c.request, s.TrustedProxies).String()),
 		slog.String("subject", c.grant.Subject), slog.String("session", c.session.Name),
 		slog.String("method", c.request.Method), slog.String("path", c.request.URL.Path), slog.String("title", c.titleID),
 		slog.Int("status", cmp.Or(c.recorder.status, statusClientClosed)), slog.String("code", string(code)),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -66,6 +67,8 @@ type Config struct {
 	Forecast          *health.DiskForecast
 	// AccessLog is nil if requests are not logged.
 	AccessLog *slog.Logger
+	// TrustedProxies holds the addresses whose X-Forwarded-For header names the client.
+	TrustedProxies []netip.Prefix
 	// TokenKeys is nil if every request is allowed.
 	TokenKeys *token.Keys
 	// MaxResponseBytes bounds the total size of the distinct segments that are being sent.
@@ -150,6 +153,7 @@ func (s *server) serveRoute(route *route, c *call) error {
 	if c.grant, err = s.authenticator.authenticateCall(c); err != nil {
 		return err
 	}
+	c.session.Client = hashClient(c.grant.Subject, findClientAddress(request, s.TrustedProxies))
 	if route.access == accessOperator && !c.grant.IsOperator {
 		return problem.Errorf(codeForbidden, "%s requires an operator token", route.path)
 	}

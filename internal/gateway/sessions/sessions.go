@@ -31,6 +31,8 @@ type ID struct {
 	// Scope separates the names that holders of different tokens choose.
 	Scope string
 	Name  string
+	// Client is demand.Session.Client. It does not distinguish sessions, because a viewer's address can change.
+	Client uint64
 }
 
 // Table is safe for concurrent use.
@@ -87,10 +89,11 @@ func (t *Table) UseViewer(id ID, use func(now time.Duration, v *viewer.Viewer)) 
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	now := time.Since(t.startedAt)
-	current := owner.sessions[id]
+	current := owner.sessions[ID{Scope: id.Scope, Name: id.Name}]
 	if current == nil {
 		t.evictSessionsLocked(owner, now)
 		current = &session{Viewer: viewer.New(t.sink, t.allocateDemandIDs())}
+		current.SetClient(id.Client)
 		// The name is usually a substring of a request's URL, which must not be retained.
 		owner.sessions[ID{Scope: id.Scope, Name: strings.Clone(id.Name)}] = current
 		t.sessionCount.Add(1)
@@ -106,7 +109,9 @@ func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCou
 		return nil, problem.Errorf(problem.Busy, "the gateway already holds its limit of %d requests", maxHeldRequests)
 	}
 	if id.Name == "" {
-		withdraw := t.StateDemand(viewer.BuildRequestDemand(title, key, extraCount, demand.Must, 0))
+		stated := viewer.BuildRequestDemand(title, key, extraCount, demand.Must, 0)
+		stated.Session.Client = id.Client
+		withdraw := t.StateDemand(stated)
 		t.heldCount.Add(1)
 		return func() {
 			withdraw()

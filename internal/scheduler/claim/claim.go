@@ -41,8 +41,6 @@ type Claim struct {
 	Continuations []Continuation
 	// IsBlocking means that a playhead is stopped at the first segment.
 	IsBlocking bool
-	// IsBatched is set by the worker if the publish may wait briefly for others.
-	IsBatched bool
 }
 
 // Continuation describes a segment of a claim other than its first.

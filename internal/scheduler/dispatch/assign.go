@@ -99,10 +99,7 @@ func (d *Dispatcher) planClaim(holder *worker, first *cursor, slack time.Duratio
 	}
 	planned.Part, _ = d.choosePart(first, holder)
 	planned.Cost = d.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
-	if !planned.Part.IsWhole() {
-		// A part ranks as must work, because its suspension would waste the speed of the others.
-		planned.Slack = min(slack, -planned.Cost)
-	} else if first.track.isUntried(first.index) {
+	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
 		planned.Continuations = d.planContinuations(first, holder, slack, planned.Cost)
 	}
 	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}

@@ -60,8 +60,6 @@ type Task struct {
 	IsBlocking bool
 	Threads    int
 	Suspension *encoder.Suspension
-	// IsBatched allows a publish to wait briefly for others.
-	IsBatched bool
 	// OnEncoded is called, before Execute returns, when a segment's encode ends.
 	// encodedPart is the result of a task for a part, and otherwise nil.
 	OnEncoded func(index uint32, encodedPart []byte)
@@ -250,7 +248,7 @@ func (e *Executor) publishObject(ctx context.Context, task Task, track segment.T
 
 // commitObject makes key ready, and reports whether it holds this data.
 func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key, data []byte) (isWinner bool, err error) {
-	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted(), IsDeferrable: task.IsBatched}
+	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted(), IsDeferrable: task.Tier != demand.Must}
 	if content.Provenance, err = task.file.GetProvenance(ctx); err != nil {
 		return false, err
 	}

@@ -4,11 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
-// Short claims are requested and published in batches, because each round trip
+// Short claims are requested in batches, because each round trip
 // takes CPU time from the encodes. journal/worker-overhead.md has the measurements.
 const (
 	// batchCost is the encode time of one batch.
@@ -34,12 +33,6 @@ func (m *Manager) recordCost(received claim.Claim) {
 		m.meanCost = cost
 	}
 	m.meanCost += (cost - m.meanCost) / 16
-}
-
-// shouldBatchPublish exempts must claims, unless their shard's queue slack is at most batchCost.
-func (m *Manager) shouldBatchPublish(received claim.Claim, assignment claim.Assignment) bool {
-	isExempt := received.Tier == demand.Must && assignment.QueueSlack > batchCost
-	return assignment.IsAnswer && m.computeBatchLength() > 1 && !isExempt
 }
 
 // isRefusingPushes reports whether the slot of held takes only requested claims.

@@ -33,27 +33,6 @@ func TestOneLongClaimEndsBatching(t *testing.T) {
 	require.Equal(t, 3, h.lastReports[0].RequestCount, "one claim for the free slot and for each short encode")
 }
 
-func TestOnlyRequestedShortClaimsArePublishedInBatches(t *testing.T) {
-	const shortCost = 25 * time.Millisecond
-	for name, testCase := range map[string]struct {
-		slack, cost, queueSlack time.Duration
-		isAnswer, isBatched     bool
-	}{
-		"requested":                {cost: shortCost, queueSlack: time.Second, isAnswer: true, isBatched: true},
-		"pushed":                   {cost: shortCost, queueSlack: time.Second},
-		"long":                     {cost: time.Second, queueSlack: time.Second, isAnswer: true},
-		"must with queue slack":    {slack: -shortCost, cost: shortCost, queueSlack: time.Second, isAnswer: true},
-		"must without queue slack": {slack: -shortCost, cost: shortCost, isAnswer: true, isBatched: true},
-	} {
-		h := newHarness(t, 1, 1)
-		assignment := newAssignment(1, testCase.slack, testCase.cost)
-		assignment.IsAnswer, assignment.QueueSlack = testCase.isAnswer, testCase.queueSlack
-		h.ApplyAssignment(h.now, 0, assignment)
-		require.EqualValues(t, 1, h.lastStarted.ID, name)
-		require.Equal(t, testCase.isBatched, h.lastStarted.IsBatched, name)
-	}
-}
-
 func TestABatchedSlotRefusesPushesWhileAQueueIsUrgent(t *testing.T) {
 	for queueSlack, expectedSlack := range map[time.Duration]time.Duration{0: claim.ReservedSlack, time.Second: time.Minute} {
 		h := newHarness(t, 1, 1)

@@ -129,7 +129,6 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 	sender.recordAssignment(now, assignment)
 	for _, received := range assignment.Claims {
 		m.recordCost(received)
-		received.IsBatched = m.shouldBatchPublish(received, assignment)
 		m.waiting = append(m.waiting, &job{
 			Claim: received, link: sender, nextIndex: received.Segments.Start, receivedAt: now, isRequested: assignment.IsAnswer,
 		})

@@ -24,7 +24,6 @@ type harness struct {
 	lastReports [2]claim.Report
 	// unansweredCounts holds the number of reports that await an answer from each shard.
 	unansweredCounts [2]int
-	lastStarted      claim.Claim
 }
 
 func newHarness(t *testing.T, slotCount, coreCount int) *harness {
@@ -55,7 +54,6 @@ func (h *harness) SendReport(shard int, report claim.Report) {
 func (h *harness) StartJoin(claim.Join) {}
 
 func (h *harness) StartJob(started claim.Claim, threadCount int) {
-	h.lastStarted = started
 	h.log = append(h.log, fmt.Sprintf("start %d x%d", started.ID, threadCount))
 }
 
