@@ -15,9 +15,11 @@ const (
 	samplesPerFrame = 1024
 	maxSampleRate   = 48_000
 	// maxAudioShortfall is the longest time at either end of a title that is filled with silence.
-	maxAudioShortfall = 100 * time.Millisecond
-	// maxAudioJitter is the largest distance of a frame's timestamp from its position in gapless audio.
-	maxAudioJitter = 2 * timestampTolerance
+	maxAudioShortfall = 250 * time.Millisecond
+	// maxJitterSamples is the largest distance of a frame's timestamp from its position in gapless audio.
+	maxJitterSamples = samplesPerFrame/2 - 1
+	// maxSampledJitter applies instead where only some frames are seen, because a shift can reveal a gap before them.
+	maxSampledJitter = 4 * time.Millisecond
 )
 
 // silentFrames holds, by channel count, an AAC frame without scale factor bands.

@@ -72,7 +72,7 @@ func readAudioConfiguration(source *Source, audio *probe.Audio) (*aac.AudioSpeci
 // all frames if the index lists them, and otherwise those in the inspected windows.
 func (p audioPlan) surveyFrames(source *Source, audio *probe.Audio, titleDuration time.Duration) (bitsPerSecond int, err error) {
 	if source.Description.Format == probe.FormatMP4 {
-		survey := audioSurvey{sampleRate: audio.SampleRate}
+		survey := audioSurvey{sampleRate: audio.SampleRate, maxJitter: maxJitterSamples}
 		for packet := range source.Index.ListExtents(source.Pages, &audio.Stream, source.Content.Size()) {
 			survey.addFrame(p.convertTime(source, audio, packet.Start), int(packet.Bytes))
 		}
@@ -82,11 +82,11 @@ func (p audioPlan) surveyFrames(source *Source, audio *probe.Audio, titleDuratio
 	bitRates := make([]int, len(windows))
 	err = inspectConcurrently(len(windows), func(index int) error {
 		frames, err := p.readFrames(source, audio, windows[index].start, windows[index].end)
-		survey := audioSurvey{sampleRate: audio.SampleRate}
+		survey := audioSurvey{sampleRate: audio.SampleRate, maxJitter: convertToTicks(maxSampledJitter, audio.SampleRate)}
 		for _, frame := range frames {
 			survey.addFrame(frame.start, len(frame.data))
 		}
-		if err == nil && p.Phase+survey.nextStart < convertToTicks(windows[index].end-maxAudioJitter, audio.SampleRate) {
+		if err == nil && p.Phase+survey.nextStart < convertToTicks(windows[index].end-maxSampledJitter, audio.SampleRate) {
 			err = newRefusal("the audio has a gap at %s", windows[index].end)
 		}
 		bitRates[index] = survey.getPeakBitRate()
@@ -97,7 +97,9 @@ func (p audioPlan) surveyFrames(source *Source, audio *probe.Audio, titleDuratio
 
 // audioSurvey follows consecutive frames.
 type audioSurvey struct {
-	sampleRate, frameCount, nextStart int64
+	sampleRate, frameCount int64
+	// maxJitter and nextStart count samples.
+	maxJitter, nextStart int64
 	// The bytes are counted in windows of one second.
 	windowBytes, peakBytes int
 	refusal                error
@@ -110,8 +112,9 @@ func (s *audioSurvey) addFrame(start int64, size int) {
 		s.nextStart = divideRounding(start, samplesPerFrame) * samplesPerFrame
 	}
 	timescale := container.Timescale(s.sampleRate)
-	if gap := timescale.ConvertToDuration(start - s.nextStart); gap.Abs() > maxAudioJitter && s.refusal == nil {
-		s.refusal = newRefusal("the audio has a gap of %s before %s", gap, timescale.ConvertToDuration(start))
+	if gap := start - s.nextStart; max(gap, -gap) > s.maxJitter && s.refusal == nil {
+		s.refusal = newRefusal("the audio has a gap of %s before %s",
+			timescale.ConvertToDuration(gap), timescale.ConvertToDuration(start))
 	}
 	if s.frameCount%s.getWindowFrameCount() == 0 {
 		s.windowBytes = 0
