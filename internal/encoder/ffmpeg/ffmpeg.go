@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/maypok86/otter/v2"
 
@@ -56,8 +57,8 @@ func New(config Config) (*Encoder, error) {
 	}
 	if config.UrgentThreadCount > 0 {
 		probe.AddSpare(runner)
-		for _, threadCount := range []int{config.UrgentThreadCount, 1, 1} {
-			transcode.AddSpare(runner, threadCount)
+		for _, threadCount := range slices.Compact([]int{config.UrgentThreadCount, 1}) {
+			transcode.AddSpares(runner, threadCount)
 		}
 	}
 	return &Encoder{

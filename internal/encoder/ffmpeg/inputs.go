@@ -91,6 +91,7 @@ func (r *titleReader) buildIndexedInput(window input.Window) (input.Input, error
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
 	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
 	if isOpenGOP {
+		window.SamplingTimes = nil
 		// A short window grows forwards, or backwards at the end of the stream, and every packet is decoded.
 		start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
 		if start+4*duration > min(window.End, video.End) {
@@ -104,11 +105,27 @@ func (r *titleReader) buildIndexedInput(window input.Window) (input.Input, error
 	if len(excerpt.Samples) == 0 && !isVideo {
 		return input.NewEmptyAudioInput(), nil
 	}
-	in := excerpt.BuildInput(reader, window, func(payload []byte) bool {
-		return isVideo && video.Codec == "h264" && container.IsDisposableH264(payload, video.NALLengthSize)
-	})
-	in.HasConstantFormat = isVideo && r.hasConstantFormat(reader, excerpt)
-	return in, nil
+	if !isVideo {
+		return excerpt.BuildInput(reader, window, keepEveryPacket), nil
+	}
+	return r.buildVideoInput(reader, excerpt, window), nil
+}
+
+// buildVideoInput omits the frames that are neither shown nor referred to.
+func (r *titleReader) buildVideoInput(reader *container.Reader, excerpt *container.Excerpt, window input.Window) input.Input {
+	video := r.data.Description.Video
+	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
+	isConstant := err == nil && hasConstantFormat(reader, excerpt, video.Codec, configuration)
+	isDisposable := func(payload []byte) bool {
+		return video.Codec == "h264" && container.IsDisposableH264(payload, video.NALLengthSize)
+	}
+	omitsHEVCPictures := video.Codec == "hevc" && isConstant
+	if omitsHEVCPictures {
+		isDisposable = container.NewHEVCDisposalCheck(configuration)
+	}
+	in := excerpt.BuildInput(reader, window, isDisposable)
+	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
+	return in
 }
 
 // startsWithIDR is true if in doubt.
@@ -121,16 +138,14 @@ func startsWithIDR(reader *container.Reader, excerpt *container.Excerpt, lengthS
 }
 
 // hasConstantFormat examines the keyframes of a video excerpt. It leaves read errors to the encode, which meets them in order.
-func (r *titleReader) hasConstantFormat(reader *container.Reader, excerpt *container.Excerpt) bool {
-	video := r.data.Description.Video
-	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
-	return err == nil && !slices.ContainsFunc(excerpt.Samples, func(sample container.Sample) bool {
+func hasConstantFormat(reader *container.Reader, excerpt *container.Excerpt, codec string, configuration []byte) bool {
+	return !slices.ContainsFunc(excerpt.Samples, func(sample container.Sample) bool {
 		if !sample.IsKeyframe {
 			return false
 		}
 		sample.Size = min(sample.Size, container.PacketPrefixBytes)
 		prefix, err := excerpt.ReadPayload(reader, sample)
-		return err != nil || container.MayChangeFormat(video.Codec, configuration, prefix)
+		return err != nil || container.MayChangeFormat(codec, configuration, prefix)
 	})
 }
 

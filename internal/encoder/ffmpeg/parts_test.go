@@ -34,6 +34,7 @@ func TestJoinedPartsAreFrameExact(t *testing.T) {
 	for name, testCase := range map[string]timingCase{
 		"indexed": commonTimingCases["mp4"], "b_frames": commonTimingCases["mkv_60fps_open_gop"],
 		"not_indexed": commonTimingCases["ts_wraparound"], "empty_parts": rareTimingCases["mp4_1fps"],
+		"rounded_frame_times": {signal: signal{extension: "mp4", frameRate: 12}}, "hevc": rareTimingCases["mp4_hevc"],
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -43,7 +44,7 @@ func TestJoinedPartsAreFrameExact(t *testing.T) {
 			title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
 			require.NoError(t, err)
 			track := title.Manifest.FindTrack(segment.Track360p).InitSegment
-			for index, partCount := range []int{2, 5, 1, 3} {
+			for index, partCount := range []int{3, 5, 1, 2} {
 				joined, err := title.joinParts(uint32(index), title.encodeParts(t, uint32(index), partCount))
 				require.NoError(t, err)
 				track = slices.Concat(track, joined)

@@ -121,12 +121,7 @@ func (e *Excerpt) ReadPayload(reader *Reader, sample Sample) ([]byte, error) {
 // BuildInput returns an input that pipes the excerpt to ffmpeg. Of the packets
 // that window does not show, it leaves out those for which isDisposable is true.
 func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable func(payload []byte) bool) input.Input {
-	firstShownPTS := int64(math.MinInt64)
-	for _, sample := range e.Samples {
-		if sample.PTS <= e.Timescale.ConvertToTicks(window.Start) {
-			firstShownPTS = max(firstShownPTS, sample.PTS)
-		}
-	}
+	isHidden := e.findHiddenSamples(window)
 	feed := func(stdin io.Writer) error {
 		buffer := e.Muxer.BuildHeader()
 		for index, sample := range e.Samples {
@@ -137,7 +132,7 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 			if IsZeroFilled(window.Stream.Codec, data[e.PayloadOffset:]) {
 				return fmt.Errorf("%w: the packet at offset %d is zero-filled", ErrOverwritten, sample.Offset)
 			}
-			if sample.PTS < firstShownPTS && isDisposable(data[e.PayloadOffset:]) {
+			if isHidden[sample.PTS] && isDisposable(data[e.PayloadOffset:]) {
 				continue
 			}
 			buffer = append(append(buffer, e.Muxer.BuildSampleHeader(index)...), data...)

@@ -2,10 +2,14 @@ package container
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 )
 
 func TestPageRoundTrip(t *testing.T) {
@@ -47,5 +51,31 @@ func TestIsDisposableH264(t *testing.T) {
 	} {
 		require.Equal(t, expected, IsDisposableH264([]byte(packet), 1), "%q", packet)
 		require.False(t, IsDisposableH264([]byte(packet), 0))
+	}
+}
+
+func TestHiddenSamplesAreThoseThatNoSamplingTimeShows(t *testing.T) {
+	excerpt := Excerpt{Timescale: 1000}
+	for _, pts := range []int64{0, 40, 20, 10, 30, 80, 60, 50, 70} {
+		excerpt.Samples = append(excerpt.Samples, Sample{PTS: pts})
+	}
+	window := input.Window{Start: 25 * time.Millisecond}
+	require.Equal(t, map[int64]bool{0: true, 10: true}, excerpt.findHiddenSamples(window))
+	window.SamplingTimes = []time.Duration{window.Start, 45 * time.Millisecond, 60 * time.Millisecond}
+	require.Equal(t, map[int64]bool{0: true, 10: true, 30: true}, excerpt.findHiddenSamples(window), "rounding can select 50")
+}
+
+func TestOnlyTheHighestHEVCSubLayerIsDisposable(t *testing.T) {
+	// The record has 4-byte lengths and one SPS with two sub-layers.
+	isDisposable := NewHEVCDisposalCheck([]byte("\x01" + strings.Repeat("\x00", 20) + "\x03\x01\x21\x00\x01\x00\x03\x42\x01\x03"))
+	const prefix = "\x00\x00\x00\x02"
+	for packet, expected := range map[string]bool{
+		"\x4e\x01" + prefix + "\x00\x02": true,
+		"\x00\x01":                       false, // Lower sub-layer.
+		"\x02\x02":                       false, // Reference picture.
+		"\x44\x01" + prefix + "\x00\x02": false, // PPS.
+		"\x4e\x01":                       false, // No slice.
+	} {
+		require.Equal(t, expected, isDisposable([]byte(prefix+packet)), "%q", packet)
 	}
 }

@@ -18,6 +18,8 @@ type Window struct {
 	Stream     *probe.Stream
 	Kind       segment.TrackKind
 	Start, End time.Duration
+	// SamplingTimes, if set, holds the only timestamps whose frames are shown, in ascending order.
+	SamplingTimes []time.Duration
 }
 
 // Input delivers the packets of a Window, and possibly more.
@@ -26,6 +28,8 @@ type Input struct {
 	Command process.Command
 	// TimestampOffset converts the timestamps of the input to source timestamps.
 	TimestampOffset time.Duration
+	// OmitsHEVCPictures means that a missing reference is a fault of this input, not of the source.
+	OmitsHEVCPictures bool
 	// MayStartLate means that the first decoded frame can follow the start of
 	// the window although the stream has earlier frames.
 	MayStartLate bool

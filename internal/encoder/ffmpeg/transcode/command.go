@@ -14,20 +14,19 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// maxThreads is the most threads that ffmpeg's decoders accept without a warning.
-const maxThreads = 16
-
 // encoderArguments select the encoder for either kind of track, and an output
 // that flv.Reader can read while it is written, with unshifted timestamps.
 var encoderArguments = []string{
 	"-c:a", "aac", "-c:v", "libx264", "-fps_mode", "passthrough", "-bsf:v", "filter_units=remove_types=6",
-	"-f", "flv", "-flvflags", "no_duration_filesize+no_metadata", "-avoid_negative_ts", "disabled", "-flush_packets", "1",
+	"-f", "flv", "-flvflags", "no_duration_filesize+no_metadata", "-avoid_negative_ts", "disabled",
 }
 
-// AddSpare starts a process that can serve a job with threadCount threads, for any track of any indexed source.
-func AddSpare(runner *process.Runner, threadCount int) {
+// AddSpares starts two processes, of which one can serve any job with threadCount threads and an indexed source.
+func AddSpares(runner *process.Runner, threadCount int) {
 	job := &Job{Job: encoder.Job{Track: segment.Track720p, Threads: threadCount}, Runner: runner}
-	runner.AddSpare(job.buildCommand(input.NewPipedCommand(nil), "", encoderArguments))
+	for _, job.isEncoderBound = range []bool{false, true} {
+		runner.AddSpare(job.buildCommand(input.NewPipedCommand(nil), "", encoderArguments))
+	}
 }
 
 // CheckEncoder encodes a video input as a job would, and discards the result.
@@ -40,23 +39,21 @@ func CheckEncoder(ctx context.Context, runner *process.Runner, inputArguments []
 	})
 }
 
-// countThreads returns the number of threads of each of the decoder, the filters and the encoder.
-func (j *Job) countThreads() int {
-	if j.Track.Kind() != segment.KindVideo {
-		return 1
-	}
-	return min(j.Threads, maxThreads)
-}
-
 // buildCommand completes the command of an input with a filter graph and output options.
 // The arguments are the same for most jobs, so that they can share spare processes.
 func (j *Job) buildCommand(command process.Command, filter string, outputArguments []string) process.Command {
 	command.Filter, command.Suspension, command.Niceness = filter, j.Suspension, j.computeNiceness()
 	command.IsUrgent = j.IsBlocking || j.Tier == demand.Must
-	threads := strconv.Itoa(j.countThreads())
+	// Each flush wakes the worker, which needs packets before the process ends only for a run or part of video.
+	flushOption := "flush_packets=0"
+	if j.Track.Kind() == segment.KindVideo && j.Segments.Len() > 1 || !j.Part.IsWhole() {
+		flushOption = "flush_packets=1"
+	}
+	command.EncoderOptions = append([]string{flushOption}, command.EncoderOptions...)
+	filterThreads, decoderThreads := strconv.Itoa(j.countThreads()), strconv.Itoa(j.countDecoderThreads())
 	command.Arguments = slices.Concat(
 		// The video filter graph is kept when the resolution changes, because it counts frames.
-		[]string{"-copyts", "-filter_threads", threads, "-threads", threads, "-noautorotate", "-reinit_filter:v", "0"},
+		[]string{"-copyts", "-filter_threads", filterThreads, "-threads", decoderThreads, "-noautorotate", "-reinit_filter:v", "0"},
 		command.Arguments, j.Runner.ListDeferredArguments(command),
 		[]string{"-map_metadata", "-1", "-map_chapters", "-1"}, outputArguments, []string{"pipe:1"})
 	return command

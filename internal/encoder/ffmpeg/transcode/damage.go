@@ -39,10 +39,11 @@ type damageMonitor struct {
 	// lastIndex is the first segment whose decoding can reach the last frame.
 	lastIndex uint32
 
-	mutex       sync.Mutex
-	hasStarted  bool
-	errorCount  int
-	lastMessage string
+	mutex          sync.Mutex
+	hasStarted     bool
+	lacksReference bool
+	errorCount     int
+	lastMessage    string
 }
 
 // newDamageMonitor returns the monitor of one input for a video that ends at the media time end.
@@ -58,6 +59,8 @@ func (m *damageMonitor) visitLine(line string) {
 		m.hasStarted = true
 	case line == rejectedMessage:
 		m.errorCount = 0
+	case m.in.OmitsHEVCPictures && strings.HasPrefix(line, "Could not find ref"):
+		m.lacksReference = true
 	// The message about a concealed frame directly precedes that frame.
 	case damageMessage.MatchString(line) && (m.hasStarted || strings.HasPrefix(line, "corrupt")):
 		m.errorCount, m.lastMessage = m.errorCount+1, line
@@ -68,6 +71,9 @@ func (m *damageMonitor) visitLine(line string) {
 func (m *damageMonitor) checkSegment(index uint32) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.lacksReference {
+		return fmt.Errorf("%w: a reference picture is missing", ErrWrongFrames)
+	}
 	// An index delivers only complete packets.
 	mayBeTruncated := m.in.Command.Feed == nil && index >= m.lastIndex && m.errorCount <= maxTruncationErrorCount
 	if m.errorCount > 0 && !m.in.MayLosePackets && !mayBeTruncated {

@@ -33,6 +33,8 @@ type Job struct {
 
 	// hasInBandHeaders puts the SPS and PPS before each keyframe.
 	hasInBandHeaders bool
+	// isEncoderBound means that decoding is a small share of the work.
+	isEncoderBound bool
 }
 
 func (j *Job) getTrackInfo() *segment.TrackInfo { return j.Manifest.FindTrack(j.Track) }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
@@ -26,10 +27,8 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 	if firstFrame == endFrame {
 		return job.EmitNextSegment(nil)
 	}
-	window := input.Window{
-		Stream: &video.Stream, Kind: segment.KindVideo,
-		Start: job.Origin + computeSamplingTime(video, firstFrame), End: job.Origin + computeSamplingTime(video, endFrame-1),
-	}
+	window := job.buildVideoWindow(video, firstFrame, endFrame)
+	job.isEncoderBound = job.checkEncoderBound(video)
 	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
 	job.hasInBandHeaders = job.Headers.isForeign(job.getTrackInfo().InitSegment)
 	attempt := func(in input.Input) error {
@@ -59,6 +58,20 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 		}
 	}
 	return err
+}
+
+// buildVideoWindow returns the part of the source that the output frames from firstFrame up to endFrame show.
+func (j *Job) buildVideoWindow(video *probe.Video, firstFrame, endFrame int64) input.Window {
+	var times []time.Duration
+	for number := firstFrame; number < endFrame; number++ {
+		times = append(times, j.Origin+computeSamplingTime(video, number))
+	}
+	window := input.Window{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
+	// A packet of interlaced video can hold one field, which is shown together with the other.
+	if isRateDivided := ComputeFrameTime(video.FrameRate, 2) > 3*video.SourceFrameDuration; isRateDivided && !video.MayBeInterlaced {
+		window.SamplingTimes = times
+	}
+	return window
 }
 
 // planKeyframes returns the keyint of x264 and the output arguments that make the first frame of each

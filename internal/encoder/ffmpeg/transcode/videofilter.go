@@ -146,8 +146,9 @@ func buildScaleFilter(video *probe.Video, width, height int, hasZscale bool) str
 	if hasZscale && needsOnlyResizing && video.Width%2 == 0 && video.Height%2 == 0 {
 		// zscale has the same bicubic kernel at a third of the cost, but cannot follow
 		// a change of size or pixel format. The scale filter passes unchanged frames through.
-		return fmt.Sprintf("scale=%d:%d,format=yuv420p,zscale=w=%d:h=%d:f=bicubic:param_a=0:param_b=0.6:r=limited,format=yuv420p",
-			video.Width, video.Height, width, height)
+		const kernel = "f=bicubic:param_a=0:param_b=0.6"
+		return fmt.Sprintf("scale=%d:%d,format=yuv420p,zscale=w=%d:h=%d:%s:r=limited:threads=%d,format=yuv420p",
+			video.Width, video.Height, width, height, kernel, maxResizeThreads)
 	}
 	const toBT709 = "out_color_matrix=bt709:out_range=tv"
 	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, matrix)

@@ -25,7 +25,7 @@ func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string
 		bFrameCount = 3
 	}
 	return []string{
-		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countThreads()), fmt.Sprint("bf=", bFrameCount),
+		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countEncoderThreads()), fmt.Sprint("bf=", bFrameCount),
 		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferEnd-bufferStart), fmt.Sprint("level=", level),
 		fmt.Sprintf("x264-params=%s:%s:scenecut=0:keyint=%s",
 			headerParameters+j.formatHeaderParameters(), speedParameters, keyframeInterval),
