@@ -76,6 +76,10 @@ deadline each costs system calls on every response. Chosen: only when the budget
 those with under 16 KiB acknowledged for a second, longest first, a quarter of the budget at a time. A request that does not fit drops its
 body and waits, because waiting with it would be the unbounded memory that the budget prevents.
 
+With 2,000 stalled clients of distinct 1.25 MB segments, on a machine at load 45 of 32 cores, the gateway closed 430 of them and peaked at
+2.7 GB, and a 100 kB/s reader finished. Others waited at most 0.03 s when the clients arrived over 7 s. When all arrived at once, the one
+request behind them waited 4.5 and 6.7 s. 1,600 clients, which fit the budget, gave 3.2 s at load 98, so the cause is probably the queue of store reads.
+
 ## Caching behind nginx
 
 nginx retries by status alone. Retrying every 503 would send a refused prefetch to a gateway without its session, where it looks like a seek,
