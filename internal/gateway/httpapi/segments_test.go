@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,8 +75,9 @@ func TestRangesAndConditionals(t *testing.T) {
 func TestHeldRequestsAreMustDemandAndShareOneRead(t *testing.T) {
 	runTest(t, func(h *harness) {
 		waiters := []func() *httptest.ResponseRecorder{h.startHeldGet(formatTrackURL(film, "7.m4s"))}
-		require.Equal(h, viewer.BuildRequestDemand(viewer.Title{TitleRef: film}, film.Key(segment.Track360p, 7), 0, demand.Must, 0),
-			h.requireOneDemand())
+		expected := viewer.BuildRequestDemand(viewer.Title{TitleRef: film}, film.Key(segment.Track360p, 7), 0, demand.Must, 0)
+		expected.Session.Client = hashClient("", netip.MustParseAddr("192.0.2.1")) // The peer of httptest.NewRequest.
+		require.Equal(h, expected, h.requireOneDemand())
 		for number := range 500 {
 			waiters = append(waiters, h.startHeldGet(formatTrackURL(film, fmt.Sprint("7.m4s?session=", number))))
 		}
