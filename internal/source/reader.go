@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"io"
+	"math"
 )
 
 // NewReader adapts file to the standard reader interfaces. Reads fail once ctx is done.
@@ -22,11 +23,16 @@ func (f readerAtFunc) ReadAt(buffer []byte, offset int64) (int, error) { return 
 
 type readAheadKey struct{}
 
-// WithoutReadAhead returns a context whose reads load only the blocks that they need. It is for
-// readers so numerous that their read-ahead would be evicted before its use.
-func WithoutReadAhead(ctx context.Context) context.Context {
-	return context.WithValue(ctx, readAheadKey{}, false)
+// LimitReadAhead returns a context whose reads load at most maxBytes beyond the blocks that they need. It is
+// for readers that need little, or that are so numerous that their read-ahead would be evicted before its use.
+func LimitReadAhead(ctx context.Context, maxBytes int64) context.Context {
+	return context.WithValue(ctx, readAheadKey{}, maxBytes)
 }
 
-// AllowsReadAhead is false for a result of WithoutReadAhead.
-func AllowsReadAhead(ctx context.Context) bool { return ctx.Value(readAheadKey{}) == nil }
+// GetReadAheadLimit returns the maxBytes of LimitReadAhead, or math.MaxInt64.
+func GetReadAheadLimit(ctx context.Context) int64 {
+	if maxBytes, isLimited := ctx.Value(readAheadKey{}).(int64); isLimited {
+		return maxBytes
+	}
+	return math.MaxInt64
+}

@@ -19,6 +19,9 @@ import (
 // titleDataFormat is the version of titleData and of the index pages.
 const titleDataFormat = 2
 
+// readAheadBytes keeps one core supplied with the packets of an MP4 file. A scan of another container needs more.
+const readAheadBytes = 1 << 20
+
 // titleData is stored as Manifest.EncoderData.
 type titleData struct {
 	Format      int
@@ -53,6 +56,9 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 	var data titleData
 	if err := json.Unmarshal(job.Manifest.EncoderData, &data); err != nil || data.Format != titleDataFormat {
 		return nil, errTitleDataFormat
+	}
+	if len(data.MP4) > 0 {
+		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, job.Segments.Len()/2, 1)))
 	}
 	program := mpeg.SelectStreams(source.NewReader(ctx, job.File), data.Description.ProgramStreamIDs)
 	return &titleReader{

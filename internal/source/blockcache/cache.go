@@ -95,9 +95,7 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 		}
 		key := blockKey{contentID, content.LocateBlock(position)}
 		loading := c.startLoad(ctx, key, content)
-		if source.AllowsReadAhead(ctx) {
-			c.readAhead(ctx, key, content)
-		}
+		c.readAhead(ctx, key, content, offset+int64(len(buffer)))
 		select {
 		case <-loading.isLoaded:
 		case <-ctx.Done():
@@ -111,14 +109,15 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 	return count, nil
 }
 
-// readAhead starts to load the blocks after current. The window is halved after
-// a seek, which is recognized by the absence of the previous block.
-func (c *Cache) readAhead(ctx context.Context, current blockKey, content Content) {
+// readAhead starts to load the blocks after current, at least up to readEnd. The window is
+// halved after a seek, which is recognized by the absence of the previous block.
+func (c *Cache) readAhead(ctx context.Context, current blockKey, content Content, readEnd int64) {
 	windowBytes := c.readAheadBytes
 	if current.Start == 0 || !c.contains(blockKey{current.contentID, content.LocateBlock(current.Start - 1)}) {
 		windowBytes /= 2
 	}
-	for next := current; next.End < min(current.End+windowBytes, content.Size()); {
+	end := max(readEnd, current.End+min(windowBytes, source.GetReadAheadLimit(ctx)))
+	for next := current; next.End < min(end, content.Size()); {
 		next.Block = content.LocateBlock(next.End)
 		if next.Length() > c.readAheadBytes || next.End-current.Start > c.maxBytes/4 {
 			return // It would evict the blocks of other readers.

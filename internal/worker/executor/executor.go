@@ -29,7 +29,7 @@ const (
 	minPublishWeight = publishQueueBytes / 256
 	publishTimeout   = time.Minute
 	// pagePublishLimit is the number of index pages of one probe published at a time.
-	pagePublishLimit = 32
+	pagePublishLimit = 128
 )
 
 // Config holds the executor's collaborators.

@@ -20,7 +20,7 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
 		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
 	}
-	return response, e.useSource(source.WithoutReadAhead(ctx), task, func(ctx context.Context, task Task, name string) error {
+	return response, e.useSource(source.LimitReadAhead(ctx, 0), task, func(ctx context.Context, task Task, name string) error {
 		job, err := e.buildJob(ctx, task, name)
 		if err != nil {
 			return err

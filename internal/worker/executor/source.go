@@ -31,13 +31,20 @@ func (e *Executor) probeSource(ctx context.Context, task Task, name string) (enc
 	if !isInspector {
 		return e.config.Encoder.Probe(ctx, task.Title, task.file)
 	}
-	file := probedFile{task.file, sync.OnceValues(func() (string, error) { return inspector.GetSidecarRevision(ctx, name) })}
-	go func() { _, _ = file.getSidecarRevision() }()
+	getSidecarRevision := sync.OnceValues(func() (string, error) { return inspector.GetSidecarRevision(ctx, name) })
+	// The sidecars are read after their revision, so that a change between the two is detected later.
+	file := probedFile{task.file, sync.OnceValues(func() ([]source.Sidecar, error) {
+		if _, err := getSidecarRevision(); err != nil {
+			return nil, err
+		}
+		return task.file.ReadSidecars(ctx)
+	})}
+	go func() { _, _ = file.waitForSidecars() }()
 	probe, err := e.config.Encoder.Probe(ctx, task.Title, file)
 	if err != nil {
 		return probe, err
 	}
-	revision, err := file.getSidecarRevision()
+	revision, err := getSidecarRevision()
 	if expected, isSubtitleVersion := task.Title.GetSidecarRevision(); err == nil && isSubtitleVersion && revision != expected {
 		return probe, problem.Errorf(problem.VersionGone, "the subtitle files of %q have changed", name)
 	}
@@ -47,15 +54,12 @@ func (e *Executor) probeSource(ctx context.Context, task Task, name string) (enc
 	return probe, err
 }
 
-// probedFile reads the sidecars after their revision, so that a change between the two is detected later.
+// probedFile reads its sidecars while the encoder examines the title.
 type probedFile struct {
 	source.File
-	getSidecarRevision func() (string, error)
+	waitForSidecars func() ([]source.Sidecar, error)
 }
 
-func (f probedFile) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
-	if _, err := f.getSidecarRevision(); err != nil {
-		return nil, err
-	}
-	return f.File.ReadSidecars(ctx)
+func (f probedFile) ReadSidecars(context.Context) ([]source.Sidecar, error) {
+	return f.waitForSidecars()
 }

@@ -121,7 +121,8 @@ func newHeadCommand(source *io.SectionReader, arguments ...string) process.Comma
 	command := newCommand(source, append(arguments,
 		// Without real_time, ffprobe 5.1 prints a CEA-608 caption that is still shown at the end in an endless loop.
 		"-real_time", "1",
-		"-of", "json", "-skip_frame", "nokey", "-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
+		"-of", "json", "-skip_frame", "nokey", "-skip_loop_filter", "all",
+		"-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
 		"format=format_name,start_time,duration:program=program_id:stream:packet=stream_index,pts,pos,flags:"+
 			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
 	command.IsRecurring = len(arguments) == 0
