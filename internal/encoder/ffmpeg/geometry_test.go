@@ -114,7 +114,7 @@ func TestNoFrameIsCombed(t *testing.T) {
 	t.Parallel()
 	for name, data := range map[string][]byte{
 		"fiel box":         generateMovingBar(t, "mov", "interlace=lowpass=0", "-c:v jpeg2000 -field_order tt"),
-		"Matroska flag":    generateMovingBar(t, "mkv", "interlace=bff:lowpass=0,setfield=prog", "-c:v ffvhuff -field_order bb"),
+		"Matroska flag":    generateMovingBar(t, "mkv", "interlace=bff:lowpass=0", "-c:v ffvhuff -field_order bb"),
 		"late interlacing": generateLateInterlacing(t, "mkv"),
 	} {
 		for number, rows := range probeTitle(t, data).decodeBitmaps(t) {

@@ -44,7 +44,7 @@ func (r *titleReader) selectDemultiplexer(window input.Window) func(input.Window
 		return nil
 	case r.data.getIndex().HasStream(window.Stream.Index):
 		return r.buildIndexedInput
-	case isVideo && r.data.CanDemultiplexVideo(description):
+	case isVideo && mpeg.CanDemultiplexVideo(description):
 		return r.buildProgramStreamInput
 	case description.Format == probe.FormatMPEGPS && window.Stream.Codec == probe.CodecDVDLPCM:
 		return func(window input.Window) (input.Input, error) {

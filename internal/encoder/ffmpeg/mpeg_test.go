@@ -15,7 +15,7 @@ import (
 
 // generateLongTransportStream returns 28 hours with a frame every 8 s, whose numbers count from 0 to 150 repeatedly.
 func generateLongTransportStream(t *testing.T) []byte {
-	clip := signal{extension: "mp4", options: h264Options + "-an -bf 0 -r 1/8 -frames:v 151", videoFilter: "setpts=8*N/TB"}
+	clip := signal{extension: "mp4", options: h264Options + "-an -bf 0 -frames:v 151", videoFilter: "setpts=8*N/TB,fps=1/8"}
 	return generateFile(t, "ts", "-stream_loop -1 -i %s -t 100800 -c copy -pat_period 600 -sdt_period 600",
 		writeTemporaryFile(t, "clip.mp4", clip.generateSource(t)))
 }

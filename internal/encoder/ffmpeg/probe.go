@@ -68,6 +68,9 @@ func (p *titleProbe) describeSource(ctx context.Context) error {
 func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 	switch description := p.data.Description; {
 	case description.Format == probe.FormatMP4 && p.tables != nil:
+		if video := description.Video; video != nil && p.tables.IsVideoProtected(video.ID) {
+			return problem.Errorf(problem.UnsupportedMedia, "the video is protected by DRM (Common Encryption)")
+		}
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		return nil
 	case description.IsMPEG():

@@ -56,7 +56,7 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 	for _, stream := range description.ListMediaStreams() {
 		stream.End += section.TimestampOffset
 	}
-	if !p.data.CanDemultiplexVideo(description) {
+	if !mpeg.CanDemultiplexVideo(description) {
 		return nil
 	}
 	video := &description.Video.Stream

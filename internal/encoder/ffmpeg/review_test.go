@@ -39,6 +39,10 @@ func TestReviewFindsVideoDefects(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			title := probeTitle(t, generateSource(t))
+			const libavformatOfFFmpeg6 = 60_000
+			if cause == "repeated a frame" && title.encoder.runner.GetVersion() >= libavformatOfFFmpeg6 {
+				t.Skip("only ffmpeg 5 is known to drop these frames")
+			}
 			_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
 			require.ErrorIs(t, err, segment.ErrSuperseded)
 			require.ErrorContains(t, err, cause)

@@ -152,6 +152,9 @@ func (r *review) checkKeyframes(ctx context.Context) error {
 	if description.Format == probe.FormatMPEGPS && scan.SharedPacketCount > len(scan.PacketTimes)/4 {
 		return newDefect("the times of frames that share a packet were inferred wrongly")
 	}
+	if slices.Contains([]string{"vp8", "vp9", "av1"}, video.Codec) {
+		indexedTimes = nil // These decoders also reject a false keyframe.
+	}
 	return checkKeyframeScan(video, scan, indexedTimes)
 }
 

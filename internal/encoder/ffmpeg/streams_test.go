@@ -110,11 +110,17 @@ func generateDolbyVision(t *testing.T, profile, compatibilityID byte) []byte {
 	return slices.Insert(data, bytes.LastIndex(data, []byte("hvcC"))-4, record...)
 }
 
-func TestDolbyVisionNeedsACompatibleBaseLayer(t *testing.T) {
+func TestVideoThatDecodesWronglyIsRefused(t *testing.T) {
 	t.Parallel()
 	require.Len(t, probeTitle(t, generateDolbyVision(t, 8, 1)).decodeSegment(t, 0), 5)
-	title := newTestTitle(t, generateDolbyVision(t, 5, 0))
-	_, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
-	require.Equal(t, problem.UnsupportedMedia, problem.GetCode(err))
-	require.ErrorContains(t, err, "Dolby Vision profile 5")
+	for cause, data := range map[string][]byte{
+		"Dolby Vision profile 5": generateDolbyVision(t, 5, 0),
+		"DRM": generateFile(t, "mp4",
+			"-f lavfi -i color=s=64x64:d=0.2 -encryption_scheme cenc-aes-ctr -encryption_key %032x -encryption_kid %032x", 1, 2),
+	} {
+		title := newTestTitle(t, data)
+		_, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+		require.Equal(t, problem.UnsupportedMedia, problem.GetCode(err))
+		require.ErrorContains(t, err, cause)
+	}
 }

@@ -48,11 +48,13 @@ func removeGeometry(entry element) element {
 
 // NewVideoExcerpt returns an excerpt that multiplexes packets from another container, with times in microseconds.
 // samples is not empty.
-func NewVideoExcerpt(codecID string, samples []container.Sample) *container.Excerpt {
+func NewVideoExcerpt(codecID string, video *probe.Video, samples []container.Sample) *container.Excerpt {
 	const trackNumber, trackTypeVideo = 1, 1
+	size := append(
+		buildElement(idPixelWidth, buildInteger(int64(video.Width))), buildElement(idPixelHeight, buildInteger(int64(video.Height)))...)
 	entry := removeGeometry(slices.Concat(
 		buildElement(idTrackNumber, buildInteger(trackNumber)), buildElement(idTrackType, buildInteger(trackTypeVideo)),
-		buildElement(idCodecID, []byte(codecID))))
+		buildElement(idCodecID, []byte(codecID)), buildElement(idVideo, size)))
 	// ffmpeg discards negative timestamps.
 	tickOffset := samples[0].PTS - time.Minute.Microseconds()
 	return &container.Excerpt{

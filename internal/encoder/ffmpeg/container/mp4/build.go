@@ -191,3 +191,9 @@ func listEditStarts(edits box) (starts []int64) {
 	}
 	return starts
 }
+
+// IsVideoProtected reports whether the video track with id uses Common Encryption, which ffmpeg decodes to noise.
+func (t *Tables) IsVideoProtected(id int64) bool {
+	builder := t.builders[id]
+	return builder != nil && builder.media.findBox("minf", "stbl", "stsd").skipBytes(2*wordBytes).findBox("encv") != nil
+}

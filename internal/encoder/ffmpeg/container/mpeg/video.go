@@ -20,10 +20,11 @@ const videoMargin = time.Second
 var videoCodecIDs = map[string]string{"mpeg1video": "V_MPEG1", "mpeg2video": "V_MPEG2"}
 
 // CanDemultiplexVideo reports whether FindVideoExcerpt supports the video of a source.
-func (l Layout) CanDemultiplexVideo(description *probe.Description) bool {
+func CanDemultiplexVideo(description *probe.Description) bool {
+	video := description.Video
 	// The bisection of packets compares timestamps, which works within half of their period.
-	return description.Format == probe.FormatMPEGPS && !l.HasRepeatedTimestamps() &&
-		description.DeclaredDuration < maxSectionDuration/2 && description.Video != nil && videoCodecIDs[description.Video.Codec] != ""
+	return description.Format == probe.FormatMPEGPS && video != nil && videoCodecIDs[video.Codec] != "" &&
+		video.End-video.Start < maxSectionDuration/2
 }
 
 // FindVideoExcerpt returns the pictures of a program stream that window needs, and the reader of their bytes.
@@ -32,6 +33,7 @@ func FindVideoExcerpt(
 	source *io.SectionReader, description *probe.Description, window input.Window,
 ) (*container.Excerpt, *container.Reader, error) {
 	video, start := description.Video, min(window.Start, window.Stream.End)
+	end := max(min(window.End, video.End+input.MaxInterleaveError), video.Start) + videoMargin
 	for margin := videoMargin; ; margin *= 4 {
 		reference := (start - margin).Truncate(time.Second)
 		offset, err := bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0)
@@ -39,7 +41,7 @@ func FindVideoExcerpt(
 			return nil, nil, err
 		}
 		reader := container.NewReader(CheckContinuity(source, description, reference, window.End))
-		stream, err := readElementaryStream(reader, offset, byte(video.ID), reference, max(window.End, video.Start)+videoMargin)
+		stream, err := readElementaryStream(reader, offset, byte(video.ID), reference, end)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -50,7 +52,7 @@ func FindVideoExcerpt(
 		samples, isAtStart := selection.GetSamples(), offset == 0 || reference < video.Start-input.MaxInterleaveError
 		if len(samples) > 0 && (samples[0].PTS <= selection.Start || isAtStart) {
 			data := io.NewSectionReader(bytes.NewReader(stream.data), 0, int64(len(stream.data)))
-			return matroska.NewVideoExcerpt(videoCodecIDs[video.Codec], samples), container.NewReader(data), nil
+			return matroska.NewVideoExcerpt(videoCodecIDs[video.Codec], video, samples), container.NewReader(data), nil
 		} else if isAtStart {
 			return nil, nil, fmt.Errorf("%w: no keyframe with a timestamp before %v", container.ErrUnsupported, window.End)
 		}
