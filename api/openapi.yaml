@@ -397,6 +397,7 @@ components:
             fake_cost_s: {type: number}
             fake_segment_bytes: {type: integer}
             fake_slow_ratio: {type: number}
+            fake_gops_s: {type: array, items: {type: number}}
             fake_deterministic: {type: boolean}
         encode_time_s:
           type: object

@@ -68,11 +68,12 @@ type Node struct {
 
 // EncoderSettings holds the encoder flags of the workers.
 type EncoderSettings struct {
-	Name              string  `json:"name"`
-	FakeCostSeconds   float64 `json:"fake_cost_s"`
-	FakeSegmentBytes  int     `json:"fake_segment_bytes"`
-	FakeSlowRatio     float64 `json:"fake_slow_ratio"`
-	FakeDeterministic bool    `json:"fake_deterministic"`
+	Name              string    `json:"name"`
+	FakeCostSeconds   float64   `json:"fake_cost_s"`
+	FakeSegmentBytes  int       `json:"fake_segment_bytes"`
+	FakeSlowRatio     float64   `json:"fake_slow_ratio"`
+	FakeDeterministic bool      `json:"fake_deterministic"`
+	FakeGOPSeconds    []float64 `json:"fake_gops_s,omitempty"`
 }
 
 // EncodeTime is slot time spent on encodes, in seconds.

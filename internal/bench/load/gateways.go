@@ -105,7 +105,11 @@ func (e *Exchange) needsFailover() bool {
 }
 
 func convertSettings(settings client.EncoderSettings) encoder.Settings {
-	return encoder.Settings{
+	converted := encoder.Settings{
 		Name: settings.Name, FakeCost: trace.ConvertSeconds(settings.FakeCostSeconds), FakeSlowRatio: settings.FakeSlowRatio,
 	}
+	for _, seconds := range settings.FakeGOPSeconds {
+		converted.FakeGOPs = append(converted.FakeGOPs, trace.ConvertSeconds(seconds))
+	}
+	return converted
 }

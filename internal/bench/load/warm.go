@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,19 +61,19 @@ func WarmPopularStretches(ctx context.Context, gateways *Gateways, titles *calib
 }
 
 func listPopularURLs(ctx context.Context, gateway *client.Client, titles *calibration.Catalog) (urls []string, err error) {
-	var renditions []client.Track
+	var tracks []client.Track
 	for number := range workload.PopularTitleCount {
 		title, err := gateway.GetTitle(ctx, workload.GetTitle(titles, number).ID)
 		if err != nil {
 			return nil, fmt.Errorf("resolve popular title %d: %w", number, err)
 		}
-		renditions = append(renditions, title.Renditions...)
+		tracks = slices.Concat(tracks, title.Renditions, title.AudioTracks)
 	}
 	// Titles alternate, so that the requests spread over the scheduler shards.
 	for index := range int(segment.CountSegments(workload.PopularDuration)) {
-		for _, rendition := range renditions {
-			if index < rendition.SegmentCount {
-				urls = append(urls, rendition.FormatSegmentURL(index))
+		for _, track := range tracks {
+			if index < track.SegmentCount {
+				urls = append(urls, track.FormatSegmentURL(index))
 			}
 		}
 	}

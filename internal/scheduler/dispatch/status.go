@@ -37,6 +37,9 @@ func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogr
 			FakeSegmentBytes: listed.Settings.FakeSegmentBytes, FakeSlowRatio: listed.Settings.FakeSlowRatio,
 			FakeDeterministic: listed.Settings.FakeDeterministic,
 		}
+		for _, interval := range listed.Settings.FakeGOPs {
+			status.Encoder.FakeGOPSeconds = append(status.Encoder.FakeGOPSeconds, interval.Seconds())
+		}
 	}
 	var depths [demand.TierCount]int64
 	visitedCount := 0

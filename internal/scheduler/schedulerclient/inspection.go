@@ -93,7 +93,9 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 	var mustWaits histogram.Histogram
 	for _, part := range parts {
 		merged.Nodes = append(merged.Nodes, part.Status.Nodes...)
-		merged.Encoder = cmp.Or(merged.Encoder, part.Status.Encoder)
+		if merged.Encoder.Name == "" {
+			merged.Encoder = part.Status.Encoder
+		}
 		addByTier(&merged.EncodeTime.ByTier, part.Status.EncodeTime.ByTier)
 		merged.EncodeTime.Total += part.Status.EncodeTime.Total
 		merged.EncodeTime.Wasted += part.Status.EncodeTime.Wasted
