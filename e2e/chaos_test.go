@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/bench/chaos"
 	"github.com/dimora/playhead/internal/bench/chaos/patch"
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/failpoint"
@@ -53,18 +54,30 @@ const (
 
 func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	for name, arguments := range map[string]string{
-		"random":             "--seed 4 --duration 12s",
-		"power-loss":         powerLossArguments,
-		"paused-worker":      pausedWorkerArguments,
-		"paused-coordinator": "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook",
+	// Each counter must be positive, which shows that the run has covered its path.
+	for name, test := range map[string]struct {
+		arguments string
+		counters  []string
+	}{
+		"random":             {arguments: "--seed 4 --duration 12s", counters: []string{checker.OriginalsCounter}},
+		"power-loss":         {arguments: powerLossArguments},
+		"paused-worker":      {arguments: pausedWorkerArguments},
+		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
+		"operator":           {arguments: "--scenario random-operator --seed 3 --duration 20s --load 0.4"},
+		"split-sealed": {
+			arguments: "--scenario split-workers --seed 75 --duration 10s --workers 4 --load 0.3 --patch eager-splits",
+			counters:  []string{checker.OriginalsCounter, chaos.DecodedSegmentsCounter, "playhead_scheduler_splits_total"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runChaos(t, arguments)
+			result := runChaos(t, test.arguments)
 			require.Empty(t, result.ListViolatedPromises(true))
 			require.NotEmpty(t, result.Faults)
 			require.Equal(t, result.ReadyCount, result.AuditedCount)
+			for _, counter := range test.counters {
+				require.Positive(t, result.Counters[counter], counter)
+			}
 		})
 	}
 }

@@ -25,6 +25,18 @@ const (
 	smallSegmentBytes, largeSegmentBytes = 4 << 10, 80 << 10
 )
 
+// Values of Config.Originals.
+const (
+	originalsNone       = "none"
+	originalsStored     = "stored"
+	originalsDigestOnly = "digest-only"
+)
+
+// originalsBySeed has a length that is coprime to the periods of the other choices.
+var originalsBySeed = []string{
+	originalsNone, originalsNone, originalsNone, originalsStored, originalsStored, originalsDigestOnly, originalsDigestOnly,
+}
+
 // Config describes one run. The scenario and the seed choose the fields that are zero.
 type Config struct {
 	Scenario string
@@ -42,6 +54,8 @@ type Config struct {
 	Load float64
 	// StartBuffer is viewer.Player.StartBuffer.
 	StartBuffer time.Duration
+	// Originals, unless it is "none", adds as many viewers again, who play originals.
+	Originals string
 	// Encoder is set by Run, except for Name and FakeCost.
 	Encoder encoder.Settings
 }
@@ -66,6 +80,10 @@ func (c *Config) applyDefaults() error {
 	if chosen.drawsEncoder && c.Seed%ffmpegSeedPeriod == 0 {
 		c.Encoder.Name = cmp.Or(c.Encoder.Name, encoder.NameFFmpeg)
 	}
+	if chosen.drawsEncoder {
+		c.Originals = cmp.Or(c.Originals, originalsBySeed[c.Seed%uint64(len(originalsBySeed))])
+	}
+	c.Originals = cmp.Or(c.Originals, originalsNone)
 	if c.usesFFmpeg() {
 		chosen.cost = ffmpegCost
 	}
@@ -106,7 +124,7 @@ func (c *Config) validate() error {
 	case !c.hasPatch(required):
 		return fmt.Errorf("scenario %s needs --patch %s", c.Scenario, required)
 	}
-	return nil
+	return requireMember("--originals", c.Originals, slices.Compact(slices.Clone(originalsBySeed)))
 }
 
 func requireMember(flagName, value string, members []string) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/framecode"
 	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // DecodedSegmentsCounter is the key of checker.Result.Counters for the distinct bodies whose frames were verified.
@@ -93,7 +94,10 @@ func (f *frameChecker) verifyFrames(ctx context.Context, recorded *history.Write
 			segmentCount += len(layer)
 		}
 		decoders.Go(func() {
-			fetched := framecode.Track{InitSegment: f.initSegments[track], IsAudio: strings.Contains(track.name, "audio")}
+			fetched := framecode.Track{
+				InitSegment: f.initSegments[track], IsAudio: strings.Contains(track.name, "audio"),
+				IsOriginal: track.name == segment.TrackOriginal.String(),
+			}
 			for _, fetched.Segments = range layers {
 				if err := track.video.VerifyTrack(ctx, fetched); err != nil {
 					recorded.WriteFailure(checker.Integrity, fmt.Errorf("track %s of video %d: %w", track.name, track.video.Number, err))
@@ -118,7 +122,11 @@ func (r *run) fetchInitSegments(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, track := range slices.Concat(title.Renditions, title.AudioTracks) {
+		if title.Original == nil {
+			return fmt.Errorf("title %s has no original", title.ID)
+		}
+		copies := slices.Concat([]client.Track{title.Original.Track}, title.Original.AudioTracks)
+		for _, track := range slices.Concat(title.Renditions, title.AudioTracks, copies) {
 			if _, err := gateway.GetSegment(ctx, client.SegmentRequest{URL: track.InitURL}); err != nil {
 				return err
 			}

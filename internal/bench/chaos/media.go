@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	mediaSegmentCount = 100
+	// mediaSegmentCount gives each format a whole number of keyframe intervals.
+	mediaSegmentCount = 90
 	mediaCellPixels   = 16
 	// viewerTitleCount titles exist from the start. Probes add their own.
 	viewerTitleCount = 400
@@ -45,6 +46,15 @@ func describeVideo(titleNumber int) framecode.Video {
 	}
 }
 
+// getOriginalSegmentDuration returns the duration of each segment of a title's original.
+func getOriginalSegmentDuration(titleID string) time.Duration {
+	var number int
+	if _, err := fmt.Sscanf(titleID, "%d", &number); err != nil {
+		return segment.Duration
+	}
+	return describeVideo(number).KeyframeInterval
+}
+
 // formatMediaTitleID returns an ID that is also the title's name.
 func formatMediaTitleID(number int) string {
 	return fmt.Sprint(number, mediaFormats[number%len(mediaFormats)].sealedExtension)
@@ -55,15 +65,17 @@ func (c Config) getSourcePath(name string) string { return filepath.Join(c.Direc
 func (c Config) getKeyPath(kind string) string { return filepath.Join(c.Directory, kind+".keys") }
 
 // listEncoderArguments returns the flags of a worker or a gateway that select its titles.
-func (c Config) listEncoderArguments(role string) []string {
+func (c Config) listEncoderArguments(role string) (arguments []string) {
+	if role == launcher.RoleWorker && c.Originals == originalsDigestOnly {
+		arguments = []string{"--original-digest-only"}
+	}
 	if !c.usesFFmpeg() {
-		return []string{
-			"--encoder=fake", fmt.Sprint("--fake-cost=", c.Encoder.FakeCost),
+		return append(arguments, "--encoder=fake", fmt.Sprint("--fake-cost=", c.Encoder.FakeCost),
 			fmt.Sprint("--fake-segment-bytes=", c.Encoder.FakeSegmentBytes),
 			fmt.Sprint("--fake-deterministic=", c.Encoder.FakeDeterministic),
-		}
+			fmt.Sprint("--fake-originals=", c.Originals != originalsNone))
 	}
-	arguments := []string{"--source", c.getSourcePath(""), "--segment-keys", c.getKeyPath("segment")}
+	arguments = append(arguments, "--source", c.getSourcePath(""), "--segment-keys", c.getKeyPath("segment"))
 	if role == launcher.RoleWorker {
 		arguments = append(arguments, "--identity", c.getKeyPath("source"), "--encode-threads=1")
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/audit"
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -57,6 +58,9 @@ func sendIfPossible[Value any](channel chan<- Value, value Value) {
 }
 
 func (p *prober) observeEvent(event *history.Event) {
+	if event.Demand != nil && event.Demand.Track == segment.TrackOriginal.String() {
+		event.Demand.SegmentSeconds = getOriginalSegmentDuration(event.Demand.Title).Seconds()
+	}
 	if event.Fetch != nil && event.Fetch.WasCold {
 		sendIfPossible(p.coldReports, struct{}{})
 		p.mutex.Lock()

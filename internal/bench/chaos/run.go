@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -102,7 +101,14 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 		observers.Go(func() { sampled.recordSamples(observerCtx) })
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.replayTrace(ctx, replayed) })
+	group.Go(func() error { return r.replayTrace(ctx, replayed, false) })
+	if r.config.Originals != originalsNone {
+		group.Go(func() error {
+			// A replay writes to its trace, so each has its own.
+			copied, _ := chooseTrace(r.config, r.titles)
+			return r.replayTrace(ctx, copied, true)
+		})
+	}
 	group.Go(func() error {
 		end := time.Now().Add(r.config.Duration - time.Second)
 		_ = wait.Sleep(ctx, warmUpTime)
@@ -198,15 +204,14 @@ func (r *run) auditStore(ctx context.Context, random *rand.Rand) error {
 	}
 	stores, gateways := r.listNodes(launcher.RoleStore), r.listNodes(launcher.RoleGateway)
 	random.Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
-	for _, gateway := range gateways {
-		gateway.stop(syscall.SIGKILL)
-	}
+	stopNodes(gateways, syscall.SIGKILL)
 	r.gateways.Close()
 	if err := cmp.Or(forEachNode(gateways, (*node).start), r.requireRecovery(ctx, false), r.history.Flush()); err != nil {
 		return err
 	}
-	for _, n := range slices.Concat(r.listNodes(launcher.RoleWorker), stores[:r.spareTolerance]) {
-		n.stop(syscall.SIGKILL)
+	// Without their bytes, originals need a worker. The audit then recognizes a new encode by its wait.
+	if stopNodes(stores[:r.spareTolerance], syscall.SIGKILL); r.config.Originals != originalsDigestOnly {
+		stopNodes(r.listNodes(launcher.RoleWorker), syscall.SIGKILL)
 	}
 	return audit.Run(ctx, r.gateways.ListClients(), r.config.openHistory(), r.history)
 }

@@ -29,7 +29,7 @@ type scenario struct {
 	// hasSpareStores starts the run with minStoreCount of the store nodes.
 	hasSpareStores bool
 	storeCount     int
-	// drawsEncoder makes one seed in ffmpegSeedPeriod use ffmpeg.
+	// drawsEncoder makes one seed in ffmpegSeedPeriod use ffmpeg, and lets the seed choose Config.Originals.
 	drawsEncoder  bool
 	requiredPatch string
 }

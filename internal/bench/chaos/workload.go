@@ -62,13 +62,16 @@ func (c Config) describeRemainingWorkers() report.Cluster {
 	return report.Cluster{WorkerSlots: c.WorkerCount - 1, Encoder: c.Encoder}
 }
 
-// replayTrace plays the viewers, and records their load on the remaining workers together with that of the probes.
-func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace) error {
+// replayTrace plays the viewers. Unless they play originals, it records their load
+// on the remaining workers together with that of the probes.
+func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace, playsOriginals bool) error {
 	replay := load.Config{Gateways: r.gateways, Trace: replayed, DemandTimeout: demandTimeout, Logger: slog.New(slog.DiscardHandler)}
 	replay.Player.StartBuffer = r.config.StartBuffer
-	r.history.ObserveReplay(&replay, warmUpTime)
+	if r.history.ObserveReplay(&replay, warmUpTime); playsOriginals {
+		replay.PrefersOriginals, replay.OnStart = true, nil
+	}
 	measured, err := load.Run(ctx, replay)
-	if err != nil {
+	if err != nil || playsOriginals {
 		return err
 	}
 	measured.Cluster = r.config.describeRemainingWorkers()

@@ -35,6 +35,9 @@ var Promises = []string{
 	Durability, Integrity, SingleVersion, Deadline, Shedding, Resumption, Recovery, DeadEnd, Retirement, Resources,
 }
 
+// OriginalsCounter is the key of Result.Counters for the responses that held a segment of an original.
+const OriginalsCounter = "received_originals"
+
 const maxExampleCount = 10
 
 // Verdict is the result of the checks of one promise.
@@ -57,7 +60,7 @@ type Result struct {
 	RunQueueRatio float64       `json:"run_queue_ratio"`
 	Faults        []FaultEffect `json:"faults,omitempty"`
 	Trends        []Trend       `json:"trends,omitempty"`
-	// Counters holds the sum of history.Sample.Counters over all processes.
+	// Counters holds the sum of history.Sample.Counters over all processes, and OriginalsCounter.
 	Counters map[string]float64 `json:"counters,omitempty"`
 }
 
@@ -82,7 +85,7 @@ type checker struct {
 // Check reads source twice: first for the ready reports and the faults, then to test each event against them.
 func Check(source history.Source) (*Result, error) {
 	c := &checker{
-		Result: Result{Verdicts: map[string]*Verdict{}}, start: math.Inf(1),
+		Result: Result{Verdicts: map[string]*Verdict{}, Counters: map[string]float64{}}, start: math.Inf(1),
 		pages: map[pageKey]*segmentPage{}, longWaits: map[waitID]float64{},
 	}
 	for _, promise := range Promises {
@@ -107,7 +110,8 @@ func Check(source history.Source) (*Result, error) {
 		c.checkLongWait(id, c.longWaits[id])
 	}
 	c.checkResources()
-	c.RunQueueRatio, c.Counters = c.computeRunQueueRatio(), c.sumCounters()
+	c.sumCounters()
+	c.RunQueueRatio = c.computeRunQueueRatio()
 	for index := range c.Faults {
 		c.Faults[index].Start -= c.start
 		c.Faults[index].End -= c.start

@@ -66,14 +66,14 @@ func computeTrend(events []*history.Event, gauge string) Trend {
 	return trend
 }
 
-func (c *checker) sumCounters() map[string]float64 {
-	sums, totalsByProcess := map[string]float64{}, map[string]float64{}
+func (c *checker) sumCounters() {
+	totalsByProcess := map[string]float64{}
 	for _, event := range c.samples {
 		for name, total := range event.Sample.Counters {
 			if key := fmt.Sprint(event.Sample.Node, " ", event.Sample.PID, " ", name); total > totalsByProcess[key] {
-				sums[name], totalsByProcess[key] = sums[name]+total-totalsByProcess[key], total
+				c.Counters[name] += total - totalsByProcess[key]
+				totalsByProcess[key] = total
 			}
 		}
 	}
-	return sums
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // propagationSeconds is the time within which every gateway must have learnt of a ready
@@ -22,7 +23,9 @@ func (c *checker) checkBytes(event *history.Event) {
 	if fetch.Digest == "" {
 		return
 	}
-	c.Verdicts[Integrity].CheckedCount++
+	if c.Verdicts[Integrity].CheckedCount++; fetch.Track == segment.TrackOriginal.String() {
+		c.Counters[OriginalsCounter]++
+	}
 	state := c.findReadySegment(event)
 	if state == nil {
 		return

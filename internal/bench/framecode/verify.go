@@ -23,6 +23,8 @@ type Track struct {
 	// Segments holds bodies by index.
 	Segments map[uint32][]byte
 	IsAudio  bool
+	// IsOriginal means that video is cut at each keyframe of the source.
+	IsOriginal bool
 }
 
 // VerifyTrack checks that each segment decodes without its neighbours and covers
@@ -33,37 +35,43 @@ func (v Video) VerifyTrack(ctx context.Context, track Track) error {
 		if len(indexes) == 0 {
 			continue
 		}
-		input, verifySegments := slices.Clone(track.InitSegment), v.verifyVideo
+		input := slices.Clone(track.InitSegment)
 		for _, index := range indexes {
 			input = append(input, track.Segments[index]...)
 		}
-		if track.IsAudio {
-			verifySegments = verifyAudio
+		var err error
+		switch {
+		case track.IsAudio:
+			err = verifyAudio(ctx, input, indexes)
+		case track.IsOriginal:
+			err = v.verifyVideo(ctx, input, indexes, int(v.KeyframeInterval.Seconds()*framesPerSecond))
+		default:
+			err = v.verifyVideo(ctx, input, indexes, framesPerSegment)
 		}
-		if err := verifySegments(ctx, input, indexes); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (v Video) verifyVideo(ctx context.Context, input []byte, indexes []uint32) error {
+func (v Video) verifyVideo(ctx context.Context, input []byte, indexes []uint32, frameCount int) error {
 	cells, times, err := decodeFrames(ctx, input, "-fps_mode", "passthrough",
 		"-vf", fmt.Sprintf("scale=%d:%d:flags=area", columnCount, rowCount), "-pix_fmt", "gray", "-f", "rawvideo", "-")
 	if err != nil {
 		return err
 	}
-	if len(times) != len(indexes)*framesPerSegment || len(cells) != len(times)*cellCount {
-		return fmt.Errorf("segments %v have %d frames, expected %d each", indexes, len(times), framesPerSegment)
+	if len(times) != len(indexes)*frameCount || len(cells) != len(times)*cellCount {
+		return fmt.Errorf("segments %v have %d frames, expected %d each", indexes, len(times), frameCount)
 	}
 	for offset, seconds := range times {
-		index, code := indexes[offset/framesPerSegment], 0
+		index, code := indexes[offset/frameCount], 0
 		for bit, cell := range cells[offset*cellCount:][:cellCount] {
 			if cell > (black+white)/2 {
 				code |= 1 << bit
 			}
 		}
-		frameNumber := int(index)*framesPerSegment + offset%framesPerSegment
+		frameNumber := int(index)*frameCount + offset%frameCount
 		expectedSeconds := float64(frameNumber) / framesPerSecond
 		if code != v.computeCode(frameNumber) || math.Abs(seconds-expectedSeconds) > videoToleranceSeconds {
 			return fmt.Errorf("segment %d shows frame %d of title %d at %.3f s, expected frame %d of title %d at %.3f s",

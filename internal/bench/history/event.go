@@ -162,6 +162,8 @@ type Demand struct {
 	PositionSeconds   float64               `json:"position_s"`
 	ReadyUntilSeconds float64               `json:"ready_until_s"`
 	Windows           []client.WindowStatus `json:"windows,omitempty"`
+	// SegmentSeconds is the duration of each segment of an original. Without it, the report on an original is not checked.
+	SegmentSeconds float64 `json:"segment_s,omitempty"`
 }
 
 // Load summarizes the scored period of a replay.

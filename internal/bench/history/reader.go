@@ -3,6 +3,7 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -94,6 +95,8 @@ func parseEvent(text []byte) (*Event, error) {
 		return nil, fmt.Errorf("index is %d, expected at most %d", event.Fetch.Index, maxPositionSeconds)
 	case event.Demand != nil && (event.Demand.PositionSeconds < 0 || event.Demand.ReadyUntilSeconds > maxPositionSeconds):
 		return nil, fmt.Errorf("position_s and ready_until_s must be from 0 to %d", maxPositionSeconds)
+	case event.Demand != nil && event.Demand.SegmentSeconds != 0 && event.Demand.SegmentSeconds < 1:
+		return nil, fmt.Errorf("segment_s is %g, expected at least 1", event.Demand.SegmentSeconds)
 	}
 	return &event, nil
 }
@@ -116,9 +119,12 @@ func (e *Event) GetReadyRange() (Stream, segment.Range) {
 	case e.Fetch != nil && e.Fetch.Digest != "":
 		return e.Fetch.Stream, segment.Range{Start: e.Fetch.Index, End: e.Fetch.Index + 1}
 	case e.Demand != nil && e.Demand.ReadyUntilSeconds > e.Demand.PositionSeconds:
+		if e.Demand.Track == segment.TrackOriginal.String() && e.Demand.SegmentSeconds == 0 {
+			return Stream{}, segment.Range{}
+		}
+		seconds := cmp.Or(e.Demand.SegmentSeconds, segment.Duration.Seconds())
 		return e.Demand.Stream, segment.Range{
-			Start: uint32(e.Demand.PositionSeconds / segment.Duration.Seconds()),
-			End:   uint32(math.Ceil(e.Demand.ReadyUntilSeconds / segment.Duration.Seconds())),
+			Start: uint32(e.Demand.PositionSeconds / seconds), End: uint32(math.Ceil(e.Demand.ReadyUntilSeconds / seconds)),
 		}
 	default:
 		return Stream{}, segment.Range{}
