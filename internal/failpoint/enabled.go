@@ -4,36 +4,25 @@ package failpoint
 
 import (
 	"os"
-	"os/signal"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 )
 
-var (
-	activeNames  = strings.Split(os.Getenv(EnvironmentVariable), ",")
-	pauseSignals = map[Hook]chan os.Signal{}
-)
-
-func init() {
-	for _, hook := range []Hook{CommitHook, PartHook, JoinHook} {
-		pauseSignals[hook] = make(chan os.Signal, 1)
-		signal.Notify(pauseSignals[hook], syscall.Signal(hook))
-	}
-}
+var activeNames, hookDirectory = strings.Split(os.Getenv(EnvironmentVariable), ","), os.Getenv(HookDirectoryVariable)
 
 // IsActive reports whether EnvironmentVariable lists name.
 func IsActive(name Name) bool { return slices.Contains(activeNames, string(name)) }
 
-// PauseIfSignaled stops the process if hook is armed.
-func PauseIfSignaled(hook Hook) {
-	select {
-	case <-pauseSignals[hook]:
-		// A signal to this thread stops it before the call returns.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		_ = syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGSTOP)
-	default:
+// PauseIfArmed stops the process if the file of hook exists.
+func PauseIfArmed(hook Hook) {
+	if hookDirectory == "" || os.Remove(filepath.Join(hookDirectory, string(hook))) != nil {
+		return
 	}
+	// A signal to this thread stops it before the call returns.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGSTOP)
 }

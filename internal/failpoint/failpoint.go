@@ -7,22 +7,25 @@ const (
 	BuildTag = "failpoints"
 	// EnvironmentVariable holds the names of the active failpoints, separated by commas.
 	EnvironmentVariable = "PLAYHEAD_FAILPOINTS"
+	// HookDirectoryVariable is the environment variable that holds the directory of the hooks' files.
+	HookDirectoryVariable = "PLAYHEAD_HOOK_DIRECTORY"
 )
 
 // Name identifies a failpoint.
 type Name string
 
-// Hook is a point at which a process stops itself until SIGCONT. Its value is the real-time signal that arms it once.
-type Hook int
+// Hook is a point at which a process stops itself until SIGCONT, if it can delete
+// the file of that name in HookDirectoryVariable. So one file stops one of many processes.
+type Hook string
 
 // The hooks.
 const (
 	// CommitHook is between an upload's shards and its commit.
-	CommitHook Hook = 40 + iota
+	CommitHook Hook = "commit-hook"
 	// PartHook is between the encode of a part and its report.
-	PartHook
+	PartHook Hook = "part-hook"
 	// JoinHook is between the join of a segment's parts and its publish.
-	JoinHook
+	JoinHook Hook = "join-hook"
 )
 
 // Failpoints under which the program is still correct.

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/dimora/playhead/client"
@@ -95,16 +96,19 @@ func pauseMidPublish(i *injection) error {
 	return pauseNodes(i)
 }
 
-// injectAtHook returns a fault that calls inject once its target has stopped itself at hook.
+// injectAtHook returns a fault whose target is the next node that reaches hook. It calls inject once that node has stopped.
 func injectAtHook(hook failpoint.Hook, inject func(*injection) error) faultKind {
 	return faultKind{isScripted: true, inject: func(i *injection) error {
-		signalNodes(i.targets, syscall.Signal(hook))
-		for start := time.Now(); !i.targets[0].isStopped(); {
-			if wait.Sleep(i.ctx, pollInterval) != nil || time.Since(start) > recoveryTimeout {
-				return fmt.Errorf("%s did not reach hook %d within %s", i.targets[0].Name, hook, recoveryTimeout)
+		if err := os.WriteFile(filepath.Join(i.config.Directory, string(hook)), nil, 0o600); err != nil {
+			return err
+		}
+		for time.Since(i.start) < recoveryTimeout && wait.Sleep(i.ctx, pollInterval) == nil {
+			if offset := slices.IndexFunc(i.nodes, (*node).isStopped); offset >= 0 {
+				i.targets, i.start = []*node{i.nodes[offset]}, time.Now()
+				return inject(i)
 			}
 		}
-		return inject(i)
+		return fmt.Errorf("no node reached %s within %s", hook, recoveryTimeout)
 	}}
 }
 

@@ -90,6 +90,7 @@ type injection struct {
 	operation
 	ctx      context.Context
 	targets  []*node
+	start    time.Time
 	duration time.Duration
 	seed     uint64
 	// random is for the goroutine that calls faultKind.inject.

@@ -80,7 +80,7 @@ func (i *injection) runOperatorCommand(ctx context.Context, arguments ...string)
 // play again. It records a dead end if a command fails, or if that takes over recoveryTimeout.
 func withOperator(action func(*injection) error) faultKind {
 	return faultKind{isScripted: true, needsOperator: true, inject: func(i *injection) error {
-		runCtx, start := i.ctx, time.Now()
+		runCtx := i.ctx
 		ctx, cancel := context.WithTimeout(runCtx, recoveryTimeout)
 		defer cancel()
 		i.ctx = ctx
@@ -90,7 +90,7 @@ func withOperator(action func(*injection) error) faultKind {
 				err = step()
 			}
 		}
-		i.recordWithdrawals(start)
+		i.recordWithdrawals()
 		if err == nil {
 			err = i.replaySegments()
 		}
@@ -183,15 +183,15 @@ func (i *injection) verifyDurability() error {
 	return i.ctx.Err()
 }
 
-func (i *injection) recordWithdrawals(start time.Time) {
+func (i *injection) recordWithdrawals() {
 	if i.restore != nil {
 		_ = wait.Sleep(i.ctx, settleTime)
-		i.restore.End = history.NewIntervalSince(start).End
+		i.restore.End = history.NewIntervalSince(i.start).End
 		i.history.WriteEvent(*i.restore)
 	}
 	if len(i.purge.Versions) > 0 {
 		_ = wait.Sleep(i.ctx, settleTime)
-		i.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Purge: &i.purge})
+		i.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(i.start), Purge: &i.purge})
 	}
 }
 

@@ -162,12 +162,16 @@ func (r *run) runRound(ctx context.Context, current round) error {
 	}
 	err := group.Wait()
 	for _, role := range outageRoles {
-		r.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Outage: &history.Outage{Role: role}})
+		r.recordOutage(role, start)
 	}
 	if err == nil && len(r.lostNodes) > 0 && !current.needsOperator() {
 		return r.resumeAfterFaults(ctx)
 	}
 	return err
+}
+
+func (r *run) recordOutage(role string, start time.Time) {
+	r.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Outage: &history.Outage{Role: role}})
 }
 
 func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) error {
@@ -182,17 +186,17 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 	}
 	_ = wait.Sleep(ctx, planned.offset)
 	r.prober.waitForReadyReport()
-	start := time.Now()
+	injection.start = time.Now()
 	err := faultKinds[planned.kind].inject(injection)
 	r.history.WriteEvent(history.Event{
-		Interval: history.NewIntervalSince(start),
+		Interval: history.NewIntervalSince(injection.start),
 		Fault: &history.Fault{
 			Kind: planned.kind, Role: planned.role, Nodes: listNames(injection.targets), Peers: injection.peerNames,
 			NeedsOperator: faultKinds[planned.kind].needsOperator,
 		},
 	})
 	if injection.isOutage {
-		r.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Outage: &history.Outage{Role: planned.role}})
+		r.recordOutage(planned.role, injection.start)
 	}
 	return err
 }

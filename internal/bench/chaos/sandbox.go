@@ -42,7 +42,8 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 		return !strings.HasPrefix(variable, "PATH=") && !strings.HasPrefix(variable, "LD_LIBRARY_PATH=")
 	})
 	// Few threads make each node behave as on a small machine, and keep concurrent runs cheap.
-	command.Env = append(command.Env, "GOMAXPROCS=4", failpoint.EnvironmentVariable+"="+strings.Join(config.Patches, ","))
+	command.Env = append(command.Env, "GOMAXPROCS=4", failpoint.EnvironmentVariable+"="+strings.Join(config.Patches, ","),
+		failpoint.HookDirectoryVariable+"="+config.Directory)
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWPID | syscall.CLONE_NEWNS | syscall.CLONE_NEWNET,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},

@@ -181,7 +181,7 @@ func planOperatorActions(config Config, random *rand.Rand) []round {
 func planSplitFaults(config Config, random *rand.Rand) (rounds []round) {
 	kinds := []string{"kill-in-part", "pause-in-join", "kill-in-join", "pause-in-part"}
 	for index := range int(config.Duration / time.Second) {
-		planned := newRound(kinds[index%len(kinds)], launcher.RoleWorker, drawDuration(random, faultDuration), index%config.WorkerCount)
+		planned := newRound(kinds[index%len(kinds)], launcher.RoleWorker, drawDuration(random, faultDuration), 0)
 		planned.delay, planned.isOptional = 0, index >= len(kinds)
 		rounds = append(rounds, planned)
 	}

@@ -25,7 +25,7 @@ func buildPartHeader(job encoder.Job) ([]byte, segment.Key) {
 // packPart returns the form in which the job's part travels through the scheduler, which has no keys.
 func (e *Executor) packPart(ctx context.Context, job encoder.Job, file *provenance.File, data []byte) ([]byte, error) {
 	header, key := buildPartHeader(job)
-	failpoint.PauseIfSignaled(failpoint.PartHook)
+	failpoint.PauseIfArmed(failpoint.PartHook)
 	reads, err := file.GetProvenance(ctx)
 	header = protowire.AppendBytes(header, reads)
 	switch {
@@ -62,6 +62,6 @@ func (e *Executor) joinParts(
 		}
 		parts[index] = body[readsBytes:]
 	}
-	defer failpoint.PauseIfSignaled(failpoint.JoinHook)
+	defer failpoint.PauseIfArmed(failpoint.JoinHook)
 	return e.config.Encoder.JoinParts(job, parts)
 }

@@ -78,7 +78,7 @@ func (w *Writer) findMembers(ids []model.NodeID) []transport.Member {
 // WriteShards returns the receipts of a durable upload. Shards of failed attempts
 // are left for their nodes to reclaim.
 func (w *Writer) WriteShards(ctx context.Context, object Object) (model.Upload, error) {
-	defer failpoint.PauseIfSignaled(failpoint.CommitHook)
+	defer failpoint.PauseIfArmed(failpoint.CommitHook)
 	policy := w.GetPolicy(w.Index.GetState())
 	if len(object.Data) > w.MaxCopyBytes {
 		if upload, ok := w.writeCoded(ctx, object, policy); ok {
