@@ -118,8 +118,10 @@ func checkPicture(video *probe.Video, sps *avc.SPS) error {
 		return newRefusal("the H.264 level is %g, expected at most %g", float64(sps.Level)/10, maxLevel/10.0)
 	case video.SourceFrameDuration < minFrameDuration:
 		return newRefusal("a frame lasts %s, expected at least %s", video.SourceFrameDuration, minFrameDuration)
-	case !sps.FrameMbsOnlyFlag || video.MayBeInterlaced:
+	case !sps.FrameMbsOnlyFlag || video.MayBeInterlaced || video.FieldOrder != "":
 		return newRefusal("the video is interlaced")
+	case video.X264Build != 0:
+		return newRefusal("the video decodes only with a workaround for x264 build %d", video.X264Build)
 	case video.HasUnorderedTimestamps:
 		return newRefusal("the container stamps frames in decoding order")
 	case video.IsTransposed || video.IsFlippedHorizontally || video.IsFlippedVertically:
