@@ -517,3 +517,4 @@ components:
                 type: array
                 items: {type: object, properties: {worker: {type: string}, age_s: {type: number}}}
               failure: {type: string}
+              advice: {type: string, description: "The worker size needed, if no worker can encode the segment in time."}

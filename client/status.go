@@ -201,6 +201,8 @@ type SegmentExplanation struct {
 	Claims []Claim `json:"claims"`
 	// Failure is the cause of the last failed attempt.
 	Failure string `json:"failure,omitempty"`
+	// Advice names the worker size needed, if no worker can encode the segment in time.
+	Advice string `json:"advice,omitempty"`
 }
 
 // Claim is a worker's lease on a segment.

@@ -79,5 +79,8 @@ func listSegmentDetails(explained client.SegmentExplanation) []string {
 	if explained.Failure != "" {
 		details = append(details, "last failure: "+explained.Failure)
 	}
+	if explained.Advice != "" {
+		details = append(details, explained.Advice)
+	}
 	return details
 }

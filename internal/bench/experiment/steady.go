@@ -5,37 +5,42 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/policy"
-	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/fake"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 // Targets under steady load.
 const (
-	maxWaitOverEncode     = 1.25
+	maxWaitOverEDF        = 0.5
 	maxRebufferRatio      = 0.0001
 	minPlayedOverMustOnly = 0.95
 	maxStockSeekOverAPI   = 1.1
 	maxStockRebufferRatio = 0.001
 )
 
-func listSteadyScenarios() []scenario {
-	return []scenario{
-		{workload: "browse", peakLoad: highLoad}, {workload: "scatter", peakLoad: highLoad}, {workload: "archive", peakLoad: highLoad},
+// steadyRivals are compared at their best look-ahead: the first encodes whole segments, and the second splits them.
+var steadyRivals = []string{"edf", "edf-split"}
+
+func listSteadyScenarios() (scenarios []scenario) {
+	for _, name := range []string{"browse", "scatter", "archive"} {
+		scenarios = append(scenarios, slices.DeleteFunc(addRivals(scenario{workload: name, peakLoad: highLoad}), func(s scenario) bool {
+			return s.policy != "" && !slices.Contains(steadyRivals, s.policy)
+		})...)
 	}
+	return scenarios
 }
 
 func buildSteadyTable(results []*result) table {
-	rows := newTable("Workload | Load | Late (0) | Rebuffer (under 0.01%) | Cold must wait p99 | Over encode p99 (1.25)")
-	for _, r := range results {
-		ratio := r.ColdMustWait.P99 / r.encodeP99
-		rows.addRow("%s | %.3f | %s | %s | %.3f s | %s", r.workload, r.load,
+	rows := newTable("Workload | Load | Late (0) | Rebuffer (under 0.01%) | Cold must wait p99 | " +
+		"Tuned edf | Tuned edf-split | Over tuned edf (0.5)")
+	for group := range slices.Chunk(results, 1+len(steadyRivals)*len(lookAheadSeconds)) {
+		r, rivals := group[0], selectRivals(group, getColdWaitP99)
+		ratio := r.ColdMustWait.P99 / getColdWaitP99(rivals[0].tuned)
+		rows.addRow("%s | %.3f | %s | %s | %.3f s | %.3f s | %.3f s | %s", r.workload, r.load,
 			formatChecked(r.MustLateCount == 0, "%d of %d", r.MustLateCount, r.MustWait.Count),
-			formatChecked(r.RebufferRatio < maxRebufferRatio, "%.4f%%", 100*r.RebufferRatio),
-			r.ColdMustWait.P99, formatChecked(ratio <= maxWaitOverEncode, "%.3f", ratio))
+			formatChecked(r.RebufferRatio < maxRebufferRatio, "%.4f%%", 100*r.RebufferRatio), r.ColdMustWait.P99,
+			getColdWaitP99(rivals[0].tuned), getColdWaitP99(rivals[1].tuned), formatChecked(ratio <= maxWaitOverEDF, "%.3f", ratio))
 	}
 	return rows
 }
@@ -86,9 +91,7 @@ func buildWasteTable(results []*result) table {
 	for group := range slices.Chunk(results, 3) {
 		var shares []float64
 		for _, r := range group {
-			shares = append(shares, r.computeMean(func(current *run) float64 {
-				return current.ComputePlayedCost(current.trace).Seconds() / current.Cluster.EncodeTime.Sum().Seconds()
-			}))
+			shares = append(shares, r.computePlayedRatio())
 		}
 		ratio := shares[0] / slices.Max(shares[1:])
 		rows.addRow("%.2f | %.3f | %.3f | %.3f | %s",
@@ -97,24 +100,23 @@ func buildWasteTable(results []*result) table {
 	return rows
 }
 
-func listSlowTitleScenarios() []scenario {
-	const slowRatio = 0.1
-	isSlow := func(_ uint64, title *trace.Title) bool {
-		computeCost := func(ratio float64) time.Duration {
-			return fake.ComputeCost(encoder.Settings{FakeCost: time.Second, FakeSlowRatio: ratio}, title.Number, segment.Track720p, 0)
-		}
-		return computeCost(slowRatio) > computeCost(0)
+func listStragglerScenarios() (scenarios []scenario) {
+	pause := simulator.Fault{Kind: simulator.FaultPause, Share: 0.05, At: traceDuration / 2, Duration: 30 * time.Second}
+	for _, name := range []string{"browse", "scatter"} {
+		scenarios = append(scenarios, scenario{workload: name, peakLoad: highLoad, slowRatio: 0.1},
+			scenario{workload: name, peakLoad: highLoad, faults: []simulator.Fault{pause}})
 	}
-	return []scenario{
-		{workload: "browse", peakLoad: highLoad, slowRatio: slowRatio, isExcluded: isSlow},
-		{workload: "scatter", peakLoad: highLoad, slowRatio: slowRatio, isExcluded: isSlow},
-	}
+	return scenarios
 }
 
-func buildSlowTitleTable(results []*result) table {
-	rows := newTable("Workload | Load | Late (0) | Cold must wait p99 | Maximum")
+func buildStragglerTable(results []*result) table {
+	rows := newTable("Workload | Disturbance | Load | Late (0) | Cold must wait p99 | Maximum")
 	for _, r := range results {
-		rows.addRow("%s | %.3f | %s | %.3f s | %.3f s", r.workload, r.load,
+		disturbance := "10% slow titles"
+		if len(r.faults) > 0 {
+			disturbance = "5% of the workers paused for 30 s"
+		}
+		rows.addRow("%s | %s | %.3f | %s | %.3f s | %.3f s", r.workload, disturbance, r.load,
 			formatChecked(r.MustLateCount == 0, "%d of %d", r.MustLateCount, r.MustWait.Count), r.ColdMustWait.P99, r.ColdMustWait.Max)
 	}
 	return rows

@@ -16,7 +16,7 @@ func (d *Dispatcher) pushClaims() {
 		head, slack := d.findHead()
 		switch {
 		case head != nil && claim.CanPreempt(slack, 0, victimSlack):
-			if !d.pushCursor(preferCachingWorker(head, target), head, slack) {
+			if !d.pushCursor(d.preferMultiCoreWorker(head, preferCachingWorker(head, target)), head, slack) {
 				return
 			}
 		case head == nil && victimSlack == claim.IdleSlack && d.claimBackground(target, claim.BackgroundSlack):

@@ -46,7 +46,9 @@ func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *cl
 	tier, entersAt := demand.Background, d.now+claim.IdleSlack
 	for _, candidate := range current.title.viewers {
 		if candidate.findTier(index) < demand.TierCount && slices.Contains(candidate.Tracks, current.id) {
-			explanation.ViewerCount++
+			if explanation.ViewerCount++; explanation.ViewerCount == 1 {
+				explanation.Advice = d.adviseWorkerSize(candidate, current, index)
+			}
 			tier = min(tier, candidate.findTier(index))
 			entersAt = min(entersAt, (&cursor{viewer: candidate, track: current}).computeEntry(index))
 		}

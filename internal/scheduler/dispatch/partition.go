@@ -100,8 +100,8 @@ func (d *Dispatcher) choosePart(first *cursor, holder *worker) (part segment.Par
 	} else {
 		// Threads are as fast as parts, and need no extra keyframes.
 		threadCount := 1
-		if first.isBlocking() {
-			threadCount = max(min(holder.CoreCount, holder.slots.CountAtLeast(0)), 1)
+		if first.isBlocking() || holder.CoreCount > 1 && d.isCostly(first) {
+			threadCount = holder.countThreads()
 		}
 		if partCost, isSplit = d.planSplit(first, estimateCost(segment.Part{})/time.Duration(threadCount)); !isSplit {
 			return segment.Part{}, 0

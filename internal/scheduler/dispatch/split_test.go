@@ -122,3 +122,27 @@ func TestRunsEndAtKeyframes(t *testing.T) {
 		}
 	}
 }
+
+func TestACostlySegmentGoesToAMultiCoreWorkerOrNamesOne(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	stateCostly := func(index uint32) []claim.Claim {
+		stated := newDemand("a", index, 1)
+		stated.SourceCosts, stated.Windows[0].End = buildSourceCosts(index, 10*time.Second), index+1
+		return h.stateDemand(1, stated)
+	}
+	stateCostly(4)
+	first := h.requestClaims(1)[0]
+	h.now += 9 * time.Second
+	h.completeClaim(first, 9*time.Second)
+	status, _ := h.BuildStatus(func() {})
+	require.Contains(t, status.Faults[0].Detail, "at least 5 cores")
+	stateCostly(9)
+	require.Contains(t, h.ExplainSegment(h.now, newTitle("a").Key(segment.Track720p, 9)).Advice, "at least 5 cores")
+
+	h.WithdrawDemand(h.now, gatewayID, 1)
+	h.reportPool(claim.IdleSlack)
+	h.sendReport(poolSize, claim.Report{Registration: &claim.Registration{CoreCount: 8}, Slots: claim.Slots{time.Minute}})
+	routed := requireClaims(t, "a:14", stateCostly(14))[0]
+	require.EqualValues(t, poolSize, h.holders[routed.ID])
+	require.Empty(t, h.ExplainSegment(h.now, getFirstKey(routed)).Advice)
+}

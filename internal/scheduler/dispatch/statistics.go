@@ -36,6 +36,9 @@ type Counters struct {
 type statistics struct {
 	Counters
 	buckets [bucketCount]bucket
+	// sizeAdvice is the latest result of adviseWorkerSize for a late segment.
+	sizeAdvice   string
+	sizeAdviceAt time.Duration
 	// rotationCount selects the current bucket, which began at rotatedAt.
 	rotationCount int
 	rotatedAt     time.Duration

@@ -23,6 +23,9 @@ const (
 // every viewer, so it calls yield often; during yield the dispatcher may handle other inputs.
 func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogram) {
 	status := client.Status{MustLoad: d.ComputeMustLoad(), Faults: d.statistics.listFaults(d.now)}
+	if d.statistics.sizeAdvice != "" && d.now-d.statistics.sizeAdviceAt < bucketCount*bucketDuration {
+		status.Faults = append(status.Faults, client.Fault{Health: client.HealthOverloaded, Detail: d.statistics.sizeAdvice})
+	}
 	waits := d.MergeMustWaits()
 	var seconds [demand.TierCount]float64
 	for tier, encodeTime := range d.statistics.EncodeTime {

@@ -200,6 +200,9 @@ func (d *Dispatcher) markReady(current *track, index uint32) {
 	delete(current.pending, index)
 	current.failureCount = 0
 	if pending.viewerCount > 0 && current.title.hasSnapshot {
+		if pending.isOverdue(d.now) && len(pending.leases) > 0 {
+			d.recordLateSegment(pending.leases[0], index)
+		}
 		d.xready(current, index, d.now-pending.enteredAt)
 		d.statistics.recordMustWait(d.now - pending.enteredAt)
 	}
