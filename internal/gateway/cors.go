@@ -29,6 +29,6 @@ func allowOrigins(handler http.Handler, origins []string) http.Handler {
 	return cors.New(cors.Options{
 		AllowedOrigins: origins, MaxAge: preflightCacheSeconds, AllowedHeaders: []string{"*"},
 		AllowedMethods: []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodDelete},
-		ExposedHeaders: []string{"Content-Range", "ETag", "Repr-Digest", "Retry-After", "Server-Timing"},
+		ExposedHeaders: []string{"CMSD-Dynamic", "Content-Range", "ETag", "Repr-Digest", "Retry-After", "Server-Timing"},
 	}).Handler(handler)
 }

@@ -9,14 +9,12 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/problem"
 )
 
-// A request that is held for holdTimeout is refused as busy, and the viewer repeats it after retryDelay.
-const (
-	holdTimeout = 8 * time.Second
-	retryDelay  = time.Second
-)
+// retryDelay is the time after which a viewer repeats a request that was refused as busy.
+const retryDelay = time.Second
 
 // gateway is the viewer.Service of one shard of the viewers. It sees each request at once,
 // and the response bears the whole round trip.
@@ -81,19 +79,19 @@ func (g *gateway) CloseSession(owner *viewer.Viewer) { g.handler.CloseSession(ow
 
 func (g *gateway) StartFetch(fetch *viewer.Fetch) { g.handleRequest(fetch, false) }
 
-func (g *gateway) CancelFetch(fetch *viewer.Fetch) { g.releaseRequest(fetch) }
+func (g *gateway) CancelFetch(fetch *viewer.Fetch) { g.releaseRequest(fetch, sessions.Disconnected) }
 
 func (g *gateway) handleRequest(fetch *viewer.Fetch, wasRefused bool) {
 	id := fetch.Segment
 	isReady := g.simulation.GetReadyIndexes(id.Stream).Contains(id.Index)
-	g.handler.ObserveRequest(fetch, !isReady)
+	timeout := g.handler.ObserveRequest(fetch, !isReady)
 	if isReady {
 		g.deliverAfter(g.simulation.RoundTrip, fetch, wasRefused)
 		return
 	}
 	g.held[id] = append(g.held[id], fetch)
-	g.RunAfter(holdTimeout, func() {
-		if !fetch.IsPending || !g.releaseRequest(fetch) {
+	g.RunAfter(timeout, func() {
+		if !fetch.IsPending || !g.releaseRequest(fetch, sessions.TimedOut) {
 			return
 		}
 		g.recorder.ErrorCounts[string(problem.Busy)]++
@@ -106,7 +104,7 @@ func (g *gateway) handleRequest(fetch *viewer.Fetch, wasRefused bool) {
 }
 
 // releaseRequest reports whether the request was held.
-func (g *gateway) releaseRequest(fetch *viewer.Fetch) bool {
+func (g *gateway) releaseRequest(fetch *viewer.Fetch, outcome sessions.Outcome) bool {
 	held := g.held[fetch.Segment]
 	offset := slices.Index(held, fetch)
 	if offset < 0 {
@@ -115,14 +113,14 @@ func (g *gateway) releaseRequest(fetch *viewer.Fetch) bool {
 	if g.held[fetch.Segment] = slices.Delete(held, offset, offset+1); len(held) == 1 {
 		delete(g.held, fetch.Segment)
 	}
-	g.handler.ReleaseRequest(fetch)
+	g.handler.ReleaseRequest(fetch, outcome)
 	return true
 }
 
 // serveHeldRequests answers after one read from the store.
 func (g *gateway) serveHeldRequests(id trace.SegmentID) {
 	for _, fetch := range g.held[id] {
-		g.handler.ReleaseRequest(fetch)
+		g.handler.ReleaseRequest(fetch, sessions.Answered)
 		g.deliverAfter(2*g.simulation.RoundTrip, fetch, true)
 	}
 	delete(g.held, id)

@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -74,9 +75,9 @@ type WindowStatuses [demand.TierCount]string
 type RequestHandler interface {
 	StateDemand(owner *viewer.Viewer) WindowStatuses
 	CloseSession(owner *viewer.Viewer)
-	// ObserveRequest receives every segment request. ReleaseRequest follows if it is held.
-	ObserveRequest(fetch *viewer.Fetch, isHeld bool)
-	ReleaseRequest(fetch *viewer.Fetch)
+	// ObserveRequest receives every segment request. If it is held, ReleaseRequest follows within timeout.
+	ObserveRequest(fetch *viewer.Fetch, isHeld bool) (timeout time.Duration)
+	ReleaseRequest(fetch *viewer.Fetch, outcome sessions.Outcome)
 }
 
 // Simulation is the environment of a Policy.

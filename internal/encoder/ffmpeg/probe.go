@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
@@ -106,6 +108,15 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	}
 	return &segment.Manifest{
 		Duration: duration, Tracks: append(tracks, subtitleTracks...), SourceCosts: p.computeSourceCosts(duration),
-		Warnings: p.data.Description.Warnings,
+		Warnings: p.data.Description.Warnings, SourceBitsPerSecond: p.estimateSourceBitrate(duration),
 	}, nil
+}
+
+// estimateSourceBitrate returns segment.Manifest.SourceBitsPerSecond.
+func (p *titleProbe) estimateSourceBitrate(duration time.Duration) int {
+	bitsPerSecond := int(8 * float64(p.source.Size()) / duration.Seconds())
+	if video := p.data.Description.Video; video != nil && slices.Contains([]string{"hevc", "vp9", "av1"}, video.Codec) {
+		return 2 * bitsPerSecond // These codecs need about half as many bits.
+	}
+	return bitsPerSecond
 }

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"math"
 	"net/http"
 	"net/url"
@@ -16,19 +15,10 @@ import (
 	"github.com/dimora/playhead/internal/token"
 )
 
-const (
-	requestTimeout = 8 * time.Second
-	// retryGracePeriod is the time for which a request that timed out remains
-	// demand. Without it, an encode longer than requestTimeout would be cancelled
-	// before each retry and never finish.
-	retryGracePeriod    = 10 * time.Second
-	maxSessionNameBytes = 128
-)
+const maxSessionNameBytes = 128
 
 // ErrIsolated fails the requests that need another node while the gateway reaches none.
 var ErrIsolated = problem.Errorf(problem.Busy, "this gateway reaches no store node and no scheduler: try another gateway")
-
-var errRequestTimeout = problem.Errorf(problem.Busy, "the request could not be served within %s", requestTimeout)
 
 // Header values that all responses share.
 var (
@@ -52,39 +42,13 @@ type call struct {
 	cluster context.Context
 	ctx     context.Context
 	cancel  context.CancelFunc
+	// timer ends ctx after timeout, or after viewer.RequestTimeout if that is longer.
+	timer   *time.Timer
+	timeout time.Duration
 	// heldAt is zero unless the request has waited for a segment to become ready.
 	heldAt time.Time
 	// releaseDemand ends the demand of a held request.
-	releaseDemand func()
-	// needsGracePeriod is false if the windows of a session outlast the request anyway.
-	needsGracePeriod bool
-}
-
-// getContext starts the request timeout on first use: a cached segment needs no timer.
-func (c *call) getContext() context.Context {
-	if c.ctx == nil {
-		ctx, cancel := context.WithCancelCause(c.request.Context())
-		timer := time.AfterFunc(requestTimeout, func() { cancel(errRequestTimeout) })
-		stopWatching := context.AfterFunc(c.cluster, func() { cancel(ErrIsolated) })
-		c.ctx, c.cancel = ctx, func() {
-			timer.Stop()
-			stopWatching()
-			cancel(nil)
-		}
-	}
-	return c.ctx
-}
-
-func (c *call) releaseResources() {
-	if c.ctx == nil {
-		return
-	}
-	c.cancel()
-	if c.releaseDemand != nil && c.needsGracePeriod && errors.Is(context.Cause(c.ctx), errRequestTimeout) {
-		time.AfterFunc(retryGracePeriod, c.releaseDemand)
-	} else if c.releaseDemand != nil {
-		c.releaseDemand()
-	}
+	releaseDemand func(sessions.Outcome)
 }
 
 // selectTitle sets titleID if the grant allows it.

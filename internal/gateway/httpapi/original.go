@@ -62,7 +62,7 @@ func (s *server) prefetchCopiedSegments(
 			go func() {
 				defer readiness.Release()
 				defer s.prefetchSlots.Release(1)
-				ctx, cancel := context.WithTimeout(s.GetClusterContext(), requestTimeout)
+				ctx, cancel := context.WithTimeout(s.GetClusterContext(), viewer.RequestTimeout)
 				defer cancel()
 				// The next statement retries, and a request for the segment reports the cause.
 				_, _ = readiness.FetchCopied(ctx, key, s.newRemux(title.ID, key, timeline))

@@ -5,19 +5,23 @@ import (
 	"crypto/rand"
 	"net/url"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 func (s *server) getMultivariantPlaylist(c *call) error {
-	if err := c.selectSession(cmp.Or(c.query.Get("session"), rand.Text())); err != nil {
+	heights, err := parseHeights(c.query)
+	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), sessions.MintedPrefix+rand.Text()))); err != nil {
 		return err
 	}
+	s.observePlaylist(c)
 	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err
@@ -30,7 +34,24 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)
-	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, title.Version, formatChildQuery(c))
+	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, heights, title.Version, formatChildQuery(c))
+}
+
+func parseHeights(query url.Values) (heights playlist.Heights, _ error) {
+	for name, height := range map[string]*int{
+		"min_height": &heights.Min, "max_height": &heights.Max, "first_height": &heights.First,
+	} {
+		if text := query.Get(name); text != "" {
+			value, err := strconv.ParseUint(strings.TrimSuffix(strings.ToLower(text), "p"), 10, 16)
+			if *height = int(value); err != nil || value == 0 {
+				return heights, problem.Errorf(codeInvalidRequest, "%s is %.40q, expected a height such as 720 or 720p", name, text)
+			}
+		}
+	}
+	if heights.Max > 0 && heights.Min > heights.Max {
+		return heights, problem.Errorf(codeInvalidRequest, "min_height is %d, expected at most max_height %d", heights.Min, heights.Max)
+	}
+	return heights, nil
 }
 
 func (s *server) getMediaPlaylist(c *call) error {
@@ -42,11 +63,13 @@ func (s *server) getMediaPlaylist(c *call) error {
 	if err != nil {
 		return err
 	}
-	if c.session.Name != "" {
-		s.Sessions.UseViewer(c.session, func(_ time.Duration, v *viewer.Viewer) { v.ObservePlaylist() })
-	}
+	s.observePlaylist(c)
 	setPlaylistHeaders(c)
 	return playlist.WriteMedia(c.writer, manifest.Manifest, track, formatChildQuery(c))
+}
+
+func (s *server) observePlaylist(c *call) {
+	s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { v.ObservePlaylist() })
 }
 
 // setPlaylistHeaders forbids caching, because a playlist contains one viewer's session and token.

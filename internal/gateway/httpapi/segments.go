@@ -24,7 +24,9 @@ func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), hint.SessionID))); err != nil {
 		return key, err
 	}
-	if !key.Track.IsCopied() && !key.Track.IsAligned() {
+	if key.Track.IsCopied() {
+		s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(key) })
+	} else if !key.Track.IsAligned() {
 		s.observeRequest(c, key, 0, hint)
 	}
 	return key, nil
@@ -44,12 +46,29 @@ func (s *server) getSegment(c *call) error {
 		}
 		return err
 	}
+	var wait time.Duration
 	if !c.heldAt.IsZero() {
-		wait := time.Since(c.heldAt)
+		wait = time.Since(c.heldAt)
 		s.counters.encodeWait.Observe(wait.Seconds())
 		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
 	}
+	if key.Track.Kind() == segment.KindVideo {
+		s.reportThroughput(c, wait, key.Index, len(object.Data))
+	}
 	return s.writeObject(c, key.Track, object)
+}
+
+// reportThroughput sets the estimate of Common Media Server Data (CTA-5006), which Shaka averages with its own.
+func (s *server) reportThroughput(c *call, wait time.Duration, index uint32, byteCount int) {
+	s.useViewer(c, func(now time.Duration, v *viewer.Viewer) {
+		if bitsPerSecond, isStock := v.ObserveVideoResponse(now, wait, index, byteCount); isStock {
+			value := `"playhead"` // Without a parameter, it withdraws the previous estimate.
+			if bitsPerSecond > 0 {
+				value += ";etp=" + strconv.Itoa(int(bitsPerSecond/1000))
+			}
+			c.writer.Header()["Cmsd-Dynamic"] = []string{value}
+		}
+	})
 }
 
 func parseSegmentPath(c *call) (segment.Key, error) {
@@ -88,11 +107,7 @@ func (s *server) fetchSegment(c *call, title *storeview.Title, key segment.Key) 
 
 // observeRequest tells the call's session that it requests the encoded segment at key and the extraCount after it.
 func (s *server) observeRequest(c *call, key segment.Key, extraCount uint32, hint viewer.Hint) {
-	if c.session.Name != "" {
-		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
-			v.ObserveJoinedRequest(now, key, extraCount, hint)
-		})
-	}
+	s.useViewer(c, func(now time.Duration, v *viewer.Viewer) { v.ObserveJoinedRequest(now, key, extraCount, hint) })
 }
 
 // findSegment is findTrack, and also checks the index of key.

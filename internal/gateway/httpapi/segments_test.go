@@ -106,7 +106,7 @@ func TestTimeoutIsBusyAndRemainsDemandUntilTheRetry(t *testing.T) {
 		h.requireProblem(response, 503, "busy")
 		require.Equal(h, "1", response.Header().Get("Retry-After"))
 		require.Equal(h, 8*time.Second, time.Since(startedAt))
-		time.Sleep(retryGracePeriod - time.Second)
+		time.Sleep(9 * time.Second)
 		h.requireOneDemand()
 		time.Sleep(2 * time.Second)
 		require.Empty(h, h.schedulers.listDemands())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
@@ -37,7 +38,7 @@ func (s *server) updateSubtitles(c *call, title segment.TitleRef, manifest title
 		key := subtitles.Key(segment.TrackManifest, 0)
 		release, err := s.Sessions.HoldRequest(c.session, viewer.Title{TitleRef: subtitles}, key, 0)
 		if err == nil {
-			time.AfterFunc(requestTimeout+retryGracePeriod, release) // A slow probe must still end.
+			time.AfterFunc(viewer.RequestTimeout, func() { release(sessions.TimedOut) }) // A slow probe must still end.
 		}
 		return err
 	})

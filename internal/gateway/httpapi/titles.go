@@ -154,16 +154,6 @@ func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Mani
 	return manifest, err
 }
 
-// holdRequest makes the call demand for key and the extraCount segments after it, instead of what it waited for before.
-func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key, extraCount uint32) (err error) {
-	if c.releaseDemand != nil {
-		c.releaseDemand()
-	}
-	c.needsGracePeriod = c.session.Name == "" || key.Track == segment.TrackManifest
-	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, extraCount)
-	return err
-}
-
 // selectVersion sets the call's version, unless its title was deleted from the source.
 func (s *server) selectVersion(c *call, text string) error {
 	version, err := segment.ParseVersion(text)

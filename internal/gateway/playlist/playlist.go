@@ -46,11 +46,11 @@ func filterTracks(manifest *segment.Manifest, kind segment.TrackKind) []segment.
 // WriteMultivariant writes the playlist that lists the selected tracks of one title
 // version. query is empty or starts with "?", and is URL-encoded.
 func WriteMultivariant(
-	writer io.Writer, manifest *segment.Manifest, selection Selection, version segment.Version, query string,
+	writer io.Writer, manifest *segment.Manifest, selection Selection, heights Heights, version segment.Version, query string,
 ) error {
 	output := bufio.NewWriter(writer)
 	fmt.Fprint(output, header)
-	variants, audioTracks := listVariants(manifest, selection), ListAlternatives(manifest, segment.KindAudio)
+	variants, audioTracks := listBoundedVariants(manifest, selection, heights), ListAlternatives(manifest, segment.KindAudio)
 	// All variants share their audio, so that a switch between them does not interrupt it.
 	for offset, track := range audioTracks {
 		if len(variants) > 0 && variants[0].Track.IsCopied() {
@@ -73,7 +73,7 @@ func WriteMultivariant(
 	}
 	for _, variant := range variants {
 		fmt.Fprintf(output, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
-			computePeakBitrate(&variant)+computePeakBitrate(audio), variant.BitsPerSecond+audio.BitsPerSecond)
+			computePeakBitrate(&variant)+computePeakBitrate(audio), estimateAverageBitrate(manifest, &variant)+audio.BitsPerSecond)
 		if codecs := strings.Trim(variant.Codec+","+audio.Codec, ","); codecs != "" {
 			fmt.Fprintf(output, `,CODECS="%s"`, sanitizeText(codecs))
 		}
@@ -84,6 +84,17 @@ func WriteMultivariant(
 		fmt.Fprintf(output, "%s\n%s\n", groups, formatURI(variant.Track))
 	}
 	return output.Flush()
+}
+
+// estimateAverageBitrate assumes that the highest rendition needs no more bits than the source. A player's bandwidth
+// estimate on a cold title is a small multiple of the real bitrate, so it would never reach a nominal one far above that.
+func estimateAverageBitrate(manifest *segment.Manifest, variant *segment.TrackInfo) int {
+	renditions := filterTracks(manifest, segment.KindVideo)
+	if manifest.SourceBitsPerSecond == 0 || len(renditions) == 0 || variant.Track.IsCopied() {
+		return variant.BitsPerSecond
+	}
+	highest := renditions[len(renditions)-1].BitsPerSecond
+	return variant.BitsPerSecond * min(manifest.SourceBitsPerSecond, highest) / highest
 }
 
 // computePeakBitrate returns an upper bound of the peak segment bit rate of RFC 8216.

@@ -30,7 +30,7 @@ func newAudio(ordinal uint8, label string) segment.TrackInfo {
 
 func formatMultivariant(t *testing.T, tracks ...segment.TrackInfo) string {
 	var output strings.Builder
-	require.NoError(t, WriteMultivariant(&output, &segment.Manifest{Tracks: tracks}, SelectDefault, 10, "?q"))
+	require.NoError(t, WriteMultivariant(&output, &segment.Manifest{Tracks: tracks}, SelectDefault, Heights{}, 10, "?q"))
 	return strings.ReplaceAll(output.String(), "000000000000000a", "V")
 }
 

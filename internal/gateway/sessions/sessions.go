@@ -4,7 +4,6 @@ package sessions
 import (
 	"context"
 	"hash/maphash"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,21 +18,10 @@ const (
 	shardCount = 256
 	// maxSessionsPerShard is exceeded only by sessions with held requests.
 	maxSessionsPerShard = 1024
-	// idleTimeout is longer than viewer.TTL, so that an estimated playhead outlasts a gap between requests.
-	idleTimeout = 30 * time.Second
 	// shardsPerTick spreads the periodic updates evenly over viewer.UpdateInterval.
 	shardsPerTick   = 32
 	maxHeldRequests = 200_000
 )
-
-// ID identifies a session. A request outside any session has an empty Name.
-type ID struct {
-	// Scope separates the names that holders of different tokens choose.
-	Scope string
-	Name  string
-	// Client is demand.Session.Client. It does not distinguish sessions, because a viewer's address can change.
-	Client uint64
-}
 
 // Table is safe for concurrent use.
 type Table struct {
@@ -50,20 +38,15 @@ type Table struct {
 }
 
 type shard struct {
-	mutex    sync.Mutex
-	sessions map[ID]*session
-}
-
-type session struct {
-	*viewer.Viewer
-	usedAt time.Duration
+	mutex sync.Mutex
+	group *Group
 }
 
 // NewTable returns an empty table whose viewers send their demand to sink. The caller must call Run.
 func NewTable(sink viewer.Sink) *Table {
 	table := &Table{sink: sink, startedAt: time.Now(), seed: maphash.MakeSeed()}
 	for offset := range table.shards {
-		table.shards[offset].sessions = map[ID]*session{}
+		table.shards[offset].group = NewGroup(sink, table.allocateDemandIDs)
 	}
 	return table
 }
@@ -79,53 +62,32 @@ func (t *Table) Run(ctx context.Context) {
 				return
 			}
 		}
-		t.updateShard(&t.shards[offset])
+		t.useGroup(uint64(offset), func(now time.Duration, g *Group) { t.playingUpdateCount.Add(int64(g.UpdateSessions(now))) })
 	}
 }
 
 // UseViewer calls use with exclusive access to the viewer of session id, which it creates if necessary.
 func (t *Table) UseViewer(id ID, use func(now time.Duration, v *viewer.Viewer)) {
-	owner := &t.shards[maphash.String(t.seed, id.Name)%shardCount]
-	owner.mutex.Lock()
-	defer owner.mutex.Unlock()
-	now := time.Since(t.startedAt)
-	current := owner.sessions[ID{Scope: id.Scope, Name: id.Name}]
-	if current == nil {
-		t.evictSessionsLocked(owner, now)
-		current = &session{Viewer: viewer.New(t.sink, t.allocateDemandIDs())}
-		current.SetClient(id.Client)
-		// The name is usually a substring of a request's URL, which must not be retained.
-		owner.sessions[ID{Scope: id.Scope, Name: strings.Clone(id.Name)}] = current
-		t.sessionCount.Add(1)
-	}
-	current.usedAt = now
-	use(now, current.Viewer)
+	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) { use(now, g.GetViewer(now, id)) })
 }
 
-// HoldRequest makes a request for the missing object at key demand, until release is called.
-// The response also needs the extraCount segments after key.
-func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCount uint32) (release func(), err error) {
+// HoldRequest is Group.HoldRequest. The caller must call release once.
+func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCount uint32) (release func(Outcome), err error) {
 	if t.heldCount.Load() >= maxHeldRequests {
 		return nil, problem.Errorf(problem.Busy, "the gateway already holds its limit of %d requests", maxHeldRequests)
 	}
+	hash := maphash.String(t.seed, id.Name)
 	if id.Name == "" {
-		stated := viewer.BuildRequestDemand(title, key, extraCount, demand.Must, 0)
-		stated.Session.Client = id.Client
-		withdraw := t.StateDemand(stated)
-		t.heldCount.Add(1)
-		return func() {
-			withdraw()
-			t.heldCount.Add(-1)
-		}, nil
+		hash = maphash.Comparable(t.seed, key)
 	}
-	var isHeld bool
-	t.UseViewer(id, func(now time.Duration, v *viewer.Viewer) { isHeld = v.HoldJoinedRequest(now, title, key, extraCount) })
-	if !isHeld {
-		return nil, problem.Errorf(problem.Busy, "the session already waits for its limit of %d segments", viewer.MaxHeldSegments)
+	var hold Hold
+	t.useGroup(hash, func(now time.Duration, g *Group) { hold, err = g.HoldRequest(now, id, title, key, extraCount) })
+	if err != nil {
+		return nil, err
 	}
 	t.heldCount.Add(1)
-	return func() {
-		t.UseViewer(id, func(now time.Duration, v *viewer.Viewer) { v.ReleaseRequest(now, key) })
+	return func(outcome Outcome) {
+		t.useGroup(hash, func(now time.Duration, g *Group) { g.ReleaseRequest(now, hold, outcome) })
 		t.heldCount.Add(-1)
 	}, nil
 }
@@ -151,35 +113,14 @@ func (t *Table) CountWatchSeconds() int64 {
 // allocateDemandIDs returns the first of viewer.IDCount unused IDs.
 func (t *Table) allocateDemandIDs() demand.ID { return demand.ID(t.lastDemandID.Add(viewer.IDCount)) }
 
-func (t *Table) updateShard(owner *shard) {
+// useGroup calls use with exclusive access to the shard of hash, and then applies the shard's limit.
+func (t *Table) useGroup(hash uint64, use func(now time.Duration, g *Group)) {
+	owner := &t.shards[hash%shardCount]
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
-	now := time.Since(t.startedAt)
-	for id, current := range owner.sessions {
-		if current.IsPlaying() {
-			t.playingUpdateCount.Add(1)
-		}
-		if current.UpdateDemand(now); now-current.usedAt > idleTimeout {
-			t.removeUnlessHoldingLocked(owner, id, now)
-		}
-	}
-}
-
-// evictSessionsLocked removes random sessions until the shard is below its limit. A
-// session that is still in use is rebuilt by its next request.
-func (t *Table) evictSessionsLocked(owner *shard, now time.Duration) {
-	for id := range owner.sessions {
-		if len(owner.sessions) < maxSessionsPerShard {
-			return
-		}
-		t.removeUnlessHoldingLocked(owner, id, now)
-	}
-}
-
-func (t *Table) removeUnlessHoldingLocked(owner *shard, id ID, now time.Duration) {
-	if current := owner.sessions[id]; !current.HasHeldRequests() {
-		current.WithdrawDemand(now)
-		delete(owner.sessions, id)
-		t.sessionCount.Add(-1)
+	now, previousCount := time.Since(t.startedAt), len(owner.group.sessions)
+	use(now, owner.group)
+	if owner.group.evictSessions(now, maxSessionsPerShard); len(owner.group.sessions) != previousCount {
+		t.sessionCount.Add(int64(len(owner.group.sessions) - previousCount))
 	}
 }

@@ -27,7 +27,7 @@ func TestEvictionBoundsSessionsAndTheirDemand(t *testing.T) {
 			v.StateDemand(now, viewer.Statement{Title: title, Tracks: []segment.Track{segment.Track720p}})
 		})
 	}
-	release()
+	release(Answered)
 	require.EqualValues(t, shardCount*maxSessionsPerShard, table.CountSessions())
 	require.EqualValues(t, table.CountSessions()-1, len(demands))
 }

@@ -71,6 +71,12 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 		e.requestedAt = now
 	}
 	e.latestKey, e.extraCount = key, extraCount
+	v.endRetentions(func(held *heldRequest) bool { return held.key != key && held.key.Track.Kind() == key.Track.Kind() })
+}
+
+// ObserveCopiedRequest ends the estimated demand for the encoded track that the copied segment at key replaces.
+func (v *Viewer) ObserveCopiedRequest(key segment.Key) {
+	v.getEstimate(key.Track).expiresAt = 0
 }
 
 func (v *Viewer) getEstimate(track segment.Track) *estimate {

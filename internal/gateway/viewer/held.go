@@ -18,14 +18,36 @@ const (
 	maxMustLead = demand.MustHorizon + 500*time.Millisecond
 )
 
-// heldRequest represents the requests that wait for one segment. An element with no requests is free.
+const (
+	// RequestTimeout is the time after which a request is refused as busy.
+	RequestTimeout = 8 * time.Second
+	// StockRequestTimeout replaces it for stock players, some of which stop at the first refusal.
+	StockRequestTimeout = 90 * time.Second
+	// hls.js and Shaka close a request after scriptTimeout. They retry a refusal for longer than a timeout.
+	scriptTimeout, scriptTimeoutTolerance = 10 * time.Second, 500 * time.Millisecond
+)
+
+// heldRequest represents the requests that wait for one segment. The zero value is a free element.
 type heldRequest struct {
 	title Title
 	key   segment.Key
 	// extraCount is the number of segments after key that the response also needs.
 	extraCount   uint32
 	requestCount int
-	requestedAt  time.Duration
+	// requestedAt is the time of the first attempt, and attemptedAt that of the latest.
+	requestedAt, attemptedAt time.Duration
+	// retainedUntil is nonzero while the segment remains demand for a retry.
+	retainedUntil time.Duration
+}
+
+func (h *heldRequest) isDemand() bool { return h.requestCount > 0 || h.retainedUntil > 0 }
+
+// GetRequestTimeout returns the time for which the viewer's next request may be held.
+func (v *Viewer) GetRequestTimeout() time.Duration {
+	if v.isStockPlayer() && v.timedOutKey == (segment.Key{}) {
+		return StockRequestTimeout
+	}
+	return RequestTimeout
 }
 
 // HoldRequest makes a request for a missing segment or manifest demand until
@@ -38,7 +60,7 @@ func (v *Viewer) HoldRequest(now time.Duration, title Title, key segment.Key) bo
 func (v *Viewer) HoldJoinedRequest(now time.Duration, title Title, key segment.Key, extraCount uint32) bool {
 	held := v.findHeldRequest(key)
 	if held == nil {
-		offset := slices.IndexFunc(v.held, func(held heldRequest) bool { return held.requestCount == 0 })
+		offset := slices.IndexFunc(v.held, func(held heldRequest) bool { return !held.isDemand() })
 		if offset < 0 {
 			if offset = len(v.held); offset == MaxHeldSegments {
 				return false
@@ -49,7 +71,7 @@ func (v *Viewer) HoldJoinedRequest(now time.Duration, title Title, key segment.K
 		*held = heldRequest{title: title, key: key, requestedAt: now}
 	}
 	held.requestCount++
-	held.extraCount = max(held.extraCount, extraCount)
+	held.extraCount, held.attemptedAt, held.retainedUntil = max(held.extraCount, extraCount), now, 0
 	if e := v.findEstimateAt(key); e != nil {
 		held.requestedAt = e.requestedAt
 		if !v.hasStatement(now) {
@@ -60,8 +82,9 @@ func (v *Viewer) HoldJoinedRequest(now time.Duration, title Title, key segment.K
 	return true
 }
 
-// ReleaseRequest ends one successful HoldRequest.
-func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key) {
+// ReleaseRequest ends one successful HoldRequest. gracePeriod is zero if the request was answered. Otherwise
+// it remains demand for that time, unless a statement or a request for another segment replaces it.
+func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key, gracePeriod time.Duration) {
 	if e := v.findEstimateAt(key); e != nil {
 		// Playback resumes now if it had stalled on this segment.
 		e.moveTo(now, e.title, v.estimatePosition(now, e), e.rate, false)
@@ -70,8 +93,26 @@ func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key) {
 			e.expiresAt = now + TTL
 		}
 	}
-	v.findHeldRequest(key).requestCount--
+	held := v.findHeldRequest(key)
+	held.requestCount--
+	if gracePeriod > 0 && (key.Track == segment.TrackManifest || v.findEstimateAt(key) != nil && v.stated.title != key.Title) {
+		held.retainedUntil = now + gracePeriod
+	}
+	if gracePeriod > 0 && (now-held.attemptedAt-scriptTimeout).Abs() < scriptTimeoutTolerance {
+		v.timedOutKey = key
+	} else if gracePeriod == 0 && key.Track.Kind() == v.timedOutKey.Track.Kind() {
+		v.timedOutKey = segment.Key{}
+	}
 	v.UpdateDemand(now)
+}
+
+// endRetentions ends the grace periods of the requests that isEnded selects.
+func (v *Viewer) endRetentions(isEnded func(held *heldRequest) bool) {
+	for offset := range v.held {
+		if held := &v.held[offset]; held.retainedUntil > 0 && isEnded(held) {
+			held.retainedUntil = 0
+		}
+	}
 }
 
 // findEstimateAt returns the estimate whose latest request is key, or nil.
@@ -84,7 +125,7 @@ func (v *Viewer) findEstimateAt(key segment.Key) *estimate {
 
 func (v *Viewer) findHeldRequest(key segment.Key) *heldRequest {
 	for offset := range v.held {
-		if held := &v.held[offset]; held.requestCount > 0 && held.key == key {
+		if held := &v.held[offset]; held.isDemand() && held.key == key {
 			return held
 		}
 	}
@@ -102,10 +143,11 @@ func (v *Viewer) countHeldRequests(kind segment.TrackKind) (count int) {
 
 // updateHeldDemand gives each held request that the playhead's windows do not cover a demand of its own.
 func (v *Viewer) updateHeldDemand(now time.Duration) {
+	v.endRetentions(func(held *heldRequest) bool { return now >= held.retainedUntil })
 	extraMustCount := 0
 	for offset := range v.held {
 		var own demand.Demand
-		if held := &v.held[offset]; held.requestCount > 0 && !v.isCovered(held, demand.Must) {
+		if held := &v.held[offset]; held.isDemand() && !v.isCovered(held, demand.Must) {
 			lead, isStatedTrack := v.computeLead(now, held.key, held.extraCount)
 			// A request that keeps failing becomes urgent before the player stops retrying.
 			lead = max(min(lead, demand.SoonHorizon-(now-held.requestedAt)), 0)

@@ -65,18 +65,32 @@ type Viewer struct {
 
 	estimates [estimateCount]estimate
 	held      []heldRequest
+
+	throughput         throughputMeter
+	hasFetchedPlaylist bool
+	// timedOutKey is set from a disconnect after scriptTimeout until a held request of that kind of track is answered.
+	timedOutKey segment.Key
 }
 
 // New returns a viewer without demand, which uses the IDs [firstID, firstID+IDCount).
 func New(sink Sink, firstID demand.ID) *Viewer {
-	return &Viewer{sink: sink, session: demand.Session{ID: firstID, Stage: demand.LoneRequest}, sent: make([]*demand.Demand, firstHeldSlot)}
+	return &Viewer{
+		sink: sink, session: demand.Session{ID: firstID, Stage: demand.LoneRequest}, sent: make([]*demand.Demand, firstHeldSlot),
+	}
 }
 
 // SetClient sets demand.Session.Client.
 func (v *Viewer) SetClient(client uint64) { v.session.Client = client }
 
 // ObservePlaylist records a request for a playlist, which tells a player from a download tool.
-func (v *Viewer) ObservePlaylist() { v.advanceStage(demand.Newcomer) }
+func (v *Viewer) ObservePlaylist() {
+	v.hasFetchedPlaylist = true
+	v.advanceStage(demand.Newcomer)
+}
+
+func (v *Viewer) isStockPlayer() bool {
+	return v.hasFetchedPlaylist && v.stated.title == segment.TitleVersion{}
+}
 
 // HasPlayed reports whether the playhead has ever advanced.
 func (v *Viewer) HasPlayed() bool { return v.session.Stage == demand.Playing }
@@ -109,6 +123,7 @@ func (v *Viewer) RestateDemand(now time.Duration) {
 // WithdrawDemand ends the stated and estimated demand. Held requests remain demand until their release.
 func (v *Viewer) WithdrawDemand(now time.Duration) {
 	v.statementExpiresAt = 0
+	v.endRetentions(func(*heldRequest) bool { return true })
 	v.expireEstimates()
 	v.UpdateDemand(now)
 }

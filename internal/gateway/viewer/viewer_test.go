@@ -55,7 +55,7 @@ func (f *fixture) requestMissing(index uint32, cmcd string) {
 }
 
 func (f *fixture) releaseRequest(index uint32) {
-	f.viewer.ReleaseRequest(f.now, title.Key(segment.Track720p, index))
+	f.viewer.ReleaseRequest(f.now, title.Key(segment.Track720p, index), 0)
 }
 
 // listIndexes returns the indexes that are demanded at tier or a more urgent one.
@@ -227,7 +227,7 @@ func TestDemandStaysWithinOneViewersShare(t *testing.T) {
 			},
 			"release": func(*rapid.T) {
 				if len(held) > 0 {
-					f.viewer.ReleaseRequest(f.now, held[0])
+					f.viewer.ReleaseRequest(f.now, held[0], rapid.SampledFrom([]time.Duration{0, TTL}).Draw(t, "gracePeriod"))
 					held = held[1:]
 				}
 			},
@@ -240,7 +240,7 @@ func TestDemandStaysWithinOneViewersShare(t *testing.T) {
 			},
 		})
 		for _, key := range held {
-			f.viewer.ReleaseRequest(f.now, key)
+			f.viewer.ReleaseRequest(f.now, key, 0)
 		}
 		f.advanceTime(TTL)
 		require.Empty(t, f.demands)

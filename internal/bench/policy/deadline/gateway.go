@@ -2,13 +2,14 @@ package deadline
 
 import (
 	"cmp"
-	"slices"
+	"strconv"
 	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	gatewayviewer "github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -23,58 +24,37 @@ type gateway struct {
 	*simulator.Loop
 	id dispatch.GatewayID
 	// admissions is indexed by shard.
-	admissions []demand.Admission
-	// sessionsByViewer holds the latest session of each viewer, and liveSessions all that have not expired.
-	sessionsByViewer []*session
-	liveSessions     []*session
-	sessionCount     int
+	admissions   []demand.Admission
+	sessions     *sessions.Group
+	lastDemandID demand.ID
+	holds        map[*viewer.Fetch]sessions.Hold
+	// shardsByDemand holds the shard on which each demand is stated.
+	shardsByDemand map[demand.ID]*shard
 }
 
 func (c *cluster) AddGateway(loop *simulator.Loop) simulator.RequestHandler {
 	added := &gateway{
 		cluster: c, Loop: loop, id: dispatch.GatewayID(len(c.gateways)), admissions: make([]demand.Admission, c.ShardCount),
-		sessionsByViewer: make([]*session, len(c.simulation.Trace.ViewerIDs)),
+		holds: map[*viewer.Fetch]sessions.Hold{}, shardsByDemand: map[demand.ID]*shard{},
 	}
+	added.sessions = sessions.NewGroup(added, func() demand.ID {
+		added.lastDemandID += gatewayviewer.IDCount
+		return added.lastDemandID
+	})
 	c.gateways = append(c.gateways, added)
-	loop.RunEvery(0, gatewayviewer.UpdateInterval, added.updateSessions)
+	loop.RunEvery(0, gatewayviewer.UpdateInterval, func() bool {
+		added.sessions.UpdateSessions(loop.Now())
+		return true
+	})
 	return added
 }
 
-// session is the gateway's state for one viewer session, and the router of its demand.
-type session struct {
-	gateway  *gateway
-	core     *gatewayviewer.Viewer
-	owner    *viewer.Viewer
-	number   int
-	activeAt time.Duration
-	// shards holds the shard on which each demand ID of core is stated, or nil.
-	shards []*shard
+func getSessionID(owner *viewer.Viewer) sessions.ID {
+	return sessions.ID{Scope: strconv.Itoa(owner.SessionNumber), Name: sessions.MintedPrefix + strconv.Itoa(owner.Index)}
 }
 
-func (g *gateway) getSession(owner *viewer.Viewer) *session {
-	current := g.sessionsByViewer[owner.Index]
-	if current == nil || current.number != owner.SessionNumber {
-		current = &session{gateway: g, owner: owner, number: owner.SessionNumber}
-		g.sessionCount++
-		current.core = gatewayviewer.New(current, demand.ID(g.sessionCount*gatewayviewer.IDCount))
-		current.core.ObservePlaylist()
-		g.sessionsByViewer[owner.Index], g.liveSessions = current, append(g.liveSessions, current)
-	}
-	current.activeAt = g.Now()
-	return current
-}
-
-func (g *gateway) updateSessions() bool {
-	now := g.Now()
-	g.liveSessions = slices.DeleteFunc(g.liveSessions, func(live *session) bool {
-		live.core.UpdateDemand(now)
-		isExpired := now-live.activeAt > gatewayviewer.TTL
-		if isExpired && g.sessionsByViewer[live.owner.Index] == live {
-			g.sessionsByViewer[live.owner.Index] = nil
-		}
-		return isExpired
-	})
-	return true
+func (g *gateway) getViewer(owner *viewer.Viewer) *gatewayviewer.Viewer {
+	return g.sessions.GetViewer(g.Now(), getSessionID(owner))
 }
 
 func (g *gateway) StateDemand(owner *viewer.Viewer) (statuses simulator.WindowStatuses) {
@@ -86,7 +66,7 @@ func (g *gateway) StateDemand(owner *viewer.Viewer) (statuses simulator.WindowSt
 		end := owner.Position + time.Duration(float64(demand.MustHorizon)*cmp.Or(owner.Rate, 1))
 		statement.Intervals = []gatewayviewer.Interval{{Tier: demand.Must, Start: owner.Position, End: end}}
 	}
-	intervals, _ := g.getSession(owner).core.StateDemand(g.Now(), statement)
+	intervals, _ := g.getViewer(owner).StateDemand(g.Now(), statement)
 	admission := g.admissions[stated.shard.index].ResolveForTitle(stated.TitleHash)
 	for _, interval := range intervals {
 		statuses[interval.Tier] = client.StatusAccepted
@@ -98,11 +78,11 @@ func (g *gateway) StateDemand(owner *viewer.Viewer) (statuses simulator.WindowSt
 }
 
 func (g *gateway) CloseSession(owner *viewer.Viewer) {
-	g.getSession(owner).core.WithdrawDemand(g.Now())
+	g.getViewer(owner).WithdrawDemand(g.Now())
 }
 
-func (g *gateway) ObserveRequest(fetch *viewer.Fetch, isHeld bool) {
-	core, now, requested := g.getSession(fetch.Viewer).core, g.Now(), g.titles[fetch.Segment.TitleIndex]
+func (g *gateway) ObserveRequest(fetch *viewer.Fetch, isHeld bool) (timeout time.Duration) {
+	core, now, requested := g.getViewer(fetch.Viewer), g.Now(), g.titles[fetch.Segment.TitleIndex]
 	key := requested.Key(fetch.Segment.Track, fetch.Segment.Index)
 	var hint gatewayviewer.Hint
 	if g.simulation.Player.HasCMCD {
@@ -111,33 +91,30 @@ func (g *gateway) ObserveRequest(fetch *viewer.Fetch, isHeld bool) {
 	core.ObserveRequest(now, key, hint)
 	if isHeld {
 		// A must window is always shorter than gatewayviewer.MaxHeldSegments.
-		core.HoldRequest(now, requested.Title, key)
+		g.holds[fetch], _ = g.sessions.HoldRequest(now, getSessionID(fetch.Viewer), requested.Title, key, 0)
 	}
+	return core.GetRequestTimeout()
 }
 
-func (g *gateway) ReleaseRequest(fetch *viewer.Fetch) {
-	id := fetch.Segment
-	g.getSession(fetch.Viewer).core.ReleaseRequest(g.Now(), g.titles[id.TitleIndex].Key(id.Track, id.Index))
+func (g *gateway) ReleaseRequest(fetch *viewer.Fetch, outcome sessions.Outcome) {
+	g.sessions.ReleaseRequest(g.Now(), g.holds[fetch], outcome)
+	delete(g.holds, fetch)
 }
 
 // SetDemand implements gatewayviewer.Sink.
-func (s *session) SetDemand(id demand.ID, stated demand.Demand) {
-	owner := s.gateway.titlesByVersion[stated.Title.TitleVersion].shard
-	s.routeDemand(id, owner)
-	owner.sendInput(s.gateway.Loop, func(now time.Duration) { owner.core.SetDemand(now, s.gateway.id, id, stated) })
+func (g *gateway) SetDemand(id demand.ID, stated demand.Demand) {
+	owner := g.titlesByVersion[stated.Title.TitleVersion].shard
+	if g.shardsByDemand[id] != owner {
+		g.WithdrawDemand(id)
+		g.shardsByDemand[id] = owner
+	}
+	owner.sendInput(g.Loop, func(now time.Duration) { owner.core.SetDemand(now, g.id, id, stated) })
 }
 
 // WithdrawDemand implements gatewayviewer.Sink.
-func (s *session) WithdrawDemand(id demand.ID) { s.routeDemand(id, nil) }
-
-// routeDemand withdraws demand id from its shard, unless that shard is owner.
-func (s *session) routeDemand(id demand.ID, owner *shard) {
-	offset := int(id % gatewayviewer.IDCount)
-	for len(s.shards) <= offset {
-		s.shards = append(s.shards, nil)
+func (g *gateway) WithdrawDemand(id demand.ID) {
+	if owner := g.shardsByDemand[id]; owner != nil {
+		delete(g.shardsByDemand, id)
+		owner.sendInput(g.Loop, func(now time.Duration) { owner.core.WithdrawDemand(now, g.id, id) })
 	}
-	if previous := s.shards[offset]; previous != nil && previous != owner {
-		previous.sendInput(s.gateway.Loop, func(now time.Duration) { previous.core.WithdrawDemand(now, s.gateway.id, id) })
-	}
-	s.shards[offset] = owner
 }

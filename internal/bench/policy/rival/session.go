@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	gatewayviewer "github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -47,9 +48,12 @@ func (s *scheduler) CloseSession(owner *viewer.Viewer) {
 	s.sendPlayhead(s.getSession(owner), playhead{})
 }
 
-func (s *scheduler) ObserveRequest(fetch *viewer.Fetch, _ bool) { s.StateDemand(fetch.Viewer) }
+func (s *scheduler) ObserveRequest(fetch *viewer.Fetch, _ bool) (timeout time.Duration) {
+	s.StateDemand(fetch.Viewer)
+	return gatewayviewer.RequestTimeout
+}
 
-func (*scheduler) ReleaseRequest(*viewer.Fetch) {}
+func (*scheduler) ReleaseRequest(*viewer.Fetch, sessions.Outcome) {}
 
 func (s *scheduler) getSession(owner *viewer.Viewer) *session {
 	if current := s.sessionsByViewer[owner.Index]; current != nil && current.number == owner.SessionNumber {

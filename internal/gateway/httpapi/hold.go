@@ -1,0 +1,77 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var errRequestTimeout = errors.New("the request could not be served")
+
+// getContext starts the request timeout on first use: a cached segment needs no timer.
+func (c *call) getContext() context.Context {
+	if c.ctx == nil {
+		ctx, cancel := context.WithCancelCause(c.request.Context())
+		startedAt := time.Now()
+		c.timer = time.AfterFunc(max(c.timeout, viewer.RequestTimeout), func() {
+			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(startedAt).Round(time.Second)))
+		})
+		stopWatching := context.AfterFunc(c.cluster, func() { cancel(ErrIsolated) })
+		c.ctx, c.cancel = ctx, func() {
+			c.timer.Stop()
+			stopWatching()
+			cancel(nil)
+		}
+	}
+	return c.ctx
+}
+
+// useViewer calls use with the viewer of the call's session, if it has one, and adopts that viewer's request timeout.
+func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer)) {
+	if c.session.Name == "" {
+		return
+	}
+	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
+		use(now, v)
+		if timeout := v.GetRequestTimeout(); timeout > max(c.timeout, viewer.RequestTimeout) {
+			if c.timeout = timeout; c.timer != nil {
+				c.timer.Reset(timeout)
+			}
+		}
+	})
+}
+
+// holdRequest makes the call demand for key and the extraCount segments after it, instead of what it waited for before.
+func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key, extraCount uint32) (err error) {
+	if c.releaseDemand != nil {
+		c.releaseDemand(sessions.Answered)
+	}
+	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, extraCount)
+	return err
+}
+
+// releaseHold ends the demand of a held request, unless a retry is likely to follow.
+func (c *call) releaseHold() {
+	switch {
+	case c.releaseDemand == nil:
+	case errors.Is(context.Cause(c.ctx), errRequestTimeout):
+		c.releaseDemand(sessions.TimedOut)
+	case c.request.Context().Err() != nil:
+		c.releaseDemand(sessions.Disconnected)
+	default:
+		c.releaseDemand(sessions.Answered)
+	}
+	c.releaseDemand = nil
+}
+
+func (c *call) releaseResources() {
+	if c.ctx != nil {
+		c.releaseHold()
+		c.cancel()
+	}
+}

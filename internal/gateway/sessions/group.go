@@ -1,0 +1,103 @@
+package sessions
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/viewer"
+)
+
+const (
+	// idleTimeout is longer than viewer.TTL, so that an estimated playhead outlasts a gap between requests.
+	idleTimeout = 30 * time.Second
+	// MintedPrefix starts the session names that playlists mint, so that every gateway recognizes their players.
+	MintedPrefix = "minted_"
+)
+
+// ID identifies a session. A request outside any session has an empty Name.
+type ID struct {
+	// Scope separates the names that holders of different tokens choose.
+	Scope string
+	Name  string
+	// Client is demand.Session.Client. It does not distinguish sessions, because a viewer's address can change.
+	Client uint64
+}
+
+// Group creates and expires sessions, and holds their requests. It has no clock
+// or lock, so the gateway and the simulator run the same code.
+type Group struct {
+	sink viewer.Sink
+	// allocateDemandIDs returns the first of viewer.IDCount unused IDs.
+	allocateDemandIDs func() demand.ID
+	// sessions is in the order of creation, which makes updates deterministic.
+	sessions     []*session
+	sessionsByID map[ID]*session
+	loneHolds    map[loneKey]*loneHold
+	// retentions holds the references to loneHolds that outlive their requests.
+	retentions []retention
+}
+
+type session struct {
+	*viewer.Viewer
+	id     ID
+	usedAt time.Duration
+}
+
+// NewGroup returns an empty group whose viewers send their demand to sink.
+func NewGroup(sink viewer.Sink, allocateDemandIDs func() demand.ID) *Group {
+	return &Group{
+		sink: sink, allocateDemandIDs: allocateDemandIDs, sessionsByID: map[ID]*session{}, loneHolds: map[loneKey]*loneHold{},
+	}
+}
+
+// GetViewer returns the viewer of session id, which it creates if necessary.
+func (g *Group) GetViewer(now time.Duration, id ID) *viewer.Viewer {
+	current := g.sessionsByID[ID{Scope: id.Scope, Name: id.Name}]
+	if current == nil {
+		// The name is usually a substring of a request's URL, which must not be retained.
+		current = &session{Viewer: viewer.New(g.sink, g.allocateDemandIDs()), id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}}
+		if current.SetClient(id.Client); strings.HasPrefix(id.Name, MintedPrefix) {
+			current.ObservePlaylist()
+		}
+		g.sessionsByID[current.id], g.sessions = current, append(g.sessions, current)
+	}
+	current.usedAt = now
+	return current.Viewer
+}
+
+// UpdateSessions updates all demand and removes idle sessions. The owner calls it every viewer.UpdateInterval.
+func (g *Group) UpdateSessions(now time.Duration) (playingCount int) {
+	g.expireRetentions(now)
+	g.sessions = slices.DeleteFunc(g.sessions, func(current *session) bool {
+		if current.IsPlaying() {
+			playingCount++
+		}
+		current.UpdateDemand(now)
+		return now-current.usedAt > idleTimeout && g.endUnlessHolding(now, current)
+	})
+	return playingCount
+}
+
+// evictSessions removes the sessions beyond maxCount, oldest first, and those that have
+// played last. A session that is still in use is rebuilt by its next request.
+func (g *Group) evictSessions(now time.Duration, maxCount int) {
+	for _, hasPlayed := range [...]bool{false, true} {
+		if len(g.sessions) > maxCount {
+			g.sessions = slices.DeleteFunc(g.sessions, func(current *session) bool {
+				return len(g.sessionsByID) > maxCount && current.HasPlayed() == hasPlayed && current.usedAt < now &&
+					g.endUnlessHolding(now, current)
+			})
+		}
+	}
+}
+
+func (g *Group) endUnlessHolding(now time.Duration, ended *session) bool {
+	if ended.HasHeldRequests() {
+		return false
+	}
+	ended.WithdrawDemand(now)
+	delete(g.sessionsByID, ended.id)
+	return true
+}

@@ -1,0 +1,47 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// minTransferGap is the shortest gap that a player can need. A shorter one means parallel requests.
+	minTransferGap = 2 * time.Millisecond
+	// maxSampleGap excludes the gaps of a player whose buffer is full, which would understate the throughput.
+	maxSampleGap = 500 * time.Millisecond
+	// maxTransferGap is the longest gap of a player that keeps up. A longer one means a slow link or a pause.
+	maxTransferGap = segment.Duration * 8 / 5
+	// turnaroundTime is the part of a gap that a player spends on the previous segment and the round trip.
+	// Its subtraction raises a sample by at most maxTurnaroundGain.
+	turnaroundTime     = 50 * time.Millisecond
+	maxTurnaroundGain  = 8
+	throughputLifetime = time.Minute
+)
+
+// throughputMeter estimates the bandwidth to a player from the gap between the start of one video response and
+// the next request. Unlike TCP statistics, that covers proxies, and unlike the player's own estimate, no encode wait.
+type throughputMeter struct {
+	latestIndex, latestByteCount uint32
+	respondedAt                  time.Duration
+	// bitsPerSecond is the highest value that two consecutive samples have reached, at measuredAt.
+	latestSample, bitsPerSecond float64
+	measuredAt                  time.Duration
+}
+
+// ObserveVideoResponse records the start of a response that was held for wait. It returns
+// the throughput to a stock player, which is zero while unknown, and false for any other viewer.
+func (v *Viewer) ObserveVideoResponse(now, wait time.Duration, index uint32, byteCount int) (bitsPerSecond float64, _ bool) {
+	m := &v.throughput
+	gap, sample := now-wait-m.respondedAt, 0.0
+	if index == m.latestIndex+1 && gap >= minTransferGap && gap <= maxSampleGap {
+		sample = 8 * float64(m.latestByteCount) / max(gap-turnaroundTime, gap/maxTurnaroundGain).Seconds()
+	}
+	confirmed := min(sample, m.latestSample)
+	if confirmed >= m.bitsPerSecond || gap > maxTransferGap || now-m.measuredAt > throughputLifetime {
+		m.bitsPerSecond, m.measuredAt = confirmed, now
+	}
+	m.latestIndex, m.latestByteCount, m.respondedAt, m.latestSample = index, uint32(byteCount), now, sample
+	return m.bitsPerSecond, v.isStockPlayer()
+}
