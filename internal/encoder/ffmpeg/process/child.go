@@ -17,10 +17,12 @@ import (
 
 // child is a started process and the parent's ends of its pipes.
 type child struct {
-	arguments                      []string
-	process                        *os.Process
-	stdin, filter, options, stdout *os.File
-	log                            *logReader
+	arguments     []string
+	process       *os.Process
+	stdin, stdout *os.File
+	// The process reads Command.Filter, EncoderOptions and Chapters from the descriptors 3, 4 and 5.
+	filter, options, chapters *os.File
+	log                       *logReader
 	// proxy is nil unless the process reads Command.Source.
 	proxy *sourceproxy.Proxy
 	// exitErr is valid once exited is closed.
@@ -49,9 +51,10 @@ func startProcess(command Command, environment ...string) (*child, error) {
 	stdinReader, stdinWriter, stdinErr := os.Pipe()
 	filterReader, filterWriter, filterErr := os.Pipe()
 	optionsReader, optionsWriter, optionsErr := os.Pipe()
+	chaptersReader, chaptersWriter, chaptersErr := os.Pipe()
 	stdoutReader, stdoutWriter, stdoutErr := os.Pipe()
 	stderrReader, stderrWriter, stderrErr := os.Pipe()
-	defer closeFiles(stdinReader, filterReader, optionsReader, stdoutWriter, stderrWriter)
+	defer closeFiles(stdinReader, filterReader, optionsReader, chaptersReader, stdoutWriter, stderrWriter)
 
 	cmd := exec.Command("ffmpeg", "-nostdin")
 	if command.IsProbe {
@@ -60,19 +63,19 @@ func startProcess(command Command, environment ...string) (*child, error) {
 	cmd.Args = slices.Concat(cmd.Args, logArguments, command.Arguments)
 	cmd.Env = slices.Concat(listLoaderEnvironment(), environment)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdinReader, stdoutWriter, stderrWriter
-	cmd.ExtraFiles = []*os.File{filterReader, optionsReader}
+	cmd.ExtraFiles = []*os.File{filterReader, optionsReader, chaptersReader}
 	cmd.SysProcAttr = newProcessAttributes()
-	err := errors.Join(stdinErr, filterErr, optionsErr, stdoutErr, stderrErr)
+	err := errors.Join(stdinErr, filterErr, optionsErr, chaptersErr, stdoutErr, stderrErr)
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
-		closeFiles(stdinWriter, filterWriter, optionsWriter, stdoutReader, stderrReader)
+		closeFiles(stdinWriter, filterWriter, optionsWriter, chaptersWriter, stdoutReader, stderrReader)
 		return nil, fmt.Errorf("start %s: %w", cmd.Args[0], err)
 	}
 	c := &child{
 		arguments: command.Arguments, process: cmd.Process, exited: make(chan struct{}),
-		stdin: stdinWriter, filter: filterWriter, options: optionsWriter, stdout: stdoutReader,
+		stdin: stdinWriter, filter: filterWriter, options: optionsWriter, chapters: chaptersWriter, stdout: stdoutReader,
 		log: newLogReader(stderrReader, cmd.Process),
 	}
 	go func() {
@@ -106,6 +109,8 @@ func listLoaderEnvironment() []string {
 // writeInputs leaves the standard input open if command.Feed fails.
 func (c *child) writeInputs(command Command) error {
 	// A write fails only if the process has exited, which the reader of its output reports.
+	_, _ = c.chapters.WriteString(command.Chapters)
+	closeFiles(c.chapters)
 	_, _ = c.options.WriteString(strings.Join(command.EncoderOptions, "\n"))
 	closeFiles(c.options)
 	_, _ = c.filter.WriteString(command.Filter)
@@ -153,7 +158,7 @@ func (c *child) supervise(ctx context.Context, suspension *encoder.Suspension) {
 
 func (c *child) kill() {
 	_ = c.process.Kill() // Fails only if the process has exited.
-	closeFiles(c.stdin, c.filter, c.options, c.stdout)
+	closeFiles(c.stdin, c.filter, c.options, c.chapters, c.stdout)
 	if c.proxy != nil {
 		c.proxy.Close()
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -22,10 +23,10 @@ type Command struct {
 	Arguments []string
 	// Source is the file that sourceproxy.ListInputArguments refers to.
 	Source *io.SectionReader
-	// Filter is the filter graph, and EncoderOptions holds codec options as
-	// name=value. Runner.ListDeferredArguments applies both.
-	Filter         string
-	EncoderOptions []string
+	// Filter is the filter graph, Chapters is the output's chapters as FFMETADATA, and EncoderOptions
+	// holds codec and muxer options as name=value. Runner.AddDeferredArguments applies them.
+	Filter, Chapters string
+	EncoderOptions   []string
 	// Feed writes the standard input. If it fails, the process is killed before
 	// it can take the failure for the end of the stream.
 	Feed func(io.Writer) error
@@ -61,13 +62,18 @@ func NewRunner() (*Runner, error) {
 	return runner, runner.ReloadInstallation()
 }
 
-// ListDeferredArguments returns the output options that apply command.Filter and command.EncoderOptions.
-// ffmpeg reads both from pipes after it has opened its input, so one spare process can serve any of them.
-func (r *Runner) ListDeferredArguments(command Command) []string {
-	arguments, version := []string{"-/filter", "pipe:3"}, r.GetVersion()
+// AddDeferredArguments extends command.Arguments, which name one input, to apply the filter, chapters and options.
+// ffmpeg reads them from pipes after it has opened that input, so one spare process can serve any of them.
+func (r *Runner) AddDeferredArguments(command Command) []string {
+	filterOption, version := "-/filter", r.GetVersion()
 	if version < libavformatOfFFmpeg7 {
-		arguments[0] = "-filter_script"
+		filterOption = "-filter_script"
 	}
+	inputEnd := slices.Index(command.Arguments, "-i") + 2
+	arguments := slices.Concat(
+		// With the chapters as a second input, ffmpeg 5.1 would poll a reader thread every 10 ms.
+		[]string{"-thread_queue_size", "0"}, command.Arguments[:inputEnd],
+		[]string{"-f", "ffmetadata", "-i", "pipe:5", "-map_chapters", "1", filterOption, "pipe:3"}, command.Arguments[inputEnd:])
 	if version < libavformatOfFFmpeg8 {
 		return append(arguments, "-fpre", "/dev/fd/4")
 	}

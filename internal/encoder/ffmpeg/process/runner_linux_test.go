@@ -30,7 +30,7 @@ func newRunner(t *testing.T) *Runner {
 
 // newFilterCommand returns a command that passes "abcd" through an audio filter, and whose feed ends with feedErr.
 func newFilterCommand(runner *Runner, filter string, feedErr error) Command {
-	arguments := append(strings.Fields("-f u8 -i pipe:0"), runner.ListDeferredArguments(Command{})...)
+	arguments := runner.AddDeferredArguments(Command{Arguments: strings.Fields("-f u8 -i pipe:0")})
 	return Command{
 		Arguments: append(arguments, "-f", "u8", "pipe:1"), Filter: filter, IsRecurring: true,
 		Feed: func(stdin io.Writer) error {

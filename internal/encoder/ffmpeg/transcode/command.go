@@ -18,6 +18,7 @@ import (
 // that flv.Reader can read while it is written, with unshifted timestamps.
 var encoderArguments = []string{
 	"-c:a", "aac", "-c:v", "libx264", "-fps_mode", "passthrough", "-bsf:v", "filter_units=remove_types=6",
+	"-force_key_frames", "chapters-0.001", // ffmpeg 6 and later can round the start of a chapter past its frame.
 	"-f", "flv", "-flvflags", "no_duration_filesize+no_metadata", "-avoid_negative_ts", "disabled",
 }
 
@@ -54,8 +55,8 @@ func (j *Job) buildCommand(command process.Command, filter string, outputArgumen
 	command.Arguments = slices.Concat(
 		// The video filter graph is kept when the resolution changes, because it counts frames.
 		[]string{"-copyts", "-filter_threads", filterThreads, "-threads", decoderThreads, "-noautorotate", "-reinit_filter:v", "0"},
-		command.Arguments, j.Runner.ListDeferredArguments(command),
-		[]string{"-map_metadata", "-1", "-map_chapters", "-1"}, outputArguments, []string{"pipe:1"})
+		j.Runner.AddDeferredArguments(command),
+		[]string{"-map_metadata", "-1"}, outputArguments, []string{"pipe:1"})
 	return command
 }
 

@@ -48,7 +48,7 @@ func encodeInitSegment(t *testing.T, runner *process.Runner, track segment.Track
 	isLevel := func(option string) bool { return strings.HasPrefix(option, "level=") }
 	command := job.buildCommand(process.Command{
 		Arguments:      []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"},
-		EncoderOptions: slices.DeleteFunc(job.listX264Options(hasBFrames, "infinite"), isLevel),
+		EncoderOptions: slices.DeleteFunc(job.listX264Options(hasBFrames), isLevel),
 	}, outputFormatFilter, encoderArguments)
 	require.NoError(t, runner.Run(t.Context(), command, func(output io.Reader) error {
 		packets := flv.NewReader(output)

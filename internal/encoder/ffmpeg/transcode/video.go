@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
@@ -16,9 +17,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/segment"
 )
-
-// minKeyframeInterval is the smallest keyint that leaves x264's profile, B-frames and lookahead as they are.
-const minKeyframeInterval = 16
 
 // EncodeVideo encodes the segments of a video rendition in one process, so that each source frame is decoded once.
 // For a part it emits a fragment with the frames of that part, or no bytes if the part has no frame.
@@ -40,10 +38,8 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
 		}
-		keyframeInterval, keyframeArguments := job.planKeyframes()
-		in.Command.EncoderOptions = job.listX264Options(hasBFrames, keyframeInterval)
-		command := job.buildCommand(in.Command, filter, slices.Concat(encoderArguments, keyframeArguments))
-		command.IsRecurring = command.IsRecurring && keyframeArguments == nil
+		in.Command.EncoderOptions, in.Command.Chapters = job.listX264Options(hasBFrames), job.formatKeyframeChapters()
+		command := job.buildCommand(in.Command, filter, encoderArguments)
 		monitor := newDamageMonitor(in, video.End-job.Origin)
 		command.VisitLogLine = monitor.visitLine
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
@@ -74,28 +70,20 @@ func (j *Job) buildVideoWindow(video *probe.Video, firstFrame, endFrame int64) i
 	return window
 }
 
-// planKeyframes returns the keyint of x264 and the output arguments that make the first frame of each
-// segment, on the grid or aligned, a keyframe. Arguments are needed only if those frames are not evenly spaced.
-func (j *Job) planKeyframes() (interval string, arguments []string) {
+// formatKeyframeChapters returns a chapter for the first frame of each segment, on the grid or aligned.
+// Chapters are the only list of keyframes that every version of ffmpeg reads after it has started.
+func (j *Job) formatKeyframeChapters() string {
 	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
 	keyframes := j.Manifest.ListAlignedKeyframes(j.Track, firstFrame+1, endFrame)
 	for index := j.Segments.Start + 1; index < j.Segments.End; index++ {
 		keyframes = append(keyframes, j.computeFirstFrame(index))
 	}
-	period := j.getTrackInfo().FrameRate.FirstFrame(1)
-	if len(keyframes) == 1 && keyframes[0]-firstFrame >= endFrame-keyframes[0] {
-		period = keyframes[0] - firstFrame
+	var chapters strings.Builder
+	rate := j.getTrackInfo().FrameRate
+	for _, frame := range slices.Compact(slices.Sorted(slices.Values(keyframes))) {
+		fmt.Fprintf(&chapters, "[CHAPTER]\nTIMEBASE=%d/%d\nSTART=%[3]d\nEND=%[3]d\n", rate.Seconds, rate.Frames, frame-firstFrame)
 	}
-	period = max(period, minKeyframeInterval)
-	expression, isPeriodic := "expr:eq(n,0)", true
-	for _, frame := range keyframes {
-		isPeriodic = isPeriodic && (frame-firstFrame)%period == 0
-		expression += fmt.Sprintf("+eq(n,%d)", frame-firstFrame)
-	}
-	if isPeriodic {
-		return fmt.Sprint(period), nil
-	}
-	return "infinite", []string{"-forced-idr", "1", "-force_key_frames", expression}
+	return chapters.String()
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.

@@ -14,7 +14,7 @@ const (
 )
 
 // listX264Options returns process.Command.EncoderOptions for a video job.
-func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string {
+func (j *Job) listX264Options(hasBFrames bool) []string {
 	track := j.getTrackInfo()
 	// The parts of a segment share its rate buffer, so that they have the same peak together.
 	bufferStart, bufferEnd := j.Part.Select(0, int64(computeBufferBits(track)))
@@ -25,9 +25,8 @@ func (j *Job) listX264Options(hasBFrames bool, keyframeInterval string) []string
 		bFrameCount = 3
 	}
 	return []string{
-		"preset=veryfast", "crf=23", fmt.Sprint("threads=", j.countEncoderThreads()), fmt.Sprint("bf=", bFrameCount),
+		"preset=veryfast", "crf=23", "forced-idr=1", fmt.Sprint("threads=", j.countEncoderThreads()), fmt.Sprint("bf=", bFrameCount),
 		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferEnd-bufferStart), fmt.Sprint("level=", level),
-		fmt.Sprintf("x264-params=%s:%s:scenecut=0:keyint=%s",
-			headerParameters+j.formatHeaderParameters(), speedParameters, keyframeInterval),
+		fmt.Sprintf("x264-params=%s:%s:scenecut=0:keyint=infinite", headerParameters+j.formatHeaderParameters(), speedParameters),
 	}
 }
