@@ -112,7 +112,12 @@ func (r *run) resumeAfterFaults(ctx context.Context) error {
 }
 
 func (i *injection) waitUntilWritable() error {
-	return i.followAdvice(func(client.StoreStatus) bool { return true })
+	return i.followAdvice(func(store client.StoreStatus) bool {
+		// A leader that has just lost its quorum still reports that it can commit.
+		return !slices.ContainsFunc(store.Members, func(member client.StoreMember) bool {
+			return member.State == storeclient.StateRecovering
+		})
+	})
 }
 
 func (i *injection) waitUntilHealthy() error {
