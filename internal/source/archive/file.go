@@ -47,8 +47,9 @@ func (c *Catalog) newPlainFile(object objectstore.Object) *file {
 }
 
 func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*file, error) {
-	opened := c.newPlainFile(object)
-	ageFile, err := sealed.OpenAgeFile(ctx, c.store, object, c.identities, c.blockBytes)
+	opened, store := c.newPlainFile(object), prefetchTail(ctx, c.store, object)
+	defer store.releaseTail()
+	ageFile, err := sealed.OpenAgeFile(ctx, store, object, c.identities, c.blockBytes)
 	if errors.Is(err, sealed.ErrNotEncrypted) {
 		return opened, nil
 	} else if err != nil {
