@@ -22,6 +22,7 @@ func newLoadCommand() *cobra.Command {
 	gateways, viewers := addGatewayFlags(command), addViewerFlags(command)
 	tracePath, reportPath, calibrationPaths := addTraceFlag(command), addReportFlag(command), addCalibrationFlag(command)
 	var config load.Config
+	download := addDownloadFlags(command)
 	flags := command.Flags()
 	flags.Var(&config.Shard, "shard", "play only this part of the viewers")
 	flags.DurationVar(&config.DemandTimeout, "demand-timeout", load.DefaultDemandTimeout,
@@ -31,6 +32,7 @@ func newLoadCommand() *cobra.Command {
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
 	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")
+	command.MarkFlagsMutuallyExclusive("download", "measurements")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath)); err != nil {
 			return err
@@ -43,6 +45,9 @@ func newLoadCommand() *cobra.Command {
 		}
 		defer config.Gateways.Close()
 		if config.Trace, err = readTraceFile(command, *tracePath, *calibrationPaths...); err != nil {
+			return err
+		}
+		if config.Download, err = download.addToTrace(config.Trace); err != nil {
 			return err
 		}
 		if *isWarm {

@@ -31,6 +31,7 @@ func newSimulateCommand() *cobra.Command {
 	cluster, viewers := addClusterFlags(command), addViewerFlags(command)
 	cluster.addWarmFlag(command)
 	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
+	download := addDownloadFlags(command)
 	var config simulator.Config
 	var selected policy.Config
 	flags := command.Flags()
@@ -43,7 +44,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.DurationVar(&config.PublishDelay, "publish-delay", simulator.DefaultPublishDelay, "time from an encode to its commit")
 	faults := flags.StringSlice("fault", nil, "worker faults as kill|pause:SHARE:AT:DURATION, such as kill:0.3:100s:30s")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		config.Player, config.IsExcluded = viewers.Player, viewers.isExcluded
+		config.Player, config.IsExcluded, config.Download = viewers.Player, viewers.isExcluded, download.Download
 		if config.NewPolicy, err = selected.GetConstructor(); err != nil {
 			return err
 		}
@@ -57,6 +58,10 @@ func newSimulateCommand() *cobra.Command {
 			}
 		}
 		if config.Trace, err = cluster.readTrace(command, *tracePath); err != nil {
+			return err
+		}
+		config.Download, err = download.addToTrace(config.Trace)
+		if err := cmp.Or(err, config.Trace.CheckCosts()); err != nil {
 			return err
 		}
 		eventsPerRoundTrip := float64(len(config.Trace.Events)) * config.RoundTrip.Seconds() / (config.Trace.Duration.Seconds() + 1)
@@ -84,6 +89,8 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 		return fmt.Errorf("--look-ahead is %s, expected 0 to %s", selected.LookAhead, maxLookAhead)
 	case selected.IsProduction() && selected.LookAhead != 0:
 		return fmt.Errorf("--look-ahead applies only to rivals, not to --policy %s", selected.Name)
+	case !selected.IsProduction() && config.Download.ConnectionCount > 0:
+		return fmt.Errorf("--download needs the gateway's sessions, which --policy %s lacks", selected.Name)
 	case !selected.IsProduction() && config.Player.IsStock:
 		return fmt.Errorf("--stock needs the gateway's playhead estimator, which --policy %s lacks", selected.Name)
 	}

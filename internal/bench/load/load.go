@@ -34,6 +34,7 @@ type Config struct {
 	Trace    *trace.Trace
 	Shard    trace.Shard
 	Player   viewer.Player
+	Download viewer.Download
 	// PrefersOriginals makes viewers play the original of each title that has one, whatever rendition the trace names.
 	PrefersOriginals bool
 	// ReadyAtStart holds the ready segments of calibrated titles, which cannot be looked up without a probe.
@@ -90,6 +91,8 @@ type replay struct {
 	population *viewer.Population
 	// sessions is indexed by viewer index.
 	sessions []*session
+	// downloadClient has the connections of the download tool.
+	downloadClient *client.Client
 
 	requests       sync.WaitGroup
 	results        chan func()
@@ -110,8 +113,11 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		results:  make(chan func(), resultQueueLength), closeSemaphore: make(chan struct{}, maxConcurrentCloses),
 	}
 	r.population = viewer.NewPopulation(viewer.Config{
-		Trace: config.Trace, Shard: config.Shard, Player: config.Player, Service: r, Recorder: r.recorder,
+		Trace: config.Trace, Shard: config.Shard, Player: config.Player, Download: config.Download,
+		Service: r, Recorder: r.recorder,
 	})
+	r.downloadClient = config.Gateways.newClientFrom(config.Download.Address)
+	defer r.downloadClient.HTTPClient.CloseIdleConnections()
 	r.recorder.Cluster.ReadyAtStart.AddAll(config.ReadyAtStart)
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
@@ -128,6 +134,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		r.results <- func() { r.recorder.Cluster.EncodeTime = encodeTime }
 	})
 	r.playTrace()
+	r.recorder.DownloadedCount = r.population.CountDownloadedSegments()
 	defer time.AfterFunc(closeTimeout, cancelRequests).Stop()
 	go func() {
 		r.requests.Wait()

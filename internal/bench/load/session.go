@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 )
 
 // session is one viewer's session. All its requests go to one gateway until that gateway fails.
@@ -40,9 +41,13 @@ func newRoute(gatewayIndex int) *route {
 func (r *replay) getSession(owner *viewer.Viewer) *session {
 	if current := r.sessions[owner.Index]; current == nil || current.number != owner.SessionNumber {
 		ctx, cancel := context.WithCancel(r.ctx)
+		var prefix string
+		if r.Player.IsStock {
+			prefix = sessions.MintedPrefix // A real stock player has fetched a playlist.
+		}
 		r.sessions[owner.Index] = &session{
 			ctx: ctx, cancel: cancel,
-			id:     fmt.Sprintf("%s-%d-%d", r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
+			id:     fmt.Sprintf("%s%s-%d-%d", prefix, r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
 			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
 			route: newRoute(owner.Index/max(r.Shard.Count, 1) + r.Shard.Index),
 		}

@@ -63,6 +63,8 @@ type Measurements struct {
 	ErrorCounts map[string]int64
 	// BusyWindowCount counts the demand windows that were answered as busy.
 	BusyWindowCount int64
+	// DownloadedCount counts the segments that the download tool received.
+	DownloadedCount int
 	// GeneratorLag is the time from when a request was due until it was sent.
 	GeneratorLag histogram.Histogram
 }
@@ -147,6 +149,7 @@ func (m *Measurements) addShard(replayed *trace.Trace, part *Measurements) {
 	for cause, count := range part.ErrorCounts {
 		m.ErrorCounts[cause] += count
 	}
+	m.DownloadedCount += part.DownloadedCount
 	m.BusyWindowCount += part.BusyWindowCount
 	m.GeneratorLag.Merge(part.GeneratorLag)
 }

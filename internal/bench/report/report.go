@@ -28,6 +28,7 @@ type Report struct {
 	Violations      []string            `json:"violations,omitempty"`
 	ErrorCounts     map[string]int64    `json:"error_counts,omitempty"`
 	BusyWindowCount int64               `json:"busy_window_count"`
+	DownloadedCount int                 `json:"downloaded_count,omitempty"`
 	GeneratorLag    client.Distribution `json:"generator_lag_s,omitzero"`
 
 	SlowestWaits []SlowWait `json:"slowest_waits"`
@@ -86,7 +87,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 			Must: encodeTime[demand.Must].Seconds(), Soon: encodeTime[demand.Soon].Seconds(),
 			Background: encodeTime[demand.Background].Seconds(),
 		},
-		Experience:  measured.Scored.Summarize(),
+		Experience: measured.Scored.Summarize(), DownloadedCount: measured.DownloadedCount,
 		ViewerCount: len(replayed.ViewerIDs), SlowestWaits: describeWaits(replayed, measured.SlowestWaits),
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),

@@ -36,7 +36,7 @@ func newGateway(s *Simulation, shard trace.Shard) *gateway {
 	}
 	g.handler = s.policy.AddGateway(g.Loop)
 	g.population = viewer.NewPopulation(viewer.Config{
-		Trace: s.Trace, Shard: shard, Player: s.Player, Service: g, Recorder: g.recorder,
+		Trace: s.Trace, Shard: shard, Player: s.Player, Download: s.Download, Service: g, Recorder: g.recorder,
 	})
 	g.scheduleWake()
 	return g

@@ -43,6 +43,7 @@ type Config struct {
 	// PublishDelay is the time from the end of an encode until the store reports the segment ready.
 	PublishDelay time.Duration
 	Player       viewer.Player
+	Download     viewer.Download
 	Faults       []Fault
 	NewPolicy    func(*Simulation) Policy
 	// IsConcurrent spreads the nodes over several loops, which is faster from a few thousand viewers up.
@@ -182,7 +183,7 @@ func (s *Simulation) collectMeasurements() (*report.Measurements, error) {
 	var parts []*report.Measurements
 	for _, finished := range s.gateways {
 		finished.population.Finish()
-		finished.recorder.Cluster = cluster
+		finished.recorder.Cluster, finished.recorder.DownloadedCount = cluster, finished.population.CountDownloadedSegments()
 		parts = append(parts, finished.recorder.Measurements)
 	}
 	return report.Merge(s.Trace, parts)

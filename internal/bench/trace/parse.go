@@ -10,7 +10,6 @@ import (
 	"io"
 	"math"
 
-	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -121,13 +120,8 @@ func (b *builder) addLine(line Line) error {
 func (b *builder) internTitle(id string) *Title {
 	title := b.titles[id]
 	if title == nil {
-		title = &Title{ID: id}
-		if number, err := fake.ParseTitleID(id); err == nil {
-			title = NewSyntheticTitle(number)
-		}
-		title.Index = int32(len(b.trace.Titles))
+		title = b.trace.AddTitle(id)
 		b.titles[id] = title
-		b.trace.Titles = append(b.trace.Titles, title)
 	}
 	return title
 }

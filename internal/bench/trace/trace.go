@@ -143,6 +143,16 @@ type Trace struct {
 	Warning string
 }
 
+// AddTitle appends a title that the trace does not have yet.
+func (t *Trace) AddTitle(id string) *Title {
+	title := &Title{ID: id}
+	if number, err := fake.ParseTitleID(id); err == nil {
+		title = NewSyntheticTitle(number)
+	}
+	title.Index, t.Titles = int32(len(t.Titles)), append(t.Titles, title)
+	return title
+}
+
 // ScoreStart returns the end of the first 10% of the trace, which is not scored.
 func (t *Trace) ScoreStart() time.Duration { return t.Duration / 10 }
 

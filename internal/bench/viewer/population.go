@@ -30,8 +30,11 @@ type Service interface {
 
 // Fetch is one viewer's request for one segment.
 type Fetch struct {
-	Viewer  *Viewer
-	Segment trace.SegmentID
+	// Viewer is nil for a request of the download tool, whose connection has DownloadSession and stops at endIndex.
+	Viewer          *Viewer
+	DownloadSession string
+	endIndex        uint32
+	Segment         trace.SegmentID
 	// IsPending holds until the fetch is delivered or cancelled.
 	IsPending bool
 	// Latencies can be set by the service before it delivers the fetch.
@@ -86,6 +89,7 @@ type Recorder interface {
 type Config struct {
 	Trace *trace.Trace
 	Player
+	Download Download
 	// If Service is nil, each segment arrives as it enters the must window, so nobody stalls.
 	Service  Service
 	Recorder Recorder
@@ -103,11 +107,15 @@ type Population struct {
 	timers eventqueue.Queue[*Viewer]
 	// scratchBuffer is the allocation that the next resizeBuffer reuses.
 	scratchBuffer []bufferEntry
+	download      downloadState
 }
 
 // NewPopulation returns the population at time 0, before any event.
 func NewPopulation(config Config) *Population {
-	return &Population{config: config, events: config.Trace.Events, viewers: make([]*Viewer, len(config.Trace.ViewerIDs))}
+	return &Population{
+		config: config, events: config.Trace.Events, viewers: make([]*Viewer, len(config.Trace.ViewerIDs)),
+		download: newDownloadState(&config),
+	}
 }
 
 // Now returns the time of the action in progress, or else that of the last AdvanceTo.
@@ -116,9 +124,9 @@ func (p *Population) Now() time.Duration { return p.now }
 // NextTime returns the next time at which a viewer acts, or eventqueue.Never.
 func (p *Population) NextTime() time.Duration {
 	if len(p.events) == 0 {
-		return p.timers.NextTime()
+		return min(p.download.startsAt, p.timers.NextTime())
 	}
-	return min(p.events[0].At, p.timers.NextTime())
+	return min(p.events[0].At, p.download.startsAt, p.timers.NextTime())
 }
 
 // AdvanceTo performs every action that is due by now. Each counts from its
@@ -129,6 +137,8 @@ func (p *Population) AdvanceTo(now time.Duration) {
 		if len(p.events) > 0 && p.events[0].At == next {
 			p.applyEvent(&p.events[0])
 			p.events = p.events[1:]
+		} else if p.download.startsAt == next {
+			p.startDownload()
 		} else if viewer := p.timers.Pop(); viewer.wakeAt == next {
 			viewer.movePlayhead()
 			viewer.update()
@@ -138,7 +148,13 @@ func (p *Population) AdvanceTo(now time.Duration) {
 }
 
 // Deliver completes fetch at the time of the last AdvanceTo. It ignores a cancelled fetch.
-func (p *Population) Deliver(fetch *Fetch, isCold bool) { fetch.Viewer.receiveSegment(fetch, isCold) }
+func (p *Population) Deliver(fetch *Fetch, isCold bool) {
+	if fetch.Viewer == nil {
+		p.continueDownload(fetch)
+	} else {
+		fetch.Viewer.receiveSegment(fetch, isCold)
+	}
+}
 
 // Finish advances to the end of the trace and closes the remaining sessions.
 func (p *Population) Finish() {

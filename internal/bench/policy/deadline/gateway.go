@@ -82,18 +82,26 @@ func (g *gateway) CloseSession(owner *viewer.Viewer) {
 }
 
 func (g *gateway) ObserveRequest(fetch *viewer.Fetch, isHeld bool) (timeout time.Duration) {
-	core, now, requested := g.getViewer(fetch.Viewer), g.Now(), g.titles[fetch.Segment.TitleIndex]
-	key := requested.Key(fetch.Segment.Track, fetch.Segment.Index)
+	now, requested := g.Now(), g.titles[fetch.Segment.TitleIndex]
+	key, id := requested.Key(fetch.Segment.Track, fetch.Segment.Index), sessions.ID{Name: fetch.DownloadSession}
 	var hint gatewayviewer.Hint
-	if g.simulation.Player.HasCMCD {
-		hint = gatewayviewer.ParseCMCD(fetch.Viewer.FormatCMCD())
+	if fetch.Viewer == nil && g.simulation.Download.Address != "" {
+		id.Client = 1
+	} else if fetch.Viewer != nil {
+		if id = getSessionID(fetch.Viewer); g.simulation.Player.HasCMCD {
+			hint = gatewayviewer.ParseCMCD(fetch.Viewer.FormatCMCD())
+		}
 	}
-	core.ObserveRequest(now, key, hint)
+	if timeout = gatewayviewer.RequestTimeout; id.Name != "" {
+		core := g.sessions.GetViewer(now, id)
+		core.ObserveRequest(now, key, hint)
+		timeout = core.GetRequestTimeout()
+	}
 	if isHeld {
 		// A must window is always shorter than gatewayviewer.MaxHeldSegments.
-		g.holds[fetch], _ = g.sessions.HoldRequest(now, getSessionID(fetch.Viewer), requested.Title, key, 0)
+		g.holds[fetch], _ = g.sessions.HoldRequest(now, id, requested.Title, key, 0)
 	}
-	return core.GetRequestTimeout()
+	return timeout
 }
 
 func (g *gateway) ReleaseRequest(fetch *viewer.Fetch, outcome sessions.Outcome) {
