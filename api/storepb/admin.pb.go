@@ -374,6 +374,79 @@ func (x *TitleSelector) GetTitleIdPrefixes() []string {
 	return nil
 }
 
+// RetentionPolicy lets the store purge titles by itself. The index holds it in this encoding.
+type RetentionPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of earlier changes.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The share of the capacity to keep free on a majority of the nodes. Zero disables the policy.
+	MinFreePercent uint32 `protobuf:"varint,2,opt,name=min_free_percent,json=minFreePercent,proto3" json:"min_free_percent,omitempty"`
+	// A title that was watched within this time is never purged.
+	MinUnwatchedUs int64 `protobuf:"varint,3,opt,name=min_unwatched_us,json=minUnwatchedUs,proto3" json:"min_unwatched_us,omitempty"`
+	// The IDs of the titles and directories that are never purged.
+	PinnedIds     []string `protobuf:"bytes,4,rep,name=pinned_ids,json=pinnedIds,proto3" json:"pinned_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionPolicy) Reset() {
+	*x = RetentionPolicy{}
+	mi := &file_storepb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionPolicy) ProtoMessage() {}
+
+func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionPolicy.ProtoReflect.Descriptor instead.
+func (*RetentionPolicy) Descriptor() ([]byte, []int) {
+	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RetentionPolicy) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RetentionPolicy) GetMinFreePercent() uint32 {
+	if x != nil {
+		return x.MinFreePercent
+	}
+	return 0
+}
+
+func (x *RetentionPolicy) GetMinUnwatchedUs() int64 {
+	if x != nil {
+		return x.MinUnwatchedUs
+	}
+	return 0
+}
+
+func (x *RetentionPolicy) GetPinnedIds() []string {
+	if x != nil {
+		return x.PinnedIds
+	}
+	return nil
+}
+
 type TitleUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title []byte                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
@@ -390,7 +463,7 @@ type TitleUsage struct {
 
 func (x *TitleUsage) Reset() {
 	*x = TitleUsage{}
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +475,7 @@ func (x *TitleUsage) String() string {
 func (*TitleUsage) ProtoMessage() {}
 
 func (x *TitleUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +488,7 @@ func (x *TitleUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleUsage.ProtoReflect.Descriptor instead.
 func (*TitleUsage) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TitleUsage) GetTitle() []byte {
@@ -462,7 +535,7 @@ type EncodedEntry struct {
 
 func (x *EncodedEntry) Reset() {
 	*x = EncodedEntry{}
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +547,7 @@ func (x *EncodedEntry) String() string {
 func (*EncodedEntry) ProtoMessage() {}
 
 func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +560,7 @@ func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedEntry.ProtoReflect.Descriptor instead.
 func (*EncodedEntry) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EncodedEntry) GetEntry() []byte {
@@ -506,7 +579,7 @@ type RetireTitlesRequest struct {
 
 func (x *RetireTitlesRequest) Reset() {
 	*x = RetireTitlesRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +591,7 @@ func (x *RetireTitlesRequest) String() string {
 func (*RetireTitlesRequest) ProtoMessage() {}
 
 func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +604,7 @@ func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireTitlesRequest.ProtoReflect.Descriptor instead.
 func (*RetireTitlesRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetireTitlesRequest) GetTitles() [][]byte {
@@ -569,7 +642,13 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
 	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +
 	"\x16watched_before_unix_us\x18\x03 \x01(\x03R\x13watchedBeforeUnixUs\x12*\n" +
-	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\"\xaa\x01\n" +
+	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\"\xa0\x01\n" +
+	"\x0fRetentionPolicy\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
+	"\x10min_free_percent\x18\x02 \x01(\rR\x0eminFreePercent\x12(\n" +
+	"\x10min_unwatched_us\x18\x03 \x01(\x03R\x0eminUnwatchedUs\x12\x1d\n" +
+	"\n" +
+	"pinned_ids\x18\x04 \x03(\tR\tpinnedIds\"\xaa\x01\n" +
 	"\n" +
 	"TitleUsage\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
@@ -582,7 +661,7 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\fEncodedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\"-\n" +
 	"\x13RetireTitlesRequest\x12\x16\n" +
-	"\x06titles\x18\x01 \x03(\fR\x06titles2\xf0\x06\n" +
+	"\x06titles\x18\x01 \x03(\fR\x06titles2\x98\b\n" +
 	"\fAdminService\x12A\n" +
 	"\vCreateStore\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12@\n" +
 	"\n" +
@@ -595,7 +674,9 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"ListTitles\x12 .playhead.store.v1.TitleSelector\x1a\x1d.playhead.store.v1.TitleUsage0\x01\x12V\n" +
 	"\x10FindPurgedTitles\x12 .playhead.store.v1.TitleSelector\x1a .playhead.store.v1.TitleSelector\x12R\n" +
 	"\vListEntries\x12 .playhead.store.v1.TitleSelector\x1a\x1f.playhead.store.v1.EncodedEntry0\x01\x12P\n" +
-	"\fRetireTitles\x12&.playhead.store.v1.RetireTitlesRequest\x1a\x18.playhead.store.v1.Empty\x12C\n" +
+	"\fRetireTitles\x12&.playhead.store.v1.RetireTitlesRequest\x1a\x18.playhead.store.v1.Empty\x12R\n" +
+	"\x12GetRetentionPolicy\x12\x18.playhead.store.v1.Empty\x1a\".playhead.store.v1.RetentionPolicy\x12R\n" +
+	"\x12SetRetentionPolicy\x12\".playhead.store.v1.RetentionPolicy\x1a\x18.playhead.store.v1.Empty\x12C\n" +
 	"\rWaitReclaimed\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.EmptyB(Z&github.com/dimora/playhead/api/storepbb\x06proto3"
 
 var (
@@ -610,7 +691,7 @@ func file_storepb_admin_proto_rawDescGZIP() []byte {
 	return file_storepb_admin_proto_rawDescData
 }
 
-var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_storepb_admin_proto_goTypes = []any{
 	(*Empty)(nil),               // 0: playhead.store.v1.Empty
 	(*AddMemberRequest)(nil),    // 1: playhead.store.v1.AddMemberRequest
@@ -619,13 +700,14 @@ var file_storepb_admin_proto_goTypes = []any{
 	(*SetDrainingRequest)(nil),  // 4: playhead.store.v1.SetDrainingRequest
 	(*NodeClock)(nil),           // 5: playhead.store.v1.NodeClock
 	(*TitleSelector)(nil),       // 6: playhead.store.v1.TitleSelector
-	(*TitleUsage)(nil),          // 7: playhead.store.v1.TitleUsage
-	(*EncodedEntry)(nil),        // 8: playhead.store.v1.EncodedEntry
-	(*RetireTitlesRequest)(nil), // 9: playhead.store.v1.RetireTitlesRequest
-	nil,                         // 10: playhead.store.v1.DeclareLostResponse.AddressesEntry
+	(*RetentionPolicy)(nil),     // 7: playhead.store.v1.RetentionPolicy
+	(*TitleUsage)(nil),          // 8: playhead.store.v1.TitleUsage
+	(*EncodedEntry)(nil),        // 9: playhead.store.v1.EncodedEntry
+	(*RetireTitlesRequest)(nil), // 10: playhead.store.v1.RetireTitlesRequest
+	nil,                         // 11: playhead.store.v1.DeclareLostResponse.AddressesEntry
 }
 var file_storepb_admin_proto_depIdxs = []int32{
-	10, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
+	11, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
 	0,  // 1: playhead.store.v1.AdminService.CreateStore:input_type -> playhead.store.v1.Empty
 	0,  // 2: playhead.store.v1.AdminService.AcceptLoss:input_type -> playhead.store.v1.Empty
 	4,  // 3: playhead.store.v1.AdminService.SetDraining:input_type -> playhead.store.v1.SetDrainingRequest
@@ -635,21 +717,25 @@ var file_storepb_admin_proto_depIdxs = []int32{
 	6,  // 7: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
 	6,  // 8: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
 	6,  // 9: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
-	9,  // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
-	0,  // 11: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.Empty
-	0,  // 12: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
-	0,  // 13: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
-	0,  // 14: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
-	0,  // 15: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
-	3,  // 16: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
-	5,  // 17: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
-	7,  // 18: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
-	6,  // 19: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
-	8,  // 20: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
-	0,  // 21: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
-	0,  // 22: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.Empty
-	12, // [12:23] is the sub-list for method output_type
-	1,  // [1:12] is the sub-list for method input_type
+	10, // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
+	0,  // 11: playhead.store.v1.AdminService.GetRetentionPolicy:input_type -> playhead.store.v1.Empty
+	7,  // 12: playhead.store.v1.AdminService.SetRetentionPolicy:input_type -> playhead.store.v1.RetentionPolicy
+	0,  // 13: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.Empty
+	0,  // 14: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
+	0,  // 15: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
+	0,  // 16: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
+	0,  // 17: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
+	3,  // 18: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
+	5,  // 19: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
+	8,  // 20: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
+	6,  // 21: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
+	9,  // 22: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
+	0,  // 23: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
+	7,  // 24: playhead.store.v1.AdminService.GetRetentionPolicy:output_type -> playhead.store.v1.RetentionPolicy
+	0,  // 25: playhead.store.v1.AdminService.SetRetentionPolicy:output_type -> playhead.store.v1.Empty
+	0,  // 26: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.Empty
+	14, // [14:27] is the sub-list for method output_type
+	1,  // [1:14] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -666,7 +752,7 @@ func file_storepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_admin_proto_rawDesc), len(file_storepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

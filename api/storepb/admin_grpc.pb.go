@@ -29,6 +29,8 @@ const (
 	AdminService_FindPurgedTitles_FullMethodName    = "/playhead.store.v1.AdminService/FindPurgedTitles"
 	AdminService_ListEntries_FullMethodName         = "/playhead.store.v1.AdminService/ListEntries"
 	AdminService_RetireTitles_FullMethodName        = "/playhead.store.v1.AdminService/RetireTitles"
+	AdminService_GetRetentionPolicy_FullMethodName  = "/playhead.store.v1.AdminService/GetRetentionPolicy"
+	AdminService_SetRetentionPolicy_FullMethodName  = "/playhead.store.v1.AdminService/SetRetentionPolicy"
 	AdminService_WaitReclaimed_FullMethodName       = "/playhead.store.v1.AdminService/WaitReclaimed"
 )
 
@@ -59,6 +61,10 @@ type AdminServiceClient interface {
 	ListEntries(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedEntry], error)
 	// RetireTitles commits the deletion of title versions.
 	RetireTitles(ctx context.Context, in *RetireTitlesRequest, opts ...grpc.CallOption) (*Empty, error)
+	// GetRetentionPolicy returns the current policy.
+	GetRetentionPolicy(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RetentionPolicy, error)
+	// SetRetentionPolicy replaces the policy, if that still has the same revision.
+	SetRetentionPolicy(ctx context.Context, in *RetentionPolicy, opts ...grpc.CallOption) (*Empty, error)
 	// WaitReclaimed returns once the called node has applied everything that was
 	// committed before the call, and has freed the space of the deleted shards.
 	WaitReclaimed(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
@@ -190,6 +196,26 @@ func (c *adminServiceClient) RetireTitles(ctx context.Context, in *RetireTitlesR
 	return out, nil
 }
 
+func (c *adminServiceClient) GetRetentionPolicy(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RetentionPolicy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetentionPolicy)
+	err := c.cc.Invoke(ctx, AdminService_GetRetentionPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) SetRetentionPolicy(ctx context.Context, in *RetentionPolicy, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, AdminService_SetRetentionPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) WaitReclaimed(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -227,6 +253,10 @@ type AdminServiceServer interface {
 	ListEntries(*TitleSelector, grpc.ServerStreamingServer[EncodedEntry]) error
 	// RetireTitles commits the deletion of title versions.
 	RetireTitles(context.Context, *RetireTitlesRequest) (*Empty, error)
+	// GetRetentionPolicy returns the current policy.
+	GetRetentionPolicy(context.Context, *Empty) (*RetentionPolicy, error)
+	// SetRetentionPolicy replaces the policy, if that still has the same revision.
+	SetRetentionPolicy(context.Context, *RetentionPolicy) (*Empty, error)
 	// WaitReclaimed returns once the called node has applied everything that was
 	// committed before the call, and has freed the space of the deleted shards.
 	WaitReclaimed(context.Context, *Empty) (*Empty, error)
@@ -269,6 +299,12 @@ func (UnimplementedAdminServiceServer) ListEntries(*TitleSelector, grpc.ServerSt
 }
 func (UnimplementedAdminServiceServer) RetireTitles(context.Context, *RetireTitlesRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireTitles not implemented")
+}
+func (UnimplementedAdminServiceServer) GetRetentionPolicy(context.Context, *Empty) (*RetentionPolicy, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRetentionPolicy not implemented")
+}
+func (UnimplementedAdminServiceServer) SetRetentionPolicy(context.Context, *RetentionPolicy) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRetentionPolicy not implemented")
 }
 func (UnimplementedAdminServiceServer) WaitReclaimed(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitReclaimed not implemented")
@@ -460,6 +496,42 @@ func _AdminService_RetireTitles_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_GetRetentionPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).GetRetentionPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_GetRetentionPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).GetRetentionPolicy(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_SetRetentionPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetentionPolicy)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SetRetentionPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SetRetentionPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SetRetentionPolicy(ctx, req.(*RetentionPolicy))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_WaitReclaimed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -516,6 +588,14 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireTitles",
 			Handler:    _AdminService_RetireTitles_Handler,
+		},
+		{
+			MethodName: "GetRetentionPolicy",
+			Handler:    _AdminService_GetRetentionPolicy_Handler,
+		},
+		{
+			MethodName: "SetRetentionPolicy",
+			Handler:    _AdminService_SetRetentionPolicy_Handler,
 		},
 		{
 			MethodName: "WaitReclaimed",

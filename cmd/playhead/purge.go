@@ -104,11 +104,11 @@ func (o *purgeOptions) purgeTitles(command *cobra.Command, store *admin.Client, 
 	return nil
 }
 
-// resolveTitleIDs returns the distinct IDs of titles, each of which is an ID or a name.
+// resolveTitleIDs returns the distinct IDs of titles, each of which is an ID or a path.
 func resolveTitleIDs(titles []string) ([]string, error) {
 	var ids []string
 	for _, title := range titles {
-		id := parseTitleArgument(title)
+		id := parseTitleArgument(strings.TrimPrefix(strings.TrimRight(title, "/"), "./"))
 		if _, err := segment.DecodeTitleID(id); err != nil {
 			return nil, err
 		}

@@ -59,11 +59,7 @@ func (o *purgeOptions) selectTitles(
 
 // expandArguments returns the IDs of the stored titles that arguments name, or that are in the directories that they name.
 func (s *titleSelection) expandArguments(ctx context.Context, store *admin.Client, arguments []string) ([]string, error) {
-	paths := make([]string, len(arguments))
-	for offset, argument := range arguments {
-		paths[offset] = strings.TrimPrefix(strings.TrimRight(argument, "/"), "./")
-	}
-	ids, err := resolveTitleIDs(paths)
+	ids, err := resolveTitleIDs(arguments)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -172,4 +174,22 @@ func TestTitleThatWasWatchedUntilACrashDoesNotCountAsOld(t *testing.T) {
 	c.waitHealthy()
 	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(minAge)) == 1 }, "the title is selected")
 	require.GreaterOrEqual(t, time.Since(crashTime), minAge)
+}
+
+func TestPurgeLeavesNoBytesBetweenLiveShards(t *testing.T) {
+	c := startCluster(t, 1)
+	var kept []model.Entry
+	for segmentIndex, size := range []int{10, 500, 3000} {
+		_, _, err := c.client.Publish(c.ctx, newKey("purged", segmentIndex), bytes.Repeat([]byte("secret"), size), false)
+		require.NoError(t, err)
+		entry, _, err := c.client.Publish(c.ctx, newKey("kept", segmentIndex), newRandomBytes(size), false)
+		require.NoError(t, err)
+		kept = append(kept, entry)
+	}
+	c.retireTitle("purged")
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	stored, err := os.ReadFile(c.nodes[0].listShardFiles()[0])
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(stored, []byte("secret")))
+	c.requireReadable(kept)
 }

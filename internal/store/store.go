@@ -203,6 +203,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	})
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run,
+		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

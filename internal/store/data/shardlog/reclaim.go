@@ -96,6 +96,8 @@ type extentScanner struct {
 	file   *os.File
 	extent Extent
 	buffer []byte
+	// deadEnd is the end of the last unreferenced record that the scan has met.
+	deadEnd int64
 }
 
 // punchGaps frees the space before each live record, and returns the end of the last one.
@@ -112,6 +114,8 @@ func (s *extentScanner) punchGaps(isLive func(Record) (bool, error)) (liveEnd in
 		if err == nil && isReferenced {
 			err = s.punchHole(liveEnd, record.Address.getOffset())
 			liveEnd = offset
+		} else if err == nil {
+			s.deadEnd = offset
 		}
 		if err != nil {
 			return 0, err
@@ -152,8 +156,24 @@ func (s *extentScanner) seek(offset int64, whence int) (int64, error) {
 	return found, err
 }
 
-// punchHole frees the whole blocks between start and end that are still allocated.
-func (s *extentScanner) punchHole(start, end int64) (err error) {
+// punchHole frees the space between start and end. It also zeroes the parts of unreferenced
+// records that share a block with a live one, so that no purged byte stays in the file.
+func (s *extentScanner) punchHole(start, end int64) error {
+	if err := s.freeBlocks(start, end); err != nil || s.deadEnd <= start {
+		return err
+	}
+	return s.zeroRange(start, min(s.deadEnd, end)-start)
+}
+
+func (s *extentScanner) zeroRange(start, length int64) error {
+	if err := unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, length); err != nil {
+		return fmt.Errorf("punch a hole of %d bytes at offset %d: %w", length, start, err)
+	}
+	return nil
+}
+
+// freeBlocks frees the whole blocks between start and end that are still allocated.
+func (s *extentScanner) freeBlocks(start, end int64) (err error) {
 	start, end = (start+blockBytes-1)/blockBytes*blockBytes, end/blockBytes*blockBytes
 	for start < end {
 		if start, err = s.seek(start, unix.SEEK_DATA); err != nil || start >= end {
@@ -164,8 +184,8 @@ func (s *extentScanner) punchHole(start, end int64) (err error) {
 			return err
 		}
 		length := min(dataEnd, end) - start
-		if err := unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, length); err != nil {
-			return fmt.Errorf("punch a hole of %d bytes at offset %d: %w", length, start, err)
+		if err := s.zeroRange(start, length); err != nil {
+			return err
 		}
 		s.log.updateFile(s.extent.File, func(state *fileState) { state.allocatedBytes = max(state.allocatedBytes-length, 0) })
 		start += length

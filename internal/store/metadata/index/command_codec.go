@@ -22,6 +22,7 @@ const (
 	tagSetDraining
 	tagCompleteRepair
 	tagRemoveMember
+	tagSetRetention
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -72,6 +73,8 @@ func readCommand(input *codec.Decoder) Command {
 		return CompleteRepair{MembershipIndex: input.ReadUvarint()}
 	case tagRemoveMember:
 		return RemoveMember{Node: model.NodeID(input.ReadUint8())}
+	case tagSetRetention:
+		return readRetention(input)
 	default:
 		input.Fail()
 		return nil

@@ -17,6 +17,8 @@ const (
 	prefixEntry
 	// prefixEpoch and a log index hold the ID of the epoch that starts there.
 	prefixEpoch
+	// prefixRetention alone holds the fields of the latest SetRetention.
+	prefixRetention
 )
 
 const titleKeySize = 1 + segment.TitleVersionSize

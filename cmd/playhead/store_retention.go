@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/admin"
+)
+
+const (
+	defaultMinUnwatched = time.Hour
+	maxMinFreePercent   = 90
+)
+
+type retentionOptions struct {
+	minFreePercent   uint32
+	minUnwatched     time.Duration
+	pinned, unpinned []string
+}
+
+func newStoreRetentionCommand() *cobra.Command {
+	var options retentionOptions
+	command := &cobra.Command{
+		Use:   "retention",
+		Short: "Show or change the policy by which the store purges titles to keep disk space free",
+		Long: "With a --min-free-percent above 0, the store purges superseded versions and then the longest unwatched titles.\n" +
+			"Each flag changes one part of the policy, which the store remembers. Without flags, the policy is shown.",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.Uint32Var(&options.minFreePercent, "min-free-percent", 0,
+		"share of the capacity to keep free; 0 never purges, and above 20 also keeps background work running")
+	flags.DurationVar(&options.minUnwatched, "min-unwatched", defaultMinUnwatched, "never purge a title watched within this time")
+	flags.StringArrayVar(&options.pinned, "pin", nil, "title or directory that is never purged; can be repeated")
+	flags.StringArrayVar(&options.unpinned, "unpin", nil, "title or directory to remove from the pinned ones; can be repeated")
+	return withStoreClient(command, func(command *cobra.Command, store *admin.Client, _ []string) error {
+		policy, err := store.GetRetentionPolicy(command.Context())
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc([]string{"min-free-percent", "min-unwatched", "pin", "unpin"}, flags.Changed) {
+			if err := options.updatePolicy(policy, flags); err != nil {
+				return err
+			}
+			if err := store.SetRetentionPolicy(command.Context(), policy); err != nil {
+				return err
+			}
+		}
+		printRetentionPolicy(command.OutOrStdout(), policy)
+		return nil
+	})
+}
+
+func (o *retentionOptions) updatePolicy(policy *storepb.RetentionPolicy, flags *pflag.FlagSet) error {
+	pinnedIDs, pinError := resolveTitleIDs(o.pinned)
+	unpinnedIDs, unpinError := resolveTitleIDs(o.unpinned)
+	switch {
+	case pinError != nil || unpinError != nil:
+		return cmp.Or(pinError, unpinError)
+	case o.minFreePercent > maxMinFreePercent:
+		return fmt.Errorf("--min-free-percent is %d, expected 0 to %d", o.minFreePercent, maxMinFreePercent)
+	case o.minUnwatched < time.Second:
+		return fmt.Errorf("--min-unwatched is %s, expected at least 1s", o.minUnwatched)
+	}
+	for _, id := range unpinnedIDs {
+		offset := slices.Index(policy.PinnedIds, id)
+		if offset < 0 {
+			return fmt.Errorf("--unpin: %s is not pinned", id)
+		}
+		policy.PinnedIds = slices.Delete(policy.PinnedIds, offset, offset+1)
+	}
+	policy.PinnedIds = slices.Compact(slices.Sorted(slices.Values(append(policy.PinnedIds, pinnedIDs...))))
+	if flags.Changed("min-free-percent") {
+		policy.MinFreePercent = o.minFreePercent
+	}
+	if flags.Changed("min-unwatched") || policy.MinUnwatchedUs == 0 {
+		policy.MinUnwatchedUs = o.minUnwatched.Microseconds()
+	}
+	return nil
+}
+
+func printRetentionPolicy(output io.Writer, policy *storepb.RetentionPolicy) {
+	if policy.MinFreePercent == 0 {
+		fmt.Fprintln(output, "Retention is off: the store purges nothing by itself.")
+	} else {
+		fmt.Fprintf(output, "The store keeps %d%% of its capacity free, by purging titles unwatched for at least %s.\n",
+			policy.MinFreePercent, time.Duration(policy.MinUnwatchedUs)*time.Microsecond)
+	}
+	for _, id := range policy.PinnedIds {
+		name, _ := segment.DecodeTitleID(id) // resolveTitleIDs has validated it.
+		fmt.Fprintf(output, "Pinned: %q\n", name)
+	}
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	retentionCheckInterval = time.Second
+	// retentionIdleFactor keeps rounds that find nothing to purge, each of which scans the index, to a tenth of the time.
+	retentionIdleFactor = 9
+)
+
+// GetRetentionPolicy implements storepb.AdminServiceServer.
+func (s *server) GetRetentionPolicy(ctx context.Context, _ *storepb.Empty) (*storepb.RetentionPolicy, error) {
+	if err := s.waitForBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return s.loadRetentionPolicy()
+}
+
+func (s *server) loadRetentionPolicy() (*storepb.RetentionPolicy, error) {
+	stored, err := s.index.GetRetention()
+	policy := &storepb.RetentionPolicy{}
+	err = errors.Join(err, proto.Unmarshal([]byte(stored.Policy), policy))
+	policy.Revision = stored.Revision
+	return policy, err
+}
+
+// SetRetentionPolicy implements storepb.AdminServiceServer.
+func (s *server) SetRetentionPolicy(ctx context.Context, policy *storepb.RetentionPolicy) (*storepb.Empty, error) {
+	encoded, err := proto.Marshal(policy)
+	if err != nil {
+		return nil, err
+	}
+	results, err := s.proposeIfWritable(ctx, index.SetRetention{Revision: policy.Revision + 1, Policy: string(encoded)})
+	if err == nil && results[0].Outcome != index.Applied {
+		err = errors.New("the retention policy was changed concurrently; repeat the command")
+	}
+	return &storepb.Empty{}, err
+}
+
+// runRetention makes the leader apply the retention policy, as a client of its own store.
+func (s *server) runRetention(ctx context.Context, transport rpc.Transport) {
+	for wait.Sleep(ctx, retentionCheckInterval) == nil {
+		policy, err := s.loadRetentionPolicy()
+		members := s.writer.Pool.GetMembers()
+		if err != nil || s.consensus.GetStatus().Leader != s.config.ID || admin.ComputeExcessBytes(policy, members, 0) <= 0 {
+			continue
+		}
+		config := storeclient.Config{Transport: transport, Logger: s.logger}
+		for _, member := range s.GetState().Members {
+			config.Addresses = append(config.Addresses, member.Address)
+		}
+		config.Addresses = slices.DeleteFunc(config.Addresses, func(address string) bool { return address == "" })
+		startTime := time.Now()
+		purged, err := applyRetention(ctx, config)
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("could not apply the retention policy", "error", err)
+		}
+		for _, title := range purged {
+			s.logger.Info("the retention policy purged a title version", "title", title.TitleId, "shard_bytes", title.ShardBytes)
+		}
+		if len(purged) == 0 {
+			_ = wait.Sleep(ctx, retentionIdleFactor*time.Since(startTime))
+		}
+	}
+}
+
+func applyRetention(ctx context.Context, config storeclient.Config) ([]*storepb.TitleUsage, error) {
+	client, err := admin.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return client.ApplyRetention(ctx)
+}
