@@ -101,3 +101,21 @@ With the window of 4, 1,000 restarted workers and 62,500 viewers no longer stopp
 - The window cannot tell a queue from a lasting rise in latency, such as slow disks on a majority. A client then has 12 small
   publishes or 1 large one in flight.
 - Reads have the budget and jitter, but no window and no overload test.
+
+## Later: one window for all publishes
+
+With small batched publishes outside the window, the first test collapsed whenever the CPU was scarce. The bypass existed
+because a full window admitted publishes one at a time. Now waiting publishes are admitted only when 6 units are free, and
+those admitted together go to one node. The 100 ms tick, the 3 ms request delay and the 20 ms response delay are gone. The
+sender yields once before it takes a batch, in place of the 3 ms.
+
+`TestOverloadWithSmallObjectsCausesFewDuplicates`, pinned to two cores beside two busy loops, alternating:
+
+| Version | Commits of 10,000 within 60 s | Amplification |
+|---|---|---|
+| Bypass and timers | 1,626 and 2,615 | 97.7x and 56.8x |
+| One window, batch admission | All, both times | 4.1x and 4.2x |
+
+The batch admission and the yield were not measured by themselves. Below overload each publish has its own message again,
+which loopback cannot price. A Nagle rule (hold publishes while one is in flight) would save those packets, but doubles the
+latency of urgent work, and was not built.

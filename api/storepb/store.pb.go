@@ -706,9 +706,11 @@ type NodeState struct {
 	IsRepaired        bool   `protobuf:"varint,16,opt,name=is_repaired,json=isRepaired,proto3" json:"is_repaired,omitempty"`
 	RepairedTolerance int32  `protobuf:"varint,17,opt,name=repaired_tolerance,json=repairedTolerance,proto3" json:"repaired_tolerance,omitempty"`
 	RemovedNodes      uint32 `protobuf:"varint,18,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	Version           string `protobuf:"bytes,19,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Faults of this node's configuration, each with the command that resolves it.
+	Advice        []string `protobuf:"bytes,20,rep,name=advice,proto3" json:"advice,omitempty"`
+	Version       string   `protobuf:"bytes,19,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -865,6 +867,13 @@ func (x *NodeState) GetRemovedNodes() uint32 {
 		return x.RemovedNodes
 	}
 	return 0
+}
+
+func (x *NodeState) GetAdvice() []string {
+	if x != nil {
+		return x.Advice
+	}
+	return nil
 }
 
 func (x *NodeState) GetVersion() string {
@@ -1291,7 +1300,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDraining\"\xdb\x05\n" +
+	"isDraining\"\xf3\x05\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1317,7 +1326,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vis_repaired\x18\x10 \x01(\bR\n" +
 	"isRepaired\x12-\n" +
 	"\x12repaired_tolerance\x18\x11 \x01(\x05R\x11repairedTolerance\x12#\n" +
-	"\rremoved_nodes\x18\x12 \x01(\rR\fremovedNodes\x12\x18\n" +
+	"\rremoved_nodes\x18\x12 \x01(\rR\fremovedNodes\x12\x16\n" +
+	"\x06advice\x18\x14 \x03(\tR\x06advice\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\tR\aversion\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +

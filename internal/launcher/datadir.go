@@ -64,7 +64,7 @@ func resolveLayout(directory string, requestedStoreCount int) (layout, error) {
 	case requestedStoreCount == 0 || requestedStoreCount == stored.StoreCount:
 		return stored, nil
 	case requestedStoreCount < stored.StoreCount:
-		return stored, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and a store cannot shrink",
+		return stored, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
 			requestedStoreCount, directory, stored.StoreCount)
 	default:
 		stored.StoreCount, stored.IsGrowing = requestedStoreCount, true

@@ -22,9 +22,10 @@ import (
 
 const (
 	// Start-up stops waiting once the store has asked for an operator for this long. Advice
-	// gets more time, because the growth of a full store ends it.
-	blockerTimeout = 2 * time.Second
-	adviceTimeout  = 15 * time.Second
+	// can end by itself, in particular during the growth of a full store.
+	blockerTimeout      = 2 * time.Second
+	adviceTimeout       = 10 * time.Second
+	growthAdviceTimeout = time.Minute
 )
 
 var errNeedsOperator = errors.New("the store needs an operator")
@@ -61,7 +62,11 @@ func (l *launcher) waitForCluster(ctx context.Context, nodes []Node, storeAddres
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(l.monitorStore(ctx, store)) }()
+	timeout := adviceTimeout
+	if l.layout.IsGrowing {
+		timeout = growthAdviceTimeout
+	}
+	go func() { cancel(l.monitorStore(ctx, store, timeout)) }()
 	if err := l.growStore(ctx, store, storeAddresses, reportWait); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -75,7 +80,7 @@ func (l *launcher) waitForCluster(ctx context.Context, nodes []Node, storeAddres
 }
 
 // monitorStore returns an error once the store cannot become healthy by itself.
-func (l *launcher) monitorStore(ctx context.Context, store *admin.Client) error {
+func (l *launcher) monitorStore(ctx context.Context, store *admin.Client, adviceTimeout time.Duration) error {
 	for lastNormalTime := time.Now(); wait.Sleep(ctx, readinessPollInterval) == nil; {
 		status, _ := store.GetStatus(ctx)
 		blocker, elapsed := store.GetBlocker(), time.Since(lastNormalTime)

@@ -98,7 +98,7 @@ func TestPurgeOfDestroyedTitlesEndsTheLossOfAMajority(t *testing.T) {
 	startNodes(lost...)
 	c.waitForBlocker(storepb.Blocker_MAJORITY_LOST)
 	require.NoError(t, c.client.AcceptLoss(c.ctx))
-	c.waitUntil(func() bool { return slices.Contains(c.getStatus().Advice, storeclient.AdviceToPurgeUnreadable) }, "the advice")
+	c.waitForAdvice("purge --unreadable")
 
 	titles, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
 	require.NoError(t, err)

@@ -21,6 +21,11 @@ func (c *testCluster) addMembers(nodes ...*testNode) {
 	}
 }
 
+func (c *testCluster) waitForAdvice(expected string) {
+	c.t.Helper()
+	c.waitUntil(func() bool { return strings.Contains(fmt.Sprint(c.getStatus().Advice), expected) }, "the advice "+expected)
+}
+
 func TestGrowthAfterDeclareLostRecodesEverySegment(t *testing.T) {
 	c := startCluster(t, 3)
 	entries := c.publishTitle("a", 30)
@@ -70,7 +75,11 @@ func TestAdvisedDeclarationEndsAnInterruptedGrowth(t *testing.T) {
 		t.Run(fmt.Sprint(addedCount, " of 2 nodes added"), func(t *testing.T) {
 			c := startCluster(t, 3)
 			c.addMembers(c.startNewNodes(2)[:addedCount]...)
+			stopNodes(c.nodes[0])
+			startNodes(c.nodes[0]) // Its --peers now lists all five.
+			c.waitForAdvice("store add 5=")
 			destroyNodes(c.nodes[4])
+			c.waitForAdvice("declare-lost 5")
 			stopNodes(c.nodes[:4]...)
 			startNodes(c.nodes[:4]...)
 			c.waitUntil(func() bool { return strings.Contains(c.getStatus().WaitingFor, "declare-lost 5") }, "the advice")
@@ -102,7 +111,7 @@ func TestAddingNodesToAFullStoreAllowsPublishes(t *testing.T) {
 				err = publishSegment()
 			}
 			require.Equal(t, problem.StoreFull, problem.GetCode(err))
-			c.waitUntil(func() bool { return strings.Contains(fmt.Sprint(c.getStatus().Advice), "store add") }, "the advice")
+			c.waitForAdvice("store add")
 
 			c.config.CapacityBytes = 0
 			c.addMembers(c.startNewNodes(test.addedCount)...)

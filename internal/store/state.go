@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -82,6 +83,7 @@ func (s *server) collectState() *storepb.NodeState {
 	if state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
 		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
 	}
+	state.Advice = s.describeUnaddedPeers(replicated, status.Lost)
 	members := replicated.Members
 	if len(members) == 0 {
 		// Without members, a client could not show what a new cluster waits for.
@@ -101,6 +103,21 @@ func (s *server) collectState() *storepb.NodeState {
 		})
 	}
 	return state
+}
+
+// describeUnaddedPeers names the nodes of an interrupted growth. A recovery after quorum loss would wait for them.
+func (s *server) describeUnaddedPeers(replicated *model.State, lost []model.NodeID) (advice []string) {
+	for id, address := range s.config.Peers {
+		if (replicated.GetMemberSet() | replicated.RemovedNodes).Contains(id) || id == s.config.ID || slices.Contains(lost, id) {
+			continue
+		}
+		action := fmt.Sprintf("start it, or run `playhead store declare-lost %d`", id)
+		if s.writer.Pool.IsReachable(address) {
+			action = fmt.Sprintf("run `playhead store add %d=%s`", id, address)
+		}
+		advice = append(advice, fmt.Sprintf("store node %d is in --peers but is not a member: %s", id, action))
+	}
+	return advice
 }
 
 // measureCapacity returns the value of shardBytes at which no space would be left for shards.

@@ -96,8 +96,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return status, nil
 }
 
-// AdviceToPurgeUnreadable is the element of Status.Advice for destroyed segments.
-const AdviceToPurgeUnreadable = "stored segments are destroyed; restore the disks, or run `playhead purge --unreadable` " +
+// destroyedAdvice is the element of Status.Advice for destroyed segments.
+const destroyedAdvice = "stored segments are destroyed; restore the disks, or run `playhead purge --unreadable` " +
 	"to have their titles encoded again"
 
 // listAdvice names the faults of a writable store that only an operator can end.
@@ -108,8 +108,11 @@ func listAdvice(members []transport.Member) (advice []string) {
 		if state == nil && !member.IsLost {
 			advice = append(advice, DescribeUnreachableNode(member.ID))
 		}
+		if state.GetWaitingFor() == "" {
+			advice = append(advice, state.GetAdvice()...)
+		}
 		if state.GetRepair().GetHasDestroyedEntries() {
-			advice = append(advice, AdviceToPurgeUnreadable)
+			advice = append(advice, destroyedAdvice)
 		}
 		if state.GetRepair().GetLacksSpace() {
 			advice = append(advice, model.ErrFull.Error())

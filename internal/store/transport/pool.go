@@ -106,6 +106,14 @@ func (p *Pool) Dial(address string) (*grpc.ClientConn, error) {
 	return p.config.Transport.Dial(address)
 }
 
+// IsReachable reports whether the node at address, which is configured or a member, answers heartbeats.
+func (p *Pool) IsReachable(address string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	connection := p.connections[address]
+	return connection != nil && connection.GetReachableState() != nil
+}
+
 // FindMember returns the member with the given id.
 func (p *Pool) FindMember(id model.NodeID) (Member, bool) {
 	members := p.GetMembers()

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
@@ -22,7 +23,9 @@ import (
 
 const (
 	maxConcurrentRepairs = 64
-	repairTimeout        = 10 * time.Second
+	// maxCapacityRatioPerSecond keeps repairs from overfilling a small node between two reports of its disk use.
+	maxCapacityRatioPerSecond = 0.125
+	repairTimeout             = 10 * time.Second
 	// minStableTime keeps a node that fails intermittently from causing recodes that are degraded again.
 	minStableTime = 3 * time.Second
 )
@@ -56,6 +59,16 @@ func (r *Repairer) newPass() *pass {
 		bytesInFlight: semaphore.NewWeighted(storepb.MaxObjectBytes),
 	}
 	p.repairs.SetLimit(maxConcurrentRepairs)
+	bytesPerSecond := r.BytesPerSecond
+	for _, member := range r.Writer.Pool.GetMembers() {
+		capacityBytes := float64(member.GetState().GetCapacityBytes())
+		if capacityBytes > 0 && p.policy.NearlyFull != 0 && !p.policy.Full.Contains(member.ID) {
+			bytesPerSecond = min(bytesPerSecond, max(int(capacityBytes*maxCapacityRatioPerSecond), minChargedBytes))
+		}
+	}
+	if r.limiter.Limit() != rate.Limit(bytesPerSecond) {
+		r.limiter = newByteLimiter(bytesPerSecond)
+	}
 	return p
 }
 

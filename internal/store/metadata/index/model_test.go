@@ -104,7 +104,9 @@ func TestIndexAgreesWithModel(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	upload := model.Upload{Receipts: []model.Receipt{{WriteIndex: 300}}}
 	f.Add(index.AppendCommands(nil, index.Commit{Upload: upload}, index.ReplacePlacement{Upload: upload}, index.AbortUploads{},
-		index.RetireTitle{}, index.TouchTitle{TitleID: "film"}, index.StartIncarnation{}, index.AddMember{}))
+		index.RetireTitle{}, index.TouchTitle{TitleID: "film"}, index.StartIncarnation{}, index.AddMember{},
+		index.DeclareLost{}, index.SetDraining{IsDraining: true}, index.CompleteRepair{}, index.RemoveMember{},
+		index.SetRetention{Policy: "policy"}, index.Commit{Provenance: []byte("ranges")}))
 	f.Add(model.Entry{Placement: model.Placement{Holders: []model.Holder{{Address: 1 << 40}}}}.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if commands, err := index.DecodeCommands(encoded); err == nil {

@@ -40,13 +40,9 @@ func (c *recovery) copyLog() {
 		return
 	}
 	metadata := c.Storage.Log.GetMetadata()
-	var source *pollReply
-	for reply := range c.iterateReplies() {
-		if c.hasMissingEntries(reply) && reply.GetCompactedIndex() <= metadata.Commit && (source == nil ||
-			cmp.Or(reply.getLast().Compare(source.getLast()), cmp.Compare(reply.GetCommitIndex(), source.GetCommitIndex())) > 0) {
-			source = reply
-		}
-	}
+	source := c.selectSource(func(reply *pollReply) bool {
+		return c.hasMissingEntries(reply) && reply.GetCompactedIndex() <= metadata.Commit
+	})
 	if source == nil {
 		c.startSnapshot()
 		return

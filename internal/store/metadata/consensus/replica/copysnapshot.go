@@ -33,13 +33,11 @@ func (c *recovery) isSnapshotUseful(appliedIndex uint64) bool {
 }
 
 func (c *recovery) startSnapshot() {
-	for reply := range c.iterateReplies() {
-		appliedIndex := reply.GetAppliedIndex()
-		if c.isRecent(reply) && c.isSnapshotUseful(appliedIndex) && (c.snapshot == nil || appliedIndex > c.snapshot.minAppliedIndex) {
-			c.snapshot = &incomingSnapshot{source: reply.from, minAppliedIndex: appliedIndex, request: &consensuspb.SnapshotRequest{}}
+	source := c.selectSource(func(reply *pollReply) bool { return c.isRecent(reply) && c.isSnapshotUseful(reply.GetAppliedIndex()) })
+	if source != nil {
+		c.snapshot = &incomingSnapshot{
+			source: source.from, minAppliedIndex: source.GetAppliedIndex(), request: &consensuspb.SnapshotRequest{},
 		}
-	}
-	if c.snapshot != nil {
 		c.Logger.Info("copying an index snapshot", "source", c.snapshot.source, "applied_index", c.snapshot.minAppliedIndex)
 		c.fetch = logFetch{}
 	}

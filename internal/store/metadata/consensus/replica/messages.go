@@ -47,8 +47,8 @@ func (r *Replica) isForeign(clusterID uint64) bool {
 	return clusterID != 0 && r.clusterID != 0 && clusterID != r.clusterID
 }
 
-func (r *Replica) hasDivergedFrom(message *consensuspb.Message) bool {
-	return r.state.HasDivergedFrom(model.Position{AppliedIndex: message.GetAppliedIndex(), EpochID: message.GetEpochId()})
+func getPosition(message *consensuspb.Message) model.Position {
+	return model.Position{AppliedIndex: message.GetAppliedIndex(), EpochID: message.GetEpochId()}
 }
 
 func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Refusal_Cause {
@@ -57,7 +57,7 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 	switch {
 	case r.isForeign(message.GetClusterId()):
 		return consensuspb.Refusal_FOREIGN_CLUSTER
-	case r.hasDivergedFrom(message):
+	case r.state.HasDivergedFrom(getPosition(message)):
 		return consensuspb.Refusal_DIVERGED_HISTORY
 	case incarnation > 0 && incarnation < member.Incarnation:
 		return consensuspb.Refusal_SUPERSEDED
@@ -72,7 +72,7 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 func (r *Replica) handleRefusal(message *consensuspb.Message) {
 	switch refusal := message.GetRefusal(); {
 	case refusal.GetRefusedNonce() != r.nonce:
-	case r.hasDivergedFrom(message): // The sender's record of this node is from another history.
+	case r.state.HasDivergedFrom(getPosition(message)): // The sender's record of this node is from another history.
 		r.recordForeignNode(message)
 	case refusal.GetCause() == consensuspb.Refusal_SUPERSEDED:
 		r.err = ErrSuperseded

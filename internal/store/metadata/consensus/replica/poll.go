@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -17,10 +18,26 @@ type pollReply struct {
 	*consensuspb.PollReply
 	from             model.NodeID
 	nonce, clusterID uint64
-	receivedTick     int
+	position         model.Position
+	// hasStarted means that the sender's process has committed its start, so its history is the live one.
+	hasStarted   bool
+	receivedTick int
 }
 
 func (p *pollReply) getLast() raftlog.Position { return decodePosition(p.GetLast()) }
+
+// selectSource returns the useful reply to copy from, or nil. It prefers the live history, and then the newest log.
+func (c *recovery) selectSource(isUseful func(*pollReply) bool) (source *pollReply) {
+	for reply := range c.iterateReplies() {
+		switch {
+		case !isUseful(reply), source != nil && source.hasStarted && !reply.hasStarted:
+		case source == nil, reply.hasStarted && !source.hasStarted,
+			cmp.Or(reply.getLast().Compare(source.getLast()), cmp.Compare(reply.GetCommitIndex(), source.GetCommitIndex())) > 0:
+			source = reply
+		}
+	}
+	return source
+}
 
 // iterateReplies yields the replies in the order of node IDs.
 func (c *recovery) iterateReplies() iter.Seq[*pollReply] {
@@ -49,7 +66,8 @@ func (c *recovery) newPoll() *consensuspb.Message {
 
 func (c *recovery) broadcastPoll() {
 	c.nextPollTick = c.tick + pollTicks
-	for _, id := range c.getPolledNodes().ListIDs() {
+	// A configured node that was removed is not waited for, but may know the members' addresses.
+	for _, id := range (c.getPolledNodes() | c.getConfiguredNodes()&^model.NewNodeSet(c.ID)).ListIDs() {
 		c.sendMessage(id, c.newPoll())
 		if c.getAddress(id) == "" || (c.tick-c.startTick >= silenceTicks && !c.selectRepliers(c.isRecent).Contains(id)) {
 			for _, address := range c.listOtherAddresses(id) {
@@ -77,6 +95,7 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 	reply := &pollReply{
 		PollReply: message.GetPollReply(), from: getSender(message),
 		nonce: message.GetNonce(), clusterID: message.GetClusterId(), receivedTick: c.tick,
+		position: getPosition(message), hasStarted: message.GetIncarnation() > 0,
 	}
 	previous := c.replies[reply.from]
 	if reply.GetPollNonce() != c.nonce || (previous != nil && reply.GetRound() < previous.GetRound()) {
@@ -99,10 +118,11 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 	}
 }
 
-// removeInvalidReplies deletes the replies of nodes of other clusters and those declared lost.
+// removeInvalidReplies deletes the replies of nodes of other clusters or histories, and of those declared lost.
 func (c *recovery) removeInvalidReplies() {
 	for reply := range c.iterateReplies() {
-		if c.isForeign(reply.clusterID) || c.writer.next.HardState.Lost.Contains(reply.from) {
+		if c.isForeign(reply.clusterID) || c.state.HasDivergedFrom(reply.position) ||
+			c.writer.next.HardState.Lost.Contains(reply.from) {
 			c.replies[reply.from] = nil
 		}
 	}

@@ -95,6 +95,11 @@ func (c *recovery) getNodesWithNewerLog() model.NodeSet {
 	return c.selectRepliers(func(reply *pollReply) bool { return reply.getLast().Compare(last) > 0 })
 }
 
+// getNodesWithNewerIndex returns the repliers whose history this node cannot compare with its own yet.
+func (c *recovery) getNodesWithNewerIndex() model.NodeSet {
+	return c.selectRepliers(func(reply *pollReply) bool { return reply.position.AppliedIndex > c.state.AppliedIndex })
+}
+
 // findCompletedMethod names the way in which the recovery is complete, or returns "".
 func (c *recovery) findCompletedMethod() string {
 	isMember := c.state.GetMemberSet().Contains(c.ID)
@@ -110,7 +115,7 @@ func (c *recovery) findCompletedMethod() string {
 		(c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
 		return "barrier"
 	case isMember && c.isPollComplete() && !c.isMajorityLost() &&
-		(c.getNodesWithNewerLog() == 0 || failpoint.IsActive(failpoint.PollWithoutLogCopy)),
+		(c.getNodesWithNewerLog()|c.getNodesWithNewerIndex() == 0 || failpoint.IsActive(failpoint.PollWithoutLogCopy)),
 		isMember && failpoint.IsActive(failpoint.RestartWithoutRecovery):
 		return "poll"
 	}

@@ -81,7 +81,9 @@ func (i *injector) backUpOrRestore(skipped *node) {
 // restoreBackup may leave out skipped. That node is then lost, and returns with its newer disk in the final phase.
 func (i *injector) restoreBackup(skipped *node) {
 	i.coverage["restored"]++
-	abandoned, isHealthy := skipped.saveImage(), skipped.getStatus().Reason == ""
+	abandoned := skipped.saveImage()
+	// The only member of a store would continue it by itself, so the restore would not have replaced that store.
+	canSkip := skipped.getStatus().Reason == "" && i.members.Len() > 1 && i.targetMembers.Len() > 1
 	for _, n := range i.nodes {
 		image, isSaved := i.backup.images[n.id]
 		if !isSaved {
@@ -92,7 +94,7 @@ func (i *injector) restoreBackup(skipped *node) {
 	i.restoreCount++
 	i.checker, i.members, i.targetMembers, i.lostNodes = i.backup.checker, i.backup.members, i.backup.members, 0
 	i.backup = nil
-	if isHealthy && i.members.Contains(skipped.id) && i.canDamage(skipped) {
+	if canSkip && i.members.Contains(skipped.id) && i.canDamage(skipped) {
 		skipped.loadImage(abandoned)
 		skipped.isDamaged, skipped.hasAbandonedDisk, i.lostNodes = true, true, model.NewNodeSet(skipped.id)
 		i.schedule(time.Second, i.declareLostNodes)

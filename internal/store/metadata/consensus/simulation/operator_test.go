@@ -31,7 +31,8 @@ func (i *injector) healAndCheck() {
 	for _, node := range i.nodes {
 		node.start()
 	}
-	i.requireProgress("the change of membership", func() bool { return i.members == i.targetMembers })
+	description := fmt.Sprintf("the change of members %v to %v", i.members.ListIDs(), i.targetMembers.ListIDs())
+	i.requireProgress(description, func() bool { return i.members == i.targetMembers })
 	i.checkFinalState(i.listNodes(i.members))
 }
 
@@ -149,7 +150,11 @@ func (i *injector) advanceMembership() {
 		}
 	}
 	for _, n := range i.listNodes(i.targetMembers) {
-		if n.process == nil || n.process.storage.Index.GetState().GetMemberSet() != i.targetMembers {
+		if n.process == nil {
+			return
+		}
+		state := n.process.storage.Index.GetState()
+		if state.GetMemberSet() != i.targetMembers || i.members&^i.targetMembers&^state.RemovedNodes != 0 {
 			return
 		}
 	}

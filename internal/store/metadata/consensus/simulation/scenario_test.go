@@ -165,3 +165,21 @@ func TestScenarioLaggingFollowerCopiesSnapshotWithoutAQuorum(t *testing.T) {
 	require.NoError(t, violation)
 	require.Positive(t, sim.coverage["snapshot"])
 }
+
+func TestScenarioDiskOfAnAbandonedHistoryIsRefused(t *testing.T) {
+	for _, abandonedCount := range []uint64{1, 40} { // The returning node is behind the others, or ahead of them.
+		sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+			nodes := sim.listNodesFromLeader()
+			i := &injector{cluster: sim, members: newNodeSet(nodes...), targetMembers: newNodeSet(nodes...)}
+			i.backUpOrRestore(nil)
+			for titleHash := range abandonedCount {
+				sim.commitTitle(nodes[0], titleHash)
+			}
+			sim.runFor(time.Second)
+			i.backUpOrRestore(nodes[0])
+			i.healAndCheck()
+		})
+		require.NoError(t, violation)
+		require.Equal(t, 1, sim.coverage["refused abandoned disk"])
+	}
+}

@@ -119,7 +119,8 @@ func (s *Storage) AlignUpdate(update *raftlog.Update) {
 	state := s.Index.GetState()
 	applied := raftlog.Position{Term: state.AppliedTerm, Index: state.AppliedIndex}
 	if applied.Index > s.Log.GetMetadata().Compacted.Index && !s.Log.Contains(applied) && s.logDamage.Load() == nil {
-		update.CompactThrough = applied
+		// This deletes all entries. Committed ones after applied would belong to another history.
+		update.CompactThrough, update.HardState.Commit = applied, applied.Index
 	}
 	update.HardState.Term = max(update.HardState.Term, applied.Term)
 	update.HardState.Commit = max(update.HardState.Commit, applied.Index)
