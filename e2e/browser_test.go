@@ -85,3 +85,10 @@ func TestBrowserWithStockPlayerSurvivesABusyCluster(t *testing.T) {
 	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGCONT))
 	require.NoError(t, browserTest.Wait())
 }
+
+func TestBrowserDoesNotFreezeAfterASeek(t *testing.T) {
+	t.Parallel()
+	requireBrowser(t)
+	cluster := startCluster(t, createFilmSource(t, 2*time.Minute), "--workers", "1", "--original-max-bitrate", "0")
+	require.NoError(t, newBrowserTest(t, "seek", cluster.Gateways[0]).Run())
+}
