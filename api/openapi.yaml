@@ -11,7 +11,7 @@ paths:
   /v1/titles:
     get:
       operationId: listTitles
-      summary: List titles, or look one up by name. Requires an operator token.
+      summary: List, browse or search titles, or look one up by name. Requires an operator token.
       parameters:
         - name: limit
           in: query
@@ -19,6 +19,14 @@ paths:
           schema: {type: integer, minimum: 1, default: 100}
         - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
         - {name: name, in: query, description: The path of one title within the source., schema: {type: string}}
+        - name: directory
+          in: query
+          description: Selects the subdirectories and then the titles directly in this path, in natural order. The root is "" or "/".
+          schema: {type: string}
+        - name: q
+          in: query
+          description: Selects the titles, at any depth in directory, whose path contains every word, ignoring case and accents.
+          schema: {type: string}
       responses:
         "200":
           description: One page. It can be shorter than limit before the end.
@@ -223,11 +231,12 @@ components:
 
     TitleList:
       type: object
-      required: [titles, next_cursor]
+      required: [titles, directories, next_cursor]
       properties:
         titles:
           type: array
           items: {type: object, required: [id, name], properties: {id: {type: string}, name: {type: string}}}
+        directories: {type: array, description: Paths of subdirectories. They count toward limit., items: {type: string}}
         next_cursor: {type: string, description: Empty after the last page.}
 
     Title:

@@ -31,11 +31,18 @@ type ListOptions struct {
 	Cursor string
 	// Name looks up the one title at this path within the source.
 	Name string
+	// Directory selects what is directly in this directory. "/" is the root.
+	Directory string
+	// Query selects the titles, at any depth in Directory, whose path contains all of its words.
+	Query string
 }
 
 // ListTitles returns one page of titles.
 func (c *Client) ListTitles(ctx context.Context, options ListOptions) (*TitleList, error) {
-	query := url.Values{"cursor": {options.Cursor}, "name": {options.Name}}
+	query := url.Values{"cursor": {options.Cursor}, "name": {options.Name}, "q": {options.Query}}
+	if options.Directory != "" {
+		query.Set("directory", options.Directory)
+	}
 	if options.Limit != 0 {
 		query.Set("limit", strconv.Itoa(options.Limit))
 	}

@@ -28,6 +28,8 @@ type TitleSummary struct {
 // TitleList is one page of titles.
 type TitleList struct {
 	Titles []TitleSummary `json:"titles"`
+	// Directories holds the paths of the subdirectories of ListOptions.Directory. They count toward the limit.
+	Directories []string `json:"directories"`
 	// NextCursor is empty after the last page.
 	NextCursor string `json:"next_cursor"`
 }

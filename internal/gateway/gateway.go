@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
@@ -30,7 +31,8 @@ import (
 )
 
 const (
-	minCacheBytes = 1 << 20
+	minCacheBytes      = 1 << 20
+	maxTitleIndexBytes = 1 << 30
 	// minResponseBytes is the lowest limit on the distinct segments being sent. A larger cache raises it.
 	minResponseBytes = 2 << 30
 )
@@ -118,7 +120,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
 		MaxResponseBytes: maxResponseBytes, GetClusterContext: cluster.getContext,
-		Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
+		TitleIndex: titleindex.New(componentContext, config.Catalog, memory.ReadLimit().FitSize(maxTitleIndexBytes, 8)),
+		Monitor:    monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	})
 	listener, err := n.ListenHTTP(ctx, config.Listen)
 	if err != nil {

@@ -4,17 +4,21 @@ package source
 
 import (
 	"context"
+	"iter"
 
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // Catalog is a set of titles, addressed by slash-separated relative paths. It is
-// safe for concurrent use. Errors carry a problem.Code. Only List may take time
+// safe for concurrent use. Errors carry a problem.Code. Only listings may take time
 // or memory that depends on the number of titles.
 type Catalog interface {
 	// List returns up to limit title names that follow cursor, which is empty
 	// for the first page, and the next cursor, which is empty after the last.
 	List(ctx context.Context, cursor string, limit int) (names []string, nextCursor string, err error)
+	// ListDirectory yields, in any order, the paths of the titles and subdirectories directly
+	// in directory. A directory's path ends with "/", except for the root's, which is empty.
+	ListDirectory(ctx context.Context, directory string) iter.Seq2[string, error]
 	// GetRevision returns a token that changes whenever the title's content
 	// does. It needs no decryption key.
 	GetRevision(ctx context.Context, name string) (string, error)

@@ -3,7 +3,6 @@ package warm
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/problem"
@@ -22,8 +21,9 @@ type selectedTitle struct {
 func expandDirectories(ctx context.Context, gateway *client.Client, ids []string) (titles []selectedTitle, err error) {
 	for _, id := range ids {
 		var found []selectedTitle
-		if _, err := gateway.GetTitle(ctx, id); hasProblemCode(err, problem.TitleNotFound) {
-			if found, err = listDirectory(ctx, gateway, id); err != nil {
+		name, nameErr := segment.DecodeTitleID(id)
+		if _, err := gateway.GetTitle(ctx, id); nameErr == nil && hasProblemCode(err, problem.TitleNotFound) {
+			if found, err = listDirectory(ctx, gateway, name); err != nil {
 				return nil, err
 			}
 		}
@@ -35,20 +35,24 @@ func expandDirectories(ctx context.Context, gateway *client.Client, ids []string
 	return titles, nil
 }
 
-// listDirectory returns the titles at any depth in a directory, which are consecutive in the catalog.
-func listDirectory(ctx context.Context, gateway *client.Client, directoryID string) (titles []selectedTitle, err error) {
-	prefix := directoryID + segment.EncodeTitleID("/")
-	for options := (client.ListOptions{Limit: pageSize}); ; {
+// listDirectory returns the titles at any depth in directory.
+func listDirectory(ctx context.Context, gateway *client.Client, directory string) (titles []selectedTitle, err error) {
+	for options := (client.ListOptions{Limit: pageSize, Directory: directory}); ; {
 		page, err := gateway.ListTitles(ctx, options)
-		if err != nil {
+		if hasProblemCode(err, problem.Busy) {
+			continue // The gateway has held the request, and is still reading a large directory.
+		} else if err != nil {
 			return nil, err
 		}
-		for _, title := range page.Titles {
-			if strings.HasPrefix(title.ID, prefix) {
-				titles = append(titles, selectedTitle{id: title.ID, isInDirectory: true})
-			} else if len(titles) > 0 {
-				return titles, nil
+		for _, subdirectory := range page.Directories {
+			nested, err := listDirectory(ctx, gateway, subdirectory)
+			if err != nil {
+				return nil, err
 			}
+			titles = append(titles, nested...)
+		}
+		for _, title := range page.Titles {
+			titles = append(titles, selectedTitle{id: title.ID, isInDirectory: true})
 		}
 		if options.Cursor = page.NextCursor; options.Cursor == "" {
 			return titles, nil

@@ -3,6 +3,7 @@ package fake
 import (
 	"context"
 	"io"
+	"iter"
 	"strconv"
 	"strings"
 	"sync"
@@ -66,6 +67,17 @@ func (Catalog) List(_ context.Context, cursor string, limit int) (names []string
 		nextCursor = FormatTitleID(end - 1)
 	}
 	return names, nextCursor, nil
+}
+
+// ListDirectory implements source.Catalog. All titles are in the root.
+func (Catalog) ListDirectory(ctx context.Context, directory string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for number := range TitleCount {
+			if directory != "" || !yield(FormatTitleID(number), ctx.Err()) {
+				return
+			}
+		}
+	}
 }
 
 // GetRevision implements source.Catalog.

@@ -21,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -55,6 +56,7 @@ type Config struct {
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
 	Catalog     source.Catalog
+	TitleIndex  *titleindex.Index
 	Titles      *titles.Resolver
 	View        *storeview.View
 	Sessions    *sessions.Table

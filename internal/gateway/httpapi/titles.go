@@ -9,6 +9,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
@@ -28,19 +29,27 @@ func (s *server) listTitles(c *call) error {
 	if err != nil || limit < 1 {
 		return problem.Errorf(codeInvalidRequest, "limit is %.40q, expected a positive integer", c.query.Get("limit"))
 	}
-	list := client.TitleList{Titles: []client.TitleSummary{}}
-	var names []string
-	if name := c.query.Get("name"); name != "" {
-		names, err = s.lookUpName(c, name)
-	} else {
-		names, list.NextCursor, err = s.Catalog.List(c.getContext(), c.query.Get("cursor"), min(limit, maxPageSize))
+	query := titleindex.Query{
+		Directory: c.query.Get("directory"), Text: c.query.Get("q"), Cursor: c.query.Get("cursor"), Limit: min(limit, maxPageSize),
+	}
+	var page titleindex.Page
+	switch name := c.query.Get("name"); {
+	case name != "":
+		page.Titles, err = s.lookUpName(c, name)
+	case max(len(query.Text), len(query.Directory)) > segment.MaxTitleNameBytes:
+		err = problem.Errorf(codeInvalidRequest, "q or directory has more than %d bytes", segment.MaxTitleNameBytes)
+	case query.Text != "" || c.query.Has("directory"):
+		page, err = s.TitleIndex.FindPage(c.getContext(), query)
+	default:
+		page.Titles, page.NextCursor, err = s.Catalog.List(c.getContext(), query.Cursor, query.Limit)
 	}
 	if problem.GetCode(err) == problem.TitleNotFound {
 		return problem.Errorf(codeInvalidRequest, "cursor %.80q is not the next_cursor of a page", c.query.Get("cursor"))
 	} else if err != nil {
 		return err
 	}
-	for _, name := range names {
+	list := client.TitleList{Titles: []client.TitleSummary{}, Directories: replaceNil(page.Directories), NextCursor: page.NextCursor}
+	for _, name := range page.Titles {
 		list.Titles = append(list.Titles, client.TitleSummary{ID: segment.EncodeTitleID(name), Name: name})
 	}
 	return c.writeJSON(list)

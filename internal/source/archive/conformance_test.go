@@ -153,13 +153,17 @@ func testListing(t *testing.T, f *fixture) {
 	titles := []string{
 		"a b+ü%.mp4", "a.mp4", "a/1.mkv", "a/deep/2.ts.age", "a/z.mp4", "a0.mp4", "b.playhead", "c/d.playhead", "c:d.mp4", "e/f.mp4",
 	}
+	unlisted := []string{"a/n.PDF", "a.json", "README", "e/x.pdf.age", "e/chunk-7.age", "e/0001.age", "e/f.mp4.002.age", "e/1.bin"}
+	titles = append(titles, "e/Lecture 7.age", "e/talk.MP3")
 	others := []string{".hidden.mp4", ".trash/x.mp4", "a.en.srt", "a/1.VTT", "b.srt.age"}
-	for _, name := range slices.Concat(titles, others) {
+	for _, name := range slices.Concat(titles, others, unlisted) {
 		f.writeTitle(name, []byte(name))
 	}
 	for _, limit := range []int{1, 2, 3, len(titles), 100} {
 		require.ElementsMatch(t, titles, f.listTitles(limit), "limit %d", limit)
 	}
+	require.ElementsMatch(t, titles, f.listTree(""))
+	require.Empty(t, slices.Concat(f.listTree("../"), f.listTree(".trash/"), f.listTree("a.mp4/"), f.listTree("missing/")))
 	for _, name := range titles {
 		f.requireContent(name, []byte(name))
 	}

@@ -131,6 +131,18 @@ func (f *fixture) listTitles(limit int) (titles []string) {
 	}
 }
 
+func (f *fixture) listTree(directory string) (titles []string) {
+	for name, err := range f.openCatalog().ListDirectory(f.Context(), directory) {
+		require.NoError(f, err)
+		if name[len(name)-1] == '/' {
+			titles = append(titles, f.listTree(name)...)
+		} else {
+			titles = append(titles, name)
+		}
+	}
+	return titles
+}
+
 func requireProblem(t testing.TB, err error, code problem.Code, text string) {
 	t.Helper()
 	require.ErrorContains(t, err, text)

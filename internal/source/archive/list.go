@@ -80,7 +80,7 @@ func (w *pageWalk) visitDirectory(ctx context.Context, directory string, parents
 func (w *pageWalk) visitEntry(ctx context.Context, directory string, entryPath []objectstore.Entry) error {
 	entry := entryPath[len(entryPath)-1]
 	name := joinEntryName(directory, entry)
-	isTitle := !entry.IsDirectory() && checkTitleName(name) == nil
+	isTitle := !entry.IsDirectory() && isListedTitle(name, entry.Size)
 	if manifestName := name + sealed.ManifestExtension; entry.IsDirectory() && w.manifests != nil && isVisiblePath(manifestName) {
 		_, err := w.manifests.Stat(ctx, manifestName)
 		if isTitle = err == nil; isTitle {

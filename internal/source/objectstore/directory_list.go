@@ -55,10 +55,12 @@ func (s *directoryStore) ListDirectory(_ context.Context, directory string, afte
 
 func (r sourceRoot) describeEntry(directory, name string) (entry Entry, isListed bool) {
 	// Lstat keeps the walk out of symbolic links to directories, which can form cycles.
-	if info, err := r.Lstat(path.Join(directory, name)); err == nil && info.IsDir() {
+	info, err := r.Lstat(path.Join(directory, name))
+	if err == nil && info.IsDir() {
 		return Entry{Name: name + "/"}, true
+	} else if err == nil && !info.Mode().IsRegular() {
+		info, err = r.Stat(path.Join(directory, name))
 	}
-	info, err := r.Stat(path.Join(directory, name))
 	if err != nil || !info.Mode().IsRegular() {
 		return Entry{}, false
 	}

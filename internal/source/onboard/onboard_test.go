@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -119,6 +120,8 @@ func TestOnboardingReadsLittleAndResumes(t *testing.T) {
 		require.True(t, bytes.Equal(f.plaintext, plaintext), expected)
 	}
 	require.Empty(t, cursor)
+	require.Equal(t, map[string]error{"2019/": nil, "age.playhead": nil, "gap.playhead": nil},
+		maps.Collect(catalog.ListDirectory(t.Context(), "")))
 }
 
 func TestWrongAssociatedDataNeverPlays(t *testing.T) {

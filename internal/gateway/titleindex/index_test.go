@@ -1,0 +1,155 @@
+package titleindex
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+type memoryCatalog struct {
+	mutex   sync.Mutex
+	names   []string
+	latency time.Duration
+	err     error
+}
+
+func (c *memoryCatalog) setContent(err error, names ...string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.names, c.err = names, err
+}
+
+func (c *memoryCatalog) ListDirectory(ctx context.Context, directory string) iter.Seq2[string, error] {
+	select {
+	case <-time.After(c.latency):
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries := map[string]error{}
+	for _, name := range c.names {
+		if rest, isInside := strings.CutPrefix(name, directory); isInside {
+			entries[directory+strings.SplitAfter(rest, "/")[0]] = c.err
+		}
+	}
+	return maps.All(entries)
+}
+
+// findAll returns the directories and titles of all pages.
+func findAll(t *testing.T, index *Index, query Query) (names []string) {
+	t.Helper()
+	for query.Limit = 2; ; {
+		page, err := index.FindPage(t.Context(), query)
+		require.NoError(t, err)
+		names = slices.Concat(names, page.Directories, page.Titles)
+		if query.Cursor = page.NextCursor; query.Cursor == "" {
+			return names
+		}
+	}
+}
+
+func TestDirectoriesAreListedInNaturalOrder(t *testing.T) {
+	titles := []string{"c/Écho.mp4", "c/talk.mp4", "c/Talk 2.mp4", "c/talk 003.mp4", "c/Talk 10.mp4", "c/Zoo.mp4"}
+	names := append([]string{"c/week 10/a.mp4", "c/week 9/b/a.mp4", "cc.mp4"}, titles...)
+	index := New(t.Context(), &memoryCatalog{names: names}, 1<<20)
+	require.Equal(t, append([]string{"c/week 9", "c/week 10"}, titles...), findAll(t, index, Query{Directory: "/c/"}))
+	require.Equal(t, []string{"c", "cc.mp4"}, findAll(t, index, Query{Text: " "}))
+	require.Empty(t, findAll(t, index, Query{Directory: "missing"}))
+}
+
+func TestSearchIgnoresCaseAccentsAndWordOrder(t *testing.T) {
+	names := []string{
+		"Cafe\u0301/Straße 1.mp4", "Physics/Lecture 2.mp4", "Physics/Lecture 12.mp4", "Søren’s Łódź.mp4", "ΟΔΌΣ/講義.mp4",
+	}
+	index := New(t.Context(), &memoryCatalog{names: names}, 1<<20)
+	for text, expected := range map[string][]string{
+		"CAFÉ strasse": names[:1], "\ufeff2\u00a0ＰＨＹＳ": names[1:3], "lodz soren's": names[3:4], "οδος 講": names[4:],
+		"Physics/Lecture 12.mp4": names[2:3], "physics cafe": nil, "mp4\x00physics": nil,
+	} {
+		require.Equal(t, expected, findAll(t, index, Query{Text: text}), "%q", text)
+	}
+	require.Equal(t, names[2:3], findAll(t, index, Query{Text: "1", Directory: "Physics"}))
+}
+
+func checkListAgainstLinearSearch(t *rapid.T) {
+	text := rapid.StringOfN(rapid.SampledFrom([]rune("aAbé019 ./")), 1, 8, -1)
+	names := rapid.SliceOfNDistinct(text, rapid.IntRange(1, 2*namesPerBlock).Draw(t, "count"), -1, rapid.ID).Draw(t, "names")
+	words, after := bytes.Fields([]byte(foldText(text.Draw(t, "words")))), text.Draw(t, "after")
+	builder := listBuilder{runLength: rapid.IntRange(20, 300).Draw(t, "run_length")}
+	var expected []string
+	for _, name := range names {
+		builder.addName(name)
+		isMissing := func(word []byte) bool { return !strings.Contains(foldText(name), string(word)) }
+		if buildSortKey(name) > buildSortKey(after) && !slices.ContainsFunc(words, isMissing) {
+			expected = append(expected, name)
+		}
+	}
+	slices.SortFunc(expected, func(a, b string) int { return strings.Compare(buildSortKey(a), buildSortKey(b)) })
+	require.Equal(t, expected, slices.Collect(builder.buildList().iterateMatches(words, after)))
+}
+
+func TestListAgreesWithLinearSearch(t *testing.T) { rapid.Check(t, checkListAgainstLinearSearch) }
+
+func FuzzSearchFindsANameByItself(f *testing.F) {
+	f.Add("Léçon 010 ½.mp4")
+	f.Fuzz(func(t *testing.T, name string) {
+		name = strings.ReplaceAll(name, separator, "")
+		builder := listBuilder{}
+		builder.addName(name)
+		require.Equal(t, []string{name}, slices.Collect(builder.buildList().iterateMatches(bytes.Fields([]byte(foldText(name))), "")))
+	})
+}
+
+func TestSlowScansRunInTheBackground(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{names: []string{"old.mp4"}, latency: time.Minute}
+		index, query := New(t.Context(), catalog, 1<<20), Query{Text: "mp4", Limit: 1}
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		_, err := index.FindPage(ctx, query)
+		require.Equal(t, problem.Busy, problem.GetCode(err))
+		require.Equal(t, []string{"old.mp4"}, findAll(t, index, query))
+
+		catalog.setContent(problem.Errorf(problem.SourceUnavailable, "offline"), "new.mp4")
+		for range 100 {
+			time.Sleep(20 * time.Second)
+			startedAt := time.Now()
+			require.Equal(t, []string{"old.mp4"}, findAll(t, index, query))
+			require.Zero(t, time.Since(startedAt))
+		}
+		catalog.setContent(nil, "new.mp4")
+		time.Sleep(3 * time.Hour)
+		require.Equal(t, []string{"new.mp4"}, findAll(t, index, query))
+	})
+}
+
+func TestSmallCatalogsShowChangesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{names: []string{"old.mp4"}, latency: time.Millisecond}
+		index := New(t.Context(), catalog, 1<<20)
+		for _, name := range []string{"old.mp4", "new.mp4"} {
+			catalog.setContent(nil, name)
+			time.Sleep(time.Second)
+			require.Equal(t, []string{name}, findAll(t, index, Query{Text: "mp4"}))
+			require.Equal(t, []string{name}, findAll(t, index, Query{}))
+		}
+	})
+}
+
+func TestIndexSizeIsBounded(t *testing.T) {
+	_, err := New(t.Context(), fake.Catalog{}, 1000).FindPage(t.Context(), Query{Text: "synthetic", Limit: 1})
+	require.ErrorContains(t, err, "exceeds the gateway's limit of 1000 B")
+}
