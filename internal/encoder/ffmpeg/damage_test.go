@@ -2,11 +2,13 @@ package ffmpeg
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"regexp"
 	"slices"
 	"testing"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -77,4 +79,21 @@ func TestDecoderKnowsTheX264BuildAfterASeek(t *testing.T) {
 	withoutBuild := decodeLastFrame(bytes.Replace(data, []byte("x264 - core"), []byte("other coder"), 1))
 	require.False(t, slices.EqualFunc(expected, withoutBuild, isSimilar))
 	require.True(t, slices.EqualFunc(expected, decodeLastFrame(probeTitle(t, data).encodeTrack(t, segment.Track360p, 1)), isSimilar))
+}
+
+func TestPaddedPacketsAreDecoded(t *testing.T) {
+	t.Parallel()
+	// The filler NAL units at the ends of the packets become zeros.
+	options := h264Options + "-an -b:v 100k -maxrate 100k -bufsize 20k -x264opts filler=1"
+	data := signal{extension: "mp4", options: options}.generateSource(t)
+	paddedCount := 0
+	for rest := data[bytes.Index(data, []byte("mdat"))+4 : bytes.LastIndex(data, []byte("moov"))-4]; len(rest) > 0; {
+		unit := rest[:4+binary.BigEndian.Uint32(rest)]
+		if rest = rest[len(unit):]; avc.GetNaluType(unit[4]) == avc.NALU_FILL {
+			clear(unit)
+			paddedCount++
+		}
+	}
+	require.Positive(t, paddedCount)
+	require.Equal(t, listNumbers(50, 100), probeTitle(t, data).decodeSegment(t, 1))
 }

@@ -83,7 +83,7 @@ func generateRandomSource(t *testing.T, random *rand.Rand) (data []byte, frameRa
 	}
 	t.Logf("%s at %v fps: %s", source.extension, source.frameRate, source.options)
 	data = source.generateSource(t)
-	if slices.Contains([]string{"mp4", "mkv", "webm"}, source.extension) && random.IntN(5) < 2 {
+	if slices.Contains([]string{"mp4", "mkv", "webm", "avi"}, source.extension) && random.IntN(5) < 2 {
 		options := drawElement(random, mkvmergeVariants...)
 		t.Log("mkvmerge", options)
 		data = mergeMatroska(t, "%s %s", options, writeTemporaryFile(t, "source", data))

@@ -95,6 +95,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if err != nil {
 		return err
 	}
+	reader.adaptToRunner(e.runner)
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs, Emit: emit,
 		Headers: e.headers,

@@ -114,6 +114,8 @@ func TestNoFrameIsCombed(t *testing.T) {
 	t.Parallel()
 	for name, data := range map[string][]byte{
 		"fiel box":         generateMovingBar(t, "mov", "interlace=lowpass=0", "-c:v jpeg2000 -field_order tt"),
+		"H.264 fiel box": addSampleEntryBox(
+generateMovingBar(t, "mov", "interlace=lowpass=0,setfield=prog", h264Options), "avc1", "fiel", []byte{2, 1}),
 		"Matroska flag":    generateMovingBar(t, "mkv", "interlace=bff:lowpass=0", "-c:v ffvhuff -field_order bb"),
 		"late interlacing": generateLateInterlacing(t, "mkv"),
 	} {

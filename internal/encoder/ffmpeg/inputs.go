@@ -40,7 +40,7 @@ func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attemp
 // selectDemultiplexer returns nil if only ffmpeg can find the packets of window.
 func (r *titleReader) selectDemultiplexer(window input.Window) func(input.Window) (input.Input, error) {
 	switch description, isVideo := r.data.Description, window.Kind == segment.KindVideo; {
-	case isVideo && description.Video.HasUnorderedTimestamps:
+	case isVideo && (description.Video.HasUnorderedTimestamps || description.Video.DecoderDelay > 0):
 		return nil
 	case r.data.getIndex().HasStream(window.Stream.Index):
 		return r.buildIndexedInput
@@ -62,16 +62,28 @@ func (r *titleReader) listSeekingInputs(window input.Window) []input.Input {
 	return input.ListSeekingInputs(r.source, 0, r.data.Description, window)
 }
 
+// addDecoderOptions adds the input options that unusual video needs.
 func (r *titleReader) addDecoderOptions(in input.Input, window input.Window) input.Input {
+	if window.Kind != segment.KindVideo {
+		return in
+	}
+	var options []string
 	video := r.data.Description.Video
-	if window.Kind == segment.KindVideo && video.HasUnorderedTimestamps {
-		in.Command.Arguments = append([]string{"-fflags", "+nofillin"}, in.Command.Arguments...) // An inferred DTS would be wrong.
+	if video.HasUnorderedTimestamps {
+		options = append(options, "-fflags", "+nofillin") // An inferred DTS would be wrong.
+	} else if r.freezesAspectRatio && r.data.Description.IsMPEG() && in.Command.Source != nil && isBroadcastCodec(video.Codec) {
+		// Stream analysis gets no decoder, so it finds no aspect ratio. Strict decoding replaces the reorder depth.
+		options = append(options, "-codec_whitelist", "none", "-codec_whitelist:v", video.Codec, "-strict", "1")
 	}
-	if window.Kind == segment.KindVideo && video.X264Build > 0 {
-		in.Command.Arguments = append([]string{"-x264_build", strconv.Itoa(video.X264Build)}, in.Command.Arguments...)
-		in.Command.IsRecurring = false
+	if video.X264Build > 0 {
+		options = append(options, "-x264_build", strconv.Itoa(video.X264Build))
 	}
+	in.Command.Arguments, in.Command.IsRecurring = append(options, in.Command.Arguments...), in.Command.IsRecurring && options == nil
 	return in
+}
+
+func isBroadcastCodec(codec string) bool {
+	return codec == "mpeg2video" || codec == "h264" || codec == "hevc"
 }
 
 func (r *titleReader) buildProgramStreamInput(window input.Window) (input.Input, error) {
@@ -123,6 +135,7 @@ func (r *titleReader) buildVideoInput(reader *container.Reader, excerpt *contain
 	if omitsHEVCPictures {
 		isDisposable = container.NewHEVCDisposalCheck(configuration)
 	}
+	excerpt.RepairPacket = func(payload []byte) { container.AbsorbPadding(payload, video.NALLengthSize) }
 	in := excerpt.BuildInput(reader, window, isDisposable)
 	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
 	return in

@@ -95,3 +95,9 @@ func TestSoftTelecineInAProgramStream(t *testing.T) {
 	require.Equal(t, listNumbers(0, 120), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
 	require.Empty(t, title.warnings.String())
 }
+
+func TestElementaryStreamIsFrameExact(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, signal{extension: "m2v", options: mpeg2Options + "-an"}.generateSource(t))
+	require.Equal(t, listNumbers(0, 163), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
+}

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"context"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
@@ -55,6 +56,9 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 	}
 	for _, stream := range description.ListMediaStreams() {
 		stream.End += section.TimestampOffset
+	}
+	if video := description.Video; video != nil && video.UntimedFrameCount > 0 {
+		video.End = video.Start + time.Duration(video.UntimedFrameCount)*video.SourceFrameDuration
 	}
 	if !mpeg.CanDemultiplexVideo(description) {
 		return nil

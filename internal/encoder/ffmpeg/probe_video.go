@@ -24,6 +24,10 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 	if !p.data.MP4.HasStream(video.Index) {
 		return probe.Scanner{Runner: p.runner, Source: p.source, Description: p.data.Description}.CorrectFrameRate(ctx)
 	}
+	// For H.264, ffprobe reports only the field order of the bitstream.
+	if order := p.data.MP4.FindFieldOrder(p.pages, video.Index); order != "" && !video.MayBeInterlaced {
+		video.FieldOrder, video.MayBeInterlaced = order, true
+	}
 	if video.CanHaveFasterPassages() {
 		video.RaiseFrameRate(p.data.MP4.ListFrameIntervals(p.pages, video.Index))
 	}

@@ -35,8 +35,10 @@ func (r *review) compareVideo(context.Context) error {
 		return nil
 	case video.Crop != probe.Crop{} || video.FieldOrder != "":
 		return newDefect("the container's crop or field order was ignored")
-	case video.HasUnorderedTimestamps:
+	case video.HasUnorderedTimestamps || r.current.data.Matroska != nil && r.current.data.Matroska.HasVFWPresentationTimes:
 		return newDefect("frames were timed in decoding order")
+	case video.UntimedFrameCount > 0 || video.DecoderDelay != r.stored.data.Description.Video.DecoderDelay:
+		return newDefect("the times of frames without a timestamp were inferred wrongly")
 	case video.X264Build > 0:
 		return newDefect("the decoder did not know the x264 build after a seek")
 	default:
@@ -204,8 +206,12 @@ func (r *review) inspectExcerpt(firstFrame, lastFrame int64) (keyframeTimes []ti
 	if firstFrame == lastFrame {
 		excerpt.Samples = excerpt.Samples[:1]
 	}
+	hasPadding := false
+	excerpt.RepairPacket = func(payload []byte) { hasPadding = container.AbsorbPadding(payload, video.NALLengthSize) || hasPadding }
 	if err := excerpt.BuildInput(reader, window, keepEveryPacket).Command.Feed(io.Discard); err != nil {
 		return nil, classifyReviewError(err)
+	} else if hasPadding {
+		return nil, newDefect("padded packets were not decoded")
 	}
 	configuration, _ := r.current.data.getIndex().ReadCodecConfiguration(r.current.loadPage, video.Index) // Most codecs have none.
 	hasSPS := len(configuration) > 0 && (video.Codec == "h264" || video.Codec == "hevc")

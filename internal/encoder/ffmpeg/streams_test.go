@@ -98,16 +98,21 @@ func TestFastPassageKeepsEveryFrame(t *testing.T) {
 	}
 }
 
+// addSampleEntryBox adds a box to the only sample entry of an MP4 file that ends with its moov box.
+func addSampleEntryBox(data []byte, entryType, boxType string, payload []byte) []byte {
+	const visualEntryBytes = 78
+	box := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(8+len(payload))), []byte(boxType), payload)
+	for _, parent := range []string{"moov", "trak", "mdia", "minf", "stbl", "stsd", entryType} {
+		size := data[bytes.LastIndex(data, []byte(parent))-4:]
+		binary.BigEndian.PutUint32(size, binary.BigEndian.Uint32(size)+uint32(len(box)))
+	}
+	return slices.Insert(data, bytes.LastIndex(data, []byte(entryType))+len(entryType)+visualEntryBytes, box...)
+}
+
 // generateDolbyVision returns HEVC whose sample description has a Dolby Vision configuration record.
 func generateDolbyVision(t *testing.T, profile, compatibilityID byte) []byte {
-	data := generateFile(t, "mp4", "-f lavfi -i color=s=64x64:d=0.2 %s", hevcOptions)
-	record := append([]byte("\x00\x00\x00\x20dvcC\x01\x00"), profile<<1, 0x0D, compatibilityID<<4)
-	record = append(record, make([]byte, 0x20-len(record))...)
-	for _, parent := range []string{"moov", "trak", "mdia", "minf", "stbl", "stsd", "hev1"} {
-		size := data[bytes.LastIndex(data, []byte(parent))-4:]
-		binary.BigEndian.PutUint32(size, binary.BigEndian.Uint32(size)+uint32(len(record)))
-	}
-	return slices.Insert(data, bytes.LastIndex(data, []byte("hvcC"))-4, record...)
+	record := [24]byte{1, 0, profile << 1, 0x0D, compatibilityID << 4}
+	return addSampleEntryBox(generateFile(t, "mp4", "-f lavfi -i color=s=64x64:d=0.2 %s", hevcOptions), "hev1", "dvcC", record[:])
 }
 
 func TestVideoThatDecodesWronglyIsRefused(t *testing.T) {

@@ -95,6 +95,20 @@ func newRemovedBoxCase(boxType, options string) timingCase {
 	}
 }
 
+// newMergedCase returns a Matroska source that mkvmerge has made from a file with extension.
+func newMergedCase(extension, options string) timingCase {
+	testCase := newCase(extension, options, 0)
+	testCase.rewriteSource = func(t *testing.T, data []byte) []byte {
+		return mergeMatroska(t, "%s", writeTemporaryFile(t, "source", data))
+	}
+	return testCase
+}
+
+// newUnorderedCase returns a source with B-frames whose PTS count the packets.
+func newUnorderedCase(extension string) timingCase {
+	return newCase(extension, mainOptions+"-bsf:v setts=pts=N/25/TB:dts=N/25/TB", 0)
+}
+
 const (
 	mpeg4Options         = "-c:v mpeg4 -q:v 3 -g 40 -sc_threshold 1000000000" + aacOptions
 	mpeg2Options         = "-c:v mpeg2video -q:v 3 -g 15 -bf 2 "
@@ -141,6 +155,8 @@ var commonTimingCases = map[string]timingCase{
 	"mp4_short_open_gops": {
 		signal: signal{extension: "mp4", frameRate: 2, options: mainOptions + "-g 5 -x264opts open-gop=1"},
 	},
+	"mkv_mpeg4_from_mp4": newMergedCase("mp4", mpeg4Options+"-bf 2"),
+	"mkv_mpeg4_from_avi": newMergedCase("avi", mpeg4Options+"-bf 2 -c:a pcm_s16le"),
 	"mxf_b_frames":               newCase("mxf", h264Options+"-c:a pcm_s16le", 0),
 	"vob_many_frames_per_packet": newCase("vob", mpeg2Options+"-c:a ac3", 0),
 	"mp3":                        newCase("mp3", "-vn -q:a 0", 44100),
@@ -160,6 +176,9 @@ var rareTimingCases = map[string]timingCase{
 	"mp4_hevc_without_stss": newRemovedBoxCase("stss", hevcOptions+aacOptions),
 	"mp4_vp9_without_stss":  newRemovedBoxCase("stss", "-c:v libvpx-vp9 -deadline realtime -g 37"+aacOptions),
 	"mp4_without_ctts":      newRemovedBoxCase("ctts", mainOptions+"-movflags negative_cts_offsets"),
+	"mkv_unordered":         newUnorderedCase("mkv"),
+	"ts_unordered":          newUnorderedCase("ts"),
+	"mpg_h264":              newCase("mpg", h264Options+"-c:a mp2", 0),
 	"mxf_open_gop":          newCase("mxf", h264Options+"-x264opts open-gop=1 -g 35 -c:a pcm_s16le", 0),
 	"mxf_one_b_frame":       newCase("mxf", h264Options+"-bf 1 -g 12 -c:a pcm_s16le", 0),
 	"mov_animation":         newCase("mov", "-c:v qtrle -g 37"+aacOptions, 0),

@@ -50,6 +50,8 @@ type titleReader struct {
 	source   *io.SectionReader
 	loadPage container.PageLoader
 	logger   *slog.Logger
+	// freezesAspectRatio means that ffmpeg gives every frame the pixel aspect ratio that its stream analysis has found.
+	freezesAspectRatio bool
 }
 
 func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titleReader, error) {
@@ -66,4 +68,12 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 		loadPage: func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
 		logger:   logger.With("title", job.Title.ID, "track", job.Track),
 	}, nil
+}
+
+// adaptToRunner prepares for the ways in which newer versions of ffmpeg differ.
+func (r *titleReader) adaptToRunner(runner *process.Runner) {
+	if r.freezesAspectRatio = runner.IsFFmpeg7OrLater(); r.freezesAspectRatio && r.data.Description.Format == probe.FormatMPEGVideo {
+		video := r.data.Description.Video // A seek would restart the timestamps at 0.
+		video.UntimedFrameCount = int((video.End - video.Start) / video.SourceFrameDuration)
+	}
 }

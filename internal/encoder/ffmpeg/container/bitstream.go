@@ -2,6 +2,7 @@ package container
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"math"
 	"slices"
@@ -63,6 +64,21 @@ func HasNonIDRSlice(packet []byte, lengthSize int) bool {
 		}
 	}
 	return false
+}
+
+// AbsorbPadding extends the last NAL unit of packet over the zeros after it, which
+// ffmpeg would reject as an empty unit. It reports whether it has changed the packet.
+func AbsorbPadding(packet []byte, lengthSize int) bool {
+	const supportedLengthSize = 4
+	start, end := 0, 0
+	for unit := range listNALUnits(packet, lengthSize) {
+		start, end = end, end+lengthSize+len(unit)
+	}
+	if lengthSize != supportedLengthSize || end == 0 || len(packet)-end < lengthSize || len(bytes.Trim(packet[end:], "\x00")) > 0 {
+		return false
+	}
+	binary.BigEndian.PutUint32(packet[start:], uint32(len(packet)-start-lengthSize))
+	return true
 }
 
 // listNALUnits iterates over the units in data up to the first empty one. The last can be incomplete.

@@ -104,6 +104,8 @@ type Excerpt struct {
 	PayloadOffset int
 	// Decompress is set for subtitles that the container compresses.
 	Decompress func(payload []byte) ([]byte, error)
+	// RepairPacket, if set, changes each packet in place before it is piped.
+	RepairPacket func(payload []byte)
 	// In the output of Muxer, PTS TickOffset is time 0.
 	Muxer      Muxer
 	TickOffset int64
@@ -136,6 +138,9 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 				continue
 			}
 			buffer = append(append(buffer, e.Muxer.BuildSampleHeader(index)...), data...)
+			if e.RepairPacket != nil {
+				e.RepairPacket(buffer[len(buffer)-len(data)+e.PayloadOffset:])
+			}
 			if _, err := stdin.Write(buffer); err != nil {
 				return err
 			}

@@ -91,6 +91,9 @@ func ListSeekingInputs(
 			MayStartLate:    len(seekArguments) > 0, SeekMargin: margin, MayLosePackets: description.IsMPEG(),
 		}
 	}
+	if window.Kind == segment.KindVideo && description.Video.UntimedFrameCount > 0 {
+		return []Input{newInput()}
+	}
 	var inputs []Input
 	target, earliestTarget := min(window.Start, window.Stream.End), max(window.Stream.Start, timestampOffset)+time.Second
 	for ; target-margin > earliestTarget; margin = max(margin*seekMarginFactor, time.Second) {

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -48,7 +49,12 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 			return err
 		}
 	}
-	if mayHaveUnorderedTimestamps(report) && !s.Description.IsMPEG() {
+	isMPEGVideo := report.Codec == "mpeg1video" || report.Codec == "mpeg2video"
+	if s.Description.Format == FormatMPEGPS && !isMPEGVideo && s.hasSharedPackets(report) {
+		s.Description.Video.setFrameRate(cmp.Or(report.AverageFrameRate, report.BaseFrameRate)) // The bitstream states the former.
+		return s.countFrames(ctx)
+	}
+	if mayHaveUnorderedTimestamps(report) && (!isMPEGVideo || !s.Description.IsMPEG()) {
 		return s.checkTimestampOrder(ctx)
 	}
 	return nil
@@ -63,6 +69,17 @@ func (s Scanner) findX264Build(report *streamReport) error {
 		}
 	}
 	return err
+}
+
+// hasSharedPackets reports whether the frames of a program stream are so small that many share a packet and its one timestamp.
+func (s Scanner) hasSharedPackets(report *streamReport) bool {
+	const maxBytesPerFrame = 4 << 10
+	return s.Source.Size() < maxBytesPerFrame*int64(s.Description.DeclaredDuration/s.Description.Video.SourceFrameDuration) &&
+		slices.ContainsFunc(report.packets, func(packet entryReport) bool { return packet.Position == 0 })
+}
+
+func (s Scanner) countFrames(ctx context.Context) error {
+	return s.scanVideo(ctx, func(scanRecord) { s.Description.Video.UntimedFrameCount++ }, "-show_entries", "packet=size")
 }
 
 // mayHaveUnorderedTimestamps reports whether the first packets have rising PTS although the decoder reorders frames.
@@ -84,9 +101,10 @@ func (s Scanner) checkTimestampOrder(ctx context.Context) error {
 	return s.scanVideo(ctx, func(frame scanRecord) {
 		presentationTime, hasPresentationTime := frame.getTime("pts_time")
 		decodeTime, hasDecodeTime := frame.getTime("pkt_dts_time")
-		if hasPresentationTime && hasDecodeTime && len(times) > 0 && presentationTime < times[len(times)-1] {
-			video.HasUnorderedTimestamps = true
-			video.DecoderDelay = decodeTime - video.Start - time.Duration(len(times))*video.SourceFrameDuration
+		if hasPresentationTime && len(times) > 0 && presentationTime < times[len(times)-1] {
+			if video.HasUnorderedTimestamps = true; hasDecodeTime {
+				video.DecoderDelay = decodeTime - video.Start - time.Duration(len(times))*video.SourceFrameDuration
+			}
 		}
 		times = append(times, presentationTime)
 	}, "-read_intervals", fmt.Sprint("%+#", headPacketCount/2), "-skip_loop_filter", "all", "-fflags", "+nofillin",

@@ -13,6 +13,7 @@ const (
 	FormatMatroska = "matroska"
 	FormatMPEGTS   = "mpegts"
 	FormatMPEGPS   = "mpeg"
+	FormatMPEGVideo = "mpegvideo"
 )
 
 // CodecDVDLPCM is the value of Stream.Codec for the PCM of DVDs.
@@ -82,6 +83,8 @@ type Video struct {
 	FieldOrder string `json:",omitempty"`
 	// HasUnorderedTimestamps means that the container stamps reordered frames in decoding order.
 	HasUnorderedTimestamps bool `json:",omitempty"`
+	// UntimedFrameCount is the number of frames, if their times are known only by counting from the first.
+	UntimedFrameCount int `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
 	// FrameRate is the constant output rate.
@@ -96,6 +99,7 @@ type Video struct {
 	ColorSpace, ColorPrimaries, ColorTransfer string
 
 	mayExceedFrameRate bool
+	reorderDepth int
 }
 
 // Crop counts the pixels at each edge of a decoded frame that the container hides.

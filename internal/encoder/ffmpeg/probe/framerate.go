@@ -39,7 +39,7 @@ const (
 var standardFrameRates = []ratio{{24000, 1001}, {24, 1}, {25, 1}, {30000, 1001}, {30, 1}, {50, 1}, {60000, 1001}, {60, 1}}
 
 // constantRateFormats have one nominal frame duration as their time base, so no passage can be faster.
-var constantRateFormats = []string{"avi", "mxf", "ogg", "dv", "gxf", "yuv4mpegpipe", "mpegvideo", FormatMPEGPS}
+var constantRateFormats = []string{"avi", "mxf", "ogg", "dv", "gxf", "yuv4mpegpipe", FormatMPEGVideo, FormatMPEGPS}
 
 // chooseFrameRate returns the output rate and Video.SourceFrameDuration.
 func chooseFrameRate(base, average ratio) (segment.FrameRate, time.Duration) {

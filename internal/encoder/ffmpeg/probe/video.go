@@ -20,6 +20,10 @@ var (
 	}
 )
 
+// UseDecodeTimes sets DecoderDelay for a container without PTS, in which a
+// frame gets the DTS of the packet that flushes it from the reorder buffer.
+func (v *Video) UseDecodeTimes() { v.DecoderDelay = time.Duration(v.reorderDepth) * v.SourceFrameDuration }
+
 // ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
 func (v *Video) ComputeAspectRatio() float64 {
 	return float64(v.Width) * v.PixelAspectRatio / float64(v.Height)
@@ -48,10 +52,10 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	video.FollowsAspectChanges = slices.Contains(resizableCodecs, video.Codec)
 	describeInterlacing(report, format, video)
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
+	video.reorderDepth = report.ReorderDepth
 	video.mayExceedFrameRate = mayExceedFrameRate(report, video)
-	if format == "avi" {
-		// AVI has no PTS, so a frame gets the DTS of the packet that flushes it from the reorder buffer.
-		video.DecoderDelay = time.Duration(report.ReorderDepth) * video.SourceFrameDuration
+	if format == "avi" || format == FormatMPEGVideo {
+		video.UseDecodeTimes()
 	}
 	for _, sideData := range report.SideData {
 		// The matrix displays the stored point (x, y) at (a*x + c*y, b*x + d*y).

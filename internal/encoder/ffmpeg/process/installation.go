@@ -35,6 +35,9 @@ func statProgram(name string) (os.FileInfo, error) {
 // GetVersion returns 1000 times the major version of libavformat plus its minor version.
 func (r *Runner) GetVersion() int { return r.installation.Load().version }
 
+// IsFFmpeg7OrLater reports whether the installed version is at least 7.0.
+func (r *Runner) IsFFmpeg7OrLater() bool { return r.GetVersion() >= libavformatOfFFmpeg7 }
+
 // HasZscale reports whether ffmpeg is built with libzimg.
 func (r *Runner) HasZscale() bool { return r.installation.Load().hasZscale }
 

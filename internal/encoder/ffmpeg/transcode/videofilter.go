@@ -52,7 +52,7 @@ func buildInputFilter(video *probe.Video, in input.Input) string {
 		}
 		filter = buildStartFilter(condition)
 	}
-	if filter += ",settb=AVTB"; !video.HasUnorderedTimestamps {
+	if filter += ",settb=AVTB"; !video.HasUnorderedTimestamps && video.UntimedFrameCount == 0 {
 		return filter
 	}
 	start := fmt.Sprint((video.Start - in.TimestampOffset).Microseconds())

@@ -49,7 +49,9 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 		entry := entries[stream.Index]
 		if video := description.Video; video != nil && stream == &video.Stream {
 			applyCrop(video, entry.findChild(idVideo))
-			entry = removeGeometry(entry)
+			if entry, err = index.correctVFWTrack(reader, video, removeGeometry(entry)); err != nil {
+				return nil, err
+			}
 		}
 		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
 		if slices.Contains(description.Subtitles, stream) {

@@ -19,6 +19,8 @@ type Index struct {
 	FirstCluster int64
 	// CuePage holds the times and cluster offsets of keyframes. It is nil if the file has no cues.
 	CuePage *uint32
+	// HasVFWPresentationTimes means that ffmpeg would take the video's timestamps for decode times.
+	HasVFWPresentationTimes bool `json:",omitempty"`
 	// Tracks is keyed by ffmpeg's stream index.
 	Tracks map[int]Track
 }

@@ -2,6 +2,7 @@
 package mp4
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
@@ -55,4 +56,13 @@ func (t Track) selectSamples(loadPage container.PageLoader, window input.Window)
 		}
 	}
 	return selection.GetSamples(), nil
+}
+
+// fieldOrders maps the payload of a fiel box to the field that is displayed first.
+var fieldOrders = map[string]string{"\x02\x01": "tff", "\x02\x09": "tff", "\x02\x06": "bff", "\x02\x0E": "bff"}
+
+// FindFieldOrder returns probe.Video.FieldOrder as the sample description of an indexed stream states it.
+func (i Index) FindFieldOrder(pages container.Pages, streamIndex int) string {
+	_, payload, _ := bytes.Cut(pages[i[streamIndex].HeaderPage], []byte("\x00\x00\x0Afiel"))
+	return fieldOrders[string(payload[:min(len(payload), 2)])]
 }
