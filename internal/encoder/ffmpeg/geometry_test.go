@@ -74,7 +74,12 @@ func TestSquareStaysSquareWhenTheFormatChanges(t *testing.T) {
 	for _, format := range formats {
 		t.Run(format.extension+"_pixel_aspect_ratio", func(t *testing.T) {
 			t.Parallel()
-			probeTitle(t, generateAspectChange(t, format.extension, format.options)).requireCentredSquare(t)
+			title := probeTitle(t, generateAspectChange(t, format.extension, format.options))
+			const libavformatOfFFmpeg8 = 62_000
+			if runner := title.encoder.runner; runner.IsFFmpeg6OrLater() && runner.GetVersion() < libavformatOfFFmpeg8 {
+				t.Skip("the filters of ffmpeg 6 and 7 keep the first pixel aspect ratio of a job")
+			}
+			title.requireCentredSquare(t)
 		})
 		t.Run(format.extension+"_orientation", func(t *testing.T) {
 			t.Parallel()
@@ -113,9 +118,9 @@ func generateLateInterlacing(t *testing.T, extension string) []byte {
 func TestNoFrameIsCombed(t *testing.T) {
 	t.Parallel()
 	for name, data := range map[string][]byte{
-		"fiel box":         generateMovingBar(t, "mov", "interlace=lowpass=0", "-c:v jpeg2000 -field_order tt"),
+		"fiel box": generateMovingBar(t, "mov", "interlace=lowpass=0", "-c:v jpeg2000 -field_order tt"),
 		"H.264 fiel box": addSampleEntryBox(
-generateMovingBar(t, "mov", "interlace=lowpass=0,setfield=prog", h264Options), "avc1", "fiel", []byte{2, 1}),
+			generateMovingBar(t, "mov", "interlace=lowpass=0,setfield=prog", h264Options), "avc1", "fiel", []byte{2, 1}),
 		"Matroska flag":    generateMovingBar(t, "mkv", "interlace=bff:lowpass=0", "-c:v ffvhuff -field_order bb"),
 		"late interlacing": generateLateInterlacing(t, "mkv"),
 	} {

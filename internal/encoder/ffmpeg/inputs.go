@@ -46,6 +46,10 @@ func (r *titleReader) selectDemultiplexer(window input.Window) func(input.Window
 		return r.buildIndexedInput
 	case isVideo && mpeg.CanDemultiplexVideo(description):
 		return r.buildProgramStreamInput
+	case isVideo && mpeg.HasHEVCVideo(description):
+		return func(window input.Window) (input.Input, error) {
+			return r.data.BuildHEVCInput(r.source, description, window)
+		}
 	case description.Format == probe.FormatMPEGPS && window.Stream.Codec == probe.CodecDVDLPCM:
 		return func(window input.Window) (input.Input, error) {
 			return mpeg.BuildLPCMInput(container.NewReader(r.source), window)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,4 +101,18 @@ func TestElementaryStreamIsFrameExact(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, signal{extension: "m2v", options: mpeg2Options + "-an"}.generateSource(t))
 	require.Equal(t, listNumbers(0, 163), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
+}
+
+func generateOpenGOPHEVC(t *testing.T) []byte {
+	return signal{extension: "ts", frameRate: 30, options: strings.Replace(hevcOptions, "37", "39", 1)}.generateSource(t)
+}
+
+func TestHEVCTransportStreamIsDecodedFromKeyframes(t *testing.T) {
+	t.Parallel()
+	// Two seconds before these parts, the picture order count passes half of its range.
+	title := probeTitle(t, generateOpenGOPHEVC(t))
+	joined, err := title.joinParts(3, title.encodeParts(t, 3, 5))
+	require.NoError(t, err)
+	require.Equal(t, listNumbers(180, 195), decodeFrameNumbers(t, slices.Concat(title.Manifest.Tracks[0].InitSegment, joined)))
+	require.Empty(t, title.warnings.String())
 }

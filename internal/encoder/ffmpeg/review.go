@@ -35,6 +35,7 @@ var defectChecks = []func(*review, context.Context) error{
 	(*review).checkMatroskaSubtitles,
 	(*review).compareVideo,
 	(*review).checkLastGOPs,
+	(*review).checkHEVCSeeks,
 	(*review).checkKeyframes,
 }
 

@@ -24,6 +24,7 @@ func TestReviewFindsVideoDefects(t *testing.T) {
 		"repeated a frame": commonTimingCases["mp4_short_open_gops"].generateRewrittenSource,
 		"decoding order":   commonTimingCases["mxf_b_frames"].generateRewrittenSource,
 		"share a packet":   commonTimingCases["vob_many_frames_per_packet"].generateRewrittenSource,
+		"open-GOP HEVC":    generateOpenGOPHEVC,
 		"x264 build":       generateOldX264Source,
 		"aspect ratio":     func(t *testing.T) []byte { return generateAspectChange(t, "ts", mpeg2Options) },
 		"picture format":   func(t *testing.T) []byte { return generateAspectChange(t, "mkv", h264Options) },
@@ -39,8 +40,7 @@ func TestReviewFindsVideoDefects(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			title := probeTitle(t, generateSource(t))
-			const libavformatOfFFmpeg6 = 60_000
-			if cause == "repeated a frame" && title.encoder.runner.GetVersion() >= libavformatOfFFmpeg6 {
+			if cause == "repeated a frame" && title.encoder.runner.IsFFmpeg6OrLater() {
 				t.Skip("only ffmpeg 5 is known to drop these frames")
 			}
 			_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))

@@ -155,8 +155,8 @@ var commonTimingCases = map[string]timingCase{
 	"mp4_short_open_gops": {
 		signal: signal{extension: "mp4", frameRate: 2, options: mainOptions + "-g 5 -x264opts open-gop=1"},
 	},
-	"mkv_mpeg4_from_mp4": newMergedCase("mp4", mpeg4Options+"-bf 2"),
-	"mkv_mpeg4_from_avi": newMergedCase("avi", mpeg4Options+"-bf 2 -c:a pcm_s16le"),
+	"mkv_mpeg4_from_mp4":         newMergedCase("mp4", mpeg4Options+"-bf 2"),
+	"mkv_mpeg4_from_avi":         newMergedCase("avi", mpeg4Options+"-bf 2 -c:a pcm_s16le"),
 	"mxf_b_frames":               newCase("mxf", h264Options+"-c:a pcm_s16le", 0),
 	"vob_many_frames_per_packet": newCase("vob", mpeg2Options+"-c:a ac3", 0),
 	"mp3":                        newCase("mp3", "-vn -q:a 0", 44100),

@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/remux"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -72,7 +73,7 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 
 // adaptToRunner prepares for the ways in which newer versions of ffmpeg differ.
 func (r *titleReader) adaptToRunner(runner *process.Runner) {
-	if r.freezesAspectRatio = runner.IsFFmpeg7OrLater(); r.freezesAspectRatio && r.data.Description.Format == probe.FormatMPEGVideo {
+	if r.freezesAspectRatio = runner.IsFFmpeg6OrLater(); r.freezesAspectRatio && r.data.Description.Format == probe.FormatMPEGVideo {
 		video := r.data.Description.Video // A seek would restart the timestamps at 0.
 		video.UntimedFrameCount = int((video.End - video.Start) / video.SourceFrameDuration)
 	}

@@ -9,10 +9,10 @@ import (
 
 // Values of Description.Format that need special treatment.
 const (
-	FormatMP4      = "mov"
-	FormatMatroska = "matroska"
-	FormatMPEGTS   = "mpegts"
-	FormatMPEGPS   = "mpeg"
+	FormatMP4       = "mov"
+	FormatMatroska  = "matroska"
+	FormatMPEGTS    = "mpegts"
+	FormatMPEGPS    = "mpeg"
 	FormatMPEGVideo = "mpegvideo"
 )
 
@@ -99,7 +99,7 @@ type Video struct {
 	ColorSpace, ColorPrimaries, ColorTransfer string
 
 	mayExceedFrameRate bool
-	reorderDepth int
+	reorderDepth       int
 }
 
 // Crop counts the pixels at each edge of a decoded frame that the container hides.

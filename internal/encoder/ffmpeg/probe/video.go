@@ -22,7 +22,9 @@ var (
 
 // UseDecodeTimes sets DecoderDelay for a container without PTS, in which a
 // frame gets the DTS of the packet that flushes it from the reorder buffer.
-func (v *Video) UseDecodeTimes() { v.DecoderDelay = time.Duration(v.reorderDepth) * v.SourceFrameDuration }
+func (v *Video) UseDecodeTimes() {
+	v.DecoderDelay = time.Duration(v.reorderDepth) * v.SourceFrameDuration
+}
 
 // ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
 func (v *Video) ComputeAspectRatio() float64 {

@@ -11,6 +11,7 @@ import (
 // Versions of libavformat, as Runner.GetVersion returns them.
 const (
 	libavformatOfFFmpeg51 = 59_027
+	libavformatOfFFmpeg6 = 60_000
 	libavformatOfFFmpeg7  = 61_000
 	libavformatOfFFmpeg8  = 62_000
 )
@@ -35,8 +36,8 @@ func statProgram(name string) (os.FileInfo, error) {
 // GetVersion returns 1000 times the major version of libavformat plus its minor version.
 func (r *Runner) GetVersion() int { return r.installation.Load().version }
 
-// IsFFmpeg7OrLater reports whether the installed version is at least 7.0.
-func (r *Runner) IsFFmpeg7OrLater() bool { return r.GetVersion() >= libavformatOfFFmpeg7 }
+// IsFFmpeg6OrLater reports whether the installed version is at least 6.0.
+func (r *Runner) IsFFmpeg6OrLater() bool { return r.GetVersion() >= libavformatOfFFmpeg6 }
 
 // HasZscale reports whether ffmpeg is built with libzimg.
 func (r *Runner) HasZscale() bool { return r.installation.Load().hasZscale }

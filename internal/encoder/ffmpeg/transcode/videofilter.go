@@ -74,21 +74,28 @@ func listGeometryFilters(video *probe.Video, in input.Input) (filters []string) 
 	if video.FieldOrder != "" {
 		filters = append(filters, "setfield="+video.FieldOrder)
 	}
+	needsDeinterlacing := video.MayBeInterlaced || !in.HasConstantFormat && video.CanBecomeInterlaced()
 	// yadif and crop cannot follow a change of resolution. The scaler passes other frames through.
-	if video.MayBeInterlaced || !in.HasConstantFormat && video.CanBecomeInterlaced() {
-		filters = append(filters, fmt.Sprintf("scale=%d:%d:interl=-1,yadif=deint=interlaced", fullWidth, fullHeight))
+	if isCropped := crop != (probe.Crop{}); video.FollowsAspectChanges && !in.HasConstantFormat && !isCropped {
+		filters = append(filters, buildLetterboxFilter(video))
+	} else if needsDeinterlacing || isCropped {
+		filters = append(filters, fmt.Sprintf("scale=%d:%d:interl=-1", fullWidth, fullHeight))
+	}
+	if needsDeinterlacing {
+		filters = append(filters, "yadif=deint=interlaced")
 	}
 	if crop != (probe.Crop{}) {
-		return append(filters, fmt.Sprintf("scale=%d:%d,crop=%d:%d:%d:%d:exact=1",
-			fullWidth, fullHeight, video.Width, video.Height, crop.Left, crop.Top))
+		filters = append(filters, fmt.Sprintf("crop=%d:%d:%d:%d:exact=1", video.Width, video.Height, crop.Left, crop.Top))
 	}
-	if !video.FollowsAspectChanges || in.HasConstantFormat {
-		return filters
-	}
+	return filters
+}
+
+// buildLetterboxFilter fits frames of any size and aspect ratio into those of the first ones.
+func buildLetterboxFilter(video *probe.Video) string {
 	change := fmt.Sprintf("st(0,dar/%f);", video.ComputeAspectRatio())
-	return append(filters, fmt.Sprintf("scale=eval=frame:w='%[1]sif(lt(ld(0),1-%[2]g),2*ceil(%[3]d*ld(0)/2),%[3]d)':"+
+	return fmt.Sprintf("scale=eval=frame:interl=-1:w='%[1]sif(lt(ld(0),1-%[2]g),2*ceil(%[3]d*ld(0)/2),%[3]d)':"+
 		"h='%[1]sif(gt(ld(0),1+%[2]g),2*ceil(%[4]d/ld(0)/2),%[4]d)',pad=%[3]d:%[4]d:-1:-1:eval=frame",
-		change, MaxAspectChange, video.Width+video.Width%2, video.Height+video.Height%2))
+		change, MaxAspectChange, video.Width+video.Width%2, video.Height+video.Height%2)
 }
 
 // buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.

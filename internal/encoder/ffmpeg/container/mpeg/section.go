@@ -62,10 +62,7 @@ func (l Layout) FindSection(source *io.SectionReader, minOffset int64, start, en
 
 // ListSeekingInputs is input.ListSeekingInputs within the section of window, if the source needs sections.
 func (l Layout) ListSeekingInputs(source *io.SectionReader, description *probe.Description, window input.Window) []input.Input {
-	section := Section{Source: source}
-	if len(l.Checkpoints) > 0 {
-		section = l.FindSection(source, window.Stream.StartOffset, min(window.Start, window.Stream.End), window.End)
-	}
+	section := l.findWindowSection(source, window)
 	inputs := input.ListSeekingInputs(section.Source, section.TimestampOffset, description, window)
 	for index := range inputs {
 		in := &inputs[index]
@@ -73,4 +70,11 @@ func (l Layout) ListSeekingInputs(source *io.SectionReader, description *probe.D
 			window.Start-in.SeekMargin-section.TimestampOffset, window.End-section.TimestampOffset)
 	}
 	return inputs
+}
+
+func (l Layout) findWindowSection(source *io.SectionReader, window input.Window) Section {
+	if len(l.Checkpoints) == 0 {
+		return Section{Source: source}
+	}
+	return l.FindSection(source, window.Stream.StartOffset, min(window.Start, window.Stream.End), window.End)
 }

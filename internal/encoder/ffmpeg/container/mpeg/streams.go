@@ -46,7 +46,10 @@ func SelectStreams(source *io.SectionReader, streamIDs []int64) *io.SectionReade
 	}
 	return rewriteHeaders(source, func(_ header, data []byte, position int) {
 		if pid := findPID(data, position); pid != unknownStreamID && !slices.Contains(streamIDs, pid) {
-			data[position] = 0xFF
+			eraseHeader(data[position:])
 		}
 	})
 }
+
+// eraseHeader makes ffmpeg skip a PES packet of a transport stream.
+func eraseHeader(packet []byte) { packet[0] = 0xFF }
