@@ -326,6 +326,15 @@ components:
         ready_until_s: {type: number, description: Equal to position_s if the segment at the position is missing.}
         version: {$ref: "#/components/schemas/Version"}
         stale: {type: boolean, description: The statement was ignored because of its sequence.}
+        waiting:
+          type: object
+          description: Present while the session waits for admission. Restating the demand keeps its turn.
+          properties:
+            offer:
+              type: object
+              description: A rendition that would play sooner. Stating demand for it takes the offer.
+              required: [rendition, reason]
+              properties: {rendition: {type: string}, reason: {type: string, enum: [original, ready, cheaper]}}
         windows:
           type: array
           items:
@@ -418,6 +427,7 @@ components:
             total: {type: number}
             wasted: {type: number}
         must_load: {type: number, description: Recent must work over worker capacity.}
+        waiting_session_count: {type: integer, description: Sessions on all gateways that wait for admission.}
         overdue_count: {type: integer, description: Must segments that are still missing after 3 s.}
         must_wait_s:
           type: object

@@ -23,6 +23,8 @@ type Status struct {
 	MustWait Distribution `json:"must_wait_s"`
 	// OverdueCount is the number of must segments that are still missing after 3 s.
 	OverdueCount int64 `json:"overdue_count"`
+	// WaitingSessionCount is the number of sessions, on all gateways, that wait for admission.
+	WaitingSessionCount int64 `json:"waiting_session_count"`
 	// QueueDepth counts the segments that are demanded and not claimed.
 	QueueDepth ByTier[int64] `json:"queue_depth"`
 	// BusyTiers lists the tiers that a scheduler or the store currently refuses.

@@ -138,7 +138,28 @@ type DemandResult struct {
 	Version string `json:"version"`
 	// IsStale reports that the statement was ignored because of its sequence. Windows is then empty.
 	IsStale bool `json:"stale,omitempty"`
+	// Waiting is set while the session gets no encodes because the cluster is full. Restating the demand keeps its turn.
+	Waiting *Waiting `json:"waiting,omitempty"`
 }
+
+// Waiting describes a wait for admission.
+type Waiting struct {
+	// Offer is nil if no other rendition would play sooner.
+	Offer *Offer `json:"offer,omitempty"`
+}
+
+// Offer is an alternative for a waiting session, which takes it by stating demand for Rendition.
+type Offer struct {
+	Rendition string `json:"rendition"`
+	Reason    string `json:"reason"`
+}
+
+// Values of Offer.Reason, best first.
+const (
+	OfferOriginal = "original"
+	OfferReady    = "ready"
+	OfferCheaper  = "cheaper"
+)
 
 // IndexRange is the half-open interval of segment indexes [Start, End).
 type IndexRange struct {

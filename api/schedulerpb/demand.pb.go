@@ -439,6 +439,10 @@ type ShardState struct {
 	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
 	// The number of worker slots that the shard reaches.
 	SlotCount uint32 `protobuf:"varint,7,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	// The demand.Session IDs of this stream that have started (true) or stopped (false) waiting for admission.
+	WaitingChanges map[uint64]bool `protobuf:"bytes,12,rep,name=waiting_changes,json=waitingChanges,proto3" json:"waiting_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// demand.Admission.FittingRenditionCount.
+	FittingRenditionCount uint32 `protobuf:"varint,13,opt,name=fitting_rendition_count,json=fittingRenditionCount,proto3" json:"fitting_rendition_count,omitempty"`
 	// Set in the first state of a stream, and after each change.
 	Workers       *WorkerList `protobuf:"bytes,15,opt,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -520,6 +524,20 @@ func (x *ShardState) GetWaitingTitlesLength() uint32 {
 func (x *ShardState) GetSlotCount() uint32 {
 	if x != nil {
 		return x.SlotCount
+	}
+	return 0
+}
+
+func (x *ShardState) GetWaitingChanges() map[uint64]bool {
+	if x != nil {
+		return x.WaitingChanges
+	}
+	return nil
+}
+
+func (x *ShardState) GetFittingRenditionCount() uint32 {
+	if x != nil {
+		return x.FittingRenditionCount
 	}
 	return 0
 }
@@ -683,7 +701,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04nodeJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xc8\x02\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xa3\x04\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -695,8 +713,13 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x14waiting_titles_start\x18\x05 \x01(\aR\x12waitingTitlesStart\x122\n" +
 	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\a \x01(\rR\tslotCount\x12;\n" +
-	"\aworkers\x18\x0f \x01(\v2!.playhead.scheduler.v1.WorkerListR\aworkers\"*\n" +
+	"slot_count\x18\a \x01(\rR\tslotCount\x12^\n" +
+	"\x0fwaiting_changes\x18\f \x03(\v25.playhead.scheduler.v1.ShardState.WaitingChangesEntryR\x0ewaitingChanges\x126\n" +
+	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12;\n" +
+	"\aworkers\x18\x0f \x01(\v2!.playhead.scheduler.v1.WorkerListR\aworkers\x1aA\n" +
+	"\x13WaitingChangesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"*\n" +
 	"\n" +
 	"WorkerList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"I\n" +
@@ -719,7 +742,7 @@ func file_schedulerpb_demand_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_demand_proto_rawDescData
 }
 
-var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_schedulerpb_demand_proto_goTypes = []any{
 	(*TitleRef)(nil),    // 0: playhead.scheduler.v1.TitleRef
 	(*Demand)(nil),      // 1: playhead.scheduler.v1.Demand
@@ -729,6 +752,7 @@ var file_schedulerpb_demand_proto_goTypes = []any{
 	(*ShardState)(nil),  // 5: playhead.scheduler.v1.ShardState
 	(*WorkerList)(nil),  // 6: playhead.scheduler.v1.WorkerList
 	(*Failure)(nil),     // 7: playhead.scheduler.v1.Failure
+	nil,                 // 8: playhead.scheduler.v1.ShardState.WaitingChangesEntry
 }
 var file_schedulerpb_demand_proto_depIdxs = []int32{
 	0, // 0: playhead.scheduler.v1.Demand.title:type_name -> playhead.scheduler.v1.TitleRef
@@ -736,14 +760,15 @@ var file_schedulerpb_demand_proto_depIdxs = []int32{
 	2, // 2: playhead.scheduler.v1.DemandBatch.node:type_name -> playhead.scheduler.v1.NodeState
 	5, // 3: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.ShardState
 	7, // 4: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
-	6, // 5: playhead.scheduler.v1.ShardState.workers:type_name -> playhead.scheduler.v1.WorkerList
-	3, // 6: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
-	4, // 7: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 5: playhead.scheduler.v1.ShardState.waiting_changes:type_name -> playhead.scheduler.v1.ShardState.WaitingChangesEntry
+	6, // 6: playhead.scheduler.v1.ShardState.workers:type_name -> playhead.scheduler.v1.WorkerList
+	3, // 7: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
+	4, // 8: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_demand_proto_init() }
@@ -757,7 +782,7 @@ func file_schedulerpb_demand_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_demand_proto_rawDesc), len(file_schedulerpb_demand_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,6 +99,7 @@ func describeScheduling(text *report, status *client.Status) {
 		text.addRow("Must wait", fmt.Sprintf("p50 %.2fs, p99 %.2fs, max %.2fs over %d cold segments, %d still overdue (promise: %s)",
 			wait.P50, wait.P99, wait.Max, wait.Count, status.OverdueCount, demand.MustDeadline))
 	}
+	text.addRow("Admission", fmt.Sprintf("%d sessions waiting", status.WaitingSessionCount))
 	text.addRow("Worker slots", fmt.Sprintf("%d of %d in use", status.BusySlots, status.WorkerSlots))
 	text.addRow("Encode time", fmt.Sprintf("%.0fs, %s wasted", encodeTime.Total, formatShare(encodeTime.Wasted, encodeTime.Total)))
 

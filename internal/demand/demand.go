@@ -77,6 +77,8 @@ type Admission struct {
 	RetryAfter time.Duration
 	// WaitingTitles holds the titles that wait for their turn at background work.
 	WaitingTitles TitleArc
+	// FittingRenditionCount is the number of renditions, from the lowest, with which the first waiting session would fit.
+	FittingRenditionCount int
 }
 
 // ResolveForTitle returns the admission of one title, in which IsBusy accounts for WaitingTitles.

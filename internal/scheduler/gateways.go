@@ -19,6 +19,8 @@ const (
 	gatewayTimeout = 3 * time.Second
 	// demandsPerUpdate keeps a large batch from delaying workers' requests.
 	demandsPerUpdate = 128
+	// waitingReportInterval bounds the time spent on a long admission queue.
+	waitingReportInterval = 400 * time.Millisecond
 )
 
 // gateway is the state of one demand stream. The server's mutex guards it.
@@ -28,12 +30,16 @@ type gateway struct {
 	outbox      *stream.Outbox[*schedulerpb.DemandReply]
 	silentTicks int
 	sentWorkers *schedulerpb.WorkerList
+	// wasWaitReported has an entry for each session that may be waiting for admission.
+	wasWaitReported map[demand.ID]bool
+	waitsReportedAt time.Time
 }
 
 // StreamDemand implements schedulerpb.DemandServiceServer.
 func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServer) error {
 	time.Sleep(registrationPeriod - time.Since(s.startedAt))
 	sender := &gateway{outbox: stream.NewOutbox[*schedulerpb.DemandReply](demands.Context()), silentTicks: 1}
+	sender.wasWaitReported = map[demand.ID]bool{}
 	s.update(func(time.Duration) {
 		s.connectionCount++
 		sender.id = dispatch.GatewayID(s.connectionCount)
@@ -98,6 +104,9 @@ func (s *server) stateDemands(sender *gateway, messages []*schedulerpb.Demand) (
 		}
 		for offset, message := range messages {
 			s.dispatcher.SetDemand(now, sender.id, demand.ID(message.GetId()), demands[offset])
+			if id := demands[offset].Session.ID; s.dispatcher.IsSessionWaiting(sender.id, id) && !sender.wasWaitReported[id] {
+				sender.wasWaitReported[id] = false
+			}
 		}
 	})
 	return nil
@@ -108,7 +117,8 @@ func (s *server) sendStateLocked(receiver *gateway) {
 	state := &schedulerpb.ShardState{
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
 		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
-		SlotCount: uint32(s.dispatcher.CountSlots()),
+		SlotCount: uint32(s.dispatcher.CountSlots()), WaitingChanges: s.takeWaitingChangesLocked(receiver),
+		FittingRenditionCount: uint32(admission.FittingRenditionCount),
 	}
 	for tier, isBusy := range admission.IsBusy {
 		if isBusy {
@@ -119,6 +129,24 @@ func (s *server) sendStateLocked(receiver *gateway) {
 		state.Workers, receiver.sentWorkers = workers, workers
 	}
 	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state})
+}
+
+func (s *server) takeWaitingChangesLocked(receiver *gateway) map[uint64]bool {
+	if time.Since(receiver.waitsReportedAt) < waitingReportInterval {
+		return nil
+	}
+	receiver.waitsReportedAt = time.Now()
+	changes := map[uint64]bool{}
+	for id, wasReported := range receiver.wasWaitReported {
+		isWaiting := s.dispatcher.IsSessionWaiting(receiver.id, id)
+		if isWaiting != wasReported {
+			changes[uint64(id)], receiver.wasWaitReported[id] = isWaiting, isWaiting
+		}
+		if !isWaiting {
+			delete(receiver.wasWaitReported, id)
+		}
+	}
+	return changes
 }
 
 // SendFailure implements dispatch.Effects.

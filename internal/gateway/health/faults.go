@@ -78,6 +78,10 @@ func (l *faultList) addLoadFaults(status *client.Status) {
 	case status.MustLoad > maxMustLoad || slices.Contains(status.BusyTiers, client.TierMust):
 		l.addFault(client.HealthOverloaded, "must load is %.0f%%: add workers", 100*status.MustLoad)
 	}
+	// A wait that ends within moments makes no tier busy.
+	if status.WaitingSessionCount > 0 && slices.Contains(status.BusyTiers, client.TierSoon) {
+		l.addFault(client.HealthOverloaded, "%d sessions wait for admission: add workers", status.WaitingSessionCount)
+	}
 	if status.OverdueCount > 0 {
 		l.addFault(client.HealthOverloaded, "%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)
 	}

@@ -50,8 +50,10 @@ func (s *server) putDemand(c *call) error {
 	}
 	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: title.Version.String()}
 	var intervals []viewer.Interval
+	var sessionID demand.ID
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		intervals, result.IsStale = v.StateDemand(now, statement)
+		sessionID = v.GetSessionID()
 	})
 	readyEnd := manifest.Duration
 	for _, name := range tracks {
@@ -59,6 +61,11 @@ func (s *server) putDemand(c *call) error {
 		if readyEnd = min(readyEnd, s.findReadyEnd(title, manifest.Manifest, track, statement.Position)); name.IsCopied() {
 			s.prefetchCopiedSegments(title, name, manifest.GetTimeline(track), intervals)
 		}
+	}
+	// The scheduler's report predates this statement, which may have taken an offer.
+	needsEncode := !tracks[0].IsCopied() && readyEnd < computeOfferEnd(manifest.Manifest, statement.Position)
+	if needsEncode && s.Schedulers.IsSessionWaiting(title.TitleHash, sessionID) {
+		result.Waiting = &client.Waiting{Offer: s.findOffer(title, manifest.Manifest, tracks[0], statement.Position)}
 	}
 	result.Windows = s.reportWindows(&statement, intervals)
 	result.ReadyUntilSeconds = max(document.PositionSeconds, convertToSeconds(readyEnd))

@@ -108,6 +108,7 @@ type fakeSchedulers struct {
 	demands        map[demand.ID]demand.Demand
 	statementCount int
 	admission      demand.Admission
+	waitingID      demand.ID
 	reportErr      error
 }
 
@@ -129,6 +130,8 @@ func (s *fakeSchedulers) listDemands() []demand.Demand {
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Values(s.demands))
 }
+
+func (s *fakeSchedulers) IsSessionWaiting(_ uint64, id demand.ID) bool { return id == s.waitingID }
 
 func (s *fakeSchedulers) GetAdmission(uint64) demand.Admission { return s.admission }
 

@@ -82,6 +82,9 @@ func New(sink Sink, firstID demand.ID) *Viewer {
 // SetClient sets demand.Session.Client.
 func (v *Viewer) SetClient(client uint64) { v.session.Client = client }
 
+// GetSessionID returns demand.Session.ID.
+func (v *Viewer) GetSessionID() demand.ID { return v.session.ID }
+
 // ObservePlaylist records a request for a playlist, which tells a player from a download tool.
 func (v *Viewer) ObservePlaylist() {
 	v.hasFetchedPlaylist = true

@@ -62,6 +62,14 @@ func TestNewcomersWaitInOrderUntilTheirCostFits(t *testing.T) {
 	require.Equal(t, []string{"1"}, h.listServedTitles(), "a seek keeps the admission")
 }
 
+func TestAdmissionNamesTheRenditionsThatWouldFit(t *testing.T) {
+	h := fillShard(t, claim.ShardLoad{ShardCount: 1, Slots: 2.8})
+	require.Zero(t, h.GetAdmission().FittingRenditionCount)
+	h.reportThreeSlots(claim.ShardLoad{ShardCount: 1, Slots: 2.4}, 0)
+	require.Equal(t, 1, h.GetAdmission().FittingRenditionCount)
+	require.True(t, h.IsSessionWaiting(gatewayID, 1))
+}
+
 func TestTheLoadOfOtherShardsCounts(t *testing.T) {
 	h := fillShard(t, claim.ShardLoad{ShardCount: 1, Slots: 2})
 	require.Equal(t, 7, h.CountWaitingSessions())

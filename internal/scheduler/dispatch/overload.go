@@ -103,6 +103,7 @@ func (d *Dispatcher) GetAdmission() demand.Admission {
 	isOverloaded := d.now < d.overloadedUntil
 	admission.IsBusy[demand.Soon] = admission.IsBusy[demand.Soon] || isOverloaded
 	admission.IsBusy[demand.Background] = admission.IsBusy[demand.Background] || isOverloaded
+	admission.FittingRenditionCount = d.countFittingRenditions()
 	admission.WaitingTitles = d.background.waitingTitles
 	admission.RetryAfter = max(admission.RetryAfter, busyRetryAfter)
 	return admission

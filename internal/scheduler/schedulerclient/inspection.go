@@ -101,6 +101,7 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 		merged.EncodeTime.Wasted += part.Status.EncodeTime.Wasted
 		merged.Faults = append(merged.Faults, part.Status.Faults...)
 		merged.OverdueCount += part.Status.OverdueCount
+		merged.WaitingSessionCount += part.Status.WaitingSessionCount
 		merged.MustLoad += part.Status.MustLoad
 		addByTier(&merged.QueueDepth, part.Status.QueueDepth)
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)

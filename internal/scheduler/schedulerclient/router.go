@@ -66,7 +66,7 @@ func NewRouter(config Config) (*Router, error) {
 		}
 		router.shards = append(router.shards, &shard{
 			router: router, address: address, connection: connection,
-			changedIDs: map[demand.ID]bool{}, hasChanges: wait.NewSignal(),
+			changedIDs: map[demand.ID]bool{}, waitingSessions: map[demand.ID]bool{}, hasChanges: wait.NewSignal(),
 		})
 	}
 	return router, nil
@@ -124,6 +124,14 @@ func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
 		return owner.admission.ResolveForTitle(titleHash)
 	}
 	return demand.Admission{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
+}
+
+// IsSessionWaiting reports whether the shard that owns the title makes the session wait for admission.
+func (r *Router) IsSessionWaiting(titleHash uint64, sessionID demand.ID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	owner := r.findOwnerLocked(titleHash)
+	return owner != nil && owner.waitingSessions[sessionID]
 }
 
 // HasAcceptingShard reports whether any shard accepts demand.

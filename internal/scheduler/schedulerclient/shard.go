@@ -54,6 +54,7 @@ type shard struct {
 	availability    availability
 	admission       demand.Admission
 	workerAddresses []string
+	waitingSessions map[demand.ID]bool
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
@@ -76,6 +77,7 @@ func (s *shard) run(ctx context.Context) {
 		s.router.setAvailabilityLocked(s, unreachable)
 		// The end of the stream has withdrawn everything that was stated on it.
 		clear(s.changedIDs)
+		clear(s.waitingSessions)
 		s.changeQueue = nil
 		s.router.mutex.Unlock()
 		_ = wait.Sleep(ctx, reconnectDelay)
@@ -168,8 +170,9 @@ func (s *shard) receiveReplies(stream demandStream) error {
 func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.missedHeartbeats.Store(0)
 	admission := demand.Admission{
-		RetryAfter:    schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
-		WaitingTitles: demand.TitleArc{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
+		RetryAfter:            schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
+		WaitingTitles:         demand.TitleArc{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
+		FittingRenditionCount: int(state.GetFittingRenditionCount()),
 	}
 	for _, tier := range state.GetBusyTiers() {
 		admission.IsBusy[min(tier, demand.TierCount-1)] = true
@@ -178,6 +181,11 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	defer s.router.mutex.Unlock()
 	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
 	s.slotCount = state.GetSlotCount()
+	for id, isWaiting := range state.GetWaitingChanges() {
+		if s.waitingSessions[demand.ID(id)] = true; !isWaiting {
+			delete(s.waitingSessions, demand.ID(id))
+		}
+	}
 	// A partition that leaves a shard only a few workers must not confine its titles to them.
 	hasFewSlots := slices.ContainsFunc(s.router.shards, func(other *shard) bool {
 		return other.availability == accepting && other.slotCount > 2*s.slotCount
