@@ -19,6 +19,7 @@ scheduler:
 
 worker:
   identity: [/etc/playhead/archive.key]
+  listen: ":7200"
   metrics-listen: ":9702"
 
 gateway:

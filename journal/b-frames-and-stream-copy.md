@@ -32,4 +32,4 @@ Copying 2 s of 1080p H.264 takes 96-142 ms, nearly all of it process start, agai
 - One init segment serves a rendition, so a title cannot mix copied and encoded segments.
 - Sources nearly always have B-frames, with the problem above.
 
-It would pay for an archive that was itself encoded for 2 s segments.
+It would pay for an archive that was itself encoded for 2 s segments. originals.md later dropped the premise of one grid, and built it.

@@ -141,6 +141,14 @@ test("measureFreeze detects a stall, a repeated picture and a skip", () => {
 });
 
 describe("originals", { concurrency: true }, () => {
+  test("the built-in player leaves an original whose packets cannot be copied", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.route(/original\/2\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "unsupported_media" } }));
+    await openTitle(page, "built-in", "short-gop.mkv");
+    await waitForHeight(page, 360);
+    assert.equal(await page.textContent("#playback-error"), "");
+  });
+
   for (const title of ["long-gop.mp4", "short-gop.mkv"]) {
     for (const player of /** @type {const} */ (["built-in", "hls.js", "Shaka"])) {
       test(`${player} switches from and to the original of ${title} without a freeze`, async (testContext) => {
