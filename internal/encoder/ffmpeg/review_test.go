@@ -9,13 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-func (c timingCase) generateRewrittenSource(t *testing.T) []byte {
-	if c.rewriteSource != nil {
-		return c.rewriteSource(t, c.generateSource(t))
-	}
-	return c.generateSource(t)
-}
-
 func TestReviewFindsVideoDefects(t *testing.T) {
 	t.Parallel()
 	for cause, generateSource := range map[string]func(*testing.T) []byte{

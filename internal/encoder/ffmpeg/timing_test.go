@@ -236,6 +236,13 @@ func TestTiming(t *testing.T) {
 	}
 }
 
+func (c timingCase) generateRewrittenSource(t *testing.T) []byte {
+	if c.rewriteSource != nil {
+		return c.rewriteSource(t, c.generateSource(t))
+	}
+	return c.generateSource(t)
+}
+
 func (c timingCase) checkTitle(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, c.generateRewrittenSource(t))

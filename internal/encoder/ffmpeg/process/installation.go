@@ -11,7 +11,7 @@ import (
 // Versions of libavformat, as Runner.GetVersion returns them.
 const (
 	libavformatOfFFmpeg51 = 59_027
-	libavformatOfFFmpeg6 = 60_000
+	libavformatOfFFmpeg6  = 60_000
 	libavformatOfFFmpeg7  = 61_000
 	libavformatOfFFmpeg8  = 62_000
 )

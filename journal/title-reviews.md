@@ -1,0 +1,32 @@
+# Which stored titles survive an upgrade
+
+## Problem
+3212737 gave some sources wrong frames, and its manifests lack fields that later features need. Manifests and segments are
+write-once. A warmed archive must stay warm, but a wrong title must not be served for good.
+
+## Options
+| Option | Result |
+|---|---|
+| Raise the profile revision | Rejected: every title is encoded again, to correct a few percent |
+| Decide from the stored manifest, on the gateway | Not possible: a missed stream or a false keyframe leaves no trace in it |
+| Encode stored segments again and compare | Rejected: it costs as much as a new version |
+| Probe again on the first play, and compare | Chosen. Nothing scans the catalog, and the second probe also supplies the new fields |
+
+The result is a second manifest at index `ProbeRevision` of the manifest track, with index pages of its own, or the marker that
+supersedes the version. The first design put a defect field into that manifest. The marker for edited sources already did the job.
+
+The gateway waits 2 s, once. Without a wait, the first viewer of a wrong title would get wrong frames and then 410. With an unbounded
+one, a warm title would need a worker and the source. The demand is in the soon tier, because every title in use needs it at once.
+
+## Results
+21 titles were warmed by 3212737 and then requested from the new build on the same data directory. The 6 right ones kept their
+versions and bytes, 13 wrong ones got new versions, one wrong one is now refused, and one refused one now plays.
+
+Two checks model a fault of the old build instead of reading it from a field: the rounding of a segment's start time, and frames
+lost after an open-GOP keyframe. On 33 generated files near those conditions, they flagged exactly the 8 that the old build got wrong.
+
+Wrong guess: that a false keyframe always meant corrupt output. The H.264, VP8, VP9 and AV1 decoders reject one, and the old build
+then sought further back. A public VP8 file was superseded for no reason before those codecs were exempted.
+
+Where proof would need a full decode, the review supersedes: any change of the SPS, open-GOP HEVC in MPEG-TS, and program streams
+with several frames in a packet. It does not find bit errors, or a change of geometry between the 16 samples of a large source.
