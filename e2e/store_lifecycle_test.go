@@ -157,3 +157,21 @@ func TestPurgeTakesADirectoryAndRejectsAMistypedName(t *testing.T) {
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "Physics 201"), "Purged 2 title versions")
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, names[0]), "Purged 0 title", "a repetition is no error")
 }
+
+func TestRemovalAndRetentionPolicySurviveARestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, buildFakeArguments()...)
+	location := "--data-dir=" + cluster.DataDirectory
+	_, expected := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
+	require.Contains(t, runProgram(t, playheadPath, "store", "retention", location), "Retention is off")
+	runProgram(t, playheadPath, "store", "retention", location, "--min-free-percent=1", "--pin=a, b/", "--pin=c")
+	require.Contains(t, runFailingProgram(t, "store", "retention", location, "--unpin=d"), "d is not pinned")
+	require.Contains(t, runFailingProgram(t, "store", "remove", location, "9"), "not members")
+	require.Contains(t, runProgram(t, playheadPath, "store", "remove", location, "1"), "Store node 1 is removed")
+	require.NoError(t, cluster.Stop())
+
+	cluster = startClusterIn(t, cluster.DataDirectory, buildFakeArguments()...)
+	_, actual := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
+	require.Equal(t, expected, actual)
+	require.Regexp(t, `keeps 1% .*\nPinned: "a, b"\n$`, runProgram(t, playheadPath, "store", "retention", location, "--unpin=c"))
+}

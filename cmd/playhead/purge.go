@@ -46,7 +46,8 @@ func newPurgeCommand() *cobra.Command {
 }
 
 func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arguments []string) error {
-	if o.unwatchedFor < 0 || (len(arguments) == 0 && o.unwatchedFor < time.Microsecond && !o.selectsUnreadable && o.segmentKeyID == "") {
+	hasSelection := len(arguments) > 0 || o.unwatchedFor >= time.Microsecond || o.selectsUnreadable || o.segmentKeyID != ""
+	if o.unwatchedFor < 0 || !hasSelection {
 		return errors.New("name at least one title or directory, or give --unreadable, --segment-key or a positive --unwatched-for")
 	}
 	if o.segmentKeyID != "" && !keyring.IsKeyID(o.segmentKeyID) {
