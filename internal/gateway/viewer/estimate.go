@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -22,6 +23,8 @@ type estimate struct {
 	// latestKey is the segment requested last, and requestedAt the time of the first attempt.
 	latestKey   segment.Key
 	requestedAt time.Duration
+	// runStart is the first of the consecutive indexes up to latestKey that were requested in its track.
+	runStart uint32
 	// extraCount is the number of segments after latestKey that the same response holds.
 	extraCount uint32
 	// The estimate is demand for demandTitle until expiresAt. Only a request for a missing segment starts that.
@@ -39,8 +42,11 @@ func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
 func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraCount uint32, hint Hint) {
 	e := v.getEstimate(key.Track)
 	isSequential := key.Title == e.latestKey.Title && key.Index >= e.latestKey.Index && key.Index <= e.latestKey.Index+e.extraCount+1
-	if key.Track.Kind() == segment.KindVideo && isSequential && key.Index != e.latestKey.Index &&
-		v.findHeldRequest(e.latestKey) == nil {
+	previous := v.findHeldRequest(e.latestKey)
+	if previous != nil && previous.requestCount == 0 && key.Index != e.latestKey.Index {
+		isSequential = false // The player has skipped a segment that it never received.
+	}
+	if key.Track.Kind() == segment.KindVideo && isSequential && key.Index != e.latestKey.Index && previous == nil {
 		v.advanceStage(demand.Playing)
 	}
 	e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))
@@ -70,6 +76,9 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 	if !isSequential || key.Index != e.latestKey.Index {
 		e.requestedAt = now
 	}
+	if !isSequential || key.Track != e.latestKey.Track {
+		e.runStart = key.Index
+	}
 	e.latestKey, e.extraCount = key, extraCount
 	v.endRetentions(func(held *heldRequest) bool { return held.key != key && held.key.Track.Kind() == key.Track.Kind() })
 }
@@ -77,6 +86,15 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 // ObserveCopiedRequest ends the estimated demand for the encoded track that the copied segment at key replaces.
 func (v *Viewer) ObserveCopiedRequest(key segment.Key) {
 	v.getEstimate(key.Track).expiresAt = 0
+}
+
+// observeFullBuffer learns the player's buffer limit from its first idle period. A request never has
+// a longer lead, which bounds the error of the estimate at a higher rate or after a skip within the buffer.
+func (v *Viewer) observeFullBuffer() {
+	e := v.getEstimate(segment.Track360p)
+	if lead := segment.StartOf(e.latestKey.Index) - e.position; v.bufferLimit == 0 && lead > demand.MustHorizon {
+		v.bufferLimit = min(lead, demand.SoonHorizon)
+	}
 }
 
 func (v *Viewer) getEstimate(track segment.Track) *estimate {
@@ -97,13 +115,16 @@ func (v *Viewer) getDeliveredEnd(e *estimate) time.Duration {
 
 // buildEstimatedDemand returns the windows of the estimated playhead, from the latest request on.
 func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Demand {
+	held := v.findHeldRequest(e.latestKey)
+	if held != nil && held.requestCount > 0 && e.expiresAt > 0 {
+		e.expiresAt = now + TTL
+	}
 	if now >= e.expiresAt {
 		return demand.Demand{}
 	}
-	maxLead := demand.SoonHorizon
-	if v.findHeldRequest(e.latestKey) != nil {
-		// Players fail permanently after a number of failed attempts, however full their buffer is.
-		maxLead = max(maxLead-(now-e.requestedAt), 0)
+	maxLead := cmp.Or(v.bufferLimit, demand.SoonHorizon)
+	if held != nil {
+		maxLead = min(maxLead, v.computeMaxLead(now-e.requestedAt))
 	}
 	position := max(v.estimatePosition(now, e), segment.StartOf(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
 	limits := computeIndexCaps(position, e.rate, e.demandTitle, e.isThrottled(now))
@@ -118,6 +139,12 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	}
 	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: start + backgroundSegmentCount}}
 	windows := appendCappedWindows(nil, limits, ahead)
+	// The delivered part of the must window causes no encode, but the scheduler counts it as the session's sustained cost.
+	played := computeIndexCaps(v.estimatePosition(now, e), e.rate, e.demandTitle, false)
+	delivered := segment.Range{Start: max(played.start, e.runStart), End: min(played.mustEnd, e.latestKey.Index)}
+	if delivered.Start < delivered.End && v.countHeldRequests(e.latestKey.Track.Kind()) <= 1 && !e.isThrottled(now) {
+		windows = append(windows, demand.Window{Tier: demand.Must, Range: delivered})
+	}
 	return rankedPlayhead.buildDemand(now, e.demandTitle, []segment.Track{e.latestKey.Track}, position, windows)
 }
 

@@ -14,6 +14,8 @@ const MaxHeldSegments = IDCount - firstHeldSlot
 const (
 	// maxExtraMustCount limits must demand for requests outside the tracks and windows of the playhead.
 	maxExtraMustCount = 2
+	// maxPrefetchWait is the wait after which a stock player's request is must, so that it is served within scriptTimeout.
+	maxPrefetchWait = 5 * time.Second
 	// maxMustLead allows for a statement that was delayed more than a later request.
 	maxMustLead = demand.MustHorizon + 500*time.Millisecond
 )
@@ -149,8 +151,7 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 		var own demand.Demand
 		if held := &v.held[offset]; held.isDemand() && !v.isCovered(held, demand.Must) {
 			lead, isStatedTrack := v.computeLead(now, held.key, held.extraCount)
-			// A request that keeps failing becomes urgent before the player stops retrying.
-			lead = max(min(lead, demand.SoonHorizon-(now-held.requestedAt)), 0)
+			lead = max(min(lead, v.computeMaxLead(now-held.requestedAt)), 0)
 			if lead <= maxMustLead && !isStatedTrack {
 				if extraMustCount++; extraMustCount > maxExtraMustCount {
 					lead = demand.SoonHorizon
@@ -164,6 +165,14 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 		}
 		v.sendIfChanged(firstHeldSlot+offset, own)
 	}
+}
+
+// computeMaxLead limits the lead of a request after wait. Players stop after a few timeouts, however full their buffer is.
+func (v *Viewer) computeMaxLead(wait time.Duration) time.Duration {
+	if v.isStockPlayer() && wait >= maxPrefetchWait {
+		return max(demand.MustHorizon+maxPrefetchWait-wait, 0)
+	}
+	return max(demand.SoonHorizon-wait, 0)
 }
 
 // computeLead returns the playback time until the viewer needs key, and whether

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -16,8 +17,10 @@ const (
 	// turnaroundTime is the part of a gap that a player spends on the previous segment and the round trip.
 	// Its subtraction raises a sample by at most maxTurnaroundGain.
 	turnaroundTime     = 50 * time.Millisecond
-	maxTurnaroundGain  = 8
+	maxTurnaroundGain  = 16
 	throughputLifetime = time.Minute
+	// A player was idle if a gap exceeds maxSampleGap by idleMargin times the expected transfer time.
+	idleMargin = 4
 )
 
 // throughputMeter estimates the bandwidth to a player from the gap between the start of one video response and
@@ -25,7 +28,7 @@ const (
 type throughputMeter struct {
 	latestIndex, latestByteCount uint32
 	respondedAt                  time.Duration
-	// bitsPerSecond is the highest value that two consecutive samples have reached, at measuredAt.
+	// bitsPerSecond is the highest value that a sample and its predecessor, if any, have reached, at measuredAt.
 	latestSample, bitsPerSecond float64
 	measuredAt                  time.Duration
 }
@@ -35,10 +38,14 @@ type throughputMeter struct {
 func (v *Viewer) ObserveVideoResponse(now, wait time.Duration, index uint32, byteCount int) (bitsPerSecond float64, _ bool) {
 	m := &v.throughput
 	gap, sample := now-wait-m.respondedAt, 0.0
-	if index == m.latestIndex+1 && gap >= minTransferGap && gap <= maxSampleGap {
-		sample = 8 * float64(m.latestByteCount) / max(gap-turnaroundTime, gap/maxTurnaroundGain).Seconds()
+	isNext, bitCount := index == m.latestIndex+1, 8*float64(m.latestByteCount)
+	if isNext && gap >= minTransferGap && gap <= maxSampleGap {
+		sample = bitCount / max(gap-turnaroundTime, gap/maxTurnaroundGain).Seconds()
 	}
-	confirmed := min(sample, m.latestSample)
+	if isIdle := (gap-maxSampleGap).Seconds()*m.bitsPerSecond > idleMargin*bitCount; isIdle && isNext && gap <= maxTransferGap {
+		v.observeFullBuffer()
+	}
+	confirmed := min(sample, cmp.Or(m.latestSample, sample))
 	if confirmed >= m.bitsPerSecond || gap > maxTransferGap || now-m.measuredAt > throughputLifetime {
 		m.bitsPerSecond, m.measuredAt = confirmed, now
 	}

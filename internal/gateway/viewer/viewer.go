@@ -68,6 +68,8 @@ type Viewer struct {
 
 	throughput         throughputMeter
 	hasFetchedPlaylist bool
+	// bufferLimit is the media time that the player fetches ahead. It is zero while unknown.
+	bufferLimit time.Duration
 	// timedOutKey is set from a disconnect after scriptTimeout until a held request of that kind of track is answered.
 	timedOutKey segment.Key
 }

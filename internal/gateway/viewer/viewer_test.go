@@ -22,6 +22,8 @@ type fixture struct {
 	viewer  *Viewer
 	now     time.Duration
 	demands map[demand.ID]demand.Demand
+	// delivered holds the indexes that the test has served.
+	delivered segment.IndexSet
 }
 
 func newFixture() *fixture {
@@ -46,6 +48,7 @@ func (f *fixture) stateDemand(position time.Duration, rate float64, intervals ..
 }
 
 func (f *fixture) requestReady(index uint32) {
+	f.delivered.Add(index)
 	f.viewer.ObserveRequest(f.now, title.Key(segment.Track720p, index), Hint{})
 }
 
@@ -58,13 +61,20 @@ func (f *fixture) releaseRequest(index uint32) {
 	f.viewer.ReleaseRequest(f.now, title.Key(segment.Track720p, index), 0)
 }
 
-// listIndexes returns the indexes that are demanded at tier or a more urgent one.
+func (f *fixture) serveRequest(index uint32) {
+	f.delivered.Add(index)
+	f.releaseRequest(index)
+}
+
+// listIndexes returns the undelivered indexes that are demanded at tier or a more urgent one.
 func (f *fixture) listIndexes(tier demand.Tier) []uint32 {
 	indexes := map[uint32]bool{}
 	for _, stated := range f.demands {
 		for _, window := range stated.Windows {
 			for index := window.Start; index < window.End && window.Tier <= tier; index++ {
-				indexes[index] = true
+				if !f.delivered.Contains(index) {
+					indexes[index] = true
+				}
 			}
 		}
 	}
@@ -117,7 +127,7 @@ func TestEstimatedPlayheadStopsDuringAStall(t *testing.T) {
 	f := newFixture()
 	f.requestMissing(100, "")
 	f.advanceTime(7 * time.Second)
-	f.releaseRequest(100)
+	f.serveRequest(100)
 	f.requestReady(101)
 	f.requestReady(102)
 	f.requestMissing(103, "")
@@ -128,7 +138,7 @@ func TestCMCDOverridesTheRequestHistory(t *testing.T) {
 	f := newFixture()
 	f.requestMissing(100, "bl=30000")
 	require.Empty(t, f.listIndexes(demand.Must), "a first request with a full buffer comes from another gateway")
-	f.releaseRequest(100)
+	f.serveRequest(100)
 	f.requestMissing(101, "bl=7000,pr=2")
 	require.Equal(t, []uint32{101}, f.listIndexes(demand.Must))
 }

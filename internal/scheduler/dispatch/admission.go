@@ -29,6 +29,8 @@ const (
 type admissionState struct {
 	// waiting holds the sessions that get no work, the next to be admitted first.
 	waiting minHeap[*session]
+	// admitted holds the sessions that displaceSurplusSession has not examined, the latest first.
+	admitted minHeap[*session]
 	// load is the sum over all sessions, and unrelayedLoad the part of it that is newly admitted.
 	load, unrelayedLoad decayingSum
 	otherShards         claim.ShardLoad
@@ -61,7 +63,7 @@ func (d *Dispatcher) reviewAdmission(current *viewer) {
 		return
 	}
 	if d.estimateLoad(reviewed) == 0 {
-		reviewed.waitingNode.remove()
+		reviewed.stopWaiting()
 		return
 	}
 	clientShare := d.convertToSlots(reviewed.client.load.add(d.now, loadPeriod, 0)) / float64(max(d.slotCount, 1))
@@ -72,8 +74,14 @@ func (d *Dispatcher) reviewAdmission(current *viewer) {
 			key -= computeViewerCredit(queued.track.pending[segment.IndexAt(current.Position)])
 		}
 	}
-	if reviewed.stage == demand.Playing {
+	if reviewed.stage == demand.Playing && !reviewed.isDisplaced {
 		key -= time.Hour
+	}
+	if !reviewed.isWaiting() {
+		reviewed.client.addWaitingSession(d.now)
+	}
+	if reviewed.hasDisplaced = reviewed.hasDisplaced || d.displaceSurplusSession(reviewed.client); reviewed.hasDisplaced {
+		key -= 2 * time.Hour
 	}
 	d.admission.waiting.set(&reviewed.waitingNode, key)
 }
@@ -107,11 +115,12 @@ func (d *Dispatcher) admitWaitingSessions() {
 		neededSlots := usedSlots + d.convertToSlots(load+otherLoad*float64(state.otherShards.ShardCount))
 		isIdle := usedSlots < d.convertToSlots(load)/100
 		hasRoom := neededSlots <= maxAdmittedLoad*float64(d.slotCount) && d.queueSlack >= minAdmissionSlack ||
-			first.stage == demand.Playing && (usedSlots <= maxPlayingLoad*float64(d.slotCount) || d.slotCount == 0)
-		if load > 0 && !isIdle && !hasRoom {
+			first.stage == demand.Playing && !first.isDisplaced && (usedSlots <= maxPlayingLoad*float64(d.slotCount) || d.slotCount == 0)
+		if load > 0 && !isIdle && !hasRoom && !first.hasDisplaced {
 			return
 		}
-		first.waitingNode.remove()
+		first.stopWaiting()
+		state.admitted.set(&first.admittedNode, -d.now)
 		first.isAdmitted, first.admittedAt = true, d.now
 		// The average decays for up to a must horizon before playback adds its first segment.
 		d.addLoad(first, load*(1+demand.MustHorizon.Seconds()/loadPeriod.Seconds()))

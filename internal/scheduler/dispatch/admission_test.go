@@ -113,3 +113,40 @@ func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
 	require.Equal(t, 64+28, countSegments(h.requestClaims(1000)))
 	require.Zero(t, h.GetAdmission().IsBusy)
 }
+
+func TestANewcomerDisplacesOnlyTheSurplusOfAClientThatCausesOverload(t *testing.T) {
+	for burstDelay, expected := range map[time.Duration][]string{0: {"other"}, 6 * time.Second: nil} {
+		t.Run(burstDelay.String(), func(t *testing.T) {
+			h := newShardHarness(t, dispatch.Config{})
+			otherShards := claim.ShardLoad{}
+			reportSlots := func() []claim.Claim { return h.reportThreeSlots(otherShards, 0) }
+			h.advanceTime(claim.TickInterval, reportSlots)
+			for id := demand.ID(1); id <= 20; id++ {
+				if h.startSession(id, fmt.Sprint(id), demand.Session{Stage: demand.Newcomer}); id == 5 {
+					otherShards = claim.ShardLoad{ShardCount: 1, Slots: 3}
+					h.advanceTime(burstDelay+claim.TickInterval, reportSlots)
+				}
+			}
+			h.reportThreeSlots(otherShards, 1000)
+			h.startSession(21, "other", demand.Session{Stage: demand.Newcomer, Client: 7})
+			var titleIDs []string
+			for _, granted := range h.reportThreeSlots(otherShards, 1) {
+				titleIDs = append(titleIDs, granted.Title.ID)
+			}
+			require.Equal(t, expected, titleIDs)
+		})
+	}
+}
+
+func TestBulkSessionsDoNotBecomeViewersByAdvancing(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.advanceTime(claim.TickInterval, func() []claim.Claim { return h.reportThreeSlots(claim.ShardLoad{}, 0) })
+	for _, stage := range []demand.Stage{demand.LoneRequest, demand.Playing} {
+		for id := range demand.ID(64) {
+			h.startSession(id, fmt.Sprint(id), demand.Session{Stage: stage})
+		}
+	}
+	h.startSession(100, "viewer", demand.Session{Stage: demand.Newcomer})
+	require.Zero(t, h.CountWaitingSessions())
+	require.Equal(t, "viewer", h.reportThreeSlots(claim.ShardLoad{}, 1)[0].Title.ID)
+}

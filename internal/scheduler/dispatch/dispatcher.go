@@ -110,7 +110,7 @@ func (d *Dispatcher) SetDemand(now time.Duration, gateway GatewayID, id demand.I
 		d.viewers[gateway][id] = current
 		d.joinSession(current, id, stated)
 	}
-	current.session.setStage(stated.Session.Stage)
+	d.updateStage(current.session, stated.Session.Stage)
 	d.restateViewer(current, stated)
 }
 

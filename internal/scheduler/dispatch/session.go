@@ -47,22 +47,49 @@ type session struct {
 	// isAdmitted means that load has started from an estimate, at admittedAt.
 	isAdmitted            bool
 	arrivedAt, admittedAt time.Duration
+	// isDisplaced means that the session has lost an admission to another client, and hasDisplaced that it has gained one.
+	isDisplaced, hasDisplaced bool
 	// waitingNode is in Dispatcher.waiting while the session gets no work.
 	waitingNode heapNode[*session]
+	// admittedNode is in admissionState.admitted.
+	admittedNode heapNode[*session]
 }
 
 // clientState is shared by the sessions of one token subject or network address.
 type clientState struct {
-	hash                           uint64
-	sessionCount, loneRequestCount int
-	load                           decayingSum
+	hash                                         uint64
+	sessionCount, loneRequestCount, waitingCount int
+	// queuedAt is the time since which waitingCount has been nonzero.
+	queuedAt time.Duration
+	load     decayingSum
 }
 
 func (s *session) isWaiting() bool { return s.waitingNode.owner != nil }
 
+func (s *session) stopWaiting() {
+	if s.isWaiting() {
+		s.waitingNode.remove()
+		s.client.waitingCount--
+	}
+}
+
 // isBulk reports whether the session is one of more lone requests than a player makes, as from a download tool.
 func (d *Dispatcher) isBulk(checked *session) bool {
 	return checked.stage == demand.LoneRequest && checked.client.loneRequestCount > minBulkRequests+d.slotCount/slotsPerRequest
+}
+
+// updateStage keeps a bulk session, which has advanced without fetching a playlist, at
+// its stage unless all lone requests of its client would fit as viewers.
+func (d *Dispatcher) updateStage(updated *session, stage demand.Stage) {
+	if stage == demand.Playing && d.isBulk(updated) {
+		slotsPerViewer := d.costs.costs[findProfile(segment.Track720p)].mean / float64(segment.Duration)
+		usedSlots := d.DescribeLoad().Slots + d.admission.otherShards.Slots
+		requestCount := updated.client.loneRequestCount * (1 + d.admission.otherShards.ShardCount)
+		if usedSlots+float64(requestCount)*slotsPerViewer > maxAdmittedLoad*float64(d.slotCount) {
+			return
+		}
+	}
+	updated.setStage(stage)
 }
 
 func (s *session) setStage(stage demand.Stage) {
@@ -85,7 +112,7 @@ func (d *Dispatcher) joinSession(added *viewer, id demand.ID, stated demand.Dema
 			d.clients[hash] = &clientState{hash: hash}
 		}
 		created := &session{key: key, client: d.clients[hash], arrivedAt: d.now - stated.Age - stated.SinceSeek}
-		created.waitingNode.value, d.sessions[key] = created, created
+		created.waitingNode.value, created.admittedNode.value, d.sessions[key] = created, created, created
 		created.client.sessionCount++
 	}
 	added.session = d.sessions[key]
@@ -99,7 +126,8 @@ func (d *Dispatcher) leaveSession(removed *viewer) {
 	}
 	d.addLoad(left, -d.addLoad(left, 0))
 	left.setStage(demand.Playing)
-	left.waitingNode.remove()
+	left.stopWaiting()
+	left.admittedNode.remove()
 	delete(d.sessions, left.key)
 	if left.client.sessionCount--; left.client.sessionCount == 0 {
 		delete(d.clients, left.client.hash)

@@ -1,0 +1,75 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+func newStockFixture() *fixture {
+	f := newFixture()
+	f.viewer.ObservePlaylist()
+	return f
+}
+
+// transferReady serves a ready segment, after which gap passes. It returns the reported throughput.
+func (f *fixture) transferReady(index uint32, byteCount int, gap time.Duration) float64 {
+	f.requestReady(index)
+	bitsPerSecond, _ := f.viewer.ObserveVideoResponse(f.now, 0, index, byteCount)
+	f.advanceTime(gap)
+	return bitsPerSecond
+}
+
+func (f *fixture) getVideoEstimate() demand.Demand { return f.demands[IDCount+firstEstimateSlot] }
+
+func TestStockPrefetchBecomesMustBeforeThePlayersTimeout(t *testing.T) {
+	f := newStockFixture()
+	f.requestMissing(300, "bl=600000")
+	f.advanceTime(4 * time.Second)
+	require.NotContains(t, f.listIndexes(demand.Must), uint32(300))
+	f.advanceTime(time.Second)
+	require.Equal(t, []uint32{300}, f.listIndexes(demand.Must))
+}
+
+func TestEstimateLastsAsLongAsItsRequest(t *testing.T) {
+	f := newStockFixture()
+	f.requestMissing(7, "")
+	f.advanceTime(StockRequestTimeout)
+	require.Equal(t, []uint32{7, 8, 9}, f.listIndexes(demand.Must))
+}
+
+func TestPrefetchingPlayerStatesTheMustWindowAtItsPlayhead(t *testing.T) {
+	f := newStockFixture()
+	for index := range uint32(50) {
+		f.requestReady(index)
+	}
+	f.requestMissing(50, "")
+	f.advanceTime(4 * time.Second)
+	require.Contains(t, f.getVideoEstimate().Windows, demand.Window{Tier: demand.Must, Range: segment.Range{Start: 2, End: 5}})
+}
+
+func TestLeadStaysWithinTheBufferLimitAtDoubleRate(t *testing.T) {
+	f := newStockFixture()
+	for index := range uint32(5) {
+		f.transferReady(index, 100_000, 10*time.Millisecond)
+	}
+	for index := uint32(5); index < 100; index++ {
+		f.transferReady(index, 100_000, time.Second)
+	}
+	f.requestMissing(100, "")
+	require.InDelta(t, 190, f.getVideoEstimate().Position.Seconds(), 2)
+}
+
+func TestThroughputExcludesTheEncodeWaitAndFollowsTheLink(t *testing.T) {
+	f := newStockFixture()
+	require.Zero(t, f.transferReady(0, 1_000_000, 450*time.Millisecond+3*time.Second))
+	bitsPerSecond, isStock := f.viewer.ObserveVideoResponse(f.now, 3*time.Second, 1, 1_000_000)
+	require.True(t, isStock)
+	require.InDelta(t, 20e6, bitsPerSecond, 1)
+	require.InDelta(t, 20e6, f.transferReady(2, 1_000_000, 5*time.Second), 1, "a parallel request is no sample")
+	require.Zero(t, f.transferReady(3, 1_000_000, 5*time.Second), "the link has become slow")
+}
