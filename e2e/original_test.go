@@ -120,8 +120,8 @@ func TestOriginalsPlayWithoutSchedulersAndPastAPausedWorker(t *testing.T) {
 	require.Contains(t, listPlaylistTracks(t, gateway.BaseURL+"/v1/titles/film.mp4/playlist.m3u8"), "original")
 }
 
+// This test is not parallel, because it requires real-time playback without a stall.
 func TestBrowsersPresentTheExactFramesOfOriginals(t *testing.T) {
-	t.Parallel()
 	requireBrowser(t)
 	requirePrograms(t, "firefox-esr")
 	source := t.TempDir()
@@ -129,9 +129,9 @@ func TestBrowsersPresentTheExactFramesOfOriginals(t *testing.T) {
 		"long-gop.mp4": "eq(mod(n,360),0)+eq(mod(n,360),240)+eq(mod(n,360),275)", "short-gop.mkv": "eq(mod(n,72),0)",
 	} {
 		runProgram(t, "ffmpeg", "-v", "error", "-f", "lavfi", "-i", "color=s=12x2:r=30000/1001", "-f", "lavfi", "-i", "sine",
-			"-vf", "format=gray,geq='255*mod(floor(N/pow(2,X)),2)',scale=768:432:flags=neighbor,setsar=1,format=yuv420p,"+
+			"-vf", "format=gray,geq='255*mod(floor(N/pow(2,X)),2)',format=yuv420p,scale=768:432:flags=neighbor,setsar=1,"+
 				"noise=c0s=20", // Shaka estimates the bandwidth only from segments of 16 kB or more.
-			"-t", "70", "-preset", "superfast", "-x264-params", "keyint=999:scenecut=0:b-adapt=0", "-threads", "2",
+			"-t", "70", "-preset", "ultrafast", "-x264-params", "keyint=999:bframes=3:b-pyramid=2", "-threads", "2",
 			"-force_key_frames", "expr:"+keyframes, "-c:a", "aac", "-aac_coder", "fast", filepath.Join(source, name))
 	}
 	require.NoError(t, newBrowserTest(t, "original", startCluster(t, source, "--worker-slots", "2").Gateways[0]).Run())
