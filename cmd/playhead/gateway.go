@@ -35,7 +35,7 @@ func newGatewayCommand() *cobra.Command {
 				}
 				defer config.Store.Close()
 				if content.segmentKeys != nil {
-					config.Sealer = content.segmentKeys
+					config.Unsealer = content.segmentKeys
 				}
 				return content.runDuringKeyCheck(ctx, config.Store, func(ctx context.Context) error {
 					return gateway.Run(ctx, self, config)

@@ -43,8 +43,8 @@ type Config struct {
 	Schedulers []string
 	Store      *storeclient.Client
 	Catalog    source.Catalog
-	// Sealer opens what workers send of encrypted titles. It is nil without segment keys.
-	Sealer storeclient.Sealer
+	// Unsealer opens what workers send of encrypted titles. It is nil without segment keys.
+	Unsealer workerclient.Unsealer
 	// Profile is the encoding profile of the cluster's workers.
 	Profile string
 	// CacheBytes bounds the cache of verified segments.
@@ -87,7 +87,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	})
 	components.Go(func() { view.Run(componentContext) })
 	components.Go(func() { memory.PaceCollector(componentContext, view.CountCacheBytes) })
-	workers := workerclient.NewPool(n.Transport, config.Sealer, n.Logger)
+	workers := workerclient.NewPool(n.Transport, config.Unsealer, n.Logger)
 	components.Go(func() { workers.Run(componentContext) })
 	router, err := schedulerclient.NewRouter(schedulerclient.Config{
 		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,

@@ -85,6 +85,15 @@ func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
 // Open implements storeclient.Sealer. It fails with problem.WrongKey if the
 // keyring lacks the key that sealed ciphertext.
 func (k *Keyring) Open(key segment.Key, ciphertext []byte) ([]byte, error) {
+	return k.appendPlaintext(nil, key, ciphertext)
+}
+
+// OpenInPlace is Open without an allocation. It overwrites ciphertext.
+func (k *Keyring) OpenInPlace(key segment.Key, ciphertext []byte) ([]byte, error) {
+	return k.appendPlaintext(ciphertext[min(headerBytes, len(ciphertext)):][:0], key, ciphertext)
+}
+
+func (k *Keyring) appendPlaintext(buffer []byte, key segment.Key, ciphertext []byte) ([]byte, error) {
 	id := ReadKeyID(ciphertext)
 	if id == "" {
 		return nil, fmt.Errorf("object %s is not in sealed format version %d", key, formatVersion)
@@ -97,7 +106,7 @@ func (k *Keyring) Open(key segment.Key, ciphertext []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := aead.Open(nil, zeroNonce[:], ciphertext[headerBytes:], key.AppendTo(nil))
+	plaintext, err := aead.Open(buffer, zeroNonce[:], ciphertext[headerBytes:], key.AppendTo(nil))
 	if err != nil {
 		return nil, fmt.Errorf("unseal object %s: %w", key, err)
 	}

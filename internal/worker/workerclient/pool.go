@@ -16,7 +16,6 @@ import (
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -26,10 +25,15 @@ const (
 	avoidancePeriod = 2 * time.Second
 )
 
+// Unsealer opens the responses for encrypted titles, as keyring.Keyring does.
+type Unsealer interface {
+	OpenInPlace(key segment.Key, ciphertext []byte) ([]byte, error)
+}
+
 // Pool holds a connection to each worker. It is safe for concurrent use.
 type Pool struct {
 	transport rpc.Transport
-	sealer    storeclient.Sealer
+	unsealer  Unsealer
 	logger    *slog.Logger
 
 	mutex   sync.RWMutex
@@ -42,9 +46,9 @@ type worker struct {
 	isAvoided   atomic.Bool
 }
 
-// NewPool returns a pool without workers. sealer is required only for encrypted titles. The caller must call Run.
-func NewPool(transport rpc.Transport, sealer storeclient.Sealer, logger *slog.Logger) *Pool {
-	return &Pool{transport: transport, sealer: sealer, logger: logger, workers: map[string]*worker{}}
+// NewPool returns a pool without workers. unsealer is required only for encrypted titles. The caller must call Run.
+func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *Pool {
+	return &Pool{transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{}}
 }
 
 // Run keeps the connections open until ctx is done.

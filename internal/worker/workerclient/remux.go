@@ -44,10 +44,10 @@ func (p *Pool) Remux(
 }
 
 func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (built storeclient.Object, err error) {
-	if built.Data, built.IsSealed = response.GetData(), response.GetIsSealed(); built.IsSealed && p.sealer == nil {
+	if built.Data, built.IsSealed = response.GetData(), response.GetIsSealed(); built.IsSealed && p.unsealer == nil {
 		err = problem.Errorf(problem.WrongKey, "%s is sealed and no segment key is configured", key)
 	} else if built.IsSealed {
-		built.Data, err = p.sealer.Open(key, built.Data)
+		built.Data, err = p.unsealer.OpenInPlace(key, built.Data)
 	}
 	built.Digest = segment.ComputeDigest(built.Data)
 	return built, err

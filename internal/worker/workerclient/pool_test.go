@@ -1,0 +1,68 @@
+package workerclient
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// failingWorkers fails the first calls, on whichever worker they arrive, with codes.
+type failingWorkers struct {
+	workerpb.UnimplementedRemuxServiceServer
+	codes     []problem.Code
+	callCount atomic.Int32
+}
+
+func (w *failingWorkers) Remux(context.Context, *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	if index := int(w.callCount.Add(1)) - 1; index < len(w.codes) {
+		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(w.codes[index])}}, nil
+	}
+	return &workerpb.RemuxResponse{Data: []byte("segment")}, nil
+}
+
+func startPool(t *testing.T, workerCount int, codes ...problem.Code) *Pool {
+	pool, server := NewPool(rpc.Transport{}, nil, slog.New(slog.DiscardHandler)), rpc.Transport{}.NewServer()
+	workerpb.RegisterRemuxServiceServer(server, &failingWorkers{codes: codes})
+	t.Cleanup(server.Stop)
+	var addresses []string
+	for range workerCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		addresses = append(addresses, listener.Addr().String())
+		go func() { _ = server.Serve(listener) }()
+	}
+	pool.SetWorkers(addresses)
+	go pool.Run(t.Context())
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(addresses, func(address string) bool {
+			return pool.workers[address].connection.GetState() != connectivity.Ready
+		})
+	}, time.Minute, time.Millisecond)
+	return pool
+}
+
+func TestTransientFailureMovesToAnotherWorker(t *testing.T) {
+	built, _, err := startPool(t, 3, problem.SourceUnavailable, problem.Internal).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	require.NoError(t, err)
+	require.Equal(t, segment.ComputeDigest([]byte("segment")), built.Digest)
+}
+
+func TestFailureOfEveryWorkerKeepsItsCode(t *testing.T) {
+	for _, code := range []problem.Code{problem.SourceUnavailable, problem.SourceDamaged} {
+		_, _, err := startPool(t, 2, code, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		require.Equal(t, code, problem.GetCode(err))
+	}
+}
