@@ -118,14 +118,18 @@ func loseMinority(i *injection) error {
 	return i.loseNodes(i.targets)
 }
 
+// startLostNodes starts returned, of which erased get empty disks.
+func (c *cluster) startLostNodes(returned, erased []*node) error {
+	c.nodes, c.lostNodes = slices.Concat(c.nodes, returned), excludeNodes(c.lostNodes, returned)
+	c.updatePeers(returned)
+	return cmp.Or(replaceDisks(erased, nil), forEachNode(returned, (*node).start))
+}
+
 // returnLostNodes starts some lost nodes, each with its old disk or an empty one.
 func returnLostNodes(i *injection) error {
-	count := 1 + i.random.IntN(len(i.lostNodes))
-	i.targets, i.lostNodes = i.lostNodes[:count], i.lostNodes[count:]
-	i.nodes = slices.Concat(i.nodes, i.targets)
-	i.updatePeers(i.targets)
+	i.targets = i.lostNodes[:1+i.random.IntN(len(i.lostNodes))]
 	erased := slices.DeleteFunc(slices.Clone(i.targets), func(*node) bool { return i.random.IntN(2) == 0 })
-	if err := cmp.Or(replaceDisks(erased, nil), forEachNode(i.targets, (*node).start)); err != nil {
+	if err := i.startLostNodes(i.targets, erased); err != nil {
 		return err
 	}
 	// A node that was lost during a growth may not be a member yet.

@@ -32,6 +32,7 @@ const (
 
 var (
 	advisedCommandPattern = regexp.MustCompile("`playhead ([^`]+)`")
+	advisedStartPattern   = regexp.MustCompile(`store nodes \[([\d ]+)\]; start them, with an empty`)
 	purgedVersionPattern  = regexp.MustCompile(`(?m)^(.+?) +([0-9a-f]{16}) +\d+ `)
 )
 
@@ -143,6 +144,12 @@ func (i *injection) followAdvice(isDone func(client.StoreStatus) bool) error {
 		if store.IsWritable && len(store.Advice) == 0 && isDone(store) {
 			return nil
 		}
+		if match := advisedStartPattern.FindStringSubmatch(description); match != nil {
+			named := slices.DeleteFunc(slices.Clone(i.lostNodes), func(lost *node) bool {
+				return !slices.Contains(strings.Fields(match[1]), fmt.Sprint(lost.id))
+			})
+			commandErr = i.startLostNodes(named, named)
+		}
 		for _, match := range advisedCommandPattern.FindAllStringSubmatch(description, -1) {
 			if i.agreesWith(match[1], store) {
 				commandErr = i.runOperatorCommand(i.ctx, strings.Fields(match[1])...)
@@ -173,7 +180,7 @@ func (i *injection) agreesWith(command string, store client.StoreStatus) bool {
 	if command == "purge --unreadable" {
 		return i.acceptsLoss || store.IsWritable
 	}
-	return strings.HasPrefix(command, "store add ") ||
+	return slices.ContainsFunc(i.nodes, func(running *node) bool { return command == "store add "+running.formatPeer() }) ||
 		slices.ContainsFunc(i.lostNodes, func(lost *node) bool { return command == fmt.Sprint("store declare-lost ", lost.id) })
 }
 
