@@ -65,7 +65,7 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
 		"operator":           {arguments: "--scenario random-operator --seed 3 --duration 20s --load 0.4"},
 		"split-sealed": {
-			arguments: "--scenario split-workers --seed 75 --duration 10s --workers 5 --load 0.3 --patch eager-splits",
+			arguments: "--scenario split-workers --seed 75 --duration 18s --workers 6 --load 0.4 --patch eager-splits",
 			counters:  []string{checker.OriginalsCounter, chaos.DecodedSegmentsCounter, "playhead_scheduler_splits_total"},
 		},
 	} {

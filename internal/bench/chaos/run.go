@@ -38,6 +38,8 @@ type run struct {
 	prober   *prober
 	// hasDamage is set from a fault that destroys data until its repair is complete.
 	hasDamage bool
+	// loadEnd is the time after which no optional round starts.
+	loadEnd time.Time
 	// titles is nil with the fake encoder, and backup until the operator has made one.
 	titles *calibration.Catalog
 	backup *backup
@@ -110,10 +112,11 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 		})
 	}
 	group.Go(func() error {
-		end := time.Now().Add(r.config.Duration - time.Second)
+		r.loadEnd = time.Now().Add(r.config.Duration - time.Second)
 		_ = wait.Sleep(ctx, warmUpTime)
-		for index := 0; index < len(rounds) && (time.Now().Before(end) || !rounds[index].isOptional); index++ {
-			if err := r.runRound(ctx, rounds[index]); err != nil {
+		for index := 0; index < len(rounds) && (time.Now().Before(r.loadEnd) || !rounds[index].isOptional); index++ {
+			err := r.runRound(ctx, rounds[index])
+			if err != nil && (!rounds[index].isOptional || !errors.Is(err, errHookNotReached)) {
 				return err
 			}
 		}
@@ -188,6 +191,9 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 	r.prober.waitForReadyReport()
 	injection.start = time.Now()
 	err := faultKinds[planned.kind].inject(injection)
+	if errors.Is(err, errHookNotReached) {
+		return err
+	}
 	r.history.WriteEvent(history.Event{
 		Interval: history.NewIntervalSince(injection.start),
 		Fault: &history.Fault{

@@ -179,10 +179,10 @@ func planOperatorActions(config Config, random *rand.Rand) []round {
 
 // planSplitFaults kills and pauses workers that have encoded a part and not reported it, or joined parts and not published them.
 func planSplitFaults(config Config, random *rand.Rand) (rounds []round) {
-	kinds := []string{"kill-in-part", "pause-in-join", "kill-in-join", "pause-in-part"}
+	kinds := []string{"pause-in-join", "kill-in-part", "kill-in-join", "pause-in-part"}
 	for index := range int(config.Duration / time.Second) {
 		planned := newRound(kinds[index%len(kinds)], launcher.RoleWorker, drawDuration(random, faultDuration), 0)
-		planned.delay, planned.isOptional = 0, index >= len(kinds)
+		planned.delay, planned.isOptional = 0, index > 0
 		rounds = append(rounds, planned)
 	}
 	return rounds
