@@ -133,6 +133,7 @@ func TestDeadline(t *testing.T) {
 	requireVerdict(t, "P4", newWait(2, 5.01), newFault(1, 9, "store"))
 	abandoned := history.Fetch{Client: history.ClientViewer, FirstStart: 2, Request: history.Request{Code: history.CodeCanceled}}
 	requireVerdict(t, "P4", newFetch(5, 6, 99, abandoned))
+	requireVerdict(t, "P4", newFetch(2, 9, 99, history.Fetch{Client: history.ClientPausedClaim}))
 	requireVerdict(t, "", newFetch(2, 9, 99, history.Fetch{Client: history.ClientStock}))
 	requireVerdict(t, "", newWait(2, 9), history.Event{Load: &history.Load{PeakLoad: 0.91}})
 	requireVerdict(t, "", newWait(2, 9), history.Event{Interval: history.Interval{Start: 3, End: 30}, Load: &history.Load{}})

@@ -65,7 +65,8 @@ func (c *checker) measureWait(event *history.Event) {
 		}
 	}
 	// The other clients prefetch, or stay on a gateway that is down.
-	if fetch.Client != history.ClientViewer || c.PeakLoad > promisedLoad || fetch.FirstStart < c.scoreStart {
+	hasDeadline := fetch.Client == history.ClientViewer || fetch.Client == history.ClientPausedClaim
+	if !hasDeadline || c.PeakLoad > promisedLoad || fetch.FirstStart < c.scoreStart {
 		return
 	}
 	if fetch.Code == "" {
