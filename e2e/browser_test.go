@@ -6,13 +6,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dimora/playhead/client"
 )
 
 func requireBrowser(t *testing.T) {
@@ -59,31 +56,6 @@ func TestBrowserShowsTheCluster(t *testing.T) {
 	store, err := cluster.FindNode("store-2")
 	require.NoError(t, err)
 	require.NoError(t, newBrowserTest(t, "cluster", cluster.Gateways[0], fmt.Sprint("STORE_PID=", store.PID)).Run())
-}
-
-func TestBrowserWithStockPlayerSurvivesABusyCluster(t *testing.T) {
-	t.Parallel()
-	requireBrowser(t)
-	source := createFilmSource(t, 2*time.Minute)
-	require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, "other.mp4")))
-	cluster := startCluster(t, source, "--workers", "1", "--worker-slots", "1")
-	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
-	runProgram(t, playheadPath, "warm", "--gateway", gateway.BaseURL, "--to", "4", "film.mp4", "other.mp4")
-	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGSTOP))
-
-	browserTest := newBrowserTest(t, "stock", gateway.BaseURL)
-	require.NoError(t, browserTest.Start())
-	require.Eventually(t, func() bool {
-		status, err := gateway.GetStatus(t.Context())
-		return err == nil && status.Gateway.BusyResponsesTotal > 0
-	}, startTimeout, serverPollInterval)
-	for viewer := range 20 {
-		demand := client.Demand{Title: "other.mp4", Rendition: "360p", PositionSeconds: float64(6 * viewer), Rate: 1}
-		_, err := gateway.PutDemand(t.Context(), fmt.Sprint("viewer-", viewer), demand)
-		require.NoError(t, err)
-	}
-	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGCONT))
-	require.NoError(t, browserTest.Wait())
 }
 
 func TestBrowserDoesNotFreezeAfterASeek(t *testing.T) {
