@@ -86,3 +86,20 @@ func TestUnsealedObjectsOfAnEncryptedTitleAreRefused(t *testing.T) {
 		require.Equal(h, "authentic", h.sendGet(formatTrackURL(title, "1.m4s")).Body.String())
 	})
 }
+
+func TestHungSourceNeverDelaysATitleInUse(t *testing.T) {
+	for _, interval := range []time.Duration{2 * time.Second, 30 * time.Second} {
+		runTest(t, func(h *harness) {
+			h.publishSegment(0)
+			for range 100 {
+				startedAt := time.Now()
+				for _, file := range []string{"0.m4s", "init.mp4", "playlist.m3u8"} {
+					require.Equal(h, 200, h.sendGet(formatTrackURL(film, file)).Code, file)
+				}
+				require.Zero(h, time.Since(startedAt))
+				h.catalog.setHung(true)
+				time.Sleep(interval)
+			}
+		})
+	}
+}
