@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
 const maxDeferredBytes = 4 << 10
@@ -33,6 +34,14 @@ func GetConnection(request *http.Request) *net.TCPConn {
 	return nil
 }
 
+// DescribeConnection returns when the connection of request was accepted, and whether an earlier request called WriteBody.
+func DescribeConnection(request *http.Request) (acceptedAt time.Time, hasSentBody bool) {
+	if wrapped, isWrapped := request.Context().Value(contextKey{}).(*connection); isWrapped {
+		return wrapped.acceptedAt, wrapped.hasSentBody
+	}
+	return time.Time{}, false
+}
+
 // WriteBody sends a response whose headers, Content-Length among them, are set.
 func WriteBody(writer http.ResponseWriter, request *http.Request, body []byte) error {
 	wrapped, isWrapped := request.Context().Value(contextKey{}).(*connection)
@@ -42,7 +51,7 @@ func WriteBody(writer http.ResponseWriter, request *http.Request, body []byte) e
 	}
 	buffer := bufferPool.Get().(*[maxDeferredBytes]byte)
 	defer bufferPool.Put(buffer)
-	wrapped.deferred = buffer[:0]
+	wrapped.deferred, wrapped.hasSentBody = buffer[:0], true
 	_, err := writer.Write(body)
 	return cmp.Or(err, http.NewResponseController(writer).Flush(), wrapped.flushDeferred(nil))
 }
@@ -54,12 +63,14 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{TCPConn: accepted}, nil
+	return &connection{TCPConn: accepted, acceptedAt: time.Now()}, nil
 }
 
 // connection is written only by the goroutine that runs its handler.
 type connection struct {
 	*net.TCPConn
+	acceptedAt  time.Time
+	hasSentBody bool
 	// deferred is empty but not nil if the next write is to be deferred, and then holds its bytes.
 	deferred []byte
 }

@@ -35,6 +35,8 @@ type call struct {
 	titleID string
 	version segment.TitleVersion
 	session sessions.ID
+	// hasPlayed is viewer.Viewer.HasPlayed of the session.
+	hasPlayed bool
 
 	// recorder is the value of writer.
 	recorder responseRecorder

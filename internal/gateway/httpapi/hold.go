@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/dimora/playhead/internal/gateway/coalesce"
 	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -16,7 +18,7 @@ var errRequestTimeout = errors.New("the request could not be served")
 // getContext starts the request timeout on first use: a cached segment needs no timer.
 func (c *call) getContext() context.Context {
 	if c.ctx == nil {
-		ctx, cancel := context.WithCancelCause(c.request.Context())
+		ctx, cancel := context.WithCancelCause(storeview.WithFlow(c.request.Context(), c.selectFlow()))
 		startedAt := time.Now()
 		c.timer = time.AfterFunc(max(c.timeout, viewer.RequestTimeout), func() {
 			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(startedAt).Round(time.Second)))
@@ -31,6 +33,16 @@ func (c *call) getContext() context.Context {
 	return c.ctx
 }
 
+// selectFlow keeps playing viewers and proven readers apart from the new connections of their client.
+// Those are ordered as they were accepted, because the handlers of a burst start in any order.
+func (c *call) selectFlow() storeview.Flow {
+	acceptedAt, hasSentBody := coalesce.DescribeConnection(c.request)
+	if c.hasPlayed || hasSentBody {
+		return storeview.Flow{ID: c.session.Client + 1}
+	}
+	return storeview.Flow{ID: c.session.Client, ArrivedAt: acceptedAt}
+}
+
 // useViewer calls use with the viewer of the call's session, if it has one, and adopts that viewer's request timeout.
 func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer)) {
 	if c.session.Name == "" {
@@ -38,6 +50,7 @@ func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer
 	}
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		use(now, v)
+		c.hasPlayed = v.HasPlayed()
 		if timeout := v.GetRequestTimeout(); timeout > max(c.timeout, viewer.RequestTimeout) {
 			if c.timeout = timeout; c.timer != nil {
 				c.timer.Reset(timeout)

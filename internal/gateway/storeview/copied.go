@@ -19,7 +19,7 @@ func (t *Title) FetchCopied(ctx context.Context, key segment.Key, remux RemuxFun
 	if err := t.WaitUntilSynchronized(ctx); err != nil {
 		return nil, err
 	}
-	fetch, _ := t.joinFetch(key, func(ctx context.Context, _ *sharedFetch) (*Object, error) {
+	fetch, _ := t.joinFetch(getFlow(ctx), key, func(ctx context.Context, _ *sharedFetch) (*Object, error) {
 		if object := t.GetCached(key); object != nil {
 			return object, nil
 		}

@@ -44,7 +44,7 @@ func (t *Title) Fetch(ctx context.Context, key segment.Key, onMissing func() err
 	if err := t.WaitUntilSynchronized(ctx); err != nil {
 		return nil, err
 	}
-	fetch, isReady := t.joinFetch(key, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
+	fetch, isReady := t.joinFetch(getFlow(ctx), key, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
 		select {
 		case signal := <-fetch.signals:
 			if signal.err != nil {
@@ -86,12 +86,12 @@ func (t *Title) confirmMissing(ctx context.Context, key segment.Key, cause error
 // loadFunc does the work of a fetch. ctx ends when the last waiter leaves.
 type loadFunc func(ctx context.Context, fetch *sharedFetch) (*Object, error)
 
-func (t *Title) joinFetch(key segment.Key, load loadFunc) (fetch *sharedFetch, isReady bool) {
+func (t *Title) joinFetch(flow Flow, key segment.Key, load loadFunc) (fetch *sharedFetch, isReady bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isReady = t.ready[key.Track].Contains(key.Index)
 	if fetch = t.fetches[key]; fetch == nil {
-		ctx, cancel := context.WithCancel(context.Background())
+		ctx, cancel := context.WithCancel(WithFlow(context.Background(), flow))
 		fetch = &sharedFetch{signals: make(chan fetchSignal, 1), cancel: cancel, done: make(chan struct{})}
 		if t.fetches == nil {
 			t.fetches = map[segment.Key]*sharedFetch{}
@@ -141,10 +141,10 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.En
 }
 
 func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Entry) (stored storeclient.Object, err error) {
-	if err := v.readSlots.Acquire(ctx, 1); err != nil {
-		return stored, context.Cause(ctx)
+	if err := v.readQueue.acquireSlot(ctx); err != nil {
+		return stored, err
 	}
-	defer v.readSlots.Release(1)
+	defer v.readQueue.releaseSlot()
 	if entry != nil {
 		stored, err = v.store.Read(ctx, *entry)
 	} else {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -56,7 +55,7 @@ type View struct {
 	store     Store
 	watcher   Watcher
 	cache     *otter.Cache[segment.Key, *Object]
-	readSlots *semaphore.Weighted
+	readQueue *readQueue
 	shards    [shardCount]shard
 
 	isCutOff   atomic.Bool
@@ -72,7 +71,7 @@ type shard struct {
 // New returns an empty view. The caller must call Run.
 func New(config Config) *View {
 	view := &View{
-		store: config.Store, readSlots: semaphore.NewWeighted(maxConcurrentReads),
+		store: config.Store, readQueue: newReadQueue(maxConcurrentReads),
 		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
 	}
 	for offset := range view.shards {

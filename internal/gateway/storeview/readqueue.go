@@ -1,0 +1,117 @@
+package storeview
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+// backlogAge is the wait of a flow's oldest read from which every second turn goes to its newest.
+const backlogAge = 250 * time.Millisecond
+
+type flowKey struct{}
+
+// Flow orders the reads of a request while the store is behind.
+type Flow struct {
+	ID uint64
+	// ArrivedAt replaces the time at which a read is queued, unless it is zero.
+	ArrivedAt time.Time
+}
+
+// WithFlow returns a context whose reads from the store belong to flow.
+func WithFlow(ctx context.Context, flow Flow) context.Context {
+	return context.WithValue(ctx, flowKey{}, flow)
+}
+
+func getFlow(ctx context.Context) Flow {
+	flow, _ := ctx.Value(flowKey{}).(Flow)
+	return flow
+}
+
+// readQueue bounds the concurrent reads from the store. Flows take turns, so a burst
+// does not delay other flows, nor the reads of its own flow that arrive after it.
+type readQueue struct {
+	mutex     sync.Mutex
+	freeCount int
+	// turns holds the values of flows, the next first.
+	turns list.List
+	flows map[uint64]*flowQueue
+}
+
+type flowQueue struct {
+	id   uint64
+	turn *list.Element
+	// waiters holds *readWaiter values, the oldest first. It is never empty.
+	waiters      list.List
+	servedNewest bool
+}
+
+type readWaiter struct {
+	arrivedAt time.Time
+	granted   chan struct{}
+}
+
+func newReadQueue(slotCount int) *readQueue {
+	return &readQueue{freeCount: slotCount, flows: map[uint64]*flowQueue{}}
+}
+
+// acquireSlot waits for the turn of the flow of ctx. Unless it fails, the caller must call releaseSlot.
+func (q *readQueue) acquireSlot(ctx context.Context) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.freeCount > 0 {
+		q.freeCount--
+		return nil
+	}
+	flow := getFlow(ctx)
+	owner := q.flows[flow.ID]
+	if owner == nil {
+		owner = &flowQueue{id: flow.ID}
+		owner.turn, q.flows[flow.ID] = q.turns.PushBack(owner), owner
+	}
+	waiter := &readWaiter{arrivedAt: cmp.Or(flow.ArrivedAt, time.Now()), granted: make(chan struct{})}
+	element := owner.waiters.PushBack(waiter)
+	for element.Prev() != nil && element.Prev().Value.(*readWaiter).arrivedAt.After(waiter.arrivedAt) {
+		owner.waiters.MoveBefore(element, element.Prev())
+	}
+	q.mutex.Unlock()
+	select {
+	case <-waiter.granted:
+	case <-ctx.Done():
+	}
+	q.mutex.Lock()
+	select {
+	case <-waiter.granted:
+		return nil
+	default:
+		q.removeWaiterLocked(owner, element)
+		return context.Cause(ctx)
+	}
+}
+
+func (q *readQueue) releaseSlot() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.turns.Len() == 0 {
+		q.freeCount++
+		return
+	}
+	next := q.turns.Front().Value.(*flowQueue)
+	q.turns.MoveToBack(next.turn)
+	element := next.waiters.Front()
+	next.servedNewest = !next.servedNewest && time.Since(element.Value.(*readWaiter).arrivedAt) >= backlogAge
+	if next.servedNewest {
+		element = next.waiters.Back()
+	}
+	close(element.Value.(*readWaiter).granted)
+	q.removeWaiterLocked(next, element)
+}
+
+func (q *readQueue) removeWaiterLocked(owner *flowQueue, element *list.Element) {
+	if owner.waiters.Remove(element); owner.waiters.Len() == 0 {
+		q.turns.Remove(owner.turn)
+		delete(q.flows, owner.id)
+	}
+}

@@ -1,0 +1,40 @@
+package storeview
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestBurstOfReadsDelaysNoOtherRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newReadQueue(1)
+		var group sync.WaitGroup
+		startReads := func(count int, flow Flow, timeout time.Duration, expected error) {
+			for range count {
+				group.Go(func() {
+					ctx, cancel := context.WithTimeout(WithFlow(t.Context(), flow), timeout)
+					defer cancel()
+					if err := queue.acquireSlot(ctx); assert.ErrorIs(t, err, expected) && err == nil {
+						time.Sleep(10 * time.Millisecond)
+						queue.releaseSlot()
+					}
+				})
+			}
+			synctest.Wait()
+		}
+		burst := Flow{ID: 1, ArrivedAt: time.Now().Add(-time.Millisecond)}
+		startReads(1000, burst, time.Minute, nil)
+		startReads(1, Flow{ID: 2}, 50*time.Millisecond, nil)
+		startReads(1, Flow{ID: 1}, 2*backlogAge, nil)
+		startReads(1, burst, time.Second, context.DeadlineExceeded)
+		startReads(1000, burst, time.Minute, nil)
+		group.Wait()
+		assert.Equal(t, 1, queue.freeCount)
+		assert.Empty(t, queue.flows)
+	})
+}
