@@ -53,7 +53,7 @@ func buildStormTable(results []*result) table {
 func countStormAttempts(current *run) (highest float64) {
 	counts := map[trace.SegmentID]float64{}
 	for _, encode := range current.encodes {
-		if isStormTitle(current.seed, current.trace.Titles[encode.segment.TitleIndex]) {
+		if encode.isFirstPart && isStormTitle(current.seed, current.trace.Titles[encode.segment.TitleIndex]) {
 			counts[encode.segment]++
 			highest = max(highest, counts[encode.segment])
 		}

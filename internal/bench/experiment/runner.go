@@ -70,10 +70,10 @@ type statementRecord struct {
 }
 
 type encodeRecord struct {
-	segment           trace.SegmentID
-	tier              demand.Tier
-	endedAt, busyTime time.Duration
-	isComplete        bool
+	segment                 trace.SegmentID
+	tier                    demand.Tier
+	endedAt, busyTime       time.Duration
+	isComplete, isFirstPart bool
 }
 
 // result pools the runs of one scenario.
@@ -127,7 +127,8 @@ func (r Runner) runSeed(ctx context.Context, s scenario, seed uint64) (outcome *
 			outcome.statements = append(outcome.statements, record)
 		}
 		config.OnEncode = func(at time.Duration, encode *simulator.Encode) {
-			outcome.encodes = append(outcome.encodes, encodeRecord{encode.Segment, encode.Tier, at, encode.BusyTime, encode.IsComplete()})
+			outcome.encodes = append(outcome.encodes,
+				encodeRecord{encode.Segment, encode.Tier, at, encode.BusyTime, encode.IsComplete(), encode.Part.Start == 0})
 		}
 	}
 	selected := policy.Config{Name: s.policy, ShardCount: r.ShardCount, LookAhead: s.lookAhead}

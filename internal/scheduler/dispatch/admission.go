@@ -10,7 +10,7 @@ import (
 
 var (
 	// maxAdmittedLoad is the share of the slots up to which newcomers are admitted.
-	maxAdmittedLoad = xf("THETA", 0.95)
+	maxAdmittedLoad = xf("THETA", 0.92)
 	// No newcomer is admitted while the average queue slack is below minAdmissionSlack.
 	minAdmissionSlack = -xd("GATE", 1.3)
 )
@@ -31,9 +31,9 @@ type admissionState struct {
 	waiting minHeap[*session]
 	// admitted holds the sessions that displaceSurplusSession has not examined, the latest first.
 	admitted minHeap[*session]
-	// load is the sum over all sessions, and unrelayedLoad the part of it that is newly admitted.
-	load, unrelayedLoad decayingSum
-	otherShards         claim.ShardLoad
+	// load is the sum over all sessions, of which seeks cause seekLoad, and unrelayedLoad is newly admitted.
+	load, seekLoad, unrelayedLoad decayingSum
+	otherShards                   claim.ShardLoad
 }
 
 // estimateLoad returns the load that playback would add, which is zero if its video is ready or already needed by others.
@@ -102,6 +102,16 @@ func (d *Dispatcher) DescribeLoad() claim.ShardLoad {
 	return described
 }
 
+// computeLoadLimit returns the share of the slots up to which a newcomer is admitted. Work after
+// seeks can be delayed without a stall, so it may use the margin until newcomers have begun to queue.
+func (d *Dispatcher) computeLoadLimit() float64 {
+	load := d.admission.load.add(d.now, loadPeriod, 0)
+	if d.now < d.overloadedUntil || load <= 0 {
+		return maxAdmittedLoad
+	}
+	return min(maxAdmittedLoad+d.admission.seekLoad.add(d.now, loadPeriod, 0)/load, maxPlayingLoad)
+}
+
 // admitWaitingSessions admits sessions in order while they fit, counting those that the other shards admit meanwhile.
 func (d *Dispatcher) admitWaitingSessions() {
 	for state := &d.admission; len(state.waiting) > 0; {
@@ -114,7 +124,7 @@ func (d *Dispatcher) admitWaitingSessions() {
 		usedSlots := own.Slots + state.otherShards.Slots
 		neededSlots := usedSlots + d.convertToSlots(load+otherLoad*float64(state.otherShards.ShardCount))
 		isIdle := usedSlots < d.convertToSlots(load)/100
-		hasRoom := neededSlots <= maxAdmittedLoad*float64(d.slotCount) && d.queueSlack >= minAdmissionSlack ||
+		hasRoom := neededSlots <= d.computeLoadLimit()*float64(d.slotCount) && d.queueSlack >= minAdmissionSlack ||
 			first.stage == demand.Playing && !first.isDisplaced && (usedSlots <= maxPlayingLoad*float64(d.slotCount) || d.slotCount == 0)
 		if load > 0 && !isIdle && !hasRoom && !first.hasDisplaced {
 			return

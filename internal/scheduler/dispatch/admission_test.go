@@ -15,7 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// reportThreeSlots gives the shard room for five viewers, each of which needs half a slot.
+// reportThreeSlots gives the shard room for five viewers, each of which needs just under half a slot.
 func (h *shardHarness) reportThreeSlots(otherShards claim.ShardLoad, requestCount int) []claim.Claim {
 	slots := slices.Repeat(claim.Slots{claim.ReservedSlack}, 3)
 	return h.sendReport(0, claim.Report{Slots: slots, OtherShards: otherShards, RequestCount: requestCount})
@@ -23,7 +23,7 @@ func (h *shardHarness) reportThreeSlots(otherShards claim.ShardLoad, requestCoun
 
 func (h *shardHarness) startSession(id demand.ID, titleID string, session demand.Session) {
 	stated := newDemand(titleID, 0, 2)
-	stated.Session = session
+	stated.Session, stated.Rate = session, 0.95
 	h.now += time.Millisecond
 	h.stateDemand(id, stated)
 }

@@ -20,6 +20,7 @@ var xTrace = xd("TRACE", 0)
 
 func (d *Dispatcher) xlog(t *title, format string, values ...any) {
 	if xTrace > 0 {
+		fmt.Fprintf(os.Stderr, "EV %.3f %s %s\n", d.now.Seconds(), t.ID, fmt.Sprintf(format, values...))
 		t.xlines = append(t.xlines[max(len(t.xlines)-90, 0):], fmt.Sprintf("  %.2f ", d.now.Seconds())+fmt.Sprintf(format, values...))
 	}
 }
@@ -31,6 +32,7 @@ func (d *Dispatcher) xlease(held *lease, format string, values ...any) {
 }
 
 func (d *Dispatcher) xready(t *track, index uint32, wait time.Duration) {
+	d.xlog(t.title, "%s %d ready wait %.2f target %.2f", t.id, index, wait.Seconds(), d.waitTarget.Seconds())
 	if xTrace > 0 && wait > xTrace {
 		text := fmt.Sprintf("SLOW %s %s %d at %.2f wait %.2f target %.2f\n", t.title.ID, t.id, index, d.now.Seconds(), wait.Seconds(), d.waitTarget.Seconds())
 		for _, line := range t.title.xlines {
@@ -47,3 +49,6 @@ func (d *Dispatcher) xready(t *track, index uint32, wait time.Duration) {
 }
 
 var xLambda = xd("LAMBDA", 10)
+var xVictim = xf("VICTIM", 1)
+var xTrue = xf("TRUE", 0)
+var preemptionDelay = xd("DELAY", 0.15)

@@ -182,6 +182,7 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 		dueAt -= held.GetContinuation(next).Cost
 	}
 	if d.isNewClaimFaster(held, cursor{viewer: urgent.viewer, track: urgent.track, index: index, entersAt: entersAt}) {
+		d.xlease(held, "restart %v", index == held.nextIndex)
 		d.truncateLease(held, index)
 		return
 	}
@@ -229,6 +230,7 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 		case previous.isHandedOver:
 			d.truncateLease(held, held.nextIndex+1)
 		default:
+			d.xlease(held, "abandon")
 			d.truncateLease(held, held.nextIndex)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // queueClass selects how urgent a cursor can become. While work fits, no cursor
@@ -51,7 +52,8 @@ func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
 		return classBulk
 	case owner.findTier(current.index) != demand.Must:
 		return classLookAhead
-	case owner.hasStarted || !current.isBlocking():
+	// A viewer of a title that needs no encode waits only for its probe.
+	case owner.hasStarted || !current.isBlocking() || current.track.id == segment.TrackManifest:
 		return classPlaying
 	case owner.session.stage == demand.Newcomer:
 		return classNewcomer

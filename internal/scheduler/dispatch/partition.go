@@ -19,7 +19,7 @@ var (
 	// minWaitTarget is the wait for a cold must segment that splitting aims at while capacity is spare.
 	minWaitTarget = xd("TARGET", 0.75)
 	// spareSlack is the slack of a slot's work from which the slot counts as spare capacity.
-	spareSlack  = xd("SPARE", 0)
+	spareSlack  = xd("SPARE", -0.3)
 	targetSlope = xf("SLOPE", 1.5)
 	// minPartGain is the share of the time limit that one more part must save.
 	minPartGain = xf("GAIN", 1)
@@ -54,12 +54,18 @@ func (d *Dispatcher) isWorthOverhead(wait, newWait, overhead time.Duration) bool
 // GetWaitTarget returns the estimated wait for a cold must segment above which the segment is split.
 func (d *Dispatcher) GetWaitTarget() time.Duration { return d.waitTarget }
 
+func (d *Dispatcher) canSplit(first *cursor) bool {
+	pending, owner := first.track.pending[first.index], first.viewer
+	// Gateways leave a viewer who scrubs only the segment at its playhead, to limit it to one slot.
+	isThrottled := first.isBlocking() && owner.findTier(first.index+1) == demand.Background
+	return first.track.id.Kind() == segment.KindVideo && (pending == nil || !pending.hasSplitFailed) &&
+		!isThrottled && !d.isBulk(owner.session) && owner.findTier(first.index) != demand.Background
+}
+
 // planSplit returns the time that each part takes on an average worker, with the fewest parts that meet
 // the wait target, or else as many as are worth their cost. isFaster compares that with wholeCost.
 func (d *Dispatcher) planSplit(first *cursor, wholeCost time.Duration) (partCost time.Duration, isFaster bool) {
-	pending := first.track.pending[first.index]
-	if first.track.id.Kind() != segment.KindVideo || pending != nil && pending.hasSplitFailed ||
-		d.isBulk(first.viewer.session) || first.viewer.findTier(first.index) == demand.Background {
+	if !d.canSplit(first) {
 		return wholeCost, false
 	}
 	timeLeft, margin := max(first.entersAt-d.now, 0), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)

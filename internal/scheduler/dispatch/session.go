@@ -152,7 +152,10 @@ func (d *Dispatcher) countMustWork(current *viewer) {
 		d.statistics.recordMustWork(cost)
 		// The first window is no sustained cost, nor is a stretch that background work has finished long before.
 		if current.session.isAdmitted && current.session.admittedAt < d.now && demanded.hasMissingNear(index) {
-			d.addLoad(current.session, float64(cost)/d.costs.getUnitCost()/loadPeriod.Seconds())
+			load := float64(cost) / d.costs.getUnitCost() / loadPeriod.Seconds()
+			if d.addLoad(current.session, load); !current.hasStarted {
+				d.admission.seekLoad.add(d.now, loadPeriod, load)
+			}
 		}
 	}
 }
