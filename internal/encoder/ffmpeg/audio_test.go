@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -139,4 +140,28 @@ func buildLacedPCM() []byte {
 	}
 	header := buildElement("\x1a\x45\xdf\xa3", buildElement("\x42\x82", "matroska"))
 	return []byte(header + buildElement("\x18\x53\x80\x67", elements...))
+}
+
+func TestAudioRunEmitsSegmentsWhileItEncodes(t *testing.T) {
+	t.Parallel()
+	for _, extension := range []string{"m4a", "mka"} {
+		title := probeTitle(t, generateFile(t, extension, "-f lavfi -i anoisesrc=d=20 -ac 2 %s", aacOptions))
+		ctx, cancel := context.WithCancel(t.Context())
+		segmentCount := 0
+		err := title.encoder.Encode(ctx, title.newJob(firstAudioTrack, 0, 10), func(uint32, []byte) error {
+			cancel()
+			segmentCount++
+			return nil
+		})
+		require.ErrorIs(t, err, context.Canceled, extension)
+		require.Equal(t, 1, segmentCount, extension)
+	}
+}
+
+func TestAudioRunAcrossAChangeOfFormat(t *testing.T) {
+	t.Parallel()
+	testCase := commonTimingCases["ts_splice_with_new_formats"]
+	track := probeTitle(t, testCase.generateRewrittenSource(t)).encodeTrack(t, firstAudioTrack, 4)
+	requireContiguousTimestamps(t, track)
+	require.NoError(t, testCase.audio.checkSamples(decodeSamples(t, track)[:5*48000]), "the format changes at 3.2 s")
 }

@@ -101,7 +101,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 		Headers: e.headers,
 	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
-	if job.IsBlocking && (job.Threads > 1 || job.Track.Kind() == segment.KindAudio) {
+	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {
 		transcodeJob.Segments.End = job.Segments.Start + 1
 		err = reader.encodeRun(ctx, transcodeJob)
 		transcodeJob.Segments.End, transcodeJob.IsBlocking = job.Segments.End, false

@@ -1,13 +1,11 @@
 package transcode
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -49,43 +47,21 @@ func EncodeAudio(ctx context.Context, job *Job, streams []*probe.Audio) error {
 	for _, audio := range streams {
 		spans = append(spans, newAudioSpan(audio, job.Origin, firstPacket-preRollPacketCount, endPacket+postRollPacketCount))
 	}
-	packets, err := job.encodeSpans(ctx, spans)
-	for err == nil && !job.Segments.IsEmpty() {
-		var samples []fmp4.Sample
-		for number := job.computeFirstFrame(job.Segments.Start); number < job.computeFirstFrame(job.Segments.Start+1); number++ {
-			data := packets[primingPacketCount+preRollPacketCount+number-firstPacket]
-			samples = append(samples, fmp4.Sample{Data: data, FrameNumber: number, IsKeyframe: true})
-		}
-		err = job.emitSamples(audioClock, samples)
-	}
-	return err
-}
-
-// encodeSpans returns the AAC packets of the mix of spans, including the priming packet.
-func (j *Job) encodeSpans(ctx context.Context, spans []audioSpan) (packets [][]byte, err error) {
-	span := spans[0]
-	expectedCount := int(primingPacketCount + (span.outputEnd-span.outputStart)/samplesPerPacket)
-	encodePackets := func(command process.Command, filter string) (err error) {
-		if packets, err = j.encodeAudioPackets(ctx, command, filter); err == nil && len(packets) != expectedCount {
-			return fmt.Errorf("%w: %d audio packets, expected %d", ErrWrongFrames, len(packets), expectedCount)
-		}
-		return err
-	}
+	run, span := audioRun{Job: job, firstPacket: firstPacket - preRollPacketCount - primingPacketCount}, spans[0]
 	if len(spans) > 1 {
-		command, err := j.mixStreams(ctx, spans)
-		if err == nil {
-			err = encodePackets(command, "anull")
+		command, err := job.mixStreams(ctx, spans)
+		if err != nil {
+			return err
 		}
-		return packets, err
+		return run.encodePackets(ctx, command, "anull")
 	}
-	err = j.tryAudioInputs(ctx, span, func(in input.Input) error {
-		err := encodePackets(in.Command, span.buildFilter(in))
-		if errors.Is(err, ErrWrongFrames) && len(packets) > 0 {
-			return encodePackets(j.decodeSeparately(ctx, span, in), span.buildResamplingFilter())
+	return job.tryAudioInputs(ctx, span, func(in input.Input) error {
+		err := run.encodePackets(ctx, in.Command, span.buildFilter(in))
+		if errors.Is(err, ErrWrongFrames) && len(run.packets) > 0 {
+			return run.encodePackets(ctx, job.decodeSeparately(ctx, span, in), span.buildResamplingFilter())
 		}
 		return err
 	})
-	return packets, err
 }
 
 func (j *Job) tryAudioInputs(ctx context.Context, span audioSpan, attempt func(input.Input) error) error {
@@ -94,25 +70,6 @@ func (j *Job) tryAudioInputs(ctx context.Context, span audioSpan, attempt func(i
 		return attempt(input.NewEmptyAudioInput())
 	}
 	return j.TryInputs(ctx, window, attempt)
-}
-
-func (j *Job) encodeAudioPackets(ctx context.Context, command process.Command, filter string) (packets [][]byte, err error) {
-	command.EncoderOptions = aacOptions
-	err = j.Runner.Run(ctx, j.buildCommand(command, filter, encoderArguments), func(output io.Reader) error {
-		for reader := flv.NewReader(output); ; {
-			packet, err := reader.ReadPacket()
-			switch {
-			case errors.Is(err, io.EOF):
-				return nil
-			case err != nil:
-				return err
-			case !bytes.HasPrefix(reader.Configuration, audioConfiguration):
-				return fmt.Errorf("AAC configuration is %x, expected %x as in the init segment", reader.Configuration, audioConfiguration)
-			}
-			packets = append(packets, packet.Data)
-		}
-	})
-	return packets, err
 }
 
 // decodeSeparately returns an input of uniform PCM that a second process

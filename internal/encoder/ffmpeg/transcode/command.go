@@ -45,9 +45,9 @@ func CheckEncoder(ctx context.Context, runner *process.Runner, inputArguments []
 func (j *Job) buildCommand(command process.Command, filter string, outputArguments []string) process.Command {
 	command.Filter, command.Suspension, command.Niceness = filter, j.Suspension, j.computeNiceness()
 	command.IsUrgent = j.IsBlocking || j.Tier == demand.Must
-	// Each flush wakes the worker, which needs packets before the process ends only for a run or part of video.
+	// Each flush wakes the worker, so packets wait in a buffer of about one audio segment unless that delays a result.
 	flushOption := "flush_packets=0"
-	if j.Track.Kind() == segment.KindVideo && j.Segments.Len() > 1 || !j.Part.IsWhole() {
+	if (j.Track.Kind() == segment.KindVideo || command.IsUrgent) && j.Segments.Len() > 1 || !j.Part.IsWhole() {
 		flushOption = "flush_packets=1"
 	}
 	command.EncoderOptions = append([]string{flushOption}, command.EncoderOptions...)
