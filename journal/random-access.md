@@ -28,8 +28,8 @@ Only the random sources showed the last two: in 3 of the first 500 seeds, after 
 | Read ffmpeg's log, from a marker that the first accepted frame prints | Chosen. The log pipe is drained before any output is used |
 
 Transport and program streams are exempt, except for zero-filled ranges: a capture with one lost packet would otherwise stop playing.
-One public file that had played was refused at first. It pads a packet with zeros, which ffmpeg rejects, so the padding is now repaired.
-The others that the check refuses are encrypted, or fail in a sequential decode too.
+Among the public files, the check refuses only encrypted ones and one with a truncated slice. Zeros follow that slice, and ffmpeg
+rejects any padded packet, so padding is now repaired. That was expected to make the file play, and does so only for intact slices.
 
 ## Geometry
 A letterbox (`scale` and `pad` with `eval=frame`) can copy every frame, so indexed H.264 and HEVC get it only if a keyframe of the job has

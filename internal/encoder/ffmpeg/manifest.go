@@ -66,10 +66,10 @@ func computeDuration(description *probe.Description, tracks []segment.TrackInfo)
 	if duration < 0 || duration > maxTitleDuration {
 		return 0, problem.Errorf(problem.UnsupportedMedia, "the source lasts %s, expected 0s to %s", duration, maxTitleDuration)
 	}
-	// A whole number of frames keeps rounded timestamps from adding a segment. ffprobe rounds times to microseconds.
+	// A whole number of frames keeps rounded timestamps from adding a segment.
 	rate := tracks[0].FrameRate
 	frameDuration := transcode.ComputeFrameTime(rate, 1)
-	frameCount := max(int64((duration+frameDuration/2+2*time.Microsecond)/frameDuration), 1)
+	frameCount := max(int64((duration+frameDuration/2)/frameDuration), 1)
 	lastIndex := segment.IndexAt(transcode.ComputeFrameTime(rate, frameCount-1))
 	duration = transcode.ComputeFrameTime(rate, frameCount)
 	for _, track := range tracks {

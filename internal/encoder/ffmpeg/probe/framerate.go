@@ -131,6 +131,9 @@ func chooseStreamFrameRate(report *streamReport, duration time.Duration) (segmen
 		return rate, frameDuration
 	}
 	measured := float64(count) / total.Seconds()
+	if report.Codec == "mpeg4" && math.Abs(measured*float64(rate.Seconds)/float64(rate.Frames)-1) < 0.001 {
+		return rate, total / count // ffprobe has reported the bitstream's tick rate, a multiple of the frame rate.
+	}
 	rateError := math.Abs(measured - 1/frameDuration.Seconds())
 	if rateError*duration.Seconds() < 0.5 || rateError > maxRoundingError*measured {
 		return rate, frameDuration

@@ -30,7 +30,7 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 	}
 	streams := description.ListMediaStreams()
 	for _, interval := range append(intervals, "%") {
-		ends, err := scanEnds(ctx, runner, source, interval)
+		ends, err := scanEnds(ctx, runner, source, description.Video, interval)
 		if err != nil && !hasSeekFailed(err) {
 			return err
 		}
@@ -66,7 +66,7 @@ func SetEnds(streams []*Stream, ends map[int]time.Duration) bool {
 }
 
 func scanEnds(
-	ctx context.Context, runner *process.Runner, source *io.SectionReader, interval string,
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, video *Video, interval string,
 ) (map[int]time.Duration, error) {
 	command := newCommand(source,
 		"-of", "csv=p=0", "-read_intervals", interval, "-show_entries", "packet=stream_index,pts_time,dts_time,duration_time")
@@ -84,6 +84,9 @@ func scanEnds(
 				timestamp = seconds(ends[index])
 			}
 			_ = duration.UnmarshalText([]byte(fields[3])) // An unknown duration counts as 0.
+			if video != nil && index == video.Index && !video.MayBeInterlaced {
+				duration = max(duration, seconds(video.SourceFrameDuration-timestampPrecision))
+			}
 			if end, exists := ends[index]; !exists || time.Duration(timestamp+duration) > end {
 				ends[index] = time.Duration(timestamp + duration)
 			}
