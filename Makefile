@@ -12,21 +12,22 @@ TEST_FLAGS ?=
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 GOTESTSUM := .tools/$(GOTESTSUM_VERSION)/gotestsum
 export VERSION_FLAG = -X github.com/dimora/playhead/internal/buildinfo.version=$(VERSION)
+GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "$(VERSION_FLAG)"
 NODE_MODULES := web/node_modules/.package-lock.json
 HLS_MODULE := web/assets/vendor/hls.js
 
 # Debian installs nginx in /usr/sbin, which only root has in its PATH.
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 
-.PHONY: build install demo test lint dist
+.PHONY: build install demo demo-build demo-programs precompile test lint dist
 
 build: $(HLS_MODULE)
-	CGO_ENABLED=0 go build -trimpath -ldflags "$(VERSION_FLAG)" -o bin/ ./cmd/...
+	$(GO_BUILD) -o bin/ ./cmd/...
 
 install: build
 	install -D -t "$(PREFIX)/bin" bin/playhead bin/playhead-bench
 
-demo: build $(DEMO_DIRECTORY)/archive
+demo: demo-build $(DEMO_DIRECTORY)/archive
 	exec bin/playhead up $(DEMO_DIRECTORY)/archive --identity $(DEMO_DIRECTORY)/identity.key \
 		--data-dir $(DEMO_DIRECTORY)/data --listen $(DEMO_LISTEN)
 
@@ -46,8 +47,18 @@ lint: $(GOLANGCI_LINT) $(NODE_MODULES)
 dist: $(HLS_MODULE)
 	scripts/build-archives.sh "$(DIST_DIRECTORY)" "$(VERSION)" $(PLATFORMS)
 
-$(DEMO_DIRECTORY)/archive: | build
+# Go compiles while the other programs are downloaded. The second build only embeds hls.js.
+demo-build:
+	$(MAKE) --no-print-directory --jobs 2 precompile demo-programs
+	$(GO_BUILD) -o bin/ ./cmd/playhead
+
+precompile:
+	$(GO_BUILD) -o bin/ ./cmd/playhead
+
+demo-programs: $(HLS_MODULE)
 	scripts/install-programs.sh ffmpeg
+
+$(DEMO_DIRECTORY)/archive: | demo-build
 	scripts/create-demo-archive.sh bin/playhead $(DEMO_DIRECTORY)
 
 $(HLS_MODULE): $(NODE_MODULES)

@@ -14,7 +14,8 @@ run_ffmpeg() { ffmpeg -nostdin -y -v error "$@"; }
 print_subtitles() {
   for ((start = 0; start < $1; start += 2)); do
     printf -v clock '00:%02d:%02d' $((start / 60)) $((start % 60))
-    printf '%d\n%s,000 --> %s%02d,900\nSegment %d\n\n' $((start / 2 + 1)) "$clock" "${clock%??}" $((start % 60 + 1)) $((start / 2))
+    printf '%d\n%s,000 --> %s%02d,999\n%s, segment %d\n\n' \
+      $((start / 2 + 1)) "$clock" "${clock%??}" $((start % 60 + 1)) "${clock#00:}" $((start / 2))
   done
 }
 
@@ -25,29 +26,28 @@ print_melody_filter() {
   echo "aevalsrc='0.2*$envelope*sin(2*PI*$pitch*t)':s=8000:d=4,aloop=-1:32000"
 }
 
-# Usage: write_title NAME SECONDS PALETTE FRACTAL_OPTIONS
-# The video pans over one still image, because rendering a fractal for each frame is slower than real time.
+# Usage: write_title NAME SECONDS PALETTE FRACTAL_OPTIONS ENCODER_OPTION...
+# One pan over a still image is encoded and then looped by stream copy. The subtitles show the position.
 write_title() {
-  local name=$1 seconds=$2 still=$staging_directory/still.png subtitles=$staging_directory/subtitles.srt
-  local plaintext=$staging_directory/title.mkv
+  local name=$1 seconds=$2 prefix=$staging_directory/$3
   echo "Generating $name ($((seconds / 60)) minutes)"
-  run_ffmpeg -f lavfi -i "mandelbrot=s=2560x720:inner=black:maxiter=600:$4" \
-    -vf "format=gray,format=yuv444p,pseudocolor=p=$3,gblur=sigma=1.2" -frames:v 1 "$still"
-  print_subtitles "$seconds" >"$subtitles"
-  run_ffmpeg -stats -framerate 24 -i "$still" -i "$subtitles" -filter_complex "
-      format=yuv420p,loop=-1:1,crop=1280:720:'2*abs(mod(n+320,1280)-640)':0,
-      drawtext=text='%{pts\:gmtime\:0\:%T}':font=monospace:fontsize=96:fontcolor=white:x=408:y=324
-        :box=1:boxcolor=black@0.7:boxborderw=32[video];
-      $(print_melody_filter 440)[high]; $(print_melody_filter 220)[low]" \
-    -map '[video]' -map '[high]' -map '[low]' -map 1 -t "$seconds" \
-    -c:v libx264 -preset ultrafast -qp 27 -g 48 -c:a flac -c:s srt \
+  run_ffmpeg -f lavfi -i "mandelbrot=s=1760x720:r=24:inner=black:maxiter=600:$4,trim=end_frame=1" -vf "
+      format=gray,format=yuv444p,pseudocolor=p=$3,gblur=sigma=1.2,
+      format=yuv420p,loop=-1:1,setpts=N/24/TB,crop=1280:720:'2*abs(mod(n+120,480)-240)':0" \
+    -frames:v 480 -g 48 "${@:5}" "$prefix-pan.mkv"
+  print_subtitles "$seconds" >"$prefix.srt"
+  run_ffmpeg -stream_loop $((seconds / 20 - 1)) -i "$prefix-pan.mkv" -i "$prefix.srt" \
+    -f lavfi -i "$(print_melody_filter 440)" -f lavfi -i "$(print_melody_filter 220)" \
+    -map 0 -map 2 -map 3 -map 1 -t "$seconds" -c:v copy -c:a flac -c:s srt \
     -metadata:s:a:0 title=Chimes -metadata:s:a:1 title=Bass -metadata:s:s:0 title=English -metadata:s:s:0 language=eng \
-    -disposition:a:0 default "$plaintext"
-  "$playhead" seal --identity "$directory/identity.key" "$plaintext" "$staging_directory/archive/$name"
+    -disposition:a:0 default -disposition:s:0 default "$prefix.mkv"
+  "$playhead" seal --identity "$directory/identity.key" "$prefix.mkv" "$staging_directory/archive/$name"
 }
 
 [[ -f $directory/identity.key ]] || "$playhead" keygen "$directory/identity.key"
 mkdir "$staging_directory/archive"
-write_title "Seahorse Valley.mkv.age" 900 magma start_x=-0.7453:start_y=0.1127:start_scale=0.003
-write_title "Elephant Valley.playhead" 120 viridis start_x=0.2825:start_y=0.0105:start_scale=0.002
+# Browsers cannot decode MPEG-4 Part 2, so the first title is always encoded. The second also has an original.
+write_title "Seahorse Valley.mkv.age" 900 magma start_x=-0.7453:start_y=0.1127:start_scale=0.003 -c:v mpeg4 -q:v 4
+write_title "Elephant Valley.playhead" 120 viridis start_x=0.2825:start_y=0.0105:start_scale=0.002 \
+  -c:v libx264 -preset ultrafast -qp 27
 mv "$staging_directory/archive" "$directory/archive"

@@ -75,7 +75,7 @@ test("states the selected tracks and a pause, and withdraws the demand", async (
   await page.waitForFunction(() => {
     const video = document.querySelector("video");
     const cue = /** @type {VTTCue | undefined} */ (video?.textTracks[0].activeCues?.[0]);
-    return video?.videoHeight === 360 && cue?.text === "Segment 50";
+    return video?.videoHeight === 360 && cue?.text === "01:40, segment 50";
   });
 
   const response = await page.waitForResponse(/\/demand$/);
