@@ -39,7 +39,8 @@ func TestStatusListsFaultsAndRemovesControlCharacters(t *testing.T) {
 	require.NoError(t, printDocument(&output, &client.Status{
 		HotTitles: []client.HotTitle{{TitleSummary: client.TitleSummary{Name: "a\x1b[2J\nb"}, ViewerCount: 7}},
 		Nodes:     []client.Node{{Name: "store-1", Role: "store", Detail: "unreachable"}},
+		Faults:    []client.Fault{{Detail: "store-1: unreachable"}},
 		Store:     client.StoreStatus{Members: []client.StoreMember{{State: "repairing", RepairProgress: 0.4}}},
 	}, false, describeStatus))
-	require.Regexp(t, `(?s)store +0 of 1.*repairing 40%.*7 +a \[2J b\n.*FAULTS\nstore-1: unreachable\n$`, output.String())
+	require.Regexp(t, `(?s)store-1: unreachable.*store +0 of 1.*repairing 40%.*7 +a \[2J b\n$`, output.String())
 }
