@@ -41,6 +41,8 @@ function showStatus(status) {
     "must-load": formatIfKnown(formatPercent(status.must_load)),
     "worker-use": formatIfKnown(`${status.busy_slots} / ${status.worker_slots}`),
     "wasted-work": formatIfKnown(encodeTime.total > 0 ? formatPercent(encodeTime.wasted / encodeTime.total) : ""),
+    "overdue-count": formatIfKnown(formatCount(status.overdue_count)),
+    "waiting-count": formatIfKnown(formatCount(status.waiting_session_count)),
     "session-count": formatCount(gateway.session_count),
     "gateway-name": `on ${gateway.name}`,
     "busy-responses": formatCount(gateway.busy_responses_total),

@@ -15,7 +15,6 @@ const MAX_GAP_SECONDS = 0.25;
  * @typedef {object} DemandReporterOptions
  * @property {string} titleId
  * @property {() => TrackSelection | undefined} getTracks Returns the tracks that the player loads, or undefined until it has chosen.
- * @property {() => number} [getPosition] Defaults to currentTime, which is 0 until a player has seeked to its start position.
  * @property {string} [gatewayUrl] Defaults to the origin of the page.
  * @property {string} [token] A playback token for the title.
  * @property {number} [startBufferSeconds] The playback time to buffer after a seek before playback continues. 0 disables the hold.
@@ -132,7 +131,7 @@ export class DemandReporter {
 
   /** States the demand now. Call it when the result of `getTracks` changes. */
   async reportDemand() {
-    const { titleId, token, getTracks, getPosition, onResult, onError } = this.#options;
+    const { titleId, token, getTracks, onResult, onError } = this.#options;
     const { currentTime, paused, ended } = this.#video;
     const tracks = !this.#lifetime.signal.aborted && !ended && getTracks();
     if (!tracks) return;
@@ -140,8 +139,7 @@ export class DemandReporter {
     this.#pendingRequest.abort();
     const { signal } = (this.#pendingRequest = new AbortController());
     const rate = paused ? 0 : Math.min(Math.max(this.#seekHold.getSelectedRate(), MIN_RATE), MAX_RATE);
-    const position = getPosition?.() ?? currentTime;
-    const body = JSON.stringify({ title: titleId, ...tracks, position_s: position, rate, sequence: ++this.#sequence });
+    const body = JSON.stringify({ title: titleId, ...tracks, position_s: currentTime, rate, sequence: ++this.#sequence });
     try {
       const url = this.#resolveUrl(`/v1/sessions/${this.sessionId}/demand`);
       const result = await (await sendRequest(url, { method: "PUT", body, token, signal })).json();

@@ -17,6 +17,14 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/**
+ * @param {string} label
+ * @param {() => unknown} onClick
+ */
+export function createButton(label, onClick) {
+  return Object.assign(createElement("button", "", label), { onclick: onClick });
+}
+
 /** @param {Record<string, string>} textById */
 export function setTexts(textById) {
   for (const [id, text] of Object.entries(textById)) getElement(id).textContent = text;

@@ -1,8 +1,9 @@
 /** @import {default as Hls, ErrorData} from "hls.js" */
-/** @import {PlaybackEngine, PlaybackOptions} from "./types.js" */
-import { sendRequest } from "./api.js";
+/** @import {PlaybackEngine, PlaybackOptions, Track} from "./types.js" */
+import { ProblemError } from "./api.js";
 import { createHlsConfig } from "./hls-config.js";
 import { findLevel, getHlsTracks, parseTrackName } from "./hls-tracks.js";
+import { NO_SUBTITLES } from "./menus.js";
 
 const HLS_MODULE_URL = "./vendor/hls.js";
 const SWITCH_LEAD_SECONDS = 4;
@@ -29,7 +30,11 @@ export function createEngine(video, options) {
  * @returns {PlaybackEngine}
  */
 function createNativeEngine(video, { title, playlistUrl, onError }) {
-  video.onerror = () => onError(new Error(video.error?.message || "the browser could not play the stream"));
+  video.onerror = () => {
+    // The browser reports no HTTP status, so every error but a decoding error counts as a network failure.
+    const ErrorClass = video.error?.code === MediaError.MEDIA_ERR_DECODE ? Error : TypeError;
+    onError(new ErrorClass(video.error?.message || "the browser could not play the stream"));
+  };
   video.src = playlistUrl;
   return {
     getTracks() {
@@ -50,60 +55,117 @@ function createNativeEngine(video, { title, playlistUrl, onError }) {
  * @param {PlaybackOptions} options
  * @returns {PlaybackEngine}
  */
-function createHlsEngine(HlsPlayer, video, { title, playlistUrl, onTrackChange, onError }) {
+function createHlsEngine(HlsPlayer, video, options) {
+  const { title, start, playlistUrl, onTrackChange } = options;
   const { Events } = HlsPlayer;
-  const hls = new HlsPlayer(createHlsConfig(HlsPlayer));
-  let isSwitchPending = false;
-  for (const event of [Events.LEVEL_SWITCHING, Events.AUDIO_TRACK_SWITCHING, Events.SUBTITLE_TRACK_SWITCH]) {
-    hls.on(event, onTrackChange);
-  }
-  hls.on(Events.ERROR, async (_, data) => {
-    // Packets that cannot be copied can still be encoded.
-    if (data.response?.code === STATUS_UNPROCESSABLE && parseTrackName(data.response.url) === "original" && hls.levels.length > 1) {
-      hls.loadLevel = -1;
-      hls.removeLevel(findLevel(hls, "original"));
-      hls.startLoad(video.currentTime, true);
-      return;
-    }
-    // Any other 4xx status is permanent for all renditions, so trying the others only delays the message.
-    if (!data.fatal && Math.floor((data.response?.code ?? 0) / 100) !== 4) return;
-    hls.stopLoad();
-    onError(await findCause(data));
+  const hls = new HlsPlayer({
+    ...createHlsConfig(HlsPlayer), startPosition: start.position, preserveManualLevelOnError: true,
+    audioPreference: findPreference(title.audio_tracks, start.audio),
+    subtitlePreference: findPreference(title.subtitle_tracks, start.subtitles),
   });
-  // A seek can pass the damaged part of a title.
-  video.onseeking = () => hls.loadingEnabled || hls.startLoad(video.currentTime);
+  let isSwitchPending = false;
+  let hasOffer = Boolean(options.offeredRendition);
+  hls.on(Events.MANIFEST_PARSED, () => {
+    const level = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
+    if (start.subtitles === NO_SUBTITLES) hls.subtitleTrack = -1;
+    if (level >= 0) hls.loadLevel = hls.startLevel = level;
+  });
+  for (const event of [Events.LEVEL_SWITCHING, Events.LEVEL_SWITCHED]) hls.on(event, () => onTrackChange("rendition"));
+  hls.on(Events.AUDIO_TRACK_SWITCHING, () => onTrackChange("audio"));
+  hls.on(Events.SUBTITLE_TRACK_SWITCH, () => onTrackChange("subtitles"));
+  hls.on(Events.ERROR, (_, data) => handleHlsError(hls, data, options));
   // The menu also offers the renditions that the default playlist leaves out.
   hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", "/all.m3u8?") : playlistUrl);
   hls.attachMedia(video);
   return {
     getTracks: () => getHlsTracks(hls),
+    getRenditions() {
+      const available = hls.levels.map(({ uri }) => parseTrackName(uri));
+      return { available, selected: hasOffer ? "" : (available[hls.manualLevel] ?? ""), playing: available[hls.currentLevel] };
+    },
     reportReadiness(readyUntil) {
       // nextLevel discards the buffer from about this fragment on, which would stall playback while that is being encoded.
-      const fragment = hls.latestLevelDetails?.fragments.find(({ start }) => start > video.currentTime + SWITCH_LEAD_SECONDS);
+      const fragment = hls.latestLevelDetails?.fragments.find((next) => next.start > video.currentTime + SWITCH_LEAD_SECONDS);
       if (!isSwitchPending || !fragment || readyUntil < fragment.end - BOUNDARY_TOLERANCE_SECONDS) return;
       isSwitchPending = false;
       hls.nextLevel = hls.manualLevel;
     },
     selectTrack(kind, name) {
       if (kind === "rendition") {
+        hasOffer = false;
         isSwitchPending = !video.paused && name !== "" && name !== "original";
         hls[isSwitchPending ? "loadLevel" : "nextLevel"] = findLevel(hls, name);
       }
-      if (kind === "audio") hls.audioTrack = hls.audioTracks.findIndex(({ url }) => parseTrackName(url) === name);
+      if (kind === "audio") hls.audioTrack = hls.audioTracks.findIndex(({ url }) => parseTrackName(url)?.endsWith(name));
       if (kind === "subtitles") hls.subtitleTrack = hls.subtitleTracks.findIndex(({ url }) => parseTrackName(url) === name);
+      onTrackChange(kind);
+    },
+    endOffer() {
+      hasOffer = false;
+      hls.loadLevel = -1;
+    },
+    resumeLoading() {
+      // hls.js has answered the error with another rendition, which would be a cold encode.
+      if (hls.autoLevelEnabled && hls.currentLevel >= 0) hls.nextLoadLevel = hls.currentLevel;
+      hls.startLoad(video.currentTime, true);
     },
     close() {
-      video.onseeking = null;
+      // Detaching turns the subtitles off, which is not the viewer's choice.
+      hls.removeAllListeners(Events.SUBTITLE_TRACK_SWITCH);
       hls.destroy();
     },
   };
 }
 
 /**
- * Returns the cause of an error. hls.js discards problem documents, so a failed request is repeated.
- * @param {ErrorData} data
- * @returns {Promise<Error>}
+ * Returns the selector of a track in the playlist, or undefined if tracks lacks it.
+ * @param {Track[]} tracks
+ * @param {string | undefined} name
  */
-async function findCause({ response, error }) {
-  return response?.url ? sendRequest(response.url).then(() => error, (problem) => problem) : error;
+function findPreference(tracks, name) {
+  const track = tracks.find((candidate) => candidate.name === name);
+  return track && { name: track.display_name };
+}
+
+/**
+ * Stops at the first failed request. hls.js would try every other rendition, and then give up for good.
+ * @param {Hls} hls
+ * @param {ErrorData} data
+ * @param {PlaybackOptions} options
+ */
+function handleHlsError(hls, data, { onError, onSubtitleError }) {
+  const damagedTrack = data.response?.code === STATUS_UNPROCESSABLE ? parseTrackName(data.response.url) : undefined;
+  if (damagedTrack === "original" && hls.levels.length > 1) {
+    // Packets that cannot be copied can still be encoded.
+    hls.loadLevel = -1;
+    hls.removeLevel(findLevel(hls, "original"));
+    hls.startLoad(hls.media?.currentTime, true);
+  } else if (damagedTrack?.startsWith("subtitles-")) {
+    hls.subtitleTrack = -1;
+    hls.startLoad(hls.media?.currentTime, true);
+    onSubtitleError(findCause(data));
+  } else if (data.fatal || isFailedRequest(data)) {
+    hls.stopLoad();
+    onError(findCause(data));
+  }
+}
+
+/** @param {ErrorData} data */
+const isFailedRequest = ({ details }) => /Load(Error|TimeOut)$/.test(details);
+
+/**
+ * Returns the error that sendRequest would have thrown for a failed request.
+ * @param {ErrorData} data
+ * @returns {Error}
+ */
+function findCause(data) {
+  const { response, networkDetails, error } = data;
+  if (!isFailedRequest(data)) return new Error(error.message);
+  if (!response?.code) return new TypeError("the connection failed or timed out");
+  try {
+    const body = /** @type {XMLHttpRequest} */ (networkDetails).response;
+    return new ProblemError(response.code, JSON.parse(typeof body === "string" ? body : new TextDecoder().decode(body)));
+  } catch {
+    return new ProblemError(response.code, {});
+  }
 }

@@ -25,3 +25,9 @@ export function formatDuration(seconds) {
   const [unit, unitSeconds] = units.find(([, length]) => seconds >= 2 * length) ?? ["second", 1];
   return new Intl.NumberFormat("en", { style: "unit", unit, maximumFractionDigits: 0 }).format(seconds / unitSeconds);
 }
+
+/** Returns the directory and the base name of a path. @param {string} path */
+export function splitPath(path) {
+  const offset = path.lastIndexOf("/");
+  return [path.slice(0, Math.max(offset, 0)), path.slice(offset + 1)];
+}

@@ -1,8 +1,8 @@
-// What both pages share: the token, requests that carry it, and the display of errors.
+// What both pages share: requests that carry a token, and the display of errors.
 import { ProblemError, sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
+import { getToken, saveToken } from "./tokens.js";
 
-const TOKEN_STORAGE_KEY = "playhead-token";
 // A gateway answers or refuses within 8 s.
 const REQUEST_TIMEOUT_MS = 10_000;
 
@@ -14,31 +14,30 @@ const HEADING_BY_CODE = {
   source_unavailable: "The source is unavailable",
   store_full: "The store is full",
   title_not_found: "No such title",
+  token_expired: "The link or token has expired",
   unsupported_media: "This file is not playable",
-  version_gone: "The title was replaced: reload the page",
+  version_gone: "The title was replaced",
   wrong_key: "No key decrypts this title",
 };
 
-// A token arrives in the URL fragment, which browsers do not send to servers, and is removed from the history.
-const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
-if (fragmentToken) {
-  sessionStorage.setItem(TOKEN_STORAGE_KEY, fragmentToken);
-  history.replaceState(null, "", location.pathname + location.search);
-}
-
-export const token = sessionStorage.getItem(TOKEN_STORAGE_KEY) ?? undefined;
-
 /**
  * @param {string} path
- * @param {AbortSignal[]} signals
+ * @param {{signal: AbortSignal, token?: string}} options The token defaults to the operator's.
  */
-export async function fetchDocument(path, ...signals) {
-  const signal = AbortSignal.any([...signals, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
-  return (await sendRequest(path, { token, signal })).json();
+export async function fetchDocument(path, { signal, token = getToken(null) }) {
+  return (await sendRequest(path, { token, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) })).json();
+}
+
+/** fetch rejects with a TypeError on a network failure, and with a DOMException on a timeout. @param {unknown} error */
+const isNetworkError = (error) => error instanceof TypeError || error instanceof DOMException;
+
+/** @param {unknown} error */
+export function isTransientError(error) {
+  return error instanceof ProblemError ? error.status >= 500 || error.status === 408 || error.status === 429 : isNetworkError(error);
 }
 
 /** @param {unknown} error */
-function isAuthorizationError(error) {
+export function isAuthorizationError(error) {
   return error instanceof ProblemError && (error.status === 401 || error.status === 403);
 }
 
@@ -46,12 +45,12 @@ function isAuthorizationError(error) {
  * Fetches path repeatedly while the page is visible, until signal aborts or the token is refused.
  * @template Result
  * @param {string} path
- * @param {{intervalMs: number, signal?: AbortSignal, onResult(result: Result): void, onError(error: unknown): void}} options
+ * @param {{intervalMs: number, signal?: AbortSignal, token?: string, onResult(result: Result): void, onError(error: unknown): void}} options
  */
-export async function pollDocument(path, { intervalMs, signal = new AbortController().signal, onResult, onError }) {
+export async function pollDocument(path, { intervalMs, signal = new AbortController().signal, token, onResult, onError }) {
   while (!signal.aborted) {
     try {
-      if (!document.hidden) onResult(await fetchDocument(path, signal));
+      if (!document.hidden) onResult(await fetchDocument(path, { signal, token }));
     } catch (error) {
       if (!signal.aborted) onError(error);
       if (isAuthorizationError(error)) return;
@@ -61,22 +60,23 @@ export async function pollDocument(path, { intervalMs, signal = new AbortControl
 }
 
 /**
- * Replaces the content of container with error, and with a token form if a token would resolve it.
  * @param {HTMLElement} container
  * @param {unknown} error
  */
 export function showError(container, error) {
-  const { message } = /** @type {Error} */ (error);
-  container.replaceChildren(createElement("strong", "", getHeading(error)), createElement("p", "", message));
-  if (isAuthorizationError(error)) container.append(createTokenForm());
+  container.replaceChildren(...describeError(error));
+}
+
+/** Returns a heading, the cause, and a token form if a token would resolve error. @param {unknown} error */
+export function describeError(error) {
+  const elements = [createElement("strong", "", getHeading(error)), createElement("p", "", /** @type {Error} */ (error).message)];
+  return isAuthorizationError(error) ? [...elements, createTokenForm()] : elements;
 }
 
 /** @param {unknown} error */
 function getHeading(error) {
-  if (isAuthorizationError(error)) return "A valid token is required";
-  if (error instanceof ProblemError) return HEADING_BY_CODE[error.code] ?? "The request failed";
-  // fetch rejects with a TypeError on a network failure, and with a DOMException on a timeout.
-  return error instanceof TypeError || error instanceof DOMException ? "The gateway is unreachable" : "Playback failed";
+  if (!(error instanceof ProblemError)) return isNetworkError(error) ? "The gateway is unreachable" : "Playback failed";
+  return HEADING_BY_CODE[error.code] ?? (isAuthorizationError(error) ? "A valid token is required" : "The request failed");
 }
 
 function createTokenForm() {
@@ -84,8 +84,7 @@ function createTokenForm() {
   const form = createElement("form", "", input, createElement("button", "", "Use token"));
   form.onsubmit = (event) => {
     event.preventDefault();
-    // A JWT is unchanged by the encoding. Other text becomes a valid header value, which the gateway refuses.
-    sessionStorage.setItem(TOKEN_STORAGE_KEY, encodeURIComponent(input.value.trim()));
+    saveToken(input.value);
     location.reload();
   };
   return form;

@@ -1,163 +1,227 @@
-/** @import {DemandResult, PlaybackEngine, Timeline, Title, Track, TrackSelection} from "./types.js" */
+/** @import {DemandResult, PlaybackEngine, Timeline, Title, TrackSelection} from "./types.js" */
+import { ProblemError } from "./api.js";
+import { buildBookmarkUrl, loadBookmark, saveBookmark } from "./bookmark.js";
 import { DemandReporter } from "./demand-reporter.js";
-import { createElement, getElement, setTexts } from "./dom.js";
+import { createButton, createElement, getElement, setTexts } from "./dom.js";
 import { createEngine } from "./engines.js";
-import { formatClock, formatSeconds } from "./format.js";
-import { fetchDocument, pollDocument, showError, token } from "./page.js";
+import { splitPath } from "./format.js";
+import { bindPlaybackKeys } from "./keys.js";
+import { createTrackMenus, formatRendition, getLoadedChoices, updateTrackMenus } from "./menus.js";
+import { showNotice } from "./notice.js";
+import { describeError, fetchDocument, isTransientError, pollDocument } from "./page.js";
+import { addSeekListener, measureWaits, showDemandResult } from "./statistics.js";
 import { drawTimeline } from "./timeline.js";
+import { getToken } from "./tokens.js";
 
 const TIMELINE_INTERVAL_MS = 400;
-// hls.js seeks by less than this to end a stall.
-const MAX_NUDGE_SECONDS = 0.5;
+// Browsers limit the rate of history updates, which scrubbing would exceed.
+const SAVE_INTERVAL_MS = 350;
+// The delay is up to twice this, so that the viewers of a restarted gateway do not return at once.
+const MIN_RETRY_DELAY_MS = 1000;
+const MIN_OFFER_DURATION_MS = 60_000;
+const END_MARGIN_SECONDS = 1;
 
 const video = /** @type {HTMLVideoElement} */ (getElement("video"));
-const errorOverlay = getElement("playback-error");
+// A new source resets playbackRate to defaultPlaybackRate.
+video.onratechange = () => {
+  if (video.playbackRate && video.playbackRate !== video.defaultPlaybackRate) video.defaultPlaybackRate = video.playbackRate;
+};
 
-/**
- * Plays a title until signal aborts.
- * @param {string} titleId
- * @param {AbortSignal} signal
- */
-export async function playTitle(titleId, signal) {
-  for (const element of document.querySelectorAll("[data-per-title]")) element.replaceChildren();
-  const path = `/v1/titles/${encodeURIComponent(titleId)}`;
-  measureWaits(signal);
-  try {
-    /** @type {Title} */
-    const title = await fetchDocument(path, signal);
-    document.title = `${title.name} · playhead`;
-    setTexts({ "title-name": title.name });
-    const engine = startEngine(title, signal);
-    showTrackMenus(title, engine);
-    await pollDocument(`${path}/timeline`, {
-      intervalMs: TIMELINE_INTERVAL_MS,
-      signal,
-      onResult(/** @type {Timeline} */ timeline) {
-        getElement("timeline-error").replaceChildren();
-        drawTimeline(video, timeline, Object.values(engine.getTracks() ?? {}));
-      },
-      onError: (error) => showError(getElement("timeline-error"), error),
-    });
-  } catch (error) {
-    if (!signal.aborted) showError(errorOverlay, error);
-  }
-}
+const canPlay = () => video.readyState >= video.HAVE_FUTURE_DATA && !video.error;
 
-/**
- * @param {Title} title
- * @param {AbortSignal} signal
- */
-function startEngine(title, signal) {
+/** A replaced title plays on in its new version. @param {unknown} error */
+const canRecover = (error) => isTransientError(error) || (error instanceof ProblemError && error.code === "version_gone");
+
+/** Plays one title until signal aborts, and recovers from failures at the same position. */
+export class Playback {
+  #titleId;
+  #path;
+  #requestOptions;
+  #bookmark;
+  #reporter;
+  /** @type {Title | undefined} */
+  #title;
   /** @type {PlaybackEngine | undefined} */
-  let engine = undefined;
-  const reporter = new DemandReporter(video, {
-    titleId: title.id, token, getTracks: () => engine?.getTracks(),
-    onResult(result) {
-      showDemandResult(result);
-      engine?.reportReadiness?.(result.ready_until_s);
-    },
-  });
-  signal.addEventListener("abort", () => {
-    reporter.close();
-    engine?.close();
-  });
-  engine = createEngine(video, {
-    title,
-    playlistUrl: reporter.buildPlaylistUrl(title.playlist_url),
-    onTrackChange: () => reporter.reportDemand(),
-    onError: createLoadErrorHandler(signal),
-  });
-  // If the browser refuses autoplay, the viewer starts playback with the controls.
-  video.play().catch(() => {});
-  return engine;
-}
+  #engine;
+  /** @type {{error: unknown, isLoading?: boolean} | undefined} It is shown while the video cannot play. */
+  #failure;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #retryTimer;
+  /** @type {DemandResult["waiting"]} */
+  #waiting;
+  /** @type {{rendition: string, takenAtMs: number} | undefined} It overrides automatic quality. */
+  #offer;
 
-/**
- * Calls listener for each seek, except those that hls.js makes to end a stall.
- * @param {() => void} listener
- * @param {AbortSignal} signal
- */
-function addSeekListener(listener, signal) {
-  let lastPosition = 0;
-  video.addEventListener("timeupdate", () => {
-    if (!video.seeking) lastPosition = video.currentTime;
-  }, { signal });
-  video.addEventListener("seeking", () => {
-    if (Math.abs(video.currentTime - lastPosition) > MAX_NUDGE_SECONDS) listener();
-    lastPosition = video.currentTime;
-  }, { signal });
-}
+  /**
+   * @param {string} titleId
+   * @param {AbortSignal} signal
+   */
+  constructor(titleId, signal) {
+    const token = getToken(titleId);
+    this.#titleId = titleId;
+    this.#path = `/v1/titles/${encodeURIComponent(titleId)}`;
+    this.#requestOptions = { token, signal };
+    this.#bookmark = loadBookmark(titleId);
+    this.#reporter = new DemandReporter(video, {
+      titleId, token, getTracks: () => this.#engine?.getTracks(),
+      onResult: (result) => this.#applyDemandResult(result),
+      onHoldChange: (isHeld) => video.classList.toggle("held", isHeld),
+    });
+    const saveTimer = setInterval(() => this.#engine && saveBookmark(titleId, this.#bookmark), SAVE_INTERVAL_MS);
+    signal.addEventListener("abort", () => {
+      clearInterval(saveTimer);
+      clearTimeout(this.#retryTimer);
+      this.#reporter.close();
+      this.#engine?.close();
+      showNotice([]);
+    });
+    for (const type of ["waiting", "canplay", "seeking"]) video.addEventListener(type, () => this.#updateNotice(), { signal });
+    for (const type of ["timeupdate", "seeking"]) video.addEventListener(type, () => this.#recordPosition(), { signal });
+    addSeekListener(() => this.#resumeAfterSeek(), signal);
+    measureWaits(signal);
+    bindPlaybackKeys(video, signal);
+  }
 
-/**
- * Returns a function that shows an error from the end of the buffered media until the next seek.
- * @param {AbortSignal} signal
- */
-function createLoadErrorHandler(signal) {
-  /** @type {Error | undefined} */
-  let pendingError;
-  const updateOverlay = () => {
-    const canPlay = video.readyState >= video.HAVE_FUTURE_DATA && !video.error;
-    if (pendingError && !canPlay && !signal.aborted) showError(errorOverlay, pendingError);
-  };
-  video.addEventListener("waiting", updateOverlay, { signal });
-  addSeekListener(() => {
-    pendingError = undefined;
-    errorOverlay.replaceChildren();
-  }, signal);
-  return (/** @type {Error} */ error) => {
-    pendingError = error;
-    updateOverlay();
-  };
-}
+  /** Returns a link to the current position and tracks. */
+  buildLink() {
+    return buildBookmarkUrl(this.#titleId, this.#bookmark).href;
+  }
 
-/** @param {DemandResult} result */
-function showDemandResult({ ready_until_s: readyUntil, windows }) {
-  const busyTiers = windows.filter(({ status }) => status === "busy").map(({ tier }) => tier);
-  setTexts({
-    "ready-ahead": formatClock(Math.max(readyUntil - video.currentTime, 0)),
-    "busy-tiers": busyTiers.length > 0 ? `Busy: ${busyTiers.join(" and ")} deferred` : "",
-  });
-}
+  /** Starts or resumes loading. Buffered media of the same version is kept. */
+  async loadTitle() {
+    clearTimeout(this.#retryTimer);
+    try {
+      /** @type {Title} */
+      const title = await fetchDocument(this.#path, this.#requestOptions);
+      const previous = this.#title;
+      this.#title = title;
+      if (this.#failure) this.#failure.isLoading = true;
+      if (title.version === previous?.version && canPlay() && this.#engine?.resumeLoading) this.#engine.resumeLoading();
+      else this.#startEngine(title);
+      if (title.version !== previous?.version) this.#showTitle(title);
+      if (!previous) this.#pollTimeline();
+      this.#updateNotice();
+    } catch (error) {
+      this.#handleFailure(error);
+    }
+  }
 
-/**
- * Shows the time from a play or seek to its first frame, and counts the stalls between seeks.
- * @param {AbortSignal} signal
- */
-function measureWaits(signal) {
-  /** @type {number | undefined} */
-  let waitStartMs = performance.now();
-  let stallCount = 0;
-  setTexts({ "stall-count": "0" });
-  addSeekListener(() => {
-    waitStartMs = performance.now();
-  }, signal);
-  video.addEventListener("canplay", () => {
-    if (waitStartMs !== undefined) setTexts({ "seek-wait": formatSeconds((performance.now() - waitStartMs) / 1000) });
-    waitStartMs = undefined;
-  }, { signal });
-  video.addEventListener("waiting", () => {
-    if (waitStartMs === undefined && !video.seeking) setTexts({ "stall-count": String(++stallCount) });
-  }, { signal });
-}
+  /** @param {Title} title */
+  #showTitle(title) {
+    const [directory, baseName] = splitPath(title.name);
+    document.title = `${baseName} · playhead`;
+    setTexts({ "title-name": baseName, "title-directory": directory });
+    if (this.#engine?.selectTrack) createTrackMenus(title, (kind, name) => this.#selectTrack(kind, name));
+  }
 
-/**
- * @param {Title} title
- * @param {PlaybackEngine} engine
- */
-function showTrackMenus(title, { selectTrack }) {
-  if (!selectTrack) return;
-  /** @type {[keyof TrackSelection, string, Track[]][]} */
-  const menus = [
-    ["rendition", "Quality", [{ name: "", label: "Auto" }, ...title.renditions, ...(title.original ? [title.original] : [])]],
-    ["audio", "Audio", title.audio_tracks],
-    ["subtitles", "Subtitles", [{ name: "", label: "Off" }, ...title.subtitle_tracks]],
-  ];
-  for (const [kind, label, tracks] of menus) {
-    if (tracks.length < 2) continue;
-    const options = tracks.map((track) => new Option(track.label || track.language || track.name, track.name));
-    const select = Object.assign(createElement("select", "", ...options), { name: kind });
-    if (kind === "audio") select.selectedIndex = Math.max(tracks.findIndex((track) => track.default), 0);
-    select.onchange = () => selectTrack(kind, select.value);
-    getElement("track-menus").append(createElement("label", "", label, select));
+  #pollTimeline() {
+    const { classList } = getElement("segments");
+    pollDocument(`${this.#path}/timeline`, {
+      ...this.#requestOptions, intervalMs: TIMELINE_INTERVAL_MS,
+      onResult: (/** @type {Timeline} */ timeline) => {
+        classList.remove("stale");
+        drawTimeline(video, timeline, Object.values(this.#engine?.getTracks() ?? {}), /** @type {Title} */ (this.#title));
+      },
+      onError: () => classList.add("stale"),
+    });
+  }
+
+  /** @param {Title} title */
+  #startEngine(title) {
+    const shouldPlay = !this.#engine || !video.paused || video.error;
+    const position = Math.max(Math.min(this.#bookmark.position, title.duration_s - END_MARGIN_SECONDS), 0);
+    this.#engine?.close();
+    this.#engine = createEngine(video, {
+      title, start: { ...this.#bookmark, position }, offeredRendition: this.#offer?.rendition,
+      playlistUrl: this.#reporter.buildPlaylistUrl(title.playlist_url),
+      onTrackChange: (kind) => this.#followTrackChange(kind),
+      onError: (error) => this.#handleFailure(error),
+      onSubtitleError: (error) => setTexts({ "subtitle-error": `The subtitles were turned off: ${error.message}` }),
+    });
+    video.currentTime = position;
+    // If the browser refuses autoplay, the viewer starts playback with the controls.
+    if (shouldPlay) video.play().catch(() => {});
+  }
+
+  /**
+   * @param {keyof TrackSelection} kind
+   * @param {string} name
+   */
+  #selectTrack(kind, name) {
+    this.#bookmark[kind] = name;
+    setTexts({ "subtitle-error": "" });
+    if (kind === "rendition") this.#offer = undefined;
+    // An engine that has stopped, or whose request is held, would not load the track.
+    if (this.#title && !canPlay() && (this.#failure || this.#waiting)) this.loadTitle();
+    else this.#engine?.selectTrack?.(kind, name);
+  }
+
+  /** The browser's own menu and the playlist's defaults change tracks too. @param {keyof TrackSelection} kind */
+  #followTrackChange(kind) {
+    if (!this.#engine || !this.#title) return;
+    const hasMenu = kind === "audio" ? this.#title.audio_tracks.length > 1 : this.#title.subtitle_tracks.length > 0;
+    const name = kind !== "rendition" && hasMenu && getLoadedChoices(this.#engine)?.[kind];
+    if (name) this.#bookmark[kind] = name;
+    updateTrackMenus(this.#engine);
+    this.#reporter.reportDemand();
+  }
+
+  #recordPosition() {
+    if (this.#engine) this.#bookmark.position = video.ended ? 0 : video.currentTime;
+  }
+
+  /** @param {DemandResult} result */
+  #applyDemandResult(result) {
+    showDemandResult(result);
+    this.#engine?.reportReadiness?.(result.ready_until_s);
+    this.#waiting = result.waiting;
+    const rendition = result.waiting?.offer?.rendition;
+    const renditions = this.#engine?.getRenditions?.();
+    const isOverloaded = result.waiting || result.windows.some(({ tier, status }) => tier === "soon" && status === "busy");
+    if (this.#title && rendition && renditions?.selected === "" && renditions.available.includes(rendition) && !canPlay()) {
+      this.#offer = { rendition, takenAtMs: performance.now() };
+      this.loadTitle();
+    } else if (this.#offer && !isOverloaded && performance.now() - this.#offer.takenAtMs > MIN_OFFER_DURATION_MS) {
+      this.#offer = undefined;
+      this.#engine?.endOffer?.();
+    }
+    this.#updateNotice();
+  }
+
+  /** @param {unknown} error */
+  #handleFailure(error) {
+    if (this.#requestOptions.signal.aborted) return;
+    this.#failure = { error };
+    if (!(error instanceof ProblemError && error.code === "busy")) this.#waiting = undefined;
+    clearTimeout(this.#retryTimer);
+    if (canRecover(error)) this.#retryTimer = setTimeout(() => this.loadTitle(), MIN_RETRY_DELAY_MS * (1 + Math.random()));
+    this.#updateNotice();
+  }
+
+  /** A seek can pass the damaged part of a title. */
+  #resumeAfterSeek() {
+    if (!this.#failure || this.#failure.isLoading || canRecover(this.#failure.error) || !this.#engine?.resumeLoading) return;
+    this.#failure = undefined;
+    this.#engine.resumeLoading();
+    this.#updateNotice();
+  }
+
+  #updateNotice() {
+    if (canPlay()) {
+      if (this.#failure?.isLoading) this.#failure = undefined;
+      showNotice([]);
+    } else if (this.#waiting) {
+      const rendition = this.#engine?.selectTrack && this.#waiting.offer?.rendition;
+      showNotice(
+        [createElement("strong", "", "Waiting for an encoder"), createElement("p", "", "You are in the queue. Playback starts by itself.")],
+        rendition ? [createButton(`Switch to ${formatRendition(rendition)}`, () => this.#selectTrack("rendition", rendition))] : [],
+      );
+    } else if (this.#failure) {
+      const { error } = this.#failure;
+      const note = canRecover(error) ? [createElement("p", "", "Playback resumes by itself.")] : [];
+      showNotice([...describeError(error), ...note], [createButton("Retry", () => this.loadTitle())]);
+    } else {
+      showNotice([]);
+    }
   }
 }

@@ -1,60 +1,54 @@
-// The entry point of the player page: the title list and navigation.
-/** @import {TitleList} from "./types.js" */
-import { createTitleLink, getElement } from "./dom.js";
-import { fetchDocument, showError } from "./page.js";
-import { playTitle } from "./playback.js";
+// The entry point of the player page: navigation between titles and directories.
+import { getElement } from "./dom.js";
+import { showLibrary } from "./library.js";
+import { Playback } from "./playback.js";
 
-const PAGE_SIZE = 50;
+const CONFIRMATION_MS = 1500;
 
-const titleList = getElement("titles");
-const moreButton = getElement("more-titles");
-let playback = new AbortController();
-let listing = new AbortController();
+let lifetime = new AbortController();
+/** @type {string | null} */
+let currentTitleId = null;
 
 function openCurrentUrl() {
-  playback.abort();
-  playback = new AbortController();
+  showLibrary();
   const titleId = new URLSearchParams(location.search).get("title");
+  if (titleId === currentTitleId && !location.hash) return;
+  lifetime.abort();
+  lifetime = new AbortController();
+  currentTitleId = titleId;
+  document.title = "playhead";
   document.body.classList.toggle("has-title", Boolean(titleId));
-  markCurrentTitle();
-  if (titleId) playTitle(titleId, playback.signal);
+  for (const element of document.querySelectorAll("[data-per-title]")) element.replaceChildren();
+  if (!titleId) return;
+  const playback = new Playback(titleId, lifetime.signal);
+  getElement("copy-link").onclick = () => copyLink(playback.buildLink());
+  playback.loadTitle();
 }
 
-function markCurrentTitle() {
-  for (const link of titleList.querySelectorAll("a")) link.ariaCurrent = link.search === location.search ? "page" : null;
-}
-
-/**
- * Shows one page of titles. A page with a cursor is appended to the list.
- * @param {{name?: string, cursor?: string}} query
- */
-async function loadTitles(query) {
-  listing.abort();
-  const { signal } = (listing = new AbortController());
+/** @param {string} url */
+async function copyLink(url) {
+  const button = getElement("copy-link");
   try {
-    /** @type {TitleList} */
-    const page = await fetchDocument(`/v1/titles?${new URLSearchParams({ limit: String(PAGE_SIZE), ...query })}`, signal);
-    getElement("titles-error").replaceChildren();
-    if (!query.cursor) titleList.replaceChildren();
-    titleList.append(...page.titles.map(createTitleLink));
-    getElement("no-titles").hidden = titleList.hasChildNodes();
-    moreButton.hidden = !page.next_cursor;
-    moreButton.onclick = () => loadTitles({ cursor: page.next_cursor });
-    markCurrentTitle();
-  } catch (error) {
-    if (!signal.aborted) showError(getElement("titles-error"), error);
+    await navigator.clipboard.writeText(url);
+    button.textContent = "Copied";
+    setTimeout(() => (button.textContent = "Copy link"), CONFIRMATION_MS);
+  } catch {
+    // A page that is served without TLS has no clipboard.
+    prompt("Link to this moment", url);
   }
 }
 
-titleList.onclick = (event) => {
-  if (!(event.target instanceof HTMLAnchorElement) || event.ctrlKey || event.metaKey || event.shiftKey) return;
+getElement("library").onclick = (event) => {
+  const link = /** @type {Element} */ (event.target).closest("a");
+  if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
-  history.pushState(null, "", event.target.href);
-  scrollTo(0, 0);
+  const directory = new URLSearchParams(link.search).get("directory");
+  if (directory === null) history.pushState(history.state, "", link.href);
+  else history.pushState({ directory }, "", currentTitleId ? location.href : link.href);
   openCurrentUrl();
+  if (directory !== null) return;
+  scrollTo(0, 0);
+  getElement("video").focus();
 };
-const searchInput = /** @type {HTMLInputElement} */ (getElement("title-search"));
-searchInput.onchange = () => loadTitles({ name: searchInput.value });
 addEventListener("popstate", openCurrentUrl);
 openCurrentUrl();
-loadTitles({});

@@ -1,4 +1,4 @@
-/** @import {IndexRange, Timeline, TrackTimeline} from "./types.js" */
+/** @import {IndexRange, Timeline, Title, TrackTimeline} from "./types.js" */
 import { createElement, getElement, setTexts } from "./dom.js";
 import { formatClock, formatPercent } from "./format.js";
 
@@ -9,17 +9,21 @@ const DETAIL_SEGMENT_PIXELS = 18;
 const TICK_PIXELS = 130;
 
 /**
- * Draws the whole title for the first of activeNames, and every track around the playhead.
+ * Draws the whole title for the first of activeNames, and the video tracks and other tracks in use around the playhead.
  * @param {HTMLVideoElement} video
  * @param {Timeline} timeline
  * @param {(string | undefined)[]} activeNames The tracks that the player loads.
+ * @param {Title} title
  */
-export function drawTimeline(video, { tracks: encodedTracks, original = [], segment_count: segmentCount }, activeNames) {
+export function drawTimeline(video, { tracks: encodedTracks, original = [], segment_count: segmentCount }, activeNames, title) {
   const copiedTracks = original.map(({ name, ready }) => ({
     name, encoding: [], demanded: { must: [], soon: [], background: [] },
     ready: ready.map((range) => ({ start: range.start_s / SEGMENT_SECONDS, end: range.end_s / SEGMENT_SECONDS })),
   }));
-  const tracks = [...copiedTracks.slice(0, 1), ...encodedTracks, ...copiedTracks.slice(1)];
+  const labelByName = new Map([...title.audio_tracks, ...(title.original?.audio_tracks ?? []), ...title.subtitle_tracks]
+    .map((track) => [track.name, track.display_name]));
+  const tracks = [...copiedTracks.slice(0, 1), ...encodedTracks, ...copiedTracks.slice(1)]
+    .filter(({ name, ready }) => !labelByName.has(name) || activeNames.includes(name) || ready.length > 0);
   const mainTrack = tracks.find(({ name }) => activeNames.includes(name)) ?? tracks[0];
   const readyCount = mainTrack.ready.reduce((sum, { start, end }) => sum + end - start, 0);
   setTexts({ "encoded-share": formatPercent(readyCount / segmentCount) });
@@ -40,7 +44,7 @@ export function drawTimeline(video, { tracks: encodedTracks, original = [], segm
     container.style.setProperty("--segment-count", String(view.end - view.start));
     container.style.setProperty("--playhead", formatOffset(video.currentTime / SEGMENT_SECONDS, view));
     const rows = viewTracks.flatMap((track) => [
-      createElement("span", activeNames.includes(track.name) ? "track-name active" : "track-name", track.name),
+      createElement("span", `track-name ${activeNames.includes(track.name) ? "active" : ""}`, labelByName.get(track.name) ?? track.name),
       createLane(video, track, view),
     ]);
     container.replaceChildren(...rows, createAxis(view, Math.ceil(container.clientWidth / TICK_PIXELS)));
@@ -67,6 +71,7 @@ function createLane(video, { name, ready, encoding, demanded: { background, soon
     const { left, width } = lane.getBoundingClientRect();
     const index = Math.floor(view.start + ((clientX - left) / width) * (view.end - view.start));
     video.currentTime = index * SEGMENT_SECONDS + SEEK_OFFSET_SECONDS;
+    video.focus({ preventScroll: true });
   };
   return lane;
 }

@@ -9,10 +9,12 @@ export interface TitleSummary {
 
 export interface TitleList {
   titles: TitleSummary[];
+  directories: string[];
   next_cursor: string;
 }
 
 export interface Title extends TitleSummary {
+  version: string;
   duration_s: number;
   playlist_url: string;
   renditions: Track[];
@@ -24,8 +26,7 @@ export interface Title extends TitleSummary {
 export interface Track {
   name: string;
   height?: number;
-  language?: string;
-  label?: string;
+  display_name?: string;
   default?: boolean;
 }
 
@@ -38,10 +39,17 @@ export interface TrackSelection {
   subtitles?: string;
 }
 
+/** A position in seconds, and the values of the menus. An absent choice is the title's default. */
+export interface Bookmark extends TrackSelection {
+  position: number;
+}
+
 export interface DemandResult {
   ttl_s: number;
   ready_until_s: number;
   windows: { tier: Tier; start_s: number; end_s: number; status: "accepted" | "busy"; retry_after_s?: number }[];
+  /** Present while the session waits for admission. */
+  waiting?: { offer?: { rendition: string; reason: "original" | "ready" | "cheaper" } };
 }
 
 /** The half-open interval of segment indexes [start, end). */
@@ -74,6 +82,8 @@ export interface Status {
   busy_slots: number;
   encode_time_s: Record<Tier | "total" | "wasted", number>;
   must_load: number;
+  overdue_count: number;
+  waiting_session_count: number;
   must_wait_s: { count: number; p50: number; p99: number; max: number };
   queue_depth: Record<Tier, number>;
   busy_tiers: Tier[];
@@ -114,8 +124,14 @@ export interface StoreMember {
 export interface PlaybackEngine {
   /** Returns undefined until the engine has chosen a rendition. */
   getTracks(): TrackSelection | undefined;
-  /** An empty name selects the automatic rendition, or no subtitles. Absent if the browser selects the tracks. */
+  /** An empty name selects the automatic rendition. Absent if the browser selects the tracks. */
   selectTrack?(kind: keyof TrackSelection, name: string): void;
+  /** `selected` is empty for automatic quality. */
+  getRenditions?(): { selected: string; playing?: string; available: (string | undefined)[] };
+  /** Returns from offeredRendition to automatic quality. */
+  endOffer?(): void;
+  /** Continues after onError, and keeps the buffer. */
+  resumeLoading?(): void;
   /** Takes `ready_until_s` of the tracks that getTracks returns. */
   reportReadiness?(readyUntil: number): void;
   close(): void;
@@ -124,7 +140,12 @@ export interface PlaybackEngine {
 export interface PlaybackOptions {
   title: Title;
   playlistUrl: string;
-  onTrackChange(): void;
+  start: Bookmark;
+  /** Plays in place of automatic quality. */
+  offeredRendition?: string;
+  onTrackChange(kind: keyof TrackSelection): void;
+  /** Called when damaged subtitles have been turned off. */
+  onSubtitleError(error: Error): void;
   /** Called when loading has stopped. Buffered media can still play. */
   onError(error: Error): void;
 }

@@ -1,7 +1,7 @@
 // Runs against a cluster that requires tokens, with the titles film.mp4 and "<b>notes.mp4", which is not video.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createPage, seekVideo, waitForPosition, waitForText } from "./browser.js";
+import { createPage, getStartPosition, seekVideo, waitForPosition, waitForText } from "./browser.js";
 
 const { PLAYBACK_TOKEN: playbackToken, OPERATOR_TOKEN: operatorToken = "" } = process.env;
 
@@ -12,7 +12,21 @@ test("a playback token plays its title and leaves the address bar", async (testC
   assert.doesNotMatch(page.url(), /token/);
   await waitForText(page, "#ready-ahead", /\d/);
   await waitForText(page, "#encoded-share", "%");
-  await waitForText(page, "#titles-error", "A valid token is required");
+  await page.locator("#library").waitFor({ state: "hidden" });
+  assert.equal(await page.getByRole("alert").count(), 0);
+});
+
+test("a fresh link replaces a refused token and keeps the position, and Back uses the title's own token", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto("/?title=film.mp4&t=4#token=expired");
+  await waitForText(page, "#notice", "A valid token is required");
+  await Promise.all([page.waitForEvent("load"), page.evaluate((token) => (location.hash = `token=${token}`), playbackToken)]);
+  assert.equal(Math.round(await getStartPosition(page)), 4);
+
+  await page.goto("/?title=other.mp4#token=other");
+  await waitForText(page, "#notice", "A valid token is required");
+  await page.goBack();
+  await waitForPosition(page, 0);
 });
 
 test("the cluster page asks for a token", async (testContext) => {
@@ -26,9 +40,9 @@ test("the cluster page asks for a token", async (testContext) => {
 test("errors name their cause, and title names stay text", async (testContext) => {
   const page = await createPage(testContext);
   await page.goto(`/?title=missing.mp4#token=${operatorToken}`);
-  await waitForText(page, "#playback-error", "No such title");
+  await waitForText(page, "#notice", "No such title");
   await page.getByRole("link", { name: "<b>notes.mp4" }).click();
-  await waitForText(page, "#playback-error", "This file is not playable");
+  await waitForText(page, "#notice", "This file is not playable");
   assert.equal(await page.locator("b").count(), 0);
 });
 
@@ -36,9 +50,9 @@ test("playback runs up to a damaged segment, shows its problem document, and res
   const page = await createPage(testContext);
   await page.route(/(p|original)\/2\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "source_damaged", detail: "chunk 7" } }));
   await page.goto(`/?title=film.mp4#token=${playbackToken}`);
-  await waitForText(page, "#playback-error", /The source is damaged.*chunk 7/);
+  await waitForText(page, "#notice", /The source is damaged.*chunk 7/);
   await waitForPosition(page, 3.5);
   await seekVideo(page, 8);
   await waitForPosition(page, 9);
-  assert.equal(await page.textContent("#playback-error"), "");
+  assert.equal(await page.textContent("#notice"), "");
 });

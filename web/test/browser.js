@@ -6,7 +6,8 @@ import { join } from "node:path";
 import { after } from "node:test";
 import { chromium } from "playwright-core";
 
-const TIMEOUT_MS = 90_000;
+const TIMEOUT_MS = Number(process.env.BROWSER_TIMEOUT_MS ?? 90_000);
+const POLL_INTERVAL_MS = 50;
 const DESKTOP_VIEWPORT = { width: 1280, height: 900 };
 const PHONE_VIEWPORT = { width: 375, height: 812 };
 
@@ -23,6 +24,7 @@ after(() => browser.close());
 export async function createPage(testContext) {
   const page = await browser.newPage({ baseURL: process.env.GATEWAY_URL, viewport: DESKTOP_VIEWPORT });
   page.setDefaultTimeout(TIMEOUT_MS);
+  await page.addInitScript(recordFirstFrames);
   testContext.after(async () => {
     const errors = await page.pageErrors();
     await page.close();
@@ -41,6 +43,32 @@ export async function waitForPosition(page, positionSeconds) {
     const video = document.querySelector("video");
     return video && !video.seeking && video.currentTime > position && video.getVideoPlaybackQuality().totalVideoFrames > 0;
   }, positionSeconds);
+}
+
+/**
+ * @param {Page} page
+ * @param {string} condition An expression in which `video` is the page's video element.
+ */
+export async function waitForVideo(page, condition) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!(await page.evaluate(`((video) => ${condition})(document.querySelector("video"))`))) {
+    assert.ok(Date.now() < deadline, `timed out waiting for ${condition}`);
+    await page.waitForTimeout(POLL_INTERVAL_MS);
+  }
+}
+
+/** Returns the media time of the first frame that the current source presents. @param {Page} page */
+export async function getStartPosition(page) {
+  await waitForVideo(page, "video.readyState > 0 && video.dataset.firstFrameTime");
+  return page.$eval("video", (video) => Number(video.dataset.firstFrameTime));
+}
+
+function recordFirstFrames() {
+  document.addEventListener("loadstart", ({ target: video }) => {
+    if (!(video instanceof HTMLVideoElement)) return;
+    delete video.dataset.firstFrameTime;
+    video.requestVideoFrameCallback((_, { mediaTime }) => (video.dataset.firstFrameTime = String(mediaTime)));
+  }, { capture: true });
 }
 
 /**

@@ -1,0 +1,107 @@
+// The list of titles: directory browsing and search. history.state holds its view, so that Back and a reload keep it.
+/** @import {TitleList, TitleSummary} from "./types.js" */
+import { createElement, createTitleLink, getElement } from "./dom.js";
+import { splitPath } from "./format.js";
+import { fetchDocument, isAuthorizationError, isTransientError, showError } from "./page.js";
+
+const PAGE_SIZE = 100;
+const TYPING_DELAY_MS = 150;
+const RETRY_DELAY_MS = 2000;
+
+const library = getElement("library");
+const entryList = getElement("titles");
+const moreButton = getElement("more-titles");
+const searchInput = /** @type {HTMLInputElement} */ (getElement("title-search"));
+let listing = new AbortController();
+let shownQuery = "";
+
+const getCurrentTitleId = () => new URLSearchParams(location.search).get("title");
+
+/** Shows the view of the current history entry, which defaults to the directory of its title. */
+export function showLibrary() {
+  // A title ID is a path in percent-encoding, with "~" for "%".
+  const titlePath = new URLSearchParams(`path=${getCurrentTitleId()?.replaceAll("~", "%") ?? ""}`).get("path") ?? "";
+  const { q = "", directory = new URLSearchParams(location.search).get("directory") ?? splitPath(titlePath)[0] } = history.state ?? {};
+  if (searchInput.value !== q) searchInput.value = q;
+  const query = String(new URLSearchParams(q.trim() ? { q } : { directory }));
+  if (query !== shownQuery) loadEntries(query, "");
+  markCurrentTitle();
+}
+
+function markCurrentTitle() {
+  for (const link of /** @type {NodeListOf<HTMLAnchorElement>} */ (entryList.querySelectorAll("a.title"))) {
+    link.ariaCurrent = new URLSearchParams(link.search).get("title") === getCurrentTitleId() ? "page" : null;
+  }
+}
+
+/**
+ * Shows one page. A page with a cursor is appended to the list.
+ * @param {string} query
+ * @param {string} cursor
+ */
+async function loadEntries(query, cursor) {
+  listing.abort();
+  const { signal } = (listing = new AbortController());
+  shownQuery = "";
+  entryList.ariaBusy = "true";
+  try {
+    showPage(query, cursor, await fetchDocument(`/v1/titles?limit=${PAGE_SIZE}&${query}&cursor=${cursor}`, { signal }));
+  } catch (error) {
+    if (signal.aborted) return;
+    // The holder of a playback link has no use for the list.
+    library.hidden = isAuthorizationError(error) && Boolean(getCurrentTitleId());
+    showError(getElement("titles-error"), error);
+    if (isTransientError(error)) setTimeout(() => signal.aborted || loadEntries(query, cursor), RETRY_DELAY_MS);
+  }
+}
+
+/**
+ * @param {string} query
+ * @param {string} cursor
+ * @param {TitleList} page
+ */
+function showPage(query, cursor, { directories, titles, next_cursor: nextCursor }) {
+  const directory = new URLSearchParams(query).get("directory");
+  const elements = directory?.split("/").filter(Boolean) ?? [];
+  const ancestors = elements.length > 0 ? ["", ...elements.map((_, index) => elements.slice(0, index + 1).join("/"))] : [];
+  getElement("breadcrumbs").replaceChildren(...ancestors.map(createDirectoryLink));
+  getElement("titles-error").replaceChildren();
+  if (!cursor) entryList.replaceChildren();
+  entryList.append(...directories.map(createDirectoryLink), ...titles.map((title) => createEntryLink(title, directory === null)));
+  shownQuery = query;
+  entryList.ariaBusy = null;
+  library.hidden = false;
+  getElement("no-titles").hidden = entryList.hasChildNodes() || nextCursor !== "";
+  moreButton.hidden = !nextCursor;
+  moreButton.onclick = () => loadEntries(query, nextCursor);
+  markCurrentTitle();
+  const current = /** @type {HTMLElement | null} */ (entryList.querySelector("[aria-current]"));
+  if (!cursor) entryList.scrollTop = current ? current.offsetTop - entryList.clientHeight / 2 : 0;
+}
+
+/** @param {string} directory */
+function createDirectoryLink(directory) {
+  const link = createElement("a", "directory", splitPath(directory)[1] || "All titles");
+  return Object.assign(link, { href: `/?${new URLSearchParams({ directory })}` });
+}
+
+/**
+ * @param {TitleSummary} title
+ * @param {boolean} showsDirectory
+ */
+function createEntryLink(title, showsDirectory) {
+  const [directory, baseName] = splitPath(title.name);
+  const link = Object.assign(createTitleLink(title), { className: "title", textContent: baseName });
+  if (showsDirectory) link.append(createElement("div", "note", directory));
+  return link;
+}
+
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let typingTimer;
+searchInput.oninput = () => {
+  clearTimeout(typingTimer);
+  typingTimer = setTimeout(() => {
+    history.replaceState({ ...history.state, q: searchInput.value }, "");
+    showLibrary();
+  }, TYPING_DELAY_MS);
+};

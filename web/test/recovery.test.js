@@ -1,0 +1,99 @@
+// Runs against the source of viewer.test.js.
+/** @import {Page, Route} from "playwright-core" */
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { createPage, getStartPosition, seekVideo, waitForPosition, waitForText, waitForVideo } from "./browser.js";
+
+/**
+ * Makes the session wait, with an offer of 360p, while it demands another rendition.
+ * @param {Page} page
+ * @param {() => boolean} hasOffer
+ */
+async function simulateAdmissionQueue(page, hasOffer) {
+  await page.route(/\/(original|720p[-a-z]*)\/\d+\.m4s/, () => {});
+  await page.route(/\/demand$/, (route) => {
+    const offer = hasOffer() ? { rendition: "360p", reason: "cheaper" } : undefined;
+    const waiting = route.request().postDataJSON().rendition === "360p" ? undefined : { offer };
+    return route.fulfill({ json: { ready_until_s: 0, windows: [], waiting } });
+  });
+}
+
+describe("playback", { concurrency: 2 }, () => {
+  /** @type {Record<string, (route: Route) => Promise<void>>} */
+  const outages = {
+    "refused connections": (route) => route.abort("connectionrefused"),
+    "a proxy's 502": (route) => route.fulfill({ status: 502, body: "<html>" }),
+  };
+  for (const [name, failRequest] of Object.entries(outages)) {
+    test(`resumes by itself, with its subtitles and rate, after ${name}`, async (testContext) => {
+      const page = await createPage(testContext);
+      await page.setViewportSize({ width: 375, height: 812 });
+      await page.goto("/?title=film.mkv&subtitles=subtitles-0");
+      await waitForPosition(page, 0);
+      await page.$eval("video", (video) => (video.playbackRate = 1.5));
+      await page.route("/v1/**", failRequest);
+      await seekVideo(page, 90);
+      await waitForText(page, "#notice", /resumes by itself.*Retry/);
+      const [notice, screen] = await page.$$eval("#notice, video", (all) => all.reverse().map((one) => one.getBoundingClientRect().bottom));
+      assert.ok(notice <= screen - 50, "the notice covers the controls");
+      await page.waitForRequest("/v1/titles/film.mkv");
+
+      await page.unroute("/v1/**");
+      await waitForPosition(page, 90.5);
+      assert.equal(Math.round(await getStartPosition(page)), 90);
+      await waitForVideo(page, "video.playbackRate === 1.5 && video.textTracks[0].activeCues?.length");
+      assert.ok(await page.locator("#notice").isHidden());
+    });
+  }
+
+  test("keeps its buffer through an outage, and shows no error", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.route(/\/8\.(m4s|vtt)/, outages["refused connections"]);
+    await Promise.all([page.waitForEvent("requestfailed", (request) => request.url().includes("/8.")),
+      page.goto("/?title=film.mkv&subtitles=subtitles-0").then(() => waitForPosition(page, 0)).then(() => page.keyboard.press("k"))]);
+    await waitForVideo(page, "!document.querySelector('#notice').open");
+    await page.unrouteAll();
+    await waitForVideo(page, "video.paused && video.buffered.length && video.buffered.end(0) - video.buffered.start(0) > 24");
+    await seekVideo(page, 100);
+    await waitForVideo(page, "!video.seeking && video.textTracks[0].activeCues?.length");
+  });
+
+  test("shows an error and a working Retry button in fullscreen", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.route(/\/45\.m4s/, (route) => route.fulfill({ status: 404, json: { code: "title_not_found" } }));
+    await page.goto("/?title=film.mkv");
+    await waitForPosition(page, 0);
+    await page.keyboard.press("f");
+    await waitForVideo(page, "document.fullscreenElement === video");
+    await seekVideo(page, 91);
+    await waitForText(page, "#notice", "No such title");
+    await page.unrouteAll();
+    await page.getByRole("button", { name: "Retry" }).click();
+    await waitForPosition(page, 91.5);
+    await waitForVideo(page, "document.fullscreenElement === video && !document.querySelector('#notice').open");
+  });
+});
+
+describe("the player of a full cluster", { concurrency: 2 }, () => {
+  test("shows a wait for admission, and takes an offer in automatic quality in the same session", async (testContext) => {
+    const page = await createPage(testContext);
+    let hasOffer = false;
+    const sessionRequests = new Set();
+    page.on("request", (request) => request.url().includes("/v1/sessions/") && sessionRequests.add(request.url()));
+    await simulateAdmissionQueue(page, () => hasOffer);
+    await page.goto("/?title=film.mkv&t=60");
+    await waitForText(page, "#notice", "Waiting for an encoder");
+    hasOffer = true;
+    assert.equal(Math.round(await getStartPosition(page)), 60);
+    await waitForText(page, "select", "Auto (360p)");
+    assert.deepEqual([sessionRequests.size, await page.locator("#notice").isHidden()], [1, true]);
+  });
+
+  test("leaves an offer to a viewer who chose the quality", async (testContext) => {
+    const page = await createPage(testContext);
+    await simulateAdmissionQueue(page, () => true);
+    await page.goto("/?title=film.mkv&quality=720p");
+    await page.getByRole("button", { name: "Switch to 360p" }).click();
+    await waitForVideo(page, "video.currentTime > 0 && video.videoHeight === 360");
+  });
+});
