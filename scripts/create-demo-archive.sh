@@ -35,12 +35,11 @@ write_title() {
       format=gray,format=yuv444p,pseudocolor=p=$3,gblur=sigma=1.2,
       format=yuv420p,loop=-1:1,setpts=N/24/TB,crop=1280:720:'2*abs(mod(n+120,480)-240)':0" \
     -frames:v 480 -g 48 "${@:5}" "$prefix-pan.mkv"
-  print_subtitles "$seconds" >"$prefix.srt"
-  run_ffmpeg -stream_loop $((seconds / 20 - 1)) -i "$prefix-pan.mkv" -i "$prefix.srt" \
+  print_subtitles "$seconds" >"$staging_directory/archive/${name%%.*}.en.default.srt"
+  run_ffmpeg -stream_loop $((seconds / 20 - 1)) -i "$prefix-pan.mkv" \
     -f lavfi -i "$(print_melody_filter 440)" -f lavfi -i "$(print_melody_filter 220)" \
-    -map 0 -map 2 -map 3 -map 1 -t "$seconds" -c:v copy -c:a flac -c:s srt \
-    -metadata:s:a:0 title=Chimes -metadata:s:a:1 title=Bass -metadata:s:s:0 title=English -metadata:s:s:0 language=eng \
-    -disposition:a:0 default -disposition:s:0 default "$prefix.mkv"
+    -map 0 -map 1 -map 2 -t "$seconds" -c:v copy -c:a flac \
+    -metadata:s:a:0 title=Chimes -metadata:s:a:1 title=Bass -disposition:a:0 default "$prefix.mkv"
   "$playhead" seal --identity "$directory/identity.key" "$prefix.mkv" "$staging_directory/archive/$name"
 }
 

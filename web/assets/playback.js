@@ -174,6 +174,8 @@ export class Playback {
   #applyDemandResult(result) {
     showDemandResult(result);
     this.#engine?.reportReadiness?.(result.ready_until_s);
+    // The requests that were refused during a wait are no failure once it has ended.
+    if (this.#waiting && this.#failure?.isLoading) this.#failure = undefined;
     this.#waiting = result.waiting;
     const rendition = result.waiting?.offer?.rendition;
     const renditions = this.#engine?.getRenditions?.();
