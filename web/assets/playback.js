@@ -162,6 +162,7 @@ export class Playback {
     const hasMenu = kind === "audio" ? this.#title.audio_tracks.length > 1 : this.#title.subtitle_tracks.length > 0;
     const name = kind !== "rendition" && hasMenu && getLoadedChoices(this.#engine)?.[kind];
     if (name) this.#bookmark[kind] = name;
+    saveBookmark(this.#titleId, this.#bookmark);
     updateTrackMenus(this.#engine);
     this.#reporter.reportDemand();
   }
