@@ -63,3 +63,6 @@ planted bug "poll in one round" was masked by the blank-majority rule, so its sc
 ## Open
 Seed 3901 restored a backup of three nodes while leaving out the one node that the store had since been shrunk to. That
 node is a whole store, and continued. The simulation no longer draws this, and the manual says to replace every directory.
+
+Repairs do not yield to publishes. Running them through a congestion window takes ten lines, but six chaos runs on a
+machine with a load average of up to 90 gave no usable comparison, so it was not kept.

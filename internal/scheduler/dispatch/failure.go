@@ -88,7 +88,8 @@ func (d *Dispatcher) recordFailure(held *lease, index uint32, err error) {
 // sendKnownFailures reports the failed segments that a request of the viewer can
 // be waiting for: those in its must windows, and the first missing one of each soon window.
 func (d *Dispatcher) sendKnownFailures(current *viewer) {
-	if !current.title.hasFailure && !current.title.isRetired {
+	// A gateway learns of a purge from the store. A report from here could be one that a restore has undone.
+	if !current.title.hasFailure || current.title.isRetired {
 		return
 	}
 	for demanded, index := range current.iterateMustSegments(current.Windows) {
@@ -105,11 +106,6 @@ func (d *Dispatcher) sendKnownFailures(current *viewer) {
 
 func (d *Dispatcher) sendKnownFailure(current *viewer, demanded *track, index uint32) {
 	key := current.Title.Key(demanded.id, index)
-	if current.title.isRetired {
-		d.effects.SendFailure(current.gateway, key,
-			problem.Errorf(problem.VersionGone, "version %s of title %s was purged", key.Title.Version, current.Title.ID))
-		return
-	}
 	pending := demanded.pending[index]
 	if pending != nil && pending.failure.getRetryTime(current.findTier(index)) > d.now && pending.failure.isFinal {
 		d.effects.SendFailure(current.gateway, key, pending.failure.err)

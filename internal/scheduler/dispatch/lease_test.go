@@ -125,11 +125,16 @@ func TestAFailingTitleBacksOff(t *testing.T) {
 	require.InDelta(t, 3*12, len(attempts), 10, "three must segments every 5 s, and hardly any other")
 }
 
-func TestAPurgeCancelsClaimsAndFailsDemand(t *testing.T) {
+func TestAPurgeStopsClaimsUntilARestore(t *testing.T) {
 	h, first := claimLastSegment(t)
 	h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventRetired, Title: first.Title.TitleVersion})
 	h.stateDemand(2, newDemand("a", 0, 3))
 	require.Empty(t, h.requestClaims(1))
 	require.Equal(t, []claim.Truncation{{ID: first.ID}}, h.truncations)
-	require.Equal(t, problem.VersionGone, problem.GetCode(h.failures[0]))
+	require.Empty(t, h.failures)
+
+	// A restore undoes the purge.
+	h.ResetReadiness(h.now)
+	h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventSnapshot, Title: first.Title.TitleVersion})
+	require.NotEmpty(t, h.requestClaims(1))
 }

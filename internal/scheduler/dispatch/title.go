@@ -168,9 +168,6 @@ func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event model.Event) {
 	case model.EventRetired:
 		changed.isRetired = true
 		d.cancelTitleLeases(changed)
-		for _, current := range changed.viewers {
-			d.sendKnownFailures(current)
-		}
 	}
 }
 
