@@ -9,8 +9,8 @@ const (
 	// headerParameters keep the SPS and PPS independent of the source.
 	headerParameters = "stitchable=1:chromaloc=0"
 	// speedParameters take a third off the time of the preset, at its size and quality and with
-	// its SPS and PPS. Variance-scaled quantization regains what the cheaper analysis loses: see journal/encode-cost.md.
-	speedParameters = "partitions=i8x8:subme=1:aq-mode=2"
+	// its SPS and PPS. Weaker adaptive quantization regains what the cheaper analysis loses: see journal/encode-cost.md.
+	speedParameters = "partitions=i8x8:subme=1:aq-strength=0.9"
 )
 
 // listX264Options returns process.Command.EncoderOptions for a video job.
