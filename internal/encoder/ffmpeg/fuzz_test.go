@@ -74,6 +74,7 @@ func feedIndexedVideo(reader *container.Reader) (err error) {
 	var pages container.Pages
 	var index container.Index
 	if tables, tablesErr := mp4.ReadTables(reader); tablesErr == nil {
+		tables.ListPlainTracks(reader)
 		index = tables.BuildIndex(description, &pages)
 	} else {
 		index, err = matroska.BuildIndex(reader, description, &pages)

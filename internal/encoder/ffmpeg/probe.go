@@ -56,6 +56,11 @@ func (p *titleProbe) describeSource(ctx context.Context) error {
 	head := p.source
 	if tables, err := mp4.ReadTables(container.NewReader(p.source)); err == nil {
 		p.tables, head = tables, tables.AbridgeSource(p.source)
+		if tracks := tables.ListPlainTracks(container.NewReader(p.source)); tracks != nil {
+			if p.data.Description, err = probe.DescribePlainMP4(ctx, p.runner, head, tracks); p.data.Description != nil || err != nil {
+				return err
+			}
+		}
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return err
 	}

@@ -29,16 +29,24 @@ func (i Index) ReadCodecConfiguration(loadPage container.PageLoader, streamIndex
 			return record, nil
 		}
 	}
+	if configuration := findAudioConfiguration(entries); configuration != nil {
+		return configuration, nil
+	}
+	return nil, fmt.Errorf("%w: stream %d has no plain avcC or esds box", container.ErrUnsupported, streamIndex)
+}
+
+// findAudioConfiguration returns the AudioSpecificConfig in the children of an stsd box, or nil.
+func findAudioConfiguration(entries box) []byte {
 	entry := entries.findBox("mp4a")
 	children := entry.skipBytes(audioEntryBytes[entry.getWord(2)>>16])
 	for _, descriptor := range []box{children.findBox("esds"), children.findBox("wave", "esds")} {
 		decoded, err := mp4ff.DecodeBox(0, bytes.NewReader(buildBox("esds", descriptor)))
 		if esds, isValid := decoded.(*mp4ff.EsdsBox); err == nil && isValid &&
 			esds.DecConfigDescriptor != nil && esds.DecConfigDescriptor.DecSpecificInfo != nil {
-			return esds.DecConfigDescriptor.DecSpecificInfo.DecConfig, nil
+			return esds.DecConfigDescriptor.DecSpecificInfo.DecConfig
 		}
 	}
-	return nil, fmt.Errorf("%w: stream %d has no plain avcC or esds box", container.ErrUnsupported, streamIndex)
+	return nil
 }
 
 // SplitFrames implements container.Index.
