@@ -41,7 +41,7 @@ func TestPlainMP4IsDescribedAsByFFprobe(t *testing.T) {
 	const tagColors = "setparams=color_primaries=bt709:colorspace=bt709:color_trc="
 	for source, expected := range map[signal]bool{
 		{}: true,
-		{frameRate: 30000.0 / 1001, sampleRate: 44100, videoFilter: tagColors + "bt709"}:                true,
+		{frameRate: 30000.0 / 1001, sampleRate: 44100, videoFilter: tagColors + "bt709"}:               true,
 		{frameRate: 60, options: mainOptions + "-ac 1 -profile:v baseline -metadata:s:a language=ita"}: true,
 		{options: h264Options + "-an -movflags faststart"}:                                             true,
 		{videoFilter: tagColors + "smpte2084"}:                                                         false,

@@ -20,41 +20,63 @@ const (
 type pool struct {
 	mutex sync.Mutex
 	// spares are ordered from oldest to newest.
-	spares []*child
-	// requests holds a command for each spare that is yet to be started.
-	requests    []Command
+	spares      []*spare
 	urgentCount int
 	isClosed    bool
 }
 
+// spare is a requested process. child is nil until it is started.
+type spare struct {
+	command Command
+	*child
+}
+
+func (s *spare) discard() {
+	if s.child != nil {
+		s.kill()
+	}
+}
+
+func (p *pool) findSpareLocked(command Command) int {
+	return slices.IndexFunc(p.spares, func(held *spare) bool { return slices.Equal(held.command.Arguments, command.Arguments) })
+}
+
 // takeChild returns the oldest spare for command, or starts a process.
 func (p *pool) takeChild(command Command) (*child, error) {
-	var spare *child
+	var taken *child
 	p.mutex.Lock()
-	if index := slices.IndexFunc(p.spares, command.canUse); index >= 0 {
-		spare = p.spares[index]
+	if index := p.findSpareLocked(command); index >= 0 && p.spares[index].child != nil {
+		taken = p.spares[index].child
 		p.spares = slices.Delete(p.spares, index, index+1)
 	}
 	p.mutex.Unlock()
-	if spare != nil {
+	if taken != nil {
 		select {
-		case <-spare.exited:
-			spare.kill()
+		case <-taken.exited:
+			taken.kill()
 		default:
-			return spare, nil
+			return taken, nil
 		}
 	}
 	return startChild(command)
 }
 
-func (c Command) canUse(spare *child) bool { return slices.Equal(spare.arguments, c.Arguments) }
-
-// requestSpare adds a spare for command as soon as no urgent command runs.
+// requestSpare adds a spare for command as soon as no urgent command runs. A full pool evicts its
+// newest duplicate, so that frequent commands do not displace rare ones, or else its oldest spare.
 func (p *pool) requestSpare(command Command) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.requests = append(p.requests, Command{IsProbe: command.IsProbe, Arguments: command.Arguments})
-	p.requests = p.requests[max(len(p.requests)-maxSpareCount, 0):]
+	p.spares = append(p.spares, &spare{command: Command{IsProbe: command.IsProbe, Arguments: command.Arguments}})
+	if len(p.spares) > maxSpareCount {
+		evictedIndex := 0
+		for index, held := range p.spares {
+			if p.findSpareLocked(held.command) < index {
+				evictedIndex = index
+			}
+		}
+		p.spares[evictedIndex].discard()
+		p.spares = slices.Delete(p.spares, evictedIndex, evictedIndex+1)
+	}
 	p.refillLocked()
 }
 
@@ -74,44 +96,35 @@ func (p *pool) pauseRefill() (resume func()) {
 	}
 }
 
-// refillLocked starts the requested spares. It evicts the oldest ones, first those that have a duplicate.
+// refillLocked starts the requested spares.
 func (p *pool) refillLocked() {
 	if p.isClosed || p.urgentCount > 0 {
 		return
 	}
 	p.signalSparesLocked(syscall.SIGCONT)
-	for _, command := range p.requests {
-		// takeChild reports an error if it persists.
-		if spare, err := startChild(command); err == nil {
-			p.spares = append(p.spares, spare)
+	p.spares = slices.DeleteFunc(p.spares, func(held *spare) bool {
+		if held.child == nil {
+			held.child, _ = startChild(held.command) // takeChild reports an error if it persists.
 		}
-	}
-	p.requests = nil
-	for len(p.spares) > maxSpareCount {
-		index := max(slices.IndexFunc(p.spares, p.hasDuplicateLocked), 0)
-		p.spares[index].kill()
-		p.spares = slices.Delete(p.spares, index, index+1)
-	}
-}
-
-func (p *pool) hasDuplicateLocked(spare *child) bool {
-	return slices.ContainsFunc(p.spares, func(other *child) bool {
-		return other != spare && slices.Equal(other.arguments, spare.arguments)
+		return held.child == nil
 	})
 }
 
 func (p *pool) signalSparesLocked(signal syscall.Signal) {
-	for _, spare := range p.spares {
-		_ = spare.process.Signal(signal) // Fails only if the process has exited.
+	for _, held := range p.spares {
+		if held.child != nil {
+			_ = held.process.Signal(signal) // Fails only if the process has exited.
+		}
 	}
 }
 
 func (p *pool) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, spare := range p.spares {
-		spare.kill()
-		<-spare.exited
+	for _, held := range p.spares {
+		if held.discard(); held.child != nil {
+			<-held.exited
+		}
 	}
 	p.spares, p.isClosed = nil, true
 }

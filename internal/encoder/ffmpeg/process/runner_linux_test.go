@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -80,7 +81,7 @@ func TestNoSpareLoadsDuringAnUrgentCommand(t *testing.T) {
 	countSpares := func() int {
 		runner.pool.mutex.Lock()
 		defer runner.pool.mutex.Unlock()
-		return len(runner.pool.spares)
+		return len(slices.DeleteFunc(slices.Clone(runner.pool.spares), func(held *spare) bool { return held.child == nil }))
 	}
 	otherPID := runner.pool.spares[1].process.Pid
 	command.IsUrgent = true
@@ -91,6 +92,17 @@ func TestNoSpareLoadsDuringAnUrgentCommand(t *testing.T) {
 	}))
 	waitForState(t, otherPID, "RS")
 	require.Equal(t, 2, countSpares())
+}
+
+func TestFrequentCommandsDoNotDisplaceARareSpare(t *testing.T) {
+	runner, rare := newRunner(t), Command{Arguments: []string{"rare"}}
+	runner.pool.pauseRefill()
+	runner.AddSpare(rare)
+	for range 2 * maxSpareCount {
+		runner.AddSpare(endlessCommand)
+	}
+	require.Len(t, runner.pool.spares, maxSpareCount)
+	require.Zero(t, runner.pool.findSpareLocked(rare))
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {
