@@ -59,7 +59,12 @@ paths:
     get:
       operationId: getMultivariantPlaylist
       summary: Get the multivariant playlist. It creates a session ID if none is given.
-      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/session"
+        - $ref: "#/components/parameters/min_height"
+        - $ref: "#/components/parameters/max_height"
+        - $ref: "#/components/parameters/first_height"
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: {$ref: "#/components/responses/Problem"}
@@ -68,21 +73,36 @@ paths:
     get:
       operationId: getOriginalPlaylist
       summary: Get a multivariant playlist with only the original. A title without one answers 404.
-      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/session"
+        - $ref: "#/components/parameters/min_height"
+        - $ref: "#/components/parameters/max_height"
+        - $ref: "#/components/parameters/first_height"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/encoded.m3u8:
     get:
       operationId: getEncodedPlaylist
       summary: Get a multivariant playlist with only the encoded tracks.
-      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/session"
+        - $ref: "#/components/parameters/min_height"
+        - $ref: "#/components/parameters/max_height"
+        - $ref: "#/components/parameters/first_height"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/all.m3u8:
     get:
       operationId: getCompletePlaylist
       summary: Get the multivariant playlist, with the renditions that the original makes redundant.
-      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/session"}]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/session"
+        - $ref: "#/components/parameters/min_height"
+        - $ref: "#/components/parameters/max_height"
+        - $ref: "#/components/parameters/first_height"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/{version}/{track}/playlist.m3u8:
@@ -101,7 +121,7 @@ paths:
   /v1/titles/{id}/{version}/{track}/{file}:
     get:
       operationId: getSegment
-      summary: Get a segment. A request for a missing one is demand, and is held for up to 8 s.
+      summary: Get a segment. A request for a missing one is demand, and is held for up to 8 s, or 90 s for a stock player.
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/version"
@@ -182,6 +202,10 @@ components:
     version: {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/Version"}}
     track: {name: track, in: path, required: true, schema: {$ref: "#/components/schemas/TrackName"}}
     session: {name: session, in: query, schema: {$ref: "#/components/schemas/SessionID"}}
+    min_height: {name: min_height, in: query, description: Omits lower variants., schema: {$ref: "#/components/schemas/Height"}}
+    max_height: {name: max_height, in: query, description: Omits higher variants., schema: {$ref: "#/components/schemas/Height"}}
+    first_height:
+      {name: first_height, in: query, description: Lists the nearest variant first., schema: {$ref: "#/components/schemas/Height"}}
     session_id: {name: session_id, in: path, required: true, schema: {$ref: "#/components/schemas/SessionID"}}
 
   responses:
@@ -197,6 +221,7 @@ components:
           schema: {type: string, pattern: '^"[0-9a-f]{64}"$'}
         Repr-Digest: {required: true, schema: {type: string, pattern: "^sha-256=:.{44}:$"}}
         Cache-Control: {required: true, schema: {type: string, pattern: "^(public|private), .*immutable$"}}
+        CMSD-Dynamic: {description: The estimated throughput to a stock player (CTA-5006)., schema: {type: string}}
         Server-Timing:
           description: The milliseconds for which the request waited for an encode.
           schema: {type: string, pattern: '^encode-wait;dur=[0-9.]+$'}
@@ -208,6 +233,7 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
+    Height: {type: string, pattern: "^[0-9]+[pP]?$"}
     SessionID: {type: string, minLength: 1, maxLength: 128, description: Chosen by the client. It should be unguessable.}
     Version: {type: string, pattern: "^[0-9a-f]{16}$"}
     TrackName: {type: string, pattern: "^((360p|720p|1080p)(-aligned)?|original|(audio|original-audio|subtitles)-[0-9]+)$"}

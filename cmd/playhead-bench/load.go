@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -49,6 +50,12 @@ func newLoadCommand() *cobra.Command {
 		}
 		if config.Download, err = download.addToTrace(config.Trace); err != nil {
 			return err
+		}
+		if config.Download.ConnectionCount > 0 {
+			calibrated, err := readCalibration(command, *calibrationPaths)
+			if err := cmp.Or(err, calibrated.DescribeTitles(config.Trace)); err != nil {
+				return err
+			}
 		}
 		if *isWarm {
 			config.ReadyAtStart = workload.ListPopularSegments(config.Trace)

@@ -11,6 +11,8 @@ import (
 const (
 	// backgroundSegmentCount lets idle slots work ahead of a player that downloads faster than real time.
 	backgroundSegmentCount = 30
+	// audioLeadCount keeps the ready audio ahead of the video. Shaka survives a refusal of video, but not of audio.
+	audioLeadCount = 5
 	// maxHeldAtSeek is the most requests of one track kind that a player has open when it seeks.
 	maxHeldAtSeek = 2
 )
@@ -129,15 +131,20 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	position := max(v.estimatePosition(now, e), segment.StartOf(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
 	limits := computeIndexCaps(position, e.rate, e.demandTitle, e.isThrottled(now))
 	start := max(e.latestKey.Index, limits.start)
-	// A soon window beyond the request causes more stalls than it prevents (journal/stock-players.md).
-	limits.soonEnd = min(limits.soonEnd, start+1)
+	end := start + backgroundSegmentCount
+	if e.latestKey.Track.Kind() == segment.KindAudio {
+		end += audioLeadCount
+	} else {
+		// A soon window beyond the request causes more stalls than it prevents (journal/stock-players.md).
+		limits.soonEnd = min(limits.soonEnd, start+1)
+	}
 	rankedPlayhead := e.playhead
 	if fastPosition, fastRate := e.rateFilter.estimatePlayhead(); fastRate > 1 && start >= limits.mustEnd && !e.isThrottled(now) {
 		// An inferred rate can be wrong, so it ranks and widens the soon window but never adds must work.
 		position, rankedPlayhead.rate = min(max(position, fastPosition), segment.StartOf(start)), fastRate
 		limits.soonEnd = max(start+1, computeIndexCaps(position, fastRate, e.demandTitle, false).mustEnd)
 	}
-	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: start + backgroundSegmentCount}}
+	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: end}}
 	windows := appendCappedWindows(nil, limits, ahead)
 	// The delivered part of the must window causes no encode, but the scheduler counts it as the session's sustained cost.
 	played := computeIndexCaps(v.estimatePosition(now, e), e.rate, e.demandTitle, false)

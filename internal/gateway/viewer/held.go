@@ -97,7 +97,7 @@ func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key, gracePeriod 
 	}
 	held := v.findHeldRequest(key)
 	held.requestCount--
-	if gracePeriod > 0 && (key.Track == segment.TrackManifest || v.findEstimateAt(key) != nil && v.stated.title != key.Title) {
+	if gracePeriod > 0 && (key.Track == segment.TrackManifest || v.isRecentRequest(key) && v.stated.title != key.Title) {
 		held.retainedUntil = now + gracePeriod
 	}
 	if gracePeriod > 0 && (now-held.attemptedAt-scriptTimeout).Abs() < scriptTimeoutTolerance {
@@ -106,6 +106,11 @@ func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key, gracePeriod 
 		v.timedOutKey = segment.Key{}
 	}
 	v.UpdateDemand(now)
+}
+
+// isRecentRequest reports whether key is the latest request of its track, or the one that this follows as a prefetch.
+func (v *Viewer) isRecentRequest(key segment.Key) bool {
+	return v.findEstimateAt(key) != nil || v.findEstimateAt(key.Title.Key(key.Track, key.Index+1)) != nil
 }
 
 // endRetentions ends the grace periods of the requests that isEnded selects.
