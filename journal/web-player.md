@@ -46,6 +46,28 @@ start. It therefore requested the preceding segment, which lay outside the state
 262.1 s requested the right segment. A click on the timeline now seeks 0.25 s into its segment. Three such cold seeks took
 0.45, 0.40 and 0.35 s, on a later build and a shared machine.
 
+## A freeze just after a seek
+
+A browser plays as soon as it has about 0.2 s. `DemandReporter` now keeps `playbackRate` at 0 until 1.5 s are buffered.
+Five cold seeks each, 1.7 s into a segment, on one single-threaded slot of a loaded machine, timed by presented frames:
+
+| | First frame to second | Longest later gap between frames |
+|---|---|---|
+| No hold | 66 to 83 ms | 116, 133, 166, 299, 316 ms |
+| Hold | 434 to 917 ms | 66 ms in all five |
+
+Motion starts about 0.45 s later, behind a spinner. Not built: `pause()`, which changes the controls and states a pause to
+the scheduler, and delaying the fragment in the loader, which works only in hls.js and hides the target frame.
+
+## Recovery
+
+hls.js answers a failed request by trying other renditions, leaving a manual one, and giving up. The player now stops at the
+first failure and polls the title. With media buffered it resumes loading, and otherwise it builds a new hls.js in the same
+session, which keeps its turn for admission. A 10 s restart of the whole cluster, with subtitles on, caused no stall.
+
+Wrong guesses: that hls.js discards error bodies (they are in `networkDetails`, so the request is no longer repeated), and
+that `video.played` shows where playback started (Chromium adds a range from 0, so the tests read presented frames).
+
 ## Errors
 
 hls.js discards the body of an error response, and took 14 s to give up on a 422. The player now stops at the first 4xx,
@@ -66,3 +88,7 @@ from npm, and without it the page uses native HLS.
 A clock in the picture makes every frame unique, so the title cannot be a looped clip. The video pans over one still
 image. For 30 s of 720p, the pan and the clock cost 0.8 CPU-seconds, and x264 `ultrafast` with the pan costs 5.7 with
 `-crf` and 3.9 with `-qp` (one run each). The title uses `-qp` and lasts 15 minutes.
+
+That cost 109 CPU-seconds. The clock has since moved into default subtitles, and a 20 s pan is looped by stream copy: 10
+CPU-seconds. What remains of a first `make demo` is the Go compiler, 360 CPU-seconds with an empty cache. The demo no longer
+builds `playhead-bench` (39 more), and `npm ci` (15 s) runs beside the compiler.

@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// journal/title-search.md has the measurements behind these sizes.
+// journal/title-search.md has measurements with these sizes.
 const (
 	namesPerBlock   = 256
 	filterIndexBits = 14
