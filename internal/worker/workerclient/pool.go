@@ -5,24 +5,23 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/dimora/playhead/internal/rpc"
-	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
 	reconnectInterval = 500 * time.Millisecond
-	// avoidancePeriod is the time for which other workers are preferred to one that was slow or failed.
-	avoidancePeriod = 2 * time.Second
+	// maxCallsPerWorker bounds the responses that wait in a worker's memory for a congested link.
+	maxCallsPerWorker = 32
 )
 
 // Unsealer opens the responses for encrypted titles, as keyring.Keyring does.
@@ -36,6 +35,9 @@ type Pool struct {
 	unsealer  Unsealer
 	logger    *slog.Logger
 
+	// meanLatency is a moving average over the calls to all workers, in nanoseconds.
+	meanLatency atomic.Int64
+
 	mutex   sync.RWMutex
 	workers map[string]*worker
 }
@@ -43,7 +45,8 @@ type Pool struct {
 type worker struct {
 	connection  *grpc.ClientConn
 	addressHash uint64
-	isAvoided   atomic.Bool
+	callSlots   *semaphore.Weighted
+	latestCall  atomic.Pointer[latencySample]
 }
 
 // NewPool returns a pool without workers. unsealer is required only for encrypted titles. The caller must call Run.
@@ -78,7 +81,9 @@ func (p *Pool) SetWorkers(addresses []string) {
 			continue
 		}
 		connection.Connect()
-		p.workers[address] = &worker{connection: connection, addressHash: segment.HashTitle(address)}
+		p.workers[address] = &worker{
+			connection: connection, addressHash: segment.HashTitle(address), callSlots: semaphore.NewWeighted(maxCallsPerWorker),
+		}
 	}
 	for address, member := range removed {
 		delete(p.workers, address)
@@ -90,30 +95,7 @@ func (p *Pool) SetWorkers(addresses []string) {
 // HasReachableWorker reports whether a remux is expected to succeed.
 func (p *Pool) HasReachableWorker() bool { return p.selectWorker(0, nil) != nil }
 
-// selectWorker returns the reachable worker outside excluded with the highest rendezvous weight, or nil.
-func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) (selected *worker) {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	var highestWeight uint64
-	for _, candidate := range p.workers {
-		weight := schedulerclient.ComputeShardWeight(candidate.addressHash, routingHash) >> 1
-		if !candidate.isAvoided.Load() {
-			weight |= 1 << 63
-		}
-		if weight >= highestWeight && candidate.isReachable() && !slices.Contains(excluded, candidate) {
-			selected, highestWeight = candidate, weight
-		}
-	}
-	return selected
-}
-
 func (w *worker) isReachable() bool {
 	state := w.connection.GetState()
 	return state == connectivity.Ready || state == connectivity.Idle
-}
-
-func (w *worker) startAvoidance() {
-	if !w.isAvoided.Swap(true) {
-		time.AfterFunc(avoidancePeriod, func() { w.isAvoided.Store(false) })
-	}
 }

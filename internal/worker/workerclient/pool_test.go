@@ -66,3 +66,14 @@ func TestFailureOfEveryWorkerKeepsItsCode(t *testing.T) {
 		require.Equal(t, code, problem.GetCode(err))
 	}
 }
+
+func TestRequestsLeaveOnlyAWorkerThatIsSlowerThanItsAlternative(t *testing.T) {
+	pool := startPool(t, 3)
+	first := pool.selectWorker(7, nil)
+	second := pool.selectWorker(7, []*worker{first})
+	pool.recordLatency(first, time.Minute)
+	require.Same(t, second, pool.selectWorker(7, nil))
+	pool.recordLatency(second, 40*time.Second)
+	require.Same(t, first, pool.selectWorker(7, nil))
+	require.Equal(t, maxHedgeDelay, pool.computeHedgeDelay())
+}

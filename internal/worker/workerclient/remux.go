@@ -15,8 +15,6 @@ const (
 	// routingPeriod is the media time of a title that goes to one worker, which then has its index
 	// and source blocks cached. It is short enough to spread a popular title over many workers.
 	routingPeriod = time.Minute
-	// firstHedgeDelay is the time after which a second worker is asked. Each later delay is twice as long.
-	firstHedgeDelay = 300 * time.Millisecond
 	// maxFailureCount is the number of workers that must report a transient failure before the caller gets it.
 	maxFailureCount = 3
 	// workerPollInterval applies while no worker is reachable.
@@ -60,10 +58,10 @@ func (p *Pool) sendHedged(
 	var asked []*worker
 	var lastFailure error
 	responses, pendingCount, failureCount := make(chan *workerpb.RemuxResponse), 0, 0
-	for hedgeDelay := firstHedgeDelay; ; {
+	for hedgeDelay := p.computeHedgeDelay(); ; {
 		if next := p.selectWorker(routingHash, asked); next != nil {
 			asked, pendingCount = append(asked, next), pendingCount+1
-			go next.sendRequest(ctx, request, responses)
+			go p.sendRequest(ctx, next, request, responses)
 		} else if pendingCount == 0 {
 			return nil, lastFailure
 		}
@@ -71,7 +69,6 @@ func (p *Pool) sendHedged(
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-time.After(hedgeDelay):
-			asked[len(asked)-1].startAvoidance()
 			hedgeDelay *= 2
 		case response := <-responses:
 			pendingCount--
@@ -89,11 +86,16 @@ func (p *Pool) sendHedged(
 }
 
 // sendRequest delivers the response, or nil if the call fails.
-func (w *worker) sendRequest(ctx context.Context, request *workerpb.RemuxRequest, responses chan<- *workerpb.RemuxResponse) {
-	response, err := workerpb.NewRemuxServiceClient(w.connection).Remux(ctx, request)
-	if err != nil && ctx.Err() == nil {
-		w.startAvoidance()
+func (p *Pool) sendRequest(
+	ctx context.Context, member *worker, request *workerpb.RemuxRequest, responses chan<- *workerpb.RemuxResponse,
+) {
+	startTime := time.Now()
+	var response *workerpb.RemuxResponse
+	if member.callSlots.Acquire(ctx, 1) == nil {
+		response, _ = workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, request)
+		member.callSlots.Release(1)
 	}
+	p.recordLatency(member, time.Since(startTime))
 	select {
 	case responses <- response:
 	case <-ctx.Done():

@@ -3,9 +3,12 @@
 package remux
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
@@ -29,7 +32,11 @@ type Source struct {
 	LoadPage    container.PageLoader
 	// Pages is needed only by NewPlan.
 	Pages container.Pages
+	// packetBuffer, if set, is the memory that the one call of readFrames uses.
+	packetBuffer *[]byte
 }
+
+var packetBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Plan holds the decisions of the probe that the bytes of segments depend on. Its JSON form is stored.
 type Plan struct {
@@ -41,6 +48,9 @@ type Plan struct {
 // BuildSegment returns the segment at index of a copied track of manifest. It
 // fails with problem.UnsupportedMedia if those packets would not play correctly.
 func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) ([]byte, error) {
+	source = new(*source)
+	source.packetBuffer = packetBuffers.Get().(*[]byte)
+	defer packetBuffers.Put(source.packetBuffer)
 	var samples []mp4.FullSample
 	var err error
 	if ordinal := track.Track.ToEncoded().Ordinal(); track.Track == segment.TrackOriginal {
@@ -61,7 +71,7 @@ func (s *Source) findExcerpt(stream *probe.Stream, kind segment.TrackKind, start
 		input.Window{Stream: stream, Kind: kind, Start: origin + start, End: origin + end})
 }
 
-// readFrames returns the codec frames of each of samples. It reads their bytes only, into one allocation.
+// readFrames returns the codec frames of each of samples. It reads their bytes only, into one buffer.
 func (s *Source) readFrames(samples []container.Sample) ([][][]byte, error) {
 	var totalBytes int64
 	for _, sample := range samples {
@@ -71,7 +81,9 @@ func (s *Source) readFrames(samples []container.Sample) ([][][]byte, error) {
 			return nil, problem.Errorf(problem.SourceDamaged, "the source is truncated within the packet at offset %d", sample.Offset)
 		}
 	}
-	buffer, frames := make([]byte, totalBytes), make([][][]byte, len(samples))
+	memory := cmp.Or(s.packetBuffer, new([]byte))
+	*memory = slices.Grow((*memory)[:0], int(totalBytes))
+	buffer, frames := (*memory)[:totalBytes], make([][][]byte, len(samples))
 	for index, sample := range samples {
 		count, err := s.Content.ReadAt(buffer[:sample.Size], sample.Offset)
 		if int64(count) == sample.Size {

@@ -1,0 +1,66 @@
+package workerclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+)
+
+// All thresholds are relative to other workers. Fixed ones make a loaded cluster
+// duplicate its requests and concentrate them on a few workers: see journal/originals.md.
+const (
+	// A request goes to its second worker if the first takes over spillLatencyRatio times as long, plus spillMargin.
+	spillLatencyRatio = 2
+	spillMargin       = 100 * time.Millisecond
+	sampleLifetime    = 500 * time.Millisecond
+	// A request is hedged after hedgeLatencyRatio times the mean latency, within these limits.
+	hedgeLatencyRatio = 5
+	minHedgeDelay     = 300 * time.Millisecond
+	maxHedgeDelay     = 2 * time.Second
+	meanSampleCount   = 64
+)
+
+type latencySample struct {
+	latency    time.Duration
+	measuredAt time.Time
+}
+
+// selectWorker returns one of the two reachable workers outside excluded with the highest rendezvous weights, or nil.
+func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) *worker {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	var first, second *worker
+	var firstWeight, secondWeight uint64
+	for _, candidate := range p.workers {
+		switch weight := schedulerclient.ComputeShardWeight(candidate.addressHash, routingHash); {
+		case weight < secondWeight || !candidate.isReachable() || slices.Contains(excluded, candidate):
+		case weight < firstWeight:
+			second, secondWeight = candidate, weight
+		default:
+			first, firstWeight, second, secondWeight = candidate, weight, first, firstWeight
+		}
+	}
+	if second != nil && p.estimateLatency(first) > spillLatencyRatio*p.estimateLatency(second)+spillMargin {
+		return second
+	}
+	return first
+}
+
+func (p *Pool) estimateLatency(member *worker) time.Duration {
+	if sample := member.latestCall.Load(); sample != nil && time.Since(sample.measuredAt) < sampleLifetime+sample.latency {
+		return sample.latency
+	}
+	return time.Duration(p.meanLatency.Load())
+}
+
+// recordLatency also takes the time until a call was cancelled. Concurrent calls can lose a sample of the mean.
+func (p *Pool) recordLatency(member *worker, latency time.Duration) {
+	member.latestCall.Store(&latencySample{latency: latency, measuredAt: time.Now()})
+	mean := p.meanLatency.Load()
+	p.meanLatency.Store(mean + (int64(latency)-mean)/meanSampleCount)
+}
+
+func (p *Pool) computeHedgeDelay() time.Duration {
+	return min(max(hedgeLatencyRatio*time.Duration(p.meanLatency.Load()), minHedgeDelay), maxHedgeDelay)
+}
