@@ -1,7 +1,6 @@
 package slots
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/scheduler/claim"
@@ -10,19 +9,18 @@ import (
 // Short claims are requested in batches, because each round trip
 // takes CPU time from the encodes. journal/worker-overhead.md has the measurements.
 const (
-	// batchCost is the encode time of one batch.
-	batchCost      = 125 * time.Millisecond
-	maxBatchLength = 8
-	// minPushQueueSlack is the queue slack below which batched slots refuse pushes. Much
-	// of such a queue is about to be urgent, and batches take it with fewer messages.
-	minPushQueueSlack = 100 * time.Millisecond
+	// minBatchCost and maxBatchCost bound the encode time of one batch.
+	minBatchCost, maxBatchCost = 20 * time.Millisecond, 125 * time.Millisecond
+	maxBatchLength             = 8
 )
 
-// computeBatchLength returns the number of claims to request for one slot.
-func (m *Manager) computeBatchLength() int {
+// computeBatchLength returns the number of claims to request for one slot from a queue with queueSlack.
+// A queue that is overdue by some time holds about that much work for every slot, so a batch of half of it delays nothing.
+func (m *Manager) computeBatchLength(queueSlack time.Duration) int {
 	if m.meanCost == 0 {
 		return 1
 	}
+	batchCost := min(max(-queueSlack/2, minBatchCost), maxBatchCost)
 	return min(max(int(batchCost/m.meanCost), 1), maxBatchLength)
 }
 
@@ -33,11 +31,4 @@ func (m *Manager) recordCost(received claim.Claim) {
 		m.meanCost = cost
 	}
 	m.meanCost += (cost - m.meanCost) / 16
-}
-
-// isRefusingPushes reports whether the slot of held takes only requested claims.
-func (m *Manager) isRefusingPushes(held *job) bool {
-	return held.isShort() && m.computeBatchLength() > 1 && slices.ContainsFunc(m.links, func(shardLink *link) bool {
-		return shardLink.isResponsive() && shardLink.hasWork && shardLink.queueSlack < minPushQueueSlack
-	})
 }

@@ -16,11 +16,16 @@ func newAssignment(id claim.ID, slack, cost time.Duration) claim.Assignment {
 	return claim.Assignment{Claims: []claim.Claim{assigned}}
 }
 
-func TestTheBatchLengthFollowsTheClaimCost(t *testing.T) {
-	for costMilliseconds, expectedCount := range map[time.Duration]int{1: 8, 25: 5, 60: 2, 100: 1, 150: 1, 151: 0} {
+func TestTheBatchLengthFollowsTheClaimCostAndTheBacklog(t *testing.T) {
+	for _, testCase := range []struct {
+		costMilliseconds, overdueMilliseconds time.Duration
+		expectedCount                         int
+	}{{1, 0, 8}, {25, 0, 1}, {25, 25, 1}, {25, 150, 3}, {25, 900, 5}, {60, 900, 2}, {150, 900, 1}, {151, 900, 0}} {
 		h := newHarness(t, 1, 1)
-		h.ApplyAssignment(h.now, 0, newAssignment(1, 0, costMilliseconds*time.Millisecond))
-		require.Equal(t, expectedCount, h.lastReports[0].RequestCount, "cost of %d ms", costMilliseconds)
+		assignment := newAssignment(1, 0, testCase.costMilliseconds*time.Millisecond)
+		assignment.QueueSlack = -testCase.overdueMilliseconds * time.Millisecond
+		h.ApplyAssignment(h.now, 0, assignment)
+		require.Equal(t, testCase.expectedCount, h.lastReports[0].RequestCount, "%+v", testCase)
 	}
 }
 
@@ -31,16 +36,6 @@ func TestOneLongClaimEndsBatching(t *testing.T) {
 	}
 	h.ApplyAssignment(h.now, 0, claim.Assignment{})
 	require.Equal(t, 3, h.lastReports[0].RequestCount, "one claim for the free slot and for each short encode")
-}
-
-func TestABatchedSlotRefusesPushesWhileAQueueIsUrgent(t *testing.T) {
-	for queueSlack, expectedSlack := range map[time.Duration]time.Duration{0: claim.ReservedSlack, time.Second: time.Minute} {
-		h := newHarness(t, 1, 1)
-		assignment := newAssignment(1, time.Minute, 25*time.Millisecond)
-		assignment.QueueSlack = queueSlack
-		h.ApplyAssignment(h.now, 0, assignment)
-		require.Equal(t, claim.Slots{expectedSlack}, h.lastReports[0].Slots)
-	}
 }
 
 func TestABatchIsReleasedBehindAnEncodeThatOverruns(t *testing.T) {

@@ -103,7 +103,7 @@ func (m *Manager) releaseWaitingJobs() {
 			m.releaseJob(held)
 		}
 	}
-	for len(m.waiting) > m.config.SlotCount*m.computeBatchLength()+1 {
+	for len(m.waiting) > m.config.SlotCount*m.computeBatchLength(claim.ReservedSlack)+1 {
 		m.releaseJob(slices.MaxFunc(m.waiting, compareSlack))
 	}
 }

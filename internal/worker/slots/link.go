@@ -126,7 +126,7 @@ func (m *Manager) requestClaims() {
 		}
 	}
 	if count > 0 && mostUrgent != nil && m.isTakingClaims() {
-		mostUrgent.report.RequestCount += count * m.computeBatchLength()
+		mostUrgent.report.RequestCount += count * m.computeBatchLength(mostUrgent.queueSlack)
 	}
 }
 
@@ -146,11 +146,7 @@ func (m *Manager) computeSlots() claim.Slots {
 	}
 	slots, freeSlack := m.slotBuffer[:0], claim.IdleSlack
 	for _, held := range m.running {
-		if m.isRefusingPushes(held) {
-			slots = append(slots, claim.ReservedSlack)
-		} else {
-			slots = append(slots, held.Slack)
-		}
+		slots = append(slots, held.Slack)
 	}
 	for _, shardLink := range m.links {
 		if !shardLink.isResponsive() {
