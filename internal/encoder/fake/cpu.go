@@ -15,21 +15,13 @@ import (
 // the cost and the reaction to a suspension.
 const stepsPerCheck = 20_000
 
-// consumeCPU calls work, then computes until the thread has consumed cost of CPU time in all.
+// maxBurstCost is below the 10 ms after which the runtime preempts a goroutine. Preempting one that is locked
+// to its thread puts that thread to sleep until a second thread has woken it, which idles the slot.
+const maxBurstCost = 4 * time.Millisecond
+
+// consumeCPU calls work, then computes until its threads have consumed cost of CPU time in all.
 func consumeCPU(ctx context.Context, cost time.Duration, suspension *encoder.Suspension, work func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	start, err := readThreadCPUTime()
-	if err != nil {
-		return err
-	}
-	if err := work(); err != nil {
-		return err
-	}
-	for state := uint64(1); ctx.Err() == nil; runtime.KeepAlive(state) {
-		if now, err := readThreadCPUTime(); err != nil || now-start >= cost {
-			return err
-		}
+	for ctx.Err() == nil {
 		if isSuspended, changed := suspension.GetState(); isSuspended {
 			select {
 			case <-changed:
@@ -37,13 +29,40 @@ func consumeCPU(ctx context.Context, cost time.Duration, suspension *encoder.Sus
 			}
 			continue
 		}
+		consumed, err := runBurst(ctx, min(cost, maxBurstCost), suspension, work)
+		if cost -= consumed; err != nil || cost <= 0 {
+			return err
+		}
+		work = func() error { return nil }
+		runtime.Gosched()
+	}
+	return ctx.Err()
+}
+
+// runBurst is consumeCPU on one thread. It ends early at a suspension or cancellation.
+func runBurst(
+	ctx context.Context, cost time.Duration, suspension *encoder.Suspension, work func() error,
+) (consumed time.Duration, err error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	start, err := readThreadCPUTime()
+	if err != nil {
+		return 0, err
+	}
+	if err := work(); err != nil {
+		return 0, err
+	}
+	for state := uint64(1); ; runtime.KeepAlive(state) {
+		now, err := readThreadCPUTime()
+		if isSuspended, _ := suspension.GetState(); err != nil || now-start >= cost || isSuspended || ctx.Err() != nil {
+			return now - start, err
+		}
 		for range stepsPerCheck {
 			state ^= state << 13
 			state ^= state >> 7
 			state ^= state << 17
 		}
 	}
-	return ctx.Err()
 }
 
 func readThreadCPUTime() (time.Duration, error) {
