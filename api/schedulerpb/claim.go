@@ -140,7 +140,8 @@ func EncodeReport(report claim.Report) *Report {
 		encoded := &Outcome{
 			Id: uint64(outcome.ID), Kind: uint32(outcome.Kind), Key: outcome.Key.AppendTo(make([]byte, 0, segment.KeySize)),
 			Tier: uint32(outcome.Tier), BusyTimeUs: outcome.BusyTime.Microseconds(), IsCostSample: outcome.IsCostSample,
-			EncodedPart: outcome.EncodedPart,
+			PublishTimeUs: outcome.PublishTime.Microseconds(),
+			EncodedPart:   outcome.EncodedPart,
 		}
 		if outcome.Err != nil {
 			// Protocol buffers reject invalid UTF-8, which an encoder's output can contain.
@@ -187,6 +188,7 @@ func (x *Outcome) decode() (claim.Outcome, error) {
 	outcome := claim.Outcome{
 		ID: claim.ID(x.GetId()), Kind: claim.OutcomeKind(x.GetKind()), Key: key, Tier: demand.Tier(x.GetTier()),
 		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(), EncodedPart: x.GetEncodedPart(),
+		PublishTime: DecodeDuration(x.GetPublishTimeUs()),
 	}
 	if outcome.Kind == claim.Failed {
 		outcome.Err = problem.Errorf(problem.Code(x.GetErrorCode()), "%s", x.GetErrorMessage())

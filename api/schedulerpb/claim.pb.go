@@ -568,6 +568,7 @@ type Outcome struct {
 	ErrorCode     string `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorMessage  string `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	EncodedPart   []byte `protobuf:"bytes,9,opt,name=encoded_part,json=encodedPart,proto3" json:"encoded_part,omitempty"`
+	PublishTimeUs int64  `protobuf:"varint,10,opt,name=publish_time_us,json=publishTimeUs,proto3" json:"publish_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +664,13 @@ func (x *Outcome) GetEncodedPart() []byte {
 		return x.EncodedPart
 	}
 	return nil
+}
+
+func (x *Outcome) GetPublishTimeUs() int64 {
+	if x != nil {
+		return x.PublishTimeUs
+	}
+	return 0
 }
 
 type Report struct {
@@ -830,7 +838,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x06claims\x18\x04 \x03(\v2\x1c.playhead.scheduler.v1.ClaimR\x06claims\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x05 \x01(\rR\tcoreCount\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x82\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xaa\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x10\n" +
@@ -842,7 +850,9 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12!\n" +
-	"\fencoded_part\x18\t \x01(\fR\vencodedPart\"\xd1\x03\n" +
+	"\fencoded_part\x18\t \x01(\fR\vencodedPart\x12&\n" +
+	"\x0fpublish_time_us\x18\n" +
+	" \x01(\x03R\rpublishTimeUs\"\xd1\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +

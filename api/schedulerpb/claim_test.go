@@ -31,7 +31,8 @@ var (
 		},
 		Outcomes: []claim.Outcome{{
 			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon, EncodedPart: []byte{1},
-			BusyTime: time.Second, IsCostSample: true, Err: problem.Errorf(problem.WrongKey, "no identity matches"),
+			BusyTime: time.Second, PublishTime: time.Minute, IsCostSample: true,
+			Err: problem.Errorf(problem.WrongKey, "no identity matches"),
 		}},
 		Slots:     claim.Slots{claim.IdleSlack, claim.ReservedSlack},
 		PushCount: 1, RequestCount: 2, IsHeartbeat: true, BackgroundShardCount: 3, OtherShards: claim.ShardLoad{Slots: 1.5},

@@ -301,8 +301,12 @@ type DemandBatch struct {
 	// Set on the first batch of a stream.
 	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
 	// Demand that has moved to another shard. Its running encodes are finished.
-	MovedIds      []uint64   `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
-	Node          *NodeState `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	MovedIds []uint64   `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
+	Node     *NodeState `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	// The latest ShardState.uptime_us received, from which the shard measures the round trip.
+	EchoedUptimeUs int64 `protobuf:"varint,7,opt,name=echoed_uptime_us,json=echoedUptimeUs,proto3" json:"echoed_uptime_us,omitempty"`
+	// The time for which the gateway's reads from the store are queued.
+	ReadDelayUs   int64 `protobuf:"varint,8,opt,name=read_delay_us,json=readDelayUs,proto3" json:"read_delay_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +376,20 @@ func (x *DemandBatch) GetNode() *NodeState {
 	return nil
 }
 
+func (x *DemandBatch) GetEchoedUptimeUs() int64 {
+	if x != nil {
+		return x.EchoedUptimeUs
+	}
+	return 0
+}
+
+func (x *DemandBatch) GetReadDelayUs() int64 {
+	if x != nil {
+		return x.ReadDelayUs
+	}
+	return 0
+}
+
 type DemandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent in answer to a batch, at most once per scheduler tick.
@@ -439,6 +457,7 @@ type ShardState struct {
 	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
 	// The number of worker slots that the shard reaches.
 	SlotCount uint32 `protobuf:"varint,7,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	UptimeUs  int64  `protobuf:"varint,8,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	// The demand.Session IDs of this stream that have started (true) or stopped (false) waiting for admission.
 	WaitingChanges map[uint64]bool `protobuf:"bytes,12,rep,name=waiting_changes,json=waitingChanges,proto3" json:"waiting_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// demand.Admission.FittingRenditionCount.
@@ -524,6 +543,13 @@ func (x *ShardState) GetWaitingTitlesLength() uint32 {
 func (x *ShardState) GetSlotCount() uint32 {
 	if x != nil {
 		return x.SlotCount
+	}
+	return 0
+}
+
+func (x *ShardState) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
 	}
 	return 0
 }
@@ -692,16 +718,18 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\tR\x05fault\"\xe5\x01\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05fault\"\xb3\x02\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12\x1b\n" +
 	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIds\x124\n" +
-	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04nodeJ\x04\b\x03\x10\x04\"\x82\x01\n" +
+	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x12(\n" +
+	"\x10echoed_uptime_us\x18\a \x01(\x03R\x0eechoedUptimeUs\x12\"\n" +
+	"\rread_delay_us\x18\b \x01(\x03R\vreadDelayUsJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xa3\x04\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xc0\x04\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -713,7 +741,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x14waiting_titles_start\x18\x05 \x01(\aR\x12waitingTitlesStart\x122\n" +
 	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\a \x01(\rR\tslotCount\x12^\n" +
+	"slot_count\x18\a \x01(\rR\tslotCount\x12\x1b\n" +
+	"\tuptime_us\x18\b \x01(\x03R\buptimeUs\x12^\n" +
 	"\x0fwaiting_changes\x18\f \x03(\v25.playhead.scheduler.v1.ShardState.WaitingChangesEntryR\x0ewaitingChanges\x126\n" +
 	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12;\n" +
 	"\aworkers\x18\x0f \x01(\v2!.playhead.scheduler.v1.WorkerListR\aworkers\x1aA\n" +

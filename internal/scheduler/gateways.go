@@ -19,6 +19,8 @@ const (
 	gatewayTimeout = 3 * time.Second
 	// demandsPerUpdate keeps a large batch from delaying workers' requests.
 	demandsPerUpdate = 128
+	// maxIdleEchoAge is two of a gateway's heartbeat intervals: each heartbeat echoes the answer to the previous one.
+	maxIdleEchoAge = 200 * time.Millisecond
 	// waitingReportInterval bounds the time spent on a long admission queue.
 	waitingReportInterval = 400 * time.Millisecond
 )
@@ -30,6 +32,8 @@ type gateway struct {
 	outbox      *stream.Outbox[*schedulerpb.DemandReply]
 	silentTicks int
 	sentWorkers *schedulerpb.WorkerList
+	// echoedUptime and readDelay are those of the latest batch.
+	echoedUptime, readDelay time.Duration
 	// wasWaitReported has an entry for each session that may be waiting for admission.
 	wasWaitReported map[demand.ID]bool
 	waitsReportedAt time.Time
@@ -66,6 +70,8 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 			s.sendStateLocked(sender)
 		}
 		sender.silentTicks = 0
+		sender.echoedUptime = schedulerpb.DecodeDuration(batch.GetEchoedUptimeUs())
+		sender.readDelay = schedulerpb.DecodeDuration(batch.GetReadDelayUs())
 		if batch.GetGatewayName() != "" && sender.name == "" && !sender.outbox.IsClosed() {
 			sender.name = batch.GetGatewayName()
 			s.gatewayRoster.addStream(sender.name)
@@ -117,6 +123,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 	state := &schedulerpb.ShardState{
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
 		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
+		UptimeUs:  time.Since(s.startedAt).Microseconds(),
 		SlotCount: uint32(s.dispatcher.CountSlots()), WaitingChanges: s.takeWaitingChangesLocked(receiver),
 		FittingRenditionCount: uint32(admission.FittingRenditionCount),
 	}
@@ -159,6 +166,15 @@ func (s *server) closeSilentGatewaysLocked() {
 	for _, checked := range s.gateways {
 		if checked.silentTicks++; checked.silentTicks > int(gatewayTimeout/claim.TickInterval) {
 			checked.outbox.Close(fmt.Errorf("gateway %s sent no heartbeat for %s", checked.name, gatewayTimeout))
+		}
+	}
+}
+
+// measureGatewayDelaysLocked covers the CPU and the link of each gateway and of this shard, and reads from the store.
+func (s *server) measureGatewayDelaysLocked(now time.Duration) {
+	for id, measured := range s.gateways {
+		if measured.echoedUptime > 0 {
+			s.dispatcher.SetGatewayDelay(id, max(now-measured.echoedUptime-maxIdleEchoAge, measured.readDelay))
 		}
 	}
 }

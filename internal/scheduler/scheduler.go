@@ -175,6 +175,7 @@ func (s *server) tick() {
 			s.storeOutageTicks = 0
 		}
 		s.closeSilentGatewaysLocked()
+		s.measureGatewayDelaysLocked(now)
 		s.dispatcher.SetStoreAdmission(admission)
 		s.dispatcher.Tick(now)
 	})

@@ -34,6 +34,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
+		IsDue: started.Slack < segment.Duration,
 		OnEncoded: func(_ uint32, encodedPart []byte) {
 			w.update(func(now time.Duration) {
 				if w.manager.HandleEncoded(now, started.ID, encodedPart) {

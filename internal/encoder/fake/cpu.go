@@ -17,7 +17,7 @@ const stepsPerCheck = 20_000
 
 // maxBurstCost is below the 10 ms after which the runtime preempts a goroutine. Preempting one that is locked
 // to its thread puts that thread to sleep until a second thread has woken it, which idles the slot.
-const maxBurstCost = 4 * time.Millisecond
+const maxBurstCost = 8 * time.Millisecond
 
 // consumeCPU calls work, then computes until its threads have consumed cost of CPU time in all.
 func consumeCPU(ctx context.Context, cost time.Duration, suspension *encoder.Suspension, work func() error) error {

@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strconv"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -72,7 +75,10 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	if status >= http.StatusInternalServerError && code != problem.Busy {
 		s.Monitor.RecordServerError(err)
 	}
-	if status >= http.StatusInternalServerError {
+	if errors.Is(err, sessions.ErrTooManyNewcomers) {
+		// Retries then come no more often than if the request had been held.
+		header.Set("Retry-After", strconv.Itoa(int(viewer.RequestTimeout.Seconds())))
+	} else if status >= http.StatusInternalServerError {
 		header.Set("Retry-After", "1")
 	} else if status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")

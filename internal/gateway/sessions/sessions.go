@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -23,12 +24,17 @@ const (
 	maxHeldRequests = 200_000
 )
 
+// ErrTooManyNewcomers refuses a request so that a connection remains for a viewer who is playing.
+var ErrTooManyNewcomers = problem.Errorf(problem.Busy, "held requests use half of the gateway's limit on open files")
+
 // Table is safe for concurrent use.
 type Table struct {
 	sink      viewer.Sink
 	startedAt time.Time
 	seed      maphash.Seed
 	shards    [shardCount]shard
+	// newcomerHoldLimit is the heldCount from which only sessions that have played can add to it.
+	newcomerHoldLimit int64
 
 	lastDemandID atomic.Uint64
 	sessionCount atomic.Int64
@@ -45,6 +51,9 @@ type shard struct {
 // NewTable returns an empty table whose viewers send their demand to sink. The caller must call Run.
 func NewTable(sink viewer.Sink) *Table {
 	table := &Table{sink: sink, startedAt: time.Now(), seed: maphash.MakeSeed()}
+	var fileLimit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
+	table.newcomerHoldLimit = int64(fileLimit.Cur / 2)
 	for offset := range table.shards {
 		table.shards[offset].group = NewGroup(sink, table.allocateDemandIDs)
 	}
@@ -81,7 +90,13 @@ func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCou
 		hash = maphash.Comparable(t.seed, key)
 	}
 	var hold Hold
-	t.useGroup(hash, func(now time.Duration, g *Group) { hold, err = g.HoldRequest(now, id, title, key, extraCount) })
+	t.useGroup(hash, func(now time.Duration, g *Group) {
+		if t.heldCount.Load() >= t.newcomerHoldLimit && (id.Name == "" || !g.GetViewer(now, id).HasPlayed()) {
+			err = ErrTooManyNewcomers
+		} else {
+			hold, err = g.HoldRequest(now, id, title, key, extraCount)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}

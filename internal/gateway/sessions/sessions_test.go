@@ -31,3 +31,19 @@ func TestEvictionBoundsSessionsAndTheirDemand(t *testing.T) {
 	require.EqualValues(t, shardCount*maxSessionsPerShard, table.CountSessions())
 	require.EqualValues(t, table.CountSessions()-1, len(demands))
 }
+
+func TestNewcomersLeaveConnectionsForPlayingSessions(t *testing.T) {
+	table, title := NewTable(demandSet{}), viewer.Title{TitleRef: segment.NewTitleRef("film", "", "", 0), Duration: time.Hour}
+	table.newcomerHoldLimit = 1
+	table.UseViewer(ID{Name: "playing"}, func(now time.Duration, v *viewer.Viewer) {
+		v.StateDemand(now, viewer.Statement{Title: title, Rate: 1})
+		v.StateDemand(now, viewer.Statement{Title: title, Rate: 1, Position: time.Millisecond})
+	})
+	for _, testCase := range []struct {
+		name     string
+		expected error
+	}{{"first", nil}, {"second", ErrTooManyNewcomers}, {"", ErrTooManyNewcomers}, {"playing", nil}} {
+		_, err := table.HoldRequest(ID{Name: testCase.name}, title, title.Key(segment.Track360p, 0), 0)
+		require.Equal(t, testCase.expected, err, testCase.name)
+	}
+}

@@ -49,8 +49,8 @@ type flowQueue struct {
 }
 
 type readWaiter struct {
-	arrivedAt time.Time
-	granted   chan struct{}
+	arrivedAt, queuedAt time.Time
+	granted             chan struct{}
 }
 
 func newReadQueue(slotCount int) *readQueue {
@@ -71,7 +71,7 @@ func (q *readQueue) acquireSlot(ctx context.Context) error {
 		owner = &flowQueue{id: flow.ID}
 		owner.turn, q.flows[flow.ID] = q.turns.PushBack(owner), owner
 	}
-	waiter := &readWaiter{arrivedAt: cmp.Or(flow.ArrivedAt, time.Now()), granted: make(chan struct{})}
+	waiter := &readWaiter{arrivedAt: cmp.Or(flow.ArrivedAt, time.Now()), queuedAt: time.Now(), granted: make(chan struct{})}
 	element := owner.waiters.PushBack(waiter)
 	for element.Prev() != nil && element.Prev().Value.(*readWaiter).arrivedAt.After(waiter.arrivedAt) {
 		owner.waiters.MoveBefore(element, element.Prev())
@@ -114,4 +114,14 @@ func (q *readQueue) removeWaiterLocked(owner *flowQueue, element *list.Element) 
 		q.turns.Remove(owner.turn)
 		delete(q.flows, owner.id)
 	}
+}
+
+// GetReadDelay returns the age of the oldest queued read of the next flow, or zero if no read is queued.
+func (v *View) GetReadDelay() time.Duration {
+	v.readQueue.mutex.Lock()
+	defer v.readQueue.mutex.Unlock()
+	if next := v.readQueue.turns.Front(); next != nil {
+		return time.Since(next.Value.(*flowQueue).waiters.Front().Value.(*readWaiter).queuedAt)
+	}
+	return 0
 }

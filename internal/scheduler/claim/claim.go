@@ -154,6 +154,8 @@ type Outcome struct {
 	Tier demand.Tier
 	// BusyTime is the slot time spent on the segment.
 	BusyTime time.Duration
+	// PublishTime is the duration of the publish of a Published outcome.
+	PublishTime time.Duration
 	// IsCostSample means that BusyTime is that of one complete single-threaded encode.
 	IsCostSample bool
 	// EncodedPart is the result of a claim for a part. Shards pass it on unread.

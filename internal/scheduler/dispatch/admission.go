@@ -59,7 +59,7 @@ func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
 // reviewAdmission moves the session of current into or out of the waiting queue.
 func (d *Dispatcher) reviewAdmission(current *viewer) {
 	reviewed := current.session
-	if reviewed.isAdmitted || reviewed.stage == demand.LoneRequest {
+	if reviewed.isAdmitted || reviewed.stage == demand.LoneRequest && !d.congestion.isLimiting(current) {
 		return
 	}
 	if d.estimateLoad(reviewed) == 0 {
@@ -91,7 +91,13 @@ func (d *Dispatcher) convertToSlots(load float64) float64 {
 }
 
 // CountWaitingSessions returns the number of sessions that wait for admission.
-func (d *Dispatcher) CountWaitingSessions() int { return len(d.admission.waiting) }
+func (d *Dispatcher) CountWaitingSessions() int {
+	count := len(d.admission.waiting)
+	for _, gateway := range d.congestion.gateways {
+		count += len(gateway.waiting)
+	}
+	return count
+}
 
 // DescribeLoad returns the load of the shard's admitted sessions.
 func (d *Dispatcher) DescribeLoad() claim.ShardLoad {
@@ -128,6 +134,13 @@ func (d *Dispatcher) admitWaitingSessions() {
 			first.stage == demand.Playing && !first.isDisplaced && (usedSlots <= maxPlayingLoad*float64(d.slotCount) || d.slotCount == 0)
 		if load > 0 && !isIdle && !hasRoom && !first.hasDisplaced {
 			return
+		}
+		if load > 0 && (first.stage != demand.Playing || first.isDisplaced) && !first.hasDisplaced {
+			if !d.congestion.store.hasCredit() {
+				return
+			} else if !d.congestion.takeAdmissionCredit(first) {
+				continue
+			}
 		}
 		first.stopWaiting()
 		state.admitted.set(&first.admittedNode, -d.now)

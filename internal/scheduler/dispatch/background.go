@@ -87,6 +87,7 @@ func (d *Dispatcher) accrueBackgroundBudgets() {
 
 func (d *Dispatcher) canClaimBackground() bool {
 	return d.background.rotation.Len() > 0 && !d.storeAdmission.IsBusy[demand.Background] &&
+		!d.congestion.isBeyondHorizon(claim.BackgroundSlack) &&
 		(d.config.BackgroundBytesPerSecond == 0 || d.background.byteCredit > 0)
 }
 

@@ -81,6 +81,7 @@ type Dispatcher struct {
 	background     backgroundState
 	storeAdmission demand.Admission
 	admission      admissionState
+	congestion     congestionState
 	// overloadedUntil is the time until which far tiers are refused.
 	overloadedUntil time.Duration
 	costs           costModel
@@ -91,7 +92,7 @@ type Dispatcher struct {
 func New(config Config, effects Effects) *Dispatcher {
 	return &Dispatcher{
 		config: config, effects: effects, nextClaimID: config.FirstClaimID, costs: newCostModel(),
-		waitTarget: minWaitTarget, queueSlack: spareSlack,
+		waitTarget: minWaitTarget, queueSlack: spareSlack, congestion: congestionState{horizon: maxHorizon},
 		sessions: map[sessionKey]*session{}, clients: map[uint64]*clientState{},
 		viewers: map[GatewayID]map[demand.ID]*viewer{}, titles: map[segment.TitleVersion]*title{},
 		workers: map[WorkerID]*worker{}, background: backgroundState{shardCount: 1},
@@ -138,6 +139,7 @@ func (d *Dispatcher) RemoveGateway(now time.Duration, gateway GatewayID) {
 		d.HandOverDemand(now, gateway, id)
 	}
 	delete(d.viewers, gateway)
+	d.congestion.removeGateway(gateway)
 }
 
 // SetStoreAdmission sets the tiers that the store refuses.
@@ -150,6 +152,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.expireQuarantines()
 	d.updateWaitTarget()
 	d.accrueBackgroundBudgets()
+	d.updateCongestion()
 	d.detectOverload()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {

@@ -149,7 +149,7 @@ func (d *Dispatcher) findHead() (*cursor, time.Duration) {
 			}
 		}
 	}
-	if headSlack > 0 && d.storeAdmission.IsBusy[demand.Soon] {
+	if headSlack > 0 && d.storeAdmission.IsBusy[demand.Soon] || d.congestion.isBeyondHorizon(headSlack) {
 		return nil, claim.IdleSlack
 	}
 	return head, headSlack

@@ -57,6 +57,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	d.background.shardCount = max(report.BackgroundShardCount, 1)
 	d.admission.otherShards = report.OtherShards
 	for _, outcome := range report.Outcomes {
+		d.congestion.recordOutcome(outcome)
 		d.applyOutcome(sender, outcome)
 	}
 	if needsAnswer {

@@ -31,6 +31,8 @@ type Config struct {
 	// OnWorkers, if set, receives the addresses of the workers of all reachable shards, with duplicates. It
 	// must not block. It is not called when a shard fails, so the last list outlasts the schedulers.
 	OnWorkers func(addresses []string)
+	// GetReadDelay, if set, returns the time for which reads from the store are queued. It must not block.
+	GetReadDelay func() time.Duration
 }
 
 // Router keeps each demand stated on the live shard that owns its title, and

@@ -45,7 +45,8 @@ type shard struct {
 	connection *grpc.ClientConn
 	hasChanges wait.Signal
 
-	missedHeartbeats atomic.Int32
+	missedHeartbeats   atomic.Int32
+	uptimeMicroseconds atomic.Int64
 
 	// The router's mutex guards the remaining fields.
 	name            string
@@ -93,6 +94,7 @@ func (s *shard) runStream(ctx context.Context) error {
 		return err
 	}
 	s.missedHeartbeats.Store(0)
+	s.uptimeMicroseconds.Store(0)
 	group.Go(func() error { return s.sendBatches(ctx, stream) })
 	group.Go(func() error { return s.receiveReplies(stream) })
 	group.Go(func() error { return s.monitorHeartbeats(ctx) })
@@ -113,7 +115,10 @@ func (s *shard) monitorHeartbeats(ctx context.Context) error {
 
 func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
 	for batch := (&schedulerpb.DemandBatch{GatewayName: s.router.config.GatewayName}); ; batch = s.takeBatch() {
-		batch.Node = s.router.nodeState.Load()
+		batch.Node, batch.EchoedUptimeUs = s.router.nodeState.Load(), s.uptimeMicroseconds.Load()
+		if s.router.config.GetReadDelay != nil {
+			batch.ReadDelayUs = s.router.config.GetReadDelay().Microseconds()
+		}
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
@@ -169,6 +174,7 @@ func (s *shard) receiveReplies(stream demandStream) error {
 
 func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.missedHeartbeats.Store(0)
+	s.uptimeMicroseconds.Store(state.GetUptimeUs())
 	admission := demand.Admission{
 		RetryAfter:            schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
 		WaitingTitles:         demand.TitleArc{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},

@@ -60,6 +60,8 @@ type Task struct {
 	IsBlocking bool
 	Threads    int
 	Suspension *encoder.Suspension
+	// IsDue means that the first segment is about to enter a must window, so its publish ranks with those of must work.
+	IsDue bool
 	// OnEncoded is called, before Execute returns, when a segment's encode ends.
 	// encodedPart is the result of a task for a part, and otherwise nil.
 	OnEncoded func(index uint32, encodedPart []byte)
@@ -248,7 +250,8 @@ func (e *Executor) publishObject(ctx context.Context, task Task, track segment.T
 
 // commitObject makes key ready, and reports whether it holds this data.
 func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key, data []byte) (isWinner bool, err error) {
-	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted(), IsDeferrable: task.Tier != demand.Must}
+	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted()}
+	content.IsDeferrable = task.Tier != demand.Must && !task.IsDue
 	if content.Provenance, err = task.file.GetProvenance(ctx); err != nil {
 		return false, err
 	}

@@ -18,12 +18,11 @@ func newAssignment(id claim.ID, slack, cost time.Duration) claim.Assignment {
 
 func TestTheBatchLengthFollowsTheClaimCostAndTheBacklog(t *testing.T) {
 	for _, testCase := range []struct {
-		costMilliseconds, overdueMilliseconds time.Duration
-		expectedCount                         int
+		costMilliseconds, overdueMilliseconds, expectedCount int
 	}{{1, 0, 8}, {25, 0, 1}, {25, 25, 1}, {25, 150, 3}, {25, 900, 5}, {60, 900, 2}, {150, 900, 1}, {151, 900, 0}} {
 		h := newHarness(t, 1, 1)
-		assignment := newAssignment(1, 0, testCase.costMilliseconds*time.Millisecond)
-		assignment.QueueSlack = -testCase.overdueMilliseconds * time.Millisecond
+		assignment := newAssignment(1, 0, time.Duration(testCase.costMilliseconds)*time.Millisecond)
+		assignment.QueueSlack = -time.Duration(testCase.overdueMilliseconds) * time.Millisecond
 		h.ApplyAssignment(h.now, 0, assignment)
 		require.Equal(t, testCase.expectedCount, h.lastReports[0].RequestCount, "%+v", testCase)
 	}
@@ -49,4 +48,20 @@ func TestABatchIsReleasedBehindAnEncodeThatOverruns(t *testing.T) {
 	h.requireLog("start 0 x1")
 	h.advanceTime(claim.TickInterval)
 	h.requireLog("release 3, release 2, release 1")
+}
+
+func TestAWorkerWithAPublishBacklogRequestsOnlyOverdueWork(t *testing.T) {
+	for queueSlack, expectedCount := range map[time.Duration]int{time.Minute: 0, -time.Second: 1} {
+		h := newHarness(t, 1, 1)
+		for id := range claim.ID(17) {
+			h.pushClaims(0, newClaim(id, time.Minute, 1))
+			h.HandleEncoded(h.now, id, nil)
+		}
+		h.answerReports(0, claim.IdleSlack)
+		h.answerReports(1, claim.IdleSlack)
+		h.ApplyAssignment(h.now, 0, claim.Assignment{QueueSlack: queueSlack})
+		require.Equal(t, expectedCount, h.lastReports[0].RequestCount)
+		h.HandlePublished(h.now, 0, 0, nil)
+		require.Equal(t, 1, h.lastReports[0].RequestCount)
+	}
 }

@@ -125,7 +125,7 @@ func (m *Manager) requestClaims() {
 			mostUrgent = shardLink
 		}
 	}
-	if count > 0 && mostUrgent != nil && m.isTakingClaims() {
+	if count > 0 && mostUrgent != nil && m.isTakingClaims() && (mostUrgent.queueStartAt < m.now || !m.isPublishBacklogged()) {
 		mostUrgent.report.RequestCount += count * m.computeBatchLength(mostUrgent.queueSlack)
 	}
 }
@@ -145,6 +145,9 @@ func (m *Manager) computeSlots() claim.Slots {
 		return nil
 	}
 	slots, freeSlack := m.slotBuffer[:0], claim.IdleSlack
+	if m.isPublishBacklogged() {
+		freeSlack = claim.MaxForegroundSlack
+	}
 	for _, held := range m.running {
 		slots = append(slots, held.Slack)
 	}

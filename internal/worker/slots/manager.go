@@ -20,6 +20,9 @@ const (
 	// maxPublishTicks is the age of an unfinished publish at which the worker stops
 	// taking claims. It is longer than an election in the store.
 	maxPublishTicks = int(2500 * time.Millisecond / claim.TickInterval)
+	// publishBacklog, plus one for each slot, is the number of unfinished publishes from which the worker takes only
+	// work that is out of slack. It bounds the queue that builds up before the shards can detect congestion.
+	publishBacklog = 16
 )
 
 // Config describes a worker.
@@ -70,6 +73,7 @@ type publish struct {
 	job       *job
 	index     uint32
 	startTick int
+	startedAt time.Duration
 }
 
 // NewManager returns a manager that is connected to no shard.
@@ -175,7 +179,7 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID, encodedPart []by
 }
 
 func (m *Manager) addPublish(owner *job, index uint32) {
-	m.publishes = append(m.publishes, publish{job: owner, index: index, startTick: m.tickCount})
+	m.publishes = append(m.publishes, publish{job: owner, index: index, startTick: m.tickCount, startedAt: m.now})
 }
 
 // HandlePublished records the end of a publish. It follows each encoded whole segment and each join once.
@@ -184,10 +188,15 @@ func (m *Manager) HandlePublished(now time.Duration, id claim.ID, index uint32, 
 	if offset < 0 {
 		return
 	}
-	owner := m.publishes[offset].job
+	owner, publishTime := m.publishes[offset].job, now-m.publishes[offset].startedAt
+	wasBacklogged := m.isPublishBacklogged()
 	m.publishes = slices.Delete(m.publishes, offset, offset+1)
 	if err == nil {
-		owner.link.addOutcome(claim.Outcome{ID: id, Kind: claim.Published, Key: owner.getKey(index)})
+		owner.link.addOutcome(claim.Outcome{ID: id, Kind: claim.Published, Key: owner.getKey(index), PublishTime: publishTime})
+		if wasBacklogged && !m.isPublishBacklogged() {
+			m.advanceTime(now)
+			m.reconcile()
+		}
 		return
 	}
 	m.advanceTime(now)
@@ -279,6 +288,10 @@ func (m *Manager) reconcile() {
 
 func (m *Manager) isTakingClaims() bool {
 	return !m.isDraining && (len(m.publishes) == 0 || m.tickCount-m.publishes[0].startTick < maxPublishTicks)
+}
+
+func (m *Manager) isPublishBacklogged() bool {
+	return len(m.publishes) >= publishBacklog+m.config.SlotCount
 }
 
 func (m *Manager) hasClaimsOf(shardLink *link) bool {
