@@ -67,3 +67,43 @@ Each round used seeds that the tuning had not seen.
 
 One check was itself wrong. The flooding session played a title whose opening counts as warm, so the
 honest reference used 0.04 slots and every flooder "missed". It now plays past that stretch.
+
+## Real and simulated runs of commit 3212737
+
+Each trace ran on a local cluster of 10 single-slot fake workers at a cost of 1 s, and in the simulator. The 32-vCPU AMD EPYC
+virtual machine was **shared and oversubscribed**, with a load average of 33 to 82. That lengthens real encodes, so the real load
+is above the stated one. No run had a violation. [benchmarks.md](../docs/benchmarks.md#policy-comparison) has 100 workers and the rivals.
+
+```sh
+scripts/measure-load.sh "WORKLOAD --peak-load L --seconds S --seed N --workers 10" "--workers 10 --worker-slots 1"
+playhead-bench trace WORKLOAD --peak-load L --seconds S --seed N --workers 10 | playhead-bench simulate --trace - --workers 10
+```
+
+| Workload, L, S, N | Figure | Real | Simulated |
+|---|---|---|---|
+| `browse`, 0.9, 80, 4101. Three workers are killed at 30 s and restarted at 60 s | Stalled viewers, of 14 | 0 | 0 |
+| | Late must segments | 5 of 544 | 0 of 561 |
+| | Cold seek wait p50, maximum | 1.26 s, 2.75 s | 0.97 s, 2.02 s |
+| `scatter`, 1.4, 90, 4107. Mean load 1.28 | `played_encode_ratio` | 0.834 | 0.893 |
+| | Over simulated `must-only` (target 0.95) | **0.92** | 0.98 |
+| `scatter`, 1.05, 80, 4104. Mean load 0.87, so not saturated | `played_encode_ratio` | 0.721 | 0.731 |
+| | Late must segments | 21 of 568 | 0 of 598 |
+| `scatter`, 0.9, 80, 4105, `--fake-slow-ratio 0.1`. The 2 slow titles are in `--exclude-titles` | Late must segments | 0 of 458 | 0 of 458 |
+| | Cold must wait p99 | 1.99 s | 1.96 s |
+| `storm`, 0.9, 60, 4103, 2 gateways | Late must segments | 0 of 443 | 0 of 443 |
+| | Cold must wait p99 | 2.02 s | 1.99 s |
+| | Store reads for each segment and gateway | 1 | not modelled |
+| `overload`, 1.5, 90, 4102 | Busy windows | 867 | 719 |
+| | Stalled viewers, of 32 | 3 | 11 |
+| | Late must segments | 105 of 719 | 179 of 773 |
+| | Of those, begun after load fell below 1 | 0 | 0 |
+| | Must wait p99 (19.9 s for simulated `must-only`) | 20.8 s | 12.9 s |
+| `browse`, 0.9, 90, 4106. Mean load 0.85, two real runs | Background share of slot time | 2.1%, **1.6%** | 2.1% |
+| | Late must segments | 5 of 689, 43 of 668 | 0 of 717 |
+
+Ten workers have little margin: with 5% to 10% longer encodes, the simulator has 2 to 26 late segments for the first trace. In the
+second run of the last trace, workers waited for a CPU for 29% of their CPU time. That is a load of about 1.1, at which the share yields.
+
+A storm alone shows the encode count. 500 viewers jump to one cold position within 2 s and play until 12 s, with 4 KB segments.
+Workers start 122 encodes and no hedge: 112 segments become ready, and the 10 slots are busy when the viewers leave. Each of two
+gateways sends about 2,000 responses for 8 segments, from 8 store reads.

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -198,7 +199,7 @@ func TestInspectionDescribesTheQueue(t *testing.T) {
 	near := h.ExplainSegment(h.now, newTitle("a").Key(segment.Track720p, 10))
 	far := h.ExplainSegment(h.now, newTitle("a").Key(segment.Track720p, 20))
 	require.Equal(t, []any{client.StateQueued, "soon", 10, 20.0},
-		[]any{far.State, far.Tier, far.Rank - near.Rank, far.DeadlineSeconds - near.DeadlineSeconds})
+		[]any{far.State, far.Tier, far.Rank - near.Rank, math.Round(1e6*(far.DeadlineSeconds-near.DeadlineSeconds)) / 1e6})
 
 	timeline := h.BuildTimeline(newTitle("a").TitleVersion)[segment.Track720p]
 	require.Equal(t, []client.IndexRange{client.IndexRange(claims[1].Segments)}, timeline.Encoding)

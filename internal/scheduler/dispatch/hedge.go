@@ -55,17 +55,21 @@ func (d *Dispatcher) checkWorkers() {
 // isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate.
 func (d *Dispatcher) isOverdue(held *lease) bool {
 	index := held.track.ready.NextMissing(held.Segments.Start)
-	if pending := held.track.pending[index]; pending == nil || pending.viewerCount == 0 {
+	pending := held.track.pending[index]
+	if pending == nil || pending.viewerCount == 0 {
 		return false
 	}
-	elapsed := d.now - held.progressedAt
+	elapsed, cost := d.now-held.progressedAt, d.costs.scaleWork(held.work, held.track, held.holder)
 	switch {
 	case index < held.nextIndex:
 		return elapsed > overdueMargin
+	case held.Part.IsWhole() && elapsed > max(cost, minWaitTarget) && d.now-pending.enteredAt > demand.MustDeadline/2 &&
+		!pending.isOverdue(d.now):
+		return true // Parts can still meet the deadline.
 	case !held.track.hasCostSample():
 		return elapsed > unknownCostTimeout
 	default:
-		return float64(elapsed-overdueMargin) > overdueCostRatio*float64(d.costs.scaleWork(held.work, held.track, held.holder))
+		return float64(elapsed-overdueMargin) > overdueCostRatio*float64(cost)
 	}
 }
 
@@ -89,7 +93,7 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 	if offset < 0 {
 		return
 	}
-	first := &cursor{viewer: viewers[offset], track: held.track, index: index, entersAt: d.now}
+	first := &cursor{viewer: viewers[offset], track: held.track, index: index, entersAt: d.now, isHedge: true}
 	// A hedge is never more urgent than a new must segment, so it displaces no must work.
 	hedge := d.planClaim(target, first, -d.costs.estimateCost(first.viewer, held.track, step{index: index}, nil))
 	if !held.Part.IsWhole() {

@@ -17,7 +17,7 @@ const (
 
 var (
 	// minWaitTarget is the wait for a cold must segment that splitting aims at while capacity is spare.
-	minWaitTarget = xd("TARGET", 0.75)
+	minWaitTarget = xd("TARGET", 0.7)
 	// spareSlack is the slack of a slot's work from which the slot counts as spare capacity.
 	spareSlack  = xd("SPARE", -0.3)
 	targetSlope = xf("SLOPE", 1.5)
@@ -33,7 +33,8 @@ var (
 func (d *Dispatcher) updateWaitTarget() {
 	slack := spareSlack
 	for class := classNewcomer; class < classCount; class++ {
-		if first := d.findClassHead(class); first != nil {
+		// The segments after a seek have no slack either, and count only if they remain queued.
+		if first := d.findClassHead(class); first != nil && (class == classLookAhead || d.now-first.entersAt > xQueued) {
 			slack = min(slack, max(first.entersAt-d.computeLeadTime(first)-d.now, first.node.key-d.now, -demand.MustDeadline))
 		}
 	}
@@ -71,6 +72,9 @@ func (d *Dispatcher) planSplit(first *cursor, wholeCost time.Duration) (partCost
 	timeLeft, margin := max(first.entersAt-d.now, 0), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
 	if !first.track.hasCostSample() {
 		margin *= unknownCostRatio
+	}
+	if first.isHedge {
+		timeLeft = minWaitTarget - d.waitTarget
 	}
 	computeWait := func(cost time.Duration) time.Duration { return time.Duration(margin*float64(cost)) - timeLeft }
 	// The segments of a must window must all find workers, and the first of them has priority.

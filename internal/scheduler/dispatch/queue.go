@@ -23,7 +23,9 @@ type cursor struct {
 	index  uint32
 	// entersAt is the time at which the segment enters, or entered, the must window.
 	entersAt time.Duration
-	node     heapNode[*cursor]
+	// isHedge marks an unqueued cursor for a segment that is already claimed.
+	isHedge bool
+	node    heapNode[*cursor]
 }
 
 func (c *cursor) isBlocking() bool {

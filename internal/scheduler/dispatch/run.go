@@ -42,6 +42,9 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 func (d *Dispatcher) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
 	var continuations []claim.Continuation
 	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
+	if first.track.id.Kind() != segment.KindVideo {
+		minLength = amortizedRunLength
+	}
 	entersAt, endsAt, admission := first.entersAt, d.now+firstCost, d.storeAdmission
 	for index := first.index + 1; ; index++ {
 		if first.viewer.isRunBoundary(first.track.id, index) {

@@ -103,11 +103,12 @@ func (s *session) setStage(stage demand.Stage) {
 
 func (d *Dispatcher) joinSession(added *viewer, id demand.ID, stated demand.Demand) {
 	key := sessionKey{gateway: added.gateway, id: cmp.Or(stated.Session.ID, id)}
+	hash := stated.Session.Client
+	if slices.Contains(stated.Tracks, segment.TrackManifest) {
+		// A probe neither waits with its session nor ranks with a download from the same address.
+		key.id, hash = id, hash+1
+	}
 	if d.sessions[key] == nil {
-		hash := stated.Session.Client
-		if slices.Contains(stated.Tracks, segment.TrackManifest) {
-			hash++ // A player's probe has no session yet, and must not rank with a download from the same address.
-		}
 		if d.clients[hash] == nil {
 			d.clients[hash] = &clientState{hash: hash}
 		}

@@ -1,0 +1,38 @@
+# Admission by sustained cost
+
+Commit 3212737 let a newcomer start whenever the queue had a moment of slack. With twelve viewers' capacity and eighteen viewers, all were let in and
+all stalled. Figures are simulated, over 400 s and 3 to 5 seeds. `linear-arrivals` has no seeks and no departures, and `arrivals` behaves like `scatter`.
+Commits 23d3e88 to 288eb22 read the limits from `X_` environment variables.
+
+## The measure
+
+A session's load is a 20 s average of the must work that it is the first to need, started from the cost model's estimate. That is the contract's
+definition of load, so a limit above 0.9 refuses nobody whom P4 covers. Followers, storms and ready titles cost nothing without a rule of their own.
+A forecast from the missing segments ahead was rejected on paper: in `archive`, thousands of viewers are within a minute of the end of a warm stretch.
+
+| Variant | Workload | Rebuffer | Other |
+|---|---|---|---|
+| No admission | `linear-arrivals` 1.5, 3 and 100 workers | 18.9%, 16.0% | |
+| Limit 0.97; a viewer with 2 minutes ready counts as free | the same | 13.5%, 5.2% | Early viewers had large buffers, and their load came back later |
+| The same with 10 minutes | the same | 0.9%, 0% | |
+| A newcomer must fit whole, not by half | 3 workers | 0% | |
+| Evicting the latest sessions when stalls are near | `arrivals` 3.0, 3 workers | 4.1% against 0.17% | **Rejected**: an evicted viewer stalls for much longer than the overload lasts |
+| Less splitting while sessions wait | `arrivals` 1.5, 100 workers | unchanged | **Rejected**: the wait target has already risen |
+| Seeks weighted 0.66 | the same | 0.04% | **Rejected**: admitted viewers' seek p99 rose from 1.9 to 5.3 s |
+
+- A new seed on 20 workers had 3.8% rebuffering. The average decayed for 3 s before a newcomer's playback added to it, so a burst was admitted 10% too
+  far. The estimate now includes that time.
+- Nothing admitted is ever released in `linear-arrivals`, so each dip of the average lets one more in. At 0.95, 600 s runs rebuffered up to 1.7%. At 0.92,
+  29 of 30 had none. Real workers lose 5 to 10% to the network and the host, so that limit would queue newcomers at 89% load. Work after seeks
+  therefore does not count until somebody has waited for 2 s.
+- Measured load falls while viewers stall, which would admit more of them. No newcomer is admitted while the queue lags by 1.3 s.
+
+## Download tools
+
+A request without a playlist, a statement or an earlier segment is a lone request. Counting each as one slot under the same limit was rejected on paper: on three slots, a tool
+would hold half of them with work that cannot be preempted. A client with more lone requests than a player makes has all of them ranked 2 s behind
+viewers' look-ahead instead. That leaves no slot idle, and works when the tool and the viewers share an address.
+
+## Cost
+
+Newcomers wait longer than before, since fewer are let in: in `overload`, the p99 of all cold waits rose from 17 s to 42 s, and late segments fell from 3,302 to 2,099.

@@ -1,0 +1,65 @@
+# Splitting urgent segments across workers
+
+With real video on single-core workers, commit 3212737 missed the 3 s deadline at every load ([real-video-benchmark.md](real-video-benchmark.md)).
+One 1080p segment takes one core 2.9 s, while most other cores encode far ahead.
+
+Unless a row says otherwise, figures are simulated: 100 workers, 2 shards, peak load 0.9, 150 s, and 3 to 11 seeds. Quantiles are means and
+counts are sums. The policy changed between rows, so compare within a row. Commits fe4166a to 288eb22 read each variant from an `X_` environment
+variable. Two harder models stand in for real video:
+
+- **mixed**: `--fake-cost 1.4s --fake-gops 2s,4s --fake-slow-ratio 0.05 --speed-spread 0.25 --round-trip 3ms`
+- **long GOP**: `scatter` at 0.8 with `--fake-cost 1.4s --fake-gops 10s --speed-spread 0.25`
+
+## How parts travel
+
+| Option | Result |
+|---|---|
+| Through the store | Not built. Each part would need a synced write on every store node, and a deletion |
+| From worker to worker | Not built. It needs a port on every worker and a connection for most splits, and a lost joiner loses all parts |
+| **Through the shard's claim streams** | No new connection. The shard keeps the parts, so a lost joiner costs one message. On real machines, a part spends 0.01 s in transit (p99 0.04 s), and the join and publish take 0.07 s (p99 0.25 s) |
+
+Safety does not depend on it. The joiner checks that the parts tile the segment, and publishes it like any other.
+
+## What each rule gains
+
+| Rule | Workload | Without | With |
+|---|---|---|---|
+| Even parts, against tuned `edf` on whole segments | `browse`; `scatter` | p99 1.98; 1.98 s | 1.08; 0.88 s |
+| `edf` with even parts and exact costs (`edf-split`), for comparison | `browse`; `scatter` | | 0.99; 0.97 s |
+| A wait target that rises as the queue loses slack | mixed `scatter` | `edf-split`: p99 10.2 s, 13,221 late | 2.25 s, 11 late |
+| Parts sized for their pre-roll and their worker | mixed `browse`; `scatter` | 1.86; 2.09 s | 1.71; 1.92 s |
+| Weighing the wait saved against the CPU spent, with the target taken from the queue | long GOP | 7.9 s, 2,505 late | 2.6 s, 18 late |
+| A margin of 1.4 for titles with no timed encode | `browse`, 10% slow titles | 1.49 s, 2 late | 1.25 s, 0 late |
+| Restarting a whole encode in parts when a viewer skips onto it | the same | waits of 3.06 and 3.09 s in 5 seeds | at most 2.43 s in 6 |
+| Starting a run early enough for its last segment | long GOP | 4,788 cold waits | 4,042 |
+| Faster workers first for urgent work | long GOP | 53 late, seek p50 1.40 s | 39 late, 1.32 s |
+| The seek discount | `browse` | p99 0.856 s, rebuffer 0.013% | 0.845 s, 0.013%: **deleted** |
+| A tighter target for the segment at the playhead | `browse` | seek p50 0.64 s, rebuffer 0.012% | 0.49 s, 0.039%: **rejected**, the next segment stalls |
+| Parts that cannot be preempted | long GOP | 95 late | 217: **rejected** |
+| A lower floor for look-ahead work | long GOP | 53 late | 64: **rejected** |
+
+So splitting is the gain on the fake encoder, and any deadline order gets it. The rest of the policy keeps that gain from turning into overload.
+The discount still helped `overload` (3,461 late against 4,281), which [admission](admission.md) now handles.
+
+## Failures and wrong guesses
+
+- **Splitting feeds itself.** Parts cost CPU, which shortens look-ahead, which makes more segments urgent. The first control was the mean slack of the
+  running claims. Parts themselves pulled that down, and one step of its offset separated p99 1.9 s from 28 late segments. The slack of the queue's
+  head has no such cliff.
+- **Runs collapsed the same way.** A run ended wherever its next segment would be a little late. Once the whole queue lagged, every run had one segment
+  and paid 4 s of pre-roll on average. Ending a run is now the same trade as adding a part.
+- **Greedy search from the time left.** The restart rule compared two parts with what remained of the running encode, found no gain and never
+  tried five.
+- **The workers ignored the part.** One field was not passed on, so every part encoded and published the whole segment. Every test passed and only the
+  simulator split. The chaos scenario for parts found it, from a join counter of zero, and now requires joins.
+- **The simulator hid the cost of preemption.** On real video, preempted claims with no slack overran, were hedged and restarted: 11% of slot time was
+  cancelled, with 843 hedges and 2 late segments in one `browse` run (p99 2.22 s). In a pool of 100 a slot is free every 10 ms, so urgent work now waits
+  up to 150 ms before it makes a victim late. The same trace then had 378 hedges, none late, p99 2.10 s, and half as many cold waits.
+
+## Costs
+
+- Splitting takes about a third of the spare capacity at 89% load, so buffers are shorter. When 30% of the workers vanished for 30 s, 214 segments were
+  late, against 17 before.
+- On 4 workers, three split segments queue behind each other (p99 2.8 s against 2.5 s). The segment at the playhead may now use half of the workers, and
+  the others a quarter. The median seek there falls from 1.54 to 0.86 s, and rebuffering rises from 0.13% to 0.39%, because playback starts sooner.
+- Each part starts with a keyframe, and the stored segment keeps those bytes.
