@@ -29,7 +29,7 @@ func (d *Dispatcher) pushClaims() {
 
 // pushCursor gives target the work at head, and reports whether target has a slot for it.
 func (d *Dispatcher) pushCursor(target *worker, head *cursor, slack time.Duration) bool {
-	planned := d.planClaim(target, head, d.removeLookAheadFloor(head, slack))
+	planned := d.planClaim(target, head, d.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.
 	if float64(target.slots.GetMaxSlack()) < xVictim*float64(planned.Cost) && d.now-head.entersAt < preemptionDelay || d.pushClaim(target, head, planned) == nil {
 		return false
@@ -39,12 +39,16 @@ func (d *Dispatcher) pushCursor(target *worker, head *cursor, slack time.Duratio
 	return true
 }
 
-// removeLookAheadFloor returns the slack of a claim for head. Late look-ahead work queues behind must work, but is no victim for it.
-func (d *Dispatcher) removeLookAheadFloor(head *cursor, queueSlack time.Duration) time.Duration {
-	if xTrue > 0 && head.node.owner == &d.queues[classLookAhead] {
+// computeClaimSlack returns the slack by which a claim for head is preempted, which can differ from its rank in the queue.
+func (d *Dispatcher) computeClaimSlack(head *cursor, queueSlack time.Duration) time.Duration {
+	switch head.node.owner {
+	case &d.queues[classLookAhead]:
 		return head.node.key - d.now
+	case &d.queues[classBulk]:
+		return demand.MustHorizon
+	default:
+		return queueSlack
 	}
-	return queueSlack
 }
 
 // pushClaim returns nil, and sends nothing, unless planned can take a slot of target.
@@ -79,7 +83,7 @@ func (d *Dispatcher) answerRequests(requester *worker, count int) {
 		case d.claimRetry(requester):
 		case slack > shareQueueSlack && d.isShareDue() && d.claimBackground(requester, shareClaimSlack):
 		case head != nil:
-			d.sendClaim(requester, head, d.planClaim(requester, head, d.removeLookAheadFloor(head, slack)))
+			d.sendClaim(requester, head, d.planClaim(requester, head, d.computeClaimSlack(head, slack)))
 			d.startViewer(head, slack)
 			d.updateCursor(head)
 		case !d.claimBackground(requester, claim.BackgroundSlack):

@@ -50,6 +50,5 @@ func (d *Dispatcher) xready(t *track, index uint32, wait time.Duration) {
 
 var xLambda = xd("LAMBDA", 10)
 var xVictim = xf("VICTIM", 1)
-var xTrue = xf("TRUE", 1)
 var preemptionDelay = xd("DELAY", 0.15)
 var xQueued = xd("QUEUED", 0.3)
