@@ -4,7 +4,7 @@ With real video on single-core workers, commit 3212737 missed the 3 s deadline a
 One 1080p segment takes one core 2.9 s, while most other cores encode far ahead.
 
 Unless a row says otherwise, figures are simulated: 100 workers, 2 shards, peak load 0.9, 150 s, and 3 to 11 seeds. Quantiles are means and
-counts are sums. The policy changed between rows, so compare within a row. Commits fe4166a to 288eb22 read each variant from an `X_` environment
+counts are sums. The policy changed between rows, so compare within a row. Commits fe4166a to 6eeec88 read each variant from an `X_` environment
 variable. Two harder models stand in for real video:
 
 - **mixed**: `--fake-cost 1.4s --fake-gops 2s,4s --fake-slow-ratio 0.05 --speed-spread 0.25 --round-trip 3ms`

@@ -8,14 +8,11 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-var (
-	// maxAdmittedLoad is the share of the slots up to which newcomers are admitted.
-	maxAdmittedLoad = xf("THETA", 0.92)
-	// No newcomer is admitted while the average queue slack is below minAdmissionSlack.
-	minAdmissionSlack = -xd("GATE", 1.3)
-)
-
 const (
+	// maxAdmittedLoad is the share of the slots up to which newcomers are admitted.
+	maxAdmittedLoad = 0.92
+	// No newcomer is admitted while the average queue slack is below minAdmissionSlack.
+	minAdmissionSlack = -1800 * time.Millisecond
 	// maxPlayingLoad is that share for a session that has played another title or a ready stretch.
 	maxPlayingLoad = 1.05
 	// relayPeriod is the time in which the other shards learn of an admission.

@@ -8,6 +8,9 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// preemptionDelay is the longest wait of must work for a free slot before it makes other work late.
+const preemptionDelay = 150 * time.Millisecond
+
 // pushClaims hands out work, most urgent first, while a slot is free or can be preempted.
 func (d *Dispatcher) pushClaims() {
 	for len(d.targets) > 0 {
@@ -31,7 +34,8 @@ func (d *Dispatcher) pushClaims() {
 func (d *Dispatcher) pushCursor(target *worker, head *cursor, slack time.Duration) bool {
 	planned := d.planClaim(target, head, d.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.
-	if float64(target.slots.GetMaxSlack()) < xVictim*float64(planned.Cost) && d.now-head.entersAt < preemptionDelay || d.pushClaim(target, head, planned) == nil {
+	isPremature := target.slots.GetMaxSlack() < planned.Cost && d.now-head.entersAt < min(preemptionDelay, planned.Cost/2)
+	if isPremature || d.pushClaim(target, head, planned) == nil {
 		return false
 	}
 	d.startViewer(head, slack)

@@ -101,7 +101,6 @@ func (d *Dispatcher) hedgeLease(held *lease) {
 	}
 	if pushed := d.pushClaim(target, first, hedge); pushed != nil {
 		pushed.isHedge = true
-		d.xlease(held, "hedged %v", index < held.nextIndex)
 		d.scheduleRescan(held.track.title, d.now)
 		d.statistics.HedgeCount++
 		d.hedgeCount++

@@ -76,7 +76,6 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, owner *viewer, gra
 	}
 	holder.leases = append(holder.leases, added)
 	added.setOwner(owner)
-	d.xlease(added, "claim slack %.2f cost %.2f", granted.Slack.Seconds(), granted.Cost.Seconds())
 	for index := granted.Segments.Start; index < granted.Segments.End; index++ {
 		if !claimed.ready.Contains(index) {
 			pending := claimed.ensurePending(index)
@@ -114,7 +113,6 @@ func (d *Dispatcher) shortenLease(held *lease, end uint32) {
 func (d *Dispatcher) truncateLease(held *lease, end uint32) {
 	if end < held.Segments.End {
 		assignment := d.editAssignment(held.holder)
-		d.xlease(held, "truncate %d silent %d", end, held.holder.silentTicks)
 		assignment.Truncations = append(assignment.Truncations, claim.Truncation{ID: held.ID, End: end})
 		d.shortenLease(held, end)
 	}
@@ -132,7 +130,6 @@ func (d *Dispatcher) applyOutcome(sender *worker, outcome claim.Outcome) {
 	if offset < 0 {
 		return
 	}
-	d.xlease(sender.leases[offset], "%s busy %.2f", []string{"encoded", "published", "released", "failed"}[outcome.Kind], outcome.BusyTime.Seconds())
 	switch held, index := sender.leases[offset], outcome.Key.Index; outcome.Kind {
 	case claim.Encoded:
 		d.advanceLease(held, outcome)
@@ -182,7 +179,6 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 		dueAt -= held.GetContinuation(next).Cost
 	}
 	if d.isNewClaimFaster(held, cursor{viewer: urgent.viewer, track: urgent.track, index: index, entersAt: entersAt}) {
-		d.xlease(held, "restart %v", index == held.nextIndex)
 		d.truncateLease(held, index)
 		return
 	}
@@ -230,7 +226,6 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 		case previous.isHandedOver:
 			d.truncateLease(held, held.nextIndex+1)
 		default:
-			d.xlease(held, "abandon")
 			d.truncateLease(held, held.nextIndex)
 		}
 	}

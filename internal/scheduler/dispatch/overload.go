@@ -28,7 +28,11 @@ const (
 
 // slackFloors holds the slack below which work of each class becomes more urgent only slowly.
 var slackFloors = [classCount]time.Duration{
-	classBulk: xd("BULK", 2), classNewcomer: -xd("NEWFLOOR", 1.8), classSeeking: -xd("SEEKFLOOR", 2.2), classPlaying: distantPast, classLookAhead: -xd("FLOOR", 0),
+	classBulk:      2 * time.Second,
+	classNewcomer:  -1800 * time.Millisecond,
+	classSeeking:   -2200 * time.Millisecond,
+	classPlaying:   distantPast,
+	classLookAhead: 0,
 }
 
 const (

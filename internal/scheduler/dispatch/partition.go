@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"sort"
 	"time"
 
@@ -13,47 +12,11 @@ import (
 const (
 	maxPartCount = 8
 	minPartUnits = 6
-)
-
-var (
-	// minWaitTarget is the wait for a cold must segment that splitting aims at while capacity is spare.
-	minWaitTarget = xd("TARGET", 0.7)
-	// spareSlack is the slack of a slot's work from which the slot counts as spare capacity.
-	spareSlack  = xd("SPARE", -0.3)
-	targetSlope = xf("SLOPE", 1.5)
-	// minPartGain is the share of the time limit that one more part must save.
-	minPartGain = xf("GAIN", 1)
 	// unknownCostRatio is the margin for a title of which no encode has been timed.
-	unknownCostRatio = xf("UNKNOWN", 1.4)
-	xTol             = xf("TOL", 1.15)
+	unknownCostRatio = 1.4
+	// maxPartCostRatio is the excess over the planned time up to which a worker takes all remaining units.
+	maxPartCostRatio = 1.15
 )
-
-// updateWaitTarget lengthens the target as the queue runs out of slack. Parts and short runs
-// cost extra CPU, so a cluster without spare capacity splits only its costliest segments.
-func (d *Dispatcher) updateWaitTarget() {
-	slack := spareSlack
-	for class := classNewcomer; class < classCount; class++ {
-		// The segments after a seek have no slack either, and count only if they remain queued.
-		if first := d.findClassHead(class); first != nil && (class == classLookAhead || d.now-first.entersAt > xQueued) {
-			slack = min(slack, max(first.entersAt-d.computeLeadTime(first)-d.now, first.node.key-d.now, -demand.MustDeadline))
-		}
-	}
-	d.queueSlack += (slack - d.queueSlack) / xTicks
-	d.waitTarget = minWaitTarget + time.Duration(targetSlope*float64(spareSlack-d.queueSlack))
-}
-
-var xTicks = time.Duration(xf("TICKS", 20))
-var xPow = xf("POW", 3)
-
-// isWorthOverhead reports whether shortening a wait to newWait justifies overhead of extra CPU time.
-// Nothing is spent on a wait within the target. Beyond it, the value of a second saved rises with the square of the wait.
-func (d *Dispatcher) isWorthOverhead(wait, newWait, overhead time.Duration) bool {
-	ratio := float64(wait) / float64(d.waitTarget)
-	return ratio > 1 && float64(wait-newWait)*math.Pow(ratio, xPow) > float64(overhead)*minPartGain
-}
-
-// GetWaitTarget returns the estimated wait for a cold must segment above which the segment is split.
-func (d *Dispatcher) GetWaitTarget() time.Duration { return d.waitTarget }
 
 func (d *Dispatcher) canSplit(first *cursor) bool {
 	pending, owner := first.track.pending[first.index], first.viewer
@@ -86,7 +49,8 @@ func (d *Dispatcher) planSplit(first *cursor, wholeCost time.Duration) (partCost
 	for count, total := 2, wholeCost; count <= min(maxPartCount, maxCount) && computeWait(partCost) > d.waitTarget; count++ {
 		var nextTotal time.Duration
 		for index := range count {
-			nextTotal += d.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: segment.NewEvenPart(index, count)}, nil)
+			planned := step{index: first.index, part: segment.NewEvenPart(index, count)}
+			nextTotal += d.costs.estimateCost(first.viewer, first.track, planned, nil)
 		}
 		next := nextTotal / time.Duration(count)
 		if !d.isWorthOverhead(computeWait(partCost), computeWait(next), max(nextTotal-total, 0)) {
@@ -119,7 +83,7 @@ func (d *Dispatcher) choosePart(first *cursor, holder *worker) (part segment.Par
 		part.End = segment.PartUnits
 	}
 	if unitCount := int(part.End - part.Start); unitCount >= 2*minPartUnits &&
-		(unitCount == segment.PartUnits || float64(estimateCost(part)) > xTol*float64(partCost)) {
+		(unitCount == segment.PartUnits || float64(estimateCost(part)) > maxPartCostRatio*float64(partCost)) {
 		part.Start += minPartUnits + uint8(sort.Search(unitCount-2*minPartUnits, func(offset int) bool {
 			return estimateCost(segment.Part{Start: part.Start + minPartUnits + uint8(offset), End: part.End}) <= partCost
 		}))

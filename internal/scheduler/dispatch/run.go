@@ -12,15 +12,14 @@ import (
 const (
 	// assumedKeyframeInterval, in segments, fits sources with a keyframe every 1, 2, 4, 5 or 10 s.
 	assumedKeyframeInterval = 10
+	// slackPerSegment is the slack that lengthens a run by one segment.
+	slackPerSegment = 3 * time.Second
 	// amortizedRunLength is the length from which the start-up of a video run costs under 2%.
 	amortizedRunLength = 5
 	// Work with more than minAccumulationSlack waits until accumulatedRunLength segments are demanded.
 	minAccumulationSlack = 25 * time.Second
 	accumulatedRunLength = 10
 )
-
-var slackPerSegment = xd("PERSEG", 3)
-var xLead = xf("LEAD", 1)
 
 // isAccumulatingRun reports whether the cursor is near the end of a window that
 // advances. Claiming each segment as it enters would make every run one segment long.
@@ -91,7 +90,7 @@ func (d *Dispatcher) isWorthRestart(needed cursor, remaining time.Duration) bool
 func (d *Dispatcher) computeRunLead(owner *viewer, planned *track, index uint32) time.Duration {
 	lag := d.costs.estimateCost(owner, planned, step{index: index}, nil)
 	lead := lag
-	for next := index + 1; xLead > 0 && planned.id.Kind() == segment.KindVideo && owner.findTier(index) != demand.Must &&
+	for next := index + 1; planned.id.Kind() == segment.KindVideo && owner.findTier(index) != demand.Must &&
 		next < index+claim.MaxSegmentCount && !owner.isRunBoundary(planned.id, next); next++ {
 		lag += d.costs.estimateCost(owner, planned, step{index: next, isContinuation: true}, nil) - owner.computePlayTime(segment.Duration)
 		lead = max(lead, lag)

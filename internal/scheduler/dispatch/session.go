@@ -17,7 +17,7 @@ const minBulkRequests, slotsPerRequest = 4, 4
 const readyHorizon = 10 * time.Minute
 
 // loadPeriod is the time constant of the averages of must work.
-var loadPeriod = xd("PERIOD", 20)
+const loadPeriod = 20 * time.Second
 
 // decayingSum is a sum whose terms decay exponentially.
 type decayingSum struct {

@@ -22,7 +22,6 @@ type title struct {
 	hasSnapshot bool
 	isRetired   bool
 	hasFailure  bool
-	xlines      []string
 	// costFactors holds, by segment.TrackKind, the title's encode time relative to the average title.
 	costFactors [kindCount]movingAverage
 	// lastWorker received the latest claim, so it has the source and its index cached.
@@ -200,7 +199,6 @@ func (d *Dispatcher) markReady(current *track, index uint32) {
 		if pending.isOverdue(d.now) && len(pending.leases) > 0 {
 			d.recordLateSegment(pending.leases[0], index)
 		}
-		d.xready(current, index, d.now-pending.enteredAt)
 		d.statistics.recordMustWait(d.now - pending.enteredAt)
 	}
 	for _, held := range pending.leases {

@@ -8,8 +8,12 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
-// slowWorkerFactor is the encode time, relative to the average worker, above which a worker is slow.
-var slowWorkerFactor = xf("SLOW", 1.2)
+const (
+	// slowWorkerFactor is the encode time, relative to the average worker, above which a worker is slow.
+	slowWorkerFactor = 1.2
+	// slackPerCostFactor weighs a worker's speed against the slack of the work that a push would preempt.
+	slackPerCostFactor = 10 * time.Second
+)
 
 // worker is the state of one worker connection.
 type worker struct {
@@ -115,7 +119,7 @@ func (d *Dispatcher) rankWorker(ranked *worker) {
 		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + d.now
 	}
 	if score > 0 {
-		score = max(score-time.Duration((ranked.getCostFactor()-1)*float64(xLambda)), 0)
+		score = max(score-time.Duration((ranked.getCostFactor()-1)*float64(slackPerCostFactor)), 0)
 	}
 	if ranked.getCostFactor() > slowWorkerFactor {
 		score = min(score, 0)
