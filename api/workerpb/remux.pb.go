@@ -162,6 +162,42 @@ func (x *RemuxResponse) GetFailure() *schedulerpb.Failure {
 	return nil
 }
 
+type ProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_workerpb_remux_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_workerpb_remux_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_workerpb_remux_proto_rawDescGZIP(), []int{2}
+}
+
 var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
@@ -176,9 +212,11 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
 	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x128\n" +
-	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure2\\\n" +
+	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\"\x0f\n" +
+	"\rProbeResponse2\xa9\x01\n" +
 	"\fRemuxService\x12L\n" +
-	"\x05Remux\x12 .playhead.worker.v1.RemuxRequest\x1a!.playhead.worker.v1.RemuxResponseB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
+	"\x05Remux\x12 .playhead.worker.v1.RemuxRequest\x1a!.playhead.worker.v1.RemuxResponse\x12K\n" +
+	"\x05Probe\x12\x1f.playhead.scheduler.v1.TitleRef\x1a!.playhead.worker.v1.ProbeResponseB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
 
 var (
 	file_workerpb_remux_proto_rawDescOnce sync.Once
@@ -192,20 +230,23 @@ func file_workerpb_remux_proto_rawDescGZIP() []byte {
 	return file_workerpb_remux_proto_rawDescData
 }
 
-var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_workerpb_remux_proto_goTypes = []any{
 	(*RemuxRequest)(nil),         // 0: playhead.worker.v1.RemuxRequest
 	(*RemuxResponse)(nil),        // 1: playhead.worker.v1.RemuxResponse
-	(*schedulerpb.TitleRef)(nil), // 2: playhead.scheduler.v1.TitleRef
-	(*schedulerpb.Failure)(nil),  // 3: playhead.scheduler.v1.Failure
+	(*ProbeResponse)(nil),        // 2: playhead.worker.v1.ProbeResponse
+	(*schedulerpb.TitleRef)(nil), // 3: playhead.scheduler.v1.TitleRef
+	(*schedulerpb.Failure)(nil),  // 4: playhead.scheduler.v1.Failure
 }
 var file_workerpb_remux_proto_depIdxs = []int32{
-	2, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
-	3, // 1: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
+	3, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
+	4, // 1: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
 	0, // 2: playhead.worker.v1.RemuxService.Remux:input_type -> playhead.worker.v1.RemuxRequest
-	1, // 3: playhead.worker.v1.RemuxService.Remux:output_type -> playhead.worker.v1.RemuxResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	3, // 3: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
+	1, // 4: playhead.worker.v1.RemuxService.Remux:output_type -> playhead.worker.v1.RemuxResponse
+	2, // 5: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -222,7 +263,7 @@ func file_workerpb_remux_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_workerpb_remux_proto_rawDesc), len(file_workerpb_remux_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,7 @@ package workerpb
 
 import (
 	context "context"
+	schedulerpb "github.com/dimora/playhead/api/schedulerpb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -20,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	RemuxService_Remux_FullMethodName = "/playhead.worker.v1.RemuxService/Remux"
+	RemuxService_Probe_FullMethodName = "/playhead.worker.v1.RemuxService/Probe"
 )
 
 // RemuxServiceClient is the client API for RemuxService service.
@@ -30,6 +32,8 @@ const (
 type RemuxServiceClient interface {
 	// Remux builds one segment from the source.
 	Remux(ctx context.Context, in *RemuxRequest, opts ...grpc.CallOption) (*RemuxResponse, error)
+	// Probe publishes the manifest of a title, beside the worker's claims.
+	Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error)
 }
 
 type remuxServiceClient struct {
@@ -50,6 +54,16 @@ func (c *remuxServiceClient) Remux(ctx context.Context, in *RemuxRequest, opts .
 	return out, nil
 }
 
+func (c *remuxServiceClient) Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeResponse)
+	err := c.cc.Invoke(ctx, RemuxService_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RemuxServiceServer is the server API for RemuxService service.
 // All implementations must embed UnimplementedRemuxServiceServer
 // for forward compatibility.
@@ -58,6 +72,8 @@ func (c *remuxServiceClient) Remux(ctx context.Context, in *RemuxRequest, opts .
 type RemuxServiceServer interface {
 	// Remux builds one segment from the source.
 	Remux(context.Context, *RemuxRequest) (*RemuxResponse, error)
+	// Probe publishes the manifest of a title, beside the worker's claims.
+	Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error)
 	mustEmbedUnimplementedRemuxServiceServer()
 }
 
@@ -70,6 +86,9 @@ type UnimplementedRemuxServiceServer struct{}
 
 func (UnimplementedRemuxServiceServer) Remux(context.Context, *RemuxRequest) (*RemuxResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Remux not implemented")
+}
+func (UnimplementedRemuxServiceServer) Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
 func (UnimplementedRemuxServiceServer) mustEmbedUnimplementedRemuxServiceServer() {}
 func (UnimplementedRemuxServiceServer) testEmbeddedByValue()                      {}
@@ -110,6 +129,24 @@ func _RemuxService_Remux_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RemuxService_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(schedulerpb.TitleRef)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RemuxServiceServer).Probe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RemuxService_Probe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RemuxServiceServer).Probe(ctx, req.(*schedulerpb.TitleRef))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RemuxService_ServiceDesc is the grpc.ServiceDesc for RemuxService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +157,10 @@ var RemuxService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Remux",
 			Handler:    _RemuxService_Remux_Handler,
+		},
+		{
+			MethodName: "Probe",
+			Handler:    _RemuxService_Probe_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

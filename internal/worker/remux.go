@@ -22,6 +22,7 @@ const maxConcurrentRemuxes = 48
 // Remuxer builds the segments of copied tracks. It follows executor.Executor.
 type Remuxer interface {
 	Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error)
+	Probe(ctx context.Context, title segment.TitleRef) error
 }
 
 type remuxServer struct {
@@ -29,7 +30,7 @@ type remuxServer struct {
 
 	node                   *node.Node
 	remuxer                Remuxer
-	slots                  *semaphore.Weighted
+	slots, probeSlot       *semaphore.Weighted
 	remuxCount, remuxBytes prometheus.Counter
 }
 
@@ -37,7 +38,7 @@ type remuxServer struct {
 func serveRemuxes(ctx context.Context, self *node.Node, remuxer Remuxer, listener net.Listener) error {
 	metrics, server := promauto.With(self.Metrics), self.Transport.NewServer()
 	workerpb.RegisterRemuxServiceServer(server, &remuxServer{
-		node: self, remuxer: remuxer, slots: semaphore.NewWeighted(maxConcurrentRemuxes),
+		node: self, remuxer: remuxer, slots: semaphore.NewWeighted(maxConcurrentRemuxes), probeSlot: semaphore.NewWeighted(1),
 		remuxCount: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
 	})
@@ -61,4 +62,13 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 	s.remuxCount.Inc()
 	s.remuxBytes.Add(float64(len(response.GetData())))
 	return response, nil
+}
+
+// Probe implements workerpb.RemuxServiceServer.
+func (s *remuxServer) Probe(ctx context.Context, title *schedulerpb.TitleRef) (*workerpb.ProbeResponse, error) {
+	if err := s.probeSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.probeSlot.Release(1)
+	return &workerpb.ProbeResponse{}, s.remuxer.Probe(ctx, title.Decode())
 }

@@ -21,10 +21,12 @@ import (
 
 // fakeWorkers builds formatSegmentBody in a second.
 type fakeWorkers struct {
-	remuxCount atomic.Int64
+	remuxCount, probeCount atomic.Int64
 	// loseRace, if set, runs instead of a publish.
 	loseRace func()
 }
+
+func (w *fakeWorkers) StartProbe(segment.TitleRef) { w.probeCount.Add(1) }
 
 func (*fakeWorkers) HasReachableWorker() bool { return true }
 
@@ -112,6 +114,17 @@ func TestRequestForAnAlignedSegmentIsMustDemandForAllItsSources(t *testing.T) {
 				return stated.Tracks[0] == segment.Track360p && stated.Windows[0] == newWindow(demand.Must, 4, 9)
 			}), "%v", h.schedulers.listDemands())
 			h.requireProblem(waitForResponse(), http.StatusServiceUnavailable, problem.Busy)
+		})
+	}
+}
+
+func TestProbeBypassesTheQueueOnlyUnderOverload(t *testing.T) {
+	for expectedCount, isOverloaded := range []bool{false, true} {
+		runTest(t, func(h *harness) {
+			h.catalog.setRevision("new.mp4", "first")
+			h.schedulers.admission.IsBusy[demand.Soon] = isOverloaded
+			h.requireProblem(h.sendGet("/v1/titles/new.mp4"), http.StatusServiceUnavailable, problem.Busy)
+			require.EqualValues(h, expectedCount, h.workers.probeCount.Load())
 		})
 	}
 }

@@ -48,6 +48,7 @@ type Store interface {
 // Workers builds the segments of copied tracks, as workerclient.Pool does.
 type Workers interface {
 	HasReachableWorker() bool
+	StartProbe(title segment.TitleRef)
 	Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (storeclient.Object, bool, error)
 }
 

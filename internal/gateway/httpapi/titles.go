@@ -154,6 +154,10 @@ func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Mani
 		if err != nil {
 			return err
 		}
+		if s.Schedulers.GetAdmission(title.TitleHash).IsBusy[demand.Soon] {
+			// The title may have an original, whose viewer must not wait behind encodes.
+			s.Workers.StartProbe(title)
+		}
 		isHeld = true
 		return s.holdRequest(c, viewer.Title{TitleRef: title}, version.Key(segment.TrackManifest, 0), 0)
 	})

@@ -2,11 +2,13 @@ package executor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // Remux builds a segment of a copied track, and publishes it if request says so. It takes no slot
@@ -41,4 +43,20 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		}
 		return err
 	})
+}
+
+// Probe makes the manifest of title ready without a claim.
+func (e *Executor) Probe(ctx context.Context, title segment.TitleRef) error {
+	if _, err := e.config.Store.Get(ctx, title.Key(segment.TrackManifest, 0)); !errors.Is(err, model.ErrNotFound) {
+		return err
+	}
+	published := make(chan error, 1)
+	err := e.Execute(ctx, Task{
+		Title: title, Track: segment.TrackManifest, Segments: segment.Range{End: 1},
+		OnEncoded: func(uint32, []byte) {}, OnPublished: func(_ uint32, err error) { published <- err },
+	})
+	if err != nil {
+		return err
+	}
+	return <-published
 }

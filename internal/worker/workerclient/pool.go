@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
@@ -37,6 +38,7 @@ type Pool struct {
 
 	// meanLatency is a moving average over the calls to all workers, in nanoseconds.
 	meanLatency atomic.Int64
+	probes      singleflight.Group
 
 	mutex   sync.RWMutex
 	workers map[string]*worker

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -19,6 +20,7 @@ const (
 	maxFailureCount = 3
 	// workerPollInterval applies while no worker is reachable.
 	workerPollInterval = 50 * time.Millisecond
+	probeTimeout       = 8 * time.Second
 )
 
 // Remux returns the segment of request, which starts at position, and whether this call made it ready.
@@ -100,4 +102,17 @@ func (p *Pool) sendRequest(
 	case responses <- response:
 	case <-ctx.Done():
 	}
+}
+
+// StartProbe asks a worker to probe title at once, unless such a call is in progress. The caller also demands the probe.
+func (p *Pool) StartProbe(title segment.TitleRef) {
+	p.probes.DoChan(title.String(), func() (any, error) {
+		member := p.selectWorker(uint64(title.Version), nil)
+		if member == nil {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		return workerpb.NewRemuxServiceClient(member.connection).Probe(ctx, schedulerpb.EncodeTitleRef(title))
+	})
 }
