@@ -15,8 +15,9 @@ func createLectureSource(t *testing.T) string {
 	source, cues := t.TempDir(), filepath.Join(t.TempDir(), "cues.srt")
 	film := filepath.Join(source, "film.mkv")
 	require.NoError(t, os.WriteFile(cues, []byte("1\n00:00:00,000 --> 00:02:00,000\ntext\n"), 0o600))
-	runProgram(t, "ffmpeg", append(strings.Fields("-nostdin -v error -f lavfi -i testsrc=s=1280x720:r=5 -f lavfi -i anullsrc=r=48000 -i "+
-		cues+" -map 0 -map 1 -map 1 -map 2 -t 120 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 10 -c:a aac "+
+	runProgram(t, "ffmpeg", append(strings.Fields("-nostdin -v error -f lavfi -i testsrc=s=1280x720:r=5 "+
+		"-f lavfi -i anullsrc=r=48000 -i "+cues+" -map 0 -map 1 -map 1 -map 2 -t 120 "+
+		"-c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 10 -c:a aac "+
 		"-metadata:s:a title=Stereo -metadata:s language=eng -metadata:s:2 language=deu"), film)...)
 	names := []string{"Lectures/2024 Autumn/Économie/Café talk.mkv", "Lectures/syllabus.pdf", "index.json", "Uploads/chunk-0001.age"}
 	for number := 1; number <= 32; number++ {
