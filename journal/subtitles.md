@@ -40,6 +40,21 @@ The thresholds were chosen on this corpus, so 0 is optimistic. Refused at any le
 ISO 8859-2, and most Greek. An encoding tag in the file name covers those. Accepting only UTF-8 would never garble, but would
 have broken every Western file that worked.
 
+### Alphabets
+
+New inputs showed that 0 was optimistic. ICU names Windows-1252 for any Latin text that it has no model for, so Croatian,
+Lithuanian, code page 850 and Mac Roman were garbled at any length. UTF-16 without a mark and ISO-2022-JP passed as UTF-8. A Latin
+result must now fit one language's alphabet, which also admits short Windows-1252 files. The corpus has 45 pairs of language and
+encoding, 900 files a cell, and the rules were again tuned on it.
+
+| Method, without a tag (with one) | 1 cue | 5 cues | 200 cues |
+|---|---|---|---|
+| ICU alone | 0 / 900 / 0 (323 / 521 / 56) | 0 / 900 / 0 (395 / 435 / 70) | 562 / 298 / 40 |
+| Any code page that alone fits | 321 / 554 / 25 (665 / 208 / 27) | 429 / 458 / 13 (674 / 212 / 14) | 695 / 203 / 2 |
+| Chosen: if short and untagged, only Windows-1252; no symbol inside a word | 208 / 685 / 7 (667 / 224 / 9) | 215 / 683 / 2 (672 / 226 / 2) | 703 / 195 / 2 |
+
+Of 280 untagged Windows-1252 files of 1 cue, 162 are read, and 202 of those with 5. The rest are refused: `très` is also `trčs`.
+
 ## Long Matroska cues
 
 A job searched 10 s back. ffmpeg and mkvmerge both write a cue point with a duration for each subtitle block, so the job now reads

@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -178,4 +180,36 @@ func FuzzTextStaysText(f *testing.F) {
 			require.NotRegexp(t, "[<>\r]|\n\n", tagRemover.Replace(cue.Text))
 		}
 	})
+}
+
+func TestUnambiguousEncodingsAreDetected(t *testing.T) {
+	for _, sample := range []struct {
+		text     string
+		encoding encoding.Encoding
+		cueCount int
+	}{
+		{"Un café, s’il vous plaît", charmap.Windows1252, 1},
+		{"Grüße aus München", charmap.Windows1252, 1},
+		{"It’s “fine”…", charmap.Windows1252, 1},
+		{"Dobar dan, danas ćemo učiti teoriju grafova i pronaći rješenje", charmap.Windows1250, 30},
+		{"Labas rytas, šiandien mes mokomės grafų teorijos ir ačiū visiems", charmap.Windows1257, 30},
+		{"こんにちは", japanese.ISO2022JP, 1},
+		{"Hello мир", unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), 1},
+		{"Hello мир", unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM), 1},
+		{"Hello мир", utf32.UTF32(utf32.LittleEndian, utf32.UseBOM), 1},
+		{"Hello мир", utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM), 1},
+	} {
+		expected := formatCues(sample.text, sample.cueCount)
+		actual, err := DecodeFile(encodeText(t, expected, sample.encoding), Tags{})
+		require.NoError(t, err, sample.text)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestUnknownCodePageIsAnError(t *testing.T) {
+	for _, cueCount := range []int{1, 30} {
+		text := formatCues("Buenos días, hoy estudiamos la teoría de los grafos en español", cueCount)
+		_, err := DecodeFile(encodeText(t, text, charmap.CodePage850), Tags{Language: "es"})
+		require.ErrorContains(t, err, "line 3 is not valid UTF-8")
+	}
 }
