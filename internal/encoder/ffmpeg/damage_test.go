@@ -43,6 +43,10 @@ func TestDamagedFramesAreRefused(t *testing.T) {
 		"mp4_hevc_hole":        {"mp4", hevcOptions + "-crf 15", clearMiddleRange, true},
 		"mkv_hole":             {"mkv", h264Options, clearMiddleRange, true},
 		"ts_hole":              {"ts", h264Options + "-crf 15", clearMiddleRange, true},
+		"flv_hole":             {"flv", h264Options, clearMiddleRange, true},
+		"wmv_hole":             {"wmv", "-c:v wmv2 -q:v 2 -g 37", clearMiddleRange, true},
+		"ogv_hole":             {"ogv", "-c:v libtheora -q:v 9 -g 37 -page_duration 1", clearMiddleRange, true},
+		"mpg_hole":             {"mpg", "-c:v mpeg2video -q:v 2 -g 12", clearMiddleRange, true},
 		"avi_hole":             {"avi", mpeg4Options, clearMiddleRange, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,4 +100,12 @@ func TestPaddedPacketsAreDecoded(t *testing.T) {
 	}
 	require.Positive(t, paddedCount)
 	require.Equal(t, listNumbers(50, 100), probeTitle(t, data).decodeSegment(t, 1))
+}
+
+func TestVideoWithUnknownKeyframesIsDecodedFromTheStart(t *testing.T) {
+	t.Parallel()
+	data := signal{extension: "mov", options: "-c:v msvideo1 -keyint_min 37 -an"}.generateSource(t)
+	// Without an stss box, every sample is a sync sample.
+	data = bytes.Replace(data, []byte("stss"), []byte("free"), 1)
+	require.Equal(t, listNumbers(100, 150), probeTitle(t, data).decodeSegment(t, 2))
 }

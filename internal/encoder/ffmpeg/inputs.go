@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strconv"
 
@@ -39,8 +40,8 @@ func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attemp
 
 // selectDemultiplexer returns nil if only ffmpeg can find the packets of window.
 func (r *titleReader) selectDemultiplexer(window input.Window) func(input.Window) (input.Input, error) {
-	switch description, isVideo := r.data.Description, window.Kind == segment.KindVideo; {
-	case isVideo && (description.Video.HasUnorderedTimestamps || description.Video.DecoderDelay > 0):
+	switch description, video, isVideo := r.data.Description, r.data.Description.Video, window.Kind == segment.KindVideo; {
+	case isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes):
 		return nil
 	case r.data.getIndex().HasStream(window.Stream.Index):
 		return r.buildIndexedInput
@@ -91,12 +92,13 @@ func isBroadcastCodec(codec string) bool {
 }
 
 func (r *titleReader) buildProgramStreamInput(window input.Window) (input.Input, error) {
-	excerpt, reader, err := mpeg.FindVideoExcerpt(r.source, r.data.Description, window)
+	detector := &mpeg.ZeroRunDetector{Source: r.source}
+	excerpt, reader, err := mpeg.FindVideoExcerpt(io.NewSectionReader(detector, 0, r.source.Size()), r.data.Description, window)
 	if err != nil {
 		return input.Input{}, err
 	}
 	in := excerpt.BuildInput(reader, window, keepEveryPacket)
-	in.MayLosePackets = true
+	in.MayLosePackets = !detector.HasZeroRun // Zeros are padding only if every frame decodes.
 	return in, nil
 }
 

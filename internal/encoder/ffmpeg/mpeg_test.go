@@ -54,6 +54,7 @@ func TestSmallJumpInALargeStreamIsRemoved(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateSmallJump(t, "-muxrate 5M"))
 	require.Greater(t, title.file.Size(), int64(64<<20))
+	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "is only sampled")
 	require.Equal(t, 114*time.Second, title.Manifest.Duration)
 	require.Equal(t, listNumbers(100, 150), title.decodeSegment(t, 32))
 	require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 33))
@@ -115,4 +116,12 @@ func TestHEVCTransportStreamIsDecodedFromKeyframes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, listNumbers(180, 195), decodeFrameNumbers(t, slices.Concat(title.Manifest.Tracks[0].InitSegment, joined)))
 	require.Empty(t, title.warnings.String())
+}
+
+func TestLastFrameOfSlowReorderedVideoIsKept(t *testing.T) {
+	t.Parallel()
+	// The last three frames are 2 s apart, and the last of them is decoded first.
+	slides := signal{extension: "ts", options: h264Options + "-an -frames:v 33", videoFilter: "setpts='N+49*max(N-29,0)'"}
+	title := probeTitle(t, slides.generateSource(t))
+	require.Equal(t, listNumbers(0, 33), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
 }

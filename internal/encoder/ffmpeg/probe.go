@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/matroska"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/problem"
@@ -81,6 +82,7 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		return nil
 	case description.IsMPEG():
+		description.Warnings = append(description.Warnings, mpeg.ListSurveyWarnings(p.source)...)
 		return p.measureMPEGEnds(ctx)
 	case description.Format == probe.FormatMatroska:
 		p.data.Matroska, err = matroska.BuildIndex(container.NewReader(p.source), description, &p.pages)

@@ -21,8 +21,12 @@ const (
 
 func (r *review) checkAudio(context.Context) error {
 	for offset, audio := range r.current.data.Description.Audio {
-		if !slices.Equal(audio.Gains, r.stored.data.Description.Audio[offset].Gains) {
+		stored := r.stored.data.Description.Audio[offset]
+		if !slices.Equal(audio.Gains, stored.Gains) {
 			return newDefect("the channels of audio stream %d are mixed differently now", audio.Index)
+		}
+		if r.current.data.Matroska != nil && audio.Start < 0 && (audio.FramePhase-stored.FramePhase)%max(audio.FrameStep, 1) != 0 {
+			return newDefect("the frames of audio stream %d were aligned to guessed timestamps", audio.Index)
 		}
 	}
 	if r.current.data.Matroska == nil {

@@ -30,6 +30,8 @@ func (r *review) compareVideo(context.Context) error {
 		return newDefect("frames were timed in decoding order")
 	case video.UntimedFrameCount > 0 || video.DecoderDelay != r.stored.data.Description.Video.DecoderDelay:
 		return newDefect("the times of frames without a timestamp were inferred wrongly")
+	case video.HasUnknownKeyframes:
+		return newDefect("decoding started at frames that can depend on earlier ones")
 	case video.X264Build > 0:
 		return newDefect("the decoder did not know the x264 build after a seek")
 	default:

@@ -33,7 +33,7 @@ func TestSegmentsReadLittleOfTheSource(t *testing.T) {
 			require.NoError(t, err)
 			require.Less(t, title.file.readBytes.Swap(0), title.file.Size()/6, "%s of %v", track.Track, format)
 		}
-		require.Empty(t, title.warnings.String())
+		require.NotContains(t, title.warnings.String(), " error=", "no fallback from the index")
 	}
 }
 

@@ -33,6 +33,10 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 			description.Warnings = append(description.Warnings, probe.FormatSubtitleWarning(stream.Index, stream.Codec))
 			continue
 		}
+		if stream.Codec == subtitles.CodecCEA608 && stream.End-stream.Start > captionMargin {
+			description.Warnings = append(description.Warnings,
+				fmt.Sprintf("a caption of subtitle stream %d (CEA-608) can be missing after its first %s", stream.Index, captionMargin))
+		}
 		description.Subtitles = append(description.Subtitles, stream)
 		tracks = append(tracks, segment.TrackInfo{Language: stream.Language, Label: stream.Label, Roles: stream.Roles})
 	}
@@ -42,7 +46,7 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 		tracks[ordinal].Track = segment.NewTrack(segment.KindSubtitles, uint8(ordinal))
 	}
 	for _, warning := range description.Warnings {
-		p.logger.WarnContext(ctx, "a part of the source is not played", "warning", warning)
+		p.logger.WarnContext(ctx, "a part of the source may not be played", "warning", warning)
 	}
 	return tracks, err
 }

@@ -77,6 +77,7 @@ func TestClosedCaptionTrackBecomesWebVTT(t *testing.T) {
 		"00:00:00:00\t9420 9452 4f4f 942f\n\n00:00:30:00\t942c\n\n"+
 		"00:00:50:00\t9420 9420 9452 9452 4fcb 942f 942f\n\n00:00:55:00\t942c 942c\n\n00:00:58:00\t8080\n\n"))
 	title := probeTitle(t, generateFile(t, "mov", "%s -i %s -map 0 -map 1 -c:s copy", longVideoInput, captions))
+	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "can be missing after its first 32s")
 	require.Equal(t, "00:00:00.000 --> 00:00:30.000\nOO\n\n", title.encodeCues(t, 0))
 	require.Equal(t, "00:00:50.000 --> 00:00:55.000\nOK\n\n", title.encodeCues(t, 27))
 }
@@ -92,4 +93,13 @@ func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
 	require.Len(t, title.Manifest.Warnings, 2)
 	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 (hdmv_pgs_subtitle) has no track")
 	require.Contains(t, title.Manifest.Warnings[1], `subtitle file "film.srt" has no track: line 9 is not valid UTF-8`)
+}
+
+func TestBoundedSearchesOfALargeSourceAreWarnings(t *testing.T) {
+	t.Parallel()
+	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=15:d=6 -c:v rawvideo"))
+	title := probeTitle(t, mergeMatroska(t, "%s --cues 0:none %s", video, writeTemporaryFile(t, "a.srt", []byte(subRipFile))))
+	require.Len(t, title.Manifest.Warnings, 2)
+	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 has no cue points")
+	require.Contains(t, title.Manifest.Warnings[1], "15 fps comes from samples")
 }

@@ -91,7 +91,7 @@ func ListSeekingInputs(
 			MayStartLate:    len(seekArguments) > 0, SeekMargin: margin, MayLosePackets: description.IsMPEG(),
 		}
 	}
-	if window.Kind == segment.KindVideo && description.Video.UntimedFrameCount > 0 {
+	if window.Kind == segment.KindVideo && (description.Video.UntimedFrameCount > 0 || description.Video.HasUnknownKeyframes) {
 		return []Input{newInput()}
 	}
 	var inputs []Input

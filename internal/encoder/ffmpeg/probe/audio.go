@@ -23,6 +23,16 @@ func (a *Audio) MoveStart(start time.Duration) {
 	a.Start = start
 }
 
+// AlignFrameGrid makes a frame begin at Start, unless one does within the precision of timestamps.
+// It is for frames whose timestamps ffprobe has guessed.
+func (a *Audio) AlignFrameGrid() {
+	start := math.Round(a.Start.Seconds() * float64(a.SampleRate))
+	distance := math.Abs(math.Remainder(start-float64(a.FramePhase), float64(max(a.FrameStep, 1))))
+	if distance > timestampPrecision.Seconds()*float64(a.SampleRate) {
+		a.FramePhase = int64(start)
+	}
+}
+
 func describeAudio(report *streamReport) *Audio {
 	audio := &Audio{
 		Stream: describeStream(report), SampleRate: report.SampleRate,

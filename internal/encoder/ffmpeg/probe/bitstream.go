@@ -89,8 +89,11 @@ func mayHaveUnorderedTimestamps(report *streamReport) bool {
 			return false
 		}
 	}
-	isPredicted := func(packet entryReport) bool { return !strings.HasPrefix(packet.Flags, "K") }
-	return report.ReorderDepth > 0 && slices.ContainsFunc(report.packets, isPredicted)
+	return report.ReorderDepth > 0 && report.hasPredictedPackets()
+}
+
+func (s *streamReport) hasPredictedPackets() bool {
+	return slices.ContainsFunc(s.packets, func(packet entryReport) bool { return !strings.HasPrefix(packet.Flags, "K") })
 }
 
 // checkTimestampOrder decodes the first frames, whose PTS must rise. If they do not, ffmpeg

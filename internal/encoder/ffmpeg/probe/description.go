@@ -85,6 +85,8 @@ type Video struct {
 	HasUnorderedTimestamps bool `json:",omitempty"`
 	// UntimedFrameCount is the number of frames, if their times are known only by counting from the first.
 	UntimedFrameCount int `json:",omitempty"`
+	// HasUnknownKeyframes means that neither the container nor the decoder identifies keyframes, so no seek is safe.
+	HasUnknownKeyframes bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
 	// FrameRate is the constant output rate.

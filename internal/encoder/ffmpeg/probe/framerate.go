@@ -3,6 +3,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -186,6 +187,10 @@ func (s Scanner) CorrectFrameRate(ctx context.Context) error {
 	video.RaiseFrameRate(slices.Values(append(intervals, listIntervals(times)...)))
 	if rate := video.FrameRate; !s.isComplete() && rate.Frames < minMotionFrameRate*rate.Seconds {
 		video.setFrameRate(ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})
+	}
+	if rate := 1 / video.SourceFrameDuration.Seconds(); !s.isComplete() && rate < minCinemaFrameRate {
+		s.Description.Warnings = append(s.Description.Warnings, fmt.Sprintf(
+			"the frame rate of %.3g fps comes from samples, so a faster passage would lose frames: remux the source to MP4", rate))
 	}
 	return err
 }

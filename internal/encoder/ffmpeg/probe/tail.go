@@ -19,6 +19,9 @@ import (
 // tailLengths are the distances from the declared end at which a scan starts, in the order tried.
 var tailLengths = []time.Duration{3 * time.Second, time.Minute}
 
+// maxEndShortfall is how far before the declared end the shortest tail may end without a longer scan.
+const maxEndShortfall = 250 * time.Millisecond
+
 // MeasureEnds sets Stream.End of the video and audio streams from the last
 // packets of source. A stream that has none among them ends with the others.
 func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.SectionReader, description *Description) error {
@@ -29,12 +32,19 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 		}
 	}
 	streams := description.ListMediaStreams()
-	for _, interval := range append(intervals, "%") {
+	for attempt, interval := range append(intervals, "%") {
 		ends, err := scanEnds(ctx, runner, source, description.Video, interval)
 		if err != nil && !hasSeekFailed(err) {
 			return err
 		}
-		if err == nil && SetEnds(streams, ends) {
+		if err != nil || !SetEnds(streams, ends) {
+			continue
+		}
+		// At a low frame rate, reordering can put the packet of the last frame before the shortest tail.
+		reachesDeclaredEnd := slices.ContainsFunc(streams, func(stream *Stream) bool {
+			return stream.End >= description.Start+description.DeclaredDuration-maxEndShortfall
+		})
+		if reachesDeclaredEnd || attempt > 0 || len(intervals) == 0 {
 			return nil
 		}
 	}

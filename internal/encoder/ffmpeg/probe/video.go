@@ -20,6 +20,9 @@ var (
 	}
 )
 
+// blockSkippingCodecs copy blocks from the previous frame, and their decoders report every frame as a keyframe.
+var blockSkippingCodecs = []string{"rpza", "smc", "msvideo1", "msrle", "cinepak"}
+
 // UseDecodeTimes sets DecoderDelay for a container without PTS, in which a
 // frame gets the DTS of the packet that flushes it from the reorder buffer.
 func (v *Video) UseDecodeTimes() {
@@ -52,6 +55,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		}
 	}
 	video.FollowsAspectChanges = slices.Contains(resizableCodecs, video.Codec)
+	video.HasUnknownKeyframes = slices.Contains(blockSkippingCodecs, video.Codec) && !report.hasPredictedPackets()
 	describeInterlacing(report, format, video)
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
 	video.reorderDepth = report.ReorderDepth

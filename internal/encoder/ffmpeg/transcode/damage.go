@@ -26,6 +26,12 @@ var ErrDamagedFrame = problem.Errorf(problem.SourceDamaged, "a video frame that 
 var damageMessage = regexp.MustCompile(
 	`^(corrupt decoded frame|Error while decoding stream|Decoding error|Error submitting packet to decoder)`)
 
+// resynchronizationMessage matches what the demuxers of FLV, Ogg and ASF log when they skip damaged bytes.
+var resynchronizationMessage = regexp.MustCompile(`^(Packet mismatch|CRC mismatch|ff asf bad header)`)
+
+// readFailureMessage matches what ffmpeg logs when a demuxer gives up, which it then treats as the end of the input.
+var readFailureMessage = regexp.MustCompile(`^(Error during demuxing: )?Invalid data found when processing input`)
+
 // buildStartFilter drops the frames before the first one for which the expression condition is true.
 func buildStartFilter(condition string) string {
 	const warningLevel = 24
@@ -62,7 +68,9 @@ func (m *damageMonitor) visitLine(line string) {
 	case m.in.OmitsHEVCPictures && strings.HasPrefix(line, "Could not find ref"):
 		m.lacksReference = true
 	// The message about a concealed frame directly precedes that frame.
-	case damageMessage.MatchString(line) && (m.hasStarted || strings.HasPrefix(line, "corrupt")):
+	case damageMessage.MatchString(line) && (m.hasStarted || strings.HasPrefix(line, "corrupt")),
+		m.hasStarted && resynchronizationMessage.MatchString(line),
+		m.in.Command.Feed == nil && readFailureMessage.MatchString(line):
 		m.errorCount, m.lastMessage = m.errorCount+1, line
 	}
 }

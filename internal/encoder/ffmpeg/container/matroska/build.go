@@ -56,6 +56,10 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
 		if slices.Contains(description.Subtitles, stream) {
 			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)
+			if track.Subtitles.CuePage == nil && reader.Size() > minScanBytes {
+				description.Warnings = append(description.Warnings, fmt.Sprintf(
+					"subtitle stream %d has no cue points, so a seek into a long subtitle can miss it: remux the source", stream.Index))
+			}
 		}
 		index.Tracks[stream.Index] = track
 	}
@@ -165,6 +169,7 @@ func (i *Index) correctNegativeStarts(reader *container.Reader, description *pro
 	for _, audio := range description.Audio {
 		if start, isNegative := starts[i.Tracks[audio.Index].Number]; isNegative {
 			audio.MoveStart(start - time.Duration(entries[audio.Index].getInteger(idCodecDelay)))
+			audio.AlignFrameGrid()
 		}
 	}
 	description.SetOrigin()

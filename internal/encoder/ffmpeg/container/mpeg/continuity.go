@@ -104,3 +104,16 @@ func (c *continuityChecker) checkTimes(times []time.Duration, hasZeroRun bool, o
 	}
 	return nil
 }
+
+// ZeroRunDetector is an io.ReaderAt that records whether it has read a zero-filled range. It is for one goroutine.
+type ZeroRunDetector struct {
+	Source     io.ReaderAt
+	HasZeroRun bool
+}
+
+// ReadAt implements io.ReaderAt.
+func (d *ZeroRunDetector) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := d.Source.ReadAt(buffer, offset)
+	d.HasZeroRun = d.HasZeroRun || bytes.Contains(buffer[:count], zeroRun)
+	return count, err
+}

@@ -1,6 +1,7 @@
 package mpeg
 
 import (
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -34,6 +35,15 @@ func SurveySource(source *io.SectionReader, description *probe.Description) (lay
 		lateStreams = append(lateStreams, late)
 	}
 	return layout, lateStreams, nil
+}
+
+// ListSurveyWarnings returns the elements of probe.Description.Warnings for what SurveySource can have missed.
+func ListSurveyWarnings(source *io.SectionReader) []string {
+	if source.Size() <= maxFullScanBytes {
+		return nil
+	}
+	return []string{fmt.Sprintf("an MPEG stream over %d MiB is only sampled, so a short stream can lack a track, "+
+		"and a forward jump of the timestamps can play as a gap: remux the source to avoid both", maxFullScanBytes>>20)}
 }
 
 // Simplify returns the part of the layout that a source without a late stream needs.
