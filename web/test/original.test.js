@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import puppeteer from "puppeteer-core";
 import { createPage, seekVideo } from "./browser.js";
+import { openStockPlayer } from "./stock-players.js";
 
 const TIMEOUT_MS = 90_000;
 const POLL_INTERVAL_MS = 50;
@@ -18,26 +18,15 @@ const SEEK_FRAMES = [1500, 240, 239, 1081, 73, 720, 1333, 1];
 const MAX_FREEZE_SECONDS = Number(process.env.MAX_FREEZE_SECONDS ?? 1.5);
 const SWITCH_COUNT = Number(process.env.SWITCH_COUNT ?? 2);
 
-// Each page defines selectHeight, which switches the rendition without a pause.
-const STOCK_PLAYERS = {
-  "hls.js": ["hls.js/dist/hls.min.js", `
-    const hls = new Hls();
-    hls.on(Hls.Events.ERROR, (_, data) => data.fatal && reportError(data.error));
-    hls.loadSource(url);
-    hls.attachMedia(video);
-    window.selectHeight = (height) => (hls.nextLevel = hls.levels.findIndex((level) => level.height === height));`],
-  Shaka: ["shaka-player/dist/shaka-player.compiled.js", `
-    const player = new shaka.Player();
-    player.addEventListener("error", ({ detail }) => reportError(detail));
-    // At its defaults Shaka takes about 20 s to reach the highest variant.
-    player.configure({ abr: { useNetworkInformation: false, defaultBandwidthEstimate: 1e7 } });
-    await player.attach(video);
-    await player.load(url);
-    window.selectHeight = (height) => {
-      player.configure({ abr: { enabled: false } });
-      player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === height));
-    };`],
+// Each script switches to the variant with the given height, without a pause.
+/** @type {Record<string, (height: number) => string>} */
+const SWITCH_SCRIPTS = {
+  "hls.js": (height) => `player.nextLevel = player.levels.findIndex((level) => level.height === ${height})`,
+  Shaka: (height) => `
+    player.configure({ abr: { enabled: false } });
+    player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === ${height}));`,
 };
+const PLAYER_SETTINGS = { "hls.js": {}, Shaka: { abr: { useNetworkInformation: false, defaultBandwidthEstimate: 1e7 } } };
 
 // Playwright drives only its own build of Firefox. The methods of a page that these tests call are the same.
 const firefoxBrowser = await puppeteer.launch({
@@ -48,22 +37,14 @@ after(() => firefoxBrowser.close());
 /**
  * Opens a title, and records each presented frame in window.presented.
  * @param {Page} page
- * @param {keyof typeof STOCK_PLAYERS | "built-in"} player
+ * @param {keyof typeof PLAYER_SETTINGS | "built-in"} player
  * @param {string} title
  */
 async function openTitle(page, player, title) {
   if (player === "built-in") {
     await page.goto(`/?title=${title}`);
   } else {
-    const [library, script] = STOCK_PLAYERS[player];
-    // Any document of the gateway's origin without a content security policy can host a player.
-    await page.goto(`${process.env.GATEWAY_URL}/healthz`);
-    await page.addScriptTag({ path: fileURLToPath(import.meta.resolve(library)) });
-    await page.evaluate(`(async () => {
-      const video = document.body.appendChild(Object.assign(document.createElement("video"), { autoplay: true, muted: true }));
-      const url = "/v1/titles/${title}/playlist.m3u8";
-      ${script}
-    })()`);
+    await openStockPlayer(page, player, `/v1/titles/${title}/playlist.m3u8`, PLAYER_SETTINGS[player]);
   }
   await page.$eval("video", (video) => {
     const bitCount = 12;
@@ -157,7 +138,8 @@ describe("originals", { concurrency: true }, () => {
         await takeFrames(page);
         for (let count = 0; count < SWITCH_COUNT; count++) {
           const [name, height] = count % 2 === 0 ? ["360p", 360] : ["original", ORIGINAL_HEIGHT];
-          await (player === "built-in" ? page.getByLabel("Quality").selectOption(name) : page.evaluate(`selectHeight(${height})`));
+          if (player === "built-in") await page.getByLabel("Quality").selectOption(name);
+          else await page.evaluate(SWITCH_SCRIPTS[player](height));
           await waitForHeight(page, height);
         }
         const seconds = measureFreeze(await takeFrames(page));

@@ -52,16 +52,14 @@ func (s *server) getSegment(c *call) error {
 		s.counters.encodeWait.Observe(wait.Seconds())
 		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
 	}
-	if key.Track.Kind() == segment.KindVideo {
-		s.reportThroughput(c, wait, key.Index, len(object.Data))
-	}
+	s.reportThroughput(c, wait, key, len(object.Data))
 	return s.writeObject(c, key.Track, object)
 }
 
 // reportThroughput sets the estimate of Common Media Server Data (CTA-5006), which Shaka averages with its own.
-func (s *server) reportThroughput(c *call, wait time.Duration, index uint32, byteCount int) {
+func (s *server) reportThroughput(c *call, wait time.Duration, key segment.Key, byteCount int) {
 	s.useViewer(c, func(now time.Duration, v *viewer.Viewer) {
-		if bitsPerSecond, isStock := v.ObserveVideoResponse(now, wait, index, byteCount); isStock {
+		if bitsPerSecond, isStock := v.ObserveResponse(now, wait, key, byteCount); isStock {
 			value := `"playhead"` // Without a parameter, it withdraws the previous estimate.
 			if bitsPerSecond > 0 {
 				value += ";etp=" + strconv.Itoa(int(bitsPerSecond/1000))

@@ -154,7 +154,7 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 	extraMustCount := 0
 	for offset := range v.held {
 		var own demand.Demand
-		if held := &v.held[offset]; held.isDemand() && !v.isCovered(held, demand.Must) {
+		if held := &v.held[offset]; held.isDemand() && !v.isCovered(held, demand.Must) && !v.isRankedByEstimate(now, held) {
 			lead, isStatedTrack := v.computeLead(now, held.key, held.extraCount)
 			lead = max(min(lead, v.computeMaxLead(now-held.requestedAt)), 0)
 			if lead <= maxMustLead && !isStatedTrack {
@@ -170,6 +170,12 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 		}
 		v.sendIfChanged(firstHeldSlot+offset, own)
 	}
+}
+
+// isRankedByEstimate reports whether held is in the soon window of an estimate, which promotes it in time.
+// To the scheduler's admission, a demand of its own would look like a seek.
+func (v *Viewer) isRankedByEstimate(now time.Duration, held *heldRequest) bool {
+	return !v.hasStatement(now) && v.findEstimateAt(held.key) != nil && v.isCovered(held, demand.Soon)
 }
 
 // computeMaxLead limits the lead of a request after wait. Players stop after a few timeouts, however full their buffer is.

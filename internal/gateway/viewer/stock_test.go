@@ -19,7 +19,7 @@ func newStockFixture() *fixture {
 // transferReady serves a ready segment, after which gap passes. It returns the reported throughput.
 func (f *fixture) transferReady(index uint32, byteCount int, gap time.Duration) float64 {
 	f.requestReady(index)
-	bitsPerSecond, _ := f.viewer.ObserveVideoResponse(f.now, 0, index, byteCount)
+	bitsPerSecond, _ := f.viewer.ObserveResponse(f.now, 0, title.Key(segment.Track720p, index), byteCount)
 	f.advanceTime(gap)
 	return bitsPerSecond
 }
@@ -67,7 +67,7 @@ func TestLeadStaysWithinTheBufferLimitAtDoubleRate(t *testing.T) {
 func TestThroughputExcludesTheEncodeWaitAndFollowsTheLink(t *testing.T) {
 	f := newStockFixture()
 	require.Zero(t, f.transferReady(0, 1_000_000, 450*time.Millisecond+3*time.Second))
-	bitsPerSecond, isStock := f.viewer.ObserveVideoResponse(f.now, 3*time.Second, 1, 1_000_000)
+	bitsPerSecond, isStock := f.viewer.ObserveResponse(f.now, 3*time.Second, title.Key(segment.Track720p, 1), 1_000_000)
 	require.True(t, isStock)
 	require.InDelta(t, 20e6, bitsPerSecond, 1)
 	require.InDelta(t, 20e6, f.transferReady(2, 1_000_000, 5*time.Second), 1, "a parallel request is no sample")

@@ -23,32 +23,45 @@ const (
 	idleMargin = 4
 )
 
-// throughputMeter estimates the bandwidth to a player from the gap between the start of one video response and
-// the next request. Unlike TCP statistics, that covers proxies, and unlike the player's own estimate, no encode wait.
+// throughputMeter estimates the bandwidth to a player from the gap between the start of one response and the
+// next request. Unlike TCP statistics, that covers proxies, and unlike the player's own estimate, no encode wait.
 type throughputMeter struct {
 	latestIndex, latestByteCount uint32
 	respondedAt                  time.Duration
+	hasGap                       bool
 	// bitsPerSecond is the highest value that a sample and its predecessor, if any, have reached, at measuredAt.
 	latestSample, bitsPerSecond float64
 	measuredAt                  time.Duration
 }
 
-// ObserveVideoResponse records the start of a response that was held for wait. It returns
-// the throughput to a stock player, which is zero while unknown, and false for any other viewer.
-func (v *Viewer) ObserveVideoResponse(now, wait time.Duration, index uint32, byteCount int) (bitsPerSecond float64, _ bool) {
-	m := &v.throughput
+// addResponse records the start of a response that was held for wait, and reports whether the player was idle before it.
+func (m *throughputMeter) addResponse(now, wait time.Duration, index uint32, byteCount int) (wasIdle bool) {
 	gap, sample := now-wait-m.respondedAt, 0.0
 	isNext, bitCount := index == m.latestIndex+1, 8*float64(m.latestByteCount)
 	if isNext && gap >= minTransferGap && gap <= maxSampleGap {
 		sample = bitCount / max(gap-turnaroundTime, gap/maxTurnaroundGain).Seconds()
 	}
-	if isIdle := (gap-maxSampleGap).Seconds()*m.bitsPerSecond > idleMargin*bitCount; isIdle && isNext && gap <= maxTransferGap {
-		v.observeFullBuffer()
-	}
+	wasIdle = isNext && gap <= maxTransferGap && (gap-maxSampleGap).Seconds()*m.bitsPerSecond > idleMargin*bitCount
 	confirmed := min(sample, cmp.Or(m.latestSample, sample))
 	if confirmed >= m.bitsPerSecond || gap > maxTransferGap || now-m.measuredAt > throughputLifetime {
 		m.bitsPerSecond, m.measuredAt = confirmed, now
 	}
+	m.hasGap = bitCount > 0
 	m.latestIndex, m.latestByteCount, m.respondedAt, m.latestSample = index, uint32(byteCount), now, sample
-	return m.bitsPerSecond, v.isStockPlayer()
+	return wasIdle
+}
+
+// ObserveResponse records the start of a response that was held for wait. It returns the
+// throughput to a stock player, which is zero while unknown, and false for any other viewer.
+func (v *Viewer) ObserveResponse(now, wait time.Duration, key segment.Key, byteCount int) (bitsPerSecond float64, _ bool) {
+	if kind := key.Track.Kind(); kind == segment.KindAudio {
+		v.audioMeter.addResponse(now, wait, key.Index, byteCount)
+	} else if kind == segment.KindVideo && v.videoMeter.addResponse(now, wait, key.Index, byteCount) {
+		v.observeFullBuffer()
+	}
+	if !v.videoMeter.hasGap {
+		// Audio gives a less precise sample, but often before Shaka's first choice, which then holds for 8 s.
+		return v.audioMeter.bitsPerSecond, v.isStockPlayer()
+	}
+	return v.videoMeter.bitsPerSecond, v.isStockPlayer()
 }

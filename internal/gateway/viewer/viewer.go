@@ -66,8 +66,8 @@ type Viewer struct {
 	estimates [estimateCount]estimate
 	held      []heldRequest
 
-	throughput         throughputMeter
-	hasFetchedPlaylist bool
+	videoMeter, audioMeter throughputMeter
+	hasFetchedPlaylist     bool
 	// bufferLimit is the media time that the player fetches ahead. It is zero while unknown.
 	bufferLimit time.Duration
 	// timedOutKey is set from a disconnect after scriptTimeout until a held request of that kind of track is answered.
