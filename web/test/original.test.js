@@ -127,7 +127,7 @@ describe("originals", { concurrency: true }, () => {
     await page.route(/original\/2\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "unsupported_media" } }));
     await openTitle(page, "built-in", "short-gop.mkv");
     await waitForHeight(page, 360);
-    assert.equal(await page.textContent("#playback-error"), "");
+    assert.equal(await page.textContent("#notice"), "");
   });
 
   for (const title of ["long-gop.mp4", "short-gop.mkv"]) {
