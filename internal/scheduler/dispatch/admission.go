@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -17,6 +18,8 @@ const (
 	maxPlayingLoad = 1.05
 	// relayPeriod is the time in which the other shards learn of an admission.
 	relayPeriod = 300 * time.Millisecond
+	// maxWaitJitter separates the waits of sessions that reach two shards within one relayPeriod.
+	maxWaitJitter = 4 * time.Second
 	// clientLoadDelay is the waiting time that a client's use of all slots outweighs.
 	clientLoadDelay = 10 * time.Minute
 )
@@ -31,6 +34,8 @@ type admissionState struct {
 	// load is the sum over all sessions, of which seeks cause seekLoad, and unrelayedLoad is newly admitted.
 	load, seekLoad, unrelayedLoad decayingSum
 	otherShards                   claim.ShardLoad
+	// emptyAt is the last tick at which no session waited.
+	emptyAt time.Duration
 }
 
 // estimateLoad returns the load that playback would add, which is zero if its video is ready or already needed by others.
@@ -100,7 +105,9 @@ func (d *Dispatcher) CountWaitingSessions() int {
 func (d *Dispatcher) DescribeLoad() claim.ShardLoad {
 	described := claim.ShardLoad{ShardCount: 1, Slots: d.convertToSlots(d.admission.load.add(d.now, loadPeriod, 0))}
 	if len(d.admission.waiting) > 0 {
-		described.LongestWait = max(d.now-d.admission.waiting[0].key+clientLoadDelay, 1)
+		first := d.admission.waiting[0]
+		jitter := time.Duration(math.Mod(float64(uint16(first.value.key.id))*math.Phi, 1) * float64(maxWaitJitter))
+		described.LongestWait = max(d.now-first.key+clientLoadDelay+jitter, 1)
 	}
 	return described
 }
@@ -121,7 +128,7 @@ func (d *Dispatcher) admitWaitingSessions() {
 		first, own := state.waiting[0].value, d.DescribeLoad()
 		load := d.estimateLoad(first)
 		otherLoad := state.unrelayedLoad.add(d.now, relayPeriod, 0)
-		if state.otherShards.LongestWait > own.LongestWait {
+		if state.otherShards.LongestWait > own.LongestWait || d.now-state.emptyAt < relayPeriod {
 			otherLoad += load
 		}
 		usedSlots := own.Slots + state.otherShards.Slots

@@ -62,6 +62,12 @@ func TestNewcomersWaitInOrderUntilTheirCostFits(t *testing.T) {
 	require.Equal(t, []string{"1"}, h.listServedTitles(), "a seek keeps the admission")
 }
 
+func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
+	h := fillShard(t, claim.ShardLoad{})
+	h.startSession(8, "8", demand.Session{Stage: demand.Playing})
+	require.Equal(t, 3, h.CountWaitingSessions())
+}
+
 func TestAdmissionNamesTheRenditionsThatWouldFit(t *testing.T) {
 	h := fillShard(t, claim.ShardLoad{ShardCount: 1, Slots: 2.8})
 	require.Zero(t, h.GetAdmission().FittingRenditionCount)
@@ -71,7 +77,10 @@ func TestAdmissionNamesTheRenditionsThatWouldFit(t *testing.T) {
 }
 
 func TestTheLoadOfOtherShardsCounts(t *testing.T) {
-	h := fillShard(t, claim.ShardLoad{ShardCount: 1, Slots: 2})
+	otherShards := claim.ShardLoad{ShardCount: 1, Slots: 2}
+	h := fillShard(t, otherShards)
+	require.Equal(t, 8, h.CountWaitingSessions(), "the other shard may be admitting a session at the same time")
+	h.advanceTime(time.Second, func() []claim.Claim { return h.reportThreeSlots(otherShards, 0) })
 	require.Equal(t, 7, h.CountWaitingSessions())
 }
 

@@ -33,7 +33,7 @@ func (w *worker) countThreads() int {
 	return 1
 }
 
-// preferMultiCoreWorker returns the worker with the most available cores if the cursor's segment is costly, and otherwise fallback.
+// preferMultiCoreWorker returns the worker with the most available cores if the cursor's segment is costly, or else fallback.
 func (d *Dispatcher) preferMultiCoreWorker(head *cursor, fallback *worker) *worker {
 	best := fallback
 	if head.track.isUntried(head.index) && !d.isBulk(head.viewer.session) && d.isCostly(head) {

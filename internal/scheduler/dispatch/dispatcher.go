@@ -111,7 +111,10 @@ func (d *Dispatcher) SetDemand(now time.Duration, gateway GatewayID, id demand.I
 		d.viewers[gateway][id] = current
 		d.joinSession(current, id, stated)
 	}
-	d.updateStage(current.session, stated.Session.Stage)
+	// A session that waits for the video at its playhead cannot have played, whatever positions it states.
+	if stated.Session.Stage != demand.Playing || !current.session.isWaiting() || !current.lacksVideoAtPlayhead() {
+		d.updateStage(current.session, stated.Session.Stage)
+	}
 	d.restateViewer(current, stated)
 }
 

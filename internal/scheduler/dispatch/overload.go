@@ -93,7 +93,11 @@ func (d *Dispatcher) startViewer(claimed *cursor, slack time.Duration) {
 }
 
 func (d *Dispatcher) detectOverload() {
-	isOverloaded := len(d.admission.waiting) > 0 && d.now-d.admission.waiting[0].value.arrivedAt > overloadWait
+	state := &d.admission
+	if len(state.waiting) == 0 {
+		state.emptyAt = d.now
+	}
+	isOverloaded := len(state.waiting) > 0 && d.now-min(state.emptyAt, state.waiting[0].value.arrivedAt) > overloadWait
 	for class := classNewcomer; class <= classPlaying; class++ {
 		first := d.findClassHead(class)
 		isOverloaded = isOverloaded || first != nil && d.now-first.entersAt > overloadWait

@@ -92,7 +92,8 @@ func (d *Dispatcher) computeRunLead(owner *viewer, planned *track, index uint32)
 	lead := lag
 	for next := index + 1; planned.id.Kind() == segment.KindVideo && owner.findTier(index) != demand.Must &&
 		next < index+claim.MaxSegmentCount && !owner.isRunBoundary(planned.id, next); next++ {
-		lag += d.costs.estimateCost(owner, planned, step{index: next, isContinuation: true}, nil) - owner.computePlayTime(segment.Duration)
+		lag += d.costs.estimateCost(owner, planned, step{index: next, isContinuation: true}, nil)
+		lag -= owner.computePlayTime(segment.Duration)
 		lead = max(lead, lag)
 	}
 	return lead

@@ -122,7 +122,8 @@ func (d *Dispatcher) joinSession(added *viewer, id demand.ID, stated demand.Dema
 
 func (d *Dispatcher) leaveSession(removed *viewer) {
 	left := removed.session
-	if left.viewers = slices.DeleteFunc(left.viewers, func(member *viewer) bool { return member == removed }); len(left.viewers) > 0 {
+	left.viewers = slices.DeleteFunc(left.viewers, func(member *viewer) bool { return member == removed })
+	if len(left.viewers) > 0 {
 		return
 	}
 	d.addLoad(left, -d.addLoad(left, 0))
@@ -163,4 +164,10 @@ func (d *Dispatcher) countMustWork(current *viewer) {
 
 func (t *track) hasMissingNear(index uint32) bool {
 	return t.ready.NextMissing(index) < index+segment.CountSegments(readyHorizon)
+}
+
+func (v *viewer) lacksVideoAtPlayhead() bool {
+	return slices.ContainsFunc(v.cursors, func(queued *cursor) bool {
+		return queued.track.id.Kind() == segment.KindVideo && !queued.track.ready.Contains(segment.IndexAt(v.Position))
+	})
 }
