@@ -106,7 +106,9 @@ func TestLostSegmentKeyIsReportedAndPurged(t *testing.T) {
 	require.NoError(t, keyfile.Append(newFile, "lost "+lostID))
 	archive.sealCopy(t, archive.identityFile, "later.age")
 	cluster := startClusterIn(t, dataDirectory, append(archive.getUpArguments(), "--segment-keys", oldFile)...)
-	getStatus := func(id string) int { return sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/titles/"+id, nil).Status }
+	getStatus := func(id string) int {
+		return sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/titles/"+id, nil).Status
+	}
 	require.Equal(t, http.StatusOK, getStatus("sealed.mp4.age"))
 	require.NoError(t, cluster.Stop())
 

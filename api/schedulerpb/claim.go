@@ -59,7 +59,9 @@ func encodeLoad(load claim.ShardLoad) *ShardLoad {
 }
 
 func (x *ShardLoad) decode() claim.ShardLoad {
-	return claim.ShardLoad{ShardCount: int(x.GetShardCount()), Slots: x.GetSlots(), LongestWait: DecodeDuration(x.GetLongestWaitUs())}
+	return claim.ShardLoad{
+		ShardCount: int(x.GetShardCount()), Slots: x.GetSlots(), LongestWait: DecodeDuration(x.GetLongestWaitUs()),
+	}
 }
 
 func encodeClaims(claims []claim.Claim) (messages []*Claim) {

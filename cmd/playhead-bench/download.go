@@ -54,3 +54,18 @@ func (d *downloadFlags) addToTrace(replayed *trace.Trace) (viewer.Download, erro
 	}
 	return d.Download, nil
 }
+
+// addToCalibratedTrace is addToTrace, and describes the added titles from the calibration files.
+func (d *downloadFlags) addToCalibratedTrace(
+	command *cobra.Command, replayed *trace.Trace, calibrationPaths []string,
+) (viewer.Download, error) {
+	download, err := d.addToTrace(replayed)
+	if err != nil || download.ConnectionCount == 0 {
+		return download, err
+	}
+	calibrated, err := readCalibration(command, calibrationPaths)
+	if err != nil {
+		return download, err
+	}
+	return download, calibrated.DescribeTitles(replayed)
+}

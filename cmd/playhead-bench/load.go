@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -48,14 +47,8 @@ func newLoadCommand() *cobra.Command {
 		if config.Trace, err = readTraceFile(command, *tracePath, *calibrationPaths...); err != nil {
 			return err
 		}
-		if config.Download, err = download.addToTrace(config.Trace); err != nil {
+		if config.Download, err = download.addToCalibratedTrace(command, config.Trace, *calibrationPaths); err != nil {
 			return err
-		}
-		if config.Download.ConnectionCount > 0 {
-			calibrated, err := readCalibration(command, *calibrationPaths)
-			if err := cmp.Or(err, calibrated.DescribeTitles(config.Trace)); err != nil {
-				return err
-			}
 		}
 		if *isWarm {
 			config.ReadyAtStart = workload.ListPopularSegments(config.Trace)

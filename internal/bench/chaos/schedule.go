@@ -54,7 +54,8 @@ func (r round) needsOperator() bool {
 // operatorActions lists each action that a random schedule draws, the more often the likelier it is.
 var operatorActions = []string{
 	"add", "add", "interrupted-growth", "interrupted-growth", "declare-lost", "declare-lost", "return", "return",
-	"remove", "remove", "remove", "purge", "purge", "backup", "restore", "restore", "restore", "unmounted-disks", "destroyed-majority",
+	"remove", "remove", "remove", "purge", "purge", "backup", "restore", "restore", "restore",
+	"unmounted-disks", "destroyed-majority",
 }
 
 // isPossible reports whether the current members allow an action of the operator.

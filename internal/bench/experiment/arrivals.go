@@ -10,7 +10,8 @@ const (
 
 func listArrivalScenarios() (scenarios []scenario) {
 	for _, name := range []string{"linear-arrivals", "arrivals"} {
-		scenarios = append(scenarios, scenario{workload: name, peakLoad: overloadLoad}, scenario{workload: name, peakLoad: 2 * overloadLoad})
+		scenarios = append(scenarios,
+			scenario{workload: name, peakLoad: overloadLoad}, scenario{workload: name, peakLoad: 2 * overloadLoad})
 	}
 	return scenarios
 }
@@ -22,7 +23,7 @@ func (r *result) computePlayedRatio() float64 {
 }
 
 func buildArrivalTable(results []*result) table {
-	rows := newTable("Workload | Peak load | Rebuffer (under 0.1%) | Played share of slot time (0.85) | Admitted cold seek p99 (3 s)")
+	rows := newTable("Workload | Peak load | Rebuffer (under 0.1%) | Played share of slot time (0.85) | Admitted seek p99 (3 s)")
 	for _, r := range results {
 		played, wait := r.computePlayedRatio(), r.AdmittedSeekWait.P99
 		rows.addRow("%s | %.2f | %s | %s | %s", r.workload, r.measuredPeakLoad,

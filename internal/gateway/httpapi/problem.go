@@ -75,12 +75,13 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	if status >= http.StatusInternalServerError && code != problem.Busy {
 		s.Monitor.RecordServerError(err)
 	}
-	if errors.Is(err, sessions.ErrTooManyNewcomers) {
+	switch {
+	case errors.Is(err, sessions.ErrTooManyNewcomers):
 		// Retries then come no more often than if the request had been held.
 		header.Set("Retry-After", strconv.Itoa(int(viewer.RequestTimeout.Seconds())))
-	} else if status >= http.StatusInternalServerError {
+	case status >= http.StatusInternalServerError:
 		header.Set("Retry-After", "1")
-	} else if status == http.StatusUnauthorized {
+	case status == http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")
 	}
 	writer.WriteHeader(status)
