@@ -24,6 +24,8 @@ type review struct {
 	runner                          *process.Runner
 	stored, current                 *titleReader
 	storedManifest, currentManifest *segment.Manifest
+	// encodeFirstTrack encodes the whole track from the current probe, and discards it.
+	encodeFirstTrack func(context.Context) error
 }
 
 // defectChecks return the result of newDefect if segments made from the stored probe are wrong.
@@ -36,6 +38,7 @@ var defectChecks = []func(*review, context.Context) error{
 	(*review).compareVideo,
 	(*review).checkLastGOPs,
 	(*review).checkHEVCSeeks,
+	(*review).checkZeroRuns,
 	(*review).checkKeyframes,
 }
 
@@ -59,6 +62,10 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, e
 	job.LoadIndexPage = func(_ context.Context, page uint32) ([]byte, error) { return result.IndexPages[page], nil }
 	if r.current, err = openTitle(ctx, job, e.logger); err != nil {
 		return result, err
+	}
+	job.Track, job.Segments, job.Threads = job.Manifest.Tracks[0].Track, segment.Range{End: job.Manifest.SegmentCount()}, 1
+	r.encodeFirstTrack = func(ctx context.Context) error {
+		return e.encodeJob(ctx, job, func(uint32, []byte) error { return nil })
 	}
 	for _, check := range defectChecks {
 		if err := check(r, ctx); err != nil {

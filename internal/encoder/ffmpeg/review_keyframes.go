@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 	"slices"
@@ -21,6 +22,24 @@ const (
 	// reviewSampleCount is the number of evenly spaced keyframes that a review reads of a larger source.
 	reviewSampleCount = 16
 )
+
+// checkZeroRuns finds zero-filled ranges that a demuxer has skipped. Zeros can be padding, so the video must also fail to encode.
+func (r *review) checkZeroRuns(ctx context.Context) error {
+	description, size := r.current.data.Description, r.current.source.Size()
+	skipsDamage := slices.Contains([]string{"flv", "ogg", "asf", "mxf", "nut", "rm", probe.FormatMPEGPS}, description.Format)
+	if description.Video == nil || size > maxFullReviewBytes || !skipsDamage {
+		return nil
+	}
+	detector := &mpeg.ZeroRunDetector{Source: r.current.source}
+	if _, err := io.Copy(io.Discard, io.NewSectionReader(detector, 0, size)); err != nil || !detector.HasZeroRun {
+		return err
+	}
+	err := r.encodeFirstTrack(ctx)
+	if errors.Is(err, transcode.ErrDamagedFrame) {
+		return newDefect("%v", err)
+	}
+	return classifyReviewError(err)
+}
 
 // checkKeyframes finds zero-filled ranges, false keyframes and changes of the picture format.
 func (r *review) checkKeyframes(ctx context.Context) error {
