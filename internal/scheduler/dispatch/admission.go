@@ -16,6 +16,8 @@ const (
 	minAdmissionSlack = -1800 * time.Millisecond
 	// maxPlayingLoad is that share for a session that has played another title or a ready stretch.
 	maxPlayingLoad = 1.05
+	// estimateErrorSlots is the allowance for the error in the estimated cost of a burst of newcomers.
+	estimateErrorSlots = 0.5
 	// relayPeriod is the time in which the other shards learn of an admission.
 	relayPeriod = 300 * time.Millisecond
 	// maxWaitJitter separates the waits of sessions that reach two shards within one relayPeriod.
@@ -119,7 +121,8 @@ func (d *Dispatcher) computeLoadLimit() float64 {
 	if d.now < d.overloadedUntil || load <= 0 {
 		return maxAdmittedLoad
 	}
-	return min(maxAdmittedLoad+d.admission.seekLoad.add(d.now, loadPeriod, 0)/load, maxPlayingLoad)
+	limit := min(maxAdmittedLoad+d.admission.seekLoad.add(d.now, loadPeriod, 0)/load, maxPlayingLoad)
+	return max(limit-estimateErrorSlots/float64(max(d.slotCount, 1)), maxAdmittedLoad)
 }
 
 // admitWaitingSessions admits sessions in order while they fit, counting those that the other shards admit meanwhile.
