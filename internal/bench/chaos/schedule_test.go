@@ -1,11 +1,14 @@
 package chaos
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/chaos/patch"
 	"github.com/dimora/playhead/internal/launcher"
 )
@@ -43,4 +46,32 @@ func requireDistinctTargets(t *testing.T, planned round, sparesFirstNode bool) {
 
 func TestSandboxRefusesToRunOutsideItsNamespaces(t *testing.T) {
 	require.ErrorContains(t, ServeSandbox(t.Context(), nil), "only the chaos command")
+}
+
+func TestRoundsAreFittedToTheRemainingMembers(t *testing.T) {
+	// Of five members, one is lost, so one more may be damaged.
+	r := &run{cluster: &cluster{lostNodes: []*node{{id: 5}}, spareTolerance: 1}}
+	for range 4 {
+		r.nodes = append(r.nodes, &node{Node: launcher.Node{Role: launcher.RoleStore}})
+	}
+	actions := map[string]bool{}
+	_, rounds := planScenario(t, "random-operator", 1)
+	for _, planned := range rounds {
+		fitted := r.fitRound(planned)
+		require.LessOrEqual(t, fitted.countDamagedDisks(), 1)
+		if fitted.needsOperator() {
+			actions[fitted.faults[0].kind] = true
+		}
+	}
+	require.ElementsMatch(t, []string{"declare-lost", "return", "purge", "backup", "unmounted-disks", "destroyed-majority"},
+		slices.Collect(maps.Keys(actions)))
+}
+
+func TestOperatorRunsOnlyAdviceWhoseConditionHolds(t *testing.T) {
+	operator := &injection{run: &run{cluster: &cluster{lostNodes: []*node{{id: 5}}}}}
+	for command, expected := range map[string]bool{
+		"store declare-lost 5": true, "store declare-lost 4": false, "store init": false, "purge --unreadable": false,
+	} {
+		require.Equal(t, expected, operator.agreesWith(command, client.StoreStatus{}), command)
+	}
 }
