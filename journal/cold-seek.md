@@ -39,6 +39,25 @@ Niceness probably helps less than its weights suggest because the pipeline's thr
 `SCHED_IDLE` avoids that, but was rejected: it cannot be undone without privileges, and any other busy process would
 starve must segments. One worker per machine is both faster and safe.
 
+## Sharing the cores among the stages
+The options of encode-cost.md were then added, and the target became 0.5. Bare commands on 8 quiet cores, in milliseconds with a
+start of 76-114 ms, for three runs:
+
+| Decoder, scaler and encoder threads | Time | Kept |
+|---|---|---|
+| 8, 8, 8 | 424, 382, 338 | |
+| 4, 8, 8 | 394, 346, 318 | For H.264 up to 1080p with up to 3 s of pre-roll |
+| 8, 2, 8 | 342, 323, 323 | Yes |
+| 8, 8, 6 | 389, 319, 333 | Yes |
+| One decode that feeds 2 encoders of 4 threads | 416, 399, 353 | No |
+| One decode that feeds 4 encoders of 2 threads | 645, 556, 511 | No: frames arrive in order, so the encoders mostly take turns |
+| 2 processes of 4 threads, half the frames each | 351, 274, 307 | No: it adds a keyframe |
+
+In a second series the three kept rows together took 279, 316 and 463 ms, against 341, 400 and 524 ms, and two processes 293, 316 and
+424 ms. Through the cluster the ratio first stayed at 0.66, because the pool dropped the spare process of the blocking job. With that fixed it
+is 0.51-0.55 for a 2 s GOP and 0.57-0.59 for 10 s, against 0.64-0.70. Between machines, one decode would have to send 83 MB of
+720p frames for each segment, which was not built.
+
 ## Steady playback
 Single-segment claims at the far edge of the soon window cost 1.84 times the whole-file CPU with a 10 s GOP. That first benchmark
 also played at four times the declared rate on a busy machine, which caused hedges, so it now plays in real time. With claims of
@@ -46,5 +65,4 @@ also played at four times the declared rate on a busy machine, which caused hedg
 
 ## Not done
 - An index for MPEG-TS. With a 10 s GOP its retries and unskipped frames cost 4.1 s on one core, against 2.2 s in MP4.
-- Skipping HEVC frames, which needs the number of temporal layers.
 - One seek in 30 with a 10 s GOP and one worker took 2.5 s, while a 44 GB file was written to the same disk. It was not investigated.
