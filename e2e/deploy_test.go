@@ -74,7 +74,7 @@ func waitForSeries(t *testing.T, prometheusURL, query string) {
 func TestAlertRulesNameExistingMetricsAndDetectFaults(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "prometheus")
-	cluster := startOperatorCluster(t, "--restart=false")
+	cluster := startOperatorCluster(t, "--restart=false", "--fake-originals")
 	nodes, err := cluster.ListNodes("")
 	require.NoError(t, err)
 	prometheusURL := startPrometheus(t, nodes)
