@@ -78,7 +78,17 @@ body and waits, because waiting with it would be the unbounded memory that the b
 
 With 2,000 stalled clients of distinct 1.25 MB segments, on a machine at load 45 of 32 cores, the gateway closed 430 of them and peaked at
 2.7 GB, and a 100 kB/s reader finished. Others waited at most 0.03 s when the clients arrived over 7 s. When all arrived at once, the one
-request behind them waited 4.5 and 6.7 s. 1,600 clients, which fit the budget, gave 3.2 s at load 98, so the cause is probably the queue of store reads.
+request behind them waited 4.5 and 6.7 s. 1,600 clients, which fit the budget, gave 3.2 s at load 98, which pointed to the queue of store reads.
+
+It was that FIFO queue: requests sent 0.3 s apart after the burst all ended at one instant, even when the kernel's buffers took every body.
+
+| Order of reads, at load 33 to 66 | Longest wait of 24 other requests from the same address |
+|---|---|
+| FIFO | 1.1 to 3.9 s in 11 bursts |
+| Clients take turns, and a backlog alternates between its oldest and newest read | 1.7 to 4.4 s in 4. Only the first was slow, because its handler started amid those of the burst |
+| **The same, with new connections in the order of their accepts, and the others in a flow of their own** | 0.25 to 0.88 s in 4 |
+
+A new connection from the same address in the middle of a burst still waits for it. Over four bursts in a row the gateway peaked at 4.4 GB.
 
 ## Caching behind nginx
 

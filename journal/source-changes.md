@@ -53,3 +53,10 @@ titles in that same inode. Workers never decide: a missing file is temporary the
 A gateway that starts during an outage takes the last probed version from the store. That would revive deleted titles, so gateways record
 deletions and returns as a count of marker objects. It still picks the newer version after a rollback to an older file, and it misses a
 deletion that no gateway saw. The price of noticing deletions is that a title's first ready segment waits up to 1 s for a hung source.
+
+## Review of the 1 s wait for a hung source
+
+`TestReadyContentNeedsNoSource` once required no delay. A gateway that has not asked about a title for a minute cannot know whether it
+was deleted, nor tell a hung source from a slow one without waiting. With a wait of 0, `TestDeletedTitleIsWithdrawnWithinAMinute`
+fails. Skipping the wait after another title's timeout would break that promise when one file hangs. The wait stays, and
+`TestHungSourceNeverDelaysATitleInUse` keeps the old limit of 0 for every title that is being watched.

@@ -135,3 +135,56 @@ Inference is outside this bound, but a session reveals nothing before its first 
 still measures 5 to 9 times the target.
 
 [A real cluster](../docs/benchmarks.md#stock-players-on-a-real-cluster) shows the same seek waits and the same miss.
+
+## Real players in overload
+
+| Option | Result |
+|---|---|
+| Refuse after 8 s | Native HLS stops at once. The browser test fails this way if the stock timeout is set to 8 s |
+| Always hold for 90 s | Not run: by their source, Shaka treats a timeout as fatal but changes rendition after a refusal, and hls.js retries refusals longer |
+| **Hold for 90 s, but refuse after 8 s once the player has disconnected at 10 s (chosen)** | After 40 s without workers, hls.js, video.js and native HLS resume, and Shaka in 3 of 5 runs. In the failure that was traced, its audio was refused |
+| Send headers early, or trickle padding | Not built: the digest is unknown, and padding changes the bytes |
+
+A prefetch becomes must after 5 s, so that it is served within those timeouts. Alone, against 56 s, that took CMCD players at load 0.85 from
+0.09 to 0.19% rebuffering to 0.02 to 0.13%, and left the others within 0.12 points. A request that follows an abandoned one is now a seek, even
+for the next index. That took the p99 seek wait without CMCD from up to 3.5 s to at most 1.1 s.
+
+The target of 0.2% without CMCD is still missed: 1.3 to 2.3% at load 0.85. Background work has only 2% of the slot time there, so it is
+not the cause. A soon window of 3 or 5 segments gave 1.6 to 2.7%, and a lead of at most 20 s changed nothing. The bound above applies.
+
+After a seek Shaka still waits for the preceding segment (0.48 s), and then for its own (0.33 s more). Both are must from the first request,
+which does not tell Shaka from other players.
+
+## Reaching the top rendition
+
+While a player outruns the encoder, its bandwidth estimate is the encoder's output rate: a small multiple of the real bitrate. A lecture
+of 0.9 Mbit/s declared 5.1 Mbit/s on average. The first guess, that waits must be hidden by pacing every response to a constant latency,
+would have delayed ready segments, and was not built.
+
+| First 1080p picture, 3 slots, one run each | Before | After |
+|---|---|---|
+| hls.js, lecture: `AVERAGE-BANDWIDTH` from the source's bitrate | 6.9 s, and 360p again 2 s later | 6.8 s, and it stays |
+| Shaka, lecture: a CMSD estimate | Not in 22 s | 6.5 s |
+| Shaka, noisy video: the estimate needs two samples | Not in 22 s | 20.8 s |
+| The same with one sample | | 2.4 s |
+| Both, colour bars with 2 kB segments | Mostly 360p | Mostly 360p |
+
+Shaka chooses after 128 kB, and then not for 8 s, so the first estimate can come from audio. It ignores responses under 16 kB: the browser
+test's first medium had 14 to 18 kB, took 20.1 s once, and was replaced by a larger one with the same limit. The estimate uses the gap between a
+response and the next request. `TCP_INFO` would describe the link to a proxy. At 2 Mbit/s both players stayed at 360p without a stall.
+
+## Admission and download tools
+
+All figures are simulated. `linear-arrivals --stock` at 150% and 300% load rebuffered 16 to 38%: a player that prefetches stated no must
+window, so admission saw no load, and its estimate expired during a long hold. With both fixed it is 5 to 6% on 100 workers, and 0.00% with
+CMCD or with every rate set to 1. The rest is viewers at rates that the gateway cannot see, who are served at rate 1.
+
+| 256 requests beside 5 viewers on 3 slots, 4 seeds | Late segments before | After |
+|---|---|---|
+| No session, or a new one for each request | 0 | 0 |
+| 256 sessions, which now stay bulk unless all would fit as viewers | 74 to 152 | 0 |
+| 256 players with playlists from another address, which newcomers now displace | 57 to 329, seek p99 19 to 70 s | 55 to 100, 6 to 14 s |
+
+Players from the viewers' own address cannot be told from viewers. Displacing only those admitted after their client's queue had formed left a
+p99 of 27 s on 100 workers, against 5 to 7 s, because a burst is admitted before it queues. Stock viewers without CMCD rebuffer 1.5 to 6% beside a tool,
+against 0.5 to 3% alone. A bulk floor of 20 s instead of 2 s gave 1.2 to 4.6% and halved the download, so it was left out.

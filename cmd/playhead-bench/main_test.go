@@ -41,6 +41,17 @@ func TestInspectFindsCostThatSimulateConfirms(t *testing.T) {
 	require.Zero(t, result.MustLateCount)
 }
 
+func TestDownloadToolProgressesAndMakesNoSegmentLate(t *testing.T) {
+	lines, err := runCommand(t, "", "trace browse --viewers 5 --seconds 120")
+	require.NoError(t, err)
+	for _, mode := range []string{"none", "fresh", "persistent"} {
+		result := runJSONCommand[report.Report](t, lines,
+			"simulate --trace - --workers 3 --fake-cost 400ms --download 256 --download-sessions "+mode)
+		require.Zero(t, result.MustLateCount, mode)
+		require.Positive(t, result.DownloadedCount, mode)
+	}
+}
+
 func TestBadArgumentsNameTheirCause(t *testing.T) {
 	missingPath := filepath.Join(t.TempDir(), "missing", "file")
 	for commandLine, expected := range map[string]string{
