@@ -56,7 +56,8 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 	class := d.classifyCursor(current)
 	switch {
 	case class == classBulk:
-		key += time.Duration(current.viewer.session.client.loneRequestCount) * time.Second
+		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
+		key += min(time.Duration(current.viewer.session.client.loneRequestCount)*time.Second, demand.SoonHorizon)
 	case class == classNewcomer || class == classSeeking:
 		key -= computeViewerCredit(current.track.pending[current.index])
 	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:
