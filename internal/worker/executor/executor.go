@@ -232,14 +232,18 @@ func (e *Executor) enqueuePublish(
 			return err
 		}
 	}
-	task.OnEncoded(index, nil)
+	encodeReported := make(chan struct{})
 	e.publishes.Go(func() {
 		ctx, cancel := context.WithTimeout(e.publishContext, publishTimeout)
 		defer cancel()
 		err := publish(ctx)
 		e.publishQueue.Release(weight)
+		<-encodeReported
 		task.OnPublished(index, err)
 	})
+	// OnEncoded starts the next job. The goroutine started last runs next on this thread, while another thread is slow to wake.
+	task.OnEncoded(index, nil)
+	close(encodeReported)
 	return nil
 }
 
