@@ -15,13 +15,21 @@ import (
 // the cost and the reaction to a suspension.
 const stepsPerCheck = 20_000
 
-// maxBurstCost is below the 10 ms after which the runtime preempts a goroutine. Preempting one that is locked
-// to its thread puts that thread to sleep until a second thread has woken it, which idles the slot.
-const maxBurstCost = 8 * time.Millisecond
-
-// consumeCPU calls work, then computes until its threads have consumed cost of CPU time in all.
+// consumeCPU calls work, then computes until the thread has consumed cost of CPU time in all.
 func consumeCPU(ctx context.Context, cost time.Duration, suspension *encoder.Suspension, work func() error) error {
-	for ctx.Err() == nil {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	start, err := readThreadCPUTime()
+	if err != nil {
+		return err
+	}
+	if err := work(); err != nil {
+		return err
+	}
+	for state := uint64(1); ctx.Err() == nil; runtime.KeepAlive(state) {
+		if now, err := readThreadCPUTime(); err != nil || now-start >= cost {
+			return err
+		}
 		if isSuspended, changed := suspension.GetState(); isSuspended {
 			select {
 			case <-changed:
@@ -29,40 +37,13 @@ func consumeCPU(ctx context.Context, cost time.Duration, suspension *encoder.Sus
 			}
 			continue
 		}
-		consumed, err := runBurst(ctx, min(cost, maxBurstCost), suspension, work)
-		if cost -= consumed; err != nil || cost <= 0 {
-			return err
-		}
-		work = func() error { return nil }
-		runtime.Gosched()
-	}
-	return ctx.Err()
-}
-
-// runBurst is consumeCPU on one thread. It ends early at a suspension or cancellation.
-func runBurst(
-	ctx context.Context, cost time.Duration, suspension *encoder.Suspension, work func() error,
-) (consumed time.Duration, err error) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	start, err := readThreadCPUTime()
-	if err != nil {
-		return 0, err
-	}
-	if err := work(); err != nil {
-		return 0, err
-	}
-	for state := uint64(1); ; runtime.KeepAlive(state) {
-		now, err := readThreadCPUTime()
-		if isSuspended, _ := suspension.GetState(); err != nil || now-start >= cost || isSuspended || ctx.Err() != nil {
-			return now - start, err
-		}
 		for range stepsPerCheck {
 			state ^= state << 13
 			state ^= state >> 7
 			state ^= state << 17
 		}
 	}
+	return ctx.Err()
 }
 
 func readThreadCPUTime() (time.Duration, error) {
