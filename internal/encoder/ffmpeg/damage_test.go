@@ -22,6 +22,9 @@ func getMiddleRange(data []byte) []byte { return data[len(data)*40/100 : len(dat
 
 func clearMiddleRange(data []byte) { clear(getMiddleRange(data)) }
 
+// clearLaterRange clears the end of segment 1, which a demuxer that reads ahead of segment 0 does not reach.
+func clearLaterRange(data []byte) { clear(data[len(data)*56/100 : len(data)*60/100]) }
+
 func randomizeMiddleRange(data []byte) { _, _ = rand.NewChaCha8([32]byte{}).Read(getMiddleRange(data)) }
 
 // generateDamagedSource returns the test signal, with noise that gives the frames similar sizes, after applyDamage.
@@ -43,8 +46,8 @@ func TestDamagedFramesAreRefused(t *testing.T) {
 		"mp4_hevc_hole":        {"mp4", hevcOptions + "-crf 15", clearMiddleRange, true},
 		"mkv_hole":             {"mkv", h264Options, clearMiddleRange, true},
 		"ts_hole":              {"ts", h264Options + "-crf 15", clearMiddleRange, true},
-		"flv_hole":             {"flv", h264Options, clearMiddleRange, true},
-		"wmv_hole":             {"wmv", "-c:v wmv2 -q:v 2 -g 37", clearMiddleRange, true},
+		"flv_hole":             {"flv", h264Options, clearLaterRange, true},
+		"wmv_hole":             {"wmv", "-c:v wmv2 -q:v 2 -g 37", clearLaterRange, true},
 		"ogv_hole":             {"ogv", "-c:v libtheora -q:v 9 -g 37 -page_duration 1", clearMiddleRange, true},
 		"mpg_hole":             {"mpg", "-c:v mpeg2video -q:v 2 -g 12", clearMiddleRange, true},
 		"avi_hole":             {"avi", mpeg4Options, clearMiddleRange, true},
@@ -108,4 +111,11 @@ func TestVideoWithUnknownKeyframesIsDecodedFromTheStart(t *testing.T) {
 	// Without an stss box, every sample is a sync sample.
 	data = bytes.Replace(data, []byte("stss"), []byte("free"), 1)
 	require.Equal(t, listNumbers(100, 150), probeTitle(t, data).decodeSegment(t, 2))
+}
+
+func TestMissingEndIsAWarning(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateDamagedSource(t, "avi", mpeg4Options, clearSecondHalf))
+	require.Len(t, title.Manifest.Warnings, 1)
+	require.Contains(t, title.Manifest.Warnings[0], "it declares 6.52s, but its readable packets end at")
 }

@@ -26,7 +26,7 @@ func TestReviewFindsVideoDefects(t *testing.T) {
 			path := writeTemporaryFile(t, "small.ts", generateLateInterlacing(t, "ts"))
 			return generateFile(t, "ts", "-i %s -c copy -muxrate 50M", path)
 		},
-		"Packet mismatch": func(t *testing.T) []byte { return generateDamagedSource(t, "flv", h264Options, clearMiddleRange) },
+		"needs is damaged": func(t *testing.T) []byte { return generateDamagedSource(t, "flv", h264Options, clearMiddleRange) },
 		"zero-filled": func(t *testing.T) []byte {
 			return generateDamagedSource(t, "mp4", h264Options+"-movflags faststart", clearSecondHalf)
 		},

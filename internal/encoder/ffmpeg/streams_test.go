@@ -62,7 +62,7 @@ func TestLateAudioHasATrack(t *testing.T) {
 	} {
 		title := probeTitle(t, generateLateAudio(t, format.extension, format.options))
 		require.NotNil(t, title.Manifest.FindTrack(firstAudioTrack), format)
-		require.Empty(t, title.Manifest.Warnings)
+		require.NotContains(t, fmt.Sprint(title.Manifest.Warnings), "has no track")
 		samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 6))
 		require.Less(t, slices.Max(samples[:19*48000]), float32(0.01))
 		require.NoError(t, primedAudio.checkSamples(samples[20*48000:]), format)

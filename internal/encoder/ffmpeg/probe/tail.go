@@ -41,12 +41,16 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 			continue
 		}
 		// At a low frame rate, reordering can put the packet of the last frame before the shortest tail.
-		reachesDeclaredEnd := slices.ContainsFunc(streams, func(stream *Stream) bool {
-			return stream.End >= description.Start+description.DeclaredDuration-maxEndShortfall
-		})
-		if reachesDeclaredEnd || attempt > 0 || len(intervals) == 0 {
-			return nil
+		end, minEnd := slices.Max(slices.Collect(maps.Values(ends))), description.DeclaredDuration-maxEndShortfall
+		if end < description.Start+minEnd && attempt == 0 && len(intervals) > 0 {
+			continue
 		}
+		// These demuxers stop at damage, or count no frames for it.
+		if end < minEnd && (description.Format == "ogg" || description.Format == "avi") {
+			description.Warnings = append(description.Warnings, fmt.Sprintf(
+				"the source may be damaged: it declares %s, but its readable packets end at %s", description.DeclaredDuration, end))
+		}
+		return nil
 	}
 	return problem.Errorf(problem.UnsupportedMedia, "the source has no video or audio packet with a timestamp")
 }
