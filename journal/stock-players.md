@@ -188,3 +188,9 @@ CMCD or with every rate set to 1. The rest is viewers at rates that the gateway 
 Players from the viewers' own address cannot be told from viewers. Displacing only those admitted after their client's queue had formed left a
 p99 of 27 s on 100 workers, against 5 to 7 s, because a burst is admitted before it queues. Stock viewers without CMCD rebuffer 1.5 to 6% beside a tool,
 against 0.5 to 3% alone. A bulk floor of 20 s instead of 2 s gave 1.2 to 4.6% and halved the download, so it was left out.
+
+On running clusters of 3 slots, no segment was late beside 64 or 256 requests, with either encoder. With ffmpeg, 256 requests received nothing
+until their delay was limited to 60 s, and then 166 segments. With 6 stock viewers playing and 12 arriving, fake encodes gave no rebuffering at machine
+loads of 40 and 63, and 4.6% in an earlier build at load 75. ffmpeg gave 6.2%, 2.1% once admission counted their audio, and 0.85% with a soon window
+of up to 5 segments, which doubles the simulated seek p99 on `scatter` and was left out. These are single runs on an oversubscribed machine, where slot
+time was twice the reference cost and viewers with the demand API rebuffered 10.9%.

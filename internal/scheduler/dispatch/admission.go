@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -42,6 +43,7 @@ type admissionState struct {
 
 // estimateLoad returns the load that playback would add, which is zero if its video is ready or already needed by others.
 func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
+	var audioLoad float64 // A stock player's audio is a demand of its own.
 	for _, member := range estimated.viewers {
 		var cost time.Duration
 		needsVideo := false
@@ -53,11 +55,17 @@ func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
 			}
 			cost += d.costs.estimateCost(member, queued.track, step{index: segment.IndexAt(member.Position), isContinuation: true}, nil)
 		}
+		memberLoad := float64(cost) / d.costs.getUnitCost() / member.computePlayTime(segment.Duration).Seconds()
 		if needsVideo {
-			load = max(load, float64(cost)/d.costs.getUnitCost()/member.computePlayTime(segment.Duration).Seconds())
+			load = max(load, memberLoad)
+		} else if len(member.Tracks) == 1 && member.Tracks[0].Kind() == segment.KindAudio {
+			audioLoad = max(audioLoad, memberLoad)
 		}
 	}
-	return load
+	if load == 0 || slices.ContainsFunc(estimated.viewers, func(member *viewer) bool { return len(member.Tracks) > 1 }) {
+		return load
+	}
+	return load + audioLoad
 }
 
 // reviewAdmission moves the session of current into or out of the waiting queue.
