@@ -157,18 +157,22 @@ func (d *Dispatcher) admitWaitingSessions() {
 				continue
 			}
 		}
-		first.stopWaiting()
-		state.admitted.set(&first.admittedNode, -d.now)
-		first.isAdmitted, first.admittedAt = true, d.now
-		// The average decays for up to a must horizon before playback adds its first segment.
-		d.addLoad(first, load*(1+demand.MustHorizon.Seconds()/loadPeriod.Seconds()))
-		state.unrelayedLoad.add(d.now, relayPeriod, load)
-		for _, member := range first.viewers {
-			member.startedAt, member.playsAt = d.now, max(member.playsAt, d.now)
-			d.enqueueViewer(member)
-			if len(member.title.viewers) > len(first.viewers) && len(state.waiting) > 0 {
-				d.scheduleRescan(member.title, d.now) // Sessions at the same position now add no load.
-			}
+		d.admitSession(first, load)
+	}
+}
+
+func (d *Dispatcher) admitSession(admitted *session, load float64) {
+	admitted.stopWaiting()
+	d.admission.admitted.set(&admitted.admittedNode, -d.now)
+	admitted.isAdmitted, admitted.admittedAt = true, d.now
+	// The average decays for up to a must horizon before playback adds its admitted segment.
+	d.addLoad(admitted, load*(1+demand.MustHorizon.Seconds()/loadPeriod.Seconds()))
+	d.admission.unrelayedLoad.add(d.now, relayPeriod, load)
+	for _, member := range admitted.viewers {
+		member.startedAt, member.playsAt = d.now, max(member.playsAt, d.now)
+		d.enqueueViewer(member)
+		if len(member.title.viewers) > len(admitted.viewers) && len(d.admission.waiting) > 0 {
+			d.scheduleRescan(member.title, d.now) // Sessions at the same position now add no load.
 		}
 	}
 }
