@@ -25,14 +25,18 @@ A forecast from the missing segments ahead was rejected on paper: in `archive`, 
 - Nothing admitted is ever released in `linear-arrivals`, so each dip of the average lets one more in. At 0.95, 600 s runs rebuffered up to 1.7%. At 0.92,
   29 of 30 had none. Real workers lose 5 to 10% to the network and the host, so that limit would queue newcomers at 89% load. Work after seeks
   therefore does not count until somebody has waited for 2 s.
-- Measured load falls while viewers stall, which would admit more of them. No newcomer is admitted while the queue lags by 1.3 s.
+- Measured load falls while viewers stall, which would admit more of them. No newcomer is admitted while the queue lags by 1.8 s. At 1.3 s,
+  one real run at 89% load delayed plays by 6 s; that this rule caused it is a guess.
+- With 3 workers at 300%, 3 of 40 new seeds rebuffered 2.5 to 11.5% for good: a burst of four or five underestimated newcomers fitted the margin for seeks.
+  That margin is now half a slot smaller. Over 100 seeds of each workload and load, the worst run has 0.74%, and 3 of the 400 play under 82% of the slot time.
+- Two shards admitted into the same free capacity in 1 of 40 runs. A session now leaves room for the other shards until they can know of it.
 
 ## Download tools
 
 A request without a playlist, a statement or an earlier segment is a lone request. Counting each as one slot under the same limit was rejected on paper: on three slots, a tool
 would hold half of them with work that cannot be preempted. A client with more lone requests than a player makes has all of them ranked 2 s behind
-viewers' look-ahead instead. That leaves no slot idle, and works when the tool and the viewers share an address.
+viewers' look-ahead instead. A rank of 0.25 s was tried and rejected. That leaves no slot idle, and works when the tool and the viewers share an address.
 
 ## Cost
 
-Newcomers wait longer than before, since fewer are let in: in `overload`, the p99 of all cold waits rose from 17 s to 42 s, and late segments fell from 3,302 to 2,099.
+Newcomers wait longer than before, since fewer are let in: in `overload`, the p99 of all cold waits rose from 17 s to 50 s, and late segments fell from 3,180 to 2,026.

@@ -55,11 +55,36 @@ The discount still helped `overload` (3,461 late against 4,281), which [admissio
 - **The simulator hid the cost of preemption.** On real video, preempted claims with no slack overran, were hedged and restarted: 11% of slot time was
   cancelled, with 843 hedges and 2 late segments in one `browse` run (p99 2.22 s). In a pool of 100 a slot is free every 10 ms, so urgent work now waits
   up to 150 ms before it makes a victim late. The same trace then had 378 hedges, none late, p99 2.10 s, and half as many cold waits.
+- **Seeks raised the wait target.** The three segments after a seek have no slack for a moment, even with idle workers. Counting them only once they
+  have queued for 0.3 s cut the fake encoder's p99 on real machines from 1.29 to 1.04 s.
+
+## The first 20 seconds
+
+All viewers of a trace arrive within 20 s, and each play needs three segments at once. A 100 s trace scores the second half of that. These runs are of
+commit 9bf5dc3 on 100 real machines, at a peak load of 0.89. Other tests shared their network, and gateways lost packets and up to 41 s of CPU time to their hosts.
+
+| 100 s, three seeds | Late | Cold p99 | Note |
+|---|---|---|---|
+| ffmpeg, `scatter` | 5, 3, 20 | 2.58, 2.19, 2.94 s | The late waits examined, up to six a run, began before 21 s |
+| ffmpeg, `browse` | 0, 0, 0 | 2.05, 1.90, 2.20 s | |
+| Fake, `scatter` | 28, 0, 0 | 1.79, 1.35, 1.36 s | In runs 1 and 3, demand statements timed out after 2 s |
+| Fake, `browse` | 51, 54, 0 | 2.90, 2.13, 1.19 s | The same in runs 1 and 2 |
+
+The mixed model has the same late segments at 10 to 24 s: 70 in 30 seeds of `scatter`. No rule removed them.
+
+| Rule | Late |
+|---|---|
+| Splitting further when a segment would end after 2.5, 2.1 or 1.7 s | 87, 94, 302 |
+| No admission limits; lower floors for plays and seeks | 72; 78 |
+| A minimum target of 1 s; a target that rises 0.5 s earlier | 102; 125 |
+| A target that rises with the growth of the load | 67, and the fake encoder's p99 rises from 1.09 to 1.29 s |
+
+A minimum target of 0.6 s instead of 0.7 s cut the fake encoder's p99 by 0.04 s and raised the mixed model's by as much. It was kept.
 
 ## Costs
 
-- Splitting takes about a third of the spare capacity at 89% load, so buffers are shorter. When 30% of the workers vanished for 30 s, 214 segments were
-  late, against 17 before.
-- On 4 workers, three split segments queue behind each other (p99 2.8 s against 2.5 s). The segment at the playhead may now use half of the workers, and
-  the others a quarter. The median seek there falls from 1.54 to 0.86 s, and rebuffering rises from 0.13% to 0.39%, because playback starts sooner.
+- Splitting takes about a third of the spare capacity at 89% load, so buffers are shorter. When 30% of the workers vanished for 30 s, 224 segments were
+  late, against 34 before.
+- On 4 workers, three split segments queue behind each other (p99 2.6 s against 2.5 s). The segment at the playhead may now use half of the workers, and
+  the others a quarter. The median seek there falls from 1.63 to 0.93 s, and rebuffering rises from 0.06% to 0.67%, because playback starts sooner.
 - Each part starts with a keyframe, and the stored segment keeps those bytes.
