@@ -42,6 +42,10 @@ With only the separate playlist, every stock player costs a core. With aligned r
 seeks take 0.6 to 0.8 s longer. So the default playlist is aligned. The other design remains as `encoded.m3u8` and `original.m3u8`.
 An extra keyframe at an uneven position needs a freshly started ffmpeg; that cost was not measured.
 
+A cold aligned segment that arrives late is worse than a stall: Chromium plays the audio on, and the next switch then overlaps the
+playhead. On a loaded machine that froze stock hls.js and the first built-in menu for 4 to 6 s. The menu now keeps loading the
+original until the chosen rendition is ready (0.10 s, cold), and the browser test warms its titles for the stock players.
+
 ## Eligibility
 Of 406 MP4 and Matroska files, nearly all from public test suites, 96 qualified, and all 96 decoded to exactly the source's
 frames. Among H.264 files the usual reasons were the level (28) and non-square pixels (12).
@@ -58,7 +62,7 @@ frames. Among H.264 files the usual reasons were the level (28) and non-square p
 |---|---|---|---|
 | All viewers arrive on unprobed titles within seconds. ffprobe takes 195 ms of CPU, 124 of them to start | Describe plain MP4 in Go. It agreed with ffprobe on all 34 of 384 files that it accepted | Cold seek p99 11.5 s (120 viewers, 2 workers, one shared machine) | 0.26 s |
 | A fixed hedge after 0.3 s, with 2 s of avoidance, duplicated requests. At 2,400 viewers two workers' machines were lost, perhaps for lack of memory | Thresholds relative to other workers, and 32 calls at most to each | 1.24 bytes built for each served, median wait 0.90 s, 973 late | 1.03, 0.09 s, 341 late, on only 18 workers |
-| Gateways answered in under 3 s, but clients waited up to 13 s. Each gateway had 6,000 to 10,000 TCP timeouts and a worker 18: the tunnels into 3 load machines lost packets | 12 load machines | 68 late in 300 s, on 18 workers | LOADAFTER |
+| Gateways answered in under 3 s, but clients waited up to 13 s. Each gateway had 6,000 to 10,000 TCP timeouts and a worker 18: the tunnels into 3 load machines lost packets | 12 load machines | 68 late in 300 s, on 18 workers | 0 late, twice, on 20 |
 | Under overload the probe waited behind overdue encodes | Gateways also have it probed directly | First segment after 1.4 s, 5.2 s and a timeout (one slot, load 3.3) | 0.23 to 0.28 s |
 
 Not done: Matroska still needs ffprobe. Workers decrypt 2.3 bytes for each that they send, because the blocks of a long GOP leave
