@@ -134,7 +134,10 @@ func TestBrowsersPresentTheExactFramesOfOriginals(t *testing.T) {
 			"-t", "70", "-preset", "ultrafast", "-x264-params", "keyint=999:bframes=3:b-pyramid=2", "-threads", "2",
 			"-force_key_frames", "expr:"+keyframes, "-c:a", "aac", "-aac_coder", "fast", filepath.Join(source, name))
 	}
-	require.NoError(t, newBrowserTest(t, "original", startCluster(t, source, "--worker-slots", "2").Gateways[0]).Run())
+	gatewayURL := startCluster(t, source, "--worker-slots", "2").Gateways[0]
+	// A stock player that switches to a cold rendition stalls for its encode, wherever the segments start.
+	runProgram(t, playheadPath, "warm", "--gateway", gatewayURL, "long-gop.mp4", "short-gop.mkv")
+	require.NoError(t, newBrowserTest(t, "original", gatewayURL).Run())
 }
 
 func TestLoadVerifiesOriginalsWithLongGOPs(t *testing.T) {

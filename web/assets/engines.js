@@ -63,7 +63,8 @@ function createHlsEngine(HlsPlayer, video, options) {
     audioPreference: findPreference(title.audio_tracks, start.audio),
     subtitlePreference: findPreference(title.subtitle_tracks, start.subtitles),
   });
-  let isSwitchPending = false;
+  /** @type {string | undefined} An encoded rendition that is demanded, while the current one plays on until it is ready. */
+  let pendingRendition;
   let hasOffer = Boolean(options.offeredRendition);
   hls.on(Events.MANIFEST_PARSED, () => {
     const level = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
@@ -78,23 +79,31 @@ function createHlsEngine(HlsPlayer, video, options) {
   hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", "/all.m3u8?") : playlistUrl);
   hls.attachMedia(video);
   return {
-    getTracks: () => getHlsTracks(hls),
+    getTracks() {
+      const tracks = getHlsTracks(hls);
+      return tracks && { ...tracks, rendition: pendingRendition ?? tracks.rendition };
+    },
     getRenditions() {
       const available = hls.levels.map(({ uri }) => parseTrackName(uri));
-      return { available, selected: hasOffer ? "" : (available[hls.manualLevel] ?? ""), playing: available[hls.currentLevel] };
+      const selected = pendingRendition ?? (hasOffer ? "" : (available[hls.manualLevel] ?? ""));
+      return { available, selected, playing: available[hls.currentLevel] };
     },
     reportReadiness(readyUntil) {
       // nextLevel discards the buffer from about this fragment on, which would stall playback while that is being encoded.
       const fragment = hls.latestLevelDetails?.fragments.find((next) => next.start > video.currentTime + SWITCH_LEAD_SECONDS);
-      if (!isSwitchPending || !fragment || readyUntil < fragment.end - BOUNDARY_TOLERANCE_SECONDS) return;
-      isSwitchPending = false;
-      hls.nextLevel = hls.manualLevel;
+      const neededUntil = Math.min((fragment?.end ?? Infinity) + SWITCH_LEAD_SECONDS, title.duration_s);
+      if (!pendingRendition || (!video.paused && !video.seeking && readyUntil < neededUntil - BOUNDARY_TOLERANCE_SECONDS)) return;
+      const level = findLevel(hls, pendingRendition);
+      pendingRendition = undefined;
+      hls.nextLevel = level;
     },
     selectTrack(kind, name) {
       if (kind === "rendition") {
         hasOffer = false;
-        isSwitchPending = !video.paused && name !== "" && name !== "original";
-        hls[isSwitchPending ? "loadLevel" : "nextLevel"] = findLevel(hls, name);
+        pendingRendition = video.paused || name === "" || name === "original" ? undefined : name;
+        if (!pendingRendition) hls.nextLevel = findLevel(hls, name);
+        // Only the original can go on loading meanwhile without a second encode.
+        else if (getHlsTracks(hls)?.rendition !== "original") hls.loadLevel = findLevel(hls, name);
       }
       if (kind === "audio") hls.audioTrack = hls.audioTracks.findIndex(({ url }) => parseTrackName(url)?.endsWith(name));
       if (kind === "subtitles") hls.subtitleTrack = hls.subtitleTracks.findIndex(({ url }) => parseTrackName(url) === name);
