@@ -29,3 +29,16 @@ The same command with seed 1 (load 0.67) had 18 of 906 segments late at a machin
 110. The simulator had none late on that trace. The fake encoder needs CPU time, not wall time, so 20 workers that get
 10 cores run at 135% load. `nice` did not help, because the kernel shared the CPU by login session first. Wait figures
 from a busy machine say little, so the figures in docs/performance.md come from machines that ran nothing else.
+
+## 3212737 against c55b990
+
+Three alternating runs of each version. No run had a late segment or a violation. The runs on many machines have no figure for c55b990.
+
+| Cold must wait p99 | c55b990 | 3212737 | Encode p99 |
+|---|---|---|---|
+| `browse`, 20 workers, 1 s cost, load 0.85 | 1.94 to 1.97 s | 1.94 to 1.97 s | 1.99 s |
+| `scatter`, 12 workers, 25 ms cost, load 0.88, first 15 s | 0.85 to 0.87 s | 0.92 to 1.01 s | 0.050 s |
+
+    scripts/measure-load.sh "browse --peak-load 0.89 --workers 20 --seconds 42 --seed 5" "--workers 20 --worker-slots 1"
+    scripts/measure-load.sh "scatter --peak-load 0.88 --workers 12 --fake-cost 25ms --seconds 15 --seed 5" \
+        "--workers 12 --worker-slots 1 --fake-cost 25ms --fake-segment-bytes 4096"

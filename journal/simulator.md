@@ -107,3 +107,9 @@ second run of the last trace, workers waited for a CPU for 29% of their CPU time
 A storm alone shows the encode count. 500 viewers jump to one cold position within 2 s and play until 12 s, with 4 KB segments.
 Workers start 122 encodes and no hedge: 112 segments become ready, and the 10 slots are busy when the viewers leave. Each of two
 gateways sends about 2,000 responses for 8 segments, from 8 store reads.
+
+## Agreement with a real cluster at 3212737
+
+In six 45 s traces of `browse --peak-load 0.9 --workers 20` with unsplit segments, on a 32-vCPU AMD EPYC virtual machine, the real
+cold must wait p99 was 5% to 23% above the simulated one, and `played_encode_ratio` within 0.01. None was late. The host kept the CPUs
+waiting for 14% to 36% of their time, which is not simulated. The longest of about 45 cold seeks was 2% to 41% above the simulated one.

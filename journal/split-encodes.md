@@ -60,7 +60,8 @@ The discount still helped `overload` (3,461 late against 4,281), which [admissio
 
 ## The first 20 seconds
 
-All viewers of a trace arrive within 20 s, and each play needs three segments at once. A 100 s trace scores the second half of that. These runs are of
+Viewers arrive in the first 20 s of a trace. The load is constant, but most of it then comes from plays, which pay for pre-roll and parts while nobody
+has a buffer. A 100 s trace scores the second half of that time. These runs are of
 commit 9bf5dc3 on 100 real machines, at a peak load of 0.89. Other tests shared their network, and gateways lost packets and up to 41 s of CPU time to their hosts.
 
 | 100 s, three seeds | Late | Cold p99 | Note |

@@ -134,7 +134,7 @@ The result is **0.4% for `browse` and 0.9% for `scatter`**. A ratio of 0.1% need
 Inference is outside this bound, but a session reveals nothing before its first visible skip, and an oracle from that moment on
 still measures 5 to 9 times the target.
 
-[A real cluster](../docs/benchmarks.md#stock-players-on-a-real-cluster) shows the same seek waits and the same miss.
+[A real cluster](#a-real-cluster-at-3212737) shows the same seek waits and the same miss.
 
 ## Real players in overload
 
@@ -194,3 +194,19 @@ until their delay was limited to 60 s, and then 166 segments. With 6 stock viewe
 loads of 40 and 63, and 4.6% in an earlier build at load 75. ffmpeg gave 6.2%, 2.1% once admission counted their audio, and 0.85% with a soon window
 of up to 5 segments, which doubles the simulated seek p99 on `scatter` and was left out. These are single runs on an oversubscribed machine, where slot
 time was twice the reference cost and viewers with the demand API rebuffered 10.9%.
+
+## A real cluster at 3212737
+
+```sh
+scripts/measure-load.sh "browse --peak-load 0.88 --workers 24 --seconds 50 --seed 22" \
+  "--workers 24 --worker-slots 1" --stock --cmcd --report report.json
+```
+
+On a 32-vCPU AMD EPYC virtual machine, at loads of 0.80 (seed 22) and 0.82 (seed 23). A run has about 60 cold seeks, so the
+p99 is the maximum.
+
+| Player | Cold seek wait p99, seed 22 | Rebuffer, seed 22 | Rebuffer, seed 23 |
+|---|---|---|---|
+| demand API | 2.042 s | 0.020 and 0.025% in two runs | 0.026% |
+| stock with CMCD | 2.045 s | **0.120% (miss)** | 0.062% |
+| stock | 2.036 s | **0.919% (miss)** | **0.780% (miss)** |
