@@ -99,7 +99,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { router.Run(componentContext) })
 	table := sessions.NewTable(router)
 	components.Go(func() { table.Run(componentContext) })
-	components.Go(func() { table.MonitorSaturation(componentContext, view.GetReadDelay) })
 	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
 	components.Go(func() {

@@ -2,7 +2,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -164,13 +163,6 @@ func (s *server) serveRoute(route *route, c *call) error {
 	}
 	if route.access == accessTitle {
 		if err := c.selectTitle(request.PathValue("id")); err != nil {
-			return err
-		}
-	}
-	if request.Method == http.MethodPut || request.PathValue("file") != "" {
-		if err := c.selectSession(cmp.Or(request.PathValue("session_id"), c.query.Get("session"))); err != nil {
-			return err
-		} else if err := s.Sessions.AdmitSession(c.session); err != nil {
 			return err
 		}
 	}

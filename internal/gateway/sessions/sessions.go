@@ -4,7 +4,6 @@ package sessions
 import (
 	"context"
 	"hash/maphash"
-	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,8 +24,8 @@ const (
 	maxHeldRequests = 200_000
 )
 
-// ErrTooManyNewcomers refuses a request so that CPU time and connections remain for the viewers who are playing.
-var ErrTooManyNewcomers = problem.Errorf(problem.Busy, "the gateway has no CPU time, store reads or open files left for new viewers")
+// ErrTooManyNewcomers refuses a request so that a connection remains for a viewer who is playing.
+var ErrTooManyNewcomers = problem.Errorf(problem.Busy, "held requests use half of the gateway's limit on open files")
 
 // Table is safe for concurrent use.
 type Table struct {
@@ -36,8 +35,6 @@ type Table struct {
 	shards    [shardCount]shard
 	// newcomerHoldLimit is the heldCount from which only sessions that have played can add to it.
 	newcomerHoldLimit int64
-	// sessionCredit is the number of sessions that AdmitSession may create before the next probe.
-	sessionCredit atomic.Int64
 
 	lastDemandID atomic.Uint64
 	sessionCount atomic.Int64
@@ -57,7 +54,6 @@ func NewTable(sink viewer.Sink) *Table {
 	var fileLimit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
 	table.newcomerHoldLimit = int64(fileLimit.Cur / 2)
-	table.sessionCredit.Store(math.MaxInt64)
 	for offset := range table.shards {
 		table.shards[offset].group = NewGroup(sink, table.allocateDemandIDs)
 	}
