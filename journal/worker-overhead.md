@@ -51,3 +51,33 @@ real video.
 
 Batching has a price where round trips are cheap. It raised the simulated all-cold p99 from 0.06 s to 0.17 s until look-ahead builds
 up, and it is the likely cause of 0.93 s against the baseline's 0.87 s in a 15 s run of 12 workers on one machine.
+
+## Fixed batches were a regression on one machine
+
+`scatter --peak-load 0.88 --workers 16 --fake-cost 25ms --seconds 50 --seed 8801`, 4,096 bytes, on an otherwise idle 32-vCPU
+virtual machine, had a p99 of 0.64 to 0.69 s against about 0.4 s for c55b990. Slot time was 1.15 times the encode cost, so the
+slots were full at a load of 0.88, no look-ahead built up, and admission made some newcomers wait for seconds.
+
+One run each. The first three rows cover the first 20 s; the others cover 15 s, on a later commit and another machine.
+
+| Variant | Slot time over cost | p50 | p99 |
+|---|---|---|---|
+| 125 ms batches and refused pushes, without the publish timers | 1.156 | 0.31 s | 0.50 s |
+| No batches | 1.150 | 0.19 s | 0.32 s |
+| **Batches of half the time by which the queue is overdue, at least 20 ms; no push is refused** | 1.151 | 0.22 s | 0.59 s |
+| The same | 1.136 | 0.16 s | 0.26 s |
+| And the fake encoder yields every 8 ms | 1.125 | 0.10 s | 0.23 s |
+| And **the next job's goroutine starts after that of the publish** | 1.084 | 0.05 s | 0.17 s |
+| And `GOMAXPROCS=3` | 1.086 | 0.05 s | 0.16 s |
+| The new order without the yields, with `GOGC=800` | 1.089 | 0.06 s | 0.19 s |
+
+- **Wrong guess: batching was the main cause.** It doubles the simulated p99 (0.124 s against 0.062 s), but the real cause was an
+  idle slot between two encodes. Go runs the goroutine that was started last on the current thread. That was the publish, so the encode
+  waited about 1 ms for it or for another thread to wake.
+- **Wrong guess: preemption of the fake encoder's locked thread.** Avoiding it (7eab7aa) gained about 1%, and was reverted.
+- Backlog batches gain nothing here. They stay for machines on which a round trip costs 0.85 ms, where they were not measured again.
+
+Three alternating runs of all 50 s: 0.442, 0.396 and 0.395 s for c55b990; 0.151, 0.112 and 0.128 s with the two changes in bold.
+
+10,000 `browse` viewers on 16 workers had a p99 of 0.08 to 0.11 s at a 1.5 ms cost (load 0.58, first 15 s). At 2 ms (load 0.78, before the
+new order) the machine was saturated: 1.9 to 4.6 s for c55b990, and 9 to 12 s now, because newcomers wait for admission. p50 fell from over 1.1 s to 0.5 s.
