@@ -71,7 +71,7 @@ func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
 // reviewAdmission moves the session of current into or out of the waiting queue.
 func (d *Dispatcher) reviewAdmission(current *viewer) {
 	reviewed := current.session
-	if reviewed.isAdmitted || reviewed.stage == demand.LoneRequest && !d.congestion.isLimiting(current) {
+	if reviewed.isAdmitted || reviewed.stage == demand.LoneRequest && !d.needsAdmissionAsRequest(current) {
 		return
 	}
 	if d.estimateLoad(reviewed) == 0 {
@@ -96,6 +96,13 @@ func (d *Dispatcher) reviewAdmission(current *viewer) {
 		key -= 2 * time.Hour
 	}
 	d.admission.waiting.set(&reviewed.waitingNode, key)
+}
+
+// needsAdmissionAsRequest reports whether a lone request waits like a newcomer. A player's first
+// segment request can overtake its demand, and would otherwise start playback without an admission.
+func (d *Dispatcher) needsAdmissionAsRequest(current *viewer) bool {
+	return current.Session.ID != 0 &&
+		(d.congestion.isLimiting(current.gateway) || d.CountWaitingSessions() > 0 && !d.isBulk(current.session))
 }
 
 func (d *Dispatcher) convertToSlots(load float64) float64 {

@@ -68,6 +68,12 @@ func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
 	require.Equal(t, 3, h.CountWaitingSessions())
 }
 
+func TestARequestThatOvertakesItsDemandWaitsForAdmission(t *testing.T) {
+	h := fillShard(t, claim.ShardLoad{})
+	h.startSession(9, "9", demand.Session{ID: 9, Stage: demand.LoneRequest})
+	require.NotContains(t, h.listServedTitles(), "9")
+}
+
 func TestAdmissionNamesTheRenditionsThatWouldFit(t *testing.T) {
 	h := fillShard(t, claim.ShardLoad{ShardCount: 1, Slots: 2.8})
 	require.Zero(t, h.GetAdmission().FittingRenditionCount)

@@ -150,11 +150,10 @@ func (d *Dispatcher) updateCongestion() {
 	state.horizon = min(max(time.Duration(growth*float64(state.horizon)), minHorizon), maxHorizon)
 }
 
-// isLimiting reports whether a ramp applies to the viewer even as a lone request. A player's
-// first segment request can overtake its demand, and would otherwise start playback without an admission.
-func (c *congestionState) isLimiting(current *viewer) bool {
-	gateway := c.findGateway(current.gateway)
-	return current.Session.ID != 0 && (c.store.remainingTime > 0 || gateway != nil && gateway.ramp.remainingTime > 0)
+// isLimiting reports whether a ramp applies to the sessions of a gateway.
+func (c *congestionState) isLimiting(id GatewayID) bool {
+	gateway := c.findGateway(id)
+	return c.store.remainingTime > 0 || gateway != nil && gateway.ramp.remainingTime > 0
 }
 
 // takeAdmissionCredit reports whether the gateway of first has room for it. If not, first moves to that gateway's queue.
