@@ -70,6 +70,8 @@ func (c *recovery) advance() {
 	case !c.resolveClusterID():
 	case c.state.AppliedIndex < metadata.Compacted.Index: // The index was discarded.
 		c.startSnapshot()
+	case c.mayHaveMissedRestore():
+		c.copyLog()
 	default:
 		c.canRead = c.canRead || c.hasCaughtUpWithMajority()
 		if method := c.findCompletedMethod(); method != "" {
@@ -80,6 +82,13 @@ func (c *recovery) advance() {
 			c.copyLog()
 		}
 	}
+}
+
+// mayHaveMissedRestore reports whether a majority of the configured nodes, which the poll skips as removed or lost,
+// can still answer within silenceTicks of the start. A restore may have made them the store again.
+func (c *recovery) mayHaveMissedRestore() bool {
+	skipped := (c.state.RemovedNodes | c.writer.next.HardState.Lost) &^ c.getRepliers()
+	return c.tick-firstTick < silenceTicks && skipped.HasMajorityOf(c.getConfiguredNodes())
 }
 
 func (c *recovery) hasCaughtUpWithMajority() bool {

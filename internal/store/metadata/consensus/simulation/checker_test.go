@@ -62,7 +62,7 @@ func (c *checker) checkVersion(entry model.Entry) {
 // checkChanges verifies that all processes apply the same log and see the same versions.
 func (p *process) checkChanges(changes index.Changes) {
 	if p.hasAbandonedDisk {
-		return // It replays its own log. If it ever votes, the whole log is checked.
+		return // It replays its own log. Once it serves reads, its whole log and index are checked.
 	}
 	state := p.storage.Index.GetState()
 	if state.RemovedNodes != 0 {

@@ -82,8 +82,7 @@ func (i *injector) backUpOrRestore(skipped *node) {
 func (i *injector) restoreBackup(skipped *node) {
 	i.coverage["restored"]++
 	abandoned := skipped.saveImage()
-	// The only member of a store would continue it by itself, so the restore would not have replaced that store.
-	canSkip := skipped.getStatus().Reason == "" && i.members.Len() > 1 && i.targetMembers.Len() > 1
+	canSkip := skipped.getStatus().Reason == ""
 	for _, n := range i.nodes {
 		image, isSaved := i.backup.images[n.id]
 		if !isSaved {

@@ -23,6 +23,8 @@ type injector struct {
 	maxNodeCount int
 	// lostNodes stay down until the final phase has shown progress without them.
 	lostNodes model.NodeSet
+	// lossReportDeadline is the time until which a node may report replica.MajorityLost.
+	lossReportDeadline time.Duration
 }
 
 type fault struct {

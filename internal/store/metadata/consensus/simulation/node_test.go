@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/storage"
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -31,7 +32,7 @@ type node struct {
 	isDamaged bool
 	// hasVoted is set by the first recovery that completes.
 	hasVoted bool
-	// hasAbandonedDisk means that the other nodes were restored from a backup without this one, or that it copies from such a node.
+	// hasAbandonedDisk means that the other nodes were restored from a backup without this one.
 	hasAbandonedDisk bool
 	diskStallEndTime time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
@@ -153,8 +154,11 @@ func (p *process) execute(call func()) {
 	}
 	couldWrite := p.status.CanWrite
 	p.status = p.replica.GetStatus()
+	if p.hasAbandonedDisk && p.status.CanRead {
+		p.hasAbandonedDisk = false
+		p.checkChanges(index.Changes{Committed: p.listEntries()})
+	}
 	p.isDamaged = p.isDamaged && p.status.IsRecovering
-	p.hasAbandonedDisk = p.hasAbandonedDisk && p.status.IsRecovering
 	p.hasVoted = p.hasVoted || !p.status.IsRecovering
 	if p.status.Leader == p.id {
 		p.checker.checkLeader(p)

@@ -56,8 +56,10 @@ func (i *injector) followAdvice() {
 		if status.Blocker == replica.MajorityLost && i.now > faultPhaseDuration+8*time.Second {
 			// A node that has never voted is indistinguishable from one that has lost its disk.
 			blankCount := countNodes(i.nodes, func(n *node) bool { return n.isDamaged || !n.hasVoted })
-			checkProperty(blankCount > i.getFaultTolerance() || i.coverage["accepted loss"] > 0,
-				"node %d reports a lost majority for %d nodes", n.id, blankCount)
+			if blankCount > i.getFaultTolerance() {
+				i.lossReportDeadline = i.now + time.Second // A status can be based on poll replies of this age.
+			}
+			checkProperty(i.now < i.lossReportDeadline, "node %d reports a lost majority for %d nodes", n.id, blankCount)
 			i.coverage["accepted loss"]++
 			n.process.replica.AcceptLoss()
 		}
