@@ -60,9 +60,42 @@ Three failures were faults of the simulation, and were corrected there: it check
 log, it checked statuses that predated an accepted loss, and it took a lagging index for a completed removal (5008). The
 planted bug "poll in one round" was masked by the blank-majority rule, so its schedule now uses old disks.
 
+## Independent review of those corrections
+By a model that wrote neither the store nor the simulation. Seeds 10000 to 10799 pass with the stricter checks.
+
+| Change | Verdict |
+|---|---|
+| An abandoned node's replay is not checked | Right, but too wide: it lasted until the node voted, and a node serves reads earlier. The log and index are now checked at the first read. A first attempt forbade reads altogether, and failed on disks that had never diverged |
+| Statuses that predate an accepted loss | Hid nothing, but disabled the check for the rest of the run. It now allows 1 s |
+| A lagging index is no completed removal (5008) | Right: the condition became stricter |
+| A restore never skips the only member (3901) | **Hid a violation.** The node served the abandoned history beside the running restored store, although the manual said that it exits. A node whose `--peers` are mostly removed or lost now gives them 1 s to answer. The case is drawn again, and is a scripted test |
+
+That node cannot wait longer, because removed nodes are normally gone. The manual states the remaining limit.
+
+## Growing a full store
+The first test gave the new nodes unlimited capacity and published serially. Real processes of equal capacity showed more:
+
+- Nodes checked a disk level up to 40 ms old, so a burst filled 900 KB nodes to 138%. They now count queued bytes, and stop at 97 to 121%,
+  a few shards above the limit. Replacement shards still exceed it until the old ones are reclaimed (181% once).
+- Copies put (f + 1)/N of all bytes on the average node, never less than half, so growth freed little, and the moves of copies
+  filled nodes again before their space was reclaimed. Better balancing cannot pass that bound. While a membership change
+  is being repaired and a node is above 80%, small segments are now coded. They then cost k reads. Waiting for that only while a node
+  was full let one growth return with the new node empty, because reclaimed uploads had left the others at 90%.
+- From 4 to 5 nodes, copies need 120% of each node, and full nodes leave no room to code them. The wait now fails with the advice.
+- A scan that read an entry recoded since then reported destroyed segments. It now looks the entry up again.
+
+New 30 KB segments that fitted after the growth, in single runs:
+
+| Capacity | Version | 3 to 4 | 3 to 5 | 3 to 6 | 4 to 6 | 4 to 5 |
+|---|---|---|---|---|---|---|
+| 900 KB | Before | 1 | 17; in another run `store add` hung | Hung | | |
+| 900 KB | After | 29 | 20 | 21 | | |
+| 50 MB | Before | 825 | 262 | 738 | 26 | Hung |
+| 50 MB | After | 1,409 | 1,305 | 1,546 | 1,283 | Fails with the advice |
+
 ## Open
-Seed 3901 restored a backup of three nodes while leaving out the one node that the store had since been shrunk to. That
-node is a whole store, and continued. The simulation no longer draws this, and the manual says to replace every directory.
+Under heavy disk load, the retention test once purged one title too many. The likely cause is the space of uploads that a straggler
+had failed, which is now reclaimed first. Segments that await a recode still count at their larger size.
 
 Repairs do not yield to publishes. Running them through a congestion window takes ten lines, but six chaos runs on a
 machine with a load average of up to 90 gave no usable comparison, so it was not kept.

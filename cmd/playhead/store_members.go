@@ -168,8 +168,13 @@ func waitForHealthyStore(command *cobra.Command, store *admin.Client) error {
 	err := store.WaitHealthy(command.Context(), func(status storeclient.Status) {
 		reportWait(errors.New(admin.DescribeWait(status)))
 	})
-	if err == nil {
-		fmt.Fprintln(command.OutOrStdout(), "The store is healthy: every segment survives the loss of any minority of its nodes.")
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "The store is healthy: every segment survives the loss of any minority of its nodes.")
+	status, err := store.GetStatus(command.Context())
+	for _, advice := range status.Advice {
+		command.PrintErrln("Warning:", advice)
 	}
 	return err
 }

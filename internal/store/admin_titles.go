@@ -44,6 +44,7 @@ func (s *server) WaitReclaimed(ctx context.Context, _ *storepb.Empty) (*storepb.
 	if err := s.waitForBarrier(ctx); err != nil {
 		return nil, err
 	}
+	s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // Retention must not purge titles to make up for failed uploads.
 	return &storepb.Empty{}, s.reclaimQueue.WaitReclaimed(ctx)
 }
 

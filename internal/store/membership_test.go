@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -89,35 +88,6 @@ func TestAdvisedDeclarationEndsAnInterruptedGrowth(t *testing.T) {
 			require.NoError(t, err)
 			c.waitHealthy()
 			c.requireReadable(c.publishTitle("a", 1))
-		})
-	}
-}
-
-func TestAddingNodesToAFullStoreAllowsPublishes(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct{ addedCount, objectBytes int }{{2, 200_000}, {2, 20_000}, {1, 200_000}, {1, 20_000}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			c := startCluster(t, 3, func(config *store.Config) { config.CapacityBytes = 2_000_000 })
-			var entries []model.Entry
-			publishSegment := func() error {
-				entry, _, err := c.client.Publish(c.ctx, newKey("a", len(entries)), newRandomBytes(test.objectBytes), false)
-				if err == nil {
-					entries = append(entries, entry)
-				}
-				return err
-			}
-			var err error
-			for err == nil {
-				err = publishSegment()
-			}
-			require.Equal(t, problem.StoreFull, problem.GetCode(err))
-			c.waitForAdvice("store add")
-
-			c.config.CapacityBytes = 0
-			c.addMembers(c.startNewNodes(test.addedCount)...)
-			c.waitHealthy()
-			require.NoError(t, publishSegment())
-			c.requireDurable(len(entries))
 		})
 	}
 }

@@ -107,7 +107,9 @@ func getShardID(key segment.Key, request *storepb.Request) shardlog.ShardID {
 
 func (s *server) writeShard(key segment.Key, request *storepb.Request, respond func(*storepb.Response)) {
 	failure := s.checkWrite(request)
-	isFull := s.GetState().DiskLevel == storepb.DiskLevel_DISK_FULL
+	// The reported level lags, so a burst of writes would exceed the capacity.
+	usedBytes := s.shards.GetQueuedBytes() + s.shards.GetAllocatedBytes()
+	isFull := computeDiskLevel(usedBytes, s.GetState().CapacityBytes) == storepb.DiskLevel_DISK_FULL
 	if failure == nil && isFull && (!request.IsReplacement || s.freeBytes.Load() < replacementReserveBytes) {
 		failure = storepb.NewFailure(storepb.Code_FULL, "the disk of store node %d is full", s.config.ID)
 	}

@@ -32,6 +32,15 @@ const (
 // watermarks holds the share of the capacity at which each storepb.DiskLevel above normal begins.
 var watermarks = [...]float64{0.80, 0.90, 0.97}
 
+func computeDiskLevel(usedBytes, capacityBytes int64) (level storepb.DiskLevel) {
+	for _, watermark := range watermarks {
+		if float64(usedBytes) >= watermark*float64(capacityBytes) {
+			level++
+		}
+	}
+	return level
+}
+
 // GetState returns the state as of at most stateRefreshInterval ago.
 func (s *server) GetState() *storepb.NodeState { return s.state.Load() }
 
@@ -57,6 +66,9 @@ func (s *server) refreshState() {
 		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),
 			"shard_bytes", state.ShardBytes, "capacity_bytes", state.CapacityBytes)
 	}
+	if state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired {
+		s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // The repair may need the space of failed uploads.
+	}
 	s.writer.Pool.UpdateMembers()
 }
 
@@ -72,15 +84,11 @@ func (s *server) collectState() *storepb.NodeState {
 		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
 	}
 	state.CapacityBytes = s.measureCapacity(state.ShardBytes)
-	for _, watermark := range watermarks {
-		if float64(state.ShardBytes) >= watermark*float64(state.CapacityBytes) {
-			state.DiskLevel++
-		}
-	}
+	state.DiskLevel = computeDiskLevel(state.ShardBytes, state.CapacityBytes)
 	failureTime := s.lastWriteFailure.Load()
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
 	state.AcceptsShards = status.CanWrite && !isDiskFailing
-	if state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
+	if state.DiskLevel >= storepb.DiskLevel_DISK_REFUSES_SOON && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
 		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
 	}
 	state.Advice = s.describeUnaddedPeers(replicated, status.Lost)

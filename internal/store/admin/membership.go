@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/model"
@@ -15,6 +16,9 @@ import (
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
+
+// stalledRepairTimeout exceeds the longest delay between repair attempts plus two rounds of reclamation.
+const stalledRepairTimeout = 15 * time.Second
 
 // AddMember makes the node that runs at address a member. Existing segments
 // tolerate the larger minority only once WaitHealthy returns.
@@ -95,9 +99,11 @@ func (c *Client) GetRemovedNodes() model.NodeSet {
 }
 
 // WaitHealthy returns once every member is healthy or declared lost, and every segment survives
-// the loss of any minority. It passes each other status to onProgress.
+// the loss of any minority. It passes each other status to onProgress. It returns model.ErrFull
+// if the repair lacks space and the stored bytes have not changed for stalledRepairTimeout.
 func (c *Client) WaitHealthy(ctx context.Context, onProgress func(storeclient.Status)) error {
 	c.pool.EnableFrequentHeartbeats()
+	lastStoredBytes, lastProgressTime := int64(0), time.Now()
 	// By the second poll, the nodes have seen each other's states too.
 	for healthyCount := 0; healthyCount < 2; {
 		// The delay comes first, so that the states are newer than the call.
@@ -108,6 +114,11 @@ func (c *Client) WaitHealthy(ctx context.Context, onProgress func(storeclient.St
 		if err != nil {
 			return err
 		}
+		if storedBytes, lacksSpace := c.getSpaceUsage(); !lacksSpace || storedBytes != lastStoredBytes {
+			lastStoredBytes, lastProgressTime = storedBytes, time.Now()
+		} else if time.Since(lastProgressTime) > stalledRepairTimeout {
+			return fmt.Errorf("the repair is incomplete, and resumes once there is space; %w", model.ErrFull)
+		}
 		isDraining := slices.ContainsFunc(c.pool.GetMembers(), func(member transport.Member) bool { return member.IsDraining })
 		if healthyCount++; !current.IsWritable || isDraining || !c.pool.GetNewestState().IsRepaired ||
 			slices.ContainsFunc(current.Members, storeclient.IsPending) {
@@ -116,6 +127,16 @@ func (c *Client) WaitHealthy(ctx context.Context, onProgress func(storeclient.St
 		}
 	}
 	return nil
+}
+
+// getSpaceUsage returns the shard bytes of all reachable members, and whether any of their repairs lacks space.
+func (c *Client) getSpaceUsage() (storedBytes int64, lacksSpace bool) {
+	for _, member := range c.pool.GetMembers() {
+		state := member.GetReachableState()
+		storedBytes += state.GetShardBytes()
+		lacksSpace = lacksSpace || state.GetRepair().GetLacksSpace()
+	}
+	return storedBytes, lacksSpace
 }
 
 // DescribeWait returns what WaitHealthy waits for in status.

@@ -16,8 +16,8 @@ var (
 	// ErrDestroyed means that too few shards of an object are left, even if all unreachable nodes return.
 	ErrDestroyed = errors.New("too few shards are left")
 	// ErrFull means that fewer than f+1 nodes have disk space.
-	ErrFull = errors.New("the store's disks are full: free space with `playhead purge`, or add two or more nodes " +
-		"with `playhead store add`")
+	ErrFull = errors.New("the store's disks are full: free space with `playhead purge`, enlarge the disks or " +
+		"--capacity, or add two or more nodes of the same capacity with `playhead store add`")
 	// ErrRetired means that the title version was purged.
 	ErrRetired = errors.New("title version is retired")
 )

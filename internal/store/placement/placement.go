@@ -29,6 +29,18 @@ type Policy struct {
 	// MaxCopyBytes is the size of the largest object that is stored as whole
 	// copies on f+1 nodes. A larger one has a shard on every available node.
 	MaxCopyBytes int
+	// IsChangingMembership is set until the repair after a change of the membership is complete.
+	IsChangingMembership bool
+}
+
+// minCodedBytes is the size below which the headers of additional shards cancel the saving of a code.
+const minCodedBytes = 1 << 10
+
+// prefersCopies is false for small objects too while a membership change recodes a nearly full store.
+// Copies put half of all bytes or more on the average node at any N, so growth would free little or nothing.
+func (p Policy) prefersCopies(size int, previous model.Placement) bool {
+	needsSpace := p.IsChangingMembership && p.Active&p.NearlyFull != 0 && previous.DataShardCount > 0
+	return size <= p.MaxCopyBytes && (!needsSpace || size < minCodedBytes)
 }
 
 // PlanCode returns k for an object of size bytes, and the available nodes that then get one shard
@@ -38,7 +50,7 @@ type Policy struct {
 func (p Policy) PlanCode(
 	size int, available model.NodeSet, previous model.Placement,
 ) (dataShardCount int, holders model.NodeSet) {
-	if size <= p.MaxCopyBytes {
+	if p.prefersCopies(size, previous) {
 		return 1, 0
 	}
 	holders = available & p.Active &^ (p.Full &^ previous.GetNodes())

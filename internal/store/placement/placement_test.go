@@ -23,12 +23,15 @@ func TestRecodeIsDurableAndFinalAndAddsNothingToAFullNode(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		members := model.NodeSet(1<<rapid.IntRange(1, model.MaxNodeCount).Draw(t, "node count")-1) << 1
 		drawNodes := func(label string) model.NodeSet { return members & model.NodeSet(rapid.Uint16().Draw(t, label)) }
-		policy := placement.Policy{Active: members &^ drawNodes("lost"), FaultTolerance: members.GetFaultTolerance(), MaxCopyBytes: 1}
+		policy := placement.Policy{
+			Active: members &^ drawNodes("lost"), FaultTolerance: members.GetFaultTolerance(), MaxCopyBytes: 4096,
+			IsChangingMembership: rapid.Bool().Draw(t, "is changing membership"),
+		}
 		policy.Full = drawNodes("full")
 		policy.NearlyFull = policy.Full | drawNodes("nearly full")
 		policy.Spacious = drawNodes("spacious") &^ policy.NearlyFull
 		previous := newPlacement(rapid.IntRange(1, 4).Draw(t, "k"), drawNodes("holders").ListIDs())
-		entry := model.Entry{Key: segment.Key{Index: rapid.Uint32().Draw(t, "index")}, Size: rapid.IntRange(1, 2).Draw(t, "size")}
+		entry := model.Entry{Key: segment.Key{Index: rapid.Uint32().Draw(t, "index")}, Size: rapid.IntRange(1, 8192).Draw(t, "size")}
 
 		dataShardCount, holders := policy.PlanCode(entry.Size, members, previous)
 		nodes := holders.ListIDs()

@@ -140,18 +140,36 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 		if err != nil {
 			p.failedCount.Inc()
 			p.hasDestroyedEntries.CompareAndSwap(false, errors.Is(err, model.ErrDestroyed))
-			p.lacksSpace.CompareAndSwap(false, errors.Is(err, model.ErrFull))
+			if errors.Is(err, model.ErrFull) {
+				p.reportLackOfSpace()
+			}
 			p.deferRepair(entry.Key, found)
 		}
 		return err
 	})
 }
 
+// reportLackOfSpace updates the node's state at once, because a pass can take hours.
+func (p *pass) reportLackOfSpace() {
+	p.lacksSpace.Store(true)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.Repairer.lacksSpace = true
+}
+
+func (r *Repairer) isOutdated(entry model.Entry) bool {
+	current, err := r.Consensus.GetIndex().Lookup(entry.Key)
+	return errors.Is(err, model.ErrRetired) || current.Revision > entry.Revision
+}
+
 func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found defect) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	data, err := r.Writer.Pool.ReadObject(ctx, entry)
-	if err != nil {
+	if err != nil && r.isOutdated(entry) {
+		r.deferRepair(entry.Key, found) // A recode or a purge freed the shards, so they are not destroyed.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	object := upload.Object{Key: entry.Key, Data: data, Checksum: storepb.ComputeChecksum(data), Previous: entry.Placement}

@@ -59,6 +59,8 @@ type Repairer struct {
 	// audited is the membership for which the last audit of the index completed.
 	audited      membership
 	scannedRatio float64
+	// improvedIndex is the latest membership index for which a complete pass handled the degraded keys.
+	improvedIndex uint64
 	// suspects may violate the durability rule, and degraded keys only waste space.
 	suspects, degraded keySet
 	// isRepairing is set while suspects that were taken from the set are in progress.
@@ -101,8 +103,10 @@ func (r *Repairer) GetState(state *model.State) *storepb.RepairState {
 }
 
 // hasRequiredWorkLocked includes the recodes with which a growth frees the space of full nodes.
+// Nearly full nodes require one pass only, because publishes keep adding degraded keys.
 func (r *Repairer) hasRequiredWorkLocked(state *model.State) bool {
-	return !r.suspects.isEmpty() || (!r.degraded.isEmpty() && r.lastPolicy.Full != 0 && !state.IsRepaired())
+	needsSpace := r.lastPolicy.Full != 0 || (r.lastPolicy.NearlyFull != 0 && r.improvedIndex != state.MembershipIndex)
+	return !r.suspects.isEmpty() || (!r.degraded.isEmpty() && needsSpace && !state.IsRepaired())
 }
 
 // ReportSuspect schedules a check of key, whose shard failed a read. It does not block.
@@ -115,6 +119,7 @@ func (r *Repairer) ReportSuspect(key segment.Key) {
 // ObserveCommits schedules the recoding of those entries that were written degraded. It does not block.
 func (r *Repairer) ObserveCommits(entries ...model.Entry) {
 	policy := r.Writer.GetPolicy(r.Consensus.GetIndex().GetState())
+	policy.IsChangingMembership = false // Coding each new copy would keep the change from completing.
 	for _, entry := range entries {
 		if defect := r.findPlacementDefect(entry, policy); defect != noDefect {
 			r.deferRepair(entry.Key, defect)
@@ -165,7 +170,8 @@ func (r *Repairer) runPass(ctx context.Context) error {
 	r.lastPolicy = p.policy
 	r.isRepairing = r.hasRequiredWorkLocked(r.Consensus.GetIndex().GetState())
 	suspects, degraded := r.suspects.take(), keySet{}
-	if p.canImprovePlacements() {
+	canImprove := p.canImprovePlacements()
+	if canImprove {
 		degraded = r.degraded.take()
 	}
 	if suspects.hasOverflowed || p.membership != r.audited {
@@ -189,6 +195,9 @@ func (r *Repairer) runPass(ctx context.Context) error {
 		return nil
 	} else if auditError == nil {
 		r.audited, r.scannedRatio = p.membership, 1
+		if canImprove {
+			r.improvedIndex = p.membership.membershipIndex
+		}
 	}
 	return cmp.Or(auditError, err)
 }

@@ -101,6 +101,9 @@ func (l *Log) Close() {
 // GetAllocatedBytes returns the disk space that the log occupies.
 func (l *Log) GetAllocatedBytes() int64 { return l.allocatedBytes.Load() }
 
+// GetQueuedBytes returns the size of the appends that have not completed.
+func (l *Log) GetQueuedBytes() int64 { return l.queuedBytes.Load() }
+
 // Contains reports, without I/O, whether record lies within a file of the log.
 // File IDs are random, so this detects every shard that an empty or rolled-back
 // disk lacks, even after new shards were written to it.

@@ -49,6 +49,7 @@ type Object struct {
 func (w *Writer) GetPolicy(state *model.State) placement.Policy {
 	policy := placement.Policy{
 		Active: state.GetActiveNodes(), FaultTolerance: state.GetFaultTolerance(), MaxCopyBytes: w.MaxCopyBytes,
+		IsChangingMembership: !state.IsRepaired(),
 	}
 	for _, member := range w.Pool.GetMembers() {
 		switch reported, node := member.GetState(), model.NewNodeSet(member.ID); {
@@ -80,7 +81,7 @@ func (w *Writer) findMembers(ids []model.NodeID) []transport.Member {
 func (w *Writer) WriteShards(ctx context.Context, object Object) (model.Upload, error) {
 	defer failpoint.PauseIfArmed(failpoint.CommitHook)
 	policy := w.GetPolicy(w.Index.GetState())
-	if len(object.Data) > w.MaxCopyBytes {
+	if dataShardCount, _ := policy.PlanCode(len(object.Data), policy.Active, object.Previous); dataShardCount > 1 {
 		if upload, ok := w.writeCoded(ctx, object, policy); ok {
 			return upload, nil
 		}
