@@ -73,3 +73,15 @@ move the same delays to p99.9.
 
 Each viewer here has its own title, in about ten small objects with pointers. The next steps would be index-based storage for
 viewers and titles, decoding demand without allocation, and a plain framed TCP stream for workers. None was tried.
+
+## After runs, the cost model and admission
+
+The benchmark first measured no claims at all: the end of a full soon window now accumulates into runs. Its window is now 24 s.
+Three alternating runs with two shards on an otherwise idle machine, the last pair on a contended host:
+
+| Version | Claims/s | Cores | p99 | Memory |
+|---|---|---|---|---|
+| 3212737 | 60,000 | 6.24, 5.82, 5.75 | 111, 71, 159 ms | 1.6 to 1.7 GB |
+| Now | 60,000 | 6.24, 6.02, 5.71 | 171, 124, 201 ms | 1.8 to 1.9 GB |
+
+The cost model is 1.4% of a shard's CPU time, so it was left alone. The longer tail was not investigated; the larger heap is the likely cause.

@@ -81,3 +81,4 @@ Three alternating runs of all 50 s: 0.442, 0.396 and 0.395 s for c55b990; 0.151,
 
 10,000 `browse` viewers on 16 workers had a p99 of 0.08 to 0.11 s at a 1.5 ms cost (load 0.58, first 15 s). At 2 ms (load 0.78, before the
 new order) the machine was saturated: 1.9 to 4.6 s for c55b990, and 9 to 12 s now, because newcomers wait for admission. p50 fell from over 1.1 s to 0.5 s.
+Three later runs of 30 s at 1.5 ms gave 0.079, 17.2 and 18.4 s. In the last two, the machine's CPUs waited 291 and 332 s for their host, against 6 s.
