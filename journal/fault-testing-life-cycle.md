@@ -45,3 +45,38 @@ therefore nominal.
 | The first frame of a part could be the next source frame | 19 violations of P2 in the first run with joins: a start time was rounded up in decimal |
 | `seal` refused an empty output directory as not mounted | No run with ffmpeg started |
 | Upgraded workers publish entries that gateways of 3212737 cannot read | 503 during a rolling upgrade. The upgrade steps now give the order |
+
+## Three series
+
+| Series | Runs | Operator actions | P1, P2, P3 | Other findings |
+|---|---|---|---|---|
+| Seeds from 1011110 | 220 | 763 | 0 | One 502 after a restore, from a scheduler that still knew a purge: fixed. Two errors of the check, below |
+| From 2011110, on ffeea98 | 168 | 811 | 0 | 31 waits in two runs missed P6, during a growth just after a restart of both schedulers |
+| From 3028886 and 4028886, on 7d3f321 | 300 | 1,240 | 0 | P5 in `random-operator` 3030000 and `destroy-minority` 4028891, as the guarantees describe |
+
+In 3030000 a restore removed the manifest of a title in playback. Workers failed at once for its lack, and viewers got 500 for 5 s.
+In 4028891 both schedulers stopped accepting demand for about 0.8 s, more than once, while store nodes lagged. Why was not established.
+
+P4 missed in 7, 11 and 15 runs. In the last series, none of the 40 operator runs that had 8 cores to themselves missed, and 12 of
+the 160 that shared them did. Three such seeds of the second series were repeated only on a loaded machine, where two missed again,
+so CPU is the likely cause and not a shown one. In the slow runs, requests without a session waited up to 40 s while viewers played
+on, probably because a backlog ranks their client as a download tool. The check applies P4 only to viewers.
+
+Errors of the check that followed a failure:
+
+| Symptom | Correction |
+|---|---|
+| The store waited for a lost node after an ordinary power loss | Status named the command, but the operator read status only during its own actions. It now does after every round with a lost node |
+| Status said to start a node on an empty directory | That is a way out, so the operator now follows it. The node had never been a member, so the advice is surprising |
+| A repeated `purge` timed out | Status was still writable just before the leader noticed its lost quorum. The operator now waits until no node is recovering |
+| 410 for a title that `purge` had listed by its hash | Purges are matched by version |
+| No join within 90 s | The viewers had ended, and probes alone caused no split. The round is now skipped |
+
+Nobody but their author has reviewed these corrections. `soak` and a full `each-fault` were not repeated.
+
+## The eleven faults
+
+A separate script drove each fault through `playhead up`, HTTP and the commands. On 3212737 it reproduced all eleven, except the
+read that races a purge. On 7d3f321 it reproduced none. That race, the sealed flag and changed x264 headers are covered only by
+package tests. Each request for an unknown version still adds one entry to the Raft log, but the index stays at 2.6 KB after 499
+of them, against 13.3 KB before.
