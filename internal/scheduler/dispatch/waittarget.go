@@ -10,7 +10,7 @@ import (
 // journal/split-encodes.md has the measurements behind these values.
 const (
 	// minWaitTarget is the wait for a cold must segment that splitting aims at while the queue has at least spareSlack.
-	minWaitTarget = 600 * time.Millisecond
+	minWaitTarget = 700 * time.Millisecond
 	spareSlack    = -300 * time.Millisecond
 	// waitTargetSlope exceeds 1, so that work which lags only as much as the whole queue is not split.
 	waitTargetSlope = 1.5
