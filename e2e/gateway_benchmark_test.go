@@ -21,9 +21,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/localcluster"
-	"github.com/dimora/playhead/internal/token"
 )
 
 const (

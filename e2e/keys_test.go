@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/credential/keyfile"
 )
 
 func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {

@@ -452,7 +452,7 @@ type ShardState struct {
 	// The tiers that are refused as busy.
 	BusyTiers    []uint32 `protobuf:"varint,3,rep,packed,name=busy_tiers,json=busyTiers,proto3" json:"busy_tiers,omitempty"`
 	RetryAfterUs int64    `protobuf:"varint,4,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
-	// The demand.TitleArc of the titles whose background windows are busy.
+	// The demand.TitleHashRange of the titles whose background windows are busy.
 	WaitingTitlesStart  uint32 `protobuf:"fixed32,5,opt,name=waiting_titles_start,json=waitingTitlesStart,proto3" json:"waiting_titles_start,omitempty"`
 	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
 	// The number of worker slots that the shard reaches.

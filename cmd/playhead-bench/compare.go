@@ -13,7 +13,7 @@ import (
 func newCompareCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:       "compare [NAME...]",
-		Short:     "Simulate the scheduler against its targets and rivals, and write Markdown tables",
+		Short:     "Simulate the scheduler against its targets and baselines, and write Markdown tables",
 		Long:      "Runs the named comparisons, or all of them: " + strings.Join(experiment.ListComparisonNames(), ", ") + ".",
 		ValidArgs: experiment.ListComparisonNames(),
 	}

@@ -66,7 +66,7 @@ func TestBadArgumentsNameTheirCause(t *testing.T) {
 		"simulate --trace - --workers 0":                             "--workers is 0",
 		"simulate --trace - --fake-cost -1s":                         "--fake-cost is -1s",
 		"simulate --trace - --policy lifo":                           `--policy is "lifo"`,
-		"simulate --trace - --look-ahead 6s":                         "only to rivals",
+		"simulate --trace - --look-ahead 6s":                         "only to baselines",
 		"simulate --trace - --policy fifo --stock":                   "--stock needs",
 		"simulate --trace - --fault kill:2:1s:1s":                    `fault is "kill:2:1s:1s"`,
 		"load --trace - --gateway localhost":                         `--gateway is "localhost"`,

@@ -25,7 +25,7 @@ const (
 func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",
-		Short: "Replay a trace in virtual time against the production scheduler or a rival policy",
+		Short: "Replay a trace in virtual time against the production scheduler or a baseline policy",
 		Args:  cobra.NoArgs,
 	}
 	cluster, viewers := addClusterFlags(command), addViewerFlags(command)
@@ -36,7 +36,7 @@ func newSimulateCommand() *cobra.Command {
 	var selected policy.Config
 	flags := command.Flags()
 	flags.StringVar(&selected.Name, "policy", policy.Deadline, strings.Join(policy.ListNames(), ", "))
-	flags.DurationVar(&selected.LookAhead, "look-ahead", 0, "playback time that a rival encodes ahead (default: as shipped)")
+	flags.DurationVar(&selected.LookAhead, "look-ahead", 0, "playback time that a baseline encodes ahead (default: as shipped)")
 	flags.IntVar(&selected.ShardCount, "schedulers", 2, "number of scheduler shards")
 	flags.IntVar(&config.SlotsPerWorker, "worker-slots", 1, "slots of each worker")
 	flags.Float64Var(&config.SpeedSpread, "speed-spread", 0, "largest deviation of a worker's speed from the mean, such as 0.3")
@@ -88,7 +88,7 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 	case selected.LookAhead < 0 || selected.LookAhead > maxLookAhead:
 		return fmt.Errorf("--look-ahead is %s, expected 0 to %s", selected.LookAhead, maxLookAhead)
 	case selected.IsProduction() && selected.LookAhead != 0:
-		return fmt.Errorf("--look-ahead applies only to rivals, not to --policy %s", selected.Name)
+		return fmt.Errorf("--look-ahead applies only to baselines, not to --policy %s", selected.Name)
 	case !selected.IsProduction() && config.Download.ConnectionCount > 0:
 		return fmt.Errorf("--download needs the gateway's sessions, which --policy %s lacks", selected.Name)
 	case !selected.IsProduction() && config.Player.IsStock:

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dimora/playhead/internal/pki"
+	"github.com/dimora/playhead/internal/credential/pki"
 )
 
 const maxCertificateDays = 3650

@@ -46,7 +46,7 @@ TITLE is an ID or a path within the source. POSITION is a time such as 612.4,
 
 func describeExplanation(text *report, explanation *client.Explanation) {
 	text.addRow(fmt.Sprintf("Segment %d (from %s) of %s, version %s",
-		explanation.Index, segment.StartOf(explanation.Index), explanation.Title, explanation.Version))
+		explanation.Index, segment.GetStart(explanation.Index), explanation.Title, explanation.Version))
 	text.startTable("TRACK", "STATE", "DETAIL")
 	for _, explained := range explanation.Segments {
 		text.addRow(explained.Track, explained.State, strings.Join(listSegmentDetails(explained), "; "))

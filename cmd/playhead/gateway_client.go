@@ -15,7 +15,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/cli"
-	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/credential/keyfile"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/segment"
 )

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/keycheck"
+	"github.com/dimora/playhead/internal/credential/keycheck"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dimora/playhead/internal/keyfile"
-	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/credential/keyfile"
+	"github.com/dimora/playhead/internal/credential/keyring"
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/source/sealed"
-	"github.com/dimora/playhead/internal/token"
 )
 
 var keyPrefixByKind = map[string]string{"source": "AGE-SECRET-KEY-", "segment": keyring.KeyPrefix, "token": token.KeyPrefix}

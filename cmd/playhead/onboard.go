@@ -11,7 +11,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/credential/keyfile"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/onboard"
 	"github.com/dimora/playhead/internal/source/sealed"

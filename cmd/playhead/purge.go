@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/keycheck"
-	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/credential/keycheck"
+	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 )

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dimora/playhead/internal/token"
+	"github.com/dimora/playhead/internal/credential/token"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dimora/playhead/internal/cli"
+	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/keyring"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source/objectstore"

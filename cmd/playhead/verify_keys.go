@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/keycheck"
+	"github.com/dimora/playhead/internal/credential/keycheck"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 )

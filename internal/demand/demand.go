@@ -76,7 +76,7 @@ type Admission struct {
 	// RetryAfter is the suggested delay before restating a refused window.
 	RetryAfter time.Duration
 	// WaitingTitles holds the titles that wait for their turn at background work.
-	WaitingTitles TitleArc
+	WaitingTitles TitleHashRange
 	// FittingRenditionCount is the number of renditions, from the lowest, with which the first waiting session would fit.
 	FittingRenditionCount int
 }
@@ -87,7 +87,7 @@ func (a Admission) ResolveForTitle(titleHash uint64) Admission {
 	return a
 }
 
-// TitleArc is a range of the low 32 bits of title hashes. It can wrap around.
-type TitleArc struct {
+// TitleHashRange is a range of the low 32 bits of title hashes. It can wrap around.
+type TitleHashRange struct {
 	Start, Length uint32
 }

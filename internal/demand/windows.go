@@ -23,11 +23,11 @@ func ComputeCaps(position time.Duration, rate float64, segmentCount uint32) [Tie
 		rate = 1
 	}
 	findEnd := func(horizon time.Duration) uint32 {
-		return min(segment.IndexAt(position+time.Duration(float64(horizon)*rate))+1, segmentCount)
+		return min(segment.ToIndex(position+time.Duration(float64(horizon)*rate))+1, segmentCount)
 	}
 	mustEnd, soonEnd := findEnd(MustHorizon), findEnd(SoonHorizon)
 	return [TierCount]segment.Range{
-		Must:       {Start: min(segment.IndexAt(position), mustEnd), End: mustEnd},
+		Must:       {Start: min(segment.ToIndex(position), mustEnd), End: mustEnd},
 		Soon:       {Start: mustEnd, End: soonEnd},
 		Background: {Start: soonEnd, End: segmentCount},
 	}
@@ -46,5 +46,5 @@ func BuildDefaultWindows(position time.Duration, rate float64, segmentCount uint
 
 // SelectSourceCosts returns Demand.SourceCosts from those of a whole title: twice the soon window at rate 1.
 func SelectSourceCosts(title segment.SourceCosts, position time.Duration) segment.SourceCosts {
-	return title.Slice(segment.Range{Start: segment.IndexAt(position), End: segment.IndexAt(position + 2*SoonHorizon)})
+	return title.Slice(segment.Range{Start: segment.ToIndex(position), End: segment.ToIndex(position + 2*SoonHorizon)})
 }

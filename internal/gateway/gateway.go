@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/sessions"
@@ -25,7 +26,6 @@ import (
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
-	"github.com/dimora/playhead/internal/token"
 	"github.com/dimora/playhead/internal/worker/workerclient"
 	"github.com/dimora/playhead/web"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/dimora/playhead/internal/pki"
+	"github.com/dimora/playhead/internal/credential/pki"
 )
 
 // Security holds the flags of every command that connects to nodes.

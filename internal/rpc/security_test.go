@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/dimora/playhead/internal/pki"
+	"github.com/dimora/playhead/internal/credential/pki"
 )
 
 func issueTransport(t *testing.T, authorityDirectory, name string) Transport {

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/dimora/playhead/api/schedulerpb"
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 )
 

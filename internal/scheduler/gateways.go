@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
-	"github.com/dimora/playhead/internal/scheduler/stream"
 	"github.com/dimora/playhead/internal/segment"
 )
 

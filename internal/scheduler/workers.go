@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/schedulerpb"
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
-	"github.com/dimora/playhead/internal/scheduler/stream"
 )
 
 // StreamClaims implements schedulerpb.ClaimServiceServer.

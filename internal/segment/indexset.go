@@ -16,10 +16,10 @@ func (s IndexSet) findRange(index uint32) int {
 }
 
 // Contains reports whether index is in the set.
-func (s IndexSet) Contains(index uint32) bool { return s.NextMissing(index) != index }
+func (s IndexSet) Contains(index uint32) bool { return s.FindMissing(index) != index }
 
-// NextMissing returns the lowest index at or after from that is not in the set.
-func (s IndexSet) NextMissing(from uint32) uint32 {
+// FindMissing returns the lowest index at or after from that is not in the set.
+func (s IndexSet) FindMissing(from uint32) uint32 {
 	if offset := s.findRange(from); offset < len(s) && s[offset].Start <= from {
 		return s[offset].End
 	}

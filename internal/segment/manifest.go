@@ -67,9 +67,9 @@ type FrameRate struct {
 }
 
 // FirstFrame returns the number of the first frame of the segment at index:
-// the first frame that starts at or after StartOf(index).
+// the first frame that starts at or after GetStart(index).
 func (r FrameRate) FirstFrame(index uint32) int64 {
-	return (int64(StartOf(index)/time.Second)*r.Frames + r.Seconds - 1) / r.Seconds
+	return (int64(GetStart(index)/time.Second)*r.Frames + r.Seconds - 1) / r.Seconds
 }
 
 // FindFrameFrom returns the number of the first frame that starts at or after
@@ -81,7 +81,7 @@ func (r FrameRate) FindFrameFrom(instant time.Duration) int64 {
 
 // FindSegment returns the index of the segment on the grid that holds a frame.
 func (r FrameRate) FindSegment(frameNumber int64) uint32 {
-	return IndexAt(time.Duration(frameNumber*r.Seconds/r.Frames) * time.Second)
+	return ToIndex(time.Duration(frameNumber*r.Seconds/r.Frames) * time.Second)
 }
 
 // GetTimeline returns the timeline of one of the title's tracks.

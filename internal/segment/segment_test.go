@@ -28,7 +28,7 @@ func TestIndexSetMatchesMap(t *testing.T) {
 			for expected[missing] {
 				missing++
 			}
-			require.Equal(t, missing, set.NextMissing(index))
+			require.Equal(t, missing, set.FindMissing(index))
 			require.Equal(t, expected[index], set.Contains(index))
 		}
 	})
@@ -95,7 +95,7 @@ func FuzzParseTrack(f *testing.F) {
 func TestTimeline(t *testing.T) {
 	require.EqualValues(t, 2, CountSegments(4*time.Second))
 	require.EqualValues(t, 3, CountSegments(4*time.Second+1))
-	require.EqualValues(t, 306, IndexAt(612400*time.Millisecond))
+	require.EqualValues(t, 306, ToIndex(612400*time.Millisecond))
 	film := FrameRate{Frames: 24000, Seconds: 1001}
 	require.EqualValues(t, 48, film.FirstFrame(1))
 	require.EqualValues(t, 48000, film.FirstFrame(1001))

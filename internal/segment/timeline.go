@@ -10,14 +10,14 @@ import (
 // a title can be shorter. Every encoded track is on the grid, so schedulers need no other timeline.
 const Duration = 2 * time.Second
 
-// IndexAt returns the index of the segment that covers position.
-func IndexAt(position time.Duration) uint32 { return uint32(max(position, 0) / Duration) }
+// ToIndex returns the index of the segment that covers position.
+func ToIndex(position time.Duration) uint32 { return uint32(max(position, 0) / Duration) }
 
-// StartOf returns the media time at which the segment at index starts.
-func StartOf(index uint32) time.Duration { return time.Duration(index) * Duration }
+// GetStart returns the media time at which the segment at index starts.
+func GetStart(index uint32) time.Duration { return time.Duration(index) * Duration }
 
 // CountSegments returns the number of segments that cover media time [0, length).
-func CountSegments(length time.Duration) uint32 { return IndexAt(length + Duration - 1) }
+func CountSegments(length time.Duration) uint32 { return ToIndex(length + Duration - 1) }
 
 // StartTimes lists the media time at which each segment starts: ascending whole microseconds, from 0.
 // Its JSON form is the distance of each from the one before.
@@ -61,7 +61,7 @@ func (t Timeline) CountSegments() uint32 {
 // FindIndex returns the segment that covers position, or the nearest one.
 func (t Timeline) FindIndex(position time.Duration) uint32 {
 	if t.Starts == nil {
-		return IndexAt(min(position, t.End-1))
+		return ToIndex(min(position, t.End-1))
 	}
 	next, _ := slices.BinarySearch(t.Starts, position+1)
 	return uint32(max(next-1, 0))
@@ -73,7 +73,7 @@ func (t Timeline) GetStart(index uint32) time.Duration {
 	case index >= t.CountSegments():
 		return t.End
 	case t.Starts == nil:
-		return StartOf(index)
+		return GetStart(index)
 	default:
 		return t.Starts[index]
 	}

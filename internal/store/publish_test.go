@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store"

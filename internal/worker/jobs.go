@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/worker/executor"
 )

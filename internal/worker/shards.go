@@ -8,8 +8,8 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/buildinfo"
-	"github.com/dimora/playhead/internal/scheduler/claim"
-	"github.com/dimora/playhead/internal/scheduler/stream"
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/rpc/stream"
 )
 
 const reconnectDelay = 50 * time.Millisecond

@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/node"
-	"github.com/dimora/playhead/internal/scheduler/claim"
-	"github.com/dimora/playhead/internal/scheduler/stream"
+	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/worker/executor"
 	"github.com/dimora/playhead/internal/worker/slots"
 )

@@ -110,7 +110,7 @@ func createSource(ctx context.Context, config Config) (*calibration.Catalog, err
 	}
 	err := group.Wait()
 	described := calibration.Video{
-		DurationSeconds:  segment.StartOf(mediaSegmentCount).Seconds(),
+		DurationSeconds:  segment.GetStart(mediaSegmentCount).Seconds(),
 		EncodeCPUSeconds: []float64{mediaSegmentCount * config.Encoder.FakeCost.Seconds()},
 	}
 	for number := len(mediaFormats); number < viewerTitleCount && err == nil; number++ {

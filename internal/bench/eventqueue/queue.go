@@ -27,8 +27,8 @@ func (e *entry[T]) isBefore(other *entry[T]) bool {
 	return e.at < other.at || e.at == other.at && e.sequence < other.sequence
 }
 
-// NextTime returns the time of the earliest value, or Never if the queue is empty.
-func (q *Queue[T]) NextTime() time.Duration {
+// PeekTime returns the time of the earliest value, or Never if the queue is empty.
+func (q *Queue[T]) PeekTime() time.Duration {
 	if len(q.entries) == 0 {
 		return Never
 	}

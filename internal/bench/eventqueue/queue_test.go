@@ -18,7 +18,7 @@ func TestQueueMatchesStableSort(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var queue Queue[event]
 		var expected []event
-		require.Equal(t, Never, queue.NextTime())
+		require.Equal(t, Never, queue.PeekTime())
 		for id, draw := range rapid.SliceOfN(rapid.IntRange(-4, 8), 0, 200).Draw(t, "operations") {
 			if draw >= 0 {
 				pushed := event{time.Duration(draw), id}
@@ -26,7 +26,7 @@ func TestQueueMatchesStableSort(t *testing.T) {
 				expected = append(expected, pushed)
 				slices.SortStableFunc(expected, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 			} else if len(expected) > 0 {
-				require.Equal(t, expected[0].at, queue.NextTime())
+				require.Equal(t, expected[0].at, queue.PeekTime())
 				require.Equal(t, expected[0], queue.Pop())
 				expected = expected[1:]
 			}

@@ -27,9 +27,9 @@ type comparison struct {
 var comparisons = []comparison{
 	{"steady", "Steady load", listSteadyScenarios, buildSteadyTable},
 	{"pools", "Highest load with no late segment", listPoolScenarios, buildPoolTable},
-	{"rivals", "Rivals on browse", listRivalScenarios, buildRivalTable},
-	{"worker-loss", "Rivals when 30% of the workers vanish for 30 s", listWorkerLossScenarios, buildWorkerLossTable},
-	{"overload-stalls", "Rivals under overload", listOverloadStallScenarios, buildOverloadStallTable},
+	{"rivals", "Baselines on browse", listBaselineScenarios, buildBaselineTable},
+	{"worker-loss", "Baselines when 30% of the workers vanish for 30 s", listWorkerLossScenarios, buildWorkerLossTable},
+	{"overload-stalls", "Baselines under overload", listOverloadStallScenarios, buildOverloadStallTable},
 	{"waste", "Played share of encode time at saturation", listWasteScenarios, buildWasteTable},
 	{"slow-titles", "Slow titles and paused workers", listStragglerScenarios, buildStragglerTable},
 	{"arrivals", "More arrivals than the workers can carry", listArrivalScenarios, buildArrivalTable},

@@ -16,15 +16,15 @@ import (
 
 var smallRunner = Runner{Seeds: []uint{1}, WorkerCount: 5, ShardCount: 1}
 
-func TestComparisonsMarkMissesWhenRivalReplacesDeadline(t *testing.T) {
-	for name, rivalName := range map[string]string{
+func TestComparisonsMarkMissesWhenBaselineReplacesDeadline(t *testing.T) {
+	for name, baselineName := range map[string]string{
 		"steady": "fifo", "rivals": "fifo", "worker-loss": "fifo", "overload-stalls": "fifo", "waste": "fifo",
 		"slow-titles": "fifo", "overload": "fifo", "background": "fifo", "flood": "edf",
 	} {
 		current := comparisons[slices.Index(ListComparisonNames(), name)]
 		scenarios := current.listScenarios()
 		for index := range scenarios {
-			scenarios[index].policy = cmp.Or(scenarios[index].policy, rivalName)
+			scenarios[index].policy = cmp.Or(scenarios[index].policy, baselineName)
 		}
 		results, err := smallRunner.runScenarios(t.Context(), scenarios)
 		require.NoError(t, err)

@@ -19,13 +19,14 @@ const (
 	maxStockRebufferRatio = 0.001
 )
 
-// steadyRivals are compared at their best look-ahead: the first encodes whole segments, and the second splits them.
-var steadyRivals = []string{"edf", "edf-split"}
+// steadyBaselines are compared at their best look-ahead: the first encodes whole segments, and the second splits them.
+var steadyBaselines = []string{"edf", "edf-split"}
 
 func listSteadyScenarios() (scenarios []scenario) {
 	for _, name := range []string{"browse", "scatter", "archive"} {
-		scenarios = append(scenarios, slices.DeleteFunc(addRivals(scenario{workload: name, peakLoad: highLoad}), func(s scenario) bool {
-			return s.policy != "" && !slices.Contains(steadyRivals, s.policy)
+		candidates := addBaselines(scenario{workload: name, peakLoad: highLoad})
+		scenarios = append(scenarios, slices.DeleteFunc(candidates, func(s scenario) bool {
+			return s.policy != "" && !slices.Contains(steadyBaselines, s.policy)
 		})...)
 	}
 	return scenarios
@@ -34,13 +35,13 @@ func listSteadyScenarios() (scenarios []scenario) {
 func buildSteadyTable(results []*result) table {
 	rows := newTable("Workload | Load | Late (0) | Rebuffer (under 0.01%) | Cold must wait p99 | " +
 		"Tuned edf | Tuned edf-split | Over tuned edf (0.5)")
-	for group := range slices.Chunk(results, 1+len(steadyRivals)*len(lookAheadSeconds)) {
-		r, rivals := group[0], selectRivals(group, getColdWaitP99)
-		ratio := r.ColdMustWait.P99 / getColdWaitP99(rivals[0].tuned)
+	for group := range slices.Chunk(results, 1+len(steadyBaselines)*len(lookAheadSeconds)) {
+		r, baselines := group[0], selectBaselines(group, getColdWaitP99)
+		ratio := r.ColdMustWait.P99 / getColdWaitP99(baselines[0].tuned)
 		rows.addRow("%s | %.3f | %s | %s | %.3f s | %.3f s | %.3f s | %s", r.workload, r.load,
 			formatChecked(r.MustLateCount == 0, "%d of %d", r.MustLateCount, r.MustWait.Count),
 			formatChecked(r.RebufferRatio < maxRebufferRatio, "%.4f%%", 100*r.RebufferRatio), r.ColdMustWait.P99,
-			getColdWaitP99(rivals[0].tuned), getColdWaitP99(rivals[1].tuned), formatChecked(ratio <= maxWaitOverEDF, "%.3f", ratio))
+			getColdWaitP99(baselines[0].tuned), getColdWaitP99(baselines[1].tuned), formatChecked(ratio <= maxWaitOverEDF, "%.3f", ratio))
 	}
 	return rows
 }

@@ -43,15 +43,16 @@ func (r Runner) WriteSweep(ctx context.Context, output io.Writer, workloadName s
 	}
 	for _, peakLoad := range sweepPeakLoads {
 		mustOnly := scenario{workload: workloadName, peakLoad: peakLoad, policy: policy.MustOnly}
-		results, err := r.runScenarios(ctx, slices.Insert(addRivals(scenario{workload: workloadName, peakLoad: peakLoad}), 0, mustOnly))
+		scenarios := addBaselines(scenario{workload: workloadName, peakLoad: peakLoad})
+		results, err := r.runScenarios(ctx, slices.Insert(scenarios, 0, mustOnly))
 		if err != nil {
 			return err
 		}
 		addPoint(results[0], false)
 		addPoint(results[1], false)
-		for _, rival := range selectRivals(results[1:], getColdWaitP99) {
-			addPoint(rival.shipped, false)
-			addPoint(rival.tuned, true)
+		for _, baseline := range selectBaselines(results[1:], getColdWaitP99) {
+			addPoint(baseline.shipped, false)
+			addPoint(baseline.tuned, true)
 		}
 	}
 	chart := newChart(fmt.Sprintf("%s, %d workers, encode cost 1 s", workloadName, r.WorkerCount))

@@ -87,7 +87,7 @@ func verifyAudio(ctx context.Context, input []byte, indexes []uint32) error {
 		return err
 	}
 	for _, index := range indexes {
-		reached, end := segment.StartOf(index).Seconds(), segment.StartOf(index+1).Seconds()
+		reached, end := segment.GetStart(index).Seconds(), segment.GetStart(index+1).Seconds()
 		for len(times) > 0 && math.Abs(times[0]-reached) <= audioToleranceSeconds {
 			reached, times = times[0], times[1:]
 		}

@@ -198,7 +198,7 @@ func (r *replay) playTrace() {
 			r.population.Finish()
 			return
 		}
-		timer.Reset(min(r.population.NextTime(), r.Trace.Duration) - time.Since(r.start))
+		timer.Reset(min(r.population.PeekTime(), r.Trace.Duration) - time.Since(r.start))
 	}
 }
 

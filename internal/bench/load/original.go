@@ -38,8 +38,8 @@ func (r *replay) fetchOriginal(
 	if timeline == nil {
 		return false
 	}
-	last := timeline.FindIndex(segment.StartOf(id.Index+1) - 1)
-	for id.Index = timeline.FindIndex(segment.StartOf(id.Index)); id.Index <= last; id.Index++ {
+	last := timeline.FindIndex(segment.GetStart(id.Index+1) - 1)
+	for id.Index = timeline.FindIndex(segment.GetStart(id.Index)); id.Index <= last; id.Index++ {
 		held := session.holdOriginal(id)
 		select {
 		case held.semaphore <- struct{}{}:

@@ -48,7 +48,7 @@ type extent struct {
 }
 
 func newGridExtent(index uint32, isLast bool) extent {
-	return extent{start: segment.StartOf(index), end: segment.StartOf(index + 1), isLast: isLast}
+	return extent{start: segment.GetStart(index), end: segment.GetStart(index + 1), isLast: isLast}
 }
 
 // verifyMedia checks that an fMP4 segment covers its time to the frame and starts with a keyframe. It decodes nothing.

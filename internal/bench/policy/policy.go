@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/policy/baseline"
 	"github.com/dimora/playhead/internal/bench/policy/deadline"
-	"github.com/dimora/playhead/internal/bench/policy/rival"
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/demand"
 )
@@ -21,21 +21,21 @@ const (
 	MustOnly = "must-only"
 )
 
-// Rival is a rival policy with its shipped look-ahead.
-type Rival struct {
+// Baseline is a baseline policy with its shipped look-ahead.
+type Baseline struct {
 	Name string
-	rival.Rules
+	baseline.Rules
 }
 
-// Rivals lists the rival policies. Jellyfin and go-vod count their look-ahead
+// Baselines lists the baseline policies. Jellyfin and go-vod count their look-ahead
 // from the furthest request, which is the end of the must window.
-var Rivals = []Rival{
-	{"fifo", rival.Rules{LookAhead: 30 * time.Second}},
-	{"fifo-serial", rival.Rules{LookAhead: 30 * time.Second, IsSerial: true}},
-	{"edf", rival.Rules{LookAhead: demand.SoonHorizon, IsDeadlineOrdered: true}},
-	{"edf-split", rival.Rules{LookAhead: demand.SoonHorizon, IsDeadlineOrdered: true, SplitTarget: 750 * time.Millisecond}},
-	{"jellyfin", rival.Rules{LookAhead: demand.MustHorizon + 180*time.Second, IsSerial: true, RestartGap: 24 * time.Second}},
-	{"go-vod", rival.Rules{
+var Baselines = []Baseline{
+	{"fifo", baseline.Rules{LookAhead: 30 * time.Second}},
+	{"fifo-serial", baseline.Rules{LookAhead: 30 * time.Second, IsSerial: true}},
+	{"edf", baseline.Rules{LookAhead: demand.SoonHorizon, IsDeadlineOrdered: true}},
+	{"edf-split", baseline.Rules{LookAhead: demand.SoonHorizon, IsDeadlineOrdered: true, SplitTarget: 750 * time.Millisecond}},
+	{"jellyfin", baseline.Rules{LookAhead: demand.MustHorizon + 180*time.Second, IsSerial: true, RestartGap: 24 * time.Second}},
+	{"go-vod", baseline.Rules{
 		LookAhead: demand.MustHorizon + 12*time.Second, IsSerial: true, RestartGap: 9 * time.Second, HasHysteresis: true,
 	}},
 }
@@ -43,7 +43,7 @@ var Rivals = []Rival{
 // ListNames returns the names of all policies.
 func ListNames() []string {
 	names := []string{Deadline, MustOnly}
-	for _, candidate := range Rivals {
+	for _, candidate := range Baselines {
 		names = append(names, candidate.Name)
 	}
 	return names
@@ -54,7 +54,7 @@ type Config struct {
 	Name string
 	// ShardCount is the number of schedulers of Deadline and MustOnly.
 	ShardCount int
-	// LookAhead replaces the shipped look-ahead of a rival, unless it is zero.
+	// LookAhead replaces the shipped look-ahead of a baseline, unless it is zero.
 	LookAhead time.Duration
 }
 
@@ -67,11 +67,11 @@ func (c Config) GetConstructor() (func(*simulator.Simulation) simulator.Policy, 
 		config := deadline.Config{ShardCount: c.ShardCount, IsMustOnly: c.Name == MustOnly}
 		return func(simulation *simulator.Simulation) simulator.Policy { return deadline.New(simulation, config) }, nil
 	}
-	offset := slices.IndexFunc(Rivals, func(candidate Rival) bool { return candidate.Name == c.Name })
+	offset := slices.IndexFunc(Baselines, func(candidate Baseline) bool { return candidate.Name == c.Name })
 	if offset < 0 {
 		return nil, fmt.Errorf("--policy is %q, expected one of %s", c.Name, strings.Join(ListNames(), ", "))
 	}
-	rules := Rivals[offset].Rules
+	rules := Baselines[offset].Rules
 	rules.LookAhead = cmp.Or(c.LookAhead, rules.LookAhead)
-	return func(simulation *simulator.Simulation) simulator.Policy { return rival.New(simulation, rules) }, nil
+	return func(simulation *simulator.Simulation) simulator.Policy { return baseline.New(simulation, rules) }, nil
 }

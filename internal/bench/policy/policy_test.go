@@ -101,7 +101,7 @@ func TestIdleClusterWaitsOneEncodeOrPart(t *testing.T) {
 	}
 }
 
-func TestRivalsStopAtTheirLookAhead(t *testing.T) {
+func TestBaselinesStopAtTheirLookAhead(t *testing.T) {
 	replayed := parseTrace(t, `{"at_s": 0, "viewer": 1, "title": "synthetic-9", "rate": 0}
 		{"at_s": 0, "viewer": 2, "title": "synthetic-9", "rate": 0}
 		{"at_s": 200, "viewer": 1}`)

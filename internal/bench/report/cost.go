@@ -19,7 +19,7 @@ func (c *Cluster) ComputeCost(replayed *trace.Trace, id trace.SegmentID) time.Du
 	} else if title.Cost == nil {
 		return fake.ComputeCost(c.Encoder, title.Number, id.Track, id.Index)
 	}
-	length := min(segment.Duration, max(title.Duration-segment.StartOf(id.Index), 0))
+	length := min(segment.Duration, max(title.Duration-segment.GetStart(id.Index), 0))
 	return time.Duration(title.Cost.EncodeRatios[id.Track.Ordinal()] * float64(length))
 }
 

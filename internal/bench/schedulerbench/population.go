@@ -67,7 +67,7 @@ func (p *population) stateDemand(ctx context.Context, router *schedulerclient.Ro
 	tracks := []segment.Track{segment.Track720p}
 	for position := time.Duration(0); ctx.Err() == nil && gateway < len(p.titles); position += segment.Duration {
 		windows := demand.BuildDefaultWindows(position, 1, titleSegmentCount)[:demand.Background]
-		windows[demand.Soon].End = segment.IndexAt(position) + firstColdIndex
+		windows[demand.Soon].End = segment.ToIndex(position) + firstColdIndex
 		for number := gateway; number < len(p.titles); number += gatewayCount {
 			time.Sleep(time.Until(p.startedAt.Add(position + segment.Duration*time.Duration(number)/time.Duration(len(p.titles)))))
 			p.recordStatement(p.titles[number].Key(tracks[0], windows[demand.Soon].End-1))

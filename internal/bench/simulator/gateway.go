@@ -43,7 +43,7 @@ func newGateway(s *Simulation, shard trace.Shard) *gateway {
 }
 
 func (g *gateway) scheduleWake() {
-	if next := g.population.NextTime(); next < g.wakeAt {
+	if next := g.population.PeekTime(); next < g.wakeAt {
 		g.wakeAt = next
 		g.RunAfter(startupTime+next-g.now, func() {
 			if g.wakeAt == next {

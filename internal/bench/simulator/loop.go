@@ -50,8 +50,8 @@ func (l *Loop) SendMessage(receiver *Loop, receive func()) {
 
 // runUntil runs the events before end.
 func (l *Loop) runUntil(end time.Duration) {
-	for l.events.NextTime() < end {
-		l.now = l.events.NextTime()
+	for l.events.PeekTime() < end {
+		l.now = l.events.PeekTime()
 		l.events.Pop()()
 	}
 	l.now = end

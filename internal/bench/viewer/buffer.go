@@ -34,7 +34,7 @@ func (v *Viewer) alignBuffer() {
 	mustWindow := demand.ComputeCaps(v.Position, v.Rate, segmentCount)[demand.Must]
 	extent := mustWindow
 	if v.population.config.IsStock {
-		extent.End = min(segment.IndexAt(v.Position+StockLookAhead)+1, segmentCount)
+		extent.End = min(segment.ToIndex(v.Position+StockLookAhead)+1, segmentCount)
 	}
 	v.resizeBuffer(extent)
 	current := &v.buffer[0]
@@ -50,7 +50,7 @@ func (v *Viewer) alignBuffer() {
 }
 
 func (v *Viewer) hasStartBuffer() bool {
-	lastIndex := segment.IndexAt(v.Position + time.Duration(float64(v.population.config.StartBuffer)*v.Rate))
+	lastIndex := segment.ToIndex(v.Position + time.Duration(float64(v.population.config.StartBuffer)*v.Rate))
 	return !slices.ContainsFunc(v.buffer, func(entry bufferEntry) bool {
 		return entry.segment.Index <= lastIndex && !entry.isPlayable
 	})

@@ -28,7 +28,7 @@ type Player struct {
 func (v *Viewer) FormatCMCD() string {
 	bufferEnd := v.Position
 	for offset := 0; offset < len(v.buffer) && v.buffer[offset].isReceived; offset++ {
-		bufferEnd = min(segment.StartOf(v.buffer[offset].segment.Index+1), v.Title.Duration)
+		bufferEnd = min(segment.GetStart(v.buffer[offset].segment.Index+1), v.Title.Duration)
 	}
 	keys := fmt.Sprintf("bl=%d", (bufferEnd - v.Position).Round(cmcdResolution).Milliseconds())
 	if v.Rate != 0 && v.Rate != 1 {

@@ -121,18 +121,18 @@ func NewPopulation(config Config) *Population {
 // Now returns the time of the action in progress, or else that of the last AdvanceTo.
 func (p *Population) Now() time.Duration { return p.now }
 
-// NextTime returns the next time at which a viewer acts, or eventqueue.Never.
-func (p *Population) NextTime() time.Duration {
+// PeekTime returns the next time at which a viewer acts, or eventqueue.Never.
+func (p *Population) PeekTime() time.Duration {
 	if len(p.events) == 0 {
-		return min(p.download.startsAt, p.timers.NextTime())
+		return min(p.download.startsAt, p.timers.PeekTime())
 	}
-	return min(p.events[0].At, p.download.startsAt, p.timers.NextTime())
+	return min(p.events[0].At, p.download.startsAt, p.timers.PeekTime())
 }
 
 // AdvanceTo performs every action that is due by now. Each counts from its
 // scheduled time, so a caller's lag lengthens the waits instead of hiding them.
 func (p *Population) AdvanceTo(now time.Duration) {
-	for next := p.NextTime(); next <= now; next = p.NextTime() {
+	for next := p.PeekTime(); next <= now; next = p.PeekTime() {
 		p.now = next
 		if len(p.events) > 0 && p.events[0].At == next {
 			p.applyEvent(&p.events[0])

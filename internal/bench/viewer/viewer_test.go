@@ -65,9 +65,9 @@ func replayLines(
 	require.NoError(t, err)
 	s := &testService{delays: delays}
 	s.population = NewPopulation(Config{Trace: replayed, Player: player, Service: s, Recorder: s})
-	for now := time.Duration(0); now <= replayed.Duration; now = min(s.population.NextTime(), s.deliveries.NextTime()) {
+	for now := time.Duration(0); now <= replayed.Duration; now = min(s.population.PeekTime(), s.deliveries.PeekTime()) {
 		s.population.AdvanceTo(now)
-		if s.deliveries.NextTime() == now {
+		if s.deliveries.PeekTime() == now {
 			fetch := s.deliveries.Pop()
 			if fetch.IsPending {
 				s.pendingCount--

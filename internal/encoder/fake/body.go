@@ -25,7 +25,7 @@ type Header struct {
 func NewHeader(number int, track segment.Track, index uint32, attempt uint64) Header {
 	return Header{
 		Title: FormatTitleID(number), Rendition: track.String(), Index: index, Attempt: attempt,
-		StartSeconds: segment.StartOf(index).Seconds(), DurationSeconds: computeSegmentDuration(number, index).Seconds(),
+		StartSeconds: segment.GetStart(index).Seconds(), DurationSeconds: computeSegmentDuration(number, index).Seconds(),
 	}
 }
 

@@ -115,7 +115,7 @@ func getSourceCosts(keyframeInterval time.Duration) (costs segment.SourceCosts) 
 		return cached.(segment.SourceCosts)
 	}
 	for index := range segment.CountSegments(maxTitleDuration) {
-		costs = costs.Append(segment.SourceCost{Preroll: segment.StartOf(index) % keyframeInterval, Bytes: sourceSegmentBytes})
+		costs = costs.Append(segment.SourceCost{Preroll: segment.GetStart(index) % keyframeInterval, Bytes: sourceSegmentBytes})
 	}
 	sourceCostsByInterval.Store(keyframeInterval, costs)
 	return costs

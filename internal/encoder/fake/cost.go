@@ -36,7 +36,7 @@ type Step struct {
 
 // ComputeStepCost returns the CPU time of a step in synthetic title number.
 func ComputeStepCost(settings encoder.Settings, number int, step Step) time.Duration {
-	segmentStart := segment.StartOf(step.Index)
+	segmentStart := segment.GetStart(step.Index)
 	start, end := step.Part.Select(int64(segmentStart), int64(segmentStart+computeSegmentDuration(number, step.Index)))
 	factor := computeOutputFactor(step.Track, time.Duration(end-start))
 	if !step.IsContinuation {
@@ -68,7 +68,7 @@ func scaleCost(settings encoder.Settings, number int, track segment.Track, index
 }
 
 func computeSegmentDuration(number int, index uint32) time.Duration {
-	return min(segment.Duration, ComputeTitleDuration(number)-segment.StartOf(index))
+	return min(segment.Duration, ComputeTitleDuration(number)-segment.GetStart(index))
 }
 
 // drawUniform returns a value in [0, 1) that depends only on its arguments.

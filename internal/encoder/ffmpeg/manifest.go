@@ -70,12 +70,12 @@ func computeDuration(description *probe.Description, tracks []segment.TrackInfo)
 	rate := tracks[0].FrameRate
 	frameDuration := transcode.ComputeFrameTime(rate, 1)
 	frameCount := max(int64((duration+frameDuration/2)/frameDuration), 1)
-	lastIndex := segment.IndexAt(transcode.ComputeFrameTime(rate, frameCount-1))
+	lastIndex := segment.ToIndex(transcode.ComputeFrameTime(rate, frameCount-1))
 	duration = transcode.ComputeFrameTime(rate, frameCount)
 	for _, track := range tracks {
 		duration = max(duration, transcode.ComputeFrameTime(track.FrameRate, track.FrameRate.FirstFrame(lastIndex)+1))
 	}
-	return min(duration, segment.StartOf(lastIndex+1)), nil
+	return min(duration, segment.GetStart(lastIndex+1)), nil
 }
 
 // computeSourceCosts returns Manifest.SourceCosts of a title that lasts duration.

@@ -55,7 +55,7 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 func (r *titleReader) encodeSubtitles(ctx context.Context, job *transcode.Job) error {
 	cues, err := r.readCues(ctx, job)
 	for err == nil && !job.Segments.IsEmpty() {
-		start := segment.StartOf(job.Segments.Start)
+		start := segment.GetStart(job.Segments.Start)
 		err = job.EmitNextSegment(subtitles.BuildSegment(cues, start, start+segment.Duration))
 	}
 	return err
@@ -69,7 +69,7 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	}
 	window := input.Window{
 		Stream: streams[ordinal], Kind: segment.KindSubtitles,
-		Start: job.Origin + segment.StartOf(job.Segments.Start), End: job.Origin + segment.StartOf(job.Segments.End),
+		Start: job.Origin + segment.GetStart(job.Segments.Start), End: job.Origin + segment.GetStart(job.Segments.End),
 	}
 	if window.Stream.Codec == subtitles.CodecCEA608 {
 		return r.decodeCaptions(ctx, job.Runner, window)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/token"
 )
 
 const grantCacheBytes = 32 << 20

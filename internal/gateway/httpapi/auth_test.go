@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/keyfile"
-	"github.com/dimora/playhead/internal/token"
+	"github.com/dimora/playhead/internal/credential/keyfile"
+	"github.com/dimora/playhead/internal/credential/token"
 )
 
 func requireTokens(t testing.TB) func(*Config) {

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/token"
 )
 
 const maxSessionNameBytes = 128

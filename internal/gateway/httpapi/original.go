@@ -75,7 +75,7 @@ func (s *server) prefetchCopiedSegments(
 func (s *server) canOfferOriginal(title segment.TitleRef, manifest titles.Manifest) bool {
 	track := manifest.FindTrack(segment.TrackOriginal)
 	return track != nil && (s.Workers.HasReachableWorker() ||
-		s.listReady(title, track).NextMissing(0) == manifest.GetTimeline(track).CountSegments())
+		s.listReady(title, track).FindMissing(0) == manifest.GetTimeline(track).CountSegments())
 }
 
 // describeOriginal returns nil for a title without an original.

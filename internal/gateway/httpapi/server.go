@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/playlist"
@@ -27,7 +28,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/storeclient"
-	"github.com/dimora/playhead/internal/token"
 )
 
 // Schedulers reports the state of the scheduler shards, as schedulerclient.Router does.

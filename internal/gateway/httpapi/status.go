@@ -125,7 +125,7 @@ func (s *server) explainPosition(c *call) error {
 		return problem.Errorf(codeInvalidRequest,
 			"position_s is %.40q, expected at least 0 and less than %g", c.query.Get("position_s"), duration)
 	}
-	index := segment.IndexAt(convertFromSeconds(seconds, manifest.Duration))
+	index := segment.ToIndex(convertFromSeconds(seconds, manifest.Duration))
 	explanation := client.Explanation{Title: title.ID, Version: title.Version.String(), Index: index}
 	for _, info := range manifest.Tracks {
 		state := client.SegmentExplanation{State: client.StateReady}

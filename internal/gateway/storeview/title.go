@@ -58,9 +58,9 @@ func (t *Title) WaitUntilSynchronized(ctx context.Context) error {
 func (t *Title) FindNextMissing(tracks []segment.Track, from uint32) uint32 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	index := t.ready[tracks[0]].NextMissing(from)
+	index := t.ready[tracks[0]].FindMissing(from)
 	for _, track := range tracks[1:] {
-		index = min(index, t.ready[track].NextMissing(from))
+		index = min(index, t.ready[track].FindMissing(from))
 	}
 	return index
 }

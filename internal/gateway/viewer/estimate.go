@@ -57,7 +57,7 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 	} else if !isSequential {
 		e.rateFilter.observeSeek(key.Index, key.Title == e.latestKey.Title)
 	}
-	position, rate := segment.StartOf(key.Index), 1.0
+	position, rate := segment.GetStart(key.Index), 1.0
 	if hint.HasRate {
 		rate = hint.Rate
 	}
@@ -94,7 +94,7 @@ func (v *Viewer) ObserveCopiedRequest(key segment.Key) {
 // a longer lead, which bounds the error of the estimate at a higher rate or after a skip within the buffer.
 func (v *Viewer) observeFullBuffer() {
 	e := v.getEstimate(segment.Track360p)
-	if lead := segment.StartOf(e.latestKey.Index) - e.position; v.bufferLimit == 0 && lead > demand.MustHorizon {
+	if lead := segment.GetStart(e.latestKey.Index) - e.position; v.bufferLimit == 0 && lead > demand.MustHorizon {
 		v.bufferLimit = min(lead, demand.SoonHorizon)
 	}
 }
@@ -110,9 +110,9 @@ func (v *Viewer) estimatePosition(now time.Duration, e *estimate) time.Duration 
 
 func (v *Viewer) getDeliveredEnd(e *estimate) time.Duration {
 	if v.findHeldRequest(e.latestKey) != nil {
-		return segment.StartOf(e.latestKey.Index)
+		return segment.GetStart(e.latestKey.Index)
 	}
-	return segment.StartOf(e.latestKey.Index + e.extraCount + 1)
+	return segment.GetStart(e.latestKey.Index + e.extraCount + 1)
 }
 
 // buildEstimatedDemand returns the windows of the estimated playhead, from the latest request on.
@@ -128,7 +128,7 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	if held != nil {
 		maxLead = min(maxLead, v.computeMaxLead(now-e.requestedAt))
 	}
-	position := max(v.estimatePosition(now, e), segment.StartOf(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
+	position := max(v.estimatePosition(now, e), segment.GetStart(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
 	limits := computeIndexCaps(position, e.rate, e.demandTitle, e.isThrottled(now))
 	start := max(e.latestKey.Index, limits.start)
 	end := start + backgroundSegmentCount
@@ -141,7 +141,7 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	rankedPlayhead := e.playhead
 	if fastPosition, fastRate := e.rateFilter.estimatePlayhead(); fastRate > 1 && start >= limits.mustEnd && !e.isThrottled(now) {
 		// An inferred rate can be wrong, so it ranks and widens the soon window but never adds must work.
-		position, rankedPlayhead.rate = min(max(position, fastPosition), segment.StartOf(start)), fastRate
+		position, rankedPlayhead.rate = min(max(position, fastPosition), segment.GetStart(start)), fastRate
 		limits.soonEnd = max(start+1, computeIndexCaps(position, fastRate, e.demandTitle, false).mustEnd)
 	}
 	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: end}}

@@ -194,17 +194,17 @@ func (v *Viewer) computeLead(now time.Duration, key segment.Key, extraCount uint
 	}
 	if v.hasStatement(now) {
 		// After a seek to just past a boundary, hls.js waits for the previous segment first.
-		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index+extraCount+1 < segment.IndexAt(v.stated.position) {
+		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index+extraCount+1 < segment.ToIndex(v.stated.position) {
 			return demand.SoonHorizon, false
 		}
-		distance := segment.StartOf(key.Index) - v.stated.extrapolatePosition(now)
+		distance := segment.GetStart(key.Index) - v.stated.extrapolatePosition(now)
 		return scaleDuration(distance, 1/v.stated.getWindowRate()), slices.Contains(v.statement.Tracks, key.Track)
 	}
 	e := v.getEstimate(key.Track)
 	if e.isThrottled(now) || key.Title != e.title {
 		return demand.SoonHorizon, false
 	}
-	return scaleDuration(segment.StartOf(key.Index)-v.estimatePosition(now, e), 1/e.getWindowRate()), false
+	return scaleDuration(segment.GetStart(key.Index)-v.estimatePosition(now, e), 1/e.getWindowRate()), false
 }
 
 // isCovered reports whether the stated or estimated demand has the segments of held at tier or a more urgent one.
@@ -224,9 +224,9 @@ func BuildRequestDemand(
 	title Title, key segment.Key, extraCount uint32, tier demand.Tier, lead time.Duration,
 ) demand.Demand {
 	return demand.Demand{
-		Title: title.TitleRef, Tracks: []segment.Track{key.Track}, Position: segment.StartOf(key.Index) - lead, Rate: 1,
+		Title: title.TitleRef, Tracks: []segment.Track{key.Track}, Position: segment.GetStart(key.Index) - lead, Rate: 1,
 		Session:     demand.Session{Stage: demand.LoneRequest},
-		SourceCosts: demand.SelectSourceCosts(title.SourceCosts, segment.StartOf(key.Index)-lead),
+		SourceCosts: demand.SelectSourceCosts(title.SourceCosts, segment.GetStart(key.Index)-lead),
 		Windows:     []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + extraCount + 1}}},
 	}
 }

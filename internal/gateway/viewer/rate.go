@@ -45,7 +45,7 @@ func (f *rateFilter) advancePositions(now, deliveredEnd time.Duration) {
 
 // observeSeek moves every candidate to the middle of the segment at index.
 func (f *rateFilter) observeSeek(index uint32, isSameTitle bool) {
-	target := segment.StartOf(index) + segment.Duration/2
+	target := segment.GetStart(index) + segment.Duration/2
 	if isSameTitle && target >= f.positions[0]-maxSkip && target <= f.positions[len(f.positions)-1]+maxSkip {
 		f.observeSkip(target)
 	}

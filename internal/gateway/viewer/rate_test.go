@@ -15,9 +15,9 @@ func TestSkipsRevealTheRateWithoutAddingMustWork(t *testing.T) {
 		f, position := newFixture(), 101*time.Second
 		requestSegments := func(count uint32) (nextIndex uint32) {
 			for offset := range count {
-				f.requestReady(segment.IndexAt(position) + offset)
+				f.requestReady(segment.ToIndex(position) + offset)
 			}
-			return segment.IndexAt(position) + count
+			return segment.ToIndex(position) + count
 		}
 		// Two rates are indistinguishable after a time in which they diverge by a multiple of skipStep.
 		for _, playTime := range []time.Duration{7 * time.Second, 17 * time.Second, 9 * time.Second} {

@@ -65,7 +65,7 @@ func (v *Viewer) listStatedIntervals() []Interval {
 func (v *Viewer) capIntervals(now time.Duration) []Interval {
 	position, rate := v.stated.position, v.stated.getWindowRate()
 	limits := caps[time.Duration]{
-		start:    segment.StartOf(segment.IndexAt(position)),
+		start:    segment.GetStart(segment.ToIndex(position)),
 		mustEnd:  position + scaleDuration(demand.MustHorizon, rate),
 		soonEnd:  position + scaleDuration(demand.SoonHorizon, rate),
 		titleEnd: v.statement.Title.Duration,
@@ -89,7 +89,7 @@ func (v *Viewer) buildStatedDemand(now time.Duration) demand.Demand {
 	windows := make([]demand.Window, 0, demand.TierCount)
 	for _, interval := range v.listStatedIntervals() {
 		if interval.Start < interval.End {
-			indexes := segment.Range{Start: segment.IndexAt(interval.Start), End: segment.CountSegments(interval.End)}
+			indexes := segment.Range{Start: segment.ToIndex(interval.Start), End: segment.CountSegments(interval.End)}
 			windows = appendCappedWindows(windows, limits, demand.Window{Tier: interval.Tier, Range: indexes})
 		}
 	}

@@ -191,8 +191,8 @@ func TestHonestViewersAreNeverThrottled(t *testing.T) {
 
 func TestFloodingSessionKeepsOneMustSegment(t *testing.T) {
 	for name, sendRequest := range map[string]func(f *fixture, step uint32){
-		"seeks":          func(f *fixture, step uint32) { f.stateDemand(segment.StartOf(step*37%segmentCount), 16) },
-		"small advances": func(f *fixture, step uint32) { f.stateDemand(segment.StartOf(step), 1) },
+		"seeks":          func(f *fixture, step uint32) { f.stateDemand(segment.GetStart(step*37%segmentCount), 16) },
+		"small advances": func(f *fixture, step uint32) { f.stateDemand(segment.GetStart(step), 1) },
 		"scattered held requests": func(f *fixture, step uint32) {
 			f.requestMissing(step*37%segmentCount, "")
 			if step >= 20 {
@@ -226,7 +226,7 @@ func TestDemandStaysWithinOneViewersShare(t *testing.T) {
 			"advance": func(t *rapid.T) {
 				f.advanceTime(time.Duration(rapid.IntRange(0, 5000).Draw(t, "ms")) * time.Millisecond)
 			},
-			"state":    func(t *rapid.T) { f.stateDemand(segment.StartOf(indexes.Draw(t, "index")+1), rates.Draw(t, "rate")) },
+			"state":    func(t *rapid.T) { f.stateDemand(segment.GetStart(indexes.Draw(t, "index")+1), rates.Draw(t, "rate")) },
 			"withdraw": func(*rapid.T) { f.viewer.WithdrawDemand(f.now) },
 			"request": func(t *rapid.T) {
 				key := title.Key(segment.Track720p, indexes.Draw(t, "index"))

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -50,10 +50,10 @@ func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
 		for _, queued := range member.cursors {
 			for _, window := range member.Windows {
 				needsVideo = needsVideo || window.Tier == demand.Must && queued.track.id.Kind() == segment.KindVideo &&
-					member.title.isSchedulable() && queued.track.counted.NextMissing(window.Start) < window.End &&
+					member.title.isSchedulable() && queued.track.counted.FindMissing(window.Start) < window.End &&
 					queued.track.hasMissingNear(window.Start)
 			}
-			cost += d.costs.estimateCost(member, queued.track, step{index: segment.IndexAt(member.Position), isContinuation: true}, nil)
+			cost += d.costs.estimateCost(member, queued.track, step{index: segment.ToIndex(member.Position), isContinuation: true}, nil)
 		}
 		memberLoad := float64(cost) / d.costs.getUnitCost() / member.computePlayTime(segment.Duration).Seconds()
 		if needsVideo {
@@ -83,7 +83,7 @@ func (d *Dispatcher) reviewAdmission(current *viewer) {
 	key := reviewed.arrivedAt + time.Duration(min(clientShare, 0.25)*float64(clientLoadDelay)).Round(time.Minute)
 	for _, queued := range current.cursors {
 		if queued.track.id.Kind() == segment.KindVideo {
-			key -= computeViewerCredit(queued.track.pending[segment.IndexAt(current.Position)])
+			key -= computeViewerCredit(queued.track.pending[segment.ToIndex(current.Position)])
 		}
 	}
 	if reviewed.stage == demand.Playing && !reviewed.isDisplaced {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
 const (
@@ -35,7 +35,7 @@ type backgroundState struct {
 	// points on the unrolled ring: a lap count above the low 32 bits of a title hash.
 	rotation      minHeap[*title]
 	position      time.Duration
-	waitingTitles demand.TitleArc
+	waitingTitles demand.TitleHashRange
 	// shardCount is the number of shards that divide the share and the byte budget.
 	shardCount int
 	// timeCredit is the slot time owed to background work, and byteCredit the output still allowed.
@@ -48,7 +48,7 @@ func (b *backgroundState) addViewer(current *viewer, now time.Duration) {
 	for _, window := range current.Windows {
 		for _, candidate := range current.cursors {
 			if current.title.rotationNode.owner == nil && window.Tier == demand.Background &&
-				candidate.track.ready.NextMissing(window.Start) < window.End {
+				candidate.track.ready.FindMissing(window.Start) < window.End {
 				b.scheduleTurn(current.title, now)
 			}
 		}
@@ -62,7 +62,7 @@ func (b *backgroundState) scheduleTurn(waiting *title, now time.Duration) {
 
 // updateAdmission admits as many titles as have had a turn recently, or all if none has waited long.
 func (b *backgroundState) updateAdmission(now time.Duration, recentClaimCount int) {
-	b.waitingTitles = demand.TitleArc{}
+	b.waitingTitles = demand.TitleHashRange{}
 	hasWaitedLong := func(node *heapNode[*title]) bool { return now-node.value.waitingSince > maxUnrefusedWait }
 	if len(b.rotation) <= recentClaimCount || !slices.ContainsFunc(b.rotation, hasWaitedLong) {
 		return
@@ -73,7 +73,7 @@ func (b *backgroundState) updateAdmission(now time.Duration, recentClaimCount in
 	}
 	slices.Sort(turns)
 	first := turns[recentClaimCount]
-	b.waitingTitles = demand.TitleArc{Start: uint32(first), Length: uint32(min(b.position+1+1<<32-first, math.MaxUint32))}
+	b.waitingTitles = demand.TitleHashRange{Start: uint32(first), Length: uint32(min(b.position+1+1<<32-first, math.MaxUint32))}
 }
 
 func (d *Dispatcher) accrueBackgroundBudgets() {

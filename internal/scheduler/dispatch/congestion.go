@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
 // The capacity of the workers is counted in slots. That of the other roles is unknown,

@@ -104,7 +104,7 @@ func (w *worker) getCostFactor() float64 {
 // findSourceCost returns what the viewer's gateway has stated about a segment, or else typical values. v may be nil.
 func (v *viewer) findSourceCost(index uint32) (cost segment.SourceCost, isKnown bool) {
 	if v != nil {
-		if offset := index - segment.IndexAt(v.Position); offset < v.SourceCosts.Len() {
+		if offset := index - segment.ToIndex(v.Position); offset < v.SourceCosts.Len() {
 			return v.SourceCosts.Get(offset), true
 		}
 	}

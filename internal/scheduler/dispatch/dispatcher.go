@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/claim"
 )
 
 const (

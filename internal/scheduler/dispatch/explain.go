@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -69,7 +69,7 @@ func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *cl
 // countSegmentsBefore estimates the number of segments that the cursor hands out before its key reaches key.
 func (c *cursor) countSegmentsBefore(key time.Duration) int {
 	count := 0
-	for index := c.index; c.viewer.findTier(index) <= demand.Soon; index = c.track.ready.NextMissing(index + 1) {
+	for index := c.index; c.viewer.findTier(index) <= demand.Soon; index = c.track.ready.FindMissing(index + 1) {
 		if c.node.key+c.computeEntry(index)-c.entersAt >= key {
 			break
 		}

@@ -39,7 +39,7 @@ type failure struct {
 func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
 	switch {
 	case f == nil:
-		return distantPast
+		return minTime
 	case f.awaitsOtherWorker:
 		return f.failedAt + otherWorkerTimeout
 	case !f.isFinal:
@@ -97,7 +97,7 @@ func (d *Dispatcher) sendKnownFailures(current *viewer) {
 	}
 	for _, window := range current.Windows {
 		for _, queued := range current.cursors {
-			if index := queued.track.ready.NextMissing(window.Start); window.Tier == demand.Soon && index < window.End {
+			if index := queued.track.ready.FindMissing(window.Start); window.Tier == demand.Soon && index < window.End {
 				d.sendKnownFailure(current, queued.track, index)
 			}
 		}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
@@ -20,16 +20,16 @@ func newTitle(id string) segment.TitleRef { return segment.NewTitleRef(id, "revi
 
 // newDemand returns a 720p viewer at the start of segment index, with the default windows of the first tierCount tiers.
 func newDemand(titleID string, index uint32, tierCount int) demand.Demand {
-	windows := demand.BuildDefaultWindows(segment.StartOf(index), 1, segmentCount)
+	windows := demand.BuildDefaultWindows(segment.GetStart(index), 1, segmentCount)
 	return demand.Demand{
-		Title: newTitle(titleID), Tracks: []segment.Track{segment.Track720p}, Position: segment.StartOf(index), Rate: 1,
+		Title: newTitle(titleID), Tracks: []segment.Track{segment.Track720p}, Position: segment.GetStart(index), Rate: 1,
 		Windows: windows[:min(tierCount, len(windows))], SourceCosts: buildSourceCosts(index, segment.Duration),
 	}
 }
 
 func buildSourceCosts(start uint32, keyframeInterval time.Duration) (costs segment.SourceCosts) {
 	for index := start; index <= segmentCount; index++ {
-		costs = costs.Append(segment.SourceCost{Preroll: segment.StartOf(index) % keyframeInterval, Bytes: 1 << 20})
+		costs = costs.Append(segment.SourceCost{Preroll: segment.GetStart(index) % keyframeInterval, Bytes: 1 << 20})
 	}
 	return costs
 }

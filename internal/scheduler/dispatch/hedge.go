@@ -54,7 +54,7 @@ func (d *Dispatcher) checkWorkers() {
 
 // isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate.
 func (d *Dispatcher) isOverdue(held *lease) bool {
-	index := held.track.ready.NextMissing(held.Segments.Start)
+	index := held.track.ready.FindMissing(held.Segments.Start)
 	pending := held.track.pending[index]
 	if pending == nil || pending.viewerCount == 0 {
 		return false
@@ -76,7 +76,7 @@ func (d *Dispatcher) isOverdue(held *lease) bool {
 // hedgeLease pushes the work of held on its first missing segment to a second worker, if that
 // segment is in a must window, the work has no other lease and it is not within a retry delay.
 func (d *Dispatcher) hedgeLease(held *lease) {
-	index := held.track.ready.NextMissing(held.Segments.Start)
+	index := held.track.ready.FindMissing(held.Segments.Start)
 	pending := held.track.pending[index]
 	if pending == nil || pending.viewerCount == 0 || pending.failure.getRetryTime(demand.Must) > d.now ||
 		pending.countLeases(held.Part) != 1 || held.Part.IsWhole() && len(pending.leases) > 1 {

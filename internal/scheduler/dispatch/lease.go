@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
 // minPromotion is the smallest change of a deadline that is worth a message.
@@ -96,7 +96,7 @@ func (d *Dispatcher) removeLease(held *lease) {
 }
 
 func (d *Dispatcher) removeIfComplete(held *lease) {
-	if held.track.ready.NextMissing(held.Segments.Start) >= held.Segments.End {
+	if held.track.ready.FindMissing(held.Segments.Start) >= held.Segments.End {
 		d.removeLease(held)
 	}
 }

@@ -31,7 +31,7 @@ var slackFloors = [classCount]time.Duration{
 	classBulk:      2 * time.Second,
 	classNewcomer:  -1800 * time.Millisecond,
 	classSeeking:   -2200 * time.Millisecond,
-	classPlaying:   distantPast,
+	classPlaying:   minTime,
 	classLookAhead: 0,
 }
 

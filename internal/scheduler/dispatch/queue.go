@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -29,7 +29,7 @@ type cursor struct {
 }
 
 func (c *cursor) isBlocking() bool {
-	return c.index == segment.IndexAt(c.viewer.Position) && c.viewer.findTier(c.index) == demand.Must
+	return c.index == segment.ToIndex(c.viewer.Position) && c.viewer.findTier(c.index) == demand.Must
 }
 
 // updateCursor recomputes the cursor's segment, class and key.
@@ -69,7 +69,7 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 
 // delayStoppedPlayhead accounts for the wait of a playhead whose own segment is missing.
 func (d *Dispatcher) delayStoppedPlayhead(current *cursor) {
-	index := segment.IndexAt(current.viewer.Position)
+	index := segment.ToIndex(current.viewer.Position)
 	if pending := current.track.pending[index]; pending != nil {
 		cost := d.costs.estimateCost(current.viewer, current.track, step{index: index}, nil)
 		endsAt := d.now + min(cost, d.waitTarget)
@@ -103,7 +103,7 @@ func (d *Dispatcher) computeLeadTime(current *cursor) time.Duration {
 }
 
 func (c *cursor) computeOrderOffset() time.Duration {
-	offset := orderStep * (time.Duration(c.index) - time.Duration(segment.IndexAt(c.viewer.Position)))
+	offset := orderStep * (time.Duration(c.index) - time.Duration(segment.ToIndex(c.viewer.Position)))
 	if c.track.id.Kind() != segment.KindVideo {
 		offset -= orderStep / 2
 	}
@@ -118,8 +118,8 @@ func (d *Dispatcher) findClaimable(current *track, window demand.Window, urgent 
 		d.scheduleRescan(current.title, current.resumesAt)
 		return window.End
 	}
-	index := current.ready.NextMissing(window.Start)
-	for ; index < window.End; index = current.ready.NextMissing(index + 1) {
+	index := current.ready.FindMissing(window.Start)
+	for ; index < window.End; index = current.ready.FindMissing(index + 1) {
 		pending := current.pending[index]
 		if pending == nil {
 			break

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/scheduler/claim"
 )
 
 const (

@@ -163,11 +163,11 @@ func (d *Dispatcher) countMustWork(current *viewer) {
 }
 
 func (t *track) hasMissingNear(index uint32) bool {
-	return t.ready.NextMissing(index) < index+segment.CountSegments(readyHorizon)
+	return t.ready.FindMissing(index) < index+segment.CountSegments(readyHorizon)
 }
 
 func (v *viewer) lacksVideoAtPlayhead() bool {
 	return slices.ContainsFunc(v.cursors, func(queued *cursor) bool {
-		return queued.track.id.Kind() == segment.KindVideo && !queued.track.ready.Contains(segment.IndexAt(v.Position))
+		return queued.track.id.Kind() == segment.KindVideo && !queued.track.ready.Contains(segment.ToIndex(v.Position))
 	})
 }

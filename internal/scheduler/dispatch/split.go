@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 

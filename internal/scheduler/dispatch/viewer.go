@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// distantPast precedes every time, and does not overflow in arithmetic.
-	distantPast = time.Duration(math.MinInt64 / 4)
+	// minTime precedes every time, and does not overflow in arithmetic.
+	minTime = time.Duration(math.MinInt64 / 4)
 	// expectedPause is the time after which a paused viewer is assumed to resume.
 	expectedPause = 10 * time.Second
 )
@@ -46,7 +46,7 @@ type viewer struct {
 }
 
 func newViewer(gateway GatewayID) *viewer {
-	return &viewer{gateway: gateway, statedAt: distantPast, startedAt: distantPast, firstClaimAt: distantPast}
+	return &viewer{gateway: gateway, statedAt: minTime, startedAt: minTime, firstClaimAt: minTime}
 }
 
 // findTier returns the most urgent tier whose window holds index, or demand.TierCount.
@@ -71,10 +71,10 @@ func (v *viewer) computePlayTime(mediaTime time.Duration) time.Duration {
 // computeEntryDelay returns the playback time from Position until index enters
 // the must window. It is negative for a segment that is already inside.
 func (v *viewer) computeEntryDelay(index uint32) time.Duration {
-	if index < segment.IndexAt(v.Position) {
+	if index < segment.ToIndex(v.Position) {
 		return demand.SoonHorizon
 	}
-	return v.computePlayTime(max(segment.StartOf(index)-v.Position, 0)) - demand.MustHorizon
+	return v.computePlayTime(max(segment.GetStart(index)-v.Position, 0)) - demand.MustHorizon
 }
 
 // isContinuedBy reports whether playback without a seek leads from the current statement to next.
@@ -191,7 +191,7 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 	if d.reviewAdmission(current); !current.session.isWaiting() {
 		d.countMustWork(current)
 	}
-	isMissing := func(queued *cursor) bool { return !queued.track.ready.Contains(segment.IndexAt(current.Position)) }
+	isMissing := func(queued *cursor) bool { return !queued.track.ready.Contains(segment.ToIndex(current.Position)) }
 	current.hasStarted = current.hasStarted || !slices.ContainsFunc(current.cursors, isMissing)
 	for _, queued := range current.cursors {
 		d.updateCursor(queued)

@@ -177,7 +177,7 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.uptimeMicroseconds.Store(state.GetUptimeUs())
 	admission := demand.Admission{
 		RetryAfter:            schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
-		WaitingTitles:         demand.TitleArc{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
+		WaitingTitles:         demand.TitleHashRange{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
 		FittingRenditionCount: int(state.GetFittingRenditionCount()),
 	}
 	for _, tier := range state.GetBusyTiers() {

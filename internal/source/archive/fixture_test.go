@@ -10,7 +10,7 @@ import (
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/credential/keyfile"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/erasure"
 	"github.com/dimora/playhead/internal/store/model"

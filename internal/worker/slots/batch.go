@@ -3,7 +3,7 @@ package slots
 import (
 	"time"
 
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/claim"
 )
 
 // Short claims are requested in batches, because each round trip

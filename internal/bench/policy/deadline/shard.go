@@ -7,7 +7,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"

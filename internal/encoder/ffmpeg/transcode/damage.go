@@ -54,7 +54,7 @@ type damageMonitor struct {
 
 // newDamageMonitor returns the monitor of one input for a video that ends at the media time end.
 func newDamageMonitor(in input.Input, end time.Duration) *damageMonitor {
-	return &damageMonitor{in: in, lastIndex: segment.IndexAt(end - time.Second)}
+	return &damageMonitor{in: in, lastIndex: segment.ToIndex(end - time.Second)}
 }
 
 func (m *damageMonitor) visitLine(line string) {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/dimora/playhead/internal/keyfile"
+	"github.com/dimora/playhead/internal/credential/keyfile"
 )
 
 const (

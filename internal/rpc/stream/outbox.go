@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dimora/playhead/internal/scheduler/claim"
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/wait"
 )
 

@@ -1,4 +1,4 @@
-package rival
+package baseline
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// playhead is what a statement or a segment request tells the rival about a viewer. The zero value needs nothing.
+// playhead is what a statement or a segment request tells the baseline about a viewer. The zero value needs nothing.
 type playhead struct {
 	stream             trace.Stream
 	position, statedAt time.Duration
@@ -98,14 +98,14 @@ func (s *scheduler) moveToStream(moved *session, stream trace.Stream) {
 // computeWindow returns the successor of current.window for current.playhead.
 func (s *scheduler) computeWindow(current *session) segment.Range {
 	previous, must := current.window, current.mustWindow
-	lookAheadEnd := segment.IndexAt(current.position+time.Duration(float64(s.LookAhead)*current.rate)) + 1
+	lookAheadEnd := segment.ToIndex(current.position+time.Duration(float64(s.LookAhead)*current.rate)) + 1
 	window := segment.Range{Start: must.Start, End: min(max(lookAheadEnd, must.End), current.segmentCount)}
 	if s.HasHysteresis && previous.Start <= must.Start && must.End < previous.End {
 		window.End = previous.End
 	}
 	ready := s.simulation.GetReadyIndexes(current.stream)
-	encoderIndex, requestedIndex := ready.NextMissing(previous.Start), ready.NextMissing(must.Start)
-	if !previous.IsEmpty() && segment.StartOf(requestedIndex)-segment.StartOf(encoderIndex) <= s.RestartGap {
+	encoderIndex, requestedIndex := ready.FindMissing(previous.Start), ready.FindMissing(must.Start)
+	if !previous.IsEmpty() && segment.GetStart(requestedIndex)-segment.GetStart(encoderIndex) <= s.RestartGap {
 		window.Start = min(window.Start, encoderIndex)
 	}
 	return window
@@ -122,7 +122,7 @@ func (s *scheduler) setWindow(current *session, window segment.Range) {
 // findNextSegment returns the index that the session would start next and its queue key, or a key of eventqueue.Never.
 func (s *scheduler) findNextSegment(current *session) (index uint32, key time.Duration) {
 	ready := s.simulation.GetReadyIndexes(current.stream)
-	for index = ready.NextMissing(current.window.Start); index < current.window.End; index = ready.NextMissing(index + 1) {
+	for index = ready.FindMissing(current.window.Start); index < current.window.End; index = ready.FindMissing(index + 1) {
 		running := s.jobs[trace.SegmentID{Stream: current.stream, Index: index}]
 		if running == nil || slices.Contains(running.parts, part{}) {
 			return index, s.computeQueueKey(current, index)
@@ -137,7 +137,7 @@ func (s *scheduler) findNextSegment(current *session) (index uint32, key time.Du
 func (s *scheduler) computeQueueKey(current *session, index uint32) time.Duration {
 	switch {
 	case s.IsDeadlineOrdered:
-		return current.statedAt + time.Duration(float64(max(segment.StartOf(index)-current.position, 0))/current.rate)
+		return current.statedAt + time.Duration(float64(max(segment.GetStart(index)-current.position, 0))/current.rate)
 	case s.IsSerial:
 		return min(current.queueKey, s.simulation.Now())
 	default:

@@ -12,8 +12,8 @@ import (
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/keyfile"
-	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/credential/keyfile"
+	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/archive"

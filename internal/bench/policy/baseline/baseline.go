@@ -1,9 +1,9 @@
-// Package rival simulates the scheduling rules of other systems.
+// Package baseline simulates the scheduling rules of other systems.
 //
-// Every rival has one perfect central queue and the same shared store as
+// Every baseline has one perfect central queue and the same shared store as
 // playhead. It merges the demand of all viewers, cancels abandoned work at once,
 // and requeues the work of a killed worker at once. None preempts.
-package rival
+package baseline
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// Rules describes one rival. Unless IsDeadlineOrdered, work runs in order of arrival.
+// Rules describes one baseline. Unless IsDeadlineOrdered, work runs in order of arrival.
 type Rules struct {
 	// LookAhead is the playback time that is encoded ahead of the playhead. The must window is always included.
 	LookAhead time.Duration
@@ -111,8 +111,8 @@ func (s *scheduler) enqueueSession(current *session) trace.SegmentID {
 }
 
 func (s *scheduler) fillSlots() {
-	for len(s.freeSlots) > 0 && s.queue.NextTime() != eventqueue.Never {
-		key := s.queue.NextTime()
+	for len(s.freeSlots) > 0 && s.queue.PeekTime() != eventqueue.Never {
+		key := s.queue.PeekTime()
 		head := s.queue.Pop()
 		if head.queueKey != key {
 			continue
@@ -167,7 +167,7 @@ func (s *scheduler) choosePartCount(id trace.SegmentID, tier demand.Tier) int {
 // cancelAbandonedJobs stops the encodes among indexes that no session needs any more.
 func (s *scheduler) cancelAbandonedJobs(stream trace.Stream, indexes segment.Range) {
 	ready := s.simulation.GetReadyIndexes(stream)
-	for index := ready.NextMissing(indexes.Start); index < indexes.End; index = ready.NextMissing(index + 1) {
+	for index := ready.FindMissing(indexes.Start); index < indexes.End; index = ready.FindMissing(index + 1) {
 		id := trace.SegmentID{Stream: stream, Index: index}
 		running := s.jobs[id]
 		if running == nil || running.isEncoded() ||

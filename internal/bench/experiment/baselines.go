@@ -10,17 +10,17 @@ import (
 	"github.com/dimora/playhead/internal/bench/simulator"
 )
 
-// Targets against the rivals.
+// Targets against the baselines.
 const (
 	maxWaitOverShipped     = 1.0 / 3
 	maxWaitOverEncodeLimit = 1.05
-	maxStallsOverRival     = 0.5
+	maxStallsOverBaseline  = 0.5
 )
 
 // longStall separates the stalls that a fault causes from the brief ones that follow any cold seek.
 const longStall = time.Second
 
-// lookAheadSeconds lists the look-aheads at which each rival runs. The first stands for the shipped one.
+// lookAheadSeconds lists the look-aheads at which each baseline runs. The first stands for the shipped one.
 var lookAheadSeconds = []time.Duration{0, 4, 6, 8, 12, 20, 40}
 
 var (
@@ -37,39 +37,41 @@ func (s scenario) formatPolicy() string {
 	return fmt.Sprintf("%s, %s", s.policy, s.lookAhead)
 }
 
-// addRivals returns base, followed by base for each rival at each look-ahead.
-func addRivals(base scenario) []scenario {
+// addBaselines returns base, followed by base for each baseline at each look-ahead.
+func addBaselines(base scenario) []scenario {
 	scenarios := []scenario{base}
-	for _, rival := range policy.Rivals {
+	for _, baseline := range policy.Baselines {
 		for _, seconds := range lookAheadSeconds {
-			base.policy, base.lookAhead = rival.Name, seconds*time.Second
+			base.policy, base.lookAhead = baseline.Name, seconds*time.Second
 			scenarios = append(scenarios, base)
 		}
 	}
 	return scenarios
 }
 
-// rivalResults holds a rival's results with its shipped look-ahead and with its best one.
-type rivalResults struct{ shipped, tuned *result }
+// baselineResults holds a baseline's results with its shipped look-ahead and with its best one.
+type baselineResults struct{ shipped, tuned *result }
 
-// selectRivals picks from the results of addRivals. The best look-ahead is the one with the lowest measure.
-func selectRivals(results []*result, measure func(*result) float64) (rivals []rivalResults) {
+// selectBaselines picks from the results of addBaselines. The best look-ahead is the one with the lowest measure.
+func selectBaselines(results []*result, measure func(*result) float64) (baselines []baselineResults) {
 	for group := range slices.Chunk(results[1:], len(lookAheadSeconds)) {
 		tuned := slices.MinFunc(group, func(a, b *result) int { return cmp.Compare(measure(a), measure(b)) })
-		rivals = append(rivals, rivalResults{shipped: group[0], tuned: tuned})
+		baselines = append(baselines, baselineResults{shipped: group[0], tuned: tuned})
 	}
-	return rivals
+	return baselines
 }
 
-func (r rivalResults) listDistinct() []*result { return slices.Compact([]*result{r.shipped, r.tuned}) }
+func (r baselineResults) listDistinct() []*result {
+	return slices.Compact([]*result{r.shipped, r.tuned})
+}
 
 func getColdWaitP99(r *result) float64 { return r.ColdMustWait.P99 }
 
-func listRivalScenarios() []scenario {
-	return addRivals(scenario{workload: "browse", peakLoad: highLoad})
+func listBaselineScenarios() []scenario {
+	return addBaselines(scenario{workload: "browse", peakLoad: highLoad})
 }
 
-func buildRivalTable(results []*result) table {
+func buildBaselineTable(results []*result) table {
 	rows := newTable("Policy, look-ahead | Cold must wait p99 | Cold waits | Late | Rebuffer | deadline's p99 over this")
 	ours := results[0]
 	addRow := func(r *result) {
@@ -80,8 +82,8 @@ func buildRivalTable(results []*result) table {
 			100*r.RebufferRatio, formatChecked(ratio <= maxWaitOverShipped || ratio <= 1 && !needsMargin, "%.3f", ratio))
 	}
 	addRow(ours)
-	for _, rival := range selectRivals(results, getColdWaitP99) {
-		for _, r := range rival.listDistinct() {
+	for _, baseline := range selectBaselines(results, getColdWaitP99) {
+		for _, r := range baseline.listDistinct() {
 			addRow(r)
 		}
 	}
@@ -89,13 +91,13 @@ func buildRivalTable(results []*result) table {
 }
 
 func listWorkerLossScenarios() []scenario {
-	return addRivals(scenario{workload: "browse", peakLoad: highLoad, faults: []simulator.Fault{workerLoss}})
+	return addBaselines(scenario{workload: "browse", peakLoad: highLoad, faults: []simulator.Fault{workerLoss}})
 }
 
 func buildWorkerLossTable(results []*result) table { return buildStallTable(results, workerLossPeriod) }
 
 func listOverloadStallScenarios() []scenario {
-	return addRivals(scenario{workload: "overload", peakLoad: overloadLoad})
+	return addBaselines(scenario{workload: "overload", peakLoad: overloadLoad})
 }
 
 func buildOverloadStallTable(results []*result) table {
@@ -113,11 +115,12 @@ func buildStallTable(results []*result, within period) table {
 		}
 		rows.addRow("%s | %.0f | %.0f | %.3f%% | %d | %.2f s | %.2f s | %s", r.formatPolicy(), countStalled(r),
 			r.countStalledViewers(within, longStall), 100*during.RebufferRatio, during.MustLateCount,
-			during.ColdSeekWait.P50, during.ColdSeekWait.P99, formatChecked(r == results[0] || ratio <= maxStallsOverRival, "%.2f", ratio))
+			during.ColdSeekWait.P50, during.ColdSeekWait.P99,
+			formatChecked(r == results[0] || ratio <= maxStallsOverBaseline, "%.2f", ratio))
 	}
 	addRow(results[0])
-	for _, rival := range selectRivals(results, countStalled) {
-		for _, r := range rival.listDistinct() {
+	for _, baseline := range selectBaselines(results, countStalled) {
+		for _, r := range baseline.listDistinct() {
 			addRow(r)
 		}
 	}

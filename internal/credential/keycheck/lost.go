@@ -3,7 +3,7 @@ package keycheck
 import (
 	"context"
 
-	"github.com/dimora/playhead/internal/keyring"
+	"github.com/dimora/playhead/internal/credential/keyring"
 )
 
 const lostKeyLogName = "lost-segment-keys"
