@@ -55,6 +55,7 @@ therefore nominal.
 | From 3028886 and 4028886, on 7d3f321 | 300 | 1,240 | 0 | P5 in `random-operator` 3030000 and `destroy-minority` 4028891, as the guarantees describe |
 
 In 3030000 a restore removed the manifest of a title in playback. Workers failed at once for its lack, and viewers got 500 for 5 s.
+A missing manifest or index page is now `busy`: a scripted repeat gave 503 where it had given 500. The series was not run again.
 In 4028891 both schedulers stopped accepting demand for about 0.8 s, more than once, while store nodes lagged. Why was not established.
 
 P4 missed in 7, 11 and 15 runs. In the last series, none of the 40 operator runs that had 8 cores to themselves missed, and 12 of

@@ -76,6 +76,10 @@ func (e *Executor) readSharedObject(ctx context.Context, key segment.Key, isSeal
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sharedReadTimeout)
 	defer cancel()
 	object, err := e.config.Store.Get(ctx, key)
+	if errors.Is(err, model.ErrNotFound) {
+		// A restore of the store has undone the probe. The gateway repeats it for the session's next statement of demand.
+		return nil, problem.Errorf(problem.Busy, "the title awaits a new probe: %w", err)
+	}
 	if err == nil && isSealed && !object.IsSealed {
 		return nil, problem.Errorf(problem.WrongKey, "object %s of an encrypted title is unsealed, so it may be forged: purge it", key)
 	}

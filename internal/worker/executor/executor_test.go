@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -101,4 +102,18 @@ func TestTaskOfAnotherProfileIsRefused(t *testing.T) {
 	task, _, _ := newTestTask(segment.Track720p, 1)
 	task.Title = segment.NewTitleRef(testTitle.ID, testTitle.Revision, "ffmpeg-1", 0)
 	require.ErrorContains(t, executor.Execute(t.Context(), task), "same --encoder")
+}
+
+type emptyStore struct{ provenance.Store }
+
+func (emptyStore) Get(context.Context, segment.Key) (storeclient.Object, error) {
+	return storeclient.Object{}, model.ErrNotFound
+}
+
+func TestManifestUndoneByARestoreIsBusy(t *testing.T) {
+	// The embedding hides fake.Catalog's Describe method, so the manifest must come from the store.
+	executor := New(Config{Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: emptyStore{}})
+	t.Cleanup(executor.Close)
+	task, _, _ := newTestTask(segment.Track720p, 1)
+	require.Equal(t, problem.Busy, problem.GetCode(executor.Execute(t.Context(), task)))
 }
