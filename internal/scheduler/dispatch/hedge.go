@@ -11,6 +11,8 @@ const (
 	// An encode is overdue after overdueCostRatio times its estimate plus overdueMargin, and a publish after overdueMargin.
 	overdueCostRatio = 1.5
 	overdueMargin    = 400 * time.Millisecond
+	// maxEarlyHedgeTarget is the wait target from which no capacity is spare for hedging an encode that is not yet overdue.
+	maxEarlyHedgeTarget = 1200 * time.Millisecond
 	// unknownCostTimeout applies before the first sample of a title, when an expensive source is likelier than a slow worker.
 	unknownCostTimeout = 5 * time.Second
 	// checkedLeasesPerSlot bounds the work of a tick while a slow store makes leases accumulate.
@@ -64,7 +66,7 @@ func (d *Dispatcher) isOverdue(held *lease) bool {
 	case index < held.nextIndex:
 		return elapsed > overdueMargin
 	case held.Part.IsWhole() && elapsed > max(cost, minWaitTarget) && d.now-pending.enteredAt > demand.MustDeadline/2 &&
-		!pending.isOverdue(d.now):
+		!pending.isOverdue(d.now) && d.waitTarget < maxEarlyHedgeTarget:
 		return true // Parts can still meet the deadline.
 	case !held.track.hasCostSample():
 		return elapsed > unknownCostTimeout
