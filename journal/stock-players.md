@@ -155,6 +155,21 @@ not the cause. A soon window of 3 or 5 segments gave 1.6 to 2.7%, and a lead of 
 After a seek Shaka still waits for the preceding segment (0.48 s), and then for its own (0.33 s more). Both are must from the first request,
 which does not tell Shaka from other players.
 
+## Shaka's two open requests
+
+The browser test of overload failed under CPU load. The first guess, that Shaka had changed rendition, was wrong: the title has one, and
+request logs showed a fatal error. Shaka has two requests open in each track, and makes two attempts at each. The estimate followed the later
+request, so the earlier one had a demand of its own, which the scheduler ranks as a seek. Other players received several segments while it waited.
+
+| Change, cumulative | Passed, with 10 to 12 copies at once on 32 shared cores |
+|---|---|
+| None | 1 of 6. Shaka stopped in 4, and in 1 the test read the end of an empty buffer |
+| A retry of either request is not a seek, and keeps the other's demand | 5 of 12. Shaka stopped in 7 |
+| **The estimate starts at the earlier request, and after 5 s its position stays before the missing segment (chosen)** | 10 of 10, and then 8 of 8 |
+
+The two parts of the last row were not measured separately, and the machine's load was about 50 for it, against 80 for the row above.
+Simulated `browse` and `scatter` at load 0.80 (seed 4) are unchanged. Shaka still stops if one segment takes over about 17 s.
+
 ## Reaching the top rendition
 
 While a player outruns the encoder, its bandwidth estimate is the encoder's output rate: a small multiple of the real bitrate. A lecture

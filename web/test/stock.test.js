@@ -90,8 +90,9 @@ test("stock players start, seek, play at rate 2 and survive an overload", async 
   }));
   await overloadCluster(pages.map(({ pending }) => pending));
   await Promise.all(pages.map(async ({ page }) => {
-    // A player that has stopped loading would still play its buffer.
-    const bufferEnd = await page.$eval("video", ({ buffered }) => buffered.end(buffered.length - 1));
+    // A player that has stopped loading would still play its buffer. video.js clears its buffer after a stall.
+    const bufferEnd = await page.$eval("video", ({ buffered, currentTime }) =>
+      buffered.length > 0 ? buffered.end(buffered.length - 1) : currentTime);
     if (bufferEnd > await getPosition(page) + 4) await seekVideo(page, bufferEnd - 2);
     await waitForPosition(page, bufferEnd + 3);
     assert.equal(await page.$eval("video", (video) => video.error), null);

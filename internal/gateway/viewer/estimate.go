@@ -43,10 +43,13 @@ func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
 // ObserveJoinedRequest is ObserveRequest for a response that is joined from key and the extraCount segments after it.
 func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraCount uint32, hint Hint) {
 	e := v.getEstimate(key.Track)
+	if isPredecessor(key, e.latestKey) && v.findHeldRequest(key) != nil {
+		return // Shaka has two requests open, and its retry of the first is not a seek.
+	}
 	isSequential := key.Title == e.latestKey.Title && key.Index >= e.latestKey.Index && key.Index <= e.latestKey.Index+e.extraCount+1
 	previous := v.findHeldRequest(e.latestKey)
-	if previous != nil && previous.requestCount == 0 && key.Index != e.latestKey.Index {
-		isSequential = false // The player has skipped a segment that it never received.
+	if previous != nil && previous.requestCount == 0 && key.Index != e.latestKey.Index && now-previous.attemptedAt < RequestTimeout {
+		isSequential = false // The player has skipped a segment that it never received. After a timeout, it retries instead.
 	}
 	if key.Track.Kind() == segment.KindVideo && isSequential && key.Index != e.latestKey.Index && previous == nil {
 		v.advanceStage(demand.Playing)
@@ -82,8 +85,14 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 		e.runStart = key.Index
 	}
 	e.latestKey, e.extraCount = key, extraCount
-	v.endRetentions(func(held *heldRequest) bool { return held.key != key && held.key.Track.Kind() == key.Track.Kind() })
+	v.endRetentions(func(held *heldRequest) bool {
+		isRetryExpected := held.key == key || isSequential && isPredecessor(held.key, key)
+		return !isRetryExpected && held.key.Track.Kind() == key.Track.Kind()
+	})
 }
+
+// isPredecessor reports whether next is the segment after key in the same track.
+func isPredecessor(key, next segment.Key) bool { return key.Title.Key(key.Track, key.Index+1) == next }
 
 // ObserveCopiedRequest ends the estimated demand for the encoded track that the copied segment at key replaces.
 func (v *Viewer) ObserveCopiedRequest(key segment.Key) {
@@ -108,35 +117,59 @@ func (v *Viewer) estimatePosition(now time.Duration, e *estimate) time.Duration 
 	return min(e.extrapolatePosition(now), v.getDeliveredEnd(e))
 }
 
+// findBlockingRequest returns the held request that playback reaches first, or nil. Shaka has two requests open in each track.
+func (v *Viewer) findBlockingRequest(e *estimate) *heldRequest {
+	if key := e.latestKey; v.isStockPlayer() && key.Index > e.runStart {
+		if held := v.findHeldRequest(key.Title.Key(key.Track, key.Index-1)); held != nil {
+			return held
+		}
+	}
+	return v.findHeldRequest(e.latestKey)
+}
+
 func (v *Viewer) getDeliveredEnd(e *estimate) time.Duration {
-	if v.findHeldRequest(e.latestKey) != nil {
-		return segment.GetStart(e.latestKey.Index)
+	if held := v.findBlockingRequest(e); held != nil {
+		return segment.GetStart(held.key.Index)
 	}
 	return segment.GetStart(e.latestKey.Index + e.extraCount + 1)
 }
 
-// buildEstimatedDemand returns the windows of the estimated playhead, from the latest request on.
+// computeDemandPosition returns the estimated position, advanced to limit the lead of the request. blocking may be nil.
+func (v *Viewer) computeDemandPosition(now time.Duration, e *estimate, blocking *heldRequest) time.Duration {
+	index, wait := e.latestKey.Index, time.Duration(0)
+	if blocking != nil {
+		index, wait = blocking.key.Index, now-blocking.requestedAt
+	}
+	maxLead := min(cmp.Or(v.bufferLimit, demand.SoonHorizon), v.computeMaxLead(wait))
+	position := max(v.estimatePosition(now, e), segment.GetStart(index)-scaleDuration(maxLead, e.getWindowRate()))
+	if v.isStockPlayer() && wait >= maxPrefetchWait && index > e.runStart && !e.isThrottled(now) {
+		// A scheduler that first sees a playhead in a missing segment ranks it as a seek, behind all playing viewers.
+		return min(position, segment.GetStart(index)-time.Millisecond)
+	}
+	return position
+}
+
+// buildEstimatedDemand returns the windows of the estimated playhead, from the blocking or else the latest request on.
 func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Demand {
-	held := v.findHeldRequest(e.latestKey)
-	if held != nil && held.requestCount > 0 && e.expiresAt > 0 {
-		e.expiresAt = now + TTL
+	held, firstIndex := v.findBlockingRequest(e), e.latestKey.Index
+	if held != nil {
+		firstIndex = held.key.Index
+		if e.expiresAt > 0 && v.countHeldRequests(held.key.Track.Kind()) > 0 {
+			e.expiresAt = now + TTL
+		}
 	}
 	if now >= e.expiresAt {
 		return demand.Demand{}
 	}
-	maxLead := cmp.Or(v.bufferLimit, demand.SoonHorizon)
-	if held != nil {
-		maxLead = min(maxLead, v.computeMaxLead(now-e.requestedAt))
-	}
-	position := max(v.estimatePosition(now, e), segment.GetStart(e.latestKey.Index)-scaleDuration(maxLead, e.getWindowRate()))
+	position := v.computeDemandPosition(now, e, held)
 	limits := computeIndexCaps(position, e.rate, e.demandTitle, e.isThrottled(now))
-	start := max(e.latestKey.Index, limits.start)
+	start := max(firstIndex, limits.start)
 	end := start + backgroundSegmentCount
 	if e.latestKey.Track.Kind() == segment.KindAudio {
 		end += audioLeadCount
 	} else {
 		// A soon window beyond the request causes more stalls than it prevents (journal/stock-players.md).
-		limits.soonEnd = min(limits.soonEnd, start+1)
+		limits.soonEnd = min(limits.soonEnd, max(start, e.latestKey.Index)+1)
 	}
 	rankedPlayhead := e.playhead
 	if fastPosition, fastRate := e.rateFilter.estimatePlayhead(); fastRate > 1 && start >= limits.mustEnd && !e.isThrottled(now) {
@@ -148,7 +181,7 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	windows := appendCappedWindows(nil, limits, ahead)
 	// The delivered part of the must window causes no encode, but the scheduler counts it as the session's sustained cost.
 	played := computeIndexCaps(v.estimatePosition(now, e), e.rate, e.demandTitle, false)
-	delivered := segment.Range{Start: max(played.start, e.runStart), End: min(played.mustEnd, e.latestKey.Index)}
+	delivered := segment.Range{Start: max(played.start, e.runStart), End: min(played.mustEnd, firstIndex)}
 	if delivered.Start < delivered.End && v.countHeldRequests(e.latestKey.Track.Kind()) <= 1 && !e.isThrottled(now) {
 		windows = append(windows, demand.Window{Tier: demand.Must, Range: delivered})
 	}

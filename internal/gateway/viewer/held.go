@@ -87,7 +87,8 @@ func (v *Viewer) HoldJoinedRequest(now time.Duration, title Title, key segment.K
 // ReleaseRequest ends one successful HoldRequest. gracePeriod is zero if the request was answered. Otherwise
 // it remains demand for that time, unless a statement or a request for another segment replaces it.
 func (v *Viewer) ReleaseRequest(now time.Duration, key segment.Key, gracePeriod time.Duration) {
-	if e := v.findEstimateAt(key); e != nil {
+	if v.isRecentRequest(key) {
+		e := v.getEstimate(key.Track)
 		// Playback resumes now if it had stalled on this segment.
 		e.moveTo(now, e.title, v.estimatePosition(now, e), e.rate, false)
 		e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))

@@ -35,6 +35,39 @@ func TestStockPrefetchBecomesMustBeforeThePlayersTimeout(t *testing.T) {
 	require.Equal(t, []uint32{300}, f.listIndexes(demand.Must))
 }
 
+func TestRetriesOfParallelRequestsAreNotSeeks(t *testing.T) {
+	for _, requestOrder := range [][]uint32{{7, 8, 9}, {8, 7, 9}, {7, 9, 8}} {
+		f := newStockFixture()
+		f.requestMissing(7, "")
+		f.requestMissing(8, "")
+		expectedSeekAt := f.now
+		f.advanceTime(scriptTimeout)
+		for _, index := range []uint32{7, 8} {
+			f.viewer.ReleaseRequest(f.now, title.Key(segment.Track720p, index), 3*time.Second)
+		}
+		for _, index := range requestOrder {
+			f.advanceTime(500 * time.Millisecond)
+			f.requestMissing(index, "")
+			require.Equal(t, expectedSeekAt, f.viewer.getEstimate(segment.Track720p).seekAt, "index %d of %v", index, requestOrder)
+			require.Subset(t, f.listIndexes(demand.Must), []uint32{f.delivered.FindMissing(7), 8}, "index %d of %v", index, requestOrder)
+			if index == 7 {
+				f.serveRequest(index)
+			}
+		}
+	}
+}
+
+func TestStalledPlayerHasOneDemandWithItsPlayheadInADeliveredSegment(t *testing.T) {
+	f := newStockFixture()
+	f.requestReady(6)
+	f.requestMissing(7, "")
+	f.requestMissing(8, "")
+	f.advanceTime(2 * scriptTimeout)
+	require.Len(t, f.demands, 1)
+	require.Equal(t, segment.GetStart(6), f.getVideoEstimate().Position.Truncate(segment.Duration))
+	require.Equal(t, []uint32{7, 8}, f.listIndexes(demand.Must))
+}
+
 func TestEstimateLastsAsLongAsItsRequest(t *testing.T) {
 	f := newStockFixture()
 	f.requestMissing(7, "")
