@@ -31,6 +31,11 @@ A forecast from the missing segments ahead was rejected on paper: in `archive`, 
   That margin is now half a slot smaller. Over 100 seeds of each workload and load, the worst run has 0.74%, and 3 of the 400 play under 82% of the slot time.
 - Two shards admitted into the same free capacity in 1 of 40 runs. A session now leaves room for the other shards until they can know of it.
 
+- With ffmpeg on 100 real machines, `arrivals` at 300% rebuffered 5.6%, and admitted viewers' seek p99 was 60 s. `linear-arrivals` at 150% rebuffered 1.5%
+  there, and 11.9% on 3 workers (0% at 300%). The simulator hid one cause: a player's first segment request can overtake its demand, and so start
+  playback without an admission. Such a request now waits while any session does. With the fake encoder on 6 local workers, rebuffering fell
+  from 3.3% to 0.15% and 0.97%, but the longest seek of a viewer who had played was still 17 to 23 s.
+
 ## Download tools
 
 A request without a playlist, a statement or an earlier segment is a lone request. Counting each as one slot under the same limit was rejected on paper: on three slots, a tool

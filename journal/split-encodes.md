@@ -80,7 +80,24 @@ The mixed model has the same late segments at 10 to 24 s: 70 in 30 seeds of `sca
 | A minimum target of 1 s; a target that rises 0.5 s earlier | 102; 125 |
 | A target that rises with the growth of the load | 67, and the fake encoder's p99 rises from 1.09 to 1.29 s |
 
-A minimum target of 0.6 s instead of 0.7 s cut the fake encoder's p99 by 0.04 s and raised the mixed model's by as much. It was kept.
+A minimum target of 0.6 s instead of 0.7 s cut the fake encoder's p99 by 0.04 s and raised the mixed model's by as much. Real video matters more, so it was reverted.
+
+## A hedge that kept the cluster saturated
+
+A whole encode that exceeded its estimate was hedged once half of its deadline had passed. When the hosts' steal time rose from 2% to 6%, 200 s runs at 89% load
+had 469 (`scatter`) and 357 (`browse`) late segments. No viewer ever built a buffer, and 10 to 12% of slot time was cancelled.
+
+- The first guess was the 0.6 s target. Commit 9bf5dc3, with 0.7 s, then had 142 late on a trace on which it had had 3.
+- The second guess was slower processors. A new calibration matched the old one within 1%.
+- In a backlog, nearly every segment is past half of its deadline, so the rule fires on ordinary estimation errors.
+
+| Mixed `scatter`, 20 new seeds: late segments | Load 0.96 | Load 0.86, 100 s |
+|---|---|---|
+| Always hedging early | 3,237 | 51 |
+| **Only while the wait target is under 1.2 s** | 699 | 26 |
+| The same limit on restarts in parts too | 608 | 28 |
+
+On real machines with the same steal time, `scatter` then had 116 hedges instead of 1,815, and none late.
 
 ## Costs
 

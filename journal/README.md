@@ -1,0 +1,57 @@
+# Journal
+
+One file for each key decision, with the options tried, their figures and the wrong guesses. [docs/](../docs) has the current figures.
+
+| File | Decision |
+|---|---|
+| [access](access.md) | Tokens and mutual TLS |
+| [admission](admission.md) | Admission by sustained cost |
+| [b-frames-and-stream-copy](b-frames-and-stream-copy.md) | B-frames and stream copy |
+| [baseline](baseline.md) | The baseline |
+| [cold-seek](cold-seek.md) | A cold seek faster than a bare ffmpeg process |
+| [consensus-elections](consensus-elections.md) | Failover in under a second without spurious elections |
+| [consensus-recovery](consensus-recovery.md) | Every start is a recovery |
+| [encode-cost](encode-cost.md) | The CPU cost of a viewer |
+| [fault-testing-life-cycle](fault-testing-life-cycle.md) | Checking the store's life cycle, real media and split segments |
+| [fault-testing](fault-testing.md) | Checking the promises from outside |
+| [faults-on-real-machines](faults-on-real-machines.md) | Power loss and partitions on real machines |
+| [gateway-serving-path](gateway-serving-path.md) | The gateway's serving path |
+| [gateway-state](gateway-state.md) | Gateway state: readiness, shared reads and versions |
+| [health](health.md) | Faulty workers, health and memory |
+| [index-abort](index-abort.md) | One log index replaces abort records and incarnation numbers |
+| [index-commit-cost](index-commit-cost.md) | The cost of a commit |
+| [keys](keys.md) | Segment keys and the wrong-key check |
+| [launcher](launcher.md) | What `playhead up` does with its data directory |
+| [load-generator](load-generator.md) | The load generator |
+| [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
+| [originals](originals.md) | Originals |
+| [policy-comparison](policy-comparison.md) | The policy against the baselines, in full |
+| [probe-cost](probe-cost.md) | A probe in 0.25 s on one core |
+| [random-access](random-access.md) | Random access must equal a decode from the start |
+| [real-video-benchmark](real-video-benchmark.md) | Real video as the benchmark |
+| [saturation](saturation.md) | Admission when the store or a gateway is scarce |
+| [scale-runs](scale-runs.md) | 50,000 viewers on real machines: following the bottleneck |
+| [scheduler-throughput](scheduler-throughput.md) | Scheduler throughput |
+| [scheduling-design](scheduling-design.md) | Scheduling and leases: the design against the prior art |
+| [scheduling-policy](scheduling-policy.md) | The scheduling policy: what each idea gains |
+| [session-limits](session-limits.md) | One viewer's share for each session |
+| [simulator](simulator.md) | The simulator and the rival policies |
+| [source-access-for-ffmpeg](source-access-for-ffmpeg.md) | How ffmpeg reads a source |
+| [source-changes](source-changes.md) | Changed, deleted and unreachable sources |
+| [source-chunk-manifest](source-chunk-manifest.md) | The manifest of a chunked title |
+| [source-range-reads](source-range-reads.md) | Range reads of encrypted sources |
+| [split-encodes](split-encodes.md) | Splitting urgent segments across workers |
+| [stock-players](stock-players.md) | Estimating the playhead of a stock player |
+| [store-copies](store-copies.md) | Whole copies or erasure coding |
+| [store-life-cycle](store-life-cycle.md) | The life cycles of the store, its members and its titles |
+| [store-overload](store-overload.md) | Congestion collapse of the store |
+| [store-stragglers](store-stragglers.md) | Slow, silent and failing store nodes |
+| [store-throughput](store-throughput.md) | Store throughput |
+| [store](store.md) | The store: who writes the shards, and how they are found |
+| [subtitles](subtitles.md) | Subtitle parsing, encodings and audio layouts |
+| [timestamps-and-colour](timestamps-and-colour.md) | Any ordinary file: timestamps and colour |
+| [title-reviews](title-reviews.md) | Which stored titles survive an upgrade |
+| [title-search](title-search.md) | Browsing and searching 3 million names |
+| [web-player](web-player.md) | The player: hls.js against segments that do not exist yet |
+| [worker-overhead](worker-overhead.md) | What a worker spends besides encoding |
+| [workloads](workloads.md) | Workloads and the viewer model |
