@@ -73,7 +73,26 @@ Errors of the check that followed a failure:
 | 410 for a title that `purge` had listed by its hash | Purges are matched by version |
 | No join within 90 s | The viewers had ended, and probes alone caused no split. The round is now skipped |
 
-Nobody but their author has reviewed these corrections. `soak` and a full `each-fault` were not repeated.
+`soak` and a full `each-fault` were not repeated.
+
+## Independent review of the corrections
+
+A model that did not write them read the diffs and the store's code. It did not have the failed runs' logs. It found no hidden
+violation or dead end, but two checks could have hidden one.
+
+| Correction | Verdict |
+|---|---|
+| Status after each round with a lost node | Sound. By design, publishing after quorum loss waits for undeclared nodes. The advice must still work within 90 s, and no outage interval grows |
+| Start a node on an empty directory | Too lenient; **tightened**. Status also gives this advice transiently while most members restart (seed 3 shows it). The operator would then start a lost node at once and skip `declare-lost`, the command that failed in 3212737. It now ignores start advice that names a running node |
+| Wait until no node is recovering | Sound. `purge` waits for every undeclared member and prints the command that ends the wait. A node that never recovers is still a dead end. A command that starts just before quorum loss is detected is no longer tested |
+| Match purges by version | Sound, because a version hashes the title ID. But the remaining match by title exempted every later generation from P4, P6 and the check of 410. **Tightened**: it applies only after a restore, or to a request with no version |
+| Skip a round without a join | Sound, because no promise requires a split, but less strict than stated. ffeea98 also cut the mandatory rounds from four to one, and changed CI's run from 10 s, 5 workers and load 0.3 to 18 s, 6 and 0.4. A pass proves only `pause-in-join`. Left, because four mandatory rounds might be flaky |
+
+With both changes, `random-operator` seeds 3, 9, 11 and 23 (2 workers, load 0.4, 14 operator actions) show no violation. None of
+them reached advice to start a lost node, so only a unit test covers that change. The three series ran before both changes.
+
+Still open: the checker takes the purged versions from the output of `purge`, so it would excuse a purge that lists and deletes a
+title that the operator did not name.
 
 ## The eleven faults
 

@@ -144,10 +144,7 @@ func (i *injection) followAdvice(isDone func(client.StoreStatus) bool) error {
 		if store.IsWritable && len(store.Advice) == 0 && isDone(store) {
 			return nil
 		}
-		if match := advisedStartPattern.FindStringSubmatch(description); match != nil {
-			named := slices.DeleteFunc(slices.Clone(i.lostNodes), func(lost *node) bool {
-				return !slices.Contains(strings.Fields(match[1]), fmt.Sprint(lost.id))
-			})
+		if named := i.listNodesToStart(description); len(named) > 0 {
 			commandErr = i.startLostNodes(named, named)
 		}
 		for _, match := range advisedCommandPattern.FindAllStringSubmatch(description, -1) {
@@ -157,6 +154,17 @@ func (i *injection) followAdvice(isDone func(client.StoreStatus) bool) error {
 		}
 	}
 	return errors.Join(fmt.Errorf("after %s, status reports: %s", recoveryTimeout, description), commandErr)
+}
+
+// listNodesToStart returns the lost nodes that description advises to start. It returns none if the advice also names
+// a running node: that advice is transient, and following it would skip the test of "store declare-lost".
+func (c *cluster) listNodesToStart(description string) []*node {
+	match := advisedStartPattern.FindStringSubmatch(description)
+	isNamed := func(n *node) bool { return match != nil && slices.Contains(strings.Fields(match[1]), fmt.Sprint(n.id)) }
+	if slices.ContainsFunc(c.listNodes(launcher.RoleStore), isNamed) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.lostNodes), func(lost *node) bool { return !isNamed(lost) })
 }
 
 func describeStore(store client.StoreStatus) string {

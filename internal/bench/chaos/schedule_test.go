@@ -75,3 +75,10 @@ func TestOperatorRunsOnlyAdviceWhoseConditionHolds(t *testing.T) {
 		require.Equal(t, expected, operator.agreesWith(command, client.StoreStatus{}), command)
 	}
 }
+
+func TestOperatorIgnoresStartAdviceThatNamesARunningNode(t *testing.T) {
+	c := &cluster{nodes: []*node{{id: 2, Node: launcher.Node{Role: launcher.RoleStore}}}, lostNodes: []*node{{id: 5}, {id: 6}}}
+	require.Equal(t, c.lostNodes[:1], c.listNodesToStart("waiting for store nodes [5]; start them, with an empty data directory"))
+	require.Empty(t, c.listNodesToStart("waiting for store nodes [2 5]; start them, with an empty data directory"))
+	require.Empty(t, c.listNodesToStart("writable"))
+}

@@ -117,6 +117,16 @@ func TestPurge(t *testing.T) {
 	requireVerdict(t, "purge", newPurge(2, 4), newRestore(4.5, 5, 6), newFetch(7, 8, 2, history.Fetch{Digest: "a"}))
 }
 
+func TestPurgeDoesNotExcuseTheNextGeneration(t *testing.T) {
+	purge := newPurge(2, 4)
+	purge.Purge = &history.Purge{Titles: []string{stream.Title}, Versions: []string{"previous"}}
+	gone := newFetch(7, 8, 9, history.Fetch{Request: history.Request{Code: "version_gone", Status: 410}})
+	requireVerdict(t, "P5", purge, gone)
+	requireVerdict(t, "P4", purge, newWait(5, 9))
+	requireVerdict(t, "P5", purge, gone, newRestore(1.5, 9, 10))
+	requireVerdict(t, "", purge, newRestore(1.5, 5, 6), gone)
+}
+
 func TestRestoreExcusesOnlyWhatFollowedItsBackup(t *testing.T) {
 	first, second, restore := history.Fetch{Digest: "a"}, history.Fetch{Digest: "b"}, newRestore(2, 6, 8)
 	requireVerdict(t, "", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, first), newFetch(9, 9, 9, second))

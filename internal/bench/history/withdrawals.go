@@ -66,10 +66,12 @@ func (w *Withdrawals) FindPurge(stream Stream, at float64) *Event {
 	return nil
 }
 
-// WasPurged reports whether a purge of any version of the stream's title started before the time at.
+// WasPurged reports whether a purge of the stream's version started before the time at. A purge of any version of its
+// title counts if stream has no version, or after a restore, which can remove the generation that followed the purge.
 func (w *Withdrawals) WasPurged(stream Stream, at float64) bool {
+	matchesTitle := stream.Version == "" || slices.ContainsFunc(w.restores, func(event *Event) bool { return event.Start <= at })
 	return slices.ContainsFunc(w.purges, func(event *Event) bool {
 		return event.Start <= at &&
-			(slices.Contains(event.Purge.Titles, stream.Title) || slices.Contains(event.Purge.Versions, stream.Version))
+			(matchesTitle && slices.Contains(event.Purge.Titles, stream.Title) || slices.Contains(event.Purge.Versions, stream.Version))
 	})
 }
