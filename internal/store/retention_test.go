@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,11 +19,15 @@ func TestRetentionPurgesSupersededThenUnwatchedTitlesAndSparesPinnedOnes(t *test
 	watcher, events := c.startWatcher()
 	pinned, oldest, older := newTitle("course~2F1"), newTitle("course2"), newTitle("older")
 	superseded, current := newTitle("film"), segment.NewTitleRef("film", "new revision", "profile", 0)
-	for _, title := range []segment.TitleRef{pinned, oldest, older, superseded, current} {
+	for offset, title := range []segment.TitleRef{pinned, oldest, older, superseded, current} {
 		_, _, err := c.client.Publish(c.ctx, title.Key(segment.Track720p, 0), newRandomBytes(1_000_000), false)
 		require.NoError(t, err)
 		watcher.SubscribeRef(title)
 		c.receiveEvent(events, model.EventSnapshot)
+		c.waitUntil(func() bool {
+			titles, _ := c.client.ListTitles(c.ctx, &storepb.TitleSelector{})
+			return len(slices.DeleteFunc(titles, func(usage *storepb.TitleUsage) bool { return usage.TitleId == "" })) > offset
+		}, "the subscribed node has applied the publish and recorded the title ID")
 		if title != current {
 			watcher.Unsubscribe(title.TitleVersion)
 		}
