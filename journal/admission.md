@@ -34,7 +34,8 @@ A forecast from the missing segments ahead was rejected on paper: in `archive`, 
 - With ffmpeg on 100 real machines, `arrivals` at 300% rebuffered 5.6%, and admitted viewers' seek p99 was 60 s. `linear-arrivals` at 150% rebuffered 1.5%
   there, and 11.9% on 3 workers (0% at 300%). The simulator hid one cause: a player's first segment request can overtake its demand, and so start
   playback without an admission. Such a request now waits while any session does. With the fake encoder on 6 local workers, rebuffering fell
-  from 3.3% to 0.15% and 0.97%, but the longest seek of a viewer who had played was still 17 to 23 s.
+  from 3.3% to 0.15% and 0.97%, but the longest seek of a viewer who had played was still 17 to 23 s. On the 100 machines, `arrivals` then rebuffered 1.6%
+  with a seek p99 of 36 s, and `linear-arrivals` 5.4%. So a burst still gets past admission, by a path that has not been found.
 
 ## Download tools
 

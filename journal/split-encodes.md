@@ -97,7 +97,10 @@ had 469 (`scatter`) and 357 (`browse`) late segments. No viewer ever built a buf
 | **Only while the wait target is under 1.2 s** | 699 | 26 |
 | The same limit on restarts in parts too | 608 | 28 |
 
-On real machines with the same steal time, `scatter` then had 116 hedges instead of 1,815, and none late.
+On real machines with the same steal time, `scatter` then had 116 hedges instead of 1,815, and none late in that run.
+
+The fake encoder's p99 in that series was 1.44 to 1.97 s, against 1.04 s in earlier runs with 1 to 2% steal time, and 90% of its waits were cold instead of
+about 30%. The code changed between them too, and no paired run separates the two causes.
 
 ## Costs
 
