@@ -53,7 +53,7 @@ func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
 					member.title.isSchedulable() && queued.track.counted.FindMissing(window.Start) < window.End &&
 					queued.track.hasMissingNear(window.Start)
 			}
-			cost += d.costs.estimateCost(member, queued.track, step{index: segment.ToIndex(member.Position), isContinuation: true}, nil)
+			cost += d.costs.estimateContinuation(member, queued.track, segment.ToIndex(member.Position), nil)
 		}
 		memberLoad := float64(cost) / d.costs.getUnitCost() / member.computePlayTime(segment.Duration).Seconds()
 		if needsVideo {

@@ -137,6 +137,11 @@ func (m *costModel) estimateCost(owner *viewer, estimated *track, planned step, 
 	return m.scaleWork(computeWork(owner, estimated.id, planned), estimated, holder)
 }
 
+// estimateContinuation is estimateCost for a whole segment that follows another in its claim.
+func (m *costModel) estimateContinuation(owner *viewer, estimated *track, index uint32, holder *worker) time.Duration {
+	return m.estimateCost(owner, estimated, step{index: index, isContinuation: true}, holder)
+}
+
 func (m *costModel) scaleWork(work float64, estimated *track, holder *worker) time.Duration {
 	titleFactor := estimated.title.getCostFactor(estimated.id).estimateFactor(titlePriorWeight)
 	return time.Duration(work * m.costs[findProfile(estimated.id)].mean * titleFactor * holder.getCostFactor())

@@ -61,7 +61,7 @@ func (d *Dispatcher) planContinuations(first *cursor, holder *worker, slack, fir
 			break
 		}
 		next := claim.Continuation{
-			Cost:     d.costs.estimateCost(first.viewer, first.track, step{index: index, isContinuation: true}, holder),
+			Cost:     d.costs.estimateContinuation(first.viewer, first.track, index, holder),
 			Interval: max(first.computeEntry(index)-entersAt, 0),
 		}
 		entersAt, endsAt = entersAt+next.Interval, endsAt+next.Cost
@@ -80,7 +80,7 @@ func (d *Dispatcher) isWorthRestart(needed cursor, remaining time.Duration) bool
 		return false
 	}
 	cost := d.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil)
-	overhead := cost - d.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index, isContinuation: true}, nil)
+	overhead := cost - d.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
 	cost, _ = d.planSplit(&needed, cost)
 	return d.isWorthOverhead(remaining-timeLeft, max(cost-timeLeft, 0), overhead)
 }
@@ -92,7 +92,7 @@ func (d *Dispatcher) computeRunLead(owner *viewer, planned *track, index uint32)
 	lead := lag
 	for next := index + 1; planned.id.Kind() == segment.KindVideo && owner.findTier(index) != demand.Must &&
 		next < index+claim.MaxSegmentCount && !owner.isRunBoundary(planned.id, next); next++ {
-		lag += d.costs.estimateCost(owner, planned, step{index: next, isContinuation: true}, nil)
+		lag += d.costs.estimateContinuation(owner, planned, next, nil)
 		lag -= owner.computePlayTime(segment.Duration)
 		lead = max(lead, lag)
 	}

@@ -150,7 +150,7 @@ func (d *Dispatcher) countMustWork(current *viewer) {
 			continue
 		}
 		demanded.counted.Add(index)
-		cost := d.costs.estimateCost(current, demanded, step{index: index, isContinuation: true}, nil)
+		cost := d.costs.estimateContinuation(current, demanded, index, nil)
 		d.statistics.recordMustWork(cost)
 		// The first window is no sustained cost, nor is a stretch that background work has finished long before.
 		if current.session.isAdmitted && current.session.admittedAt < d.now && demanded.hasMissingNear(index) {

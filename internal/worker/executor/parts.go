@@ -45,8 +45,8 @@ func (e *Executor) joinParts(
 	ctx context.Context, job encoder.Job, file *provenance.File, packedParts [][]byte,
 ) (_ []byte, err error) {
 	parts := make([][]byte, len(packedParts))
+	header, key := buildPartHeader(job)
 	for index, packed := range packedParts {
-		header, key := buildPartHeader(job)
 		if job.File.IsEncrypted() && e.config.Sealer != nil {
 			if packed, err = e.config.Sealer.Open(key, packed); err != nil {
 				return nil, err
