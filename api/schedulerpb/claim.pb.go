@@ -474,7 +474,7 @@ type Registration struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	SlotCount uint32                 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	// encoder.Settings as JSON.
+	// profile.Settings as JSON.
 	Settings      []byte   `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Claims        []*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
 	CoreCount     uint32   `protobuf:"varint,5,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`

@@ -10,8 +10,8 @@ import (
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -27,7 +27,7 @@ var (
 	sampleReport = claim.Report{
 		Registration: &claim.Registration{
 			Name: "worker", Address: "host:1", SlotCount: 2, CoreCount: 3,
-			Settings: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}, Claims: sampleClaims,
+			Settings: profile.Settings{Name: profile.NameFake, FakeCost: time.Second}, Claims: sampleClaims,
 		},
 		Outcomes: []claim.Outcome{{
 			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon, EncodedPart: []byte{1},

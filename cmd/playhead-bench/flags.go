@@ -17,7 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/profile"
 )
 
 const (
@@ -59,7 +59,7 @@ type clusterFlags struct {
 }
 
 func addClusterFlags(command *cobra.Command) *clusterFlags {
-	cluster := &clusterFlags{Cluster: report.Cluster{Encoder: encoder.Settings{Name: encoder.NameFake}}}
+	cluster := &clusterFlags{Cluster: report.Cluster{Encoder: profile.Settings{Name: profile.NameFake}}}
 	flags := command.Flags()
 	flags.IntVar(&cluster.WorkerSlots, "workers", 100, "number of workers")
 	flags.DurationVar(&cluster.Encoder.FakeCost, "fake-cost", time.Second, "CPU time of one fake 720p segment")

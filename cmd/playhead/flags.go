@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dimora/playhead/internal/credential/keyring"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/objectstore"
@@ -20,7 +20,7 @@ import (
 // contentFlags holds the flags of the two roles that handle titles: gateway and worker.
 type contentFlags struct {
 	node            node.Config
-	encoder         encoder.Settings
+	encoder         profile.Settings
 	archive         archive.Config
 	segmentKeysFile string
 	schedulers      []string
@@ -59,16 +59,16 @@ func (f *contentFlags) validate() error {
 // validateSource checks that location, given as parameter, suits the encoder.
 func validateSource(encoderName, location, parameter string) error {
 	switch {
-	case encoderName == encoder.NameFake && location != "":
+	case encoderName == profile.NameFake && location != "":
 		return fmt.Errorf("%s is %q, but --encoder fake serves only synthetic titles", parameter, location)
-	case encoderName == encoder.NameFFmpeg && location == "":
+	case encoderName == profile.NameFFmpeg && location == "":
 		return fmt.Errorf("%s is missing: give a directory or an s3:// URL, or use --encoder fake", parameter)
 	}
 	return nil
 }
 
 func (f *contentFlags) openCatalog(self *node.Node) (source.Catalog, error) {
-	if f.encoder.Name == encoder.NameFake {
+	if f.encoder.Name == profile.NameFake {
 		return fake.Catalog{GOPs: f.encoder.FakeGOPs, HasOriginals: f.encoder.FakeOriginals}, nil
 	}
 	if err := objectstore.CheckLocation(f.archive.Location); err != nil {

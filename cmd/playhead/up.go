@@ -14,8 +14,8 @@ import (
 
 	"github.com/dimora/playhead/internal/cli"
 	"github.com/dimora/playhead/internal/credential/keyring"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/admin"
@@ -142,7 +142,7 @@ func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error
 // getDefaultWorkerCount returns 1 for an encoder that uses the CPU, because a
 // second worker encodes look-ahead on the cores that the urgent segment needs.
 func getDefaultWorkerCount(encoderName string) int {
-	if encoderName == encoder.NameFake {
+	if encoderName == profile.NameFake {
 		return 2
 	}
 	return 1

@@ -13,10 +13,11 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/remux"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/worker"
@@ -130,7 +131,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 
 // openListener returns nil if no title can have an original.
 func (o *workerOptions) openListener(ctx context.Context, self *node.Node) (net.Listener, error) {
-	if o.encoder.Name == encoder.NameFake && !o.encoder.FakeOriginals {
+	if o.encoder.Name == profile.NameFake && !o.encoder.FakeOriginals {
 		return nil, nil
 	}
 	if slices.ContainsFunc(o.schedulers, func(address string) bool { return !rpc.IsLoopback(address) }) {
@@ -140,7 +141,7 @@ func (o *workerOptions) openListener(ctx context.Context, self *node.Node) (net.
 }
 
 func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
-	if o.encoder.Name == encoder.NameFake {
+	if o.encoder.Name == profile.NameFake {
 		return fake.Encoder{Settings: o.encoder}, nil
 	}
 	return ffmpeg.New(ffmpeg.Config{

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -106,7 +106,7 @@ type Registration struct {
 	SlotCount int
 	// CoreCount bounds the threads of an urgent encode.
 	CoreCount int
-	Settings  encoder.Settings
+	Settings  profile.Settings
 	// Claims restates the unfinished claims of the previous connection.
 	Claims []Claim
 }

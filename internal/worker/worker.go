@@ -16,8 +16,8 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/worker/executor"
 	"github.com/dimora/playhead/internal/worker/slots"
@@ -43,7 +43,7 @@ type Config struct {
 	Slots int
 	// Cores is the number of cores that one urgent encode may use.
 	Cores    int
-	Settings encoder.Settings
+	Settings profile.Settings
 	Executor Executor
 	// Listener, if set, accepts gateways for Remuxer. Run closes it.
 	Listener net.Listener
@@ -75,7 +75,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	if len(config.Schedulers) == 0 {
 		return errors.New("--schedulers lists no address")
 	}
-	if config.Settings.Name == encoder.NameFake {
+	if config.Settings.Name == profile.NameFake {
 		config.Cores = 1
 	}
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/chaos/patch"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/profile"
 )
 
 const (
@@ -57,7 +57,7 @@ type Config struct {
 	// Originals, unless it is "none", adds as many viewers again, who play originals.
 	Originals string
 	// Encoder is set by Run, except for Name and FakeCost.
-	Encoder encoder.Settings
+	Encoder profile.Settings
 }
 
 // applyDefaults gives any 12 consecutive seeds every combination of store size, determinism and segment size.
@@ -78,7 +78,7 @@ func (c *Config) applyDefaults() error {
 		}
 	}
 	if chosen.drawsEncoder && c.Seed%ffmpegSeedPeriod == 0 {
-		c.Encoder.Name = cmp.Or(c.Encoder.Name, encoder.NameFFmpeg)
+		c.Encoder.Name = cmp.Or(c.Encoder.Name, profile.NameFFmpeg)
 	}
 	if chosen.drawsEncoder {
 		c.Originals = cmp.Or(c.Originals, originalsBySeed[c.Seed%uint64(len(originalsBySeed))])
@@ -87,8 +87,8 @@ func (c *Config) applyDefaults() error {
 	if c.usesFFmpeg() {
 		chosen.cost = ffmpegCost
 	}
-	c.Encoder = encoder.Settings{
-		Name: cmp.Or(c.Encoder.Name, encoder.NameFake), FakeCost: cmp.Or(c.Encoder.FakeCost, chosen.cost, 100*time.Millisecond),
+	c.Encoder = profile.Settings{
+		Name: cmp.Or(c.Encoder.Name, profile.NameFake), FakeCost: cmp.Or(c.Encoder.FakeCost, chosen.cost, 100*time.Millisecond),
 		FakeDeterministic: c.Seed%2 == 0,
 	}
 	if !chosen.hasRealSizes {
@@ -109,7 +109,7 @@ func (c *Config) validate() error {
 		}
 	}
 	switch required := c.getScenario().requiredPatch; {
-	case c.Encoder.Name != encoder.NameFake && (!c.usesFFmpeg() || !c.getScenario().drawsEncoder):
+	case c.Encoder.Name != profile.NameFake && (!c.usesFFmpeg() || !c.getScenario().drawsEncoder):
 		return fmt.Errorf("--encoder is %q, expected fake, or ffmpeg in a random scenario or split-workers", c.Encoder.Name)
 	case c.StoreCount < minStoreCount || c.StoreCount > maxStoreCount:
 		return fmt.Errorf("--stores is %d, expected %d to %d", c.StoreCount, minStoreCount, maxStoreCount)
@@ -134,7 +134,7 @@ func requireMember(flagName, value string, members []string) error {
 	return nil
 }
 
-func (c Config) usesFFmpeg() bool { return c.Encoder.Name == encoder.NameFFmpeg }
+func (c Config) usesFFmpeg() bool { return c.Encoder.Name == profile.NameFFmpeg }
 
 func (c Config) hasPatch(name string) bool { return name == "" || slices.Contains(c.Patches, name) }
 

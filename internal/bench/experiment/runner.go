@@ -17,8 +17,8 @@ import (
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/histogram"
+	"github.com/dimora/playhead/internal/profile"
 )
 
 // traceDuration is the length of every simulated trace.
@@ -115,7 +115,7 @@ func (r Runner) runSeed(ctx context.Context, s scenario, seed uint64) (outcome *
 	config := simulator.Config{
 		Cluster: report.Cluster{
 			WorkerSlots: s.workerCount,
-			Encoder:     encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second, FakeSlowRatio: s.slowRatio},
+			Encoder:     profile.Settings{Name: profile.NameFake, FakeCost: time.Second, FakeSlowRatio: s.slowRatio},
 		},
 		SlotsPerWorker: 1, RoundTrip: simulator.DefaultRoundTrip, PublishDelay: simulator.DefaultPublishDelay,
 		Player: s.player, Faults: s.faults,

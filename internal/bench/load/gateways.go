@@ -12,8 +12,8 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/profile"
 )
 
 const (
@@ -112,8 +112,8 @@ func (e *Exchange) needsFailover() bool {
 	return !isBusy(e.Err) || response.IsIsolated
 }
 
-func convertSettings(settings client.EncoderSettings) encoder.Settings {
-	converted := encoder.Settings{
+func convertSettings(settings client.EncoderSettings) profile.Settings {
+	converted := profile.Settings{
 		Name: settings.Name, FakeCost: trace.ConvertSeconds(settings.FakeCostSeconds), FakeSlowRatio: settings.FakeSlowRatio,
 	}
 	for _, seconds := range settings.FakeGOPSeconds {

@@ -11,8 +11,8 @@ import (
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/workload"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/profile"
 )
 
 func buildConfig(t testing.TB, replayed *trace.Trace, selected Config, workerCount int) simulator.Config {
@@ -21,7 +21,7 @@ func buildConfig(t testing.TB, replayed *trace.Trace, selected Config, workerCou
 	return simulator.Config{
 		Trace: replayed, NewPolicy: newPolicy, SlotsPerWorker: 1,
 		RoundTrip: simulator.DefaultRoundTrip, PublishDelay: simulator.DefaultPublishDelay,
-		Cluster: report.Cluster{WorkerSlots: workerCount, Encoder: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}},
+		Cluster: report.Cluster{WorkerSlots: workerCount, Encoder: profile.Settings{Name: profile.NameFake, FakeCost: time.Second}},
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/histogram"
+	"github.com/dimora/playhead/internal/profile"
 )
 
 const (
@@ -32,7 +32,7 @@ func (t EncodeTime) Sum() time.Duration {
 // Cluster describes the system under test.
 type Cluster struct {
 	WorkerSlots int
-	Encoder     encoder.Settings
+	Encoder     profile.Settings
 	// EncodeTime is the slot time spent during the run, cancelled and duplicate work included.
 	EncodeTime   EncodeTime
 	ReadyAtStart trace.SegmentSet

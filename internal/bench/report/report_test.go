@@ -11,7 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -29,7 +29,7 @@ func buildTrace(t *testing.T) *trace.Trace {
 }
 
 func buildCluster(slotCount int) Cluster {
-	return Cluster{WorkerSlots: slotCount, Encoder: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}}
+	return Cluster{WorkerSlots: slotCount, Encoder: profile.Settings{Name: profile.NameFake, FakeCost: time.Second}}
 }
 
 func sumCosts(replayed *trace.Trace, start, end uint32) (seconds float64) {

@@ -54,7 +54,7 @@ var (
 // slot generates the consecutive viewers of one member of the population.
 type slot struct {
 	config  Config
-	profile profile
+	behavior behavior
 	catalog catalog
 	random  *rand.Rand
 	lines   []trace.Line
@@ -82,30 +82,30 @@ type playback struct {
 	isPaused                bool
 }
 
-func newSlot(config Config, profile profile, catalog catalog, index int) *slot {
+func newSlot(config Config, behavior behavior, catalog catalog, index int) *slot {
 	// Attributes follow low-discrepancy sequences, so that every population size has the stated mix.
 	computeQuantile := func(prime float64) float64 { return math.Mod(0.5+float64(index)*math.Sqrt(prime), 1) }
 	duration := config.Duration.Seconds()
 	s := &slot{
-		config: config, profile: profile, catalog: catalog,
+		config: config, behavior: behavior, catalog: catalog,
 		random:          rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		usualRendition:  renditionMix[int(computeQuantile(2)*float64(len(renditionMix)))],
 		usualRate:       rateMix[int(computeQuantile(3)*float64(len(rateMix)))],
-		isPopular:       computeQuantile(5) < profile.popularShare,
-		seekInterval:    profile.seekIntervalSeconds / seekRateMix[int(computeQuantile(11)*float64(len(seekRateMix)))],
+		isPopular:       computeQuantile(5) < behavior.popularShare,
+		seekInterval:    behavior.seekIntervalSeconds / seekRateMix[int(computeQuantile(11)*float64(len(seekRateMix)))],
 		medianWatchTime: medianWatchSeconds,
 		stormAt:         math.Inf(1), endAt: duration, viewerID: int64(index),
 	}
-	if profile.popularShare > 0 && !s.isPopular {
+	if behavior.popularShare > 0 && !s.isPopular {
 		s.medianWatchTime = medianLongTailWatchSeconds
 	}
 	s.timeToSeek = min(s.drawSeekInterval(), s.drawSeekInterval())
 	s.now = math.Mod(s.drawExponential(arrivalSeconds), duration/2)
-	if profile.hasSurge && index%2 == 1 {
+	if behavior.hasSurge && index%2 == 1 {
 		s.now = duration * s.drawUniform(surgeArrivalStart, surgeArrivalEnd)
 		s.endAt = duration * s.drawUniform(surgeDepartureStart, surgeDepartureEnd)
 	}
-	if profile.hasArrivals && index%6 != 0 {
+	if behavior.hasArrivals && index%6 != 0 {
 		s.now = min(s.drawUniform(arrivalsStart, arrivalsEnd), duration/2)
 	}
 	if config.StormAt > 0 && index%10 < stormShare*10 {
@@ -143,7 +143,7 @@ func (s *slot) generatePlay() {
 	} else {
 		s.startPlay(s.drawTitle(), s.drawStartPosition)
 	}
-	if s.profile.isLinear {
+	if s.behavior.isLinear {
 		s.advanceTo(min(s.stormAt, s.endAt))
 		return
 	}
@@ -198,11 +198,11 @@ func (s *slot) drawTitle() int {
 	if s.isPopular {
 		return drawZipfRank(s.random, PopularTitleCount, popularZipfExponent)
 	}
-	return s.catalog.drawColdTitle(s.random, s.profile.zipfExponent)
+	return s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent)
 }
 
 func (s *slot) drawStartPosition() float64 {
-	if s.random.Float64() < s.profile.openingShare {
+	if s.random.Float64() < s.behavior.openingShare {
 		return 0
 	}
 	return s.drawUniform(0, s.maxPosition)

@@ -39,8 +39,8 @@ type Config struct {
 	Titles *calibration.Catalog
 }
 
-// profile holds what differs between workloads.
-type profile struct {
+// behavior holds what differs between workloads.
+type behavior struct {
 	name string
 	// seekIntervalSeconds is the mean time between the seeks of a viewer.
 	seekIntervalSeconds float64
@@ -59,7 +59,7 @@ type profile struct {
 	isLinear bool
 }
 
-var profiles = []profile{
+var behaviors = []behavior{
 	{name: "browse", seekIntervalSeconds: 25, zipfExponent: 0.8, openingShare: 0.5},
 	{name: "scatter", seekIntervalSeconds: 60, zipfExponent: 0.6},
 	{name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.9764},
@@ -71,8 +71,8 @@ var profiles = []profile{
 
 // ListNames returns the names of the workloads.
 func ListNames() (names []string) {
-	for _, profile := range profiles {
-		names = append(names, profile.name)
+	for _, behavior := range behaviors {
+		names = append(names, behavior.name)
 	}
 	return names
 }
@@ -82,14 +82,14 @@ func Generate(config Config) ([]trace.Line, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	profile := config.getProfile()
-	if profile.hasStorm && config.StormAt == 0 {
+	behavior := config.getProfile()
+	if behavior.hasStorm && config.StormAt == 0 {
 		config.StormAt = config.Duration / 2
 	}
 	var lines []trace.Line
 	catalog := newCatalog(config.Seed, config.Titles)
 	for slotIndex := range config.ViewerCount {
-		lines = append(lines, newSlot(config, profile, catalog, slotIndex).generateLines()...)
+		lines = append(lines, newSlot(config, behavior, catalog, slotIndex).generateLines()...)
 	}
 	trace.SortLines(lines)
 	return lines, nil
@@ -108,7 +108,7 @@ func BuildTrace(config Config) (*trace.Trace, error) {
 	return generated, config.Titles.DescribeTitles(generated)
 }
 
-func (c Config) getProfile() profile { return profiles[slices.Index(ListNames(), c.Name)] }
+func (c Config) getProfile() behavior { return behaviors[slices.Index(ListNames(), c.Name)] }
 
 func (c Config) validate() error {
 	seconds := c.Duration.Seconds()

@@ -12,10 +12,10 @@ import (
 	"github.com/dimora/playhead/internal/bench/calibration"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/profile"
 )
 
-var testCluster = report.Cluster{WorkerSlots: 100, Encoder: encoder.Settings{Name: encoder.NameFake, FakeCost: time.Second}}
+var testCluster = report.Cluster{WorkerSlots: 100, Encoder: profile.Settings{Name: profile.NameFake, FakeCost: time.Second}}
 
 func buildTrace(t *testing.T, config Config) *trace.Trace {
 	generated, err := BuildTrace(config)

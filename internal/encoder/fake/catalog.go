@@ -45,9 +45,9 @@ func ComputeTitleDuration(number int) time.Duration {
 
 // Catalog is the source.Catalog of the synthetic titles.
 type Catalog struct {
-	// GOPs is encoder.Settings.FakeGOPs.
+	// GOPs is profile.Settings.FakeGOPs.
 	GOPs []time.Duration
-	// HasOriginals is encoder.Settings.FakeOriginals. The segments of a synthetic original are on the grid.
+	// HasOriginals is profile.Settings.FakeOriginals. The segments of a synthetic original are on the grid.
 	HasOriginals bool
 }
 

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -20,7 +20,7 @@ const (
 
 // ComputeCost returns the CPU time of one unsplit segment without pre-roll, in a video track of
 // synthetic title number. The benchmarks use it to compute load; the scheduler must not.
-func ComputeCost(settings encoder.Settings, number int, track segment.Track, index uint32) time.Duration {
+func ComputeCost(settings profile.Settings, number int, track segment.Track, index uint32) time.Duration {
 	factor := startupFactor + computeOutputFactor(track, computeSegmentDuration(number, index))
 	return scaleCost(settings, number, track, index, factor)
 }
@@ -35,7 +35,7 @@ type Step struct {
 }
 
 // ComputeStepCost returns the CPU time of a step in synthetic title number.
-func ComputeStepCost(settings encoder.Settings, number int, step Step) time.Duration {
+func ComputeStepCost(settings profile.Settings, number int, step Step) time.Duration {
 	segmentStart := segment.GetStart(step.Index)
 	start, end := step.Part.Select(int64(segmentStart), int64(segmentStart+computeSegmentDuration(number, step.Index)))
 	factor := computeOutputFactor(step.Track, time.Duration(end-start))
@@ -59,7 +59,7 @@ func computeOutputFactor(track segment.Track, output time.Duration) float64 {
 }
 
 // scaleCost applies the segment's complexity and the title's speed to factor.
-func scaleCost(settings encoder.Settings, number int, track segment.Track, index uint32, factor float64) time.Duration {
+func scaleCost(settings profile.Settings, number int, track segment.Track, index uint32, factor float64) time.Duration {
 	factor *= 0.8 + 0.4*drawUniform(number, uint64(track)<<32|uint64(index))
 	if drawUniform(number, slowTitleStream) < settings.FakeSlowRatio {
 		factor *= slowTitleFactor

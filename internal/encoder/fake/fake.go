@@ -9,13 +9,14 @@ import (
 	"math/rand/v2"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
 // Encoder implements encoder.Encoder for the titles of Catalog.
 type Encoder struct {
-	Settings encoder.Settings
+	Settings profile.Settings
 }
 
 // Probe implements encoder.Encoder.

@@ -10,10 +10,11 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-func encodeSegment(ctx context.Context, settings encoder.Settings, suspension *encoder.Suspension) (body []byte, err error) {
+func encodeSegment(ctx context.Context, settings profile.Settings, suspension *encoder.Suspension) (body []byte, err error) {
 	job := encoder.Job{
 		Title: segment.TitleRef{ID: "synthetic-7"}, Track: segment.Track720p,
 		Segments: segment.Range{Start: 5, End: 6}, Suspension: suspension,
@@ -28,7 +29,7 @@ func encodeSegment(ctx context.Context, settings encoder.Settings, suspension *e
 func TestEncodeConsumesItsCostInThreadTime(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	settings := encoder.Settings{FakeCost: 30 * time.Millisecond}
+	settings := profile.Settings{FakeCost: 30 * time.Millisecond}
 	start, _ := readThreadCPUTime()
 	body, err := encodeSegment(t.Context(), settings, nil)
 	end, _ := readThreadCPUTime()
@@ -42,7 +43,7 @@ func TestEncodeConsumesItsCostInThreadTime(t *testing.T) {
 
 func TestEncodesDifferUnlessDeterministic(t *testing.T) {
 	for _, isDeterministic := range []bool{false, true} {
-		settings := encoder.Settings{FakeSegmentBytes: 4096, FakeDeterministic: isDeterministic}
+		settings := profile.Settings{FakeSegmentBytes: 4096, FakeDeterministic: isDeterministic}
 		first, _ := encodeSegment(t.Context(), settings, nil)
 		second, _ := encodeSegment(t.Context(), settings, nil)
 		require.Len(t, first, 4096)
@@ -51,7 +52,7 @@ func TestEncodesDifferUnlessDeterministic(t *testing.T) {
 }
 
 func TestSuspendedEncodeEndsOnlyAfterResuming(t *testing.T) {
-	settings := encoder.Settings{FakeCost: 10 * time.Millisecond, FakeSegmentBytes: 4096}
+	settings := profile.Settings{FakeCost: 10 * time.Millisecond, FakeSegmentBytes: 4096}
 	var suspension encoder.Suspension
 	suspension.SetSuspended(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -69,9 +70,9 @@ func TestCostDistribution(t *testing.T) {
 	var quartileCounts [4]int
 	slowCount := 0
 	for sample := range sampleCount {
-		cost := ComputeCost(encoder.Settings{FakeCost: time.Second}, sample/200, segment.Track720p, uint32(sample%200))
+		cost := ComputeCost(profile.Settings{FakeCost: time.Second}, sample/200, segment.Track720p, uint32(sample%200))
 		quartileCounts[(cost-800*time.Millisecond)/(100*time.Millisecond)]++
-		if ComputeCost(encoder.Settings{FakeCost: time.Second, FakeSlowRatio: 0.1}, sample, segment.Track720p, 0) >= 2*time.Second {
+		if ComputeCost(profile.Settings{FakeCost: time.Second, FakeSlowRatio: 0.1}, sample, segment.Track720p, 0) >= 2*time.Second {
 			slowCount++
 		}
 	}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/mp4"
 )
 
 func TestAbridgedMP4HasTheSameDescription(t *testing.T) {

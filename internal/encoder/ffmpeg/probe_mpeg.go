@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
 )
 
 // surveyMPEG reduces a transport or program stream to one program with a continuous clock, and adds its late streams.

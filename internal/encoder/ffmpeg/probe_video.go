@@ -3,8 +3,8 @@ package ffmpeg
 import (
 	"context"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
 )
 
 // refineVideo corrects the description of the video with what only the index or a scan reveals.

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/subtitles"
+	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )

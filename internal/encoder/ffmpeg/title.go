@@ -7,13 +7,13 @@ import (
 	"log/slog"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/matroska"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mp4"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/container/mpeg"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/remux"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/matroska"
+	"github.com/dimora/playhead/internal/media/container/mp4"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/source"
 )
 

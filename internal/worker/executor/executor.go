@@ -36,7 +36,7 @@ const (
 type Config struct {
 	Catalog source.Catalog
 	Encoder encoder.Encoder
-	// Profile is encoder.Settings.Profile of Encoder.
+	// Profile is profile.Settings.Profile of Encoder.
 	Profile string
 	Store   provenance.Store
 	// Sealer is required only for encrypted titles.

@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -54,7 +55,7 @@ func newTestExecutor(t *testing.T) (*Executor, *blockingStore) {
 	store := &blockingStore{unblocked: make(chan struct{})}
 	executor := New(Config{
 		Catalog: fake.Catalog{}, Profile: testProfile, Store: store,
-		Encoder: indexingEncoder{fake.Encoder{Settings: encoder.Settings{FakeSegmentBytes: 256}}},
+		Encoder: indexingEncoder{fake.Encoder{Settings: profile.Settings{FakeSegmentBytes: 256}}},
 	})
 	t.Cleanup(executor.Close)
 	return executor, store

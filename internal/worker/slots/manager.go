@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/profile"
 )
 
 const (
@@ -34,7 +34,7 @@ type Config struct {
 	CoreCount int
 	// ShardCount is the number of schedulers. Shards are numbered from 0.
 	ShardCount int
-	Settings   encoder.Settings
+	Settings   profile.Settings
 }
 
 // Effects receives a Manager's decisions. Its methods must not call the Manager.

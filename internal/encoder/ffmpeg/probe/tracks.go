@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/subtitles"
+	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/segment"
 )
 

@@ -9,9 +9,9 @@ import (
 	"regexp"
 	"sync/atomic"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media/flv"
+	"github.com/dimora/playhead/internal/media/fmp4"
 )
 
 // harmlessWarning matches the messages that say nothing about the samples.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
+	"github.com/dimora/playhead/internal/media/fmp4"
 )
 
 // JoinParts implements encoder.Encoder. Each part starts with a keyframe, so the segment is the sequence of their samples.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/bits"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
+	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
 )
 

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/flv"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/fmp4"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/flv"
+	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
 )
 

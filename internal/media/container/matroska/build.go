@@ -1,0 +1,229 @@
+package matroska
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+const (
+	defaultTimestampScale = int64(time.Millisecond)
+	trackTypeSubtitle     = 0x11
+)
+
+// streamTrackTypes are the track types for which ffmpeg creates a stream.
+var streamTrackTypes = []int64{1, 2, trackTypeSubtitle, 0x21}
+
+// metadata holds the top-level elements that an index needs.
+type metadata struct {
+	segmentOffset, firstCluster, fileSize int64
+	elements                              map[uint64]element
+}
+
+// BuildIndex indexes the streams of description and sets their probe.Stream.End.
+// It corrects negative starts. It reads the header, the cues and the first and last clusters.
+func BuildIndex(reader *container.Reader, description *probe.Description, pages *container.Pages) (*Index, error) {
+	file, err := readMetadata(reader)
+	if err != nil {
+		return nil, err
+	}
+	scale := cmp.Or(file.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale)
+	index := &Index{
+		Timescale: container.Timescale(time.Second) / container.Timescale(scale), FirstCluster: file.firstCluster,
+		Tracks: map[int]Track{},
+	}
+	entries := slices.DeleteFunc(slices.Collect(file.elements[idTracks].listChildren(idTrackEntry)), func(entry element) bool {
+		return !slices.Contains(streamTrackTypes, entry.getInteger(idTrackType)) || entry.findChild(idCodecID) == nil
+	})
+	streams := append(description.ListMediaStreams(), description.Subtitles...)
+	for _, stream := range streams {
+		if stream.Index >= len(entries) {
+			return nil, fmt.Errorf("%w: stream %d has no track entry", container.ErrUnsupported, stream.Index)
+		}
+		entry := entries[stream.Index]
+		if video := description.Video; video != nil && stream == &video.Stream {
+			applyCrop(video, entry.findChild(idVideo))
+			if entry, err = index.correctVFWTrack(reader, video, removeGeometry(entry)); err != nil {
+				return nil, err
+			}
+		}
+		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
+		if slices.Contains(description.Subtitles, stream) {
+			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)
+			if track.Subtitles.CuePage == nil && reader.Size() > minScanBytes {
+				description.Warnings = append(description.Warnings, fmt.Sprintf(
+					"subtitle stream %d has no cue points, so a seek into a long subtitle can miss it: remux the source", stream.Index))
+			}
+		}
+		index.Tracks[stream.Index] = track
+	}
+	for _, audio := range description.Audio {
+		track := index.Tracks[audio.Index]
+		track.PCM = describePCMTrack(audio, entries[audio.Index], pages)
+		index.Tracks[audio.Index] = track
+	}
+	if err := index.correctNegativeStarts(reader, description, entries); err != nil {
+		return nil, err
+	}
+	if page := file.encodeCues(index.Tracks[streams[0].Index].Number); len(page) > 0 {
+		index.CuePage = new(pages.AddPages(page))
+	}
+	if err := index.measureEnds(reader, pages.LoadPage, description); err != nil {
+		return nil, err
+	}
+	return index, nil
+}
+
+// buildFileHeader returns the start of a file whose only track has the TrackEntry entry.
+func buildFileHeader(timestampScale int64, entry element) []byte {
+	return slices.Concat(
+		buildElement(idEBML, buildElement(idDocType, []byte("matroska"))),
+		buildElementHeader(idSegment, unknownSize),
+		buildElement(idInfo, buildElement(idTimestampScale, buildInteger(timestampScale))),
+		buildElement(idTracks, buildElement(idTrackEntry, entry)))
+}
+
+func readMetadata(reader *container.Reader) (*metadata, error) {
+	file := &metadata{fileSize: reader.Size(), elements: map[uint64]element{}}
+	for {
+		next, err := file.readElement(reader, file.firstCluster)
+		if err != nil {
+			return nil, err
+		}
+		if next.id == idCluster {
+			break
+		}
+		file.firstCluster = next.getEnd()
+		if next.id == idSegment {
+			file.segmentOffset, file.firstCluster = next.offset, next.offset
+		}
+	}
+	for seek := range file.elements[idSeekHead].listChildren(idSeek) {
+		offset := file.segmentOffset + seek.getInteger(idSeekPosition)
+		if file.needsElement(uint64(seek.getInteger(idSeekID))) && offset < reader.Size()-maxHeaderBytes {
+			if _, err := file.readElement(reader, offset); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return file, nil
+}
+
+func (m *metadata) needsElement(id uint64) bool {
+	return slices.Contains([]uint64{idSeekHead, idInfo, idTracks, idCues}, id) && m.elements[id] == nil
+}
+
+// readElement reads the header at offset, and keeps the payload if it is needed and complete.
+func (m *metadata) readElement(reader *container.Reader, offset int64) (header, error) {
+	next, err := readHeader(reader, offset)
+	if err != nil || !m.needsElement(next.id) || next.getEnd() > reader.Size() {
+		return next, err
+	}
+	payload, err := reader.ReadRange(next.offset, next.size)
+	m.elements[next.id] = bytes.Clone(payload)
+	return next, err
+}
+
+// encodeCues returns a page with the cues of one track.
+func (m *metadata) encodeCues(trackNumber int64) []byte {
+	var encoder container.SampleEncoder
+	for point := range m.elements[idCues].listChildren(idCuePoint) {
+		for position := range point.listChildren(idCueTrackPositions) {
+			offset := m.segmentOffset + position.getInteger(idCueClusterPosition)
+			if position.getInteger(idCueTrack) == trackNumber && offset >= m.firstCluster && offset < m.fileSize {
+				encoder.AddSample(container.Sample{
+					Offset: offset, PTS: point.getInteger(idCueTime), Duration: position.getInteger(idCueDuration),
+				})
+			}
+		}
+	}
+	return encoder.Page
+}
+
+// correctNegativeStarts sets the start of each stream whose first keyframe has
+// a negative timestamp, which ffmpeg discards. entries holds the TrackEntry of each stream.
+func (i *Index) correctNegativeStarts(reader *container.Reader, description *probe.Description, entries []element) error {
+	video, starts := description.Video, map[int64]time.Duration{}
+	nonNegativeCount := 0
+	err := scanBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
+		isDecodable := sample.IsKeyframe || video == nil || trackNumber != i.Tracks[video.Index].Number
+		if sample.PTS >= 0 {
+			nonNegativeCount++
+		} else if isDecodable && starts[trackNumber] == 0 && len(starts) < len(entries) {
+			starts[trackNumber] = i.Timescale.ConvertToDuration(sample.PTS)
+		}
+		return nonNegativeCount < container.MaxReorderDistance
+	})
+	if err != nil {
+		return err
+	}
+	if video != nil {
+		video.Start = cmp.Or(starts[i.Tracks[video.Index].Number], video.Start)
+	}
+	for _, audio := range description.Audio {
+		if start, isNegative := starts[i.Tracks[audio.Index].Number]; isNegative {
+			audio.MoveStart(start - time.Duration(entries[audio.Index].getInteger(idCodecDelay)))
+			audio.AlignFrameGrid()
+		}
+	}
+	description.SetOrigin()
+	return nil
+}
+
+// measureEnds scans the last clusters. The declared duration can be missing, or exceed an interrupted recording.
+func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoader, description *probe.Description) error {
+	offset, err := i.findCluster(reader, loadPage, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	lastSamples := map[int64]container.Sample{}
+	err = scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
+		if last, exists := lastSamples[trackNumber]; !exists || sample.PTS >= last.PTS {
+			lastSamples[trackNumber] = sample
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	streams, ends := description.ListMediaStreams(), map[int]time.Duration{}
+	for offset, stream := range streams {
+		sample, exists := lastSamples[i.Tracks[stream.Index].Number]
+		if !exists {
+			continue
+		}
+		start, duration := i.Timescale.ConvertToDuration(sample.PTS), i.Timescale.ConvertToDuration(sample.Duration)
+		if video := description.Video; video != nil && stream == &video.Stream {
+			duration = cmp.Or(duration, video.SourceFrameDuration)
+		} else {
+			audio := description.Audio[offset-(len(streams)-len(description.Audio))]
+			block, err := reader.ReadRange(sample.Offset, sample.Size)
+			if err != nil {
+				return err
+			}
+			sizes, _ := parseLacing(block)
+			duration = estimateLastBlock(duration, description.DeclaredDuration-start, len(sizes)+1, audio.FrameDuration)
+		}
+		ends[stream.Index] = start + duration
+	}
+	if !probe.SetEnds(streams, ends) {
+		return fmt.Errorf("%w: no video or audio block after offset %d", container.ErrUnsupported, offset)
+	}
+	return nil
+}
+
+// estimateLastBlock returns the duration of the last audio block. Its last frame
+// can be short, so remainder, the rest of the declared duration, is preferred if it is plausible.
+func estimateLastBlock(blockDuration, remainder time.Duration, frameCount int, frameDuration time.Duration) time.Duration {
+	fullDuration := time.Duration(frameCount) * frameDuration
+	if remainder > fullDuration-frameDuration && remainder < max(fullDuration+frameDuration, time.Second) {
+		return remainder
+	}
+	return cmp.Or(blockDuration, fullDuration)
+}

@@ -1,0 +1,199 @@
+package mp4
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+const (
+	// samplesPerPage is the count after which a page ends at the next keyframe.
+	samplesPerPage = 8192
+	usualPageBytes = 64 << 10
+	// maxSampleCount bounds the samples of all tracks, and with them the index at about 70 MB.
+	maxSampleCount = 8 << 20
+)
+
+// trackBuilder encodes the samples of one track into pages.
+type trackBuilder struct {
+	// media is the mdia box, and defaults is the trex box.
+	media, defaults box
+	isInvalid       bool
+	tables          *Tables
+	decodeTime      int64
+	endPTS          int64
+	encoders        []*container.SampleEncoder
+	pageStarts      []int64
+	// limit is zero if the track is too short to abridge.
+	limit tableLimit
+}
+
+func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int64) {
+	sample.PTS = b.decodeTime + compositionOffset
+	b.decodeTime += sample.Duration
+	b.tables.sampleCount++
+	b.isInvalid = b.isInvalid || b.tables.sampleCount > maxSampleCount
+	// The last fragment of an interrupted recording is incomplete.
+	if sample.Size == 0 || b.tables.isFragmented && sample.Offset+sample.Size > b.tables.fileSize {
+		return
+	}
+	b.endPTS = max(b.endPTS, sample.PTS+sample.Duration)
+	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
+		encoder := &container.SampleEncoder{Page: make([]byte, 0, min(len(b.encoders), 1)*usualPageBytes)}
+		b.encoders, b.pageStarts = append(b.encoders, encoder), append(b.pageStarts, sample.PTS)
+	}
+	b.encoders[len(b.encoders)-1].AddSample(sample)
+}
+
+// Tables holds the samples of a file before they are related to ffmpeg's streams.
+type Tables struct {
+	builders     map[int64]*trackBuilder
+	sampleCount  int
+	isFragmented bool
+	fileSize     int64
+	// abridgedMovie can replace the moov box, which has movieSize bytes at movieOffset.
+	abridgedMovie          []byte
+	movieOffset, movieSize int64
+}
+
+// ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
+func ReadTables(reader *container.Reader) (*Tables, error) {
+	tables := Tables{fileSize: reader.Size()}
+	for offset := int64(0); ; {
+		header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
+		if err != nil {
+			return nil, err
+		}
+		boxType, headerSize, size := parseBoxHeader(header, reader.Size()-offset)
+		if boxType == "" || offset == 0 && !slices.Contains([]string{"ftyp", "moov", "mdat", "wide", "free"}, boxType) {
+			break
+		}
+		if boxType == "moov" && tables.builders == nil || boxType == "moof" {
+			payload, err := reader.ReadRange(offset+headerSize, size-headerSize)
+			if err != nil {
+				return nil, err
+			}
+			if boxType == "moov" {
+				tables.movieOffset, tables.movieSize = offset, size
+				tables.addMovie(payload)
+			} else {
+				tables.addFragment(payload, offset)
+			}
+		}
+		offset += size
+	}
+	if len(tables.builders) == 0 {
+		return nil, fmt.Errorf("%w: no moov box with a track", container.ErrUnsupported)
+	}
+	return &tables, nil
+}
+
+func (t *Tables) addMovie(movie box) {
+	t.builders = map[int64]*trackBuilder{}
+	var children [][]byte
+	for boxType, child := range movie.listAllChildren() {
+		if boxType == "trak" {
+			children = append(children, t.addTrack(child))
+		} else {
+			children = append(children, buildBox(boxType, child))
+		}
+	}
+	t.abridgedMovie = buildBox("moov", children...)
+	for defaults := range movie.findBox("mvex").listChildren("trex") {
+		if builder := t.builders[defaults.getWord(1)]; builder != nil {
+			builder.defaults = bytes.Clone(defaults)
+		}
+	}
+}
+
+// addTrack adds the samples of a trak box, and returns an abridged copy of it.
+func (t *Tables) addTrack(track box) box {
+	builder, table := &trackBuilder{tables: t}, track.findBox("mdia", "minf", "stbl")
+	// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
+	isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
+	editStarts := listEditStarts(track.findBox("edts", "elst"))
+	builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 || len(editStarts) > 1
+	builder.addTableSamples(table)
+	if len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
+		builder.limit = tableLimit{}
+	}
+	abridged := box(abridgeBox("trak", track, builder.limit))
+	builder.media = abridged.findBox("trak", "mdia")
+	t.builders[track.findBox("tkhd").getWordAfterTimes()] = builder
+	return abridged
+}
+
+func (t *Tables) addFragment(fragment box, offset int64) {
+	t.isFragmented = true
+	dataEnd := offset
+	for trackFragment := range fragment.listChildren("traf") {
+		if builder := t.builders[trackFragment.findBox("tfhd").getWord(1)]; builder != nil {
+			dataEnd = builder.addFragmentSamples(trackFragment, offset, dataEnd)
+		}
+	}
+}
+
+// BuildIndex indexes each stream of description whose timeline is a shifted
+// copy of its track's. The shift is taken from ffmpeg's first packet, so edit
+// lists mean exactly what they mean to ffmpeg. For a fragmented file, whose
+// declared durations are unreliable, BuildIndex also sets probe.Stream.End.
+func (t *Tables) BuildIndex(description *probe.Description, pages *container.Pages) Index {
+	index := Index{}
+	for _, stream := range append(description.ListMediaStreams(), description.Subtitles...) {
+		builder := t.builders[stream.ID]
+		if builder == nil || builder.isInvalid || len(builder.encoders) == 0 {
+			continue
+		}
+		timescale := builder.media.findBox("mdhd").getWordAfterTimes()
+		track := Track{Timescale: container.Timescale(timescale), PageStarts: builder.pageStarts}
+		first, isFound := builder.findSample(stream.FirstPacketOffset)
+		if !isFound || track.Timescale == 0 {
+			continue
+		}
+		track.Shift = stream.FirstPacketPTS - first.PTS
+		track.HeaderPage = pages.AddPages(buildHeader(builder.media))
+		for _, encoder := range builder.encoders {
+			pages.AddPages(encoder.Page)
+		}
+		if t.isFragmented {
+			stream.End = track.Timescale.ConvertToDuration(builder.endPTS + track.Shift)
+		}
+		index[stream.Index] = track
+	}
+	return index
+}
+
+func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFound bool) {
+	for _, encoder := range b.encoders {
+		for sample := range container.DecodeSamples(encoder.Page) {
+			if sample.Offset == offset {
+				return sample, true
+			}
+		}
+	}
+	return sample, false
+}
+
+// listEditStarts returns the media time of each entry of an elst box that presents media.
+func listEditStarts(edits box) (starts []int64) {
+	const emptyEdit = -1
+	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
+		start := int64(int32(edits.getWord(3 + 3*entry)))
+		if edits.getVersion() == 1 {
+			start = edits.getDoubleWord(4 + 5*entry)
+		}
+		if start != emptyEdit {
+			starts = append(starts, start)
+		}
+	}
+	return starts
+}
+
+// IsVideoProtected reports whether the video track with id uses Common Encryption, which ffmpeg decodes to noise.
+func (t *Tables) IsVideoProtected(id int64) bool {
+	builder := t.builders[id]
+	return builder != nil && builder.media.findBox("minf", "stbl", "stsd").skipBytes(2*wordBytes).findBox("encv") != nil
+}

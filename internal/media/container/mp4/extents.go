@@ -1,0 +1,47 @@
+package mp4
+
+import (
+	"iter"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+// ListExtents implements container.Index with one extent for each packet.
+func (i Index) ListExtents(pages container.Pages, stream *probe.Stream, _ int64) iter.Seq[container.Extent] {
+	return func(yield func(container.Extent) bool) {
+		track := i[stream.Index]
+		for sample := range track.ListSamples(pages) {
+			start := track.Timescale.ConvertToDuration(sample.PTS + track.Shift)
+			if !yield(container.Extent{Start: start, End: start, Bytes: sample.Size, StartsWithKeyframe: sample.IsKeyframe}) {
+				return
+			}
+		}
+	}
+}
+
+// ListFrameIntervals iterates over the sample durations of a stream.
+func (i Index) ListFrameIntervals(pages container.Pages, streamIndex int) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		track := i[streamIndex]
+		for sample := range track.ListSamples(pages) {
+			if !yield(track.Timescale.ConvertToDuration(sample.Duration)) {
+				return
+			}
+		}
+	}
+}
+
+// ListSamples iterates over the samples of the track in decoding order. Their PTS lack Shift.
+func (t Track) ListSamples(pages container.Pages) iter.Seq[container.Sample] {
+	return func(yield func(container.Sample) bool) {
+		for number := range t.PageStarts {
+			for sample := range container.DecodeSamples(pages[int(t.HeaderPage)+1+number]) {
+				if !yield(sample) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+// Package mp4 indexes MP4 and QuickTime files, fragmented or not.
+package mp4
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+// Index maps ffmpeg's stream indexes to tracks. It implements container.Index, and its JSON form is stored.
+type Index map[int]Track
+
+// Track locates the index pages of one track.
+type Track struct {
+	Timescale container.Timescale
+	// Shift converts the PTS in the pages to ffmpeg's.
+	Shift int64
+	// HeaderPage holds the header for the muxer. The sample pages follow it.
+	HeaderPage uint32
+	// PageStarts holds the PTS of the keyframe with which each sample page starts.
+	PageStarts []int64
+}
+
+// HasStream implements container.Index.
+func (i Index) HasStream(streamIndex int) bool { return len(i[streamIndex].PageStarts) > 0 }
+
+// FindExcerpt implements container.Index.
+func (i Index) FindExcerpt(_ *container.Reader, loadPage container.PageLoader, window input.Window) (*container.Excerpt, error) {
+	track := i[window.Stream.Index]
+	header, err := loadPage(track.HeaderPage)
+	if err != nil {
+		return nil, err
+	}
+	samples, err := track.selectSamples(loadPage, window)
+	if err != nil {
+		return nil, err
+	}
+	muxer := newMuxer(header, samples)
+	return &container.Excerpt{Samples: samples, Timescale: track.Timescale, Muxer: muxer, TickOffset: muxer.tickOffset}, nil
+}
+
+func (t Track) selectSamples(loadPage container.PageLoader, window input.Window) ([]container.Sample, error) {
+	selection := container.Selection{Start: t.Timescale.ConvertToTicks(window.Start), End: t.Timescale.ConvertToTicks(window.End)}
+	laterPage, _ := slices.BinarySearch(t.PageStarts, selection.Start-t.Shift+1)
+	for number := max(laterPage-1, 0); number < len(t.PageStarts); number++ {
+		page, err := loadPage(t.HeaderPage + 1 + uint32(number))
+		if err != nil {
+			return nil, err
+		}
+		for sample := range container.DecodeSamples(page) {
+			if sample.PTS += t.Shift; !selection.AddSample(sample) {
+				return selection.GetSamples(), nil
+			}
+		}
+	}
+	return selection.GetSamples(), nil
+}
+
+// fieldOrders maps the payload of a fiel box to the field that is displayed first.
+var fieldOrders = map[string]string{"\x02\x01": "tff", "\x02\x09": "tff", "\x02\x06": "bff", "\x02\x0E": "bff"}
+
+// FindFieldOrder returns probe.Video.FieldOrder as the sample description of an indexed stream states it.
+func (i Index) FindFieldOrder(pages container.Pages, streamIndex int) string {
+	_, payload, _ := bytes.Cut(pages[i[streamIndex].HeaderPage], []byte("\x00\x00\x0Afiel"))
+	return fieldOrders[string(payload[:min(len(payload), 2)])]
+}

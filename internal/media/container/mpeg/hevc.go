@@ -1,0 +1,109 @@
+package mpeg
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/Eyevinn/mp4ff/hevc"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+// HEVCKeyframe is a random access point in a transport stream. Decoding must start exactly at one:
+// after earlier pictures without their references, ffmpeg can output frames in the wrong order until the next IDR picture.
+type HEVCKeyframe struct {
+	IsOpenGOP bool
+
+	section Section
+	offset  int64
+	// time is a timestamp of section.
+	time time.Duration
+}
+
+// HasHEVCVideo reports whether FindHEVCKeyframe supports a source.
+func HasHEVCVideo(description *probe.Description) bool {
+	return description.Format == probe.FormatMPEGTS && description.Video != nil && description.Video.Codec == "hevc"
+}
+
+// FindHEVCKeyframe returns the last keyframe at or before the start of window, or nil if there is none.
+func (l Layout) FindHEVCKeyframe(source *io.SectionReader, window input.Window) (*HEVCKeyframe, error) {
+	section, earliestTime := l.findWindowSection(source, window), time.Duration(0)
+	if section.TimestampOffset == 0 {
+		earliestTime = window.Stream.Start.Truncate(time.Second) - input.MaxInterleaveError
+	}
+	getTime := func(h header) time.Duration {
+		ticks := (parseTimestamp(h.fields) - timescale.ConvertToTicks(earliestTime)) & (1<<timestampBits - 1)
+		return earliestTime + timescale.ConvertToDuration(ticks)
+	}
+	isEarly := func(h header) bool { return getTime(h) <= window.Start-section.TimestampOffset }
+	s := &search{source: section.Source, isTransport: true, referenceID: window.Stream.ID, firstOffsets: map[int64]int64{}}
+	// The pictures that precede a keyframe in the stream are also presented before it.
+	low, high := int64(0), section.Source.Size()
+	for high-low > searchBytes {
+		if headers, err := s.searchHeaders((low+high)/2, searchBytes); err != nil {
+			return nil, err
+		} else if len(headers) > 0 && isEarly(headers[0]) {
+			low = (low + high) / 2
+		} else {
+			high = (low + high) / 2
+		}
+	}
+	for end := high; end > max(high-container.MaxRangeBytes, 0); end -= scanBytes {
+		start := max(end-scanBytes, 0)
+		data, headers, err := s.readHeaders(start, end+searchBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range slices.Backward(slices.DeleteFunc(headers, s.isOtherStream)) {
+			unitType := findHEVCPictureType(data[h.offset-start:])
+			if data = data[:h.offset-start]; isEarly(h) && unitType >= hevc.NALU_BLA_W_LP {
+				return &HEVCKeyframe{IsOpenGOP: unitType == hevc.NALU_CRA, section: section, offset: h.offset, time: getTime(h)}, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// findHEVCPictureType returns the NAL unit type of the first slice in data, or 0.
+func findHEVCPictureType(data []byte) hevc.NaluType {
+	for unit := range bytes.SplitSeq(data, startCodePrefix) {
+		if len(unit) > 0 && unit[0]>>1 < byte(hevc.NALU_VPS) {
+			return hevc.GetNaluType(unit[0])
+		}
+	}
+	return 0
+}
+
+// BuildHEVCInput returns an input whose video starts with the keyframe that window needs.
+func (l Layout) BuildHEVCInput(
+	source *io.SectionReader, description *probe.Description, window input.Window,
+) (input.Input, error) {
+	inputs := l.ListSeekingInputs(source, description, window)
+	in := inputs[len(inputs)-1]
+	if len(inputs) == 1 {
+		return in, nil
+	}
+	keyframe, err := l.FindHEVCKeyframe(source, window)
+	if err != nil {
+		return in, err
+	} else if keyframe == nil {
+		return in, fmt.Errorf("%w: no keyframe before %v", container.ErrUnsupported, window.Start)
+	}
+	// The bytes before the keyframe hold the program tables. The shift keeps a wraparound out of the input.
+	start, shift := max(keyframe.offset-scanBytes, 0), keyframe.time.Truncate(time.Second)-time.Hour
+	view := io.NewSectionReader(keyframe.section.Source, start, keyframe.section.Source.Size()-start)
+	view = rewriteHeaders(view, func(h header, data []byte, position int) {
+		if start+h.offset < keyframe.offset {
+			eraseHeader(data[position:])
+		}
+	})
+	view = ApplySpans(view, []Span{{Shift: -timescale.ConvertToTicks(shift)}})
+	in.TimestampOffset, in.MayStartLate = in.TimestampOffset+shift, true
+	in.Command.Source = CheckContinuity(view, description, keyframe.time-shift, window.End-in.TimestampOffset)
+	return in, nil
+}

@@ -1,0 +1,80 @@
+package mpeg
+
+import (
+	"io"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+const (
+	timescale = container.Timescale(ticksPerSecond)
+	// maxSectionDuration is below the 26.5 hours after which timestamps repeat.
+	maxSectionDuration = 26 * time.Hour
+	// sectionMargin is the time on each side of a window that its section includes.
+	sectionMargin = 30 * time.Minute
+)
+
+// Checkpoint relates a byte offset to a source timestamp that does not wrap around. Its JSON form is stored.
+type Checkpoint struct {
+	Offset int64
+	Time   time.Duration
+}
+
+// Section is a byte range that ffmpeg reads as a file of its own.
+type Section struct {
+	Source *io.SectionReader
+	// TimestampOffset converts the timestamps in Source to source timestamps.
+	TimestampOffset time.Duration
+}
+
+// HasRepeatedTimestamps reports whether the source lasts so long that ffmpeg can only read sections of it.
+func (l Layout) HasRepeatedTimestamps() bool {
+	return len(l.Checkpoints) > 0 && l.Checkpoints[len(l.Checkpoints)-1].Time > maxSectionDuration
+}
+
+// FindSection returns the section of source that holds the timestamps from start to end, without the bytes before minOffset.
+func (l Layout) FindSection(source *io.SectionReader, minOffset int64, start, end time.Duration) Section {
+	first, endOffset := l.Checkpoints[0], source.Size()
+	for _, checkpoint := range l.Checkpoints {
+		if !l.HasRepeatedTimestamps() {
+			break
+		}
+		if checkpoint.Offset <= minOffset || checkpoint.Time <= start-sectionMargin {
+			first = checkpoint
+		} else if checkpoint.Time > max(end, first.Time)+sectionMargin {
+			endOffset = min(endOffset, checkpoint.Offset)
+		}
+	}
+	startOffset := max(first.Offset, minOffset)
+	section := Section{
+		Source: io.NewSectionReader(source, startOffset, endOffset-startOffset),
+		// A whole second is a whole number of both ticks and audio samples.
+		TimestampOffset: (first.Time - l.Checkpoints[0].Time).Truncate(time.Second),
+	}
+	if section.TimestampOffset > 0 {
+		section.Source = ApplySpans(section.Source, []Span{{Shift: -timescale.ConvertToTicks(section.TimestampOffset)}})
+	}
+	return section
+}
+
+// ListSeekingInputs is input.ListSeekingInputs within the section of window, if the source needs sections.
+func (l Layout) ListSeekingInputs(source *io.SectionReader, description *probe.Description, window input.Window) []input.Input {
+	section := l.findWindowSection(source, window)
+	inputs := input.ListSeekingInputs(section.Source, section.TimestampOffset, description, window)
+	for index := range inputs {
+		in := &inputs[index]
+		in.Command.Source = CheckContinuity(section.Source, description,
+			window.Start-in.SeekMargin-section.TimestampOffset, window.End-section.TimestampOffset)
+	}
+	return inputs
+}
+
+func (l Layout) findWindowSection(source *io.SectionReader, window input.Window) Section {
+	if len(l.Checkpoints) == 0 {
+		return Section{Source: source}
+	}
+	return l.FindSection(source, window.Stream.StartOffset, min(window.Start, window.Stream.End), window.End)
+}

@@ -1,0 +1,77 @@
+package mpeg
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/matroska"
+)
+
+// videoMargin covers the reordering of pictures, and is the first distance before a window at which a keyframe is searched.
+const videoMargin = time.Second
+
+// videoCodecIDs maps the codecs whose pictures this package can delimit to their names in Matroska.
+var videoCodecIDs = map[string]string{"mpeg1video": "V_MPEG1", "mpeg2video": "V_MPEG2"}
+
+// CanDemultiplexVideo reports whether FindVideoExcerpt supports the video of a source.
+func CanDemultiplexVideo(description *probe.Description) bool {
+	video := description.Video
+	// The bisection of packets compares timestamps, which works within half of their period.
+	return description.Format == probe.FormatMPEGPS && video != nil && videoCodecIDs[video.Codec] != "" &&
+		video.End-video.Start < maxSectionDuration/2
+}
+
+// FindVideoExcerpt returns the pictures of a program stream that window needs, and the reader of their bytes.
+// Only one picture in each packet has a timestamp, and ffmpeg infers those of the others wrongly after a seek.
+func FindVideoExcerpt(
+	source *io.SectionReader, description *probe.Description, window input.Window,
+) (*container.Excerpt, *container.Reader, error) {
+	video, start := description.Video, min(window.Start, window.Stream.End)
+	end := max(min(window.End, video.End+input.MaxInterleaveError), video.Start) + videoMargin
+	for margin := videoMargin; ; margin *= 4 {
+		reference := (start - margin).Truncate(time.Second)
+		offset, err := bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0)
+		if err != nil {
+			return nil, nil, err
+		}
+		reader := container.NewReader(CheckContinuity(source, description, reference, window.End))
+		stream, err := readElementaryStream(reader, offset, byte(video.ID), reference, end)
+		if err != nil {
+			return nil, nil, err
+		}
+		selection := container.Selection{Start: window.Start.Microseconds(), End: window.End.Microseconds()}
+		for _, sample := range stream.listSamples(reference) {
+			selection.AddSample(sample)
+		}
+		samples, isAtStart := selection.GetSamples(), offset == 0 || reference < video.Start-input.MaxInterleaveError
+		if len(samples) > 0 && (samples[0].PTS <= selection.Start || isAtStart) {
+			data := io.NewSectionReader(bytes.NewReader(stream.data), 0, int64(len(stream.data)))
+			return matroska.NewVideoExcerpt(videoCodecIDs[video.Codec], video, samples), container.NewReader(data), nil
+		} else if isAtStart {
+			return nil, nil, fmt.Errorf("%w: no keyframe with a timestamp before %v", container.ErrUnsupported, window.End)
+		}
+	}
+}
+
+// readElementaryStream reads a stream from offset up to the timestamp end. Its times are relative to reference.
+func readElementaryStream(
+	reader *container.Reader, offset int64, streamID byte, reference, end time.Duration,
+) (stream elementaryStream, err error) {
+	err = scanPackets(reader, offset, timescale.ConvertToTicks(reference), func(packet []byte, seconds float64) bool {
+		limit := end - reference + input.MaxInterleaveError
+		if packet[3] == streamID {
+			if limit = end - reference; !math.IsNaN(seconds) {
+				stream.timestamps = append(stream.timestamps, packetTimestamp{offset: len(stream.data), seconds: seconds})
+			}
+			stream.data = append(stream.data, findPayload(packet)...)
+		}
+		return math.IsNaN(seconds) || seconds <= limit.Seconds()
+	})
+	return stream, err
+}

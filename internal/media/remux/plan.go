@@ -1,0 +1,111 @@
+package remux
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// DefaultMaxBitsPerSecond is the usual limit on the peak bit rate of copied video.
+	DefaultMaxBitsPerSecond = 8_000_000
+	// maxSegmentBytes leaves room for headers within the store's limit on an object.
+	maxSegmentBytes = 30 << 20
+	// sampleOverheadBytes is the size of a sample's entry in a segment, and fragmentOverheadBytes that of the other headers.
+	sampleOverheadBytes   = 16
+	fragmentOverheadBytes = 100
+	// The probe reads all packets of a source of up to maxFullyInspectedBytes, and those at
+	// inspectedWindowCount positions of a larger one. BuildSegment checks the others when they are requested.
+	maxFullyInspectedBytes = 8 << 20
+	inspectedWindowCount   = 5
+	inspectedWindowLength  = 250 * time.Millisecond
+)
+
+// NewPlan decides which tracks of a title are copied, and sets manifest.Original. The plan is
+// nil if the video must be encoded. It fails only if the source cannot be read.
+func NewPlan(source *Source, manifest *segment.Manifest, maxBitsPerSecond int) (*Plan, error) {
+	original := &manifest.Original
+	original.Refusals = map[segment.Track]string{}
+	plan := &Plan{Audio: map[int]audioPlan{}}
+	video, err := plan.Video.planTrack(source, manifest.Duration, maxBitsPerSecond)
+	if err != nil {
+		return nil, recordRefusal(original, segment.TrackOriginal, err)
+	}
+	original.Tracks = []segment.TrackInfo{video}
+	original.HasAlignedRenditions = needsAlignment(manifest.GetTimeline(&video), source.Description.Video.FrameRate)
+	for _, encoded := range manifest.Tracks {
+		if encoded.Track.Kind() != segment.KindAudio {
+			continue
+		}
+		if track, audio, err := planAudio(source, encoded, manifest.Duration); err == nil {
+			original.Tracks, plan.Audio[encoded.Track.Ordinal()] = append(original.Tracks, track), audio
+		} else if err := recordRefusal(original, encoded.Track.ToCopied(), err); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+// recordRefusal returns cause unless it comes from the content of the source.
+func recordRefusal(original *segment.Original, track segment.Track, cause error) error {
+	code := problem.GetCode(cause)
+	if code != problem.UnsupportedMedia && code != problem.SourceDamaged && !errors.Is(cause, container.ErrUnsupported) {
+		return cause
+	}
+	original.Refusals[track] = cause.Error()
+	return nil
+}
+
+// needsAlignment reports whether timeline has long segments, and each of them has a frame at the encoded rate.
+func needsAlignment(timeline segment.Timeline, rate segment.FrameRate) bool {
+	for index := range timeline.CountSegments() {
+		if rate.FindFrameFrom(timeline.GetStart(index)) == rate.FindFrameFrom(timeline.GetStart(index+1)) {
+			return false
+		}
+	}
+	return timeline.FindLongestDuration() > segment.MaxUnalignedDuration
+}
+
+// readCodecConfiguration fails unless stream has the codec with ffmpeg's name expectedCodec.
+func (s *Source) readCodecConfiguration(stream *probe.Stream, expectedCodec string) ([]byte, error) {
+	switch {
+	case stream.Codec != expectedCodec:
+		return nil, newRefusal("the codec is %.40s, expected %s", stream.Codec, expectedCodec)
+	case !s.Index.HasStream(stream.Index):
+		return nil, newRefusal("the stream is not one continuous track of an MP4 or Matroska file")
+	}
+	return s.Index.ReadCodecConfiguration(s.LoadPage, stream.Index)
+}
+
+// window is the media time from start to end.
+type window struct{ start, end time.Duration }
+
+// listInspectedWindows returns the parts of media time 0 to end whose packets the probe reads.
+func (s *Source) listInspectedWindows(end time.Duration) []window {
+	if s.Content.Size() <= maxFullyInspectedBytes || end < inspectedWindowLength {
+		return []window{{0, end}}
+	}
+	windows := make([]window, inspectedWindowCount)
+	for index := range windows {
+		start := (end - inspectedWindowLength) * time.Duration(index) / (inspectedWindowCount - 1)
+		windows[index] = window{start, start + inspectedWindowLength}
+	}
+	return windows
+}
+
+// inspectConcurrently overlaps the latency of reads. It returns the error with the lowest index, so that probes agree.
+func inspectConcurrently(count int, inspect func(index int) error) error {
+	errs := make([]error, count)
+	var group sync.WaitGroup
+	for index := range errs {
+		group.Go(func() { errs[index] = inspect(index) })
+	}
+	group.Wait()
+	return cmp.Or(errs...)
+}

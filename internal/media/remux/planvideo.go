@@ -1,0 +1,178 @@
+package remux
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/Eyevinn/mp4ff/avc"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// maxLevel is H.264 level 4.2: 1080p at 60 frames per second.
+	maxLevel = 42
+	// minFrameDuration allows 60 frames per second.
+	minFrameDuration = 16 * time.Millisecond
+	// maxVideoShortfall is the longest time from the end of the video to the end of the title.
+	maxVideoShortfall = 100 * time.Millisecond
+	// reorderDelay is the depth of a pyramid of B-frames, in frames.
+	reorderDelay = 2
+)
+
+// Values of profile_idc.
+const (
+	profileBaseline = 66
+	profileMain     = 77
+	profileHigh     = 100
+)
+
+// The colour properties, by ffmpeg's names, that every player shows correctly. The empty name is unspecified.
+var (
+	playablePrimaries = []string{"", "unknown", "bt709", "bt470bg", "smpte170m"}
+	playableTransfers = append([]string{"iec61966-2-1", "bt470m"}, playablePrimaries...)
+)
+
+// planTrack fills in the plan, and returns the description of the track or the reason that it cannot be copied.
+func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBitsPerSecond int) (segment.TrackInfo, error) {
+	track, video := segment.TrackInfo{Track: segment.TrackOriginal}, source.Description.Video
+	switch {
+	case maxBitsPerSecond == 0:
+		return track, newRefusal("--original-max-bitrate was 0 when the title was probed")
+	case video == nil:
+		return track, newRefusal("the title has no video")
+	}
+	configuration, err := source.readCodecConfiguration(&video.Stream, "h264")
+	if err != nil {
+		return track, err
+	}
+	sps, err := p.parseConfiguration(configuration)
+	if err := cmp.Or(err, checkPicture(video, sps)); err != nil {
+		return track, err
+	}
+	if end := video.End - source.Description.Origin; end < titleDuration-maxVideoShortfall {
+		return track, newRefusal("the video ends at %s of %s", end, titleDuration)
+	}
+	p.FrameTicks = convertToTicks(video.SourceFrameDuration, videoTimescale)
+	clock := fmp4.Clock{Timescale: videoTimescale, SampleDuration: uint32(p.FrameTicks)}
+	if mayReorderFrames(sps) {
+		clock.ReorderDelay, p.DelayTicks = reorderDelay, reorderDelay*p.FrameTicks
+	}
+	track.Width, track.Height = video.Width, video.Height
+	track.FrameRate = segment.FrameRate{Frames: videoTimescale, Seconds: p.FrameTicks}
+	if track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(clock, configuration); err != nil {
+		return track, newRefusal("%w", err)
+	}
+	segments, err := p.divideIntoSegments(source)
+	if err != nil {
+		return track, err
+	}
+	if track.PeakBitsPerSecond = computePeakBitRate(segments); track.PeakBitsPerSecond > maxBitsPerSecond {
+		return track, newRefusal("the peak bit rate is %d bit/s, above --original-max-bitrate %d",
+			track.PeakBitsPerSecond, maxBitsPerSecond)
+	}
+	var byteCount int64
+	for _, planned := range segments {
+		track.Starts, byteCount = append(track.Starts, convertFromVideoTicks(planned.start)), byteCount+planned.bytes
+	}
+	track.BitsPerSecond = min(int(8*byteCount*videoTimescale/p.findEnd(source)), track.PeakBitsPerSecond)
+	return track, p.inspectPackets(source, segments)
+}
+
+// parseConfiguration sets ParameterSets from an AVC decoder configuration record, and returns its SPS.
+func (p *videoPlan) parseConfiguration(configuration []byte) (*avc.SPS, error) {
+	// The library accepts only 4-byte NAL unit lengths, as some players do.
+	record, err := avc.DecodeAVCDecConfRec(configuration)
+	if err != nil {
+		return &avc.SPS{}, newRefusal("the H.264 configuration is not supported: %w", err)
+	}
+	if len(record.SPSnalus) != 1 || len(record.PPSnalus) == 0 {
+		return &avc.SPS{}, newRefusal("the H.264 configuration has %d SPS and %d PPS, expected 1 and at least 1",
+			len(record.SPSnalus), len(record.PPSnalus))
+	}
+	for _, unit := range slices.Concat(record.SPSnalus, record.PPSnalus) {
+		p.ParameterSets = append(p.ParameterSets, bytes.TrimRight(unit, "\x00"))
+	}
+	sps, err := avc.ParseSPSNALUnit(record.SPSnalus[0], true)
+	if err != nil {
+		return &avc.SPS{}, newRefusal("the SPS is invalid: %w", err)
+	}
+	return sps, nil
+}
+
+// checkPicture fails unless every player decodes the stream and shows what an encoded rendition shows.
+func checkPicture(video *probe.Video, sps *avc.SPS) error {
+	const constraintSet1 = 0x40 // Constrained Baseline
+	switch {
+	case sps.BitDepthLumaMinus8 != 0 || sps.BitDepthChromaMinus8 != 0 || sps.ChromaFormatIDC != 1:
+		return newRefusal("the video is not 8-bit 4:2:0")
+	case sps.Profile != profileHigh && sps.Profile != profileMain &&
+		(sps.Profile != profileBaseline || sps.ProfileCompatibility&constraintSet1 == 0):
+		return newRefusal("the H.264 profile is %d, expected Constrained Baseline, Main or High", sps.Profile)
+	case sps.Level > maxLevel:
+		return newRefusal("the H.264 level is %g, expected at most %g", float64(sps.Level)/10, maxLevel/10.0)
+	case video.SourceFrameDuration < minFrameDuration:
+		return newRefusal("a frame lasts %s, expected at least %s", video.SourceFrameDuration, minFrameDuration)
+	case !sps.FrameMbsOnlyFlag || video.MayBeInterlaced || video.FieldOrder != "":
+		return newRefusal("the video is interlaced")
+	case video.X264Build != 0:
+		return newRefusal("the video decodes only with a workaround for x264 build %d", video.X264Build)
+	case video.HasUnorderedTimestamps:
+		return newRefusal("the container stamps frames in decoding order")
+	case video.IsTransposed || video.IsFlippedHorizontally || video.IsFlippedVertically:
+		return newRefusal("the video is rotated or flipped")
+	case math.Abs(video.PixelAspectRatio-1) > maxAspectError || math.Abs(computePixelAspectRatio(sps)-1) > maxAspectError:
+		return newRefusal("the pixels are not square")
+	case int(sps.Width) != video.Width || int(sps.Height) != video.Height:
+		return newRefusal("the container changes the picture size of %dx%d", sps.Width, sps.Height)
+	case !slices.Contains(playableTransfers, video.ColorTransfer) || !slices.Contains(playablePrimaries, video.ColorPrimaries) ||
+		!slices.Contains(playablePrimaries, video.ColorSpace):
+		return newRefusal("the video has HDR or unusual colours: transfer %q, primaries %q, matrix %q",
+			video.ColorTransfer, video.ColorPrimaries, video.ColorSpace)
+	}
+	return nil
+}
+
+// maxAspectError allows for a size such as 854x480, whose pixels are declared slightly narrow.
+const maxAspectError = 0.005
+
+func computePixelAspectRatio(sps *avc.SPS) float64 {
+	if sps.VUI == nil || sps.VUI.SampleAspectRatioHeight == 0 {
+		return 1
+	}
+	return float64(sps.VUI.SampleAspectRatioWidth) / float64(sps.VUI.SampleAspectRatioHeight)
+}
+
+func mayReorderFrames(sps *avc.SPS) bool {
+	const orderFollowsDecoding = 2 // pic_order_cnt_type
+	return sps.Profile != profileBaseline && sps.PicOrderCntType != orderFollowsDecoding &&
+		(sps.VUI == nil || !sps.VUI.BitstreamRestrictionFlag || sps.VUI.MaxNumReorderFrames > 0)
+}
+
+// inspectPackets checks what the index cannot tell: that keyframes are IDR frames and that the parameters stay the same.
+func (p *videoPlan) inspectPackets(source *Source, segments []span) error {
+	if source.Content.Size() <= maxFullyInspectedBytes {
+		for _, inspected := range segments {
+			if _, err := p.readSamples(source, inspected.start, inspected.end); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	// A frame that is wrongly listed as a keyframe is usually the smallest.
+	starts := []int64{slices.MinFunc(segments, func(a, b span) int { return cmp.Compare(a.keyframeBytes, b.keyframeBytes) }).start}
+	for index := range inspectedWindowCount {
+		starts = append(starts, segments[(len(segments)-1)*index/(inspectedWindowCount-1)].start)
+	}
+	last := segments[len(segments)-1]
+	_, err := p.selectSamples(source, last.start, last.end)
+	return cmp.Or(err, inspectConcurrently(len(starts), func(index int) error {
+		_, err := p.readSamples(source, starts[index], starts[index]+1)
+		return err
+	}))
+}

@@ -1,0 +1,112 @@
+// Package remux copies the H.264 and AAC packets of a source into fMP4 segments, without a child process.
+// A segment depends only on the source, its index pages and its Plan, and must stay the same in every release.
+package remux
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/Eyevinn/mp4ff/mp4"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
+)
+
+// timestampTolerance is the error of a timestamp that was rounded to milliseconds twice.
+const timestampTolerance = 1100 * time.Microsecond
+
+// Source is one probed title. It is safe for concurrent use.
+type Source struct {
+	Content     *io.SectionReader
+	Description *probe.Description
+	Index       container.Index
+	LoadPage    container.PageLoader
+	// Pages is needed only by NewPlan.
+	Pages container.Pages
+	// packetBuffer, if set, is the memory that the one call of readFrames uses.
+	packetBuffer *[]byte
+}
+
+var packetBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Plan holds the decisions of the probe that the bytes of segments depend on. Its JSON form is stored.
+type Plan struct {
+	Video videoPlan
+	// Audio is keyed by the ordinal of the encoded track.
+	Audio map[int]audioPlan `json:",omitempty"`
+}
+
+// BuildSegment returns the segment at index of a copied track of manifest. It
+// fails with problem.UnsupportedMedia if those packets would not play correctly.
+func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) ([]byte, error) {
+	source = new(*source)
+	source.packetBuffer = packetBuffers.Get().(*[]byte)
+	defer packetBuffers.Put(source.packetBuffer)
+	var samples []mp4.FullSample
+	var err error
+	if ordinal := track.Track.ToEncoded().Ordinal(); track.Track == segment.TrackOriginal {
+		samples, err = p.Video.readSegment(source, track.Starts, int(index))
+	} else {
+		samples, err = p.Audio[ordinal].readSegment(source, source.Description.ListAudioTracks()[ordinal][0], manifest.Duration, index)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("copy segment %d of track %s: %w", index, track.Track, err)
+	}
+	return fragment.Build(index, samples)
+}
+
+// findExcerpt returns the packets of stream that cover media time start up to and including end.
+func (s *Source) findExcerpt(stream *probe.Stream, kind segment.TrackKind, start, end time.Duration) (*container.Excerpt, error) {
+	origin := s.Description.Origin
+	return s.Index.FindExcerpt(container.NewReader(s.Content), s.LoadPage,
+		input.Window{Stream: stream, Kind: kind, Start: origin + start, End: origin + end})
+}
+
+// readFrames returns the codec frames of each of samples. It reads their bytes only, into one buffer.
+func (s *Source) readFrames(samples []container.Sample) ([][][]byte, error) {
+	var totalBytes int64
+	for _, sample := range samples {
+		if totalBytes += sample.Size; sample.Size < 0 || totalBytes > maxSegmentBytes {
+			return nil, newRefusal("a segment has more than %d bytes", maxSegmentBytes)
+		} else if sample.Offset+sample.Size > s.Content.Size() {
+			return nil, problem.Errorf(problem.SourceDamaged, "the source is truncated within the packet at offset %d", sample.Offset)
+		}
+	}
+	memory := cmp.Or(s.packetBuffer, new([]byte))
+	*memory = slices.Grow((*memory)[:0], int(totalBytes))
+	buffer, frames := (*memory)[:totalBytes], make([][][]byte, len(samples))
+	for index, sample := range samples {
+		count, err := s.Content.ReadAt(buffer[:sample.Size], sample.Offset)
+		if int64(count) == sample.Size {
+			frames[index], err = s.Index.SplitFrames(buffer[:sample.Size])
+		}
+		if err != nil {
+			return nil, err
+		}
+		buffer = buffer[sample.Size:]
+	}
+	return frames, nil
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return problem.Errorf(problem.UnsupportedMedia, format, arguments...)
+}
+
+// convertToTicks returns the nearest tick.
+func convertToTicks(instant time.Duration, timescale int64) int64 {
+	return int64(math.Round(float64(instant) * float64(timescale) / float64(time.Second)))
+}
+
+// divideRounding returns the integer nearest to dividend/divisor.
+func divideRounding(dividend, divisor int64) int64 {
+	return int64(math.Round(float64(dividend) / float64(divisor)))
+}

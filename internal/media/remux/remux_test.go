@@ -1,0 +1,84 @@
+package remux
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/mp4"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
+)
+
+// fixedIndex returns the same samples, with millisecond timestamps, for every window.
+type fixedIndex struct {
+	mp4.Index
+	samples []container.Sample
+}
+
+func (i fixedIndex) FindExcerpt(*container.Reader, container.PageLoader, input.Window) (*container.Excerpt, error) {
+	return &container.Excerpt{Samples: slices.Clone(i.samples), Timescale: 1000}, nil
+}
+
+// newFixedSource returns a source with one packet for each element of milliseconds.
+func newFixedSource(packet []byte, milliseconds ...int64) *Source {
+	var index fixedIndex
+	var content []byte
+	for number, timestamp := range milliseconds {
+		index.samples = append(index.samples,
+			container.Sample{Offset: int64(len(content)), Size: int64(len(packet) + 1), PTS: timestamp})
+		content = append(append(content, packet...), byte(number+1))
+	}
+	return &Source{
+		Content: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), Index: index,
+		Description: &probe.Description{
+			Video: &probe.Video{Stream: probe.Stream{End: 2300 * time.Millisecond}}, Audio: []*probe.Audio{{SampleRate: 44100}},
+		},
+	}
+}
+
+var (
+	fixedPlan = Plan{
+		Video: videoPlan{FrameTicks: 4004, DelayTicks: 4004}, Audio: map[int]audioPlan{0: {Phase: 16, ChannelCount: 2}},
+	}
+	fixedManifest = &segment.Manifest{Duration: 2300 * time.Millisecond}
+	fixedTrack    = &segment.TrackInfo{Track: segment.TrackOriginal, Starts: segment.StartTimes{0, 2002 * time.Millisecond}}
+	idrPacket     = []byte{0, 0, 0, 2, 0x65}
+)
+
+// Stores hold only the digests of such segments. A change that fails this test makes them unplayable.
+func TestSegmentBytesNeverChange(t *testing.T) {
+	video, err := fixedPlan.BuildSegment(newFixedSource(idrPacket, 2002, 2135, 2069, 2035, 2102, 2250), fixedManifest, fixedTrack, 1)
+	require.NoError(t, err)
+	require.Equal(t, "dd39ccc0382edb0cd8e6cf13a32d518712bf94ae4cb9d467bea94b317bdbda7d", segment.ComputeDigest(video).String())
+
+	track := &segment.TrackInfo{Track: segment.NewTrack(segment.KindAudio, 0).ToCopied()}
+	audio, err := fixedPlan.BuildSegment(newFixedSource(nil, 1997, 2020, 2044, 2113), fixedManifest, track, 1)
+	require.NoError(t, err)
+	require.Equal(t, "4685e0ae8485f0622d4283ae07ae4af50090b7be394a61ad31b2a271f354a057", segment.ComputeDigest(audio).String())
+
+	track = &segment.TrackInfo{FrameRate: segment.FrameRate{Frames: 3, Seconds: 1}, Starts: segment.StartTimes{0, time.Second}}
+	aligned, err := fragment.NewCut(fixedManifest, track, 1).Join([][]byte{video, video})
+	require.NoError(t, err)
+	require.Equal(t, "fc3e4d7314f430a64a3a2e013522632f1a1ce58d8b5fe086282ed084b3d2dade", segment.ComputeDigest(aligned).String())
+}
+
+func FuzzPacketsAndConfigurations(f *testing.F) {
+	f.Add(idrPacket)
+	f.Add([]byte("\x01\x42\xc0\x0a\xff\xe1\x00\x06\x67\x42\xc0\x0a\xda\x79\x01\x00\x04\x68\xce\x0f\xc8"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, packetErr := fixedPlan.BuildSegment(newFixedSource(data, 2002), fixedManifest, fixedTrack, 1)
+		_, configurationErr := new(videoPlan).parseConfiguration(data)
+		for _, err := range []error{packetErr, configurationErr} {
+			require.True(t, err == nil || problem.GetCode(err).IsPermanent(), "%v", err)
+		}
+	})
+}
