@@ -36,6 +36,7 @@ func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
 		PositionUs: stated.Position.Microseconds(), AgeUs: stated.Age.Microseconds(),
 		SinceSeekUs: stated.SinceSeek.Microseconds(),
 		SessionId:   uint64(stated.Session.ID), Client: stated.Session.Client, Stage: uint32(stated.Session.Stage),
+		SessionState: uint32(stated.Session.State), SegmentCount: stated.SegmentCount,
 		Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
 	}
 	for _, track := range stated.Tracks {
@@ -52,9 +53,13 @@ func (x *Demand) Decode() (demand.Demand, error) {
 	stated := demand.Demand{
 		Title: x.GetTitle().Decode(), Rate: x.GetRate(), SourceCosts: x.GetSourceCosts(),
 		Position: DecodeDuration(x.GetPositionUs()), Age: DecodeDuration(x.GetAgeUs()),
-		SinceSeek: DecodeDuration(x.GetSinceSeekUs()),
-		Session:   demand.Session{ID: demand.ID(x.GetSessionId()), Client: x.GetClient(), Stage: demand.Stage(x.GetStage())},
-		Windows:   make([]demand.Window, 0, len(x.GetWindows())/valuesPerWindow),
+		SinceSeek:    DecodeDuration(x.GetSinceSeekUs()),
+		SegmentCount: x.GetSegmentCount(),
+		Session: demand.Session{
+			ID: demand.ID(x.GetSessionId()), Client: x.GetClient(), Stage: demand.Stage(x.GetStage()),
+			State: demand.SessionState(x.GetSessionState()),
+		},
+		Windows: make([]demand.Window, 0, len(x.GetWindows())/valuesPerWindow),
 	}
 	for _, track := range x.GetTracks() {
 		stated.Tracks = append(stated.Tracks, segment.Track(track))

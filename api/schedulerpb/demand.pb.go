@@ -114,6 +114,8 @@ type Demand struct {
 	SessionId     uint64   `protobuf:"varint,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	Client        uint64   `protobuf:"fixed64,12,opt,name=client,proto3" json:"client,omitempty"`
 	Stage         uint32   `protobuf:"varint,13,opt,name=stage,proto3" json:"stage,omitempty"`
+	SessionState  uint32   `protobuf:"varint,14,opt,name=session_state,json=sessionState,proto3" json:"session_state,omitempty"`
+	SegmentCount  uint32   `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,20 @@ func (x *Demand) GetStage() uint32 {
 	return 0
 }
 
+func (x *Demand) GetSessionState() uint32 {
+	if x != nil {
+		return x.SessionState
+	}
+	return 0
+}
+
+func (x *Demand) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
 // NodeState is what a gateway or worker says about itself for the cluster status.
 type NodeState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -303,10 +319,8 @@ type DemandBatch struct {
 	// Demand that has moved to another shard. Its running encodes are finished.
 	MovedIds []uint64   `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
 	Node     *NodeState `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
-	// The latest ShardState.uptime_us received, from which the shard measures the round trip.
-	EchoedUptimeUs int64 `protobuf:"varint,7,opt,name=echoed_uptime_us,json=echoedUptimeUs,proto3" json:"echoed_uptime_us,omitempty"`
-	// The time for which the gateway's reads from the store are queued.
-	ReadDelayUs   int64 `protobuf:"varint,8,opt,name=read_delay_us,json=readDelayUs,proto3" json:"read_delay_us,omitempty"`
+	// Set in every heartbeat, and when the set of reachable shards changes.
+	State         *GatewayState `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,32 +390,81 @@ func (x *DemandBatch) GetNode() *NodeState {
 	return nil
 }
 
-func (x *DemandBatch) GetEchoedUptimeUs() int64 {
+func (x *DemandBatch) GetState() *GatewayState {
 	if x != nil {
-		return x.EchoedUptimeUs
+		return x.State
+	}
+	return nil
+}
+
+type GatewayState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sessions per second that the shard may admit through this gateway. Unset is no limit.
+	AdmissionRate *float64 `protobuf:"fixed64,1,opt,name=admission_rate,json=admissionRate,proto3,oneof" json:"admission_rate,omitempty"`
+	// ShardState.balance of each other shard that the gateway reaches.
+	Balances      [][]byte `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayState) Reset() {
+	*x = GatewayState{}
+	mi := &file_schedulerpb_demand_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayState) ProtoMessage() {}
+
+func (x *GatewayState) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_demand_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayState.ProtoReflect.Descriptor instead.
+func (*GatewayState) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GatewayState) GetAdmissionRate() float64 {
+	if x != nil && x.AdmissionRate != nil {
+		return *x.AdmissionRate
 	}
 	return 0
 }
 
-func (x *DemandBatch) GetReadDelayUs() int64 {
+func (x *GatewayState) GetBalances() [][]byte {
 	if x != nil {
-		return x.ReadDelayUs
+		return x.Balances
 	}
-	return 0
+	return nil
 }
 
 type DemandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent in answer to a batch, at most once per scheduler tick.
-	State         *ShardState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Failures      []*Failure  `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	State    *ShardState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Failures []*Failure  `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	// The demand.SessionState of each demand.Session.ID for which it has changed. It is sent without delay.
+	SessionStates map[uint64]uint32 `protobuf:"bytes,3,rep,name=session_states,json=sessionStates,proto3" json:"session_states,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DemandReply) Reset() {
 	*x = DemandReply{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[4]
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +476,7 @@ func (x *DemandReply) String() string {
 func (*DemandReply) ProtoMessage() {}
 
 func (x *DemandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[4]
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +489,7 @@ func (x *DemandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandReply.ProtoReflect.Descriptor instead.
 func (*DemandReply) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{4}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DemandReply) GetState() *ShardState {
@@ -443,6 +506,13 @@ func (x *DemandReply) GetFailures() []*Failure {
 	return nil
 }
 
+func (x *DemandReply) GetSessionStates() map[uint64]uint32 {
+	if x != nil {
+		return x.SessionStates
+	}
+	return nil
+}
+
 type ShardState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's identity in rendezvous hashing.
@@ -452,25 +522,24 @@ type ShardState struct {
 	// The tiers that are refused as busy.
 	BusyTiers    []uint32 `protobuf:"varint,3,rep,packed,name=busy_tiers,json=busyTiers,proto3" json:"busy_tiers,omitempty"`
 	RetryAfterUs int64    `protobuf:"varint,4,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
-	// The demand.TitleHashRange of the titles whose background windows are busy.
+	// The demand.TitleArc of the titles whose background windows are busy.
 	WaitingTitlesStart  uint32 `protobuf:"fixed32,5,opt,name=waiting_titles_start,json=waitingTitlesStart,proto3" json:"waiting_titles_start,omitempty"`
 	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
 	// The number of worker slots that the shard reaches.
 	SlotCount uint32 `protobuf:"varint,7,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	UptimeUs  int64  `protobuf:"varint,8,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
-	// The demand.Session IDs of this stream that have started (true) or stopped (false) waiting for admission.
-	WaitingChanges map[uint64]bool `protobuf:"bytes,12,rep,name=waiting_changes,json=waitingChanges,proto3" json:"waiting_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// demand.Admission.FittingRenditionCount.
 	FittingRenditionCount uint32 `protobuf:"varint,13,opt,name=fitting_rendition_count,json=fittingRenditionCount,proto3" json:"fitting_rendition_count,omitempty"`
-	// Set in the first state of a stream, and after each change.
-	Workers       *WorkerList `protobuf:"bytes,15,opt,name=workers,proto3" json:"workers,omitempty"`
+	// The remux addresses of the workers that have joined (true) or left (false) since the previous state of the stream.
+	WorkerChanges map[string]bool `protobuf:"bytes,16,rep,name=worker_changes,json=workerChanges,proto3" json:"worker_changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The shard's encoded ledger.Balance, which gateways pass on unread.
+	Balance       []byte `protobuf:"bytes,17,opt,name=balance,proto3" json:"balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +551,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +564,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardState) GetName() string {
@@ -547,20 +616,6 @@ func (x *ShardState) GetSlotCount() uint32 {
 	return 0
 }
 
-func (x *ShardState) GetUptimeUs() int64 {
-	if x != nil {
-		return x.UptimeUs
-	}
-	return 0
-}
-
-func (x *ShardState) GetWaitingChanges() map[uint64]bool {
-	if x != nil {
-		return x.WaitingChanges
-	}
-	return nil
-}
-
 func (x *ShardState) GetFittingRenditionCount() uint32 {
 	if x != nil {
 		return x.FittingRenditionCount
@@ -568,54 +623,16 @@ func (x *ShardState) GetFittingRenditionCount() uint32 {
 	return 0
 }
 
-func (x *ShardState) GetWorkers() *WorkerList {
+func (x *ShardState) GetWorkerChanges() map[string]bool {
 	if x != nil {
-		return x.Workers
+		return x.WorkerChanges
 	}
 	return nil
 }
 
-// WorkerList holds the addresses at which the shard's workers serve remuxes.
-type WorkerList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WorkerList) Reset() {
-	*x = WorkerList{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WorkerList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WorkerList) ProtoMessage() {}
-
-func (x *WorkerList) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[6]
+func (x *ShardState) GetBalance() []byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
-func (*WorkerList) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *WorkerList) GetAddresses() []string {
-	if x != nil {
-		return x.Addresses
+		return x.Balance
 	}
 	return nil
 }
@@ -696,7 +713,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\xe7\x02\n" +
+	"generation\"\xb1\x03\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x16\n" +
@@ -712,24 +729,33 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\v \x01(\x04R\tsessionId\x12\x16\n" +
 	"\x06client\x18\f \x01(\x06R\x06client\x12\x14\n" +
-	"\x05stage\x18\r \x01(\rR\x05stageJ\x04\b\t\x10\n" +
+	"\x05stage\x18\r \x01(\rR\x05stage\x12#\n" +
+	"\rsession_state\x18\x0e \x01(\rR\fsessionState\x12#\n" +
+	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCountJ\x04\b\t\x10\n" +
 	"\"\\\n" +
 	"\tNodeState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\tR\x05fault\"\xb3\x02\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05fault\"\xac\x02\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12\x1b\n" +
 	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIds\x124\n" +
-	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x12(\n" +
-	"\x10echoed_uptime_us\x18\a \x01(\x03R\x0eechoedUptimeUs\x12\"\n" +
-	"\rread_delay_us\x18\b \x01(\x03R\vreadDelayUsJ\x04\b\x03\x10\x04\"\x82\x01\n" +
+	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x129\n" +
+	"\x05state\x18\t \x01(\v2#.playhead.scheduler.v1.GatewayStateR\x05stateJ\x04\b\x03\x10\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"i\n" +
+	"\fGatewayState\x12*\n" +
+	"\x0eadmission_rate\x18\x01 \x01(\x01H\x00R\radmissionRate\x88\x01\x01\x12\x1a\n" +
+	"\bbalances\x18\x02 \x03(\fR\bbalancesB\x11\n" +
+	"\x0f_admission_rate\"\xa2\x02\n" +
 	"\vDemandReply\x127\n" +
 	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\"\xc0\x04\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\x12\\\n" +
+	"\x0esession_states\x18\x03 \x03(\v25.playhead.scheduler.v1.DemandReply.SessionStatesEntryR\rsessionStates\x1a@\n" +
+	"\x12SessionStatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8e\x04\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -741,17 +767,13 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x14waiting_titles_start\x18\x05 \x01(\aR\x12waitingTitlesStart\x122\n" +
 	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\a \x01(\rR\tslotCount\x12\x1b\n" +
-	"\tuptime_us\x18\b \x01(\x03R\buptimeUs\x12^\n" +
-	"\x0fwaiting_changes\x18\f \x03(\v25.playhead.scheduler.v1.ShardState.WaitingChangesEntryR\x0ewaitingChanges\x126\n" +
-	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12;\n" +
-	"\aworkers\x18\x0f \x01(\v2!.playhead.scheduler.v1.WorkerListR\aworkers\x1aA\n" +
-	"\x13WaitingChangesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"*\n" +
-	"\n" +
-	"WorkerList\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"I\n" +
+	"slot_count\x18\a \x01(\rR\tslotCount\x126\n" +
+	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12[\n" +
+	"\x0eworker_changes\x18\x10 \x03(\v24.playhead.scheduler.v1.ShardState.WorkerChangesEntryR\rworkerChanges\x12\x18\n" +
+	"\abalance\x18\x11 \x01(\fR\abalance\x1a@\n" +
+	"\x12WorkerChangesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10\"I\n" +
 	"\aFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -771,33 +793,35 @@ func file_schedulerpb_demand_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_demand_proto_rawDescData
 }
 
-var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_schedulerpb_demand_proto_goTypes = []any{
-	(*TitleRef)(nil),    // 0: playhead.scheduler.v1.TitleRef
-	(*Demand)(nil),      // 1: playhead.scheduler.v1.Demand
-	(*NodeState)(nil),   // 2: playhead.scheduler.v1.NodeState
-	(*DemandBatch)(nil), // 3: playhead.scheduler.v1.DemandBatch
-	(*DemandReply)(nil), // 4: playhead.scheduler.v1.DemandReply
-	(*ShardState)(nil),  // 5: playhead.scheduler.v1.ShardState
-	(*WorkerList)(nil),  // 6: playhead.scheduler.v1.WorkerList
-	(*Failure)(nil),     // 7: playhead.scheduler.v1.Failure
-	nil,                 // 8: playhead.scheduler.v1.ShardState.WaitingChangesEntry
+	(*TitleRef)(nil),     // 0: playhead.scheduler.v1.TitleRef
+	(*Demand)(nil),       // 1: playhead.scheduler.v1.Demand
+	(*NodeState)(nil),    // 2: playhead.scheduler.v1.NodeState
+	(*DemandBatch)(nil),  // 3: playhead.scheduler.v1.DemandBatch
+	(*GatewayState)(nil), // 4: playhead.scheduler.v1.GatewayState
+	(*DemandReply)(nil),  // 5: playhead.scheduler.v1.DemandReply
+	(*ShardState)(nil),   // 6: playhead.scheduler.v1.ShardState
+	(*Failure)(nil),      // 7: playhead.scheduler.v1.Failure
+	nil,                  // 8: playhead.scheduler.v1.DemandReply.SessionStatesEntry
+	nil,                  // 9: playhead.scheduler.v1.ShardState.WorkerChangesEntry
 }
 var file_schedulerpb_demand_proto_depIdxs = []int32{
 	0, // 0: playhead.scheduler.v1.Demand.title:type_name -> playhead.scheduler.v1.TitleRef
 	1, // 1: playhead.scheduler.v1.DemandBatch.stated:type_name -> playhead.scheduler.v1.Demand
 	2, // 2: playhead.scheduler.v1.DemandBatch.node:type_name -> playhead.scheduler.v1.NodeState
-	5, // 3: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.ShardState
-	7, // 4: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
-	8, // 5: playhead.scheduler.v1.ShardState.waiting_changes:type_name -> playhead.scheduler.v1.ShardState.WaitingChangesEntry
-	6, // 6: playhead.scheduler.v1.ShardState.workers:type_name -> playhead.scheduler.v1.WorkerList
-	3, // 7: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
-	4, // 8: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 3: playhead.scheduler.v1.DemandBatch.state:type_name -> playhead.scheduler.v1.GatewayState
+	6, // 4: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.ShardState
+	7, // 5: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
+	8, // 6: playhead.scheduler.v1.DemandReply.session_states:type_name -> playhead.scheduler.v1.DemandReply.SessionStatesEntry
+	9, // 7: playhead.scheduler.v1.ShardState.worker_changes:type_name -> playhead.scheduler.v1.ShardState.WorkerChangesEntry
+	3, // 8: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
+	5, // 9: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_demand_proto_init() }
@@ -805,13 +829,14 @@ func file_schedulerpb_demand_proto_init() {
 	if File_schedulerpb_demand_proto != nil {
 		return
 	}
+	file_schedulerpb_demand_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_demand_proto_rawDesc), len(file_schedulerpb_demand_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,8 @@ type ID uint64
 // has been handed to another component.
 type Demand struct {
 	Title segment.TitleRef
+	// SegmentCount is the length of the title, or zero if it is unknown.
+	SegmentCount uint32
 	// Tracks lists the tracks that every window applies to.
 	Tracks []segment.Track
 	// Position is the media time of the playhead when the demand was stated.

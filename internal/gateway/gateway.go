@@ -91,7 +91,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { workers.Run(componentContext) })
 	router, err := schedulerclient.NewRouter(schedulerclient.Config{
 		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,
-		OnWorkers: workers.SetWorkers, GetReadDelay: view.GetReadDelay,
+		OnWorkers: workers.SetWorkers,
 	})
 	if err != nil {
 		return err

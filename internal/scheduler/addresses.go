@@ -2,48 +2,49 @@ package scheduler
 
 import (
 	"context"
-	"maps"
 	"net"
-	"slices"
 
 	"google.golang.org/grpc/peer"
 
-	"github.com/dimora/playhead/api/schedulerpb"
-	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 )
 
-// workerAddresses tells gateways where the connected workers listen. The zero value is empty.
-type workerAddresses struct {
-	byWorker map[dispatch.WorkerID]string
-	// list is nil after a change.
-	list *schedulerpb.WorkerList
-}
-
-// addWorker ignores a nil registration. A worker that listens on all interfaces is reached at the origin of its stream.
-func (a *workerAddresses) addWorker(stream context.Context, id dispatch.WorkerID, registration *claim.Registration) {
-	if registration == nil || registration.Address == "" {
-		return
-	}
-	host, port, _ := net.SplitHostPort(registration.Address)
+// resolveWorkerAddress replaces an unspecified host in the address of a registration by the origin of its stream.
+func resolveWorkerAddress(stream context.Context, address string) string {
+	host, port, _ := net.SplitHostPort(address)
 	if origin, isKnown := peer.FromContext(stream); isKnown && net.ParseIP(host).IsUnspecified() {
 		host, _, _ = net.SplitHostPort(origin.Addr.String())
+		return net.JoinHostPort(host, port)
 	}
-	if a.byWorker == nil {
-		a.byWorker = map[dispatch.WorkerID]string{}
-	}
-	a.byWorker[id], a.list = net.JoinHostPort(host, port), nil
+	return address
 }
 
-func (a *workerAddresses) removeWorker(id dispatch.WorkerID) {
-	delete(a.byWorker, id)
-	a.list = nil
+// addWorkerAddressLocked ignores an empty address.
+func (s *server) addWorkerAddressLocked(address string, id dispatch.WorkerID) {
+	if address != "" {
+		s.workerAddresses[address] = id
+		s.queueWorkerChangeLocked(address, true)
+	}
 }
 
-// getList returns the same read-only message until the addresses change.
-func (a *workerAddresses) getList() *schedulerpb.WorkerList {
-	if a.list == nil {
-		a.list = &schedulerpb.WorkerList{Addresses: slices.Collect(maps.Values(a.byWorker))}
+// removeWorkerAddressLocked keeps an address that a stream later than id has registered.
+func (s *server) removeWorkerAddressLocked(address string, id dispatch.WorkerID) {
+	if s.workerAddresses[address] == id {
+		delete(s.workerAddresses, address)
+		s.queueWorkerChangeLocked(address, false)
 	}
-	return a.list
+}
+
+func (s *server) queueWorkerChangeLocked(address string, hasJoined bool) {
+	for _, receiver := range s.gateways {
+		receiver.workerChanges[address] = hasJoined
+	}
+}
+
+func (s *server) listWorkerAddressesLocked() map[string]bool {
+	addresses := make(map[string]bool, len(s.workerAddresses))
+	for address := range s.workerAddresses {
+		addresses[address] = true
+	}
+	return addresses
 }

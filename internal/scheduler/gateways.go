@@ -19,8 +19,6 @@ const (
 	gatewayTimeout = 3 * time.Second
 	// demandsPerUpdate keeps a large batch from delaying workers' requests.
 	demandsPerUpdate = 128
-	// maxIdleEchoAge is two of a gateway's heartbeat intervals: each heartbeat echoes the answer to the previous one.
-	maxIdleEchoAge = 200 * time.Millisecond
 	// waitingReportInterval bounds the time spent on a long admission queue.
 	waitingReportInterval = 400 * time.Millisecond
 )
@@ -31,9 +29,8 @@ type gateway struct {
 	name        string
 	outbox      *stream.Outbox[*schedulerpb.DemandReply]
 	silentTicks int
-	sentWorkers *schedulerpb.WorkerList
-	// echoedUptime and readDelay are those of the latest batch.
-	echoedUptime, readDelay time.Duration
+	// workerChanges is the next schedulerpb.ShardState.WorkerChanges.
+	workerChanges map[string]bool
 	// wasWaitReported has an entry for each session that may be waiting for admission.
 	wasWaitReported map[demand.ID]bool
 	waitsReportedAt time.Time
@@ -47,7 +44,7 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 	s.update(func(time.Duration) {
 		s.connectionCount++
 		sender.id = dispatch.GatewayID(s.connectionCount)
-		s.gateways[sender.id] = sender
+		s.gateways[sender.id], sender.workerChanges = sender, s.listWorkerAddressesLocked()
 	})
 	defer s.update(func(now time.Duration) {
 		s.dispatcher.RemoveGateway(now, sender.id)
@@ -70,8 +67,6 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 			s.sendStateLocked(sender)
 		}
 		sender.silentTicks = 0
-		sender.echoedUptime = schedulerpb.DecodeDuration(batch.GetEchoedUptimeUs())
-		sender.readDelay = schedulerpb.DecodeDuration(batch.GetReadDelayUs())
 		if batch.GetGatewayName() != "" && sender.name == "" && !sender.outbox.IsClosed() {
 			sender.name = batch.GetGatewayName()
 			s.gatewayRoster.addStream(sender.name)
@@ -123,8 +118,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 	state := &schedulerpb.ShardState{
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
 		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
-		UptimeUs:  time.Since(s.startedAt).Microseconds(),
-		SlotCount: uint32(s.dispatcher.CountSlots()), WaitingChanges: s.takeWaitingChangesLocked(receiver),
+		SlotCount:             uint32(s.dispatcher.CountSlots()),
 		FittingRenditionCount: uint32(admission.FittingRenditionCount),
 	}
 	for tier, isBusy := range admission.IsBusy {
@@ -132,22 +126,20 @@ func (s *server) sendStateLocked(receiver *gateway) {
 			state.BusyTiers = append(state.BusyTiers, uint32(tier))
 		}
 	}
-	if workers := s.workerAddresses.getList(); workers != receiver.sentWorkers {
-		state.Workers, receiver.sentWorkers = workers, workers
-	}
-	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state})
+	state.WorkerChanges, receiver.workerChanges = receiver.workerChanges, map[string]bool{}
+	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state, SessionStates: s.takeWaitingChangesLocked(receiver)})
 }
 
-func (s *server) takeWaitingChangesLocked(receiver *gateway) map[uint64]bool {
+func (s *server) takeWaitingChangesLocked(receiver *gateway) map[uint64]uint32 {
 	if time.Since(receiver.waitsReportedAt) < waitingReportInterval {
 		return nil
 	}
 	receiver.waitsReportedAt = time.Now()
-	changes := map[uint64]bool{}
+	changes := map[uint64]uint32{}
 	for id, wasReported := range receiver.wasWaitReported {
 		isWaiting := s.dispatcher.IsSessionWaiting(receiver.id, id)
 		if isWaiting != wasReported {
-			changes[uint64(id)], receiver.wasWaitReported[id] = isWaiting, isWaiting
+			changes[uint64(id)], receiver.wasWaitReported[id] = uint32(convertBool(isWaiting)), isWaiting
 		}
 		if !isWaiting {
 			delete(receiver.wasWaitReported, id)
@@ -166,15 +158,6 @@ func (s *server) closeSilentGatewaysLocked() {
 	for _, checked := range s.gateways {
 		if checked.silentTicks++; checked.silentTicks > int(gatewayTimeout/claim.TickInterval) {
 			checked.outbox.Close(fmt.Errorf("gateway %s sent no heartbeat for %s", checked.name, gatewayTimeout))
-		}
-	}
-}
-
-// measureGatewayDelaysLocked covers the CPU and the link of each gateway and of this shard, and reads from the store.
-func (s *server) measureGatewayDelaysLocked(now time.Duration) {
-	for id, measured := range s.gateways {
-		if measured.echoedUptime > 0 {
-			s.dispatcher.SetGatewayDelay(id, max(now-measured.echoedUptime-maxIdleEchoAge, measured.readDelay))
 		}
 	}
 }

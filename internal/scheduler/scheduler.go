@@ -75,11 +75,12 @@ type server struct {
 	lifetime context.Context
 	inputs   chan func(now time.Duration)
 
-	mutex                       sync.Mutex
-	dispatcher                  *dispatch.Dispatcher
-	gateways                    map[dispatch.GatewayID]*gateway
-	workers                     map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
-	workerAddresses             workerAddresses
+	mutex      sync.Mutex
+	dispatcher *dispatch.Dispatcher
+	gateways   map[dispatch.GatewayID]*gateway
+	workers    map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
+	// workerAddresses holds the latest stream of each remux address.
+	workerAddresses             map[string]dispatch.WorkerID
 	gatewayRoster, workerRoster roster
 	// connectionCount numbers the streams of gateways and workers.
 	connectionCount  uint64
@@ -97,7 +98,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	shard := &server{
 		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),
 		node: self, store: config.Store, startedAt: time.Now(),
-		gatewayRoster: roster{}, workerRoster: roster{},
+		gatewayRoster: roster{}, workerRoster: roster{}, workerAddresses: map[string]dispatch.WorkerID{},
 		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]{},
 	}
 	shard.dispatcher = dispatch.New(
@@ -175,7 +176,6 @@ func (s *server) tick() {
 			s.storeOutageTicks = 0
 		}
 		s.closeSilentGatewaysLocked()
-		s.measureGatewayDelaysLocked(now)
 		s.dispatcher.SetStoreAdmission(admission)
 		s.dispatcher.Tick(now)
 	})

@@ -13,7 +13,7 @@ import (
 func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServer) error {
 	outbox := stream.NewOutbox[claim.Assignment](reports.Context())
 	var id dispatch.WorkerID
-	var name string
+	var name, address string
 	s.update(func(time.Duration) {
 		s.connectionCount++
 		id = dispatch.WorkerID(s.connectionCount)
@@ -22,7 +22,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 	defer s.update(func(now time.Duration) {
 		s.dispatcher.RemoveWorker(now, id)
 		delete(s.workers, id)
-		s.workerAddresses.removeWorker(id)
+		s.removeWorkerAddressLocked(address, id)
 		s.workerRoster.removeStream(now, name)
 	})
 	send := func(assignment claim.Assignment) error { return reports.Send(schedulerpb.EncodeAssignment(assignment)) }
@@ -46,7 +46,10 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		}
 		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {
-				s.workerAddresses.addWorker(reports.Context(), id, report.Registration)
+				if report.Registration != nil {
+					address = resolveWorkerAddress(reports.Context(), report.Registration.Address)
+					s.addWorkerAddressLocked(address, id)
+				}
 				s.dispatcher.ApplyReport(now, id, report)
 			}
 		})

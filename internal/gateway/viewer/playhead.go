@@ -94,5 +94,6 @@ func (p *playhead) buildDemand(
 	return demand.Demand{
 		Title: title.TitleRef, Tracks: tracks, Position: position, Rate: p.rate, Windows: windows,
 		SinceSeek: now - p.seekAt, SourceCosts: demand.SelectSourceCosts(title.SourceCosts, position),
+		SegmentCount: segment.CountSegments(title.Duration),
 	}
 }

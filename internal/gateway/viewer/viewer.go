@@ -77,7 +77,7 @@ type Viewer struct {
 // New returns a viewer without demand, which uses the IDs [firstID, firstID+IDCount).
 func New(sink Sink, firstID demand.ID) *Viewer {
 	return &Viewer{
-		sink: sink, session: demand.Session{ID: firstID, Stage: demand.LoneRequest}, sent: make([]*demand.Demand, firstHeldSlot),
+		sink: sink, session: demand.Session{ID: firstID, Stage: demand.RequestOnly}, sent: make([]*demand.Demand, firstHeldSlot),
 	}
 }
 

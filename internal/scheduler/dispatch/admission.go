@@ -71,7 +71,7 @@ func (d *Dispatcher) estimateLoad(estimated *session) (load float64) {
 // reviewAdmission moves the session of current into or out of the waiting queue.
 func (d *Dispatcher) reviewAdmission(current *viewer) {
 	reviewed := current.session
-	if reviewed.isAdmitted || reviewed.stage == demand.LoneRequest && !d.needsAdmissionAsRequest(current) {
+	if reviewed.isAdmitted || reviewed.stage == demand.RequestOnly && !d.needsAdmissionAsRequest(current) {
 		return
 	}
 	if d.estimateLoad(reviewed) == 0 {

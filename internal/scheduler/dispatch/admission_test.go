@@ -70,7 +70,7 @@ func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
 
 func TestARequestThatOvertakesItsDemandWaitsForAdmission(t *testing.T) {
 	h := fillShard(t, claim.ShardLoad{})
-	h.startSession(9, "9", demand.Session{ID: 9, Stage: demand.LoneRequest})
+	h.startSession(9, "9", demand.Session{ID: 9, Stage: demand.RequestOnly})
 	require.NotContains(t, h.listServedTitles(), "9")
 }
 
@@ -115,7 +115,7 @@ func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
 	stateRequest := func(id demand.ID, titleID string, client uint64) {
 		stated := newDemand(titleID, uint32(id), 1)
-		stated.Session, stated.Windows[0].End = demand.Session{Stage: demand.LoneRequest, Client: client}, uint32(id)+1
+		stated.Session, stated.Windows[0].End = demand.Session{Stage: demand.RequestOnly, Client: client}, uint32(id)+1
 		h.stateDemand(id, stated)
 	}
 	for id := range demand.ID(64) {
@@ -156,7 +156,7 @@ func TestANewcomerDisplacesOnlyTheSurplusOfAClientThatCausesOverload(t *testing.
 func TestBulkSessionsDoNotBecomeViewersByAdvancing(t *testing.T) {
 	h := newShardHarness(t, dispatch.Config{})
 	h.advanceTime(claim.TickInterval, func() []claim.Claim { return h.reportThreeSlots(claim.ShardLoad{}, 0) })
-	for _, stage := range []demand.Stage{demand.LoneRequest, demand.Playing} {
+	for _, stage := range []demand.Stage{demand.RequestOnly, demand.Playing} {
 		for id := range demand.ID(64) {
 			h.startSession(id, fmt.Sprint(id), demand.Session{Stage: stage})
 		}

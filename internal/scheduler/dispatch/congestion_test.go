@@ -27,7 +27,7 @@ func (h *shardHarness) reportPublishes(duration time.Duration, publishTimes ...t
 func (h *shardHarness) startNewcomers(gateway dispatch.GatewayID, count int) {
 	for id := range demand.ID(count) {
 		stated := newDemand(fmt.Sprint("newcomer-", gateway, "-", id), 0, 1)
-		stages := []demand.Stage{demand.Newcomer, demand.LoneRequest}
+		stages := []demand.Stage{demand.Newcomer, demand.RequestOnly}
 		stated.Session = demand.Session{ID: 100 + id, Stage: stages[id%2], Client: uint64(id)}
 		h.SetDemand(h.now, gateway, 100+id, stated)
 	}

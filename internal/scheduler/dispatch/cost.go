@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -11,10 +12,10 @@ const (
 	kindCount = int(segment.KindSubtitles) + 1
 	// profileCount counts the track kinds and the video renditions, which are learned separately.
 	profileCount = kindCount + len(segment.Renditions)
-	// The windows of the moving averages, in samples.
-	profileWindow = 256
-	titleWindow   = 8
-	workerWindow  = 32
+	// The spans of the moving averages, in samples.
+	profileSpan = 256
+	titleSpan   = 8
+	workerSpan  = 32
 	// The weights, in samples, of the assumptions that a title and a worker are average.
 	titlePriorWeight, workerPriorWeight = 0.5, 2
 	// maxWorkerSample keeps one expensive title from marking its worker as slow.
@@ -40,28 +41,12 @@ type step struct {
 	isContinuation bool
 }
 
-// movingAverage is the mean of its first samples, and then an exponential moving average.
-type movingAverage struct {
-	mean        float64
-	sampleCount float64
-}
-
-func (a *movingAverage) addSample(value, window float64) {
-	a.sampleCount = min(a.sampleCount+1, window)
-	a.mean += (value - a.mean) / a.sampleCount
-}
-
-// estimateFactor returns the mean of the samples and of priorWeight further samples of 1.
-func (a *movingAverage) estimateFactor(priorWeight float64) float64 {
-	return (a.mean*a.sampleCount + priorWeight) / (a.sampleCount + priorWeight)
-}
-
 // costModel estimates the time of a step as its work, which follows from the source, multiplied by
 // factors for the rendition or track kind, the title and the worker. Those are learned from workers' reports.
 type costModel struct {
-	costs, sizes [profileCount]movingAverage
+	costs, sizes [profileCount]average.Moving
 	// workerSamples keeps the mean of the workers' factors at 1.
-	workerSamples movingAverage
+	workerSamples average.Moving
 }
 
 // newCostModel returns a model with initial estimates, which the first sample replaces.
@@ -69,14 +54,14 @@ func newCostModel() costModel {
 	const initialOtherCost, initialOtherBytes = 50 * time.Millisecond, 32 << 10
 	var model costModel
 	for profile := range kindCount {
-		model.costs[profile].mean, model.sizes[profile].mean = float64(initialOtherCost), initialOtherBytes
+		model.costs[profile].Mean, model.sizes[profile].Mean = float64(initialOtherCost), initialOtherBytes
 	}
 	for _, rendition := range segment.Renditions {
 		profile := findProfile(rendition.Track)
-		model.costs[profile].mean = float64(time.Second)
-		model.sizes[profile].mean = float64(rendition.BitsPerSecond) / 8 * segment.Duration.Seconds()
+		model.costs[profile].Mean = float64(time.Second)
+		model.sizes[profile].Mean = float64(rendition.BitsPerSecond) / 8 * segment.Duration.Seconds()
 	}
-	model.costs[segment.KindVideo].mean = float64(time.Second)
+	model.costs[segment.KindVideo].Mean = float64(time.Second)
 	return model
 }
 
@@ -87,18 +72,18 @@ func findProfile(id segment.Track) int {
 	return min(int(id.Kind()), kindCount-1)
 }
 
-func (t *title) getCostFactor(id segment.Track) *movingAverage {
+func (t *title) getCostFactor(id segment.Track) *average.Moving {
 	return &t.costFactors[min(int(id.Kind()), kindCount-1)]
 }
 
-func (t *track) hasCostSample() bool { return t.title.getCostFactor(t.id).sampleCount > 0 }
+func (t *track) hasCostSample() bool { return t.title.getCostFactor(t.id).SampleCount > 0 }
 
 // getCostFactor returns the worker's encode time relative to the average worker, for which nil stands.
 func (w *worker) getCostFactor() float64 {
 	if w == nil {
 		return 1
 	}
-	return w.costFactor.estimateFactor(workerPriorWeight)
+	return w.costFactor.EstimateFactor(workerPriorWeight)
 }
 
 // findSourceCost returns what the viewer's gateway has stated about a segment, or else typical values. v may be nil.
@@ -143,37 +128,37 @@ func (m *costModel) estimateContinuation(owner *viewer, estimated *track, index 
 }
 
 func (m *costModel) scaleWork(work float64, estimated *track, holder *worker) time.Duration {
-	titleFactor := estimated.title.getCostFactor(estimated.id).estimateFactor(titlePriorWeight)
-	return time.Duration(work * m.costs[findProfile(estimated.id)].mean * titleFactor * holder.getCostFactor())
+	titleFactor := estimated.title.getCostFactor(estimated.id).EstimateFactor(titlePriorWeight)
+	return time.Duration(work * m.costs[findProfile(estimated.id)].Mean * titleFactor * holder.getCostFactor())
 }
 
 // getUnitCost returns the nanoseconds for one unit of video work, over all renditions.
-func (m *costModel) getUnitCost() float64 { return m.costs[segment.KindVideo].mean }
+func (m *costModel) getUnitCost() float64 { return m.costs[segment.KindVideo].Mean }
 
 // recordCost learns from the step that held has finished.
 func (m *costModel) recordCost(held *lease, cost time.Duration) {
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
-	average.addSample(sample, profileWindow)
+	average.AddSample(sample, profileSpan)
 	if held.Track.Kind() == segment.KindVideo {
-		m.costs[segment.KindVideo].addSample(sample, profileWindow)
+		m.costs[segment.KindVideo].AddSample(sample, profileSpan)
 		for profile := kindCount; profile < profileCount; profile++ {
-			if m.costs[profile].sampleCount == 0 {
-				m.costs[profile].mean = m.getUnitCost()
+			if m.costs[profile].SampleCount == 0 {
+				m.costs[profile].Mean = m.getUnitCost()
 			}
 		}
 	}
 	titleFactor, workerFactor := held.track.title.getCostFactor(held.Track), held.holder.getCostFactor()
 	// After the first step of a claim, the title's factor includes this worker's deviation.
 	if held.Track.Kind() == segment.KindVideo && held.nextIndex == held.Segments.Start {
-		workerSample := sample / average.mean / titleFactor.estimateFactor(titlePriorWeight)
-		m.workerSamples.addSample(workerSample, profileWindow)
-		held.holder.costFactor.addSample(min(workerSample/m.workerSamples.mean, maxWorkerSample*workerFactor), workerWindow)
+		workerSample := sample / average.Mean / titleFactor.EstimateFactor(titlePriorWeight)
+		m.workerSamples.AddSample(workerSample, profileSpan)
+		held.holder.costFactor.AddSample(min(workerSample/m.workerSamples.Mean, maxWorkerSample*workerFactor), workerSpan)
 	}
-	titleFactor.addSample(sample/average.mean/workerFactor, titleWindow)
+	titleFactor.AddSample(sample/average.Mean/workerFactor, titleSpan)
 }
 
-func (m *costModel) estimateSize(id segment.Track) float64 { return m.sizes[findProfile(id)].mean }
+func (m *costModel) estimateSize(id segment.Track) float64 { return m.sizes[findProfile(id)].Mean }
 
 func (m *costModel) recordSize(id segment.Track, size int) {
-	m.sizes[findProfile(id)].addSample(float64(size), profileWindow)
+	m.sizes[findProfile(id)].AddSample(float64(size), profileSpan)
 }

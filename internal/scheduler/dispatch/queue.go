@@ -97,7 +97,7 @@ func (d *Dispatcher) computeLeadTime(current *cursor) time.Duration {
 	}
 	if current.track.id == segment.TrackManifest {
 		// The viewer's wait continues with the first segment.
-		leadTime += time.Duration(d.costs.costs[findProfile(segment.Track720p)].mean)
+		leadTime += time.Duration(d.costs.costs[findProfile(segment.Track720p)].Mean)
 	}
 	return leadTime - current.computeOrderOffset()
 }

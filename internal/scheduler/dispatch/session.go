@@ -75,14 +75,14 @@ func (s *session) stopWaiting() {
 
 // isBulk reports whether the session is one of more lone requests than a player makes, as from a download tool.
 func (d *Dispatcher) isBulk(checked *session) bool {
-	return checked.stage == demand.LoneRequest && checked.client.loneRequestCount > minBulkRequests+d.slotCount/slotsPerRequest
+	return checked.stage == demand.RequestOnly && checked.client.loneRequestCount > minBulkRequests+d.slotCount/slotsPerRequest
 }
 
 // updateStage keeps a bulk session, which has advanced without fetching a playlist, at
 // its stage unless all lone requests of its client would fit as viewers.
 func (d *Dispatcher) updateStage(updated *session, stage demand.Stage) {
 	if stage == demand.Playing && d.isBulk(updated) {
-		slotsPerViewer := d.costs.costs[findProfile(segment.Track720p)].mean / float64(segment.Duration)
+		slotsPerViewer := d.costs.costs[findProfile(segment.Track720p)].Mean / float64(segment.Duration)
 		usedSlots := d.DescribeLoad().Slots + d.admission.otherShards.Slots
 		requestCount := updated.client.loneRequestCount * (1 + d.admission.otherShards.ShardCount)
 		if usedSlots+float64(requestCount)*slotsPerViewer > maxAdmittedLoad*float64(d.slotCount) {
@@ -93,10 +93,10 @@ func (d *Dispatcher) updateStage(updated *session, stage demand.Stage) {
 }
 
 func (s *session) setStage(stage demand.Stage) {
-	if s.stage == demand.LoneRequest {
+	if s.stage == demand.RequestOnly {
 		s.client.loneRequestCount--
 	}
-	if s.stage = stage; stage == demand.LoneRequest {
+	if s.stage = stage; stage == demand.RequestOnly {
 		s.client.loneRequestCount++
 	}
 }

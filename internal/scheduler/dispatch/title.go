@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -23,7 +24,7 @@ type title struct {
 	isRetired   bool
 	hasFailure  bool
 	// costFactors holds, by segment.TrackKind, the title's encode time relative to the average title.
-	costFactors [kindCount]movingAverage
+	costFactors [kindCount]average.Moving
 	// lastWorker received the latest claim, so it has the source and its index cached.
 	lastWorker *worker
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -27,7 +28,7 @@ type worker struct {
 	// unreportedPushes holds the slack of each pushed claim that no report reflects yet.
 	unreportedPushes []time.Duration
 	// costFactor is the worker's encode time relative to the average worker.
-	costFactor movingAverage
+	costFactor average.Moving
 	faults     workerFaults
 	// silentTicks counts from the last report. In the first idleSilentTicks of them
 	// the worker had no claim, so few heartbeats were due.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,8 +33,9 @@ type Config struct {
 	// OnWorkers, if set, receives the addresses of the workers of all reachable shards, with duplicates. It
 	// must not block. It is not called when a shard fails, so the last list outlasts the schedulers.
 	OnWorkers func(addresses []string)
-	// GetReadDelay, if set, returns the time for which reads from the store are queued. It must not block.
-	GetReadDelay func() time.Duration
+	// GetAdmissionRate, if set, returns the sessions per second that all shards together may admit
+	// through this gateway, or +Inf. It must not block or call the Router.
+	GetAdmissionRate func() float64
 }
 
 // Router keeps each demand stated on the live shard that owns its title, and
@@ -42,8 +45,9 @@ type Router struct {
 	config    Config
 	shards    []*shard
 
-	mutex   sync.Mutex
-	demands map[demand.ID]*routedDemand
+	mutex    sync.Mutex
+	demands  map[demand.ID]*routedDemand
+	sessions SessionStates
 }
 
 type routedDemand struct {
@@ -60,7 +64,7 @@ func NewRouter(config Config) (*Router, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("--schedulers lists no address")
 	}
-	router := &Router{config: config, demands: map[demand.ID]*routedDemand{}}
+	router := &Router{config: config, demands: map[demand.ID]*routedDemand{}, sessions: SessionStates{}}
 	for _, address := range config.Addresses {
 		connection, err := config.Transport.Dial(address)
 		if err != nil {
@@ -68,7 +72,7 @@ func NewRouter(config Config) (*Router, error) {
 		}
 		router.shards = append(router.shards, &shard{
 			router: router, address: address, connection: connection,
-			changedIDs: map[demand.ID]bool{}, waitingSessions: map[demand.ID]bool{}, hasChanges: wait.NewSignal(),
+			changedIDs: map[demand.ID]bool{}, workerAddresses: map[string]bool{}, hasChanges: wait.NewSignal(),
 		})
 	}
 	return router, nil
@@ -101,6 +105,7 @@ func (r *Router) SetDemand(id demand.ID, stated demand.Demand) {
 	if routed == nil {
 		routed = &routedDemand{}
 		r.demands[id] = routed
+		r.sessions.AddDemands(stated.Session.ID, 1)
 	}
 	routed.Demand, routed.statedAt, routed.isRerouted = stated, now.Add(-stated.Age), false
 	routed.owner.markChangedLocked(id)
@@ -114,6 +119,7 @@ func (r *Router) WithdrawDemand(id demand.ID) {
 	if routed := r.demands[id]; routed != nil {
 		routed.owner.markChangedLocked(id)
 		delete(r.demands, id)
+		r.sessions.AddDemands(routed.Session.ID, -1)
 	}
 }
 
@@ -128,12 +134,19 @@ func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
 	return demand.Admission{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
 }
 
-// IsSessionWaiting reports whether the shard that owns the title makes the session wait for admission.
-func (r *Router) IsSessionWaiting(titleHash uint64, sessionID demand.ID) bool {
+// IsSessionWaiting reports whether a shard makes the session wait for admission.
+func (r *Router) IsSessionWaiting(_ uint64, sessionID demand.ID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	owner := r.findOwnerLocked(titleHash)
-	return owner != nil && owner.waitingSessions[sessionID]
+	return r.sessions.GetState(sessionID) == demand.Waiting
+}
+
+func (r *Router) applySessionStates(states map[uint64]uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for sessionID, state := range states {
+		r.sessions.SetState(demand.ID(sessionID), demand.SessionState(state))
+	}
 }
 
 // HasAcceptingShard reports whether any shard accepts demand.
@@ -173,6 +186,9 @@ func (r *Router) setAvailabilityLocked(changed *shard, state availability) {
 	changed.availability = state
 	r.config.Logger.Info("scheduler state changed",
 		"address", changed.address, "is_reachable", state != unreachable, "is_accepting", state == accepting)
+	for _, shard := range r.shards {
+		shard.isStateDue.Store(true)
+	}
 	for id, routed := range r.demands {
 		routed.isRerouted = true
 		r.assignOwnerLocked(id, routed)
@@ -182,7 +198,7 @@ func (r *Router) setAvailabilityLocked(changed *shard, state availability) {
 func (r *Router) listWorkersLocked() (addresses []string) {
 	for _, shard := range r.shards {
 		if shard.availability != unreachable {
-			addresses = append(addresses, shard.workerAddresses...)
+			addresses = slices.AppendSeq(addresses, maps.Keys(shard.workerAddresses))
 		}
 	}
 	return addresses

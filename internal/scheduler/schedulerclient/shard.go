@@ -45,8 +45,9 @@ type shard struct {
 	connection *grpc.ClientConn
 	hasChanges wait.Signal
 
-	missedHeartbeats   atomic.Int32
-	uptimeMicroseconds atomic.Int64
+	missedHeartbeats atomic.Int32
+	// isStateDue makes the next batch carry a GatewayState.
+	isStateDue atomic.Bool
 
 	// The router's mutex guards the remaining fields.
 	name            string
@@ -54,8 +55,8 @@ type shard struct {
 	nameHash        uint64
 	availability    availability
 	admission       demand.Admission
-	workerAddresses []string
-	waitingSessions map[demand.ID]bool
+	workerAddresses map[string]bool
+	balance         []byte
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
@@ -78,7 +79,7 @@ func (s *shard) run(ctx context.Context) {
 		s.router.setAvailabilityLocked(s, unreachable)
 		// The end of the stream has withdrawn everything that was stated on it.
 		clear(s.changedIDs)
-		clear(s.waitingSessions)
+		clear(s.workerAddresses)
 		s.changeQueue = nil
 		s.router.mutex.Unlock()
 		_ = wait.Sleep(ctx, reconnectDelay)
@@ -94,7 +95,6 @@ func (s *shard) runStream(ctx context.Context) error {
 		return err
 	}
 	s.missedHeartbeats.Store(0)
-	s.uptimeMicroseconds.Store(0)
 	group.Go(func() error { return s.sendBatches(ctx, stream) })
 	group.Go(func() error { return s.receiveReplies(stream) })
 	group.Go(func() error { return s.monitorHeartbeats(ctx) })
@@ -103,6 +103,7 @@ func (s *shard) runStream(ctx context.Context) error {
 
 func (s *shard) monitorHeartbeats(ctx context.Context) error {
 	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= maxMissedHeartbeats; {
+		s.isStateDue.Store(true)
 		s.hasChanges.Notify()
 		select {
 		case <-ticks:
@@ -115,10 +116,7 @@ func (s *shard) monitorHeartbeats(ctx context.Context) error {
 
 func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
 	for batch := (&schedulerpb.DemandBatch{GatewayName: s.router.config.GatewayName}); ; batch = s.takeBatch() {
-		batch.Node, batch.EchoedUptimeUs = s.router.nodeState.Load(), s.uptimeMicroseconds.Load()
-		if s.router.config.GetReadDelay != nil {
-			batch.ReadDelayUs = s.router.config.GetReadDelay().Microseconds()
-		}
+		batch.Node = s.router.nodeState.Load()
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
@@ -134,12 +132,15 @@ func (s *shard) takeBatch() *schedulerpb.DemandBatch {
 	batch := &schedulerpb.DemandBatch{}
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
+	if s.isStateDue.Swap(false) {
+		batch.State = s.buildStateLocked()
+	}
 	now, count := time.Now(), min(len(s.changeQueue), maxBatchChanges)
 	for _, id := range s.changeQueue[:count] {
 		delete(s.changedIDs, id)
 		switch routed := s.router.demands[id]; {
 		case routed != nil && routed.owner == s:
-			routed.Age = now.Sub(routed.statedAt)
+			routed.Age, routed.Session.State = now.Sub(routed.statedAt), s.router.sessions.GetState(routed.Session.ID)
 			batch.Stated = append(batch.Stated, schedulerpb.EncodeDemand(id, routed.Demand))
 		case routed != nil && routed.isRerouted:
 			batch.MovedIds = append(batch.MovedIds, uint64(id))
@@ -153,6 +154,19 @@ func (s *shard) takeBatch() *schedulerpb.DemandBatch {
 	return batch
 }
 
+func (s *shard) buildStateLocked() *schedulerpb.GatewayState {
+	state := &schedulerpb.GatewayState{}
+	for _, other := range s.router.shards {
+		if other != s && other.availability != unreachable {
+			state.Balances = append(state.Balances, other.balance)
+		}
+	}
+	if getRate := s.router.config.GetAdmissionRate; getRate != nil {
+		state.AdmissionRate = new(getRate() / float64(len(state.Balances)+1))
+	}
+	return state
+}
+
 func (s *shard) receiveReplies(stream demandStream) error {
 	for {
 		reply, err := stream.Recv()
@@ -162,6 +176,7 @@ func (s *shard) receiveReplies(stream demandStream) error {
 		if reply.GetState() != nil {
 			s.applyState(reply.GetState())
 		}
+		s.router.applySessionStates(reply.GetSessionStates())
 		for _, failure := range reply.GetFailures() {
 			key, err := segment.DecodeKey(failure.GetKey())
 			if err != nil {
@@ -174,7 +189,6 @@ func (s *shard) receiveReplies(stream demandStream) error {
 
 func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.missedHeartbeats.Store(0)
-	s.uptimeMicroseconds.Store(state.GetUptimeUs())
 	admission := demand.Admission{
 		RetryAfter:            schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
 		WaitingTitles:         demand.TitleHashRange{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
@@ -186,12 +200,7 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
 	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
-	s.slotCount = state.GetSlotCount()
-	for id, isWaiting := range state.GetWaitingChanges() {
-		if s.waitingSessions[demand.ID(id)] = true; !isWaiting {
-			delete(s.waitingSessions, demand.ID(id))
-		}
-	}
+	s.slotCount, s.balance = state.GetSlotCount(), state.GetBalance()
 	// A partition that leaves a shard only a few workers must not confine its titles to them.
 	hasFewSlots := slices.ContainsFunc(s.router.shards, func(other *shard) bool {
 		return other.availability == accepting && other.slotCount > 2*s.slotCount
@@ -201,8 +210,12 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	} else {
 		s.router.setAvailabilityLocked(s, accepting)
 	}
-	if state.GetWorkers() != nil && s.router.config.OnWorkers != nil {
-		s.workerAddresses = state.GetWorkers().GetAddresses()
+	for address, hasJoined := range state.GetWorkerChanges() {
+		if s.workerAddresses[address] = true; !hasJoined {
+			delete(s.workerAddresses, address)
+		}
+	}
+	if len(state.GetWorkerChanges()) > 0 && s.router.config.OnWorkers != nil {
 		s.router.config.OnWorkers(s.router.listWorkersLocked())
 	}
 }
