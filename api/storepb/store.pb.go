@@ -707,8 +707,9 @@ type NodeState struct {
 	RepairedTolerance int32  `protobuf:"varint,17,opt,name=repaired_tolerance,json=repairedTolerance,proto3" json:"repaired_tolerance,omitempty"`
 	RemovedNodes      uint32 `protobuf:"varint,18,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// Faults of this node's configuration, each with the command that resolves it.
-	Advice        []string `protobuf:"bytes,20,rep,name=advice,proto3" json:"advice,omitempty"`
-	Version       string   `protobuf:"bytes,19,opt,name=version,proto3" json:"version,omitempty"`
+	Advice        []string  `protobuf:"bytes,20,rep,name=advice,proto3" json:"advice,omitempty"`
+	Version       string    `protobuf:"bytes,19,opt,name=version,proto3" json:"version,omitempty"`
+	Load          *NodeLoad `protobuf:"bytes,21,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +884,104 @@ func (x *NodeState) GetVersion() string {
 	return ""
 }
 
+func (x *NodeState) GetLoad() *NodeLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// NodeLoad holds moving averages over about a second. They leave repairs out.
+type NodeLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The object bytes that the whole store commits.
+	CommittedBytesPerSecond float32 `protobuf:"fixed32,1,opt,name=committed_bytes_per_second,json=committedBytesPerSecond,proto3" json:"committed_bytes_per_second,omitempty"`
+	// The bytes that this node receives and stores.
+	IngestBytesPerSecond float32 `protobuf:"fixed32,2,opt,name=ingest_bytes_per_second,json=ingestBytesPerSecond,proto3" json:"ingest_bytes_per_second,omitempty"`
+	// The ingest when publishes last queued at this node. Zero if none have for a minute.
+	MaxIngestBytesPerSecond float32 `protobuf:"fixed32,3,opt,name=max_ingest_bytes_per_second,json=maxIngestBytesPerSecond,proto3" json:"max_ingest_bytes_per_second,omitempty"`
+	// The speed of one shard write, from the request for its grant to its receipt.
+	WriteBytesPerSecond float32 `protobuf:"fixed32,4,opt,name=write_bytes_per_second,json=writeBytesPerSecond,proto3" json:"write_bytes_per_second,omitempty"`
+	// The mean duration of such a write.
+	WriteSeconds float32 `protobuf:"fixed32,5,opt,name=write_seconds,json=writeSeconds,proto3" json:"write_seconds,omitempty"`
+	// The current wait of the publish that has waited longest for a grant.
+	QueueSeconds  float32 `protobuf:"fixed32,6,opt,name=queue_seconds,json=queueSeconds,proto3" json:"queue_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLoad) Reset() {
+	*x = NodeLoad{}
+	mi := &file_storepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLoad) ProtoMessage() {}
+
+func (x *NodeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
+func (*NodeLoad) Descriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeLoad) GetCommittedBytesPerSecond() float32 {
+	if x != nil {
+		return x.CommittedBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetIngestBytesPerSecond() float32 {
+	if x != nil {
+		return x.IngestBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetMaxIngestBytesPerSecond() float32 {
+	if x != nil {
+		return x.MaxIngestBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetWriteBytesPerSecond() float32 {
+	if x != nil {
+		return x.WriteBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetWriteSeconds() float32 {
+	if x != nil {
+		return x.WriteSeconds
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetQueueSeconds() float32 {
+	if x != nil {
+		return x.QueueSeconds
+	}
+	return 0
+}
+
 type RepairState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every shard that the index assigns to this node is present, and every
@@ -900,7 +999,7 @@ type RepairState struct {
 
 func (x *RepairState) Reset() {
 	*x = RepairState{}
-	mi := &file_storepb_store_proto_msgTypes[6]
+	mi := &file_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1011,7 @@ func (x *RepairState) String() string {
 func (*RepairState) ProtoMessage() {}
 
 func (x *RepairState) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[6]
+	mi := &file_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1024,7 @@ func (x *RepairState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
 func (*RepairState) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RepairState) GetIsComplete() bool {
@@ -967,7 +1066,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1078,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1091,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Subscription) GetTitle() []byte {
@@ -1020,7 +1119,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1131,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1144,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetAppliedIndex() uint64 {
@@ -1075,7 +1174,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1186,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1199,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchRequest) GetSubscriptions() []*Subscription {
@@ -1140,7 +1239,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1251,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1264,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchResponse) GetSnapshots() []*TitleSnapshot {
@@ -1214,7 +1313,7 @@ type TitleSnapshot struct {
 
 func (x *TitleSnapshot) Reset() {
 	*x = TitleSnapshot{}
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1325,7 @@ func (x *TitleSnapshot) String() string {
 func (*TitleSnapshot) ProtoMessage() {}
 
 func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1338,7 @@ func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSnapshot.ProtoReflect.Descriptor instead.
 func (*TitleSnapshot) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TitleSnapshot) GetTitle() []byte {
@@ -1300,7 +1399,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDraining\"\xf3\x05\n" +
+	"isDraining\"\xa4\x06\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1328,7 +1427,15 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x12repaired_tolerance\x18\x11 \x01(\x05R\x11repairedTolerance\x12#\n" +
 	"\rremoved_nodes\x18\x12 \x01(\rR\fremovedNodes\x12\x16\n" +
 	"\x06advice\x18\x14 \x03(\tR\x06advice\x12\x18\n" +
-	"\aversion\x18\x13 \x01(\tR\aversion\"\xa8\x01\n" +
+	"\aversion\x18\x13 \x01(\tR\aversion\x12/\n" +
+	"\x04load\x18\x15 \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xbb\x02\n" +
+	"\bNodeLoad\x12;\n" +
+	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
+	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
+	"\x1bmax_ingest_bytes_per_second\x18\x03 \x01(\x02R\x17maxIngestBytesPerSecond\x123\n" +
+	"\x16write_bytes_per_second\x18\x04 \x01(\x02R\x13writeBytesPerSecond\x12#\n" +
+	"\rwrite_seconds\x18\x05 \x01(\x02R\fwriteSeconds\x12#\n" +
+	"\rqueue_seconds\x18\x06 \x01(\x02R\fqueueSeconds\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +
@@ -1401,7 +1508,7 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_storepb_store_proto_goTypes = []any{
 	(Operation)(0),        // 0: playhead.store.v1.Operation
 	(Code)(0),             // 1: playhead.store.v1.Code
@@ -1413,12 +1520,13 @@ var file_storepb_store_proto_goTypes = []any{
 	(*Response)(nil),      // 7: playhead.store.v1.Response
 	(*Member)(nil),        // 8: playhead.store.v1.Member
 	(*NodeState)(nil),     // 9: playhead.store.v1.NodeState
-	(*RepairState)(nil),   // 10: playhead.store.v1.RepairState
-	(*Subscription)(nil),  // 11: playhead.store.v1.Subscription
-	(*Position)(nil),      // 12: playhead.store.v1.Position
-	(*WatchRequest)(nil),  // 13: playhead.store.v1.WatchRequest
-	(*WatchResponse)(nil), // 14: playhead.store.v1.WatchResponse
-	(*TitleSnapshot)(nil), // 15: playhead.store.v1.TitleSnapshot
+	(*NodeLoad)(nil),      // 10: playhead.store.v1.NodeLoad
+	(*RepairState)(nil),   // 11: playhead.store.v1.RepairState
+	(*Subscription)(nil),  // 12: playhead.store.v1.Subscription
+	(*Position)(nil),      // 13: playhead.store.v1.Position
+	(*WatchRequest)(nil),  // 14: playhead.store.v1.WatchRequest
+	(*WatchResponse)(nil), // 15: playhead.store.v1.WatchResponse
+	(*TitleSnapshot)(nil), // 16: playhead.store.v1.TitleSnapshot
 }
 var file_storepb_store_proto_depIdxs = []int32{
 	6,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
@@ -1428,21 +1536,22 @@ var file_storepb_store_proto_depIdxs = []int32{
 	1,  // 4: playhead.store.v1.Response.code:type_name -> playhead.store.v1.Code
 	8,  // 5: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
 	2,  // 6: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
-	10, // 7: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
+	11, // 7: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
 	3,  // 8: playhead.store.v1.NodeState.blocker:type_name -> playhead.store.v1.Blocker
-	11, // 9: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
-	12, // 10: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
-	15, // 11: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
-	12, // 12: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
-	4,  // 13: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
-	13, // 14: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
-	5,  // 15: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
-	14, // 16: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 9: playhead.store.v1.NodeState.load:type_name -> playhead.store.v1.NodeLoad
+	12, // 10: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
+	13, // 11: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
+	16, // 12: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
+	13, // 13: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
+	4,  // 14: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
+	14, // 15: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
+	5,  // 16: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
+	15, // 17: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
+	16, // [16:18] is the sub-list for method output_type
+	14, // [14:16] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -1456,7 +1565,7 @@ func file_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
