@@ -78,19 +78,19 @@ func TestResealingLeavesNoChunkUnderTheOldKey(t *testing.T) {
 	require.NoError(t, os.WriteFile(input, make([]byte, 2500), 0o600))
 	runProgram(t, playheadPath, "keygen", oldKey)
 	runProgram(t, playheadPath, "keygen", newKey)
-	title, notes := filepath.Join(directory, "film.playhead"), filepath.Join(directory, "film", "notes.txt")
+	title, foreignChunk := filepath.Join(directory, "film.playhead"), filepath.Join(directory, "film", "segments-00000.age")
 	runProgram(t, playheadPath, "seal", "-i", oldKey, "--chunk-size=1KiB", input, title)
 	runProgram(t, playheadPath, "seal", "-i", oldKey, "--chunk-size=1KiB", "--force", "--keep-chunks", input, title)
-	require.NoError(t, os.WriteFile(notes, nil, 0o600))
+	require.NoError(t, os.WriteFile(foreignChunk, nil, 0o600))
 	listChunks := func() []string {
-		chunks, _ := filepath.Glob(filepath.Join(directory, "film", "*.age"))
+		chunks, _ := filepath.Glob(filepath.Join(directory, "film", "playhead-*.age"))
 		return chunks
 	}
 	require.Len(t, listChunks(), 6)
 
 	runProgram(t, playheadPath, "seal", "-i", newKey, "-i", oldKey, "--chunk-size=1KiB", "--force", title, title)
 	require.Len(t, listChunks(), 3)
-	require.FileExists(t, notes)
+	require.FileExists(t, foreignChunk)
 	for _, path := range append(listChunks(), title) {
 		require.Contains(t, runFailingProgram(t, "seal", "-i", oldKey, path, input+".age"), "wrong key")
 	}

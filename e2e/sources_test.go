@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 	"encoding/hex"
 	"fmt"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,4 +107,55 @@ func TestOnboardedTitlePlaysWithSeparateManifests(t *testing.T) {
 	require.NoFileExists(t, archive.getPath("film.playhead"))
 	cluster := startCluster(t, append(archive.getUpArguments(), "--manifests", manifests)...)
 	requireListedTitlesPlay(t, &client.Client{BaseURL: cluster.Gateways[0]}, "clear.mp4", "sealed.mp4.age", "film.playhead")
+}
+
+func TestOnboardedTitleSurvivesKeyRotationAndEndsWithItsChunks(t *testing.T) {
+	t.Parallel()
+	archive, manifests, dataDirectory := writeSampleArchive(t), t.TempDir(), t.TempDir()
+	runProgram(t, playheadPath, "onboard", archive.directory, "--chunks", "part*", "--manifests", manifests,
+		"--identity", archive.identityFile, "--aes-keys", writeGCMChunks(t, archive, "film"))
+	cluster := startClusterIn(t, dataDirectory, archive.directory, "--manifests", manifests, "--identity", archive.identityFile)
+	before, err := fetchTitle(t, &client.Client{BaseURL: cluster.Gateways[0]}, "film.playhead")
+	require.NoError(t, err)
+
+	newKey := filepath.Join(t.TempDir(), "key")
+	runProgram(t, playheadPath, "keygen", newKey)
+	require.Contains(t, runProgram(t, playheadPath, "rekey", manifests, "-i", newKey, "-i", archive.identityFile), "1 rekeyed")
+	restartCluster := func() {
+		require.NoError(t, cluster.Stop())
+		cluster = startClusterIn(t, dataDirectory, archive.directory, "--manifests", manifests, "--identity", newKey)
+	}
+	paths := append(slices.Collect(maps.Keys(before)), "/v1/titles/film.playhead")
+	waitForStatus := func(expected int, paths ...string) {
+		t.Helper()
+		for _, path := range paths {
+			hasStatus := func() bool { return sendRequest(t, http.MethodGet, cluster.Gateways[0]+path, nil).Status == expected }
+			require.Eventually(t, hasStatus, changeTimeout, serverPollInterval, path)
+		}
+	}
+	chunks, removed := archive.getPath("film"), archive.getPath(".removed")
+	restartCluster()
+	require.NoError(t, os.Rename(chunks, removed))
+	waitForStatus(http.StatusNotFound, paths...)
+	require.NoError(t, os.Rename(removed, chunks))
+	waitForStatus(http.StatusOK, paths...)
+
+	runProgram(t, playheadPath, "purge", "--data-dir", dataDirectory, "film.playhead")
+	_, err = fetchTitle(t, &client.Client{BaseURL: cluster.Gateways[0]}, "film.playhead")
+	require.NoError(t, err, "the new key alone opens the title")
+	require.NoError(t, os.Rename(chunks, removed))
+	runProgram(t, playheadPath, "purge", "--data-dir", dataDirectory, "film.playhead")
+	require.Equal(t, http.StatusNotFound, sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/titles/film.playhead", nil).Status)
+}
+
+func TestResealingKeepsTheChunksOfTheArchive(t *testing.T) {
+	t.Parallel()
+	archive := writeSampleArchive(t)
+	title := archive.getPath("film.playhead")
+	runProgram(t, playheadPath, "manifest", "-i", archive.identityFile, "--aes-keys", writeGCMChunks(t, archive, "film"), title)
+	before, _ := filepath.Glob(archive.getPath("film/part*"))
+	runProgram(t, playheadPath, "seal", "--force", "-i", archive.identityFile, title, title)
+	after, _ := filepath.Glob(archive.getPath("film/part*"))
+	require.NotEmpty(t, after)
+	require.Equal(t, before, after)
 }

@@ -33,9 +33,32 @@ may supersede a title only once, or two copies that differ would do so for ever.
 | With it | 2.94-3.12 |
 | With the samples, on a worker's first claim of the title | 4.28-4.39 |
 
-Still open: copies on two workers that differ only outside the samples, and both predate the version, are noticed only if parts meet. Segments
+Still open: segments
 stored before entries had digests are covered by the samples alone, from the first play after the upgrade. After a `chmod`, a title's next
 segment waits for the comparison.
+
+## Workers with copies that differ
+
+Trusting the samples of an older copy mixed two contents in one version. Wrong guess: dropping that trust is enough. Two copies both pass a
+full comparison while only their equal blocks are encoded, and then each publishes a block in which they differ. These were compared on paper:
+
+| Option | Verdict |
+|---|---|
+| A digest of each whole copy | 40 GB on each machine before its first segment |
+| Gateways check each entry against their copy | Ready segments would need the source |
+| One worker confirms all entries | The least reading, but its failover needs an epoch in the store |
+| **A record that a version has several copies; then each publisher compares the new entries before and after its publish** | Chosen |
+
+One copy costs two look-ups for each publish, and S3, age files and chunks cost nothing. With several, each machine hashes all that is encoded
+of a title once, so a first segment of a mostly warm title is slow; `--trust-source-copies` restores the samples. Parts do not compare, since the
+joining worker does. Two differing publishes within one commit time both become visible, and the check after them supersedes the version.
+
+## Deleted chunks
+
+With `--manifests`, deleting a title from the archive left its manifest, which is all that gateways checked. They have no key, so they cannot read
+its chunk names. An empty listing of the directory `NAME` proves nothing: chunks can be elsewhere, and a poster can stay behind. Names in the age
+header would miss existing manifests. So the probe records the first and last chunk in the title's stored manifest, and the gateway's refresh adds
+one HEAD. The probe checks them too, because after a purge it succeeded from the worker's cache. One missing end is damage, not deletion.
 
 ## Subtitle files
 

@@ -58,3 +58,18 @@ chunks, so that is automatic only up to 0.5%, and `--check-keys` otherwise. `--c
 
 Keeping 8 MiB of a 64 MiB chunk made a viewer read it eight times. Raising the one block cache to hold four would cost every worker
 180 MiB, since an LRU always fills, so GCM titles have a cache of their own. The scheduler does not yet count a chunk read in a claim's cost.
+
+## Key rotation
+
+Rotation by `seal --force` rewrote every byte, gave a new version and deleted the archive's own chunks. Only the manifest is under the source key,
+but its revision is its ETag, and gateways cannot decrypt it. A revision from a hash of the payload would change every stored version once. S3 metadata
+does not exist in directories, and a second file is not atomic. `rekey` puts the previous revision in a stanza of the age header, where the header's
+MAC covers it and an edit with the stock tool drops it. Gateways send a GET of 1 KiB instead of a HEAD.
+
+The pattern for the chunks of `seal`, eight letters and five digits, also matched `segments-00001.age`. New names start with `playhead-`, and
+older ones are kept and reported.
+
+## Wrong key or damage
+
+GCM fails in the same way for both. Trying a second chunk alone would call a title whose chunks are all damaged a wrong key. So the first 256 bytes are also
+decrypted without authentication, tested for a repeated value and discarded: the key is wrong only if they look random and a second chunk fails.

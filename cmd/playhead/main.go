@@ -21,6 +21,7 @@ func main() {
 	cli.AddCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(), newExplainCommand(), newWarmCommand(), newPurgeCommand(), newVerifyCommand())
 	cli.AddCommandGroup(root, "Encrypt titles and control access:",
-		newKeygenCommand(), newSealCommand(), newManifestCommand(), newOnboardCommand(), newTokenCommand(), newCertsCommand())
+		newKeygenCommand(), newSealCommand(), newManifestCommand(), newOnboardCommand(), newRekeyCommand(),
+		newTokenCommand(), newCertsCommand())
 	os.Exit(cli.Execute(root))
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync"
 
 	"github.com/dustin/go-humanize"
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/credential/keyfile"
@@ -51,7 +49,8 @@ are skipped, so an interrupted run resumes.`,
 	flags.StringVar((*string)(&config.AssociatedData), "associated-data", "",
 		"associated data of each chunk, with {path}, {directory}, {file}, {index}, {index+1}, {index:be32} or {index:be64}")
 	flags.BoolVar(&config.AssumesComplete, "assume-complete", false, "accept titles whose first or last chunk could be missing")
-	flags.BoolVar(&config.ChecksAllKeys, "check-keys", false, "always read one AES chunk of each title, to check its key")
+	flags.BoolVar(&config.ChecksAllKeys, "check-keys", false,
+		"read one AES chunk of each title to check its key, and replace existing manifests with a wrong one")
 	flags.IntVar(&config.Parallelism, "parallel-titles", 16, "number of titles in progress")
 	command.MarkFlagsMutuallyExclusive("aes-keys", "title-keys", "key-command")
 	cobra.CheckErr(command.MarkFlagRequired("chunks"))
@@ -75,12 +74,15 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 	if config.Writer.Recipients, err = o.loadRecipients(); err != nil {
 		return err
 	}
+	if config.ManifestIdentities, err = sealed.LoadIdentities(o.identityFiles); err != nil {
+		return err
+	}
 	config.ShouldReplace = o.shouldReplace
 	return o.selectKeySource()
 }
 
 func (o *onboardOptions) selectKeySource() (err error) {
-	var keys onboard.Keys
+	keys := onboard.Keys{Identities: o.config.ManifestIdentities}
 	o.config.GetKeys = func(context.Context, string) (onboard.Keys, error) { return keys, nil }
 	switch {
 	case o.keyCommand != "":
@@ -101,27 +103,16 @@ func (o *onboardOptions) selectKeySource() (err error) {
 			return fmt.Errorf("--aes-keys: %w", err)
 		}
 	}
-	keys.Identities, err = sealed.LoadIdentities(o.identityFiles)
-	return err
+	return nil
 }
 
 func (o *onboardOptions) onboardArchive(command *cobra.Command) error {
 	archive := &objectstore.CountingStore{Store: o.config.Archive}
-	bar := newProgressBar(-1, "onboarding", progressbar.OptionSetItsString("titles"))
-	var mutex sync.Mutex
-	var counts [onboard.OutcomeCount]int
-	o.config.Archive, o.config.OnTitle = archive, func(directory string, outcome onboard.Outcome, err error) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if counts[outcome]++; err != nil {
-			_ = bar.Clear()
-			command.PrintErrf("%q: %v\n", directory, err)
-		}
-		_ = bar.Add(1)
-	}
-	err := closeProgressBar(bar, onboard.Run(command.Context(), o.config))
+	progress := newTally[onboard.Outcome](command, "onboarding", "titles")
+	o.config.Archive, o.config.OnTitle = archive, progress.record
+	counts, err := progress.counts, closeProgressBar(progress.bar, onboard.Run(command.Context(), o.config))
 	fmt.Fprintf(command.OutOrStdout(), "Titles: %d written, %d skipped, %d failed. Read %s of the archive.\n",
-		counts[onboard.Written]+counts[onboard.WrittenUnchecked], counts[onboard.Skipped], counts[onboard.Failed],
+		counts[onboard.Written]+counts[onboard.WrittenUnchecked], counts[onboard.Skipped], progress.failureCount,
 		humanize.Bytes(uint64(archive.ReadBytes.Load())))
 	if count := counts[onboard.WrittenUnchecked]; count > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "The AES keys of %d titles are checked only when they play, or by --check-keys.\n", count)
@@ -129,9 +120,9 @@ func (o *onboardOptions) onboardArchive(command *cobra.Command) error {
 	switch {
 	case err != nil:
 		return err
-	case counts[onboard.Failed] > 0:
-		return fmt.Errorf("%d titles failed: run the command again to retry them", counts[onboard.Failed])
-	case counts == [onboard.OutcomeCount]int{}:
+	case progress.failureCount > 0:
+		return fmt.Errorf("%d titles failed: run the command again to retry them", progress.failureCount)
+	case len(counts) == 0:
 		return fmt.Errorf("no directory below ARCHIVE has a file that matches --chunks %q", o.config.ChunkPattern)
 	}
 	return nil

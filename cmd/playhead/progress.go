@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
 	"golang.org/x/term"
 )
 
@@ -49,4 +51,34 @@ func (w progressLineWriter) Write(redraw []byte) (_ int, err error) {
 		_, err = fmt.Fprintf(w.output, "%s\n", line)
 	}
 	return len(redraw), err
+}
+
+// tally counts the outcomes of items that are processed concurrently, and prints each failure.
+type tally[Outcome comparable] struct {
+	command *cobra.Command
+	bar     *progressbar.ProgressBar
+
+	mutex        sync.Mutex
+	counts       map[Outcome]int
+	failureCount int
+}
+
+func newTally[Outcome comparable](command *cobra.Command, description, unit string) *tally[Outcome] {
+	return &tally[Outcome]{
+		command: command, bar: newProgressBar(-1, description, progressbar.OptionSetItsString(unit)), counts: map[Outcome]int{},
+	}
+}
+
+// record ignores outcome if err is set.
+func (t *tally[Outcome]) record(name string, outcome Outcome, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err != nil {
+		t.failureCount++
+		_ = t.bar.Clear()
+		t.command.PrintErrf("%q: %v\n", name, err)
+	} else {
+		t.counts[outcome]++
+	}
+	_ = t.bar.Add(1)
 }

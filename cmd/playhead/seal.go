@@ -36,8 +36,8 @@ with a manifest. The chunks of NAME.playhead go to the directory NAME.
 
 INPUT and OUTPUT are paths or s3:// URLs, and INPUT may be - for standard input.
 An INPUT file that is already sealed is decrypted in memory with --identity, so
-that it is sealed to the new recipients alone. With --force, the chunks of the
-replaced title are then deleted.`,
+that it is sealed to the new recipients alone. With --force, the chunks that
+seal wrote for the replaced title are then deleted.`,
 		Example: `  playhead seal --identity archive.key film.mp4 archive/film.mp4.age
   playhead seal --recipient age1... film.mp4 s3://archive/film.playhead`,
 		Args: cobra.ExactArgs(2),

@@ -10,7 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
-// writeChunkedTitle writes a title, and then deletes the chunks that it replaces, because the old keys open them.
+// writeChunkedTitle writes a title, and then deletes the chunks of earlier runs, because the old keys open them.
 // isResealed means that plaintext comes from the title itself. It returns the replaced chunks that it kept.
 func (o sealOptions) writeChunkedTitle(
 	ctx context.Context, writer sealed.Writer, name string, plaintext io.Reader, isResealed bool,
@@ -24,9 +24,10 @@ func (o sealOptions) writeChunkedTitle(
 		if err != nil {
 			return nil, err
 		}
-		var ownedNames []string
-		ownedNames, keptNames = title.ListChunkObjects()
-		obsoleteNames = slices.Compact(slices.Sorted(slices.Values(append(obsoleteNames, ownedNames...))))
+		keptNames = slices.DeleteFunc(title.ListChunkObjects(), func(name string) bool {
+			_, isObsolete := slices.BinarySearch(obsoleteNames, name)
+			return isObsolete
+		})
 	}
 	if err := writer.WriteChunkedTitle(ctx, name, plaintext, o.chunkBytes); err != nil {
 		return nil, err
@@ -45,15 +46,11 @@ func (o sealOptions) openChunkedTitle(ctx context.Context, writer sealed.Writer,
 	if err != nil {
 		return nil, err
 	}
-	object, err := writer.Store.Stat(ctx, name)
+	manifest, err := sealed.ReadManifestFile(ctx, writer.Store, name)
 	if err != nil {
 		return nil, err
 	}
-	manifestFile, err := sealed.OpenAgeFile(ctx, writer.Store, object, identities, sealed.AgeUnitBytes)
-	if err != nil {
-		return nil, err
-	}
-	return sealed.OpenChunkedTitle(ctx, manifestFile, sealed.MaxGCMChunkBytes)
+	return manifest.OpenTitle(ctx, writer.Store, identities, sealed.AgeUnitBytes, sealed.MaxGCMChunkBytes)
 }
 
 func isSameLocation(first, second string) bool {

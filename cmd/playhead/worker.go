@@ -33,8 +33,9 @@ const bytesPerSlot = 400 << 20
 
 type workerOptions struct {
 	contentFlags
-	slots, cores int
-	usesBFrames  bool
+	slots, cores       int
+	usesBFrames        bool
+	trustsSourceCopies bool
 
 	listen                   string
 	originalMaxBitsPerSecond uint32
@@ -78,6 +79,8 @@ func newWorkerCommand() *cobra.Command {
 		"highest peak bit/s at which a new title's video is offered without an encode (0: never)")
 	flags.BoolVar(&options.storesOnlyDigests, "original-digest-only", false,
 		"store only the digests of originals, whose segments then need the source and a worker")
+	flags.BoolVar(&options.trustsSourceCopies, "trust-source-copies", false,
+		"compare only samples of this machine's own copy of a plain file with those of other workers")
 	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", defaultCacheBytes,
 		"size of a worker's cache of source bytes")
@@ -111,6 +114,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	defer segmentEncoder.Close()
 	config := executor.Config{
 		Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store, StoresOnlyDigests: o.storesOnlyDigests,
+		TrustsOlderCopies: o.trustsSourceCopies,
 	}
 	if o.segmentKeys != nil {
 		config.Sealer = o.segmentKeys

@@ -24,7 +24,7 @@ func (g *Guard) TrackFile(title segment.TitleRef, file source.File) *File {
 	if !isStamped {
 		return &File{File: file}
 	}
-	g.startCheck(title, stamped)
+	g.startCheck(title, stamped, true)
 	return &File{
 		File: file, guard: g, title: title, stamped: stamped, hasher: blockHasher{readAt: file.ReadAt, fileBytes: file.Size()},
 	}
@@ -47,10 +47,19 @@ func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 // GetProvenance returns the provenance of everything read so far, or nil if nothing is
 // recorded. It fails unless the file matches the version, so it must precede each publish.
 func (f *File) GetProvenance(ctx context.Context) ([]byte, error) {
+	provenance, err := f.GetPartProvenance(ctx)
+	if err != nil || f.stamped == nil {
+		return nil, err
+	}
+	return provenance, f.guard.compareWithOtherCopies(ctx, f.title, f.stamped)
+}
+
+// GetPartProvenance is GetProvenance for output that another task publishes, after AdoptProvenance.
+func (f *File) GetPartProvenance(ctx context.Context) ([]byte, error) {
 	if f.stamped == nil {
 		return nil, nil
 	}
-	if err := f.guard.waitForCheck(ctx, f.title, f.stamped); err != nil {
+	if err := waitForCheck(ctx, f.title, f.guard.startCheck(f.title, f.stamped, true)); err != nil {
 		return nil, err
 	}
 	return f.hasher.encodeHashed(), f.stamped.CheckStamp(ctx)
@@ -76,8 +85,10 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 		return nil
 	}
 	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.
-	if current == nil || current.GetStamp() == f.stamped.GetStamp() {
+	if current == nil {
 		return nil
+	} else if current.GetStamp() == f.stamped.GetStamp() {
+		return f.guard.compareWithOtherCopies(ctx, f.title, f.stamped)
 	}
 	hasher := blockHasher{readAt: current.ReadUncached, fileBytes: current.Size()}
 	if isMatch, err := hasher.matchesProvenance(ctx, provenance); err != nil || isMatch {

@@ -55,8 +55,9 @@ type Config struct {
 	Store   Store
 	// Profile is the encoding profile of the title versions.
 	Profile string
-	// TrustsOlderCopies compares only samples of a copy that was on another machine before the version's
-	// first record. Workers set it, so that a cold seek never waits for a comparison of an unchanged file.
+	// TrustsOlderCopies compares only samples of a copy that was on another machine before the version's first record.
+	// That saves each such machine a read of all that others have encoded of the title. It is off because copies that
+	// differ elsewhere would mix in one version. Turn it on if they are verified by checksum: see journal/source-changes.md.
 	TrustsOlderCopies bool
 }
 
@@ -80,6 +81,7 @@ type Guard struct {
 	config      Config
 	hostName    string
 	accepted    *otter.Cache[copyKey, time.Time]
+	hashers     *otter.Cache[hasherKey, *blockHasher]
 	checks      singleflight.Group
 	comparisons *semaphore.Weighted
 }
@@ -89,7 +91,7 @@ func NewGuard(config Config) *Guard {
 	hostName, _ := os.Hostname() // Machines without a name count as one, and so compare more.
 	return &Guard{
 		config: config, hostName: hostName, comparisons: semaphore.NewWeighted(maxConcurrentComparisons),
-		accepted: otter.Must(&otter.Options[copyKey, time.Time]{MaximumSize: maxAcceptedCopies}),
+		accepted: otter.Must(&otter.Options[copyKey, time.Time]{MaximumSize: maxAcceptedCopies}), hashers: newHasherCache(),
 	}
 }
 
@@ -99,7 +101,7 @@ func (g *Guard) CheckTitle(ctx context.Context, title segment.TitleRef) error {
 	if file == nil {
 		return err
 	}
-	return g.waitForCheck(ctx, title, file)
+	return waitForCheck(ctx, title, g.startCheck(title, file, false))
 }
 
 // SupersedeVersion makes gateways move on to the next generation of title. It returns
@@ -123,8 +125,7 @@ func (g *Guard) openStamped(ctx context.Context, title segment.TitleRef) (source
 	return inspector.OpenStamped(ctx, name, title.GetSourceRevision())
 }
 
-func (g *Guard) waitForCheck(ctx context.Context, title segment.TitleRef, file source.StampedFile) error {
-	results := g.startCheck(title, file)
+func waitForCheck(ctx context.Context, title segment.TitleRef, results <-chan singleflight.Result) error {
 	if results == nil {
 		return nil
 	}
@@ -138,7 +139,7 @@ func (g *Guard) waitForCheck(ctx context.Context, title segment.TitleRef, file s
 
 // startCheck returns nil if file is already accepted. A check outlives the task
 // that started it, because a long comparison would otherwise never end.
-func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile) <-chan singleflight.Result {
+func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, isPublisher bool) <-chan singleflight.Result {
 	key := copyKey{title.TitleVersion, file.GetStamp()}
 	if acceptedAt, _ := g.accepted.GetIfPresent(key); time.Since(acceptedAt) < acceptanceLifetime {
 		return nil
@@ -146,7 +147,7 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile) <-ch
 	return g.checks.DoChan(fmt.Sprint(key), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 		defer cancel()
-		isMatch, err := g.checkCopy(ctx, title, file)
+		isMatch, err := g.checkCopy(ctx, title, file, isPublisher)
 		if err != nil {
 			return nil, err
 		} else if !isMatch {
@@ -157,7 +158,9 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile) <-ch
 	})
 }
 
-func (g *Guard) checkCopy(ctx context.Context, title segment.TitleRef, file source.StampedFile) (isMatch bool, err error) {
+func (g *Guard) checkCopy(
+	ctx context.Context, title segment.TitleRef, file source.StampedFile, isPublisher bool,
+) (isMatch bool, err error) {
 	own := copyRecord{Format: recordFormat, Stamp: file.GetStamp(), HostName: g.hostName, RecordedAt: time.Now()}
 	if own.SampleDigest, err = hashSamples(ctx, file); err != nil {
 		return false, err
@@ -176,6 +179,9 @@ func (g *Guard) checkCopy(ctx context.Context, title segment.TitleRef, file sour
 	if own.Stamp == first.Stamp || isOlderCopy && g.config.TrustsOlderCopies {
 		return true, nil
 	}
+	if isPublisher && (own.HostName != first.HostName || own.Stamp.Inode != first.Stamp.Inode) {
+		return true, g.recordSeveralCopies(ctx, title, own) // Each publish then compares.
+	}
 	ownKey := title.Key(segment.TrackSourceCopies, 1+uint32(xxhash.Sum64(formatStamp(own.Stamp))%recordIndexCount))
 	if recorded, err := g.readRecord(ctx, ownKey); err == nil && recorded.Stamp == own.Stamp {
 		return true, nil
@@ -184,27 +190,6 @@ func (g *Guard) checkCopy(ctx context.Context, title segment.TitleRef, file sour
 		return false, err
 	}
 	return true, g.publishRecord(ctx, ownKey, own)
-}
-
-func (g *Guard) compareWithEntries(ctx context.Context, title segment.TitleRef, file source.StampedFile) (bool, error) {
-	if err := g.comparisons.Acquire(ctx, 1); err != nil {
-		return false, err
-	}
-	defer g.comparisons.Release(1)
-	entries, err := g.config.Store.ListEntries(ctx, title.ID)
-	if err != nil {
-		return false, fmt.Errorf("list the stored segments of title %s: %w", title.ID, err)
-	}
-	hasher := blockHasher{readAt: file.ReadUncached, fileBytes: file.Size()}
-	for _, entry := range entries {
-		if entry.Key.Title != title.TitleVersion || len(entry.Provenance) == 0 {
-			continue
-		}
-		if isMatch, err := hasher.matchesProvenance(ctx, entry.Provenance); err != nil || !isMatch {
-			return false, err
-		}
-	}
-	return true, nil
 }
 
 // rejectCopy supersedes title, whose content differs from the copy with stamp. Each copy

@@ -79,7 +79,7 @@ func newMachines(t *testing.T) (first, second *machine) {
 		directory := t.TempDir()
 		catalog, err := archive.Open(archive.Config{Location: directory})
 		require.NoError(t, err)
-		guard := NewGuard(Config{Catalog: catalog, Store: store, Profile: profile, TrustsOlderCopies: true})
+		guard := NewGuard(Config{Catalog: catalog, Store: store, Profile: profile})
 		guard.hostName = hostName
 		created := &machine{T: t, path: filepath.Join(directory, titleName), store: store, guard: guard}
 		created.writeFile()
@@ -167,8 +167,35 @@ func TestChmodCostsOneComparisonForAllNodes(t *testing.T) {
 	require.Equal(t, 1, worker.store.listCount)
 }
 
-func TestWorkerComparesOnlySamplesOfAnOlderCopy(t *testing.T) {
+func TestCopiesThatDifferOutsideTheSamplesNeverMix(t *testing.T) {
+	for _, isFirstEarlier := range []bool{true, false} {
+		earlier, later := newMachines(t)
+		later.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
+		time.Sleep(clockMargin)
+		require.NoError(t, earlier.encodeSegment(0, 1))
+		require.NoError(t, later.encodeSegment(0, 2))
+		if !isFirstEarlier {
+			earlier, later = later, earlier
+		}
+		require.NoError(t, earlier.encodeSegment(0, 4))
+		later.requireSuperseded(0, later.encodeSegment(0, 5))
+		require.NotContains(t, later.store.contents, later.getTitle(0).Key(segment.Track360p, 5))
+	}
+}
+
+func TestConcurrentPublishesOfDifferentCopiesSupersede(t *testing.T) {
 	first, second := newMachines(t)
+	second.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
+	paused := first.readBlock(0, 4)
+	provenance, err := paused.GetProvenance(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, second.encodeSegment(0, 5))
+	first.requireSuperseded(0, first.publishSegment(paused, 4, provenance))
+}
+
+func TestTrustedOlderCopyIsOnlySampled(t *testing.T) {
+	first, second := newMachines(t)
+	second.guard.config.TrustsOlderCopies = true
 	_, diverged := newMachines(t)
 	diverged.store, diverged.guard.config.Store = first.store, first.store
 	diverged.writeFile(blockCount * blockBytes / (sampleCount + 1))
@@ -226,22 +253,22 @@ func TestPartsOfDifferentContentsAreNotJoined(t *testing.T) {
 	require.Equal(t, problem.SourceUnavailable, problem.GetCode(adoptPart(file, 2)))
 }
 
-func TestEvidenceRoundTrips(t *testing.T) {
+func TestReadSetRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		expected := evidence{digest: rapid.Uint64().Draw(t, "digest")}
+		expected := readSet{digest: rapid.Uint64().Draw(t, "digest")}
 		for _, index := range rapid.SliceOf(rapid.Uint32Max(999)).Draw(t, "blocks") {
 			expected.blocks.Add(index)
 		}
-		actual, err := decodeEvidence(expected.encode(), 1000*blockBytes)
+		actual, err := decodeReadSet(expected.encode(), 1000*blockBytes)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})
 }
 
-func FuzzDecodeEvidence(f *testing.F) {
-	f.Add(evidence{blocks: segment.IndexSet{{Start: 1, End: 3}}}.encode())
+func FuzzDecodeReadSet(f *testing.F) {
+	f.Add(readSet{blocks: segment.IndexSet{{Start: 1, End: 3}}}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		decoded, _ := decodeEvidence(encoded, blockCount*blockBytes)
+		decoded, _ := decodeReadSet(encoded, blockCount*blockBytes)
 		for _, blocks := range decoded.blocks {
 			require.LessOrEqual(t, int(blocks.End), blockCount)
 		}

@@ -21,6 +21,8 @@ type Origin struct {
 	Generation      uint32    `json:"generation,omitempty"`
 	SidecarRevision string    `json:"sidecar_revision,omitempty"`
 	ProbedAt        time.Time `json:"probed_at"`
+	// EndChunks is the result of source.ChunkInspector.FindEndChunks, for gateways, which cannot decrypt a chunk manifest.
+	EndChunks []string `json:"end_chunks,omitempty"`
 }
 
 // GetSidecarRevision returns the revision of the sidecars in the manifest's tracks, which is empty if there are none.

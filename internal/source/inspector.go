@@ -14,6 +14,14 @@ type Inspector interface {
 	OpenStamped(ctx context.Context, name, revision string) (StampedFile, error)
 }
 
+// ChunkInspector is a Catalog with titles that consist of several objects.
+type ChunkInspector interface {
+	// FindEndChunks returns the object names of the first and the last chunk of a title, or none if it is one object.
+	FindEndChunks(ctx context.Context, name, revision string) ([]string, error)
+	// CheckChunksExist fails with problem.TitleNotFound if all the chunks of FindEndChunks are missing. It needs no key.
+	CheckChunksExist(ctx context.Context, chunkNames []string) error
+}
+
 // Stamp identifies one state of one copy of a file. Every write changes it, but so do chmod and ln.
 type Stamp struct {
 	Inode uint64 `json:"inode"`

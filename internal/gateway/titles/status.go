@@ -30,6 +30,7 @@ type sourceStatus struct {
 	// notFoundErr is set instead if the source was reachable and lacked the title.
 	notFoundErr                    error
 	isEncrypted, isEncryptionKnown bool
+	chunks                         endChunks
 }
 
 func (s sourceStatus) hasTitle() bool { return s.title.ID != "" }
@@ -108,8 +109,14 @@ func (r *Resolver) loadStatus(ctx context.Context, id string, previous sourceSta
 		status.isEncrypted, err = isEncrypted()
 		status.isEncryptionKnown = err == nil
 	}
-	r.startAudit(status, false)
-	return status, nil
+	status.chunks, err = r.checkEndChunks(ctx, status.title, previous.chunks)
+	if problem.GetCode(err) == problem.TitleNotFound {
+		r.startAudit(status, true)
+		return sourceStatus{notFoundErr: err, chunks: status.chunks}, nil
+	} else if err == nil {
+		r.startAudit(status, false)
+	}
+	return status, err
 }
 
 // startAudit brings what the store says about the title's current version up to date

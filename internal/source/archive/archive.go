@@ -133,7 +133,7 @@ func (c *Catalog) GetRevision(ctx context.Context, name string) (string, error) 
 	if err := checkTitleName(name); err != nil {
 		return "", err
 	}
-	object, err := c.store.Stat(ctx, name)
+	object, err := sealed.StatTitle(ctx, c.store, name)
 	return object.Revision, err
 }
 
@@ -142,7 +142,14 @@ func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File,
 	if err := checkTitleName(name); err != nil {
 		return nil, err
 	}
-	object, err := objectstore.StatRevision(ctx, c.store, objectstore.Object{Name: name, Revision: revision})
+	object := objectstore.Object{Name: name, Revision: revision}
+	if sealed.IsManifestName(name) {
+		if cached, isCached := c.files.GetIfPresent(object); isCached {
+			return cached, sealed.CheckTitleRevision(ctx, c.store, object)
+		}
+		return c.loadFile(ctx, object)
+	}
+	object, err := objectstore.StatRevision(ctx, c.store, object)
 	if err != nil {
 		return nil, err
 	}

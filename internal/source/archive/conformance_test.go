@@ -20,7 +20,7 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"RandomRanges": testRandomRanges, "BoundarySizes": testBoundarySizes, "ReadsOnlyNeededBytes": testReadsOnlyNeededBytes,
 	"Replacement": testReplacement, "DamagedAgeFile": testDamagedAgeFile, "ChunkDefects": testChunkDefects,
 	"ExistingChunks": testExistingChunks, "IdentityRotation": testIdentityRotation, "Listing": testListing,
-	"Sidecars":        testSidecars,
+	"Sidecars": testSidecars, "Rekey": testRekey,
 	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted,
 }
 

@@ -28,7 +28,7 @@ type file struct {
 
 // OpenObject opens the current revision of any object, even one that is not a title.
 func (c *Catalog) OpenObject(ctx context.Context, name string) (source.File, error) {
-	object, err := c.store.Stat(ctx, name)
+	object, err := sealed.StatTitle(ctx, c.store, name)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +47,9 @@ func (c *Catalog) newPlainFile(object objectstore.Object) *file {
 }
 
 func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*file, error) {
+	if sealed.IsManifestName(object.Name) {
+		return c.openChunkedTitle(ctx, object)
+	}
 	opened, store := c.newPlainFile(object), prefetchTail(ctx, c.store, object)
 	defer store.releaseTail()
 	ageFile, err := sealed.OpenAgeFile(ctx, store, object, c.identities, c.blockBytes)
@@ -56,16 +59,23 @@ func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*fil
 		return nil, err
 	}
 	opened.Content, opened.identityID = ageFile, ageFile.Identity.GetID()
-	if sealed.IsManifestName(object.Name) {
-		title, err := sealed.OpenChunkedTitle(ctx, ageFile, c.gcmBlockBytes)
-		if err != nil {
-			return nil, err
-		}
-		if opened.Content = title; title.HasGCMChunks() {
-			opened.cache = c.gcmChunks
-		}
-		opened.memoryBytes += uint32(ageFile.Size())
+	return opened, nil
+}
+
+func (c *Catalog) openChunkedTitle(ctx context.Context, object objectstore.Object) (*file, error) {
+	manifest, err := sealed.ReadManifestFile(ctx, c.store, object.Name)
+	if err := objectstore.CheckRevision(object, manifest.Object, err); err != nil {
+		return nil, err
 	}
+	title, err := manifest.OpenTitle(ctx, c.store, c.identities, c.blockBytes, c.gcmBlockBytes)
+	if err != nil {
+		return nil, err
+	}
+	opened := c.newPlainFile(object)
+	if opened.Content, opened.identityID = title, title.Identity.GetID(); title.HasGCMChunks() {
+		opened.cache = c.gcmChunks
+	}
+	opened.memoryBytes += uint32(manifest.Object.Size)
 	return opened, nil
 }
 

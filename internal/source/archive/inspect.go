@@ -6,9 +6,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
@@ -24,6 +26,29 @@ func (c *Catalog) IsEncrypted(ctx context.Context, name string) (bool, error) {
 	}
 	head, err := objectstore.ReadBytes(ctx, c.store, objectstore.Object{Name: name}, 0, int64(len(objectstore.AgeMagic)))
 	return string(head) == objectstore.AgeMagic, err
+}
+
+// FindEndChunks implements source.ChunkInspector.
+func (c *Catalog) FindEndChunks(ctx context.Context, name, revision string) ([]string, error) {
+	if err := checkTitleName(name); err != nil || !sealed.IsManifestName(name) {
+		return nil, err
+	}
+	opened, err := c.loadFile(ctx, objectstore.Object{Name: name, Revision: revision})
+	if err != nil {
+		return nil, err
+	}
+	names := opened.Content.(*sealed.ChunkedTitle).ListChunkObjects()
+	return slices.Compact([]string{names[0], names[len(names)-1]}), nil
+}
+
+// CheckChunksExist implements source.ChunkInspector.
+func (c *Catalog) CheckChunksExist(ctx context.Context, chunkNames []string) (err error) {
+	for _, name := range chunkNames {
+		if _, err = c.store.Stat(ctx, name); problem.GetCode(err) != problem.TitleNotFound {
+			break
+		}
+	}
+	return err
 }
 
 // OpenStamped implements source.Inspector.

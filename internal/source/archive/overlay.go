@@ -23,11 +23,11 @@ func (o manifestOverlay) Stat(ctx context.Context, name string) (objectstore.Obj
 	return o.Store.Stat(ctx, name)
 }
 
-func (o manifestOverlay) ReadRange(ctx context.Context, object objectstore.Object, buffer []byte, offset int64) error {
-	if sealed.IsManifestName(object.Name) {
-		if _, err := o.manifests.Stat(ctx, object.Name); problem.GetCode(err) != problem.TitleNotFound {
-			return o.manifests.ReadRange(ctx, object, buffer, offset)
+func (o manifestOverlay) ReadHead(ctx context.Context, name string, maxBytes int64) (objectstore.Object, []byte, error) {
+	if sealed.IsManifestName(name) {
+		if object, head, err := o.manifests.ReadHead(ctx, name, maxBytes); problem.GetCode(err) != problem.TitleNotFound {
+			return object, head, err
 		}
 	}
-	return o.Store.ReadRange(ctx, object, buffer, offset)
+	return o.Store.ReadHead(ctx, name, maxBytes)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // tailStore reads the end of an encrypted object while its header is being read. Opening
-// it needs the last unit, or all of a chunk manifest, which saves one or two round trips.
+// it needs the last unit, so this saves a round trip.
 type tailStore struct {
 	objectstore.Store
 	object objectstore.Object
@@ -20,9 +20,6 @@ type tailStore struct {
 
 func prefetchTail(ctx context.Context, store objectstore.Store, object objectstore.Object) *tailStore {
 	length := min(object.Size, 2*sealed.AgeUnitBytes)
-	if sealed.IsManifestName(object.Name) && object.Size <= sealed.MaxManifestBytes {
-		length = object.Size
-	}
 	s := &tailStore{Store: store, object: object, offset: object.Size - length}
 	if store.IsRemote() && sealed.IsEncryptedName(object.Name) {
 		readTail := sync.OnceValues(func() ([]byte, error) { return objectstore.ReadBytes(ctx, store, object, s.offset, length) })

@@ -19,3 +19,10 @@ func (s *CountingStore) ReadRange(ctx context.Context, object Object, buffer []b
 	}
 	return err
 }
+
+// ReadHead implements Store.
+func (s *CountingStore) ReadHead(ctx context.Context, name string, maxBytes int64) (Object, []byte, error) {
+	object, head, err := s.Store.ReadHead(ctx, name, maxBytes)
+	s.ReadBytes.Add(int64(len(head)))
+	return object, head, err
+}

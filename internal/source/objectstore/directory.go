@@ -33,7 +33,7 @@ var errNotRegular = errors.New("it is not a regular file")
 type directoryStore struct {
 	Config
 	listings *otter.Cache[listingKey, listing]
-	// mountedRoot is the directory that Location named when a file was last found in it.
+	// mountedRoot is the directory that Location named when it was last seen with an entry.
 	mountedRoot atomic.Pointer[fs.FileInfo]
 }
 
@@ -42,13 +42,21 @@ type sourceRoot struct{ *os.Root }
 
 func (*directoryStore) IsRemote() bool { return false }
 
-func (s *directoryStore) Stat(_ context.Context, name string) (object Object, err error) {
+func (s *directoryStore) Stat(ctx context.Context, name string) (Object, error) {
+	object, _, err := s.ReadHead(ctx, name, 0)
+	return object, err
+}
+
+func (s *directoryStore) ReadHead(_ context.Context, name string, maxBytes int64) (object Object, head []byte, err error) {
 	err = s.useFile(Object{Name: name}, func(root sourceRoot, file *os.File) (err error) {
 		s.recordMountedRoot(root)
-		object, err = s.describeFile(file, name)
+		if object, err = s.describeFile(file, name); err == nil {
+			head = make([]byte, min(object.Size, maxBytes))
+			_, err = file.ReadAt(head, 0)
+		}
 		return err
 	})
-	return object, err
+	return object, head, err
 }
 
 // ReadRange checks the revision after the read. A write updates the file's times

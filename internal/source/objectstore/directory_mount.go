@@ -24,7 +24,7 @@ func (s *directoryStore) openRoot() (sourceRoot, error) {
 	return sourceRoot{root}, nil
 }
 
-// recordMountedRoot remembers that root holds a file.
+// recordMountedRoot remembers that root is not empty.
 func (s *directoryStore) recordMountedRoot(root sourceRoot) {
 	if info, err := root.Stat("."); err == nil {
 		s.mountedRoot.Store(&info)
@@ -44,6 +44,7 @@ func (s *directoryStore) checkMounted(root sourceRoot, name string) error {
 	defer directory.Close()
 	switch {
 	case s.MayBeEmpty, !isEmptyDirectory(directory):
+		s.recordMountedRoot(root)
 		return nil
 	case parent == "." && !s.isMountedRoot(directory):
 		return problem.Errorf(problem.SourceUnavailable, "the source directory is empty, so it counts as not mounted")

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,34 @@ func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
 		}
 		return Object{Name: name, Size: info.Size, Revision: info.ETag}, err
 	})
+}
+
+func (s *s3Store) ReadHead(ctx context.Context, name string, maxBytes int64) (Object, []byte, error) {
+	type response struct {
+		object Object
+		head   []byte
+	}
+	var options minio.GetObjectOptions
+	options.Set("Range", fmt.Sprintf("bytes=0-%d", maxBytes-1))
+	result, err := retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client minio.Core) (response, error) {
+		body, info, header, err := client.GetObject(ctx, s.bucket, s.prefix+name, options)
+		if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			return response{}, nil
+		} else if err != nil {
+			return response{}, err
+		}
+		defer body.Close()
+		if _, size, isRange := strings.Cut(header.Get("Content-Range"), "/"); isRange {
+			info.Size, _ = strconv.ParseInt(size, 10, 64)
+		}
+		head := make([]byte, min(max(info.Size, 0), maxBytes))
+		_, err = io.ReadFull(body, head)
+		return response{Object{Name: name, Size: info.Size, Revision: info.ETag}, head}, err
+	})
+	if err == nil && result.object.Revision == "" { // It is an empty object, or a directory.
+		result.object, err = s.Stat(ctx, name)
+	}
+	return result.object, result.head, err
 }
 
 // ReadRange checks the response headers too, because some servers ignore If-Match or Range.
@@ -210,7 +239,7 @@ func (s *s3Store) convertError(object Object, err error) error {
 	case response.Code == "InvalidObjectState":
 		return backoff.Permanent(problem.Errorf(problem.SourceArchived,
 			"%q is in an archive storage class: restore it in S3 first (InvalidObjectState)", object.Name))
-	case response.Code == minio.AccessDenied && s.environment.credentials == nil:
+	case response.Code == minio.AccessDenied && s.environment.credentials.isAnonymous():
 		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
 			"read %q from S3 without credentials: %s: %w", object.Name, response.Code, fs.ErrPermission))
 	case response.Code == minio.AccessDenied:

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -48,7 +49,7 @@ type s3Clients struct {
 func (s *s3Store) selectRegion(region string) (err error) {
 	newClient := func(maxAttempts int) (*minio.Client, error) {
 		return minio.New(s.environment.endpoint.Host, &minio.Options{
-			Creds: s.environment.credentials, Region: region, Secure: s.environment.endpoint.Scheme == "https",
+			Creds: credentials.New(s.environment.credentials), Region: region, Secure: s.environment.endpoint.Scheme == "https",
 			Transport: s.transport, MaxRetries: maxAttempts,
 		})
 	}

@@ -210,3 +210,26 @@ func TestBrokenCredentialsNeverBecomeAnonymous(t *testing.T) {
 		require.Nil(t, authorization.Load(), test.value)
 	}
 }
+
+func TestRotatedProfileFilesAreReadAgain(t *testing.T) {
+	for variable := range listProfileFiles() {
+		authorization, path := startCredentialMock(t), filepath.Join(t.TempDir(), "profiles")
+		t.Setenv(variable, path)
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		store := openMockStore(t)
+		const profile = "[default]\naws_secret_access_key = secret\naws_access_key_id = "
+		for _, step := range []struct{ text, expected string }{
+			{"", "^$"},
+			{profile + "KEY1", "=KEY1/"},
+			{profile + "KEY2", "=KEY2/"},
+			{"", "=KEY2/"},
+			{"[default]\naws_access_key_id = PARTIAL", "=KEY2/"},
+			{profile + "KEY3", "=KEY3/"},
+		} {
+			require.NoError(t, os.WriteFile(path, []byte(step.text), 0o600))
+			_, err := store.Stat(t.Context(), "film.mp4")
+			require.NoError(t, err)
+			require.Regexp(t, step.expected, authorization.Load(), variable)
+		}
+	}
+}

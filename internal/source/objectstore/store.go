@@ -21,10 +21,11 @@ import (
 // concurrent use. Read errors carry a problem.Code and no absolute path, and
 // transient failures have already been retried.
 type Store interface {
+	RangeReader
 	// Stat returns the current revision of an object, or problem.TitleNotFound.
 	Stat(ctx context.Context, name string) (Object, error)
-	// ReadRange fills buffer with the bytes at offset. If object.Revision is set, it fails as StatRevision does.
-	ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error
+	// ReadHead is Stat, and also returns the first maxBytes of that revision, in one round trip.
+	ReadHead(ctx context.Context, name string, maxBytes int64) (Object, []byte, error)
 	// ListDirectory yields the entries of directory ("" for the root) that follow
 	// after, which is zero or an entry yielded earlier. Its cost follows the
 	// number of entries consumed. A missing directory is empty.
@@ -39,6 +40,12 @@ type Store interface {
 	Delete(ctx context.Context, name string) error
 	// IsRemote reports whether each call costs a network round trip.
 	IsRemote() bool
+}
+
+// RangeReader is the part of a Store that reads known objects.
+type RangeReader interface {
+	// ReadRange fills buffer with the bytes at offset. If object.Revision is set, it fails as StatRevision does.
+	ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error
 }
 
 // Object identifies one revision of an object.
@@ -65,6 +72,11 @@ type Entry struct {
 
 // IsDirectory reports whether the entry is a subdirectory.
 func (e Entry) IsDirectory() bool { return strings.HasSuffix(e.Name, "/") }
+
+// IsHidden reports whether the entry is neither a title nor a part of one.
+func (e Entry) IsHidden() bool {
+	return strings.HasPrefix(e.Name, ".") || strings.Trim(e.Name, "/") == ""
+}
 
 // Config selects a store.
 type Config struct {
@@ -119,7 +131,7 @@ func OpenExisting(location string) (Store, error) {
 }
 
 // ReadBytes returns length bytes of object at offset.
-func ReadBytes(ctx context.Context, store Store, object Object, offset, length int64) ([]byte, error) {
+func ReadBytes(ctx context.Context, store RangeReader, object Object, offset, length int64) ([]byte, error) {
 	if length == 0 {
 		return nil, nil
 	}
@@ -127,14 +139,19 @@ func ReadBytes(ctx context.Context, store Store, object Object, offset, length i
 	return buffer, store.ReadRange(ctx, object, buffer, offset)
 }
 
-// StatRevision is Store.Stat for one revision. It fails with problem.VersionGone if the object
-// has another, and with problem.SourceUnavailable if it is missing or lacks the expected stamp.
+// StatRevision is Store.Stat for one revision. It fails as CheckRevision does.
 func StatRevision(ctx context.Context, store Store, expected Object) (Object, error) {
 	current, err := store.Stat(ctx, expected.Name)
-	if problem.GetCode(err) == problem.TitleNotFound {
-		err = newMissingError(expected)
+	return current, CheckRevision(expected, current, err)
+}
+
+// CheckRevision takes the results of Store.Stat. It fails with problem.VersionGone if current has another revision
+// than expected, and with problem.SourceUnavailable if it is missing or lacks the expected stamp.
+func CheckRevision(expected, current Object, statErr error) error {
+	if problem.GetCode(statErr) == problem.TitleNotFound {
+		return newMissingError(expected)
 	}
-	return current, cmp.Or(err, checkUnchanged(expected, current))
+	return cmp.Or(statErr, checkUnchanged(expected, current))
 }
 
 func checkUnchanged(expected, current Object) error {

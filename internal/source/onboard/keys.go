@@ -1,6 +1,7 @@
 package onboard
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/csv"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"regexp"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -50,12 +52,26 @@ func (k *Keys) selectAESKey(index, chunkCount int) ([]byte, error) {
 // KeyTable holds the keys of each title.
 type KeyTable map[string]Keys
 
-// ReadKeyTable reads CSV records of a title's directory and its keys. The first record may be a header.
+// delimiterPattern finds the delimiter before the first key. Spreadsheets save semicolons in some locales, or tabs.
+var delimiterPattern = regexp.MustCompile(
+	`([,;\t]) *"? *(?:[0-9a-fA-F]{64}|[A-Za-z0-9+/]{43}=|AGE-SECRET-KEY-[0-9A-Z-]+) *"? *(?:[,;\t\r\n]|$)`)
+
+// delimiterSearchBytes holds a header and the first record.
+const delimiterSearchBytes = 64 << 10
+
+// ReadKeyTable reads CSV records of a title's directory and its keys. Records before the first key are headers.
 func ReadKeyTable(input io.Reader) (KeyTable, error) {
-	reader := csv.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), delimiterSearchBytes)
+	head, _ := text.Peek(delimiterSearchBytes)
+	match := delimiterPattern.FindSubmatch(head)
+	if match == nil {
+		return nil, errors.New("expected records of a directory and a key, separated by a comma, a semicolon or a tab")
+	}
+	reader := csv.NewReader(text)
+	reader.Comma = rune(match[1][0])
 	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, true
 	table := KeyTable{}
-	for isFirst := true; ; isFirst = false {
+	for hasKey := false; ; {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return table, nil
@@ -65,12 +81,12 @@ func ReadKeyTable(input io.Reader) (KeyTable, error) {
 		directory := normalizeDirectory(record[0])
 		keys := table[directory]
 		for _, field := range record[1:] {
-			if err := keys.addKey(field); err != nil && !isFirst && strings.TrimSpace(field) != "" {
+			if err := keys.addKey(field); err != nil && hasKey && strings.TrimSpace(field) != "" {
 				line, _ := reader.FieldPos(0)
 				return nil, fmt.Errorf("line %d: %w", line, err)
 			}
 		}
-		table[directory] = keys
+		table[directory], hasKey = keys, hasKey || len(keys.AESKeys)+len(keys.Identities) > 0
 	}
 }
 

@@ -2,14 +2,12 @@
 package onboard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,7 +34,6 @@ const (
 	// Skipped means that the title already had a manifest.
 	Skipped
 	Failed
-	OutcomeCount
 )
 
 // Config configures Run.
@@ -51,18 +48,15 @@ type Config struct {
 	AssociatedData Template
 	// AssumesComplete accepts titles whose chunks do not show that the first and the last are present.
 	AssumesComplete bool
-	// ChecksAllKeys reads one GCM chunk of each title, whatever its size.
-	ChecksAllKeys bool
-	ShouldReplace bool
+	// ChecksAllKeys reads one GCM chunk of each title, whatever its size. It also checks existing
+	// manifests, which ManifestIdentities open, and replaces those with a wrong key.
+	ChecksAllKeys      bool
+	ManifestIdentities []sealed.Identity
+	ShouldReplace      bool
 	// Parallelism is the number of directories in progress, at least 1.
 	Parallelism int
 	// OnTitle is called concurrently. err is set if outcome is Failed.
 	OnTitle func(directory string, outcome Outcome, err error)
-}
-
-type walk struct {
-	Config
-	visits errgroup.Group
 }
 
 // Run visits the whole archive. A title that fails does not stop it.
@@ -70,52 +64,59 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := path.Match(config.ChunkPattern, ""); err != nil {
 		return fmt.Errorf("chunk pattern %q: %w", config.ChunkPattern, err)
 	}
-	w := &walk{Config: config}
-	w.visits.SetLimit(config.Parallelism - 1)
-	w.visitDirectory(ctx, "")
-	return cmp.Or(w.visits.Wait(), ctx.Err())
+	return objectstore.Walk(ctx, config.Parallelism, func(directory string) []string {
+		subdirectories, err := config.onboardDirectory(ctx, directory)
+		if err != nil && ctx.Err() == nil {
+			config.OnTitle(directory, Failed, err)
+		}
+		return subdirectories
+	})
 }
 
-func (w *walk) visitDirectory(ctx context.Context, directory string) {
-	if err := w.onboardDirectory(ctx, directory); err != nil && ctx.Err() == nil {
-		w.OnTitle(directory, Failed, err)
-	}
-}
-
-func (w *walk) onboardDirectory(ctx context.Context, directory string) error {
-	if directory != "" && !w.ShouldReplace {
-		if _, err := w.Writer.Store.Stat(ctx, directory+sealed.ManifestExtension); err == nil {
-			w.OnTitle(directory, Skipped, nil)
-			return nil
-		} else if problem.GetCode(err) != problem.TitleNotFound {
-			return err
+func (c *Config) onboardDirectory(ctx context.Context, directory string) (subdirectories []string, _ error) {
+	if directory != "" && !c.ShouldReplace {
+		if isKept, err := c.checkManifest(ctx, directory+sealed.ManifestExtension); err != nil {
+			return nil, err
+		} else if isKept {
+			c.OnTitle(directory, Skipped, nil)
+			return nil, nil
 		}
 	}
-	sizeByName, subdirectories, err := w.listDirectory(ctx, directory)
+	sizeByName, subdirectories, err := c.listDirectory(ctx, directory)
+	if len(sizeByName) > 0 && directory != "" {
+		return nil, c.writeManifest(ctx, directory, sizeByName)
+	}
+	return subdirectories, err
+}
+
+// checkManifest reports whether the manifest exists and needs no replacement.
+func (c *Config) checkManifest(ctx context.Context, name string) (isKept bool, _ error) {
+	if _, err := c.Writer.Store.Stat(ctx, name); problem.GetCode(err) == problem.TitleNotFound {
+		return false, nil
+	} else if err != nil || !c.ChecksAllKeys {
+		return true, err
+	}
+	manifest, err := sealed.ReadManifestFile(ctx, c.Writer.Store, name)
 	if err != nil {
-		return err
-	} else if len(sizeByName) > 0 && directory != "" {
-		return w.writeManifest(ctx, directory, sizeByName)
+		return true, err
 	}
-	for _, subdirectory := range subdirectories {
-		visit := func() error {
-			w.visitDirectory(ctx, subdirectory)
-			return ctx.Err()
-		}
-		if !w.visits.TryGo(visit) && visit() != nil {
-			break
-		}
+	title, err := manifest.OpenTitle(ctx, c.Archive, c.ManifestIdentities, sealed.AgeUnitBytes, sealed.MaxGCMChunkBytes)
+	if err != nil {
+		return true, err
 	}
-	return nil
+	if err := title.CheckKeys(ctx); problem.GetCode(err) != problem.WrongKey {
+		return true, err
+	}
+	return false, nil
 }
 
-func (w *walk) listDirectory(ctx context.Context, directory string) (sizes map[string]int64, subdirectories []string, _ error) {
+func (c *Config) listDirectory(ctx context.Context, directory string) (sizes map[string]int64, subdirectories []string, _ error) {
 	sizes = map[string]int64{}
-	for entry, err := range w.Archive.ListDirectory(ctx, directory, objectstore.Entry{}) {
-		switch isChunk, _ := path.Match(w.ChunkPattern, entry.Name); {
+	for entry, err := range c.Archive.ListDirectory(ctx, directory, objectstore.Entry{}) {
+		switch isChunk, _ := path.Match(c.ChunkPattern, entry.Name); {
 		case err != nil:
 			return nil, nil, err
-		case strings.HasPrefix(entry.Name, ".") || strings.Trim(entry.Name, "/") == "":
+		case entry.IsHidden():
 		case entry.IsDirectory():
 			subdirectories = append(subdirectories, path.Join(directory, entry.Name))
 		case isChunk && !sealed.IsManifestName(entry.Name):
@@ -125,12 +126,12 @@ func (w *walk) listDirectory(ctx context.Context, directory string) (sizes map[s
 	return sizes, subdirectories, nil
 }
 
-func (w *walk) writeManifest(ctx context.Context, directory string, sizeByName map[string]int64) error {
+func (c *Config) writeManifest(ctx context.Context, directory string, sizeByName map[string]int64) error {
 	names := slices.Collect(maps.Keys(sizeByName))
 	if err := sealed.SortChunkNames(names); err != nil {
 		return err
 	}
-	keys, err := w.GetKeys(ctx, directory)
+	keys, err := c.GetKeys(ctx, directory)
 	if err != nil {
 		return err
 	}
@@ -140,12 +141,12 @@ func (w *walk) writeManifest(ctx context.Context, directory string, sizeByName m
 	for index, name := range names {
 		group.Go(func() error {
 			object := objectstore.Object{Name: path.Join(directory, name), Size: sizeByName[name]}
-			chunk, err := sealed.OutlineChunk(groupContext, w.Archive, object, keys.Identities)
+			chunk, err := sealed.OutlineChunk(groupContext, c.Archive, object, keys.Identities)
 			if err != nil {
 				return err
 			}
 			if chunk.Name, chunks[index] = path.Join(path.Base(directory), name), chunk; chunk.Cipher == sealed.CipherGCM {
-				chunk.AssociatedData = w.AssociatedData.expand(directory, name, index)
+				chunk.AssociatedData = c.AssociatedData.expand(directory, name, index)
 				chunk.Key, err = keys.selectAESKey(index, len(names))
 			}
 			return err
@@ -154,32 +155,32 @@ func (w *walk) writeManifest(ctx context.Context, directory string, sizeByName m
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	outcome, err := w.checkChunks(ctx, directory, chunks)
+	outcome, err := c.checkChunks(ctx, directory, chunks)
 	if err == nil {
-		err = w.Writer.WriteManifest(ctx, directory+sealed.ManifestExtension, chunks)
+		err = c.Writer.WriteManifest(ctx, directory+sealed.ManifestExtension, chunks)
 	}
 	if err == nil {
-		w.OnTitle(directory, outcome, nil)
+		c.OnTitle(directory, outcome, nil)
 	}
 	return err
 }
 
-func (w *walk) checkChunks(ctx context.Context, directory string, chunks []*sealed.Chunk) (Outcome, error) {
+func (c *Config) checkChunks(ctx context.Context, directory string, chunks []*sealed.Chunk) (Outcome, error) {
 	var titleBytes int64
 	for _, chunk := range chunks {
 		if titleBytes += chunk.Size; chunk.Cipher != chunks[0].Cipher {
 			return Failed, errors.New("only some of the chunks are age files")
 		}
 	}
-	if err := sealed.CheckChunkEnds(chunks); err != nil && !w.AssumesComplete {
+	if err := sealed.CheckChunkEnds(chunks); err != nil && !c.AssumesComplete {
 		return Failed, fmt.Errorf("%w: if the title is complete, pass --assume-complete", err)
 	}
-	switch smallest := slices.MinFunc(chunks, func(a, b *sealed.Chunk) int { return cmp.Compare(a.Size, b.Size) }); {
+	switch smallest := sealed.FindSmallestChunk(chunks); {
 	case smallest.Cipher == sealed.CipherAge:
 		return Written, nil // Each header has authenticated its key.
-	case smallest.Size > titleBytes/keyCheckDivisor && !w.ChecksAllKeys:
+	case smallest.Size > titleBytes/keyCheckDivisor && !c.ChecksAllKeys:
 		return WrittenUnchecked, nil
 	default:
-		return Written, smallest.AuthenticateObject(ctx, w.Archive, objectstore.Object{Name: path.Join(directory, "..", smallest.Name)})
+		return Written, sealed.CheckKeys(ctx, c.Archive, directory+sealed.ManifestExtension, chunks)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -43,6 +44,7 @@ func newFixture(t testing.TB) *fixture {
 		Location: t.TempDir(), ManifestLocation: t.TempDir(), IdentityFiles: []string{filepath.Join(t.TempDir(), "key")},
 	}}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.plaintext)
+	clear(f.plaintext[:32]) // Media files do not start with random bytes.
 	secretKey, _, err := sealed.GenerateIdentity(false)
 	require.NoError(t, err)
 	require.NoError(t, keyfile.Create(f.catalogConfig.IdentityFiles[0], secretKey))
@@ -52,7 +54,7 @@ func newFixture(t testing.TB) *fixture {
 	f.archive = &objectstore.CountingStore{Store: chunks}
 	f.config = Config{
 		Archive: f.archive, Writer: sealed.Writer{Store: manifests, Recipients: []age.Recipient{identity.Recipient}},
-		ChunkPattern: "part-*", AssociatedData: "{path}#{index}", Parallelism: 4,
+		ChunkPattern: "part-*", AssociatedData: "{path}#{index}", Parallelism: 4, ManifestIdentities: []sealed.Identity{identity},
 		GetKeys: func(_ context.Context, directory string) (Keys, error) {
 			key := sha256.Sum256([]byte(directory))
 			return Keys{Identities: []sealed.Identity{identity}, AESKeys: [][]byte{key[:]}}, nil
@@ -135,6 +137,42 @@ func TestWrongAssociatedDataNeverPlays(t *testing.T) {
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 }
 
+func TestWrongTitleKeyIsNamedAndReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.writeGCMTitle("intact")
+	f.runOnboarding()
+	f.writeGCMTitle("film")
+	getRightKeys := f.config.GetKeys
+	f.config.GetKeys = func(context.Context, string) (Keys, error) { return Keys{AESKeys: [][]byte{make([]byte, 32)}}, nil }
+	f.runOnboarding()
+	_, err := f.readTitle("film.playhead")
+	require.Equal(t, problem.WrongKey, problem.GetCode(err))
+
+	f.config.ChecksAllKeys = true
+	require.Equal(t, map[string]Outcome{"film": Failed, "intact": Skipped}, f.runOnboarding())
+	f.config.GetKeys = getRightKeys
+	require.Equal(t, map[string]Outcome{"film": Written, "intact": Skipped}, f.runOnboarding())
+	_, err = f.readTitle("film.playhead")
+	require.NoError(t, err)
+}
+
+func TestDamageToEveryChunkIsNotAWrongKey(t *testing.T) {
+	f := newFixture(t)
+	f.writeGCMTitle("film")
+	f.runOnboarding()
+	paths, _ := filepath.Glob(filepath.Join(f.catalogConfig.Location, "film", "*"))
+	for _, path := range paths {
+		stored, err := os.ReadFile(path)
+		require.NoError(t, err)
+		stored[20] ^= 1
+		require.NoError(t, os.WriteFile(path, stored, 0o600))
+	}
+	_, err := f.readTitle("film.playhead")
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+	f.config.ChecksAllKeys = true
+	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+}
+
 func TestMissingLastChunkIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.writeGCMTitle("film")
@@ -159,6 +197,17 @@ func TestKeySources(t *testing.T) {
 	_, err = ReadKeyTable(strings.NewReader("a," + testKey + "\nb,secret"))
 	require.ErrorContains(t, err, "line 2")
 	require.NotContains(t, err.Error(), "secret")
+}
+
+func TestKeyTableDelimiters(t *testing.T) {
+	for delimiter, directory := range map[string]string{",": "a;b", ";": "Smith, 2019", "\t": "a, b; c"} {
+		text := "Export, May\ntitle|key\n" + directory + "|" + testKey + "|\"" + testKey + "\"|\n"
+		table, err := ReadKeyTable(strings.NewReader(strings.ReplaceAll(text, "|", delimiter)))
+		require.NoError(t, err)
+		require.Len(t, table[directory].AESKeys, 2, "delimiter %q", delimiter)
+	}
+	_, err := ReadKeyTable(strings.NewReader("film " + testKey))
+	require.ErrorContains(t, err, "separated by a comma")
 }
 
 func FuzzReadKeyTable(f *testing.F) {

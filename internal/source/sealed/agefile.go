@@ -35,7 +35,7 @@ type AgeFile struct {
 	// Identity is the key that opened the file.
 	Identity Identity
 
-	store      objectstore.Store
+	store      objectstore.RangeReader
 	object     objectstore.Object
 	chunk      Chunk
 	blockBytes int64
@@ -43,7 +43,7 @@ type AgeFile struct {
 
 // OpenAgeFile authenticates the header and the length of object. blockBytes is a multiple of AgeUnitBytes.
 func OpenAgeFile(
-	ctx context.Context, store objectstore.Store, object objectstore.Object, identities []Identity, blockBytes int64,
+	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, identities []Identity, blockBytes int64,
 ) (*AgeFile, error) {
 	file, err := openAgeHeader(ctx, store, object, identities, maxHeaderBytes)
 	if err != nil {
@@ -63,7 +63,7 @@ func newTruncationError(object objectstore.Object) error {
 
 // openAgeHeader authenticates only the header. It reads headBytes, and twice as many while the header is longer.
 func openAgeHeader(
-	ctx context.Context, store objectstore.Store, object objectstore.Object, identities []Identity, headBytes int64,
+	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, identities []Identity, headBytes int64,
 ) (*AgeFile, error) {
 	header, nonce, err := readAgeHeader(ctx, store, object, headBytes)
 	if err != nil {
@@ -87,7 +87,7 @@ func openAgeHeader(
 }
 
 func readAgeHeader(
-	ctx context.Context, store objectstore.Store, object objectstore.Object, headBytes int64,
+	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, headBytes int64,
 ) (header, nonce []byte, err error) {
 	head, err := objectstore.ReadBytes(ctx, store, object, 0, min(object.Size, headBytes))
 	switch {

@@ -75,7 +75,7 @@ func (c *Chunk) computeHeaderBytes() int64 {
 // decryptBlock returns a range of the chunk's plaintext, or errAuthentication.
 // The range of an age chunk consists of whole units. A GCM chunk is read whole.
 func (c *Chunk) decryptBlock(
-	ctx context.Context, store objectstore.Store, object objectstore.Object, block blockcache.Block,
+	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, block blockcache.Block,
 ) ([]byte, error) {
 	firstUnit := block.Start / AgeUnitBytes
 	offset, length := block.Start+firstUnit*tagBytes, block.Length()+countAgeUnits(block.Length())*tagBytes
@@ -96,13 +96,17 @@ func (c *Chunk) decryptBlock(
 	return bytes.Clone(plaintext[block.Start:block.End]), nil
 }
 
-// decryptGCM decrypts in place. Chunks may share a key, so the tag is what binds the object to this position.
-func (c *Chunk) decryptGCM(ciphertext []byte) ([]byte, error) {
+func (c *Chunk) newGCM() (cipher.AEAD, error) {
 	block, err := aes.NewCipher(c.Key)
 	if err != nil {
 		return nil, err
 	}
-	aead, err := cipher.NewGCMWithNonceSize(block, len(c.Nonce))
+	return cipher.NewGCMWithNonceSize(block, len(c.Nonce))
+}
+
+// decryptGCM decrypts in place. Chunks may share a key, so the tag is what binds the object to this position.
+func (c *Chunk) decryptGCM(ciphertext []byte) ([]byte, error) {
+	aead, err := c.newGCM()
 	if err != nil {
 		return nil, err
 	}

@@ -16,30 +16,34 @@ import (
 // chunks need no pinned revision: only the object that the manifest describes
 // passes authentication.
 type ChunkedTitle struct {
-	manifestFile *AgeFile
-	chunks       []*Chunk
+	// Identity is the key that opened the manifest.
+	Identity Identity
+
+	store          objectstore.Store
+	manifestObject objectstore.Object
+	chunks         []*Chunk
 	// endOffsets holds the plaintext offset at which each chunk ends.
-	endOffsets    []int64
-	gcmBlockBytes int64
+	endOffsets                []int64
+	blockBytes, gcmBlockBytes int64
 }
 
-// OpenChunkedTitle reads the manifest in manifestFile. It reads no chunk.
+// OpenTitle decrypts the manifest, whose chunks are in store. It reads no chunk.
 // A GCM chunk over gcmBlockBytes has several blocks, each of which costs a read of the whole chunk.
-func OpenChunkedTitle(ctx context.Context, manifestFile *AgeFile, gcmBlockBytes int64) (*ChunkedTitle, error) {
-	name := manifestFile.object.Name
-	if manifestFile.Size() > MaxManifestBytes {
-		return nil, problem.Errorf(problem.SourceDamaged,
-			"manifest %q has %d bytes, expected at most %d", name, manifestFile.Size(), MaxManifestBytes)
-	}
-	text, err := manifestFile.LoadBlock(ctx, blockcache.Block{End: manifestFile.Size()})
+func (f ManifestFile) OpenTitle(
+	ctx context.Context, store objectstore.Store, identities []Identity, blockBytes, gcmBlockBytes int64,
+) (*ChunkedTitle, error) {
+	text, identity, err := f.decrypt(ctx, identities)
 	if err != nil {
 		return nil, err
 	}
 	manifest, err := parseManifest(text)
 	if err != nil {
-		return nil, problem.Errorf(problem.SourceDamaged, "manifest %q is invalid: %w", name, err)
+		return nil, problem.Errorf(problem.SourceDamaged, "manifest %q is invalid: %w", f.Object.Name, err)
 	}
-	title := &ChunkedTitle{manifestFile: manifestFile, chunks: manifest.Chunks, gcmBlockBytes: gcmBlockBytes}
+	title := &ChunkedTitle{
+		Identity: identity, store: store, manifestObject: f.Object, chunks: manifest.Chunks,
+		blockBytes: blockBytes, gcmBlockBytes: gcmBlockBytes,
+	}
 	var endOffset int64
 	for _, chunk := range title.chunks {
 		endOffset += chunk.Size
@@ -62,7 +66,7 @@ func (t *ChunkedTitle) LocateBlock(offset int64) blockcache.Block {
 	if t.chunks[index].Cipher == CipherGCM {
 		return extent.LocateSubblock(offset, t.gcmBlockBytes)
 	}
-	return extent.LocateSubblock(offset, t.manifestFile.blockBytes)
+	return extent.LocateSubblock(offset, t.blockBytes)
 }
 
 // LoadBlock implements blockcache.Content.
@@ -70,7 +74,7 @@ func (t *ChunkedTitle) LoadBlock(ctx context.Context, block blockcache.Block) ([
 	index, extent := t.locateChunk(block.Start)
 	withinChunk := blockcache.Block{Start: block.Start - extent.Start, End: block.End - extent.Start}
 	object := objectstore.Object{Name: t.getObjectName(index)}
-	plaintext, err := t.chunks[index].decryptBlock(ctx, t.manifestFile.store, object, withinChunk)
+	plaintext, err := t.chunks[index].decryptBlock(ctx, t.store, object, withinChunk)
 	if err != nil {
 		return nil, t.explainFailure(ctx, index, err)
 	}
@@ -83,12 +87,12 @@ func (t *ChunkedTitle) locateChunk(offset int64) (index int, extent blockcache.B
 }
 
 func (t *ChunkedTitle) getObjectName(index int) string {
-	return resolveChunkName(t.manifestFile.object.Name, t.chunks[index].Name)
+	return resolveChunkName(t.manifestObject.Name, t.chunks[index].Name)
 }
 
 // explainFailure returns the error for a read of chunk index that failed with cause.
 func (t *ChunkedTitle) explainFailure(ctx context.Context, index int, cause error) error {
-	if _, err := objectstore.StatRevision(ctx, t.manifestFile.store, t.manifestFile.object); err != nil {
+	if err := CheckTitleRevision(ctx, t.store, t.manifestObject); err != nil {
 		return err
 	}
 	defect, err := t.findDefect(ctx, index, cause)
@@ -100,7 +104,7 @@ func (t *ChunkedTitle) explainFailure(ctx context.Context, index int, cause erro
 
 // findDefect describes how the stored chunk index differs from the manifest. It returns cause if it finds no difference.
 func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (string, error) {
-	store, expected := t.manifestFile.store, t.chunks[index]
+	store, expected := t.store, t.chunks[index]
 	object, err := store.Stat(ctx, t.getObjectName(index))
 	if problem.GetCode(err) == problem.TitleNotFound {
 		return "is missing", nil
@@ -128,7 +132,7 @@ func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (
 	case object.Size < expected.StoredSize:
 		return fmt.Sprintf("is truncated: it has %d bytes, expected %d", object.Size, expected.StoredSize), nil
 	case errors.Is(cause, errAuthentication):
-		return "is damaged: " + cause.Error(), nil
+		return "is damaged, or has other associated data: " + cause.Error(), checkTitleKey(ctx, store, t.manifestObject.Name, t.chunks, index)
 	}
 	return "", cause
 }

@@ -11,8 +11,11 @@ import (
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
+// writtenChunkPrefix distinguishes the chunks of a Writer from those of an archive, such as "segments-00001.age".
+const writtenChunkPrefix = "playhead-"
+
 // writtenChunkPattern matches the file names that Writer.WriteChunkedTitle generates.
-var writtenChunkPattern = regexp.MustCompile(`^[a-z2-7]{8}-\d{5}\.age$`)
+var writtenChunkPattern = regexp.MustCompile(`^` + writtenChunkPrefix + `[a-z2-7]{8}-\d{5}\.age$`)
 
 // ListWrittenChunks returns the sorted object names of the chunks that a Writer has stored for a manifest, in any run.
 func ListWrittenChunks(ctx context.Context, store objectstore.Store, manifestName string) (names []string, err error) {
@@ -29,17 +32,12 @@ func ListWrittenChunks(ctx context.Context, store objectstore.Store, manifestNam
 	return names, nil
 }
 
-// ListChunkObjects returns the object names of the chunks in the title's own directory, and of those
-// elsewhere, which other titles may use.
-func (t *ChunkedTitle) ListChunkObjects() (owned, shared []string) {
+// ListChunkObjects returns the object names of the chunks, in order.
+func (t *ChunkedTitle) ListChunkObjects() (names []string) {
 	for index := range t.chunks {
-		if name := t.getObjectName(index); path.Dir(name) == getChunkDirectory(t.manifestFile.object.Name) {
-			owned = append(owned, name)
-		} else {
-			shared = append(shared, name)
-		}
+		names = append(names, t.getObjectName(index))
 	}
-	return owned, shared
+	return names
 }
 
 // DeleteChunks deletes the objects with names.

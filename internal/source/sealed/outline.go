@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -40,13 +39,4 @@ func newGCMChunk(object objectstore.Object) (*Chunk, error) {
 			object.Name, object.Size, MaxGCMChunkBytes)
 	}
 	return chunk, nil
-}
-
-// AuthenticateObject reads all of object, and fails unless it is the chunk.
-func (c *Chunk) AuthenticateObject(ctx context.Context, store objectstore.Store, object objectstore.Object) error {
-	_, err := c.decryptBlock(ctx, store, object, blockcache.Block{End: c.Size})
-	if errors.Is(err, errAuthentication) {
-		return fmt.Errorf("%q is damaged, or has another key or other associated data: %w", object.Name, err)
-	}
-	return err
 }

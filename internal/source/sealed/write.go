@@ -40,7 +40,7 @@ func (w Writer) WriteAgeFile(ctx context.Context, name string, plaintext io.Read
 // WriteChunkedTitle stores plaintext as age files of chunkBytes each, and then the manifest.
 func (w Writer) WriteChunkedTitle(ctx context.Context, manifestName string, plaintext io.Reader, chunkBytes int64) error {
 	// The random prefix keeps the chunks of an earlier manifest of this name intact.
-	namePrefix := path.Base(getChunkDirectory(manifestName)) + "/" + strings.ToLower(rand.Text()[:8])
+	namePrefix := path.Base(getChunkDirectory(manifestName)) + "/" + writtenChunkPrefix + strings.ToLower(rand.Text()[:8])
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChunks)
 	var chunks []*Chunk
@@ -76,16 +76,11 @@ func (w Writer) WriteChunkedTitle(ctx context.Context, manifestName string, plai
 
 // writeChunk stores plaintext under chunk.Name, and sets the other fields of chunk.
 func (w Writer) writeChunk(ctx context.Context, manifestName string, chunk *Chunk, plaintext []byte) error {
-	recorder := &fileKeyRecorder{Recipient: w.Recipients[0]}
-	reader, err := age.EncryptReader(bytes.NewReader(plaintext), append([]age.Recipient{recorder}, w.Recipients[1:]...)...)
+	stored, fileKey, err := w.encrypt(plaintext)
 	if err != nil {
 		return err
 	}
-	stored, err := io.ReadAll(reader)
-	if err != nil {
-		return err
-	}
-	chunk.Cipher, chunk.Key = CipherAge, recorder.fileKey
+	chunk.Cipher, chunk.Key = CipherAge, fileKey
 	chunk.Size, chunk.StoredSize = int64(len(plaintext)), int64(len(stored))
 	chunk.Nonce = slices.Clone(stored[chunk.computeHeaderBytes()-ageNonceBytes:][:ageNonceBytes])
 	chunk.Tag = slices.Clone(stored[len(stored)-tagBytes:])
@@ -105,20 +100,41 @@ func (w Writer) WriteManifest(ctx context.Context, name string, chunks []*Chunk)
 	if len(text) > MaxManifestBytes {
 		return fmt.Errorf("the manifest of %d chunks has %d bytes, expected at most %d", len(chunks), len(text), MaxManifestBytes)
 	}
-	return w.WriteAgeFile(ctx, name, bytes.NewReader(text))
+	return w.writeManifestText(ctx, name, text)
 }
 
-// fileKeyRecorder is a recipient that keeps the file key that age generates.
-type fileKeyRecorder struct {
+// writeManifestText encrypts in memory, because an upload of unknown size takes three requests and a large buffer.
+func (w Writer) writeManifestText(ctx context.Context, name string, text []byte, leadingStanzas ...*age.Stanza) error {
+	stored, _, err := w.encrypt(text, leadingStanzas...)
+	if err != nil {
+		return err
+	}
+	return w.Store.Put(ctx, name, bytes.NewReader(stored), int64(len(stored)))
+}
+
+func (w Writer) encrypt(plaintext []byte, leadingStanzas ...*age.Stanza) (stored, fileKey []byte, _ error) {
+	first := &recipientWrapper{Recipient: w.Recipients[0], leadingStanzas: leadingStanzas}
+	reader, err := age.EncryptReader(bytes.NewReader(plaintext), append([]age.Recipient{first}, w.Recipients[1:]...)...)
+	if err != nil {
+		return nil, nil, err
+	}
+	stored, err = io.ReadAll(reader)
+	return stored, first.fileKey, err
+}
+
+// recipientWrapper keeps the file key that age generates, and puts leadingStanzas before those of its recipient.
+type recipientWrapper struct {
 	age.Recipient
-	fileKey []byte
+	leadingStanzas []*age.Stanza
+	fileKey        []byte
 }
 
-func (r *fileKeyRecorder) WrapWithLabels(fileKey []byte) ([]*age.Stanza, []string, error) {
+func (r *recipientWrapper) WrapWithLabels(fileKey []byte) (stanzas []*age.Stanza, labels []string, err error) {
 	r.fileKey = slices.Clone(fileKey)
 	if labelled, ok := r.Recipient.(age.RecipientWithLabels); ok {
-		return labelled.WrapWithLabels(fileKey)
+		stanzas, labels, err = labelled.WrapWithLabels(fileKey)
+	} else {
+		stanzas, err = r.Wrap(fileKey)
 	}
-	stanzas, err := r.Wrap(fileKey)
-	return stanzas, nil, err
+	return slices.Concat(r.leadingStanzas, stanzas), labels, err
 }

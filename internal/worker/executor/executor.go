@@ -3,6 +3,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -45,6 +46,8 @@ type Config struct {
 	// the writes. It is off by default because those segments then need the source and a worker. Turn it on if the
 	// source is durable: see journal/originals.md.
 	StoresOnlyDigests bool
+	// TrustsOlderCopies is that of provenance.Config.
+	TrustsOlderCopies bool
 }
 
 // Task is one claim: a run of segments, or a probe if Track is segment.TrackManifest.
@@ -94,7 +97,7 @@ func New(config Config) *Executor {
 		config: config, manifests: newManifestCache(), indexPages: newIndexPageCache(),
 		publishQueue: semaphore.NewWeighted(publishQueueBytes), publishContext: publishContext, cancelPublishes: cancel,
 		guard: provenance.NewGuard(provenance.Config{
-			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: true,
+			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
 		}),
 	}
 }
@@ -188,11 +191,14 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
 			index, segment.ProbeRevision)
 	}
-	probe, err := examineSource(ctx, task, name)
-	if err != nil {
+	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
+	go func() { _, _ = waitForEndChunks() }()
+	probe, probeErr := examineSource(ctx, task, name)
+	endChunks, err := waitForEndChunks()
+	if err := cmp.Or(err, probeErr); err != nil {
 		return err
 	}
-	probe.Manifest.ReviewIndex = index
+	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
 	getPageKey := func(page int) segment.Key {
 		return probe.Manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(page))
 	}

@@ -26,7 +26,7 @@ func buildPartHeader(job encoder.Job) ([]byte, segment.Key) {
 func (e *Executor) packPart(ctx context.Context, job encoder.Job, file *provenance.File, data []byte) ([]byte, error) {
 	header, key := buildPartHeader(job)
 	failpoint.PauseIfArmed(failpoint.PartHook)
-	reads, err := file.GetProvenance(ctx)
+	reads, err := file.GetPartProvenance(ctx)
 	header = protowire.AppendBytes(header, reads)
 	switch {
 	case err != nil:

@@ -54,6 +54,19 @@ func (e *Executor) probeSource(ctx context.Context, task Task, name string) (enc
 	return probe, err
 }
 
+// findEndChunks returns segment.Origin.EndChunks. It fails if they were deleted, although their bytes may be cached.
+func (e *Executor) findEndChunks(ctx context.Context, task Task, name string) ([]string, error) {
+	inspector, isInspector := e.config.Catalog.(source.ChunkInspector)
+	if !isInspector {
+		return nil, nil
+	}
+	chunkNames, err := inspector.FindEndChunks(ctx, name, task.Title.GetSourceRevision())
+	if err != nil {
+		return nil, err
+	}
+	return chunkNames, inspector.CheckChunksExist(ctx, chunkNames)
+}
+
 // probedFile reads its sidecars while the encoder examines the title.
 type probedFile struct {
 	source.File

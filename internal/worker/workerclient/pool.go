@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
@@ -39,6 +40,8 @@ type Pool struct {
 	// meanLatency is a moving average over the calls to all workers, in nanoseconds.
 	meanLatency atomic.Int64
 	probes      singleflight.Group
+	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others, while there are any.
+	failedWorkers *otter.Cache[segment.Key, []*worker]
 
 	mutex   sync.RWMutex
 	workers map[string]*worker
@@ -53,7 +56,10 @@ type worker struct {
 
 // NewPool returns a pool without workers. unsealer is required only for encrypted titles. The caller must call Run.
 func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *Pool {
-	return &Pool{transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{}}
+	return &Pool{
+		transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{},
+		failedWorkers: otter.Must(&otter.Options[segment.Key, []*worker]{MaximumSize: maxFailedSegments}),
+	}
 }
 
 // Run keeps the connections open until ctx is done.

@@ -60,6 +60,27 @@ func TestTransientFailureMovesToAnotherWorker(t *testing.T) {
 	require.Equal(t, segment.ComputeDigest([]byte("segment")), built.Digest)
 }
 
+func TestPermanentFailureOfOneWorkerMovesToAnother(t *testing.T) {
+	for _, code := range []problem.Code{problem.VersionGone, problem.SourceDamaged, problem.WrongKey, problem.UnsupportedMedia} {
+		_, _, err := startPool(t, 2, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		require.NoError(t, err, code)
+	}
+}
+
+func TestRetryAvoidsTheWorkersThatFailed(t *testing.T) {
+	const workerCount = 2 * maxFailureCount
+	pool := startPool(t, workerCount, slices.Repeat([]problem.Code{problem.VersionGone}, workerCount)...)
+	for range 2 {
+		_, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		require.Equal(t, problem.VersionGone, problem.GetCode(err))
+	}
+	for address, member := range pool.workers {
+		require.NotNil(t, member.latestCall.Load(), "worker %s got no request", address)
+	}
+	_, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	require.NoError(t, err)
+}
+
 func TestFailureOfEveryWorkerKeepsItsCode(t *testing.T) {
 	for _, code := range []problem.Code{problem.SourceUnavailable, problem.SourceDamaged} {
 		_, _, err := startPool(t, 2, code, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)

@@ -2,6 +2,7 @@ package workerclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -16,8 +17,11 @@ const (
 	// routingPeriod is the media time of a title that goes to one worker, which then has its index
 	// and source blocks cached. It is short enough to spread a popular title over many workers.
 	routingPeriod = time.Minute
-	// maxFailureCount is the number of workers that must report a transient failure before the caller gets it.
+	// maxFailureCount is the number of workers that must report a failure before the caller gets it. Every
+	// failure can be that of one worker, with an outdated or damaged copy of the source or without a key.
 	maxFailureCount = 3
+	// maxFailedSegments bounds Pool.failedWorkers.
+	maxFailedSegments = 10_000
 	// workerPollInterval applies while no worker is reachable.
 	workerPollInterval = 50 * time.Millisecond
 	probeTimeout       = 8 * time.Second
@@ -33,7 +37,7 @@ func (p *Pool) Remux(
 	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
 	for err == nil {
 		var response *workerpb.RemuxResponse
-		if response, err = p.sendHedged(ctx, request, uint64(key.Title.Version)+uint64(position/routingPeriod)); response != nil {
+		if response, err = p.sendHedged(ctx, request, key, uint64(key.Title.Version)+uint64(position/routingPeriod)); response != nil {
 			built, err = p.openResponse(key, response)
 			return built, response.GetIsCommitted(), err
 		} else if err == nil {
@@ -55,11 +59,15 @@ func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (
 
 // sendHedged asks each worker at most once. It returns neither a response nor an error if none answers.
 func (p *Pool) sendHedged(
-	ctx context.Context, request *workerpb.RemuxRequest, routingHash uint64,
+	ctx context.Context, request *workerpb.RemuxRequest, key segment.Key, routingHash uint64,
 ) (*workerpb.RemuxResponse, error) {
-	var asked []*worker
+	failed, _ := p.failedWorkers.GetIfPresent(key)
+	if p.selectWorker(routingHash, failed) == nil {
+		failed = nil
+	}
+	asked := slices.Clone(failed)
 	var lastFailure error
-	responses, pendingCount, failureCount := make(chan *workerpb.RemuxResponse), 0, 0
+	responses, pendingCount, failureCount := make(chan workerResponse), 0, 0
 	for hedgeDelay := p.computeHedgeDelay(); ; {
 		if next := p.selectWorker(routingHash, asked); next != nil {
 			asked, pendingCount = append(asked, next), pendingCount+1
@@ -75,21 +83,30 @@ func (p *Pool) sendHedged(
 		case response := <-responses:
 			pendingCount--
 			if failure := response.GetFailure(); failure != nil {
-				code := problem.Code(failure.GetCode())
-				lastFailure = problem.Errorf(code, "%s", failure.GetMessage())
-				if failureCount++; code.IsPermanent() || failureCount == maxFailureCount {
+				failed = append(slices.Clip(failed), response.member)
+				p.failedWorkers.Set(key, failed)
+				// A transient failure takes precedence, because a retry on that worker may succeed.
+				if lastFailure == nil || problem.GetCode(lastFailure).IsPermanent() {
+					lastFailure = problem.Errorf(problem.Code(failure.GetCode()), "%s", failure.GetMessage())
+				}
+				if failureCount++; failureCount == maxFailureCount {
 					return nil, lastFailure
 				}
-			} else if response != nil {
-				return response, nil
+			} else if response.RemuxResponse != nil {
+				return response.RemuxResponse, nil
 			}
 		}
 	}
 }
 
-// sendRequest delivers the response, or nil if the call fails.
+// workerResponse has no RemuxResponse if the call failed.
+type workerResponse struct {
+	*workerpb.RemuxResponse
+	member *worker
+}
+
 func (p *Pool) sendRequest(
-	ctx context.Context, member *worker, request *workerpb.RemuxRequest, responses chan<- *workerpb.RemuxResponse,
+	ctx context.Context, member *worker, request *workerpb.RemuxRequest, responses chan<- workerResponse,
 ) {
 	startTime := time.Now()
 	var response *workerpb.RemuxResponse
@@ -99,7 +116,7 @@ func (p *Pool) sendRequest(
 	}
 	p.recordLatency(member, time.Since(startTime))
 	select {
-	case responses <- response:
+	case responses <- workerResponse{response, member}:
 	case <-ctx.Done():
 	}
 }

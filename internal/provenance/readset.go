@@ -15,8 +15,8 @@ import (
 
 // The values are part of the stored formats.
 const (
-	evidenceFormat = 1
-	digestBytes    = 8
+	readSetFormat = 1
+	digestBytes   = 8
 	// blockBytes equals the unit in which a directory is read, so hashing reads nothing more.
 	blockBytes  = 256 << 10
 	sampleCount = 32
@@ -25,15 +25,15 @@ const (
 
 var errMalformed = errors.New("the provenance is malformed")
 
-// evidence is the decoded provenance of an object: the source blocks that it was made from, and the sum of their digests.
-type evidence struct {
+// readSet is the decoded provenance of an object: the source blocks that it was made from, and the sum of their digests.
+type readSet struct {
 	blocks segment.IndexSet
 	digest uint64
 }
 
 // encode returns the format, the digest, and for each range its distance from the previous one and its length.
-func (e evidence) encode() []byte {
-	encoded := binary.BigEndian.AppendUint64([]byte{evidenceFormat}, e.digest)
+func (e readSet) encode() []byte {
+	encoded := binary.BigEndian.AppendUint64([]byte{readSetFormat}, e.digest)
 	var end uint32
 	for _, blocks := range e.blocks {
 		encoded = binary.AppendUvarint(encoded, uint64(blocks.Start-end))
@@ -42,19 +42,19 @@ func (e evidence) encode() []byte {
 	return encoded
 }
 
-// decodeEvidence reverses evidence.encode for a file of fileBytes.
-func decodeEvidence(encoded []byte, fileBytes int64) (evidence, error) {
-	if len(encoded) < 1+digestBytes || encoded[0] != evidenceFormat {
-		return evidence{}, errMalformed
+// decodeReadSet reverses readSet.encode for a file of fileBytes.
+func decodeReadSet(encoded []byte, fileBytes int64) (readSet, error) {
+	if len(encoded) < 1+digestBytes || encoded[0] != readSetFormat {
+		return readSet{}, errMalformed
 	}
-	decoded := evidence{digest: binary.BigEndian.Uint64(encoded[1:])}
+	decoded := readSet{digest: binary.BigEndian.Uint64(encoded[1:])}
 	blockCount := uint64((fileBytes + blockBytes - 1) / blockBytes)
 	var position uint64
 	isLength := false
 	for encoded = encoded[1+digestBytes:]; len(encoded) > 0 || isLength; isLength = !isLength {
 		distance, size := binary.Uvarint(encoded)
 		if size <= 0 || distance > blockCount-position {
-			return evidence{}, errMalformed
+			return readSet{}, errMalformed
 		}
 		if isLength {
 			decoded.blocks.AddRange(segment.Range{Start: uint32(position), End: uint32(position + distance)})
@@ -74,7 +74,7 @@ type blockHasher struct {
 	mutex   sync.Mutex
 	digests map[uint32]uint64
 	// hashed covers the keys of digests.
-	hashed evidence
+	hashed readSet
 }
 
 func (h *blockHasher) hashBlock(ctx context.Context, index uint32) (uint64, error) {
@@ -116,7 +116,7 @@ func (h *blockHasher) encodeHashed() []byte {
 
 // matchesProvenance reports whether the file has the content that provenance describes.
 func (h *blockHasher) matchesProvenance(ctx context.Context, provenance []byte) (bool, error) {
-	expected, err := decodeEvidence(provenance, h.fileBytes)
+	expected, err := decodeReadSet(provenance, h.fileBytes)
 	var sum uint64
 	for _, blocks := range expected.blocks {
 		for index := blocks.Start; index < blocks.End; index++ {

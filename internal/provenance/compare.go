@@ -1,0 +1,92 @@
+package provenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+const (
+	// severalCopiesIndex is the index of the record which states that workers publish from more than one copy.
+	severalCopiesIndex = 1 + recordIndexCount
+	// maxCachedDigests covers 125 GB of source blocks in about 16 MB.
+	maxCachedDigests = 500_000
+	// hasherOverhead is the memory of an empty blockHasher, in digests.
+	hasherOverhead = 32
+)
+
+// hasherKey identifies one state of a file, under all its hard links.
+type hasherKey struct {
+	revision string
+	stamp    source.Stamp
+}
+
+func newHasherCache() *otter.Cache[hasherKey, *blockHasher] {
+	return otter.Must(&otter.Options[hasherKey, *blockHasher]{
+		MaximumWeight: maxCachedDigests,
+		Weigher: func(_ hasherKey, hasher *blockHasher) uint32 {
+			hasher.mutex.Lock()
+			defer hasher.mutex.Unlock()
+			return hasherOverhead + uint32(len(hasher.digests))
+		},
+	})
+}
+
+func (g *Guard) recordSeveralCopies(ctx context.Context, title segment.TitleRef, own copyRecord) error {
+	key := title.Key(segment.TrackSourceCopies, severalCopiesIndex)
+	if _, err := g.readRecord(ctx, key); !errors.Is(err, model.ErrNotFound) {
+		return err
+	}
+	return g.publishRecord(ctx, key, own)
+}
+
+// compareWithOtherCopies fails unless file matches all that other copies have added to the version. A copy that matched
+// once can differ in a block that is encoded later, so this runs before each publish, and after it for concurrent ones.
+func (g *Guard) compareWithOtherCopies(ctx context.Context, title segment.TitleRef, file source.StampedFile) error {
+	if _, err := g.readRecord(ctx, title.Key(segment.TrackSourceCopies, severalCopiesIndex)); errors.Is(err, model.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	isMatch, err := g.compareWithEntries(ctx, title, file)
+	if err == nil && !isMatch {
+		return g.rejectCopy(ctx, title, file.GetStamp())
+	}
+	return err
+}
+
+// compareWithEntries reads only the blocks that no recent call has read, even if that call was cancelled.
+func (g *Guard) compareWithEntries(ctx context.Context, title segment.TitleRef, file source.StampedFile) (_ bool, err error) {
+	if err := g.comparisons.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer g.comparisons.Release(1)
+	entries, err := g.config.Store.ListEntries(ctx, title.ID)
+	if err != nil {
+		return false, fmt.Errorf("list the stored segments of title %s: %w", title.ID, err)
+	}
+	key := hasherKey{title.GetSourceRevision(), file.GetStamp()}
+	hasher, _ := g.hashers.SetIfAbsent(key, &blockHasher{readAt: file.ReadUncached, fileBytes: file.Size()})
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			g.hashers.Invalidate(key) // It may read from a name that no longer exists.
+		} else {
+			g.hashers.Set(key, hasher) // Its weight has grown.
+		}
+	}()
+	for _, entry := range entries {
+		if entry.Key.Title != title.TitleVersion || len(entry.Provenance) == 0 {
+			continue
+		}
+		if isMatch, err := hasher.matchesProvenance(ctx, entry.Provenance); err != nil || !isMatch {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,50 @@
+package archive
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+func testRekey(t *testing.T, f *fixture) {
+	const name = "2019/film.playhead"
+	plaintext := generateBytes(1, 2*testChunkBytes)
+	f.writeTitle(name, plaintext)
+	f.writeTitle("single.mp4.age", plaintext)
+	getRevision := func() string {
+		revision, err := f.openCatalog().GetRevision(t.Context(), name)
+		require.NoError(t, err)
+		return revision
+	}
+	revision, chunkName := getRevision(), "2019/"+f.listChunkNames(name)[0]
+	chunk, identityFiles := f.readObject(chunkName), f.config.IdentityFiles
+	for _, isPostQuantum := range []bool{true, false} {
+		identityFile, recipient := createIdentity(t, isPostQuantum)
+		identityFiles, f.writer.Recipients = append([]string{identityFile}, identityFiles...), []age.Recipient{recipient}
+		identities, err := sealed.LoadIdentities(identityFiles)
+		require.NoError(t, err)
+		for _, expectsRewrite := range []bool{true, false} {
+			results := make(chan string, 10)
+			require.NoError(t, sealed.Rekeyer{
+				Writer: f.writer, Current: identities[0], Retired: identities[1:], Parallelism: 2,
+				OnFile: func(name string, isRewritten bool, err error) { results <- fmt.Sprint(name, isRewritten, err) },
+			}.Run(t.Context()))
+			require.Len(t, results, 2)
+			require.ElementsMatch(t, []string{<-results, <-results},
+				[]string{fmt.Sprint(name, expectsRewrite, nil), fmt.Sprint("single.mp4.age", false, sealed.ErrNeedsReseal)})
+		}
+		f.requireReadError(name, problem.WrongKey, name)
+		f.config.IdentityFiles = []string{identityFile}
+		f.requireContent(name, plaintext)
+		require.Equal(t, revision, getRevision())
+		require.True(t, bytes.Equal(chunk, f.readObject(chunkName)))
+	}
+	f.writeTitle(name, plaintext[1:])
+	require.NotEqual(t, revision, getRevision())
+}
