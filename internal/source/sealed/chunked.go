@@ -132,7 +132,8 @@ func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (
 	case object.Size < expected.StoredSize:
 		return fmt.Sprintf("is truncated: it has %d bytes, expected %d", object.Size, expected.StoredSize), nil
 	case errors.Is(cause, errAuthentication):
-		return "is damaged, or has other associated data: " + cause.Error(), checkTitleKey(ctx, store, t.manifestObject.Name, t.chunks, index)
+		return "is damaged, or has other associated data: " + cause.Error(),
+			checkTitleKey(ctx, store, t.manifestObject.Name, t.chunks, index)
 	}
 	return "", cause
 }

@@ -57,7 +57,8 @@ func checkTitleKey(ctx context.Context, store objectstore.Store, manifestName st
 }
 
 func (c *Chunk) authenticate(ctx context.Context, store objectstore.Store, manifestName string) error {
-	_, err := c.decryptBlock(ctx, store, objectstore.Object{Name: resolveChunkName(manifestName, c.Name)}, blockcache.Block{End: c.Size})
+	object := objectstore.Object{Name: resolveChunkName(manifestName, c.Name)}
+	_, err := c.decryptBlock(ctx, store, object, blockcache.Block{End: c.Size})
 	return err
 }
 
