@@ -10,6 +10,8 @@ import (
 	"github.com/dimora/playhead/internal/source/archive"
 )
 
+const maxCopyCount = 1_000_000
+
 func newCalibrateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "calibrate SOURCE",
@@ -22,9 +24,13 @@ func newCalibrateCommand() *cobra.Command {
 	identityFiles := flags.StringArray("identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.DurationVar(&config.SampleDuration, "sample", 0, "encode only this much of each title, and extrapolate (default: all)")
 	flags.Var(&config.Shard, "shard", "measure only this part of the distinct titles")
+	flags.UintVar(&config.CopyCount, "copies", 0, "name each title 1/NAME to N/NAME, as serve-objects serves it")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if config.SampleDuration != 0 && config.SampleDuration < segment.Duration {
 			return fmt.Errorf("--sample is %s, expected at least %s", config.SampleDuration, segment.Duration)
+		}
+		if config.CopyCount > maxCopyCount {
+			return fmt.Errorf("--copies is %d, expected at most %d", config.CopyCount, maxCopyCount)
 		}
 		if config.Source, err = archive.Open(archive.Config{Location: arguments[0], IdentityFiles: *identityFiles}); err != nil {
 			return err

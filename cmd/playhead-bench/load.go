@@ -28,6 +28,7 @@ func newLoadCommand() *cobra.Command {
 	flags.DurationVar(&config.DemandTimeout, "demand-timeout", load.DefaultDemandTimeout,
 		"time without an answer to its demand after which a viewer leaves a gateway")
 	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
+	flags.StringSliceVar(&config.SourceServerURLs, "source-servers", nil, "URLs of all serve-objects servers, for the read ratio")
 	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")

@@ -15,7 +15,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "playhead-bench", Short: "Load tests and simulations of a playhead cluster"}
 	root.AddCommand(schedulerbench.NewCommand())
-	root.AddCommand(newCalibrateCommand())
+	root.AddCommand(newCalibrateCommand(), newServeObjectsCommand(), newWriteChunksCommand())
 	root.AddCommand(newTraceCommand())
 	root.AddCommand(newInspectCommand())
 	root.AddCommand(newWarmCommand())

@@ -27,6 +27,7 @@ type File struct {
 type Video struct {
 	DurationSeconds   float64 `json:"duration_s"`
 	LongestGOPSeconds float64 `json:"longest_gop_s"`
+	SizeBytes         uint64  `json:"size_bytes"`
 	DecodeCPUSeconds  float64 `json:"decode_cpu_s"`
 	// EncodeCPUSeconds has one element for each rendition, lowest first. It includes decoding and the audio.
 	EncodeCPUSeconds []float64 `json:"encode_cpu_s"`
@@ -95,6 +96,7 @@ func computeMeanCost(videos []*Video) (*trace.Cost, error) {
 	first := videos[0]
 	cost := &trace.Cost{
 		LongestGOP: trace.ConvertSeconds(first.LongestGOPSeconds), EncodeRatios: make([]float64, len(first.EncodeCPUSeconds)),
+		BytesPerSecond: float64(first.SizeBytes) / first.DurationSeconds,
 	}
 	totalSeconds := first.DurationSeconds * float64(len(videos))
 	for _, video := range videos {

@@ -18,6 +18,8 @@ type Config struct {
 	Source source.Catalog
 	// SampleDuration, if positive, limits each encode to the start of its title, from which the rest is extrapolated.
 	SampleDuration time.Duration
+	// CopyCount, if positive, replaces each name by 1/NAME to CopyCount/NAME.
+	CopyCount uint
 	// Shard selects a part of the distinct contents.
 	Shard  trace.Shard
 	Logger *slog.Logger
@@ -43,7 +45,7 @@ func Measure(ctx context.Context, config Config) (*File, error) {
 		case err != nil:
 			return nil, fmt.Errorf("calibrate %q: %w", names[0], err)
 		default:
-			video.Names = names
+			video.Names = config.listCopyNames(names)
 			result.Videos = append(result.Videos, video)
 		}
 	}
@@ -51,6 +53,18 @@ func Measure(ctx context.Context, config Config) (*File, error) {
 		return nil, fmt.Errorf("found no video in shard %s of %d distinct files", config.Shard, len(revisions))
 	}
 	return result, nil
+}
+
+func (c Config) listCopyNames(names []string) (copyNames []string) {
+	if c.CopyCount == 0 {
+		return names
+	}
+	for index := range c.CopyCount {
+		for _, name := range names {
+			copyNames = append(copyNames, fmt.Sprintf("%d/%s", index+1, name))
+		}
+	}
+	return copyNames
 }
 
 func groupTitlesByRevision(ctx context.Context, catalog source.Catalog) ([]string, map[string][]string, error) {
@@ -87,7 +101,10 @@ func (c Config) measureTitle(ctx context.Context, name, revision string) (Video,
 	if err != nil {
 		return Video{}, err
 	}
-	video := Video{DurationSeconds: described.Format.DurationSeconds, LongestGOPSeconds: described.computeLongestGOPSeconds()}
+	video := Video{
+		DurationSeconds: described.Format.DurationSeconds, LongestGOPSeconds: described.computeLongestGOPSeconds(),
+		SizeBytes: uint64(file.Size()),
+	}
 	var cpuSeconds []float64
 	for _, arguments := range append([]string{decodeArguments}, described.listEncodeArguments()...) {
 		seconds, err := c.measureCPUSeconds(ctx, file, video.DurationSeconds, arguments)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/objectserver"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
@@ -42,6 +43,8 @@ type Config struct {
 	// DemandTimeout is the time without an answer to its demand after which a viewer
 	// leaves a gateway. Zero is DefaultDemandTimeout.
 	DemandTimeout time.Duration
+	// SourceServerURLs lists the servers of package objectserver from which the cluster reads.
+	SourceServerURLs []string
 	// StartAt is the wall-clock time of trace time 0. Zero starts as soon as the titles are resolved.
 	StartAt time.Time
 	// IsExcluded, if set, selects titles whose waits and playback are not counted.
@@ -122,6 +125,10 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
 	}
+	initialSourceBytes, err := objectserver.SumSentBytes(ctx, r.SourceServerURLs)
+	if err != nil {
+		return nil, fmt.Errorf("--source-servers: %w", err)
+	}
 	initialStatus, err := r.waitForStart(ctx)
 	if err != nil {
 		return nil, err
@@ -142,6 +149,11 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	}()
 	for applyResult := range r.results {
 		applyResult()
+	}
+	if sourceBytes, err := objectserver.SumSentBytes(ctx, r.SourceServerURLs); err == nil {
+		r.recorder.Cluster.SourceReadBytes = sourceBytes - initialSourceBytes
+	} else if ctx.Err() == nil {
+		r.Logger.Warn("read_ratio is unknown", "error", err)
 	}
 	if err := r.addReadySegments(ctx, r.recorder.Cluster.ReadyAtEnd); err != nil && ctx.Err() == nil {
 		r.Logger.Warn("encoded_cost_s is unknown", "error", err)

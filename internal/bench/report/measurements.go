@@ -38,6 +38,8 @@ type Cluster struct {
 	ReadyAtStart trace.SegmentSet
 	// ReadyAtEnd is empty if it is unknown.
 	ReadyAtEnd trace.SegmentSet
+	// SourceReadBytes is what the source's servers sent during the run, or 0 if that is unknown.
+	SourceReadBytes int64
 }
 
 // Measurements is the raw result of a replay. Those of all shards merge without loss.
@@ -51,7 +53,7 @@ type Measurements struct {
 	// Intervals covers the whole trace, the unscored part included.
 	Intervals []Counters
 	Played    trace.SegmentSet
-	// SlowestWaits holds the longest scored waits, longest first.
+	// SlowestWaits holds the longest waits that are scored or late, longest first.
 	SlowestWaits []viewer.Wait
 
 	// Versions holds a prefix of the first digest that was received for each segment.
@@ -129,6 +131,7 @@ func (m *Measurements) addShard(replayed *trace.Trace, part *Measurements) {
 	if part.Cluster.EncodeTime.Sum() > m.Cluster.EncodeTime.Sum() {
 		m.Cluster.EncodeTime = part.Cluster.EncodeTime
 	}
+	m.Cluster.SourceReadBytes = max(m.Cluster.SourceReadBytes, part.Cluster.SourceReadBytes)
 	m.Cluster.ReadyAtStart.AddAll(part.Cluster.ReadyAtStart)
 	m.Cluster.ReadyAtEnd.AddAll(part.Cluster.ReadyAtEnd)
 	m.Scored.Merge(part.Scored)

@@ -95,11 +95,12 @@ func (r *Recorder) RecordWait(wait viewer.Wait) {
 		return
 	}
 	r.Intervals[wait.EnteredAt/IntervalLength].addWait(wait)
-	if wait.EnteredAt >= r.trace.ScoreStart() {
+	isScored := wait.EnteredAt >= r.trace.ScoreStart()
+	if isScored {
 		r.Scored.addWait(wait)
-		if !isAbandonedEarly(wait) {
-			r.addSlowWait(wait)
-		}
+	}
+	if wait.Duration > demand.MustDeadline || isScored && !wait.IsAbandoned {
+		r.addSlowWait(wait)
 	}
 }
 

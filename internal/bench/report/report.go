@@ -7,11 +7,13 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // Report is the result of a run. docs/benchmarks.md defines each field.
 type Report struct {
 	Experience
+	UnscoredLateCount int64 `json:"unscored_late_count"`
 	// Work is nil if the encode costs are unknown, as they are for real video without a calibration.
 	*Work
 	// PlayedEncodeRatio is nil if Work is, or if the cluster reported no encode time.
@@ -20,6 +22,8 @@ type Report struct {
 	// EncodedCostSeconds is the reference cost of the segments that became ready, and SlotTimeRatio is SlotSeconds over it.
 	EncodedCostSeconds float64 `json:"encoded_cost_s,omitempty"`
 	SlotTimeRatio      float64 `json:"slot_time_ratio,omitempty"`
+	// ReadRatio is Cluster.SourceReadBytes over the source bytes of the segments that viewers fetched.
+	ReadRatio float64 `json:"read_ratio,omitempty"`
 
 	ViewerCount int `json:"viewer_count"`
 	WorkerSlots int `json:"worker_slots"`
@@ -91,6 +95,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		ViewerCount: len(replayed.ViewerIDs), SlowestWaits: describeWaits(replayed, measured.SlowestWaits),
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
+		UnscoredLateCount: -measured.Scored.LateCount, ReadRatio: measured.computeReadRatio(replayed),
 	}
 	var work *MustWork
 	if measured.Cluster.WorkerSlots > 0 && replayed.CheckCosts() == nil {
@@ -103,6 +108,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		}
 	}
 	for index, counters := range measured.Intervals {
+		report.UnscoredLateCount += counters.LateCount
 		start := time.Duration(index) * IntervalLength
 		if start == replayed.Duration {
 			break
@@ -119,6 +125,26 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 // ComputePlayedCost returns the cost of one encode of each segment that was played and not ready at the start.
 func (m *Measurements) ComputePlayedCost(replayed *trace.Trace) time.Duration {
 	return m.Cluster.sumCosts(replayed, m.Played)
+}
+
+// computeReadRatio counts each 2 s of a title once, however many tracks and viewers fetched it.
+func (m *Measurements) computeReadRatio(replayed *trace.Trace) float64 {
+	var fetchedBytes float64
+	isCounted := map[trace.SegmentID]bool{}
+	for id := range m.Versions {
+		cost := replayed.Titles[id.TitleIndex].Cost
+		if cost == nil || id.Track == segment.TrackOriginal { // An original is counted by its audio, which is on the grid.
+			continue
+		}
+		if id.Track = trace.DefaultTrack; !isCounted[id] {
+			isCounted[id] = true
+			fetchedBytes += cost.BytesPerSecond * segment.Duration.Seconds()
+		}
+	}
+	if fetchedBytes == 0 {
+		return 0
+	}
+	return float64(m.Cluster.SourceReadBytes) / fetchedBytes
 }
 
 func computeRatio(part, whole time.Duration) float64 {

@@ -72,6 +72,26 @@ func TestBurstOverloadLastsUntilBacklogFitsDeadline(t *testing.T) {
 	require.InDelta(t, (17*0.8-(3-0.8*0.5-0.2*3.5))/0.9, work.BurstOverloadSeconds, workResolution.Seconds())
 }
 
+func TestReportCountsUnscoredLateWaitsAndSourceReads(t *testing.T) {
+	replayed := buildTrace(t)
+	replayed.Titles[0].Cost = &trace.Cost{EncodeRatios: []float64{0.5, 0.8}, BytesPerSecond: 500}
+	recorder := NewRecorder(replayed, trace.Shard{}, nil)
+	for _, enteredAt := range []time.Duration{0, 9 * time.Second, 10 * time.Second} {
+		recorder.RecordWait(viewer.Wait{EnteredAt: enteredAt, Duration: 4 * time.Second})
+		recorder.RecordWait(viewer.Wait{EnteredAt: enteredAt, Duration: time.Second})
+	}
+	for _, track := range []segment.Track{segment.Track360p, segment.Track720p} {
+		for index := range uint32(2) {
+			recorder.AddVersion(replayed, trace.SegmentID{Stream: trace.Stream{Track: track}, Index: index}, 1)
+		}
+	}
+	recorder.Cluster.SourceReadBytes = 6000
+	result := Build(replayed, recorder.Measurements)
+	require.Equal(t, []int64{1, 2}, []int64{result.MustLateCount, result.UnscoredLateCount})
+	require.Len(t, result.SlowestWaits, 4)
+	require.InDelta(t, 3, result.ReadRatio, 1e-9)
+}
+
 func TestReportClassifiesWaitsAndPlayback(t *testing.T) {
 	replayed := buildTrace(t)
 	recorder := NewRecorder(replayed, trace.Shard{}, nil)

@@ -58,6 +58,8 @@ type Cost struct {
 	EncodeRatios []float64
 	DecodeRatio  float64
 	LongestGOP   time.Duration
+	// BytesPerSecond is the size of the source over its duration.
+	BytesPerSecond float64
 }
 
 // NewSyntheticTitle returns synthetic title number.

@@ -24,7 +24,7 @@ func FindViewerCount(config Config, cluster report.Cluster, peakLoad float64) (i
 		if err != nil {
 			return 0, fmt.Errorf("search for a peak load of %g: %w", peakLoad, err)
 		}
-		if config.getProfile().popularShare > 0 {
+		if config.getBehavior().popularShare > 0 {
 			cluster.ReadyAtStart = ListPopularSegments(generated)
 		}
 		ratio := report.ComputeMustWork(generated, trace.Shard{}, cluster).ComputePeakLoad() / peakLoad

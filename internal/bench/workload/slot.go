@@ -53,11 +53,11 @@ var (
 
 // slot generates the consecutive viewers of one member of the population.
 type slot struct {
-	config  Config
+	config   Config
 	behavior behavior
-	catalog catalog
-	random  *rand.Rand
-	lines   []trace.Line
+	catalog  catalog
+	random   *rand.Rand
+	lines    []trace.Line
 
 	isPopular                     bool
 	usualRendition                int

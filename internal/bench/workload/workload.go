@@ -82,7 +82,7 @@ func Generate(config Config) ([]trace.Line, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	behavior := config.getProfile()
+	behavior := config.getBehavior()
 	if behavior.hasStorm && config.StormAt == 0 {
 		config.StormAt = config.Duration / 2
 	}
@@ -108,7 +108,7 @@ func BuildTrace(config Config) (*trace.Trace, error) {
 	return generated, config.Titles.DescribeTitles(generated)
 }
 
-func (c Config) getProfile() behavior { return behaviors[slices.Index(ListNames(), c.Name)] }
+func (c Config) getBehavior() behavior { return behaviors[slices.Index(ListNames(), c.Name)] }
 
 func (c Config) validate() error {
 	seconds := c.Duration.Seconds()
