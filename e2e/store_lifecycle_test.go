@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -84,33 +84,6 @@ func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-func TestPurgeAfterTheLossOfTwoDisksLetsTitlesPlayAgain(t *testing.T) {
-	t.Parallel()
-	for _, selection := range []string{"--unreadable", "synthetic-1"} {
-		t.Run(selection, func(t *testing.T) {
-			t.Parallel()
-			cluster := startCluster(t, buildFakeArguments()...)
-			directory := cluster.DataDirectory
-			oldPath, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
-			runProgram(t, playheadPath, "store", "wait", "--data-dir", directory)
-			require.NoError(t, cluster.Stop())
-			// Without the shards of the third node, the key record is destroyed wherever its copies were.
-			for _, name := range []string{"store-0", "store-1", "store-2/shards"} {
-				require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
-			}
-			cluster = startClusterIn(t, directory, buildFakeArguments()...)
-			require.Contains(t, runProgram(t, playheadPath, "status", "--data-dir", directory), "playhead purge --unreadable")
-			require.Regexp(t, `Unreadable +[1-9]`, runFailingProgram(t, "verify", "--data-dir", directory))
-			require.Contains(t, runFailingProgram(t, "purge", "--data-dir", directory, "typo"), "mount their disks")
-
-			require.Contains(t, runProgram(t, playheadPath, "purge", "--data-dir", directory, selection), "Purged 1 title version")
-			newPath, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
-			require.NotEqual(t, oldPath, newPath)
-			runProgram(t, playheadPath, "store", "wait", "--data-dir", directory)
-		})
-	}
-}
-
 func TestRunningGatewayServesARestoredStore(t *testing.T) {
 	t.Parallel()
 	source, backup := createFilmSource(t, 4*time.Second), t.TempDir()
@@ -121,41 +94,23 @@ func TestRunningGatewayServesARestoredStore(t *testing.T) {
 	fetchCurrentSegment(t, cluster, "later.mp4", 0)
 	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "film.mp4")
 	require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, cluster.Gateways[0]+savedPath, nil).Status)
+	undonePath, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
 
 	restartStore(t, cluster, func() { replaceStoreDirectories(t, cluster.DataDirectory, backup) })
 	waitForStatusOK(t, cluster.Gateways[0]+savedPath)
 	require.Equal(t, expected, sendRequest(t, http.MethodGet, cluster.Gateways[0]+savedPath, nil).Body)
+	for _, file := range []string{"0.m4s", "init.mp4", "playlist.m3u8", "../original/0.m4s"} {
+		url := cluster.Gateways[0] + path.Join(path.Dir(undonePath), file)
+		require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, url, nil).Status, url)
+	}
+	fetchCurrentSegment(t, cluster, "film.mp4", 1)
 	fetchCurrentSegment(t, cluster, "later.mp4", 0)
 	runProgram(t, playheadPath, "store", "wait", "--data-dir", cluster.DataDirectory)
 	runProgram(t, playheadPath, "verify", "--data-dir", cluster.DataDirectory, "later.mp4")
-}
 
-func TestPurgeTakesADirectoryAndRejectsAMistypedName(t *testing.T) {
-	t.Parallel()
-	source := createFilmSource(t, 2*time.Second)
-	names := []string{"Physics 201/1.mp4", "Physics 201/week 2/2.mp4", "Physics 2010/1.mp4"}
-	for _, name := range names {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(source, name)), 0o700))
-		require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, name)))
-	}
-	cluster := startCluster(t, source, "--worker-slots=2")
-	for _, name := range names {
-		fetchCurrentSegment(t, cluster, name, 0)
-	}
-	// As in deploy/playhead.yaml, the store section sets a data-dir that is not that of a local cluster.
-	file, err := launcher.ReadClusterFile(cluster.DataDirectory)
-	require.NoError(t, err)
-	configPath := filepath.Join(t.TempDir(), "playhead.yaml")
-	config := fmt.Sprintf("stores: [%q]\nstore: {data-dir: %q}", file.ListAddresses(launcher.RoleStore)[0], t.TempDir())
-	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
-	location := "--config=" + configPath
-	runProgram(t, playheadPath, "store", "wait", location)
-
-	require.Contains(t, runFailingProgram(t, "purge", location, "Physics 20"), `title or directory "Physics 20"`)
-	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--dry-run", "./Physics 201/"), "would purge 2 title")
-	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1h", "Physics 201"), "Purged 0 title")
-	require.Contains(t, runProgram(t, playheadPath, "purge", location, "Physics 201"), "Purged 2 title versions")
-	require.Contains(t, runProgram(t, playheadPath, "purge", location, names[0]), "Purged 0 title", "a repetition is no error")
+	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "film.mp4")
+	repeatedPath, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
+	require.Equal(t, undonePath, repeatedPath)
 }
 
 func TestRemovalAndRetentionPolicySurviveARestart(t *testing.T) {

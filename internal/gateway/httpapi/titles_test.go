@@ -154,9 +154,14 @@ func TestPurgeRetiresCachedAndHeldSegments(t *testing.T) {
 	}
 }
 
-func TestGenerationFromAFasterGatewayIsRetried(t *testing.T) {
+func TestNextGenerationIsRetriedOnlyIfTheStoreHoldsThePurge(t *testing.T) {
 	runTest(t, func(h *harness) {
-		h.requireProblem(h.sendGet(formatTrackURL(segment.NewTitleRef(filmID, film.Revision, profile, 1), "0.m4s")), 503, "busy")
+		url := formatTrackURL(segment.NewTitleRef(filmID, film.Revision, profile, 1), "0.m4s")
+		h.requireProblem(h.sendGet(url), 410, "version_gone")
+		h.store.mutex.Lock()
+		h.store.retired[film.TitleVersion] = true // The event has not reached this gateway.
+		h.store.mutex.Unlock()
+		h.requireProblem(h.sendGet(url), 503, "busy")
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const manifestCacheBytes = 64 << 20
@@ -99,12 +100,19 @@ func (r *Resolver) RequireCurrentVersion(ctx context.Context, id string, version
 	for _, candidate := range []segment.TitleRef{current, r.findStoredSubtitleVersion(ctx, current)} {
 		if candidate.Version == version {
 			return candidate, nil
-		} else if r.deriveNextGeneration(candidate).Version == version {
+		} else if r.deriveNextGeneration(candidate).Version == version && r.mayHaveEnded(ctx, candidate) {
 			return current, problem.Errorf(problem.Busy, "the new generation of title %q has not reached this gateway yet", id)
 		}
 	}
 	return current, problem.Errorf(problem.VersionGone,
 		"title %q has version %s, not %s: get the title again for its new URLs", id, current.Version, version)
+}
+
+// mayHaveEnded is false if a quorum of the store confirms that title is neither purged nor superseded.
+// The view cannot tell an event that is late from one that a restore has undone.
+func (r *Resolver) mayHaveEnded(ctx context.Context, title segment.TitleRef) bool {
+	_, err := r.config.Store.Get(ctx, title.Key(segment.TrackSuperseded, 0))
+	return !errors.Is(err, model.ErrNotFound)
 }
 
 // GetManifest returns the manifest of a version of title id. If the store has
