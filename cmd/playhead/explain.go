@@ -13,6 +13,7 @@ import (
 
 func newExplainCommand() *cobra.Command {
 	var options gatewayClientOptions
+	var parser titleParser
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "explain TITLE POSITION",
@@ -32,7 +33,11 @@ TITLE is an ID or a path within the source. POSITION is a time such as 612.4,
 			if err != nil {
 				return err
 			}
-			explanation, err := gateway.ExplainPosition(command.Context(), parseTitleArgument(arguments[0]), positionSeconds)
+			id, err := parser.parseTitle(arguments[0], newSourceLookup(command.Context(), gateway))
+			if err != nil {
+				return err
+			}
+			explanation, err := gateway.ExplainPosition(command.Context(), id, positionSeconds)
 			if err != nil {
 				return err
 			}
@@ -40,6 +45,7 @@ TITLE is an ID or a path within the source. POSITION is a time such as 612.4,
 		},
 	}
 	options.addFlags(command.Flags())
+	parser.addFlags(command.Flags())
 	command.Flags().BoolVar(&isJSON, "json", false, "print the document of GET /v1/explain")
 	return command
 }

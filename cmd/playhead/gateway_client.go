@@ -17,7 +17,6 @@ import (
 	"github.com/dimora/playhead/internal/cli"
 	"github.com/dimora/playhead/internal/credential/keyfile"
 	"github.com/dimora/playhead/internal/launcher"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -61,14 +60,6 @@ func (o *gatewayClientOptions) newClient() (*client.Client, error) {
 		operatorToken = lines[0]
 	}
 	return &client.Client{BaseURL: o.gatewayURL, Token: operatorToken, HTTPClient: &http.Client{Timeout: gatewayRequestTimeout}}, nil
-}
-
-// parseTitleArgument returns the ID of a title that is given by its ID or by its path within the source.
-func parseTitleArgument(argument string) string {
-	if _, err := segment.DecodeTitleID(argument); err != nil {
-		return segment.EncodeTitleID(argument)
-	}
-	return argument
 }
 
 // parsePosition parses a media time in seconds, as [H:]M:SS, or as a Go duration.

@@ -22,6 +22,7 @@ import (
 )
 
 type purgeOptions struct {
+	titleParser
 	unwatchedFor                time.Duration
 	selectsUnreadable, isDryRun bool
 	segmentKeyID                string
@@ -37,7 +38,8 @@ func newPurgeCommand() *cobra.Command {
 			"The old URLs are retired for good, and the titles are encoded again when next played.",
 	}
 	flags := command.Flags()
-	flags.DurationVar(&options.unwatchedFor, "unwatched-for", 0, "select titles unwatched for at least this long, such as 720h")
+	options.addFlags(flags)
+	flags.DurationVar(&options.unwatchedFor, "unwatched-for", 0, "select unpinned titles unwatched for at least this long, such as 720h")
 	flags.BoolVar(&options.selectsUnreadable, "unreadable", false,
 		"select titles with destroyed segments, and resume publishing after the loss of most disks")
 	flags.StringVar(&options.segmentKeyID, "segment-key", "", "select titles with segments under the key with this ID")
@@ -53,9 +55,24 @@ func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arg
 	if o.segmentKeyID != "" && !keyring.IsKeyID(o.segmentKeyID) {
 		return errors.New("--segment-key is not a key ID of 16 hexadecimal digits")
 	}
-	selection, err := o.selectTitles(command.Context(), store, arguments)
+	if err := store.WaitForRecovery(command.Context()); err != nil {
+		return err
+	}
+	ids, err := o.parseTitles(arguments, newClusterLookup(command, store))
 	if err != nil {
 		return err
+	}
+	if store.GetBlocker() == storepb.Blocker_MAJORITY_LOST && !o.isDryRun {
+		if err := o.acceptLoss(command, store, ids); err != nil {
+			return err
+		}
+	}
+	selection, err := o.selectTitles(command.Context(), store, ids)
+	if err != nil {
+		return err
+	}
+	if selection.pinnedCount > 0 {
+		command.PrintErrf("Skipped %s.\n", english.Plural(selection.pinnedCount, "pinned title version", ""))
 	}
 	if selection.unnamedCount > 0 {
 		command.PrintErrf("Skipped %s whose name the store has not recorded.\n",
@@ -76,18 +93,21 @@ func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arg
 	return selection.checkArguments()
 }
 
+// acceptLoss cannot be undone, so it requires --unreadable or a selection that is not empty.
+// It commits the remaining log entries, which makes every earlier selection outdated.
+func (o *purgeOptions) acceptLoss(command *cobra.Command, store *admin.Client, ids []string) error {
+	if !o.selectsUnreadable {
+		if selection, err := o.selectTitles(command.Context(), store, ids); err != nil || len(selection.titles) == 0 {
+			return cmp.Or(err, store.CheckReadiness())
+		}
+	}
+	command.PrintErrln("Most store nodes have lost their data. The store continues with what the others hold.")
+	return store.AcceptLoss(command.Context())
+}
+
 // purgeTitles also waits if titles is empty, so that repeating the command completes an interrupted purge.
 func (o *purgeOptions) purgeTitles(command *cobra.Command, store *admin.Client, titles []*storepb.TitleUsage) error {
 	ctx := command.Context()
-	if store.GetBlocker() == storepb.Blocker_MAJORITY_LOST {
-		if len(titles) == 0 && !o.selectsUnreadable {
-			return store.CheckReadiness()
-		}
-		command.PrintErrln("Most store nodes have lost their data. The store continues with what the others hold.")
-		if err := store.AcceptLoss(ctx); err != nil {
-			return err
-		}
-	}
 	if err := store.RetireTitles(ctx, titles); err != nil {
 		return err
 	}
@@ -103,20 +123,6 @@ func (o *purgeOptions) purgeTitles(command *cobra.Command, store *admin.Client, 
 		return fmt.Errorf("the purge is committed, but not every node has applied it: %w", err)
 	}
 	return nil
-}
-
-// resolveTitleIDs returns the distinct IDs of titles, each of which is an ID or a path.
-func resolveTitleIDs(titles []string) ([]string, error) {
-	var ids []string
-	for _, title := range titles {
-		id := parseTitleArgument(strings.TrimPrefix(strings.TrimRight(title, "/"), "./"))
-		if _, err := segment.DecodeTitleID(id); err != nil {
-			return nil, err
-		}
-		ids = append(ids, id)
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids), nil
 }
 
 // listMissingTitles returns, as text, those of ids that titles does not include.

@@ -16,14 +16,15 @@ type titleSelection struct {
 	titles []*storepb.TitleUsage
 	// unknownIDs holds the arguments that name neither a stored or purged title nor a directory of stored ones.
 	unknownIDs []string
-	// unnamedCount is the number of title versions that may be in a selected directory.
+	// unnamedCount is the number of title versions that were skipped because they have no recorded ID.
 	unnamedCount int
+	pinnedCount  int
 }
 
 func (s titleSelection) checkArguments() error {
 	var names []string
 	for _, id := range s.unknownIDs {
-		name, _ := segment.DecodeTitleID(id) // resolveTitleIDs has validated it.
+		name, _ := segment.DecodeTitleID(id) // parseTitle has validated it.
 		names = append(names, fmt.Sprintf("%q", name))
 	}
 	if len(names) > 0 {
@@ -33,11 +34,11 @@ func (s titleSelection) checkArguments() error {
 }
 
 func (o *purgeOptions) selectTitles(
-	ctx context.Context, store *admin.Client, arguments []string,
+	ctx context.Context, store *admin.Client, ids []string,
 ) (selection titleSelection, err error) {
 	selector := &storepb.TitleSelector{MinUnwatchedUs: o.unwatchedFor.Microseconds()}
-	if len(arguments) > 0 {
-		if selector.TitleIds, err = selection.expandArguments(ctx, store, arguments); err != nil || len(selector.TitleIds) == 0 {
+	if len(ids) > 0 {
+		if selector.TitleIds, err = selection.expandIDs(ctx, store, ids); err != nil || len(selector.TitleIds) == 0 {
 			return selection, err
 		}
 	}
@@ -47,6 +48,9 @@ func (o *purgeOptions) selectTitles(
 		selection.titles, err = store.ListTitles(ctx, selector)
 	}
 	selection.titles = slices.DeleteFunc(selection.titles, isKeyCheckLog)
+	if err == nil && o.unwatchedFor > 0 {
+		err = selection.excludePinnedTitles(ctx, store)
+	}
 	if err != nil || o.segmentKeyID == "" {
 		return selection, err
 	}
@@ -57,12 +61,29 @@ func (o *purgeOptions) selectTitles(
 	return selection, err
 }
 
-// expandArguments returns the IDs of the stored titles that arguments name, or that are in the directories that they name.
-func (s *titleSelection) expandArguments(ctx context.Context, store *admin.Client, arguments []string) ([]string, error) {
-	ids, err := resolveTitleIDs(arguments)
-	if err != nil {
-		return nil, err
+// excludePinnedTitles also excludes the versions without an ID, if they may be pinned.
+func (s *titleSelection) excludePinnedTitles(ctx context.Context, store *admin.Client) error {
+	policy, err := store.GetRetentionPolicy(ctx)
+	if err != nil || len(policy.PinnedIds) == 0 {
+		return err
 	}
+	pins := admin.NewPinSet(policy)
+	s.titles = slices.DeleteFunc(s.titles, func(title *storepb.TitleUsage) bool {
+		switch {
+		case title.TitleId == "":
+			s.unnamedCount++
+		case pins.Contains(title.TitleId):
+			s.pinnedCount++
+		default:
+			return false
+		}
+		return true
+	})
+	return nil
+}
+
+// expandIDs returns those of ids that are stored or purged titles, and the stored titles below the others.
+func (s *titleSelection) expandIDs(ctx context.Context, store *admin.Client, ids []string) ([]string, error) {
 	titles, err := store.ListTitles(ctx, &storepb.TitleSelector{TitleIds: ids})
 	if err != nil {
 		return nil, err
@@ -74,7 +95,7 @@ func (s *titleSelection) expandArguments(ctx context.Context, store *admin.Clien
 	for _, title := range titles {
 		known = append(known, title.TitleId)
 	}
-	s.unknownIDs = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(known, id) })
+	s.unknownIDs = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(known, id) })
 	contained, err := s.expandDirectories(ctx, store)
 	return slices.Compact(slices.Sorted(slices.Values(append(known, contained...)))), err
 }

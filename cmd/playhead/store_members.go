@@ -25,19 +25,20 @@ const storeProgressInterval = 2 * time.Second
 func withStoreClient(command *cobra.Command, run func(*cobra.Command, *admin.Client, []string) error) *cobra.Command {
 	var security rpc.Security
 	security.AddFlags(command.Flags())
-	addresses := command.Flags().StringSlice("stores", nil, "HOST:PORT of one or more store nodes")
+	configured := command.Flags().StringSlice("stores", nil, "HOST:PORT of one or more store nodes")
 	dataDirectory := command.Flags().String("data-dir", "", "data directory of a running local cluster, instead of --stores")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if len(*addresses) == 0 {
+		addresses := *configured
+		if len(addresses) == 0 {
 			cluster, err := launcher.ReadClusterFile(cmp.Or(*dataDirectory, defaultDataDirectory))
 			if err != nil && *dataDirectory == "" {
 				return errors.New("--stores or --data-dir is required; --config or PLAYHEAD_CONFIG can name a file that sets it")
 			} else if err != nil {
 				return err
 			}
-			*addresses = cluster.ListAddresses(launcher.RoleStore)
+			addresses = cluster.ListAddresses(launcher.RoleStore)
 		}
-		store, err := connectToStore(security, *addresses)
+		store, err := connectToStore(security, addresses)
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ const (
 )
 
 type retentionOptions struct {
+	titleParser
 	minFreePercent   uint32
 	minUnwatched     time.Duration
 	pinned, unpinned []string
@@ -36,10 +37,12 @@ func newStoreRetentionCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
+	options.addFlags(flags)
 	flags.Uint32Var(&options.minFreePercent, "min-free-percent", 0,
 		"share of the capacity to keep free; 0 never purges, and above 20 also keeps background work running")
 	flags.DurationVar(&options.minUnwatched, "min-unwatched", defaultMinUnwatched, "never purge a title watched within this time")
-	flags.StringArrayVar(&options.pinned, "pin", nil, "title or directory that is never purged; can be repeated")
+	flags.StringArrayVar(&options.pinned, "pin", nil,
+		"title or directory that the policy and \"purge --unwatched-for\" keep; can be repeated")
 	flags.StringArrayVar(&options.unpinned, "unpin", nil, "title or directory to remove from the pinned ones; can be repeated")
 	return withStoreClient(command, func(command *cobra.Command, store *admin.Client, _ []string) error {
 		policy, err := store.GetRetentionPolicy(command.Context())
@@ -47,7 +50,7 @@ func newStoreRetentionCommand() *cobra.Command {
 			return err
 		}
 		if slices.ContainsFunc([]string{"min-free-percent", "min-unwatched", "pin", "unpin"}, flags.Changed) {
-			if err := options.updatePolicy(policy, flags); err != nil {
+			if err := options.updatePolicy(policy, flags, newClusterLookup(command, store)); err != nil {
 				return err
 			}
 			if err := store.SetRetentionPolicy(command.Context(), policy); err != nil {
@@ -59,9 +62,11 @@ func newStoreRetentionCommand() *cobra.Command {
 	})
 }
 
-func (o *retentionOptions) updatePolicy(policy *storepb.RetentionPolicy, flags *pflag.FlagSet) error {
-	pinnedIDs, pinError := resolveTitleIDs(o.pinned)
-	unpinnedIDs, unpinError := resolveTitleIDs(o.unpinned)
+func (o *retentionOptions) updatePolicy(policy *storepb.RetentionPolicy, flags *pflag.FlagSet, lookUp titleLookup) error {
+	pinnedIDs, pinError := o.parseTitles(o.pinned, lookUp)
+	unpinnedIDs, unpinError := o.parseTitles(o.unpinned, func(id string) (bool, error) {
+		return slices.Contains(policy.PinnedIds, id), nil
+	})
 	switch {
 	case pinError != nil || unpinError != nil:
 		return cmp.Or(pinError, unpinError)
@@ -95,7 +100,7 @@ func printRetentionPolicy(output io.Writer, policy *storepb.RetentionPolicy) {
 			policy.MinFreePercent, time.Duration(policy.MinUnwatchedUs)*time.Microsecond)
 	}
 	for _, id := range policy.PinnedIds {
-		name, _ := segment.DecodeTitleID(id) // resolveTitleIDs has validated it.
+		name, _ := segment.DecodeTitleID(id) // parseTitle has validated it.
 		fmt.Fprintf(output, "Pinned: %q\n", name)
 	}
 }

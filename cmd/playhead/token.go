@@ -3,15 +3,18 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/credential/token"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 func newTokenCommand() *cobra.Command {
 	var grant token.Grant
+	var parser titleParser
 	var keyFile string
 	var lifetime time.Duration
 	command := &cobra.Command{
@@ -19,7 +22,7 @@ func newTokenCommand() *cobra.Command {
 		Short: "Print a playback token for one title, or an operator token",
 		Long:  "Print a playback token for one title, given by its ID or its path within the source, or an operator token.",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if grant.IsOperator == (len(arguments) == 1 && arguments[0] != "") {
 				return errors.New("expected either TITLE or --operator")
 			}
@@ -27,7 +30,11 @@ func newTokenCommand() *cobra.Command {
 				return fmt.Errorf("--ttl is %s, expected a positive duration", lifetime)
 			}
 			if !grant.IsOperator {
-				grant.TitleID = parseTitleArgument(arguments[0])
+				// No cluster resolves an ambiguous argument here, so only an encoded "/" identifies an ID.
+				lookUp := func(id string) (bool, error) { return strings.Contains(id, segment.EncodeTitleID("/")), nil }
+				if grant.TitleID, err = parser.parseTitle(arguments[0], lookUp); err != nil {
+					return err
+				}
 			}
 			keys, err := token.Load(keyFile)
 			if err != nil {
@@ -42,6 +49,7 @@ func newTokenCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
+	parser.addFlags(flags)
 	flags.StringVar(&keyFile, "token-keys", "", `key file from "playhead keygen --kind token"`)
 	flags.BoolVar(&grant.IsOperator, "operator", false, "grant every title, the title list and the operator endpoints")
 	flags.StringVar(&grant.Subject, "subject", "", "viewer or operator to name in the token")

@@ -16,13 +16,15 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify [TITLE...]",
 		Short: "Check that every stored segment survives the loss of any minority of the store nodes",
 	}
+	var parser titleParser
+	parser.addFlags(command.Flags())
 	sampleRatio := command.Flags().Float64("sample", 1, "share of the segments to check, chosen at random")
 	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
 	return withStoreClient(command, func(command *cobra.Command, store *admin.Client, arguments []string) error {
 		if !(*sampleRatio > 0 && *sampleRatio <= 1) {
 			return fmt.Errorf("--sample is %v, expected more than 0 and at most 1", *sampleRatio)
 		}
-		ids, err := resolveTitleIDs(arguments)
+		ids, err := parser.parseTitles(arguments, newClusterLookup(command, store))
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"math"
-	"path"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 func newWarmCommand() *cobra.Command {
 	var options gatewayClientOptions
 	var request warm.Request
+	var parser titleParser
 	var from, to string
 	command := &cobra.Command{
 		Use:   "warm {TITLE | DIRECTORY}...",
@@ -29,11 +29,11 @@ An interrupt withdraws the demand, and a second run encodes only what is missing
 			if request.StartSeconds, request.EndSeconds, err = parseWarmRange(from, to); err != nil {
 				return err
 			}
-			for _, argument := range arguments {
-				request.TitleIDs = append(request.TitleIDs, parseTitleArgument(path.Clean(argument)))
-			}
 			gateway, err := options.newClient()
 			if err != nil {
+				return err
+			}
+			if request.TitleIDs, err = parser.parseTitles(arguments, newSourceLookup(command.Context(), gateway)); err != nil {
 				return err
 			}
 			plan, err := warm.NewPlan(command.Context(), gateway, request)
@@ -49,6 +49,7 @@ An interrupt withdraws the demand, and a second run encodes only what is missing
 	}
 	flags := command.Flags()
 	options.addFlags(flags)
+	parser.addFlags(flags)
 	flags.StringVar(&from, "from", "0", "start of the range, such as 612.4, 10:12 or 10m12s")
 	flags.StringVar(&to, "to", "", "end of the range (default: the end of each title)")
 	flags.StringSliceVar(&request.Renditions, "renditions", nil, "video renditions, such as 360p,720p (default: all)")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -87,7 +88,12 @@ func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.Adm
 }
 
 func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelector, visit func(index.Title) error) error {
-	if err := s.waitForBarrier(ctx); err != nil && s.consensus.GetStatus().Blocker != replica.MajorityLost {
+	var unapplied unappliedTitles
+	err := s.waitForBarrier(ctx)
+	if err != nil && s.consensus.GetStatus().Blocker == replica.MajorityLost {
+		unapplied, err = s.findUnappliedTitles(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	ids := selector.TitleIds
@@ -95,7 +101,7 @@ func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelecto
 		ids = []string{""}
 	}
 	for _, id := range ids {
-		err := s.visitVersions(id, func(title index.Title) error {
+		err := s.visitVersions(id, unapplied, func(title index.Title) error {
 			if !s.isSelected(title, selector) {
 				return ctx.Err()
 			}
@@ -124,18 +130,56 @@ func (s *server) isSelected(title index.Title, selector *storepb.TitleSelector) 
 	}
 }
 
+// unappliedTitles describes the log entries that the index lacks after the loss of a majority. They may have been
+// committed and reported ready, because a node learns and syncs the commit index later than an entry.
+type unappliedTitles struct {
+	published map[segment.TitleVersion]bool
+	ids       map[segment.TitleVersion]string
+}
+
+func (s *server) findUnappliedTitles(ctx context.Context) (unappliedTitles, error) {
+	titles := unappliedTitles{published: map[segment.TitleVersion]bool{}, ids: map[segment.TitleVersion]string{}}
+	commands, err := s.consensus.ListUnappliedCommands(ctx)
+	for _, command := range commands {
+		switch command := command.(type) {
+		case index.Commit:
+			titles.published[command.Key.Title] = true
+		case index.TouchTitle:
+			titles.ids[command.Title] = cmp.Or(command.TitleID, titles.ids[command.Title])
+		}
+	}
+	return titles, err
+}
+
 // visitVersions visits the versions of the title id, or of all titles if id is empty.
-func (s *server) visitVersions(id string, visit func(index.Title) error) error {
+func (s *server) visitVersions(id string, unapplied unappliedTitles, visit func(index.Title) error) error {
 	var first segment.TitleVersion
 	if id != "" {
 		first.TitleHash = segment.HashTitle(id)
 	}
+	unvisited := maps.Clone(unapplied.published)
+	visitVersion := func(title index.Title) error {
+		delete(unvisited, title.TitleVersion)
+		if title.ID = cmp.Or(title.ID, unapplied.ids[title.TitleVersion], id); id != "" && title.ID != id {
+			return nil // Two IDs have the same hash.
+		}
+		return visit(title)
+	}
 	for title, err := range s.index.ScanTitles(first) {
-		if err != nil || (id != "" && title.TitleHash != first.TitleHash) {
+		if err != nil {
+			return err
+		} else if id != "" && title.TitleHash != first.TitleHash {
+			break
+		}
+		if err := visitVersion(title); err != nil {
 			return err
 		}
-		title.ID = cmp.Or(id, title.ID)
-		if err := visit(title); err != nil {
+	}
+	for version := range unvisited {
+		if id != "" && version.TitleHash != first.TitleHash {
+			continue
+		}
+		if err := visitVersion(index.Title{TitleVersion: version}); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +13,8 @@ import (
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
+
+const recoveryTimeout = 5 * time.Second
 
 // ErrStoreExists is the error of CreateStore for nodes that hold a store.
 var ErrStoreExists = errors.New("these nodes already hold a store, which was left unchanged")
@@ -55,6 +58,21 @@ func (c *Client) CreateStore(ctx context.Context, onProgress func(error)) error 
 // GetBlocker returns why the store cannot commit, or NO_BLOCKER. It does not block.
 func (c *Client) GetBlocker() storepb.Blocker { return transport.GetBlocker(c.CheckReadiness()) }
 
+// WaitForRecovery waits up to recoveryTimeout until each reachable node can commit, or has determined its blocker.
+func (c *Client) WaitForRecovery(ctx context.Context) error {
+	if _, err := c.pool.WaitForMembers(ctx); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(recoveryTimeout)
+	return pollUntil(ctx, func() bool {
+		return time.Now().After(deadline) || !slices.ContainsFunc(c.pool.GetMembers(), func(member transport.Member) bool {
+			state := member.GetReachableState()
+			// A blocker is outdated once another node can commit.
+			return state.GetWaitingFor() != "" && (state.Blocker == storepb.Blocker_NO_BLOCKER || c.CheckReadiness() == nil)
+		})
+	})
+}
+
 // AcceptLoss makes a store whose blocker is MAJORITY_LOST continue from the newest remaining index, and
 // returns once it can commit. Commits that only the lost disks held are abandoned.
 func (c *Client) AcceptLoss(ctx context.Context) error {
@@ -68,7 +86,10 @@ func (c *Client) AcceptLoss(ctx context.Context) error {
 		}
 		return callError != nil || c.CheckReadiness() == nil
 	})
-	return errors.Join(err, callError)
+	if err := errors.Join(err, callError); err != nil {
+		return err
+	}
+	return c.WaitForRecovery(ctx)
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) error {

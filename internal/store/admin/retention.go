@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path"
 	"slices"
-	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -108,10 +109,11 @@ func (c *Client) selectForRetention(
 		return nil, err
 	}
 	sortForRetention(titles, minAge)
+	pins := NewPinSet(policy)
 	selector, isSelected := &storepb.TitleSelector{MinUnwatchedUs: policy.MinUnwatchedUs}, map[string]bool{}
 	for _, title := range titles {
 		// A version without an ID has no known watch time, or is a key record, or may be pinned.
-		if excessBytes > 0 && title.TitleId != "" && title.WatchedAtUnixS < cutoff.Unix() && !isPinned(policy, title.TitleId) {
+		if excessBytes > 0 && title.TitleId != "" && title.WatchedAtUnixS < cutoff.Unix() && !pins.Contains(title.TitleId) {
 			selector.TitleIds, isSelected[string(title.Title)] = append(selector.TitleIds, title.TitleId), true
 			excessBytes -= title.ShardBytes
 		}
@@ -144,9 +146,29 @@ func sortForRetention(titles []*storepb.TitleUsage, minAge time.Duration) {
 	})
 }
 
-func isPinned(policy *storepb.RetentionPolicy, id string) bool {
-	return slices.ContainsFunc(policy.PinnedIds, func(pinned string) bool {
-		suffix, hasPrefix := strings.CutPrefix(id, pinned)
-		return hasPrefix && (suffix == "" || strings.HasPrefix(suffix, segment.EncodeTitleID("/")))
-	})
+// PinSet holds the paths of pinned titles and directories in Unicode NFC, because an
+// operator cannot see which normalization form a file name has.
+type PinSet map[string]bool
+
+// NewPinSet returns the pins of policy.
+func NewPinSet(policy *storepb.RetentionPolicy) PinSet {
+	pins := PinSet{}
+	for _, id := range policy.PinnedIds {
+		pins[decodeNormalizedPath(id)] = true
+	}
+	return pins
+}
+
+// Contains reports whether the title id, or a directory above it, is pinned.
+func (p PinSet) Contains(id string) bool {
+	name := decodeNormalizedPath(id)
+	for name != "." && !p[name] {
+		name = path.Dir(name)
+	}
+	return p[name]
+}
+
+func decodeNormalizedPath(id string) string {
+	name, _ := segment.DecodeTitleID(id) // The store records only valid IDs.
+	return norm.NFC.String(name)
 }

@@ -98,6 +98,19 @@ func (n *Node) AcceptLoss(ctx context.Context) error {
 	return err
 }
 
+// ListUnappliedCommands calls replica.Replica.ListUnappliedCommands.
+func (n *Node) ListUnappliedCommands(ctx context.Context) ([]index.Command, error) {
+	type listing struct {
+		commands []index.Command
+		err      error
+	}
+	response, err := callReplica(ctx, n, func(r *replica.Replica, respond func(listing)) {
+		commands, err := r.ListUnappliedCommands()
+		respond(listing{commands, err})
+	})
+	return response.commands, errors.Join(response.err, err)
+}
+
 // ListAddresses returns the address of each node that this node knows, member or not.
 func (n *Node) ListAddresses(ctx context.Context) (map[model.NodeID]string, error) {
 	return callReplica(ctx, n, func(r *replica.Replica, respond func(map[model.NodeID]string)) { respond(r.ListAddresses()) })

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -103,4 +106,14 @@ func (r *Replica) AcceptLoss() {
 	if r.recovery != nil && r.recovery.isMajorityLost() {
 		r.writer.next.HardState.IsBlank = false
 	}
+}
+
+// ListUnappliedCommands returns the commands that AcceptLoss would add to the index, if Status.Blocker is MajorityLost.
+func (r *Replica) ListUnappliedCommands() (commands []index.Command, err error) {
+	entries, err := r.Storage.Log.Entries(r.state.AppliedIndex+1, r.Storage.Log.GetMetadata().Last.Index+1, math.MaxUint64)
+	for _, entry := range entries {
+		_, decoded, decodeErr := decodeCommands(entry)
+		commands, err = append(commands, decoded...), cmp.Or(err, decodeErr)
+	}
+	return commands, err
 }

@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+	"github.com/dimora/playhead/internal/store/metadata/database"
+)
+
+// rewindCommitIndex leaves a stopped node as if it had synced all its log entries, but had only learned
+// of the commit of the first five: the creation, an election and three starts.
+func rewindCommitIndex(t *testing.T, directory string) {
+	t.Helper()
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "index")))
+	log, err := raftlog.Open(database.Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler)}.Join("log"))
+	require.NoError(t, err)
+	hardState := log.GetMetadata().HardState
+	hardState.Commit = 5
+	require.NoError(t, log.Save(raftlog.Update{HardState: hardState}))
+	require.NoError(t, log.Close())
+}
+
+func createLinkedSource(t *testing.T, names ...string) string {
+	t.Helper()
+	source := createFilmSource(t, 2*time.Second)
+	for _, name := range names {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(source, name)), 0o700))
+		require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, name)))
+	}
+	return source
+}
+
+func TestPurgeAfterTheLossOfTwoDisksLetsTitlesPlayAgain(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		selection           string
+		hasUnappliedEntries bool
+	}{{"--unreadable", false}, {"synthetic-1", false}, {"--unreadable", true}, {"synthetic-1", true}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, buildFakeArguments()...)
+			directory := cluster.DataDirectory
+			oldPath, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
+			runProgram(t, playheadPath, "store", "wait", "--data-dir", directory)
+			require.NoError(t, cluster.Stop())
+			// Without the shards of the third node, the key record is destroyed wherever its copies were.
+			for _, name := range []string{"store-0", "store-1", "store-2/shards"} {
+				require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+			}
+			if test.hasUnappliedEntries {
+				rewindCommitIndex(t, filepath.Join(directory, "store-2", "consensus"))
+			}
+			cluster = startClusterIn(t, directory, buildFakeArguments()...)
+			require.Contains(t, runProgram(t, playheadPath, "status", "--data-dir", directory), "playhead purge --unreadable")
+			if !test.hasUnappliedEntries {
+				require.Regexp(t, `Unreadable +[1-9]`, runFailingProgram(t, "verify", "--data-dir", directory))
+			}
+			require.Contains(t, runFailingProgram(t, "purge", "--data-dir", directory, "typo"), "mount their disks")
+
+			require.Contains(t, runProgram(t, playheadPath, "purge", "--data-dir", directory, test.selection), "Purged 1 title version")
+			newPath, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
+			require.NotEqual(t, oldPath, newPath)
+			require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, cluster.Gateways[0]+oldPath, nil).Status)
+			runProgram(t, playheadPath, "store", "wait", "--data-dir", directory)
+		})
+	}
+}
+
+func TestPurgeTakesADirectoryAndRejectsAMistypedName(t *testing.T) {
+	t.Parallel()
+	names := []string{"Physics 201/1.mp4", "Physics 201/week 2/2.mp4", "Physics 2010/1.mp4"}
+	cluster := startCluster(t, createLinkedSource(t, names...), "--worker-slots=2")
+	for _, name := range names {
+		fetchCurrentSegment(t, cluster, name, 0)
+	}
+	// As in deploy/playhead.yaml, the store section sets a data-dir that is not that of a local cluster.
+	file, err := launcher.ReadClusterFile(cluster.DataDirectory)
+	require.NoError(t, err)
+	configPath := filepath.Join(t.TempDir(), "playhead.yaml")
+	config := fmt.Sprintf("stores: [%q]\nstore: {data-dir: %q}", file.ListAddresses(launcher.RoleStore)[0], t.TempDir())
+	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
+	location := "--config=" + configPath
+	runProgram(t, playheadPath, "store", "wait", location)
+
+	require.Contains(t, runFailingProgram(t, "purge", location, "Physics 20"), `title or directory "Physics 20"`)
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--dry-run", "./Physics 201/"), "would purge 2 title")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1h", "Physics 201"), "Purged 0 title")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "Physics 201"), "Purged 2 title versions")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, names[0]), "Purged 0 title", "a repetition is no error")
+}
+
+func TestCommandsDoNotTakeAPathForTheIDOfAnotherTitle(t *testing.T) {
+	t.Parallel()
+	const ambiguous, decoded = "clip~2024.mp4", "clip 24.mp4"
+	cluster := startCluster(t, createLinkedSource(t, ambiguous, decoded, "a b.mp4", "c~2024/1.mp4"), "--worker-slots=2")
+	location := "--data-dir=" + cluster.DataDirectory
+	decodedPath, _ := fetchCurrentSegment(t, cluster, decoded, 0)
+	for _, command := range []string{"purge %s", "verify %s", "warm %s", "explain %s 0", "store retention --pin %s"} {
+		arguments := append(strings.Fields(fmt.Sprintf(command, ambiguous)), location)
+		require.Contains(t, runFailingProgram(t, arguments...), `also the ID of "clip 24.mp4"`)
+	}
+	file, err := launcher.ReadClusterFile(cluster.DataDirectory)
+	require.NoError(t, err)
+	require.Contains(t, runFailingProgram(t, "purge", "--stores", file.ListAddresses(launcher.RoleStore)[0], ambiguous), "add --ids")
+
+	require.Contains(t, runProgram(t, playheadPath, "store", "retention", location, "--pin=c~2024"), `Pinned: "c~2024"`)
+	runProgram(t, playheadPath, "warm", location, "./"+ambiguous, "a~20b.mp4")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "./"+ambiguous, "a~20b.mp4"), "Purged 2 title versions")
+	require.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, cluster.Gateways[0]+decodedPath, nil).Status)
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--ids", ambiguous), "Purged 1 title version")
+}
+
+func TestPurgeOfUnwatchedTitlesKeepsPinnedOnes(t *testing.T) {
+	t.Parallel()
+	names := []string{"kept.mp4", "cafe\u0301/week 1/1.mp4", "cafe\u0301s/1.mp4"}
+	cluster := startCluster(t, createLinkedSource(t, names...), "--restart=false", "--schedulers=1", "--worker-slots=2")
+	location := "--data-dir=" + cluster.DataDirectory
+	for _, name := range names {
+		fetchCurrentSegment(t, cluster, name, 0)
+	}
+	runProgram(t, playheadPath, "store", "retention", location, "--pin=kept.mp4", "--pin=caf\u00e9")
+	for _, name := range []string{"gateway-0", "scheduler-0"} { // This ends their subscriptions.
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	runProgram(t, playheadPath, "purge", location, "--unwatched-for=1h")
+	time.Sleep(1500 * time.Millisecond) // Watch times have a resolution of 1 s.
+	require.Regexp(t, `cafe~CC~81s~2F1.mp4 .*\nPurged 1 title`, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms"))
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms", "kept.mp4"), "Purged 0 title")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "kept.mp4"), "Purged 1 title")
+}
