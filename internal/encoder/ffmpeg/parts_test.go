@@ -2,7 +2,10 @@ package ffmpeg
 
 import (
 	"fmt"
+	"os/exec"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +56,35 @@ func TestJoinedPartsAreFrameExact(t *testing.T) {
 			require.Equal(t, testCase.listExpectedFrames(title.Manifest.Duration.Seconds()), decodeFrameNumbers(t, track))
 			require.Empty(t, title.warnings.String())
 		})
+	}
+}
+
+func TestConsecutiveIDRPicturesHaveDifferentIDs(t *testing.T) {
+	t.Parallel()
+	for rate, partCount := range map[string]int{"2": 4, "3": 4, "0.5": 1} {
+		title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=64x64:d=8:r=%s", rate))
+		run, err := title.encodeRun(t, segment.Track360p, 0, 2)
+		require.NoError(t, err)
+		track := slices.Concat(title.Manifest.FindTrack(segment.Track360p).InitSegment, run[0], run[1])
+		for _, index := range []uint32{2, 3} {
+			joined, err := title.joinParts(index, title.encodeParts(t, index, partCount))
+			require.NoError(t, err)
+			track = append(track, joined...)
+		}
+		runFFmpeg(t, track, "-xerror -err_detect explode -i - -f null -")
+		trace, err := exec.Command("ffmpeg", "-i", writeTemporaryFile(t, "track.mp4", track),
+			"-c", "copy", "-bsf", "trace_headers", "-f", "null", "-").CombinedOutput()
+		require.NoError(t, err)
+		pairCount, previousID := 0, ""
+		for _, header := range strings.Split(string(trace), "Slice Header") {
+			id := regexp.MustCompile(`idr_pic_id .*`).FindString(header)
+			if id != "" && previousID != "" {
+				require.NotEqual(t, previousID, id, "%s frames per second", rate)
+				pairCount++
+			}
+			previousID = id
+		}
+		require.Positive(t, pairCount, "%s frames per second", rate)
 	}
 }
 

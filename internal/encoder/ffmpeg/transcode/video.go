@@ -110,6 +110,9 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, monitor *damageMonitor, fir
 		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {
 			return err
 		}
+		if err := renumberFinalIDR(packets.Configuration, &samples[len(samples)-1]); err != nil {
+			return err
+		}
 		if err := j.emitSamples(clock, samples); err != nil {
 			return err
 		}
