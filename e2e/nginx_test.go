@@ -5,8 +5,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -99,8 +101,9 @@ func TestNginxAuthorizesEveryRequestAndSharesItsCache(t *testing.T) {
 	sealedPath := getSegmentPath("sealed.age") + mintToken("sealed.age")
 	requireCacheStatus(proxy.baseURL+sealedPath, "")
 	proxy.requireNothingOnDisk(t, sealedPath)
+	memoryDirectory := t.TempDir()
 	memoryProxy := startNginx(t, cluster.Gateways,
-		"#proxy_cache_path /dev/shm", "proxy_cache_path "+t.TempDir(), "#memory", "memory")
+		"#proxy_cache_path /dev/shm", "proxy_cache_path "+memoryDirectory, `#"~^memory`, `"~^memory`)
 	requireCacheStatus(memoryProxy.baseURL+sealedPath, "MISS")
 	requireCacheStatus(memoryProxy.baseURL+sealedPath, "HIT")
 	memoryProxy.requireNothingOnDisk(t, sealedPath)
@@ -123,6 +126,51 @@ func TestNginxAuthorizesEveryRequestAndSharesItsCache(t *testing.T) {
 		result := sendRequest(t, http.MethodGet, url, nil)
 		require.Contains(t, fmt.Sprintf("%.200s", result.Body), fmt.Sprintf(`"status":%d,"code":%q`, result.Status, expected))
 	}
+
+	filmPath := getSegmentPath("film.mp4") + token
+	requireCacheStatus(memoryProxy.baseURL+filmPath, "MISS")
+	requireCacheStatus(memoryProxy.baseURL+strings.Replace(filmPath, "film", "%66ilm", 1), "")
+	countCachedFiles := func() int {
+		return len(strings.Fields(runProgram(t, "find", memoryDirectory, memoryProxy.directory+"/playhead-nginx", "-type", "f")))
+	}
+	manual, err := os.ReadFile("../docs/security.md")
+	require.NoError(t, err)
+	takedown := string(regexp.MustCompile("grep [^`]*playhead-nginx[^`]*").Find(manual))
+	for deletedCount, id := range []string{"sealed.age", "film.mp4"} {
+		require.Equal(t, 2-deletedCount, countCachedFiles())
+		runProgram(t, "sh", "-c",
+			strings.NewReplacer("/var/cache", memoryProxy.directory, "/dev/shm", memoryDirectory, "ID", id).Replace(takedown))
+	}
+	require.Zero(t, countCachedFiles())
+}
+
+func TestNginxDisclosesNeitherThroughputNorTokens(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Playhead-Storage", "disk")
+		writer.Header().Set("CMSD-Dynamic", `"playhead";etp=1234`)
+		writer.Header().Set("Server-Timing", "encode-wait;dur=5")
+	}))
+	defer gateway.Close()
+	proxy := startNginx(t, []string{gateway.URL, gateway.URL})
+	const urlFormat = "%s/v1/titles/film.mp4/1/360p/%d.m4s?token=secret-token"
+	for _, expected := range [][]string{{"MISS", `"playhead";etp=1234`, "encode-wait;dur=5"}, {"HIT", `"playhead"`, ""}} {
+		header := sendRequest(t, http.MethodGet, fmt.Sprintf(urlFormat, proxy.baseURL, 0), nil).Header
+		require.Equal(t, expected, []string{header.Get("X-Cache-Status"), header.Get("CMSD-Dynamic"), header.Get("Server-Timing")})
+	}
+
+	// A cache that cannot be written causes errors of level crit.
+	cacheDirectory := proxy.directory + "/playhead-nginx"
+	require.NoError(t, os.RemoveAll(cacheDirectory))
+	require.NoError(t, os.WriteFile(cacheDirectory, nil, 0o600))
+	if response, err := http.Get(fmt.Sprintf(urlFormat, proxy.baseURL, 1)); err == nil {
+		response.Body.Close()
+	}
+	waitForStatusOK(t, proxy.baseURL+"/healthz")
+	logs := runProgram(t, "sh", "-c", "cat "+proxy.directory+"/*.log")
+	require.Contains(t, logs, "/1.m4s")
+	require.NotContains(t, logs, "secret-token")
 }
 
 func TestNginxMovesSessionsOffDeadAndIsolatedGateways(t *testing.T) {
