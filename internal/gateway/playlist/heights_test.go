@@ -12,10 +12,15 @@ import (
 
 func newLadderManifest() *segment.Manifest {
 	manifest := &segment.Manifest{Duration: time.Second, Original: segment.Original{Tracks: []segment.TrackInfo{
-		{Track: segment.TrackOriginal, Starts: segment.StartTimes{0}, Width: 1920, Height: 700},
+		{
+			Track: segment.TrackOriginal, Starts: segment.StartTimes{0}, Width: 1920, Height: 700,
+			BitsPerSecond: 500_000, PeakBitsPerSecond: 600_000,
+		},
 	}}}
 	for _, rendition := range segment.Renditions {
-		manifest.Tracks = append(manifest.Tracks, segment.TrackInfo{Track: rendition.Track, BitsPerSecond: rendition.BitsPerSecond})
+		manifest.Tracks = append(manifest.Tracks, segment.TrackInfo{
+			Track: rendition.Track, BitsPerSecond: rendition.BitsPerSecond, Width: rendition.Width, Height: rendition.Height,
+		})
 	}
 	return manifest
 }

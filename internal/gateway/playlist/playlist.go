@@ -27,8 +27,11 @@ const (
 	// peakVideoRatio is the peak segment bitrate of a rendition over its nominal one. The
 	// margin covers MP4 framing and a short last segment, which starts with a full buffer.
 	peakVideoRatio = 1.1 * float64(segment.Duration+segment.RateBufferDuration) / float64(segment.Duration)
-	// peakAudioBitsPerSecond is the limit of stereo AAC at 48 kHz. The encoder has no lower one.
-	peakAudioBitsPerSecond = 576_000
+	// peakAudioRatio is the same for encoded audio. Noise and pulses reach 1.2.
+	peakAudioRatio = 1.5
+	// minTargetDuration is twice the longest wait for a must segment, because AVPlayer
+	// abandons a request after about one target duration: see journal/playlist-attributes.md.
+	minTargetDuration = 6 * time.Second
 )
 
 // GetSegmentExtension returns what follows the index in the file name of a segment of track.
@@ -61,6 +64,10 @@ func WriteMultivariant(
 		return fmt.Sprintf("%s/%s/%s%s", cmp.Or(manifest.FindTrack(track).Version, version), track, FileName, query)
 	}
 	audio := cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{})
+	var audioPeak, audioAverage int
+	for _, track := range audioTracks {
+		audioPeak, audioAverage = max(audioPeak, computePeakBitrate(&track.TrackInfo)), max(audioAverage, track.BitsPerSecond)
+	}
 	var groups string
 	if len(audioTracks) > 1 || len(audioTracks) == 1 && len(variants) > 0 {
 		groups += writeGroup(output, "AUDIO", audioTracks, formatURI)
@@ -73,7 +80,7 @@ func WriteMultivariant(
 	}
 	for _, variant := range variants {
 		fmt.Fprintf(output, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
-			computePeakBitrate(&variant)+computePeakBitrate(audio), estimateAverageBitrate(manifest, &variant)+audio.BitsPerSecond)
+			computePeakBitrate(&variant)+audioPeak, variant.BitsPerSecond+audioAverage)
 		if codecs := strings.Trim(variant.Codec+","+audio.Codec, ","); codecs != "" {
 			fmt.Fprintf(output, `,CODECS="%s"`, sanitizeText(codecs))
 		}
@@ -90,7 +97,7 @@ func WriteMultivariant(
 // estimate on a cold title is a small multiple of the real bitrate, so it would never reach a nominal one far above that.
 func estimateAverageBitrate(manifest *segment.Manifest, variant *segment.TrackInfo) int {
 	renditions := filterTracks(manifest, segment.KindVideo)
-	if manifest.SourceBitsPerSecond == 0 || len(renditions) == 0 || variant.Track.IsCopied() {
+	if manifest.SourceBitsPerSecond == 0 {
 		return variant.BitsPerSecond
 	}
 	highest := renditions[len(renditions)-1].BitsPerSecond
@@ -99,21 +106,28 @@ func estimateAverageBitrate(manifest *segment.Manifest, variant *segment.TrackIn
 
 // computePeakBitrate returns an upper bound of the peak segment bit rate of RFC 8216.
 func computePeakBitrate(track *segment.TrackInfo) int {
-	if track.Track.Kind() == segment.KindAudio && track.BitsPerSecond > 0 {
-		return peakAudioBitsPerSecond
+	ratio := peakVideoRatio
+	if track.Track.Kind() == segment.KindAudio {
+		ratio = peakAudioRatio
 	}
-	return cmp.Or(track.PeakBitsPerSecond, int(float64(track.BitsPerSecond)*peakVideoRatio))
+	return cmp.Or(track.PeakBitsPerSecond, int(float64(track.BitsPerSecond)*ratio))
+}
+
+// computeTargetDuration returns the value that all media playlists of a title share (RFC 8216, section 6.2.4).
+func computeTargetDuration(manifest *segment.Manifest) time.Duration {
+	targetDuration := minTargetDuration
+	for _, track := range manifest.Original.Tracks {
+		targetDuration = max(targetDuration, manifest.GetTimeline(&track).FindLongestDuration().Round(time.Second))
+	}
+	return targetDuration
 }
 
 // WriteMedia writes the playlist that lists every segment of track. query is as for WriteMultivariant.
 func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.TrackInfo, query string) error {
-	timeline, targetDuration := manifest.GetTimeline(track), segment.Duration
-	for index := range timeline.CountSegments() {
-		targetDuration = max(targetDuration, computeSegmentDuration(timeline, track, index).Round(time.Second))
-	}
+	timeline := manifest.GetTimeline(track)
 	output := bufio.NewWriterSize(writer, 32<<10)
 	fmt.Fprintf(output, "%s#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n",
-		header, targetDuration/time.Second)
+		header, computeTargetDuration(manifest)/time.Second)
 	if len(track.InitSegment) > 0 {
 		fmt.Fprintf(output, "#EXT-X-MAP:URI=\"%s%s\"\n", InitFileName, query)
 	}

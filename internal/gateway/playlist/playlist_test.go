@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func TestMultivariantListsEveryTrackWithTheDefaultFirst(t *testing.T) {
 		`URI="V/audio-1/playlist.m3u8?q"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="Italian",LANGUAGE="it",CHANNELS="2",URI="V/audio-0/playlist.m3u8?q"
 #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="Subtitles",AUTOSELECT=YES,URI="V/subtitles-0/playlist.m3u8?q"
-#EXT-X-STREAM-INF:BANDWIDTH=577760,AVERAGE-BANDWIDTH=928,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=29.970,`+
+#EXT-X-STREAM-INF:BANDWIDTH=1952,AVERAGE-BANDWIDTH=928,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=29.970,`+
 		`CLOSED-CAPTIONS=NONE,AUDIO="audio",SUBTITLES="subtitles"
 V/360p/playlist.m3u8?q
 `, formatMultivariant(t, video, newAudio(0, ""), newAudio(1, ""), subtitles))
@@ -48,7 +49,7 @@ V/360p/playlist.m3u8?q
 
 func TestAudioOnlyTitleHasAnAudioVariant(t *testing.T) {
 	require.Equal(t,
-		header+"#EXT-X-STREAM-INF:BANDWIDTH=576000,AVERAGE-BANDWIDTH=128,CODECS=\"mp4a.40.2\"\nV/audio-0/playlist.m3u8?q\n",
+		header+"#EXT-X-STREAM-INF:BANDWIDTH=192,AVERAGE-BANDWIDTH=128,CODECS=\"mp4a.40.2\"\nV/audio-0/playlist.m3u8?q\n",
 		formatMultivariant(t, newAudio(0, "")))
 }
 
@@ -92,7 +93,7 @@ func FuzzLabelStaysOneQuotedString(f *testing.F) {
 func TestMediaPlaylistHasFrameExactDurations(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, WriteMedia(&output, &segment.Manifest{Duration: 3 * time.Second}, &video, "?q"))
-	require.Equal(t, header+`#EXT-X-TARGETDURATION:2
+	require.Equal(t, header+`#EXT-X-TARGETDURATION:6
 #EXT-X-MEDIA-SEQUENCE:0
 #EXT-X-PLAYLIST-TYPE:VOD
 #EXT-X-MAP:URI="init.mp4?q"
@@ -117,5 +118,37 @@ func TestDurationsDoNotDriftOverALongTitle(t *testing.T) {
 			start += seconds
 		}
 		require.InDelta(t, manifest.Duration.Seconds(), start, 1e-6)
+	}
+}
+
+func TestAllMediaPlaylistsShareOneTargetDuration(t *testing.T) {
+	for longestSegment, expected := range map[time.Duration]string{
+		2 * time.Second: "6", 8342 * time.Millisecond: "8", 10_500 * time.Millisecond: "11",
+	} {
+		tracks := []segment.TrackInfo{video, newAudio(0, ""), subtitles}
+		manifest := &segment.Manifest{Duration: longestSegment + time.Second, Tracks: tracks}
+		manifest.Original = segment.Original{HasAlignedRenditions: true, Tracks: []segment.TrackInfo{
+			{Track: segment.TrackOriginal, Starts: segment.StartTimes{0, longestSegment}}, {Track: newAudio(0, "").Track.ToCopied()},
+		}}
+		for _, track := range append(slices.Concat(tracks, manifest.Original.Tracks), *manifest.FindTrack(video.Track.ToAligned())) {
+			var output strings.Builder
+			require.NoError(t, WriteMedia(&output, manifest, &track, ""))
+			require.Contains(t, output.String(), "#EXT-X-TARGETDURATION:"+expected+"\n", "track %s", track.Track)
+		}
+	}
+}
+
+func TestOriginalDeclaresItsOwnBitRateAndThatOfItsLargestAudio(t *testing.T) {
+	manifest := newLadderManifest()
+	for ordinal, bitsPerSecond := range []int{130_000, 64_000} {
+		audio := newAudio(uint8(ordinal), "")
+		manifest.Tracks = append(manifest.Tracks, audio)
+		audio.Track, audio.BitsPerSecond, audio.PeakBitsPerSecond = audio.Track.ToCopied(), bitsPerSecond, bitsPerSecond
+		manifest.Original.Tracks = append(manifest.Original.Tracks, audio)
+	}
+	for _, selection := range []Selection{SelectDefault, SelectAll, SelectOriginal} {
+		var output strings.Builder
+		require.NoError(t, WriteMultivariant(&output, manifest, selection, Heights{}, 10, ""))
+		require.Regexp(t, `:BANDWIDTH=730000,AVERAGE-BANDWIDTH=630000,.*\n\w+/original/`, output.String())
 	}
 }

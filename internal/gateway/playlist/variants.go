@@ -1,17 +1,13 @@
 package playlist
 
-import (
-	"slices"
-
-	"github.com/dimora/playhead/internal/segment"
-)
+import "github.com/dimora/playhead/internal/segment"
 
 // Selection is the file name of a multivariant playlist, which determines its variants.
 type Selection string
 
 // Without an original, each lists the encoded tracks.
 const (
-	// SelectDefault lists the original, the lowest rendition, and the others that need clearly less bandwidth than the original.
+	// SelectDefault lists the original, and the renditions that need clearly less bandwidth.
 	SelectDefault Selection = FileName
 	// SelectAll also lists the other renditions, for a player that chooses among them by name.
 	SelectAll      Selection = "all.m3u8"
@@ -20,12 +16,21 @@ const (
 	SelectEncoded Selection = "encoded.m3u8"
 )
 
-// maxRenditionShare is the highest nominal bit rate, relative to the original's average, that is worth an encode.
-const maxRenditionShare = 0.75
+const (
+	// maxRenditionShare is the highest nominal bit rate, relative to the original's average, that is worth an encode.
+	maxRenditionShare = 0.75
+	// maxPixelShare is the pixel count, relative to the original's, below which the lowest rendition is always worth one.
+	maxPixelShare = 0.6
+)
 
-// listVariants returns the video tracks of a playlist. Players start with the first, and then prefer the highest bandwidth.
+// listVariants returns the video tracks of a playlist, with the average and peak bit rates to declare.
+// Players start with the first, and then prefer the highest bandwidth.
 func listVariants(manifest *segment.Manifest, selection Selection) []segment.TrackInfo {
 	renditions, original := filterTracks(manifest, segment.KindVideo), manifest.FindTrack(segment.TrackOriginal)
+	for offset := range renditions {
+		rendition := &renditions[offset]
+		rendition.BitsPerSecond, rendition.PeakBitsPerSecond = estimateAverageBitrate(manifest, rendition), computePeakBitrate(rendition)
+	}
 	switch {
 	case original == nil || selection == SelectEncoded:
 		return renditions
@@ -38,13 +43,23 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	case manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
 		return renditions
 	}
-	first, lowest := *original, renditions[0]
-	// Slides can need less bandwidth than the lowest rendition may, and must still rank above it.
-	first.BitsPerSecond = max(first.BitsPerSecond, lowest.BitsPerSecond+1)
-	first.PeakBitsPerSecond = max(first.PeakBitsPerSecond, computePeakBitrate(&lowest)+1)
-	return slices.Insert(slices.DeleteFunc(renditions, func(rendition segment.TrackInfo) bool {
-		return selection == SelectDefault && rendition.Track != lowest.Track &&
-			(float64(rendition.BitsPerSecond) > maxRenditionShare*float64(first.BitsPerSecond) ||
-				computePeakBitrate(&rendition) >= first.PeakBitsPerSecond)
-	}), 0, first)
+	// A much smaller picture needs less bandwidth than its source, even where the rate cap would allow more.
+	if lowest := &renditions[0]; float64(lowest.Width*lowest.Height) < maxPixelShare*float64(original.Width*original.Height) ||
+		isCappedBelow(manifest, lowest.Track, original) {
+		lowest.BitsPerSecond = min(lowest.BitsPerSecond, int(maxRenditionShare*float64(original.BitsPerSecond)))
+		lowest.PeakBitsPerSecond = min(lowest.PeakBitsPerSecond, original.PeakBitsPerSecond-1)
+	}
+	variants := []segment.TrackInfo{*original}
+	for offset, rendition := range renditions {
+		savesBandwidth := rendition.PeakBitsPerSecond < original.PeakBitsPerSecond && rendition.BitsPerSecond < original.BitsPerSecond
+		if selection == SelectAll || savesBandwidth && (offset == 0 || isCappedBelow(manifest, rendition.Track, original)) {
+			variants = append(variants, rendition)
+		}
+	}
+	return variants
+}
+
+// isCappedBelow reports whether the nominal bit rate of rendition is within maxRenditionShare of original.
+func isCappedBelow(manifest *segment.Manifest, rendition segment.Track, original *segment.TrackInfo) bool {
+	return float64(manifest.FindTrack(rendition).BitsPerSecond) <= maxRenditionShare*float64(original.BitsPerSecond)
 }

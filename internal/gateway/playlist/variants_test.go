@@ -28,7 +28,7 @@ func TestVariantsLeadToTheOriginalAndNeverMixLongSegmentsWithTheGrid(t *testing.
 	} {
 		manifest := &segment.Manifest{Duration: time.Duration(testCase.segmentSeconds) * time.Second}
 		manifest.Original = segment.Original{HasAlignedRenditions: testCase.hasAlignedRenditions, Tracks: []segment.TrackInfo{{
-			Track: segment.TrackOriginal, Starts: segment.StartTimes{0},
+			Track: segment.TrackOriginal, Starts: segment.StartTimes{0}, Width: 1920, Height: 1080,
 			BitsPerSecond: testCase.bitsPerSecond, PeakBitsPerSecond: testCase.bitsPerSecond * 3 / 2,
 		}}}
 		for _, rendition := range segment.Renditions {
@@ -43,4 +43,14 @@ func TestVariantsLeadToTheOriginalAndNeverMixLongSegmentsWithTheGrid(t *testing.
 		}
 		require.Equal(t, testCase.expected, fmt.Sprint(tracks), "%+v", testCase)
 	}
+}
+
+func TestDefaultPlaylistOmitsARenditionThatSavesNoBandwidth(t *testing.T) {
+	manifest := newLadderManifest()
+	require.Len(t, listVariants(manifest, SelectDefault), 2)
+	original := manifest.FindTrack(segment.TrackOriginal)
+	original.Width, original.Height = 640, 360
+	require.Equal(t, []segment.TrackInfo{*original}, listVariants(manifest, SelectDefault))
+	original.BitsPerSecond, original.PeakBitsPerSecond = 1_200_000, 1_500_000
+	require.Len(t, listVariants(manifest, SelectDefault), 2)
 }
