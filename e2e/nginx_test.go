@@ -130,16 +130,21 @@ func TestNginxAuthorizesEveryRequestAndSharesItsCache(t *testing.T) {
 	filmPath := getSegmentPath("film.mp4") + token
 	requireCacheStatus(memoryProxy.baseURL+filmPath, "MISS")
 	requireCacheStatus(memoryProxy.baseURL+strings.Replace(filmPath, "film", "%66ilm", 1), "")
+	memoryProxy.requireTakedowns(t, memoryDirectory, "sealed.age", "film.mp4")
+}
+
+// requireTakedowns checks that the documented command deletes the one cached segment of each title, and no other.
+func (n nginxServer) requireTakedowns(t *testing.T, memoryDirectory string, ids ...string) {
 	countCachedFiles := func() int {
-		return len(strings.Fields(runProgram(t, "find", memoryDirectory, memoryProxy.directory+"/playhead-nginx", "-type", "f")))
+		return len(strings.Fields(runProgram(t, "find", memoryDirectory, n.directory+"/playhead-nginx", "-type", "f")))
 	}
 	manual, err := os.ReadFile("../docs/security.md")
 	require.NoError(t, err)
 	takedown := string(regexp.MustCompile("grep [^`]*playhead-nginx[^`]*").Find(manual))
-	for deletedCount, id := range []string{"sealed.age", "film.mp4"} {
-		require.Equal(t, 2-deletedCount, countCachedFiles())
+	for deletedCount, id := range ids {
+		require.Equal(t, len(ids)-deletedCount, countCachedFiles())
 		runProgram(t, "sh", "-c",
-			strings.NewReplacer("/var/cache", memoryProxy.directory, "/dev/shm", memoryDirectory, "ID", id).Replace(takedown))
+			strings.NewReplacer("/var/cache", n.directory, "/dev/shm", memoryDirectory, "ID", id).Replace(takedown))
 	}
 	require.Zero(t, countCachedFiles())
 }

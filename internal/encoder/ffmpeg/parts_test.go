@@ -76,7 +76,7 @@ func TestConsecutiveIDRPicturesHaveDifferentIDs(t *testing.T) {
 			"-c", "copy", "-bsf", "trace_headers", "-f", "null", "-").CombinedOutput()
 		require.NoError(t, err)
 		pairCount, previousID := 0, ""
-		for _, header := range strings.Split(string(trace), "Slice Header") {
+		for header := range strings.SplitSeq(string(trace), "Slice Header") {
 			id := regexp.MustCompile(`idr_pic_id .*`).FindString(header)
 			if id != "" && previousID != "" {
 				require.NotEqual(t, previousID, id, "%s frames per second", rate)

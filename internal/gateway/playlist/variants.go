@@ -29,7 +29,8 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	renditions, original := filterTracks(manifest, segment.KindVideo), manifest.FindTrack(segment.TrackOriginal)
 	for offset := range renditions {
 		rendition := &renditions[offset]
-		rendition.BitsPerSecond, rendition.PeakBitsPerSecond = estimateAverageBitrate(manifest, rendition), computePeakBitrate(rendition)
+		rendition.PeakBitsPerSecond = computePeakBitrate(rendition)
+		rendition.BitsPerSecond = estimateAverageBitrate(manifest, rendition)
 	}
 	switch {
 	case original == nil || selection == SelectEncoded:
