@@ -50,10 +50,8 @@ func (s *server) putDemand(c *call) error {
 	}
 	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: title.Version.String()}
 	var intervals []viewer.Interval
-	var sessionID demand.ID
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		intervals, result.IsStale = v.StateDemand(now, statement)
-		sessionID = v.GetSessionID()
 	})
 	readyEnd := manifest.Duration
 	for _, name := range tracks {
@@ -64,7 +62,7 @@ func (s *server) putDemand(c *call) error {
 	}
 	// The scheduler's report predates this statement, which may have taken an offer.
 	needsEncode := !tracks[0].IsCopied() && readyEnd < computeOfferEnd(manifest.Manifest, statement.Position)
-	if needsEncode && s.Schedulers.IsSessionWaiting(title.TitleHash, sessionID) {
+	if needsEncode && s.Schedulers.IsSessionWaiting(title.TitleHash, c.session.ComputeHash()) {
 		result.Waiting = &client.Waiting{Offer: s.findOffer(title, manifest.Manifest, tracks[0], statement.Position)}
 	}
 	result.Windows = s.reportWindows(&statement, intervals)

@@ -2,12 +2,15 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/demand"
 )
 
 // mintSessionQuery returns the query that a stock player adds to its requests.
@@ -76,6 +79,31 @@ func TestProxyAuthorizationDoesNotChangeDemand(t *testing.T) {
 			require.Equal(h, demands[0], demands[1])
 			waitForProxied()
 			waitForDirect()
+		}
+	})
+}
+
+func TestSessionHasOneIDOnAllGateways(t *testing.T) {
+	var sessionIDs []demand.ID
+	for _, earlierSession := range []string{"s", "other"} {
+		runTest(t, func(h *harness) {
+			h.sendGet(filmURL + "/playlist.m3u8?session=" + earlierSession)
+			h.putDemand(`"position_s": 0`)
+			sessionIDs = append(sessionIDs, h.requireOneDemand().Session.ID)
+		})
+	}
+	require.Equal(t, sessionIDs[0], sessionIDs[1])
+}
+
+func TestOnlyAReadySegmentStartsPlaybackBehindAProxy(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishSegment(1)
+		for index, expected := range []demand.Stage{demand.Newcomer, demand.Playing} {
+			h.putDemand(`"position_s": 0`)
+			time.Sleep(time.Second)
+			h.sendRequest(http.MethodHead, formatTrackURL(film, fmt.Sprint(index, ".m4s?session=s")), "", proxyHeader, proxyAuthorize)
+			h.putDemand(`"position_s": 1`)
+			require.Equal(h, expected, h.requireOneDemand().Session.Stage)
 		}
 	})
 }

@@ -2,7 +2,10 @@ package httpapi
 
 import (
 	"net/http"
+	"time"
 
+	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
@@ -38,12 +41,21 @@ func (s *server) authorizeSegment(c *call) error {
 
 func (s *server) observeCachedRequest(c *call) error {
 	key, err := s.observeSegmentRequest(c)
-	if err != nil || !key.Track.IsAligned() {
+	mayStartPlayback := !c.hasPlayed && c.session.Name != "" && key.Track.Kind() == segment.KindVideo
+	if err != nil || !key.Track.IsAligned() && !mayStartPlayback {
 		return err
 	}
 	manifest, track, err := s.findSegment(c, key)
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	if key.Track.IsAligned() {
 		s.observeAlignedRequest(c, key, fragment.NewCut(manifest.Manifest, track, key.Index).Sources)
 	}
-	return err
+	// The gateway does not see the response to a cache hit.
+	title, start := segment.TitleRef{ID: c.titleID, TitleVersion: key.Title}, manifest.GetTimeline(track).GetStart(key.Index)
+	if mayStartPlayback && (key.Track.IsCopied() || s.findReadyEnd(title, manifest.Manifest, track, start) > start) {
+		s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { v.ObserveDelivery(key) })
+	}
+	return nil
 }

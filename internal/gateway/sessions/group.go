@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 )
@@ -23,6 +25,12 @@ type ID struct {
 	Name  string
 	// Client is demand.Session.Client. It does not distinguish sessions, because a viewer's address can change.
 	Client uint64
+}
+
+// ComputeHash returns demand.Session.ID. It is equal on all gateways, so a session keeps its admission when it moves.
+func (id ID) ComputeHash() demand.ID {
+	// Neither string contains a control character.
+	return max(demand.ID(xxhash.Sum64String(id.Scope+"\n"+id.Name)), 1)
 }
 
 // Group creates and expires sessions, and holds their requests. It has no clock
@@ -57,8 +65,9 @@ func (g *Group) GetViewer(now time.Duration, id ID) *viewer.Viewer {
 	current := g.sessionsByID[ID{Scope: id.Scope, Name: id.Name}]
 	if current == nil {
 		// The name is usually a substring of a request's URL, which must not be retained.
-		current = &session{Viewer: viewer.New(g.sink, g.allocateDemandIDs()), id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}}
-		if current.SetClient(id.Client); strings.HasPrefix(id.Name, MintedPrefix) {
+		current = &session{id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}}
+		current.Viewer = viewer.New(g.sink, g.allocateDemandIDs(), id.ComputeHash(), id.Client)
+		if strings.HasPrefix(id.Name, MintedPrefix) {
 			current.ObservePlaylist()
 		}
 		g.sessionsByID[current.id], g.sessions = current, append(g.sessions, current)

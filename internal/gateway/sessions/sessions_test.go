@@ -37,7 +37,7 @@ func TestNewcomersLeaveConnectionsForPlayingSessions(t *testing.T) {
 	table.newcomerHoldLimit = 1
 	table.UseViewer(ID{Name: "playing"}, func(now time.Duration, v *viewer.Viewer) {
 		v.StateDemand(now, viewer.Statement{Title: title, Rate: 1})
-		v.StateDemand(now, viewer.Statement{Title: title, Rate: 1, Position: time.Millisecond})
+		v.ObserveDelivery(title.Key(segment.Track360p, 0))
 	})
 	for _, testCase := range []struct {
 		name     string

@@ -51,9 +51,6 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 	if previous != nil && previous.requestCount == 0 && key.Index != e.latestKey.Index && now-previous.attemptedAt < RequestTimeout {
 		isSequential = false // The player has skipped a segment that it never received. After a timeout, it retries instead.
 	}
-	if key.Track.Kind() == segment.KindVideo && isSequential && key.Index != e.latestKey.Index && previous == nil {
-		v.advanceStage(demand.Playing)
-	}
 	e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))
 	if hint.HasBufferLength || hint.HasRate {
 		e.rateFilter = rateFilter{}

@@ -39,9 +39,7 @@ func (v *Viewer) StateDemand(now time.Duration, statement Statement) (capped []I
 	}
 	title := statement.Title.TitleVersion
 	isSeek := !v.stated.isReachable(now, title, statement.Position) || !slices.Equal(statement.Tracks, v.statement.Tracks)
-	if v.advanceStage(demand.Newcomer); !isSeek && statement.Position > v.stated.position {
-		v.advanceStage(demand.Playing)
-	}
+	v.advanceStage(demand.Newcomer)
 	v.stated.moveTo(now, title, statement.Position, statement.Rate, isSeek)
 	v.statement, v.statementExpiresAt = statement, now+TTL
 	v.expireEstimates()

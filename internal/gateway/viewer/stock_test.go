@@ -106,3 +106,22 @@ func TestThroughputExcludesTheEncodeWaitAndFollowsTheLink(t *testing.T) {
 	require.InDelta(t, 20e6, f.transferReady(2, 1_000_000, 5*time.Second), 1, "a parallel request is no sample")
 	require.Zero(t, f.transferReady(3, 1_000_000, 5*time.Second), "the link has become slow")
 }
+
+func TestOnlyAPlayerThatHasReceivedVideoIsPlaying(t *testing.T) {
+	f := newFixture()
+	for index := range uint32(3) {
+		f.transferReady(index, 1000, time.Second)
+	}
+	require.Equal(t, demand.RequestOnly, f.viewer.session.Stage, "a download tool")
+	for position := range 3 {
+		f.stateDemand(time.Duration(position)*time.Second, 1)
+		f.requestMissing(3+uint32(position), "")
+		f.releaseRequest(3 + uint32(position))
+		f.viewer.ObserveDelivery(title.Key(segment.NewTrack(segment.KindAudio, 0), 0))
+		f.advanceTime(time.Second)
+	}
+	require.Equal(t, demand.Newcomer, f.demands[IDCount].Session.Stage)
+	f.transferReady(0, 1000, time.Second)
+	f.stateDemand(3*time.Second, 1)
+	require.Equal(t, demand.Playing, f.demands[IDCount].Session.Stage)
+}

@@ -54,6 +54,7 @@ func (m *throughputMeter) addResponse(now, wait time.Duration, index uint32, byt
 // ObserveResponse records the start of a response that was held for wait. It returns the
 // throughput to a stock player, which is zero while unknown, and false for any other viewer.
 func (v *Viewer) ObserveResponse(now, wait time.Duration, key segment.Key, byteCount int) (bitsPerSecond float64, _ bool) {
+	v.ObserveDelivery(key)
 	if kind := key.Track.Kind(); kind == segment.KindAudio {
 		v.audioMeter.addResponse(now, wait, key.Index, byteCount)
 	} else if kind == segment.KindVideo && v.videoMeter.addResponse(now, wait, key.Index, byteCount) {

@@ -51,8 +51,8 @@ func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
 
 // Viewer is the state of one session. It is not safe for concurrent use.
 type Viewer struct {
-	sink Sink
-	// session.ID is the first of the viewer's demand IDs.
+	sink    Sink
+	firstID demand.ID
 	session demand.Session
 	// sent holds the demand in force for each slot, or nil.
 	sent []*demand.Demand
@@ -75,17 +75,12 @@ type Viewer struct {
 }
 
 // New returns a viewer without demand, which uses the IDs [firstID, firstID+IDCount).
-func New(sink Sink, firstID demand.ID) *Viewer {
+func New(sink Sink, firstID, sessionID demand.ID, client uint64) *Viewer {
 	return &Viewer{
-		sink: sink, session: demand.Session{ID: firstID, Stage: demand.RequestOnly}, sent: make([]*demand.Demand, firstHeldSlot),
+		sink: sink, firstID: firstID, sent: make([]*demand.Demand, firstHeldSlot),
+		session: demand.Session{ID: sessionID, Client: client, Stage: demand.RequestOnly},
 	}
 }
-
-// SetClient sets demand.Session.Client.
-func (v *Viewer) SetClient(client uint64) { v.session.Client = client }
-
-// GetSessionID returns demand.Session.ID.
-func (v *Viewer) GetSessionID() demand.ID { return v.session.ID }
 
 // ObservePlaylist records a request for a playlist, which tells a player from a download tool.
 func (v *Viewer) ObservePlaylist() {
@@ -97,7 +92,14 @@ func (v *Viewer) isStockPlayer() bool {
 	return v.hasFetchedPlaylist && v.stated.title == segment.TitleVersion{}
 }
 
-// HasPlayed reports whether the playhead has ever advanced.
+// ObserveDelivery records that the segment at key is being sent. Unlike positions and requests, a client cannot claim that.
+func (v *Viewer) ObserveDelivery(key segment.Key) {
+	if v.session.Stage == demand.Newcomer && key.Track.Kind() == segment.KindVideo {
+		v.advanceStage(demand.Playing)
+	}
+}
+
+// HasPlayed reports whether the session is a player that has received video from this gateway.
 func (v *Viewer) HasPlayed() bool { return v.session.Stage == demand.Playing }
 
 func (v *Viewer) advanceStage(stage demand.Stage) { v.session.Stage = min(v.session.Stage, stage) }
@@ -159,9 +161,9 @@ func (v *Viewer) sendDemand(slot int, next demand.Demand) {
 		}
 		next.Session = v.session
 		*v.sent[slot] = next
-		v.sink.SetDemand(v.session.ID+demand.ID(slot), next)
+		v.sink.SetDemand(v.firstID+demand.ID(slot), next)
 	} else if v.sent[slot] != nil {
 		v.sent[slot] = nil
-		v.sink.WithdrawDemand(v.session.ID + demand.ID(slot))
+		v.sink.WithdrawDemand(v.firstID + demand.ID(slot))
 	}
 }

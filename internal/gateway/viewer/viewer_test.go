@@ -28,7 +28,7 @@ type fixture struct {
 
 func newFixture() *fixture {
 	f := &fixture{demands: map[demand.ID]demand.Demand{}}
-	f.viewer = New(f, IDCount)
+	f.viewer = New(f, IDCount, 1, 0)
 	return f
 }
 

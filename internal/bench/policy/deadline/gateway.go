@@ -95,7 +95,9 @@ func (g *gateway) ObserveRequest(fetch *viewer.Fetch, isHeld bool) (timeout time
 	if timeout = gatewayviewer.RequestTimeout; id.Name != "" {
 		core := g.sessions.GetViewer(now, id)
 		core.ObserveRequest(now, key, hint)
-		timeout = core.GetRequestTimeout()
+		if timeout = core.GetRequestTimeout(); !isHeld {
+			core.ObserveDelivery(key)
+		}
 	}
 	if isHeld {
 		// A must window is always shorter than gatewayviewer.MaxHeldSegments.
@@ -107,6 +109,11 @@ func (g *gateway) ObserveRequest(fetch *viewer.Fetch, isHeld bool) (timeout time
 func (g *gateway) ReleaseRequest(fetch *viewer.Fetch, outcome sessions.Outcome) {
 	g.sessions.ReleaseRequest(g.Now(), g.holds[fetch], outcome)
 	delete(g.holds, fetch)
+	if key := (segment.Key{Track: fetch.Segment.Track}); outcome == sessions.Answered && fetch.Viewer != nil {
+		g.getViewer(fetch.Viewer).ObserveDelivery(key)
+	} else if outcome == sessions.Answered && fetch.DownloadSession != "" {
+		g.sessions.GetViewer(g.Now(), sessions.ID{Name: fetch.DownloadSession}).ObserveDelivery(key)
+	}
 }
 
 // SetDemand implements gatewayviewer.Sink.
