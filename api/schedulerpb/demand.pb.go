@@ -320,7 +320,9 @@ type DemandBatch struct {
 	MovedIds []uint64   `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
 	Node     *NodeState `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	// Set in every heartbeat, and when the set of reachable shards changes.
-	State         *GatewayState `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
+	State *GatewayState `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
+	// The gateway's uptime when it sent the batch.
+	UptimeUs      int64 `protobuf:"varint,10,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *DemandBatch) GetState() *GatewayState {
 		return x.State
 	}
 	return nil
+}
+
+func (x *DemandBatch) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
 }
 
 type GatewayState struct {
@@ -532,9 +541,11 @@ type ShardState struct {
 	// The remux addresses of the workers that have joined (true) or left (false) since the previous state of the stream.
 	WorkerChanges map[string]bool `protobuf:"bytes,16,rep,name=worker_changes,json=workerChanges,proto3" json:"worker_changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The shard's encoded ledger.Balance, which gateways pass on unread.
-	Balance       []byte `protobuf:"bytes,17,opt,name=balance,proto3" json:"balance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Balance []byte `protobuf:"bytes,17,opt,name=balance,proto3" json:"balance,omitempty"`
+	// DemandBatch.uptime_us of the batch that this state answers. The round trip shows the shard's backlog.
+	EchoedUptimeUs int64 `protobuf:"varint,18,opt,name=echoed_uptime_us,json=echoedUptimeUs,proto3" json:"echoed_uptime_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -637,6 +648,13 @@ func (x *ShardState) GetBalance() []byte {
 	return nil
 }
 
+func (x *ShardState) GetEchoedUptimeUs() int64 {
+	if x != nil {
+		return x.EchoedUptimeUs
+	}
+	return 0
+}
+
 // Failure reports that a demanded segment or probe has failed for now.
 type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -737,14 +755,16 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\tR\x05fault\"\xac\x02\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05fault\"\xc9\x02\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12\x1b\n" +
 	"\tmoved_ids\x18\x05 \x03(\x04R\bmovedIds\x124\n" +
 	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x129\n" +
-	"\x05state\x18\t \x01(\v2#.playhead.scheduler.v1.GatewayStateR\x05stateJ\x04\b\x03\x10\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"i\n" +
+	"\x05state\x18\t \x01(\v2#.playhead.scheduler.v1.GatewayStateR\x05state\x12\x1b\n" +
+	"\tuptime_us\x18\n" +
+	" \x01(\x03R\buptimeUsJ\x04\b\x03\x10\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"i\n" +
 	"\fGatewayState\x12*\n" +
 	"\x0eadmission_rate\x18\x01 \x01(\x01H\x00R\radmissionRate\x88\x01\x01\x12\x1a\n" +
 	"\bbalances\x18\x02 \x03(\fR\bbalancesB\x11\n" +
@@ -755,7 +775,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x0esession_states\x18\x03 \x03(\v25.playhead.scheduler.v1.DemandReply.SessionStatesEntryR\rsessionStates\x1a@\n" +
 	"\x12SessionStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8e\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb8\x04\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -770,7 +790,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"slot_count\x18\a \x01(\rR\tslotCount\x126\n" +
 	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12[\n" +
 	"\x0eworker_changes\x18\x10 \x03(\v24.playhead.scheduler.v1.ShardState.WorkerChangesEntryR\rworkerChanges\x12\x18\n" +
-	"\abalance\x18\x11 \x01(\fR\abalance\x1a@\n" +
+	"\abalance\x18\x11 \x01(\fR\abalance\x12(\n" +
+	"\x10echoed_uptime_us\x18\x12 \x01(\x03R\x0eechoedUptimeUs\x1a@\n" +
 	"\x12WorkerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10\"I\n" +
