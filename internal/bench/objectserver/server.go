@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +57,7 @@ func NewHandler(config Config) http.Handler {
 	mux.HandleFunc("GET /{bucket}/{$}", func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, "<ListBucketResult/>")
 	})
-	mux.HandleFunc("GET /{bucket}/{copy}/{name...}", s.serveObject)
+	mux.HandleFunc("GET /{bucket}/{key...}", s.serveObject)
 	return mux
 }
 
@@ -69,7 +70,8 @@ func (s *server) serveObject(writer http.ResponseWriter, request *http.Request) 
 	} else if draw < s.FaultRatio {
 		_ = wait.Sleep(request.Context(), s.FaultDelay)
 	}
-	file, err := os.OpenInRoot(s.Directory, request.PathValue("name"))
+	_, name, _ := strings.Cut(request.PathValue("key"), "/")
+	file, err := os.OpenInRoot(s.Directory, name)
 	if err != nil {
 		writeError(writer, http.StatusNotFound, "NoSuchKey")
 		return

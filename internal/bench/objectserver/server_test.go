@@ -31,8 +31,10 @@ func TestServerDelaysCountsAndFails(t *testing.T) {
 	require.Equal(t, 2_000_028, size)
 	_, _, secondETag := getObject(server.URL + "/bucket/2/part-00000")
 	require.NotEqual(t, firstETag, secondETag)
-	status, _, _ := getObject(server.URL + "/bucket/2/part-00002")
-	require.Equal(t, http.StatusNotFound, status)
+	for _, key := range []string{"2/part-00002", "part-00000"} {
+		status, _, _ := getObject(server.URL + "/bucket/" + key)
+		require.Equal(t, http.StatusNotFound, status)
+	}
 	sentBytes, err := SumSentBytes(t.Context(), []string{server.URL})
 	require.NoError(t, err)
 	require.EqualValues(t, 2*size, sentBytes)
@@ -42,7 +44,7 @@ func TestServerDelaysCountsAndFails(t *testing.T) {
 	defer faultyServer.Close()
 	statuses := map[int]bool{}
 	for range 40 {
-		status, _, _ = getObject(faultyServer.URL + "/bucket/1/part-00001")
+		status, _, _ := getObject(faultyServer.URL + "/bucket/1/part-00001")
 		statuses[status] = true
 	}
 	require.Equal(t, map[int]bool{http.StatusOK: true, http.StatusServiceUnavailable: true}, statuses)

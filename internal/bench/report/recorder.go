@@ -16,6 +16,8 @@ const IntervalLength = 5 * time.Second
 type Counters struct {
 	MustWait, ColdMustWait, ColdSeekWait, AdmittedSeekWait histogram.Histogram
 	LateCount, AbandonedCount                              int64
+	// TitleWait is the part of each play's first wait that the look-up and the probe took.
+	TitleWait histogram.Histogram
 	// LastLateAt is the trace time at which the last late wait ended.
 	LastLateAt          time.Duration
 	PlayTime, StallTime time.Duration
@@ -45,6 +47,9 @@ func (c *Counters) addWait(wait viewer.Wait) {
 		c.LateCount++
 		c.LastLateAt = wait.EnteredAt + wait.Duration
 	}
+	if wait.Cause == viewer.CausePlay && wait.IsSeek {
+		c.TitleWait.Add(wait.Latencies.Title)
+	}
 	if wait.IsCold {
 		c.ColdMustWait.Add(wait.Duration)
 	}
@@ -62,6 +67,7 @@ func (c *Counters) Merge(other Counters) {
 	c.ColdMustWait.Merge(other.ColdMustWait)
 	c.ColdSeekWait.Merge(other.ColdSeekWait)
 	c.AdmittedSeekWait.Merge(other.AdmittedSeekWait)
+	c.TitleWait.Merge(other.TitleWait)
 	c.LateCount += other.LateCount
 	c.AbandonedCount += other.AbandonedCount
 	c.PlayTime += other.PlayTime

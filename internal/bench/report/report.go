@@ -13,7 +13,8 @@ import (
 // Report is the result of a run. docs/benchmarks.md defines each field.
 type Report struct {
 	Experience
-	UnscoredLateCount int64 `json:"unscored_late_count"`
+	UnscoredLateCount int64               `json:"unscored_late_count"`
+	TitleWait         client.Distribution `json:"title_wait_s"`
 	// Work is nil if the encode costs are unknown, as they are for real video without a calibration.
 	*Work
 	// PlayedEncodeRatio is nil if Work is, or if the cluster reported no encode time.
@@ -96,6 +97,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
 		UnscoredLateCount: -measured.Scored.LateCount, ReadRatio: measured.computeReadRatio(replayed),
+		TitleWait: measured.Scored.TitleWait.Summarize(),
 	}
 	var work *MustWork
 	if measured.Cluster.WorkerSlots > 0 && replayed.CheckCosts() == nil {
