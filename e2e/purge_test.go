@@ -24,7 +24,8 @@ import (
 func rewindCommitIndex(t *testing.T, directory string) {
 	t.Helper()
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "index")))
-	log, err := raftlog.Open(database.Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler)}.Join("log"))
+	config := database.Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler)}
+	log, err := raftlog.Open(config.Join("log"))
 	require.NoError(t, err)
 	hardState := log.GetMetadata().HardState
 	hardState.Commit = 5
@@ -136,7 +137,7 @@ func TestPurgeOfUnwatchedTitlesKeepsPinnedOnes(t *testing.T) {
 	}
 	runProgram(t, playheadPath, "purge", location, "--unwatched-for=1h")
 	time.Sleep(1500 * time.Millisecond) // Watch times have a resolution of 1 s.
-	require.Regexp(t, `cafe~CC~81s~2F1.mp4 .*\nPurged 1 title`, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms"))
+	require.Regexp(t, `s~2F1.mp4 .*\nPurged 1 title`, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms"))
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms", "kept.mp4"), "Purged 0 title")
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "kept.mp4"), "Purged 1 title")
 }

@@ -179,6 +179,7 @@ type Message struct {
 	//	*Message_SnapshotRequest
 	//	*Message_SnapshotChunk
 	//	*Message_Refusal
+	//	*Message_RemovalNotice
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// The fields of the model.Position of the sender's index.
 	AppliedIndex  uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -320,6 +321,15 @@ func (x *Message) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *Message) GetRemovalNotice() *RemovalNotice {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RemovalNotice); ok {
+			return x.RemovalNotice
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
@@ -363,6 +373,10 @@ type Message_Refusal struct {
 	Refusal *Refusal `protobuf:"bytes,12,opt,name=refusal,proto3,oneof"`
 }
 
+type Message_RemovalNotice struct {
+	RemovalNotice *RemovalNotice `protobuf:"bytes,15,opt,name=removal_notice,json=removalNotice,proto3,oneof"`
+}
+
 func (*Message_Raft) isMessage_Body() {}
 
 func (*Message_Poll) isMessage_Body() {}
@@ -374,6 +388,8 @@ func (*Message_SnapshotRequest) isMessage_Body() {}
 func (*Message_SnapshotChunk) isMessage_Body() {}
 
 func (*Message_Refusal) isMessage_Body() {}
+
+func (*Message_RemovalNotice) isMessage_Body() {}
 
 // Position identifies a log entry.
 type Position struct {
@@ -931,6 +947,51 @@ func (x *Refusal) GetCause() Refusal_Cause {
 	return Refusal_NONE
 }
 
+// RemovalNotice is sent to former members, which a restore from a backup may have made a store again.
+type RemovalNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsReply       bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovalNotice) Reset() {
+	*x = RemovalNotice{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalNotice) ProtoMessage() {}
+
+func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
+func (*RemovalNotice) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RemovalNotice) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
 var File_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_consensuspb_consensus_proto_rawDesc = "" +
@@ -938,7 +999,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xd2\x04\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xa1\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -954,7 +1015,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10snapshot_request\x18\n" +
 	" \x01(\v2&.playhead.consensus.v1.SnapshotRequestH\x00R\x0fsnapshotRequest\x12M\n" +
 	"\x0esnapshot_chunk\x18\v \x01(\v2$.playhead.consensus.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12:\n" +
-	"\arefusal\x18\f \x01(\v2\x1e.playhead.consensus.v1.RefusalH\x00R\arefusal\x12#\n" +
+	"\arefusal\x18\f \x01(\v2\x1e.playhead.consensus.v1.RefusalH\x00R\arefusal\x12M\n" +
+	"\x0eremoval_notice\x18\x0f \x01(\v2$.playhead.consensus.v1.RemovalNoticeH\x00R\rremovalNotice\x12#\n" +
 	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12\x19\n" +
 	"\bepoch_id\x18\x0e \x01(\x06R\aepochIdB\x06\n" +
 	"\x04body\"4\n" +
@@ -1014,7 +1076,9 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10DIVERGED_HISTORY\x10\x02\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x03\x12\f\n" +
-	"\bEXPELLED\x10\x042m\n" +
+	"\bEXPELLED\x10\x04\"*\n" +
+	"\rRemovalNotice\x12\x19\n" +
+	"\bis_reply\x18\x01 \x01(\bR\aisReply2m\n" +
 	"\x10ConsensusService\x12Y\n" +
 	"\x0eStreamMessages\x12#.playhead.consensus.v1.MessageBatch\x1a .playhead.consensus.v1.StreamEnd(\x01B,Z*github.com/dimora/playhead/api/consensuspbb\x06proto3"
 
@@ -1031,7 +1095,7 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(Refusal_Cause)(0),      // 0: playhead.consensus.v1.Refusal.Cause
 	(*StreamEnd)(nil),       // 1: playhead.consensus.v1.StreamEnd
@@ -1044,6 +1108,7 @@ var file_consensuspb_consensus_proto_goTypes = []any{
 	(*SnapshotRequest)(nil), // 8: playhead.consensus.v1.SnapshotRequest
 	(*SnapshotChunk)(nil),   // 9: playhead.consensus.v1.SnapshotChunk
 	(*Refusal)(nil),         // 10: playhead.consensus.v1.Refusal
+	(*RemovalNotice)(nil),   // 11: playhead.consensus.v1.RemovalNotice
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: playhead.consensus.v1.MessageBatch.messages:type_name -> playhead.consensus.v1.Message
@@ -1052,19 +1117,20 @@ var file_consensuspb_consensus_proto_depIdxs = []int32{
 	8,  // 3: playhead.consensus.v1.Message.snapshot_request:type_name -> playhead.consensus.v1.SnapshotRequest
 	9,  // 4: playhead.consensus.v1.Message.snapshot_chunk:type_name -> playhead.consensus.v1.SnapshotChunk
 	10, // 5: playhead.consensus.v1.Message.refusal:type_name -> playhead.consensus.v1.Refusal
-	4,  // 6: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
-	4,  // 7: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
-	7,  // 8: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
-	4,  // 9: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
-	8,  // 10: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
-	0,  // 11: playhead.consensus.v1.Refusal.cause:type_name -> playhead.consensus.v1.Refusal.Cause
-	2,  // 12: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
-	1,  // 13: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 6: playhead.consensus.v1.Message.removal_notice:type_name -> playhead.consensus.v1.RemovalNotice
+	4,  // 7: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
+	4,  // 8: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
+	7,  // 9: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
+	4,  // 10: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
+	8,  // 11: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
+	0,  // 12: playhead.consensus.v1.Refusal.cause:type_name -> playhead.consensus.v1.Refusal.Cause
+	2,  // 13: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
+	1,  // 14: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -1079,6 +1145,7 @@ func file_consensuspb_consensus_proto_init() {
 		(*Message_SnapshotRequest)(nil),
 		(*Message_SnapshotChunk)(nil),
 		(*Message_Refusal)(nil),
+		(*Message_RemovalNotice)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1086,7 +1153,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,7 +39,7 @@ func newPurgeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.addFlags(flags)
-	flags.DurationVar(&options.unwatchedFor, "unwatched-for", 0, "select unpinned titles unwatched for at least this long, such as 720h")
+	flags.DurationVar(&options.unwatchedFor, "unwatched-for", 0, "select unpinned titles unwatched for this long, such as 720h")
 	flags.BoolVar(&options.selectsUnreadable, "unreadable", false,
 		"select titles with destroyed segments, and resume publishing after the loss of most disks")
 	flags.StringVar(&options.segmentKeyID, "segment-key", "", "select titles with segments under the key with this ID")

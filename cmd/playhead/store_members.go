@@ -97,7 +97,8 @@ func newStoreRemoveCommand() *cobra.Command {
 			case isRemoved && *shouldCancel:
 				return fmt.Errorf("store node %d was already removed", id)
 			case isRemoved:
-				fmt.Fprintf(command.OutOrStdout(), "Store node %d is removed. Stop it, and delete its data directory.\n", id)
+				fmt.Fprintf(command.OutOrStdout(),
+					"Store node %d is removed. Stop it, and delete its data directory and its entry in every --peers.\n", id)
 			case !*shouldCancel:
 				return fmt.Errorf("the removal of store node %d was cancelled, by an operator or by the loss of another node", id)
 			}

@@ -40,6 +40,8 @@ type State struct {
 	DrainingNodes NodeSet
 	// RemovedNodes are former members. Their IDs are never used again, so even an old disk's record of them is true.
 	RemovedNodes NodeSet
+	// RemovedAddresses holds the last address of each of RemovedNodes, by ID. Format 3 did not record them.
+	RemovedAddresses [MaxNodeCount + 1]string
 	// MembershipIndex is the log index of the latest change of the members or their states.
 	MembershipIndex uint64
 	// RepairedIndex is the latest MembershipIndex for which all placements were repaired.
@@ -121,6 +123,9 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
+	for _, id := range s.RemovedNodes.ListIDs() {
+		buffer = codec.AppendString(buffer, s.RemovedAddresses[id])
+	}
 	return buffer
 }
 
@@ -139,6 +144,11 @@ func DecodeState(encoded []byte) (*State, error) {
 				*nodes = NodeSet(input.ReadUvarint())
 			}
 			state.RepairedIndex, state.RepairedTolerance = input.ReadUvarint(), int(input.ReadAtMost(MaxNodeCount))
+			for _, id := range state.RemovedNodes.ListIDs() {
+				if input.Len() > 0 {
+					state.RemovedAddresses[id] = input.ReadString()
+				}
+			}
 			break
 		}
 		state.Members = append(state.Members, Member{

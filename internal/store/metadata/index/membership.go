@@ -134,6 +134,8 @@ func (c RemoveMember) apply(tx *transaction) Result {
 	if !state.DrainingNodes.Contains(c.Node) || !state.IsRepaired() {
 		return Result{Outcome: Conflict}
 	}
+	removed, _ := state.FindMember(c.Node)
+	state.RemovedAddresses[c.Node] = removed.Address
 	state.Members = slices.DeleteFunc(slices.Clone(state.Members), func(member model.Member) bool { return member.ID == c.Node })
 	state.RemovedNodes |= model.NewNodeSet(c.Node)
 	state.DrainingNodes &^= state.RemovedNodes

@@ -9,10 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// bootstrapDelayTicks lets an existing cluster reconnect before a new one is
-// created. After growth, all nodes in an outdated configuration may be a minority.
-const bootstrapDelayTicks = 2 * ticksPerSecond / 5
-
 // ErrClusterExists means that this node or one of its peers holds a cluster.
 var ErrClusterExists = errors.New("a store exists already")
 
@@ -32,7 +28,7 @@ func (c *recovery) hasFoundCluster() bool {
 
 // canCreateCluster reports whether all nodes are new and are configured with the same members.
 func (c *recovery) canCreateCluster() bool {
-	return !c.hasFoundCluster() && c.tick-c.startTick >= bootstrapDelayTicks && c.isPollComplete() && c.getMisconfiguredNodes() == 0
+	return !c.hasFoundCluster() && c.tick-c.startTick >= reconnectTicks && c.isPollComplete() && c.getMisconfiguredNodes() == 0
 }
 
 func (c *recovery) getMisconfiguredNodes() model.NodeSet {

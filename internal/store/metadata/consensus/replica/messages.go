@@ -17,6 +17,10 @@ func (r *Replica) admitMessage(message *consensuspb.Message) bool {
 	if message.GetTo() != uint32(r.ID) || message.GetFrom() > model.MaxNodeCount || from == 0 || from == r.ID {
 		return false
 	}
+	notice := message.GetRemovalNotice()
+	if notice != nil && message.GetClusterId() != r.clusterID {
+		return false // The address of a removed node may be used for a new store.
+	}
 	if message.GetRefusal() != nil {
 		r.handleRefusal(message)
 		return false
@@ -36,7 +40,8 @@ func (r *Replica) admitMessage(message *consensuspb.Message) bool {
 		return false
 	}
 	r.peers[from].lastMessageTick, r.peers[from].address = r.tick, message.GetAddress()
-	if r.recovery != nil && (message.GetRaft() != nil || (r.clusterID == 0 && message.GetClusterId() != 0)) {
+	isFromMember := message.GetRaft() != nil || (notice != nil && !notice.GetIsReply())
+	if r.recovery != nil && (isFromMember || (r.clusterID == 0 && message.GetClusterId() != 0)) {
 		r.recovery.callerNodes |= model.NewNodeSet(from)
 	}
 	r.writer.next.HardState.Lost &^= model.NewNodeSet(from)
@@ -86,7 +91,7 @@ func (r *Replica) handleRefusal(message *consensuspb.Message) {
 // recordForeignNode ends the replica once a majority belongs to another cluster or history.
 func (r *Replica) recordForeignNode(message *consensuspb.Message) {
 	c, from := r.recovery, getSender(message)
-	if c == nil {
+	if r.handleDivergedNode(message); c == nil || r.err != nil {
 		return
 	}
 	c.foreignNodes, c.replies[from] = c.foreignNodes|model.NewNodeSet(from), nil
@@ -114,7 +119,7 @@ func (r *Replica) sendMessage(to model.NodeID, message *consensuspb.Message) {
 
 func (r *Replica) getAddress(id model.NodeID) string {
 	member, _ := r.state.FindMember(id)
-	return cmp.Or(r.peers[id].address, member.Address)
+	return cmp.Or(r.peers[id].address, member.Address, r.state.RemovedAddresses[id])
 }
 
 func (r *Replica) sendReply(request, reply *consensuspb.Message) {

@@ -84,13 +84,6 @@ func (c *recovery) advance() {
 	}
 }
 
-// mayHaveMissedRestore reports whether a majority of the configured nodes, which the poll skips as removed or lost,
-// can still answer within silenceTicks of the start. A restore may have made them the store again.
-func (c *recovery) mayHaveMissedRestore() bool {
-	skipped := (c.state.RemovedNodes | c.writer.next.HardState.Lost) &^ c.getRepliers()
-	return c.tick-firstTick < silenceTicks && skipped.HasMajorityOf(c.getConfiguredNodes())
-}
-
 func (c *recovery) hasCaughtUpWithMajority() bool {
 	ahead := c.selectRepliers(func(reply *pollReply) bool {
 		return c.isRecent(reply) && reply.GetCommitIndex() > c.state.AppliedIndex
@@ -123,7 +116,7 @@ func (c *recovery) findCompletedMethod() string {
 	case failpoint.ChooseValue(failpoint.BarrierOfEarlierStart, c.incarnation > 0, isMember) &&
 		(c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
 		return "barrier"
-	case isMember && c.isPollComplete() && !c.isMajorityLost() &&
+	case isMember && c.tick-firstTick >= reconnectTicks && c.isPollComplete() && !c.isMajorityLost() &&
 		(c.getNodesWithNewerLog()|c.getNodesWithNewerIndex() == 0 || failpoint.IsActive(failpoint.PollWithoutLogCopy)),
 		isMember && failpoint.IsActive(failpoint.RestartWithoutRecovery):
 		return "poll"

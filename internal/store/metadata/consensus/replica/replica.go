@@ -29,6 +29,9 @@ const (
 	silenceTicks = ticksPerSecond
 	// firstTick makes the zero lastMessageTick of every peer expired.
 	firstTick = silenceTicks
+	// reconnectTicks lets a running cluster contact this node before it creates a cluster or completes a poll.
+	// All nodes in an outdated configuration, or in a backup, may be a minority or former members.
+	reconnectTicks = 2 * ticksPerSecond / 5
 )
 
 // Errors that end a replica.
@@ -90,6 +93,8 @@ type Replica struct {
 	tick  int
 	peers [model.MaxNodeCount + 1]peer
 	err   error
+	// divergenceTick is the time of the latest message from a removed node with another history.
+	divergenceTick int
 
 	// Exactly one of recovery and voter is set.
 	recovery *recovery
@@ -150,6 +155,7 @@ func (r *Replica) Tick() {
 	} else {
 		r.voter.handleTick()
 	}
+	r.notifyRemovedNodes()
 	r.expireSnapshots()
 	r.startCheckpoint()
 	r.proposals.removeAbandoned(r.tick)
@@ -180,6 +186,10 @@ func (r *Replica) Step(message *consensuspb.Message) {
 	case *consensuspb.Message_Poll:
 		if r.hasReplayed {
 			r.handlePoll(message)
+		}
+	case *consensuspb.Message_RemovalNotice:
+		if r.hasReplayed && !body.RemovalNotice.GetIsReply() {
+			r.sendReply(message, newRemovalNotice(true))
 		}
 	case *consensuspb.Message_SnapshotRequest:
 		r.handleSnapshotRequest(message)

@@ -77,6 +77,10 @@ func (r *Replica) GetStatus() Status {
 
 func (c *recovery) explainWait(missing model.NodeSet) (Blocker, string) {
 	metadata := c.Storage.Log.GetMetadata()
+	foreign := c.foreignNodes & missing
+	if c.mayHaveMissedRestore() {
+		foreign |= c.foreignNodes & c.getSilentRemovedNodes() &^ c.getAwaitedRemovedNodes()
+	}
 	switch {
 	case c.snapshot != nil:
 		return NoBlocker, fmt.Sprintf("copying the index from store node %d", c.snapshot.source)
@@ -84,9 +88,12 @@ func (c *recovery) explainWait(missing model.NodeSet) (Blocker, string) {
 		return NoBlocker, "replaying the log"
 	case c.state.RemovedNodes.Contains(c.ID):
 		return NoBlocker, "removed from the store; stop this process"
-	case c.foreignNodes&missing != 0:
+	case foreign != 0:
 		return MissingNodes, fmt.Sprintf("store nodes %v have the data directory of another cluster, or of another history "+
-			"after a restore; start the nodes of the unwanted one with empty directories", (c.foreignNodes & missing).ListIDs())
+			"after a restore; start the nodes of the unwanted one with empty directories", foreign.ListIDs())
+	case c.getAwaitedRemovedNodes() != 0:
+		return MissingNodes, fmt.Sprintf("waiting for the removed store nodes %v, which a restore may have made the store again; "+
+			"if they are gone, delete them from --peers and restart this node", c.getAwaitedRemovedNodes().ListIDs())
 	case c.selectRepliers(c.hasMissingEntries) == 0 && c.isMajorityLost():
 		return MajorityLost, fmt.Sprintf("store nodes %v, a majority, have empty or lost data directories; mount their disks "+
 			"and restart them or, if the data is gone, run `playhead purge --unreadable`", c.getNodesWithoutLog().ListIDs())

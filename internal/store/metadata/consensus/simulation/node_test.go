@@ -47,6 +47,8 @@ type process struct {
 	status       replica.Status
 	checkedIndex uint64
 	pauseEndTime time.Duration
+	// predatesRestore exempts the process from checks. It was cut off during a restore, and must end on the first contact.
+	predatesRestore bool
 }
 
 func formatAddress(id model.NodeID) string { return fmt.Sprint("node-", id) }
@@ -146,11 +148,18 @@ func (p *process) execute(call func()) {
 		p.crash()
 		p.start()
 		return
-	case errors.Is(err, replica.ErrForeignDisk) && p.hasAbandonedDisk:
+	case errors.Is(err, storage.ErrAbandoned) && p.predatesRestore:
+		p.coverage["refused abandoned disk"]++
+		p.crash()
+		return
+	case (errors.Is(err, replica.ErrForeignDisk) || errors.Is(err, storage.ErrAbandoned)) && p.hasAbandonedDisk:
 		p.emptyAbandonedDisk()
 		return
 	default:
 		requireNoError(err)
+	}
+	if p.predatesRestore {
+		return
 	}
 	couldWrite := p.status.CanWrite
 	p.status = p.replica.GetStatus()

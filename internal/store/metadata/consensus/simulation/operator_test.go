@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -49,6 +50,11 @@ func (i *injector) followAdvice() {
 				i.lostNodes &^= model.NewNodeSet(id)
 				i.nodes[id-1].restartWithDisk(vfs.NewCrashableMem())
 			}
+		}
+		if strings.Contains(status.Reason, "delete them from --peers") {
+			maps.DeleteFunc(n.peers, func(id model.NodeID, _ string) bool {
+				return n.process.storage.Index.GetState().RemovedNodes.Contains(id)
+			})
 		}
 		if n.hasAbandonedDisk && strings.Contains(status.Reason, "another history") {
 			n.emptyAbandonedDisk()

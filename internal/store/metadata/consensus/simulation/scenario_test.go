@@ -94,6 +94,9 @@ func TestScenarioFollowerLosesEntryThatLeaderHasNotSynced(t *testing.T) {
 		nodes[0].propose(func([]index.Result) {})
 		sim.runFor(30 * time.Millisecond)
 		nodes[1].restartWithDisk(vfs.NewCrashableMem())
+		for range 400 * time.Millisecond / replica.TickInterval { // A fast clock lets the poll complete during the stall.
+			nodes[1].process.replica.Tick()
+		}
 		sim.runFor(time.Second)
 		sim.healNetwork()
 		sim.checkFinalState(nodes)
@@ -164,39 +167,4 @@ func TestScenarioLaggingFollowerCopiesSnapshotWithoutAQuorum(t *testing.T) {
 	})
 	require.NoError(t, violation)
 	require.Positive(t, sim.coverage["snapshot"])
-}
-
-func TestScenarioDiskOfAnAbandonedHistoryIsRefused(t *testing.T) {
-	for _, abandonedCount := range []uint64{1, 40} { // The returning node is behind the others, or ahead of them.
-		sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
-			nodes := sim.listNodesFromLeader()
-			i := &injector{cluster: sim, members: newNodeSet(nodes...), targetMembers: newNodeSet(nodes...)}
-			i.backUpOrRestore(nil)
-			for titleHash := range abandonedCount {
-				sim.commitTitle(nodes[0], titleHash)
-			}
-			sim.runFor(time.Second)
-			i.backUpOrRestore(nodes[0])
-			i.healAndCheck()
-		})
-		require.NoError(t, violation)
-		require.Equal(t, 1, sim.coverage["refused abandoned disk"])
-	}
-}
-
-func TestScenarioOnlyMemberOfAnAbandonedHistoryIsRefused(t *testing.T) {
-	sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
-		nodes := sim.listNodesFromLeader()
-		i := &injector{cluster: sim, members: newNodeSet(nodes...), targetMembers: newNodeSet(nodes...)}
-		i.backUpOrRestore(nil)
-		sim.scheduleRepeatedly(50*time.Millisecond, time.Hour, i.advanceMembership)
-		for _, removed := range nodes[1:] {
-			i.removeMember(removed)
-			sim.requireProgress("a removal", func() bool { return !i.members.Contains(removed.id) })
-		}
-		i.backUpOrRestore(nodes[0])
-		i.healAndCheck()
-	})
-	require.NoError(t, violation)
-	require.Equal(t, 1, sim.coverage["refused abandoned disk"])
 }

@@ -54,7 +54,9 @@ func Open(config Config) (*Storage, error) {
 	}
 	storage := &Storage{config: config, lock: lock}
 	syncParent := func() error { return database.SyncParent(config.FS, config.Directory) }
-	for _, step := range []func() error{syncParent, storage.loadIdentity, storage.openLog, storage.openIndex, storage.alignLog} {
+	for _, step := range []func() error{
+		syncParent, storage.checkAbandoned, storage.loadIdentity, storage.openLog, storage.openIndex, storage.alignLog,
+	} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, storage.Close())
 		}

@@ -97,3 +97,20 @@ func TestOtherFormatIsRefused(t *testing.T) {
 	_, err = openStorage(disk)
 	require.ErrorContains(t, err, "reads only format")
 }
+
+func TestAbandonedDirectoryOpensOnlyWithoutItsMarker(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	config := storage.Config{ID: 1, FS: disk, Directory: "/data", Logger: slog.New(slog.DiscardHandler)}
+	opened, err := storage.Open(config)
+	require.NoError(t, err)
+	require.ErrorContains(t, opened.MarkAbandoned(), "delete /data/abandoned")
+	config.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, opened.Close())
+	_, err = storage.Open(config)
+	require.ErrorIs(t, err, storage.ErrAbandoned)
+
+	require.NoError(t, config.FS.Remove("/data/abandoned"))
+	opened, err = storage.Open(config)
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// A backup can predate the removal of its members. Restored, they need no current member for a quorum, and
+// the current members need none of them. This file keeps the two sets from running as two stores.
+
+// notifyRemovedNodes makes restored nodes include this one in their poll, and makes them report their history.
+func (r *Replica) notifyRemovedNodes() {
+	if r.tick%pollTicks == 0 && r.hasReplayed && r.state.GetMemberSet().Contains(r.ID) {
+		for _, id := range r.state.RemovedNodes.ListIDs() {
+			r.sendMessage(id, newRemovalNotice(false))
+		}
+	}
+}
+
+func newRemovalNotice(isReply bool) *consensuspb.Message {
+	notice := &consensuspb.RemovalNotice{IsReply: isReply}
+	return &consensuspb.Message{Body: &consensuspb.Message_RemovalNotice{RemovalNotice: notice}}
+}
+
+// handleDivergedNode ends the replica for good if a node that it has removed has committed a start in another history.
+func (r *Replica) handleDivergedNode(message *consensuspb.Message) {
+	if r.isForeign(message.GetClusterId()) || !r.state.RemovedNodes.Contains(getSender(message)) {
+		return
+	}
+	if r.divergenceTick = r.tick; message.GetIncarnation() > 0 {
+		r.err = r.Storage.MarkAbandoned()
+	}
+}
+
+// mayHaveMissedRestore reports whether nodes that the poll skips, as removed or lost, may be the store again.
+// They have silenceTicks to answer, unless getAwaitedRemovedNodes lists them.
+func (c *recovery) mayHaveMissedRestore() bool {
+	silentLost := c.writer.next.HardState.Lost &^ c.getRepliers()
+	hasSilentNodes := c.getSilentRemovedNodes() != 0 || silentLost.HasMajorityOf(c.getConfiguredNodes())
+	return c.getAwaitedRemovedNodes() != 0 || (hasSilentNodes && c.tick-max(firstTick, c.divergenceTick) < silenceTicks)
+}
+
+// getAwaitedRemovedNodes returns the silent removed nodes in Peers, if they are at least half of it. No timeout
+// can tell whether they are gone or unreachable, so the operator confirms the former by deleting them from Peers.
+func (c *recovery) getAwaitedRemovedNodes() model.NodeSet {
+	if silent := c.getSilentRemovedNodes() & c.getConfiguredNodes(); 2*silent.Len() >= len(c.Peers) {
+		return silent
+	}
+	return 0
+}
+
+// getSilentRemovedNodes returns none if the store is running, because its members are notifying the removed nodes.
+func (c *recovery) getSilentRemovedNodes() model.NodeSet {
+	if c.resumeIndex > 0 || c.selectRepliers(func(reply *pollReply) bool { return reply.hasStarted })&^c.state.RemovedNodes != 0 {
+		return 0
+	}
+	return c.state.RemovedNodes &^ c.getRepliers() &^ model.NewNodeSet(c.ID)
+}
