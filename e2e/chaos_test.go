@@ -27,7 +27,7 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 	t.Helper()
 	probe := exec.CommandContext(t.Context(), "unshare", "-rnpf", "--mount-proc", "sh", "-c", ": <>/dev/fuse <>/dev/net/tun")
 	if output, err := probe.CombinedOutput(); err != nil {
-		t.Skipf("chaos needs user namespaces, /dev/fuse and /dev/net/tun: %v: %s", err, output)
+		skipOutsideCI(t, "chaos needs user namespaces, /dev/fuse and /dev/net/tun: %v: %s", err, output)
 	}
 	directory := t.TempDir()
 	common := []string{"chaos", "--safety-only", "--workers", "2", "--output-dir", directory}
@@ -48,6 +48,7 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 }
 
 const (
+	purgeArguments        = "--scenario purge --seed 3 --duration 6s"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
 	pausedWorkerArguments = "--scenario paused-worker --seed 9 --duration 15s --fake-cost 300ms"
 )
@@ -56,24 +57,27 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	// Each counter must be positive, which shows that the run has covered its path.
 	for name, test := range map[string]struct {
-		arguments string
-		counters  []string
+		arguments     string
+		counters      []string
+		minFaultCount int
 	}{
 		"random":             {arguments: "--seed 4 --duration 12s", counters: []string{checker.OriginalsCounter}},
+		"purge":              {arguments: purgeArguments},
 		"power-loss":         {arguments: powerLossArguments},
 		"paused-worker":      {arguments: pausedWorkerArguments},
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
 		"operator":           {arguments: "--scenario random-operator --seed 3 --duration 20s --load 0.4"},
 		"split-sealed": {
-			arguments: "--scenario split-workers --seed 75 --duration 18s --workers 6 --load 0.4 --patch eager-splits",
-			counters:  []string{checker.OriginalsCounter, chaos.DecodedSegmentsCounter, "playhead_scheduler_splits_total"},
+			arguments:     "--scenario split-workers --seed 75 --duration 18s --workers 6 --load 0.4 --patch eager-splits",
+			counters:      []string{checker.OriginalsCounter, chaos.DecodedSegmentsCounter, "playhead_scheduler_splits_total"},
+			minFaultCount: 4,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result := runChaos(t, test.arguments)
 			require.Empty(t, result.ListViolatedPromises(true))
-			require.NotEmpty(t, result.Faults)
+			require.GreaterOrEqual(t, len(result.Faults), max(test.minFaultCount, 1))
 			require.Equal(t, result.ReadyCount, result.AuditedCount)
 			for _, counter := range test.counters {
 				require.Positive(t, result.Counters[counter], counter)
@@ -91,6 +95,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.OneShardTooFew:        {noFaultsArguments, checker.Durability},
 		failpoint.IndexOffByOne:         {noFaultsArguments, checker.Integrity},
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
+		failpoint.PurgeOfAllTitles:      {purgeArguments, checker.Durability},
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()

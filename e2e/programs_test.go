@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -14,12 +15,21 @@ const (
 	childStopTimeout   = 20 * time.Second
 )
 
+// skipOutsideCI skips a test that lacks a prerequisite, or fails it if the environment variable CI is set.
+func skipOutsideCI(t *testing.T, format string, arguments ...any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf(format, arguments...)
+	}
+	t.Skipf(format, arguments...)
+}
+
 // requirePrograms skips a test that runs outside "make test" and lacks one of programs.
 func requirePrograms(t *testing.T, programs ...string) {
 	t.Helper()
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf(`%s is not installed: "make test" installs it`, program)
+			skipOutsideCI(t, `%s is not installed: "make test" installs it`, program)
 		}
 	}
 }

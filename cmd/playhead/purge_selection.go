@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 )
@@ -42,6 +43,7 @@ func (o *purgeOptions) selectTitles(
 			return selection, err
 		}
 	}
+	selector.TitleIds = failpoint.ChooseValue(failpoint.PurgeOfAllTitles, selector.TitleIds, nil)
 	if o.selectsUnreadable {
 		selection.titles, err = store.ListDestroyedTitles(ctx, selector)
 	} else {

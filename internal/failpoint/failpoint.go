@@ -43,6 +43,7 @@ const (
 	AcknowledgeBeforeSync Name = "acknowledge-before-sync"
 	IndexOffByOne         Name = "index-off-by-one"
 	ReadyOffByOne         Name = "ready-off-by-one"
+	PurgeOfAllTitles      Name = "purge-of-all-titles"
 )
 
 // Further bugs that the simulation of the store must report.

@@ -24,10 +24,7 @@ const (
 	claimTrack       = "720p"
 )
 
-var (
-	errNoClaim        = errors.New("no probe was observed under a claim of a worker")
-	errHookNotReached = errors.New("the load ended before a node reached the hook")
-)
+var errNoClaim = errors.New("no probe was observed under a claim of a worker")
 
 // claimProbe requests cold segments until it sees one being encoded, and makes that
 // worker the target. readBack waits for the request, then fetches the segment from every gateway.
@@ -102,8 +99,7 @@ func pauseMidPublish(i *injection) error {
 // injectAtHook returns a fault whose target is the next node that reaches hook. It calls inject once that node has stopped.
 func injectAtHook(hook failpoint.Hook, inject func(*injection) error) faultKind {
 	return faultKind{isScripted: true, inject: func(i *injection) error {
-		hookPath := filepath.Join(i.config.Directory, string(hook))
-		if err := os.WriteFile(hookPath, nil, 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(i.config.Directory, string(hook)), nil, 0o600); err != nil {
 			return err
 		}
 		for wait.Sleep(i.ctx, pollInterval) == nil {
@@ -111,8 +107,8 @@ func injectAtHook(hook failpoint.Hook, inject func(*injection) error) faultKind 
 				i.targets, i.start = []*node{i.nodes[offset]}, time.Now()
 				return inject(i)
 			}
-			if time.Now().After(i.loadEnd) && os.Remove(hookPath) == nil {
-				return errHookNotReached
+			if time.Since(i.start) > recoveryTimeout {
+				return fmt.Errorf("no node reached %s within %s", hook, recoveryTimeout)
 			}
 		}
 		return i.ctx.Err()

@@ -3,7 +3,6 @@ package chaos
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -35,21 +34,15 @@ func takeSnapshots(nodes []*node) map[*node]faultfs.Snapshot {
 }
 
 func purgeTitles(i *injection) error {
-	arguments := []string{"purge"}
 	i.affectedSegments = i.prober.drawReadySegments(i.random)
 	for _, id := range i.affectedSegments {
 		// An earlier action may have left the title with nothing to purge.
 		if err := i.prober.playSegment(i.ctx, i.gateways.ListClients()[0], id); err != nil {
 			return err
 		}
-		arguments = append(arguments, id.Title)
+		i.purge.NamedTitles = append(i.purge.NamedTitles, id.Title)
 	}
-	err := i.completeCommand(arguments...)
-	// A repeated purge names the titles that the first attempt has deleted.
-	if err != nil && len(i.purge.Versions) > 0 && strings.Contains(err.Error(), "no segment of") {
-		return nil
-	}
-	return err
+	return i.completeCommand(append([]string{"purge", "--ids"}, i.purge.NamedTitles...)...)
 }
 
 // restartStore stops all store nodes, calls changeDisks, and starts those that are then configured.

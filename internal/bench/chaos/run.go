@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,8 +39,6 @@ type run struct {
 	prober   *prober
 	// hasDamage is set from a fault that destroys data until its repair is complete.
 	hasDamage bool
-	// loadEnd is the time after which no optional round starts.
-	loadEnd time.Time
 	// titles is nil with the fake encoder, and backup until the operator has made one.
 	titles *calibration.Catalog
 	backup *backup
@@ -103,7 +102,14 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 		observers.Go(func() { sampled.recordSamples(observerCtx) })
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.replayTrace(ctx, replayed, false) })
+	var areRoundsComplete atomic.Bool
+	group.Go(func() error {
+		err := r.replayTrace(ctx, replayed, false)
+		for seed := r.config.Seed + 1; err == nil && r.config.getScenario().extendsLoad && !areRoundsComplete.Load(); seed++ {
+			err = r.extendLoad(ctx, seed)
+		}
+		return err
+	})
 	if r.config.Originals != originalsNone {
 		group.Go(func() error {
 			// A replay writes to its trace, so each has its own.
@@ -112,11 +118,11 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 		})
 	}
 	group.Go(func() error {
-		r.loadEnd = time.Now().Add(r.config.Duration - time.Second)
+		defer areRoundsComplete.Store(true)
+		end := time.Now().Add(r.config.Duration - time.Second)
 		_ = wait.Sleep(ctx, warmUpTime)
-		for index := 0; index < len(rounds) && (time.Now().Before(r.loadEnd) || !rounds[index].isOptional); index++ {
-			err := r.runRound(ctx, rounds[index])
-			if err != nil && (!rounds[index].isOptional || !errors.Is(err, errHookNotReached)) {
+		for index := 0; index < len(rounds) && (time.Now().Before(end) || !rounds[index].isOptional); index++ {
+			if err := r.runRound(ctx, rounds[index]); err != nil {
 				return err
 			}
 		}
@@ -191,9 +197,6 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 	r.prober.waitForReadyReport()
 	injection.start = time.Now()
 	err := faultKinds[planned.kind].inject(injection)
-	if errors.Is(err, errHookNotReached) {
-		return err
-	}
 	r.history.WriteEvent(history.Event{
 		Interval: history.NewIntervalSince(injection.start),
 		Fault: &history.Fault{

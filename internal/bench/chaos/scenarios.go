@@ -32,6 +32,8 @@ type scenario struct {
 	// drawsEncoder makes one seed in ffmpegSeedPeriod use ffmpeg, and lets the seed choose Config.Originals.
 	drawsEncoder  bool
 	requiredPatch string
+	// extendsLoad adds viewers after the duration, until the mandatory rounds are complete.
+	extendsLoad bool
 }
 
 var scenarios = map[string]scenario{
@@ -42,7 +44,7 @@ var scenarios = map[string]scenario{
 	},
 	"split-workers": {
 		planRounds: planSplitFaults, duration: 40 * time.Second, cost: 300 * time.Millisecond, workerCount: 6, drawsEncoder: true,
-		requiredPatch: string(failpoint.EagerSplits),
+		requiredPatch: string(failpoint.EagerSplits), extendsLoad: true,
 	},
 	"each-fault": {planRounds: planEachFault, waitsForRepair: true},
 	"soak":       {planRounds: planSoak, duration: 20 * time.Minute},
@@ -54,6 +56,7 @@ var scenarios = map[string]scenario{
 		planRounds: planStoreStalls, duration: 40 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
+	"purge":              {planRounds: planPurge, duration: 10 * time.Second},
 	"growth":             {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
 	"declare-lost":       {planRounds: planLostNodes, duration: 25 * time.Second},
 	"paused-worker":      {planRounds: planWorkerPauses, duration: 90 * time.Second, cost: time.Second, workerCount: 9},
@@ -160,6 +163,10 @@ func planLostNodes(_ Config, random *rand.Rand) (rounds []round) {
 	return rounds
 }
 
+func planPurge(_ Config, random *rand.Rand) []round {
+	return []round{newOperatorRound("purge", random)}
+}
+
 func newOperatorRound(kind string, random *rand.Rand) round {
 	action := fault{kind: kind, role: launcher.RoleStore, seed: random.Uint64(), duration: drawDuration(random, faultDuration)}
 	return round{delay: drawDuration(random, time.Second), faults: []fault{action}}
@@ -182,7 +189,7 @@ func planSplitFaults(config Config, random *rand.Rand) (rounds []round) {
 	kinds := []string{"pause-in-join", "kill-in-part", "kill-in-join", "pause-in-part"}
 	for index := range int(config.Duration / time.Second) {
 		planned := newRound(kinds[index%len(kinds)], launcher.RoleWorker, drawDuration(random, faultDuration), 0)
-		planned.delay, planned.isOptional = 0, index > 0
+		planned.delay, planned.isOptional = 0, index >= len(kinds)
 		rounds = append(rounds, planned)
 	}
 	return rounds

@@ -21,6 +21,7 @@ const (
 	// probeCostRatio is the cost of a 360p segment over that of a 720p one.
 	probeCostRatio = 0.59
 	candidateCount = 24
+	loadExtension  = 6 * time.Second
 	// demandTimeout and the 2 s between statements add up to less than the deadline of P4.
 	// With a longer one, a viewer of a paused gateway misses that deadline whatever the cluster does.
 	demandTimeout = 600 * time.Millisecond
@@ -65,9 +66,8 @@ func (c Config) describeRemainingWorkers() report.Cluster {
 // replayTrace plays the viewers. Unless they play originals, it records their load
 // on the remaining workers together with that of the probes.
 func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace, playsOriginals bool) error {
-	replay := load.Config{Gateways: r.gateways, Trace: replayed, DemandTimeout: demandTimeout, Logger: slog.New(slog.DiscardHandler)}
-	replay.Player.StartBuffer = r.config.StartBuffer
-	if r.history.ObserveReplay(&replay, warmUpTime); playsOriginals {
+	replay := r.configureReplay(replayed)
+	if playsOriginals {
 		replay.PrefersOriginals, replay.OnStart = true, nil
 	}
 	measured, err := load.Run(ctx, replay)
@@ -79,4 +79,25 @@ func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace, playsOrigi
 	result.Load, result.PeakLoad = result.Load+probeLoad, result.PeakLoad+probeLoad
 	r.history.WriteLoad(result)
 	return nil
+}
+
+// extendLoad plays a further trace of loadExtension, whose load is not recorded.
+func (r *run) extendLoad(ctx context.Context, seed uint64) error {
+	config := r.config
+	config.Seed, config.Duration = seed, loadExtension
+	replayed, err := chooseTrace(config, r.titles)
+	if err != nil {
+		return err
+	}
+	replay := r.configureReplay(replayed)
+	replay.OnStart = nil
+	_, err = load.Run(ctx, replay)
+	return err
+}
+
+func (r *run) configureReplay(replayed *trace.Trace) load.Config {
+	replay := load.Config{Gateways: r.gateways, Trace: replayed, DemandTimeout: demandTimeout, Logger: slog.New(slog.DiscardHandler)}
+	replay.Player.StartBuffer = r.config.StartBuffer
+	r.history.ObserveReplay(&replay, warmUpTime)
+	return replay
 }

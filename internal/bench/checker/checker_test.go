@@ -117,6 +117,15 @@ func TestPurge(t *testing.T) {
 	requireVerdict(t, "purge", newPurge(2, 4), newRestore(4.5, 5, 6), newFetch(7, 8, 2, history.Fetch{Digest: "a"}))
 }
 
+func TestPurgeDoesNotExcuseATitleThatWasNotNamed(t *testing.T) {
+	gone := newFetch(5, 6, 2, history.Fetch{Client: history.ClientAudit, Request: history.Request{Code: "version_gone"}})
+	for named, expected := range map[string]string{stream.Title: "", "other": "P1"} {
+		purge := newPurge(2, 4)
+		purge.Purge.Titles, purge.Purge.NamedTitles = []string{stream.Title}, []string{named}
+		requireVerdict(t, expected, purge, gone)
+	}
+}
+
 func TestPurgeDoesNotExcuseTheNextGeneration(t *testing.T) {
 	purge := newPurge(2, 4)
 	purge.Purge = &history.Purge{Titles: []string{stream.Title}, Versions: []string{"previous"}}

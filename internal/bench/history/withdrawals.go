@@ -10,6 +10,13 @@ type Purge struct {
 	// Titles lacks those whose ID the store had not recorded.
 	Titles   []string `json:"titles"`
 	Versions []string `json:"versions"`
+	// NamedTitles holds the IDs that the operator gave, unless the purge selected titles by a condition.
+	NamedTitles []string `json:"named_titles,omitempty"`
+}
+
+// Permits reports whether the operator's command allows the deletion of the title titleID.
+func (p *Purge) Permits(titleID string) bool {
+	return len(p.NamedTitles) == 0 || slices.Contains(p.NamedTitles, titleID)
 }
 
 // Restore is an operator's return to an earlier state of the store. It undoes the commits and purges after BackupTime.
@@ -59,7 +66,7 @@ func (w *Withdrawals) FindExpiry(interval Interval) float64 {
 func (w *Withdrawals) FindPurge(stream Stream, at float64) *Event {
 	for _, event := range w.purges {
 		if event.Start <= at && at < w.FindExpiry(Interval{Start: event.End, End: event.End}) &&
-			slices.Contains(event.Purge.Versions, stream.Version) {
+			event.Purge.Permits(stream.Title) && slices.Contains(event.Purge.Versions, stream.Version) {
 			return event
 		}
 	}
@@ -71,7 +78,7 @@ func (w *Withdrawals) FindPurge(stream Stream, at float64) *Event {
 func (w *Withdrawals) WasPurged(stream Stream, at float64) bool {
 	matchesTitle := stream.Version == "" || slices.ContainsFunc(w.restores, func(event *Event) bool { return event.Start <= at })
 	return slices.ContainsFunc(w.purges, func(event *Event) bool {
-		return event.Start <= at &&
+		return event.Start <= at && event.Purge.Permits(stream.Title) &&
 			(matchesTitle && slices.Contains(event.Purge.Titles, stream.Title) || slices.Contains(event.Purge.Versions, stream.Version))
 	})
 }
