@@ -34,7 +34,7 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 # gotestsum ends with every skipped or failed test and its cause.
 test: $(HLS_MODULE) $(GOTESTSUM)
-	scripts/install-programs.sh xz ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus
+	scripts/install-programs.sh xz unshare ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus
 	$(GOTESTSUM) --format-hide-empty-pkg -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
 	$(GOTESTSUM) --format testname -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
 

@@ -92,7 +92,7 @@ With both changes, `random-operator` seeds 3, 9, 11 and 23 (2 workers, load 0.4,
 them reached advice to start a lost node, so only a unit test covers that change. The three series ran before both changes.
 
 Still open: the checker takes the purged versions from the output of `purge`, so it would excuse a purge that lists and deletes a
-title that the operator did not name.
+title that the operator did not name. [purge-and-restore](purge-and-restore.md) closes this, and restores the four rounds.
 
 ## The eleven faults
 

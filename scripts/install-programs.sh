@@ -10,6 +10,7 @@ for program in "$@"; do
   case $program in
     weed) conda_packages+=(seaweedfs) ;;
     prometheus) conda_packages+=(prometheus) ;;
+    unshare) apt_packages+=(util-linux) ;;
     xz) apt_packages+=(xz-utils) ;;
     mkvmerge) apt_packages+=(mkvtoolnix) ;;
     *) apt_packages+=("$program") ;;

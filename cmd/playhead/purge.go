@@ -55,11 +55,11 @@ func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arg
 	if o.segmentKeyID != "" && !keyring.IsKeyID(o.segmentKeyID) {
 		return errors.New("--segment-key is not a key ID of 16 hexadecimal digits")
 	}
-	if err := store.WaitForRecovery(command.Context()); err != nil {
-		return err
-	}
 	ids, err := o.parseTitles(arguments, newClusterLookup(command, store))
 	if err != nil {
+		return err
+	}
+	if err := store.WaitForRecovery(command.Context()); err != nil {
 		return err
 	}
 	if store.GetBlocker() == storepb.Blocker_MAJORITY_LOST && !o.isDryRun {

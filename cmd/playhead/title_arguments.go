@@ -51,7 +51,7 @@ func (p *titleParser) parseTitle(argument string, lookUp titleLookup) (string, e
 	}
 	pathID := segment.EncodeTitleID(path.Clean(argument))
 	if _, err := segment.DecodeTitleID(pathID); err != nil || path.Base(argument) == ".." {
-		return "", fmt.Errorf("%.80q is neither a title ID nor a path within the source", argument)
+		return "", fmt.Errorf("%.80q is no title ID, and does not name a path within the source", argument)
 	}
 	if err != nil || pathID == argument {
 		return pathID, nil

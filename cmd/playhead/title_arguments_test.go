@@ -40,6 +40,6 @@ func TestArgumentNeverSelectsAnotherTitle(t *testing.T) {
 func TestPathOutsideTheSourceIsRefused(t *testing.T) {
 	for _, argument := range []string{"", ".", "./", "/", "/a", "../a", "a/b/.."} {
 		_, err := new(titleParser).parseTitle(argument, failLookup)
-		require.ErrorContains(t, err, "neither a title ID nor a path", argument)
+		require.ErrorContains(t, err, "does not name a path", argument)
 	}
 }
