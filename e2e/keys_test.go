@@ -122,3 +122,21 @@ func TestLostSegmentKeyIsReportedAndPurged(t *testing.T) {
 	runProgram(t, playheadPath, "verify", "--data-dir", dataDirectory)
 	require.Equal(t, http.StatusOK, getStatus("sealed.mp4.age"))
 }
+
+func TestRekeyKeepsOtherRecipientsAndTheFileMode(t *testing.T) {
+	t.Parallel()
+	directory, keys := t.TempDir(), t.TempDir()
+	title := filepath.Join(directory, "film.playhead")
+	oldKey, newKey, escrowKey := filepath.Join(keys, "old"), filepath.Join(keys, "new"), filepath.Join(keys, "escrow")
+	generateKey := func(path string) string { return strings.TrimSpace(runProgram(t, playheadPath, "keygen", path)) }
+	generateKey(newKey)
+	escrow := generateKey(escrowKey)
+	runProgram(t, playheadPath, "seal", "-r", generateKey(oldKey), "-r", escrow, oldKey, title)
+	require.NoError(t, os.Chmod(title, 0o640))
+	require.Contains(t, runFailingProgram(t, "rekey", directory, "-i", newKey, "-i", oldKey), "pass each with --recipient")
+	runProgram(t, playheadPath, "rekey", directory, "-i", newKey, "-i", oldKey, "-r", escrow)
+	runProgram(t, playheadPath, "seal", "-i", escrowKey, title, filepath.Join(keys, "copy.age"))
+	info, err := os.Stat(title)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o640), info.Mode())
+}

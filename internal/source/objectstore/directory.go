@@ -187,6 +187,9 @@ func (s *directoryStore) Put(_ context.Context, name string, content io.Reader, 
 		return err
 	}
 	defer func() { _ = root.Remove(temporaryName) }()
+	if replaced, statErr := root.Stat(name); statErr == nil {
+		_ = file.Chmod(replaced.Mode().Perm()) // Some file systems have no modes.
+	}
 	_, err = io.Copy(file, content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

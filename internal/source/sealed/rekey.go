@@ -1,11 +1,14 @@
 package sealed
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 
 	"filippo.io/age"
@@ -73,11 +76,34 @@ func (r Rekeyer) rekeyFile(ctx context.Context, name string) (isRewritten bool, 
 	if err != nil || identity.GetID() == r.Current.GetID() {
 		return false, err
 	}
-	if err := CheckTitleRevision(ctx, r.Writer.Store, file.Object); err != nil {
+	if err := cmp.Or(r.checkRecipients(file), CheckTitleRevision(ctx, r.Writer.Store, file.Object)); err != nil {
 		return false, err
 	}
 	stanza := &age.Stanza{Type: revisionStanzaType, Args: []string{url.QueryEscape(file.Object.Revision)}}
 	return true, r.Writer.writeManifestText(ctx, name, text, stanza)
+}
+
+// recipientStanzaPattern matches the stanza types of age and its plugins. Its group matches those that hold no key.
+var recipientStanzaPattern = regexp.MustCompile(`\n-> (` + revisionStanzaType + `|\S*-grease)?`)
+
+// checkRecipients fails if a rewrite would drop a recipient that is not retired. Stanzas do not name their recipients.
+func (r Rekeyer) checkRecipients(file ManifestFile) error {
+	header, err := age.ExtractHeader(bytes.NewReader(file.stored))
+	otherCount := 0
+	for _, match := range recipientStanzaPattern.FindAllSubmatch(header, -1) {
+		if len(match[1]) == 0 {
+			otherCount++
+		}
+	}
+	for _, identity := range append([]Identity{r.Current}, r.Retired...) {
+		if _, err := age.DecryptHeader(header, identity.secret); err == nil {
+			otherCount--
+		}
+	}
+	if otherCount >= len(r.Writer.Recipients) {
+		return fmt.Errorf("it is also encrypted to %d keys that --identity lacks: pass each with --recipient", otherCount)
+	}
+	return err
 }
 
 func (r Rekeyer) checkAgeFile(ctx context.Context, name string) error {
