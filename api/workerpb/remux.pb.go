@@ -29,6 +29,8 @@ type RemuxRequest struct {
 	Index uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Make the segment ready before the response. It is false if the store already holds its digest.
 	ShouldPublish bool `protobuf:"varint,4,opt,name=should_publish,json=shouldPublish,proto3" json:"should_publish,omitempty"`
+	// Encode a replacement for the segment. The store then holds its bytes, never only its digest.
+	ShouldEncode  bool `protobuf:"varint,5,opt,name=should_encode,json=shouldEncode,proto3" json:"should_encode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *RemuxRequest) GetShouldPublish() bool {
 	return false
 }
 
+func (x *RemuxRequest) GetShouldEncode() bool {
+	if x != nil {
+		return x.ShouldEncode
+	}
+	return false
+}
+
 type RemuxResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -99,7 +108,9 @@ type RemuxResponse struct {
 	// This call committed data or its digest. Otherwise the caller must compare data with the store.
 	IsCommitted bool `protobuf:"varint,3,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
 	// If it is set, no other field is.
-	Failure       *schedulerpb.Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *schedulerpb.Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The segment cannot be copied, and needs a request with should_encode. If it is set, no other field is.
+	NeedsEncode   bool `protobuf:"varint,5,opt,name=needs_encode,json=needsEncode,proto3" json:"needs_encode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +173,13 @@ func (x *RemuxResponse) GetFailure() *schedulerpb.Failure {
 	return nil
 }
 
+func (x *RemuxResponse) GetNeedsEncode() bool {
+	if x != nil {
+		return x.NeedsEncode
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -202,17 +220,19 @@ var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\x98\x01\n" +
+	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xbd\x01\n" +
 	"\fRemuxRequest\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12%\n" +
-	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\"\x9d\x01\n" +
+	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\x12#\n" +
+	"\rshould_encode\x18\x05 \x01(\bR\fshouldEncode\"\xc0\x01\n" +
 	"\rRemuxResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
 	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x128\n" +
-	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\"\x0f\n" +
+	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\x12!\n" +
+	"\fneeds_encode\x18\x05 \x01(\bR\vneedsEncode\"\x0f\n" +
 	"\rProbeResponse2\xa9\x01\n" +
 	"\fRemuxService\x12L\n" +
 	"\x05Remux\x12 .playhead.worker.v1.RemuxRequest\x1a!.playhead.worker.v1.RemuxResponse\x12K\n" +

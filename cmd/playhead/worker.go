@@ -114,7 +114,8 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	defer segmentEncoder.Close()
 	config := executor.Config{
 		Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store, StoresOnlyDigests: o.storesOnlyDigests,
-		TrustsOlderCopies: o.trustsSourceCopies,
+		ReplacementThreads: o.cores,
+		TrustsOlderCopies:  o.trustsSourceCopies,
 	}
 	if o.segmentKeys != nil {
 		config.Sealer = o.segmentKeys

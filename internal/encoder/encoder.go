@@ -23,6 +23,7 @@ type Encoder interface {
 	// JoinParts returns the one segment of the job, from what Encode emitted for each of its parts, in order.
 	JoinParts(job Job, parts [][]byte) ([]byte, error)
 	// Remux returns the one segment of a job for a copied track. It is cheap, and always returns the same bytes.
+	// If it fails with ErrNeedsEncode, Encode takes the same job.
 	Remux(ctx context.Context, job Job) ([]byte, error)
 	// Close releases the encoder's processes and sockets.
 	Close() error

@@ -2,22 +2,31 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"net"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// maxConcurrentRemuxes bounds memory. It covers the latency of S3 at 300 remuxes a second.
-const maxConcurrentRemuxes = 48
+const (
+	// maxConcurrentRemuxes bounds memory. It covers the latency of S3 at 300 remuxes a second.
+	maxConcurrentRemuxes = 48
+	replacementTimeout   = 2 * time.Minute
+)
+
+var errRequestEnded = errors.New("the request ended while its encode was queued")
 
 // Remuxer builds the segments of copied tracks. It follows executor.Executor.
 type Remuxer interface {
@@ -28,9 +37,12 @@ type Remuxer interface {
 type remuxServer struct {
 	workerpb.UnimplementedRemuxServiceServer
 
+	lifetime               context.Context
 	node                   *node.Node
 	remuxer                Remuxer
 	slots, probeSlot       *semaphore.Weighted
+	replacementSlot        *semaphore.Weighted
+	replacements           singleflight.Group
 	remuxCount, remuxBytes prometheus.Counter
 }
 
@@ -39,6 +51,7 @@ func serveRemuxes(ctx context.Context, self *node.Node, remuxer Remuxer, listene
 	metrics, server := promauto.With(self.Metrics), self.Transport.NewServer()
 	workerpb.RegisterRemuxServiceServer(server, &remuxServer{
 		node: self, remuxer: remuxer, slots: semaphore.NewWeighted(maxConcurrentRemuxes), probeSlot: semaphore.NewWeighted(1),
+		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
 		remuxCount: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
 	})
@@ -47,21 +60,52 @@ func serveRemuxes(ctx context.Context, self *node.Node, remuxer Remuxer, listene
 
 // Remux implements workerpb.RemuxServiceServer.
 func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
-	if err := s.slots.Acquire(ctx, 1); err != nil {
-		return nil, err
+	buildSegment := s.copySegment
+	if request.GetShouldEncode() {
+		buildSegment = s.encodeReplacement
 	}
-	defer s.slots.Release(1)
-	response, err := s.remuxer.Remux(ctx, request)
+	response, err := buildSegment(ctx, request)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
 		s.node.Logger.Warn("remux failed", "title", request.GetTitle().GetId(),
 			"track", segment.Track(request.GetTrack()).String(), "index", request.GetIndex(), "error", err)
+		if errors.Is(err, encoder.ErrNeedsEncode) && request.GetShouldPublish() {
+			return &workerpb.RemuxResponse{NeedsEncode: true}, nil
+		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.GetCode(err)), Message: err.Error()}}, nil
 	}
 	s.remuxCount.Inc()
 	s.remuxBytes.Add(float64(len(response.GetData())))
 	return response, nil
+}
+
+func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	if err := s.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.slots.Release(1)
+	return s.remuxer.Remux(ctx, request)
+}
+
+// encodeReplacement runs one encode at a time, shared by all requests for its segment. An encode that
+// has started continues after they end, because that of a long GOP can outlast a gateway's request timeout.
+func (s *remuxServer) encodeReplacement(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
+	for {
+		result, err, _ := s.replacements.Do(key.String(), func() (any, error) {
+			if err := s.replacementSlot.Acquire(ctx, 1); err != nil {
+				return nil, errRequestEnded
+			}
+			defer s.replacementSlot.Release(1)
+			ctx, cancel := context.WithTimeout(s.lifetime, replacementTimeout)
+			defer cancel()
+			return s.remuxer.Remux(ctx, request)
+		})
+		if response, _ := result.(*workerpb.RemuxResponse); !errors.Is(err, errRequestEnded) || ctx.Err() != nil {
+			return response, err
+		}
+	}
 }
 
 // Probe implements workerpb.RemuxServiceServer.

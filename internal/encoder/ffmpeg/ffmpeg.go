@@ -122,6 +122,9 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 	r.logger.DebugContext(ctx, "encoding a run", "segments", job.Segments, "tier", job.Tier, "thread_count", job.Threads)
 	switch job.Track.Kind() {
 	case segment.KindVideo:
+		if job.Track.IsCopied() {
+			return r.encodeReplacement(ctx, job)
+		}
 		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
 	case segment.KindAudio:
 		return transcode.EncodeAudio(ctx, job, r.data.Description.ListAudioTracks()[job.Track.Ordinal()])

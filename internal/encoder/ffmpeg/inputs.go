@@ -126,6 +126,9 @@ func (r *titleReader) buildIndexedInput(window input.Window) (input.Input, error
 	if !isVideo {
 		return excerpt.BuildInput(reader, window, keepEveryPacket), nil
 	}
+	if excerpt.RepairPacket, err = r.newPacketRepair(reader, excerpt); err != nil {
+		return input.Input{}, err
+	}
 	return r.buildVideoInput(reader, excerpt, window), nil
 }
 
@@ -141,7 +144,6 @@ func (r *titleReader) buildVideoInput(reader *container.Reader, excerpt *contain
 	if omitsHEVCPictures {
 		isDisposable = container.NewHEVCDisposalCheck(configuration)
 	}
-	excerpt.RepairPacket = func(payload []byte) { container.AbsorbPadding(payload, video.NALLengthSize) }
 	in := excerpt.BuildInput(reader, window, isDisposable)
 	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
 	return in

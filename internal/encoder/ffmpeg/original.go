@@ -2,13 +2,11 @@ package ffmpeg
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media/remux"
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -27,12 +25,23 @@ func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	source := &remux.Source{
-		Content: reader.source, Description: reader.data.Description, Index: reader.data.getIndex(), LoadPage: reader.loadPage,
+	track := job.Manifest.FindTrack(job.Track)
+	return reader.data.Remux.BuildSegment(reader.newRemuxSource(), job.Manifest, track, job.Segments.Start)
+}
+
+func (r *titleReader) newRemuxSource() *remux.Source {
+	return &remux.Source{Content: r.source, Description: r.data.Description, Index: r.data.getIndex(), LoadPage: r.loadPage}
+}
+
+// encodeReplacement encodes segments of segment.TrackOriginal that play between its copied ones.
+func (r *titleReader) encodeReplacement(ctx context.Context, job *transcode.Job) error {
+	replacementJob := *job
+	replacementJob.Emit = func(index uint32, encoded []byte) error {
+		data, err := r.data.Remux.BuildReplacement(r.newRemuxSource(), job.Manifest.FindTrack(job.Track), index, encoded)
+		if err != nil {
+			return err
+		}
+		return job.EmitNextSegment(data)
 	}
-	data, err := reader.data.Remux.BuildSegment(source, job.Manifest, job.Manifest.FindTrack(job.Track), job.Segments.Start)
-	if errors.Is(err, container.ErrUnsupported) {
-		err = problem.Errorf(problem.SourceDamaged, "%w", err)
-	}
-	return data, err
+	return transcode.EncodeReplacement(ctx, &replacementJob, *r.data.Description.Video, r.data.Remux.FindUnusedParameterID())
 }

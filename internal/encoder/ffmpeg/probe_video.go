@@ -13,6 +13,9 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 	if video == nil {
 		return nil
 	}
+	if err := p.detectInheritedSets(); err != nil {
+		return err
+	}
 	if index.HasStream(video.Index) && video.FollowsAspectChanges {
 		configuration, _ := index.ReadCodecConfiguration(p.pages.LoadPage, video.Index) // Most codecs have none.
 		prefix, err := container.NewReader(p.source).ReadAtMost(video.FirstPacketOffset, container.PacketPrefixBytes)

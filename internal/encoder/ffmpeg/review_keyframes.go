@@ -119,7 +119,10 @@ func (r *review) inspectExcerpt(firstFrame, lastFrame int64) (keyframeTimes []ti
 		excerpt.Samples = excerpt.Samples[:1]
 	}
 	hasPadding := false
-	excerpt.RepairPacket = func(payload []byte) { hasPadding = container.AbsorbPadding(payload, video.NALLengthSize) || hasPadding }
+	excerpt.RepairPacket = func(payload []byte) []byte {
+		hasPadding = container.AbsorbPadding(payload, video.NALLengthSize) || hasPadding
+		return payload
+	}
 	if err := excerpt.BuildInput(reader, window, keepEveryPacket).Command.Feed(io.Discard); err != nil {
 		return nil, classifyReviewError(err)
 	} else if hasPadding {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
@@ -19,8 +21,13 @@ import (
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-// maxPrefetchCount bounds the copied segments that a gateway fetches at once without a request for them.
-const maxPrefetchCount = 4096
+const (
+	// maxPrefetchCount bounds the copied segments that a gateway fetches at once without a request for them.
+	maxPrefetchCount = 4096
+	// replacementLookahead is the media time that is prefetched after a requested segment that needs an encode.
+	// The next ones often need one too, and one core encodes more slowly than a viewer watches.
+	replacementLookahead = 12 * time.Second
+)
 
 // fetchCopiedSegment returns a segment of a copied track. It involves no scheduler.
 func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment.Key) (*storeview.Object, error) {
@@ -31,18 +38,34 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 	if !title.IsReady(key.Track, key.Index) {
 		c.heldAt = time.Now()
 	}
-	return title.FetchCopied(c.getContext(), key, s.newRemux(c.titleID, key, manifest.GetTimeline(track)))
+	timeline := manifest.GetTimeline(track)
+	return title.FetchCopied(c.getContext(), key, s.newRemux(c.titleID, key, timeline, func(current segment.TitleRef) {
+		start := timeline.GetStart(key.Index + 1)
+		s.prefetchCopiedSegments(current, key.Track, timeline,
+			[]viewer.Interval{{Start: start, End: start + replacementLookahead, Tier: demand.Must}})
+	}))
 }
 
-func (s *server) newRemux(titleID string, key segment.Key, timeline segment.Timeline) storeview.RemuxFunc {
+// newRemux calls onReplacement before it has a segment encoded that cannot be copied.
+func (s *server) newRemux(
+	titleID string, key segment.Key, timeline segment.Timeline, onReplacement func(segment.TitleRef),
+) storeview.RemuxFunc {
 	return func(ctx context.Context, shouldPublish bool) (storeclient.Object, bool, error) {
 		title, err := s.Titles.RequireCurrentVersion(ctx, titleID, key.Title.Version)
 		if err != nil {
 			return storeclient.Object{}, false, err
 		}
-		return s.Workers.Remux(ctx, &workerpb.RemuxRequest{
-			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(key.Track), Index: key.Index, ShouldPublish: shouldPublish,
-		}, timeline.GetStart(key.Index))
+		sendRequest := func(shouldEncode bool) (storeclient.Object, bool, error) {
+			return s.Workers.Remux(ctx, &workerpb.RemuxRequest{
+				Title: schedulerpb.EncodeTitleRef(title), Track: uint32(key.Track), Index: key.Index,
+				ShouldPublish: shouldPublish, ShouldEncode: shouldEncode,
+			}, timeline.GetStart(key.Index))
+		}
+		if built, isCommitted, err := sendRequest(false); !errors.Is(err, encoder.ErrNeedsEncode) {
+			return built, isCommitted, err
+		}
+		onReplacement(title)
+		return sendRequest(true)
 	}
 }
 
@@ -65,7 +88,7 @@ func (s *server) prefetchCopiedSegments(
 				ctx, cancel := context.WithTimeout(s.GetClusterContext(), viewer.RequestTimeout)
 				defer cancel()
 				// The next statement retries, and a request for the segment reports the cause.
-				_, _ = readiness.FetchCopied(ctx, key, s.newRemux(title.ID, key, timeline))
+				_, _ = readiness.FetchCopied(ctx, key, s.newRemux(title.ID, key, timeline, func(segment.TitleRef) {}))
 			}()
 		}
 	}

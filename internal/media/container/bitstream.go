@@ -3,7 +3,6 @@ package container
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 	"math"
 	"slices"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/Eyevinn/mp4ff/hevc"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/h264"
 )
 
 const (
@@ -46,7 +46,7 @@ func MayChangeFormat(codec string, configuration, prefix []byte) bool {
 	if !isSupported || lengthFieldOffset >= len(configuration) {
 		return true
 	}
-	for unit := range listNALUnits(prefix, int(configuration[lengthFieldOffset]&3)+1) {
+	for unit := range h264.ListUnits(prefix, int(configuration[lengthFieldOffset]&3)+1) {
 		isSPS := codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS ||
 			codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS
 		if isSPS && !bytes.Contains(configuration, bytes.TrimRight(unit, "\x00")) {
@@ -58,7 +58,7 @@ func MayChangeFormat(codec string, configuration, prefix []byte) bool {
 
 // HasNonIDRSlice reports whether an H.264 packet holds a picture that does not reset the decoder.
 func HasNonIDRSlice(packet []byte, lengthSize int) bool {
-	for unit := range listNALUnits(packet, lengthSize) {
+	for unit := range h264.ListUnits(packet, lengthSize) {
 		if avc.GetNaluType(unit[0]) == avc.NALU_NON_IDR {
 			return true
 		}
@@ -71,7 +71,7 @@ func HasNonIDRSlice(packet []byte, lengthSize int) bool {
 func AbsorbPadding(packet []byte, lengthSize int) bool {
 	const supportedLengthSize = 4
 	start, end := 0, 0
-	for unit := range listNALUnits(packet, lengthSize) {
+	for unit := range h264.ListUnits(packet, lengthSize) {
 		start, end = end, end+lengthSize+len(unit)
 	}
 	if lengthSize != supportedLengthSize || end == 0 || len(packet)-end < lengthSize || len(bytes.Trim(packet[end:], "\x00")) > 0 {
@@ -79,19 +79,6 @@ func AbsorbPadding(packet []byte, lengthSize int) bool {
 	}
 	binary.BigEndian.PutUint32(packet[start:], uint32(len(packet)-start-lengthSize))
 	return true
-}
-
-// listNALUnits iterates over the units in data up to the first empty one. The last can be incomplete.
-func listNALUnits(data []byte, lengthSize int) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for rest := data; len(rest) > lengthSize; {
-			unit := rest[lengthSize:][:min(ParseUint(rest[:lengthSize]), uint64(len(rest)-lengthSize))]
-			if len(unit) == 0 || !yield(unit) {
-				return
-			}
-			rest = rest[lengthSize+len(unit):]
-		}
-	}
 }
 
 // HasBitstreamAspectRatio reports whether the bitstream is known to state the pixel aspect ratio

@@ -92,8 +92,8 @@ func (s *Selection) GetSamples() []Sample { return s.samples[:s.neededCount] }
 type Muxer interface {
 	// BuildHeader returns the bytes that precede all samples.
 	BuildHeader() []byte
-	// BuildSampleHeader returns the bytes that precede the element of Excerpt.Samples at index.
-	BuildSampleHeader(index int) []byte
+	// BuildSampleHeader returns the bytes that precede the element of Excerpt.Samples at index, which now has size bytes.
+	BuildSampleHeader(index int, size int64) []byte
 }
 
 // Excerpt is a sequence of packets of one stream, in decoding order.
@@ -104,8 +104,8 @@ type Excerpt struct {
 	PayloadOffset int
 	// Decompress is set for subtitles that the container compresses.
 	Decompress func(payload []byte) ([]byte, error)
-	// RepairPacket, if set, changes each packet in place before it is piped.
-	RepairPacket func(payload []byte)
+	// RepairPacket, if set, returns what is piped instead of each packet, which it may change, or nil to omit it.
+	RepairPacket func(payload []byte) []byte
 	// In the output of Muxer, PTS TickOffset is time 0.
 	Muxer      Muxer
 	TickOffset int64
@@ -137,10 +137,14 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 			if isHidden[sample.PTS] && isDisposable(data[e.PayloadOffset:]) {
 				continue
 			}
-			buffer = append(append(buffer, e.Muxer.BuildSampleHeader(index)...), data...)
+			framing, payload := data[:e.PayloadOffset], data[e.PayloadOffset:]
 			if e.RepairPacket != nil {
-				e.RepairPacket(buffer[len(buffer)-len(data)+e.PayloadOffset:])
+				if payload = e.RepairPacket(payload); payload == nil {
+					continue
+				}
 			}
+			header := e.Muxer.BuildSampleHeader(index, int64(len(framing)+len(payload)))
+			buffer = append(append(append(buffer, header...), framing...), payload...)
 			if _, err := stdin.Write(buffer); err != nil {
 				return err
 			}

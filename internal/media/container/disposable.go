@@ -8,6 +8,7 @@ import (
 	"github.com/Eyevinn/mp4ff/hevc"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/media/h264"
 )
 
 // samplingTolerance covers the rounding of timestamps in ffmpeg's filters.
@@ -60,7 +61,7 @@ func NewHEVCDisposalCheck(configuration []byte) func(packet []byte) bool {
 	// The second header byte of a picture in the highest temporal sub-layer, the only one that no higher one refers to.
 	highestLayer := units[0][2]>>1&7 + 1
 	return func(packet []byte) (hasSlice bool) {
-		for unit := range listNALUnits(packet, int(record.LengthSizeMinusOne)+1) {
+		for unit := range h264.ListUnits(packet, int(record.LengthSizeMinusOne)+1) {
 			switch hevc.GetNaluType(unit[0]) {
 			case hevc.NALU_AUD, hevc.NALU_SEI_PREFIX, hevc.NALU_SEI_SUFFIX:
 			case hevc.NALU_TRAIL_N, hevc.NALU_TSA_N, hevc.NALU_STSA_N:

@@ -56,25 +56,28 @@ type Sample struct {
 }
 
 // BuildVideoInit returns the initialization segment and the RFC 6381 codec
-// string for an AVC decoder configuration record.
-func BuildVideoInit(clock Clock, configuration []byte) (data []byte, codec string, err error) {
+// string for an AVC decoder configuration record. entryBoxes are added to the sample entry.
+func BuildVideoInit(clock Clock, configuration []byte, entryBoxes ...mp4.Box) (data []byte, codec string, err error) {
 	record, err := avc.DecodeAVCDecConfRec(configuration)
 	if err != nil || len(record.SPSnalus) == 0 || len(record.PPSnalus) == 0 {
 		return nil, "", errors.Join(errors.New("the AVC configuration record has no SPS or no PPS"), err)
 	}
-	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus[0])
+	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus, entryBoxes...)
 }
 
-// BuildAVCInit is BuildVideoInit for the NAL units of one SPS and one PPS.
-func BuildAVCInit(clock Clock, spsUnit, ppsUnit []byte) (data []byte, codec string, err error) {
+// BuildAVCInit is BuildVideoInit for the NAL units of one SPS and its PPSs.
+func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte, entryBoxes ...mp4.Box) (data []byte, codec string, err error) {
 	sps, err := avc.ParseSPSNALUnit(spsUnit, false)
 	if err != nil {
 		return nil, "", fmt.Errorf("parse the SPS: %w", err)
 	}
 	init := mp4.CreateEmptyInit()
 	track := init.AddEmptyTrack(clock.Timescale, "video", "und")
-	if err := track.SetAVCDescriptor("avc1", [][]byte{spsUnit}, [][]byte{ppsUnit}, true); err != nil {
+	if err := track.SetAVCDescriptor("avc1", [][]byte{spsUnit}, ppsUnits, true); err != nil {
 		return nil, "", fmt.Errorf("describe the video track: %w", err)
+	}
+	for _, box := range entryBoxes {
+		track.Mdia.Minf.Stbl.Stsd.AvcX.AddChild(box)
 	}
 	if clock.ReorderDelay > 0 {
 		edits := &mp4.EdtsBox{}

@@ -20,9 +20,9 @@ const (
 	// sampleOverheadBytes is the size of a sample's entry in a segment, and fragmentOverheadBytes that of the other headers.
 	sampleOverheadBytes   = 16
 	fragmentOverheadBytes = 100
-	// The probe reads all packets of a source of up to maxFullyInspectedBytes, and those at
-	// inspectedWindowCount positions of a larger one. BuildSegment checks the others when they are requested.
-	maxFullyInspectedBytes = 8 << 20
+	// MaxFullyInspectedBytes is the longest range of a source whose packets the probe all reads. Of a longer one it reads
+	// those at inspectedWindowCount positions. BuildSegment checks the others when they are requested.
+	MaxFullyInspectedBytes = 8 << 20
 	inspectedWindowCount   = 5
 	inspectedWindowLength  = 250 * time.Millisecond
 )
@@ -52,10 +52,15 @@ func NewPlan(source *Source, manifest *segment.Manifest, maxBitsPerSecond int) (
 	return plan, nil
 }
 
-// recordRefusal returns cause unless it comes from the content of the source.
+// isRefusal reports whether err comes from the content of the source, as opposed to reading it.
+func isRefusal(err error) bool {
+	code := problem.GetCode(err)
+	return code == problem.UnsupportedMedia || code == problem.SourceDamaged || errors.Is(err, container.ErrUnsupported)
+}
+
+// recordRefusal returns cause unless it is a refusal.
 func recordRefusal(original *segment.Original, track segment.Track, cause error) error {
-	code := problem.GetCode(cause)
-	if code != problem.UnsupportedMedia && code != problem.SourceDamaged && !errors.Is(cause, container.ErrUnsupported) {
+	if !isRefusal(cause) {
 		return cause
 	}
 	original.Refusals[track] = cause.Error()
@@ -88,7 +93,7 @@ type window struct{ start, end time.Duration }
 
 // listInspectedWindows returns the parts of media time 0 to end whose packets the probe reads.
 func (s *Source) listInspectedWindows(end time.Duration) []window {
-	if s.Content.Size() <= maxFullyInspectedBytes || end < inspectedWindowLength {
+	if s.Content.Size() <= MaxFullyInspectedBytes || end < inspectedWindowLength {
 		return []window{{0, end}}
 	}
 	windows := make([]window, inspectedWindowCount)

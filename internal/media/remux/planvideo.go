@@ -23,6 +23,8 @@ const (
 	maxVideoShortfall = 100 * time.Millisecond
 	// reorderDelay is the depth of a pyramid of B-frames, in frames.
 	reorderDelay = 2
+	// maxDelayTicks is the tolerance of hls.js. It ignores edit lists, and so expects each segment DelayTicks later than it plays.
+	maxDelayTicks = videoTimescale / 5
 )
 
 // Values of profile_idc.
@@ -60,12 +62,12 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 	}
 	p.FrameTicks = convertToTicks(video.SourceFrameDuration, videoTimescale)
 	clock := fmp4.Clock{Timescale: videoTimescale, SampleDuration: uint32(p.FrameTicks)}
-	if mayReorderFrames(sps) {
+	if mayReorderFrames(sps) && reorderDelay*p.FrameTicks <= maxDelayTicks {
 		clock.ReorderDelay, p.DelayTicks = reorderDelay, reorderDelay*p.FrameTicks
 	}
 	track.Width, track.Height = video.Width, video.Height
 	track.FrameRate = segment.FrameRate{Frames: videoTimescale, Seconds: p.FrameTicks}
-	if track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(clock, configuration); err != nil {
+	if track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(clock, configuration, listDisplayBoxes(video, sps)...); err != nil {
 		return track, newRefusal("%w", err)
 	}
 	segments, err := p.divideIntoSegments(source)
@@ -156,9 +158,15 @@ func mayReorderFrames(sps *avc.SPS) bool {
 
 // inspectPackets checks what the index cannot tell: that keyframes are IDR frames and that the parameters stay the same.
 func (p *videoPlan) inspectPackets(source *Source, segments []span) error {
-	if source.Content.Size() <= maxFullyInspectedBytes {
+	last := segments[len(segments)-1]
+	head, headErr := p.selectSamples(source, 0, 1)
+	tail, err := p.selectSamples(source, last.start, last.end)
+	if err := cmp.Or(headErr, err); err != nil {
+		return err
+	}
+	if tail[len(tail)-1].Offset-head[0].Offset <= MaxFullyInspectedBytes {
 		for _, inspected := range segments {
-			if _, err := p.readSamples(source, inspected.start, inspected.end); err != nil {
+			if _, err := p.readPictures(source, inspected.start, inspected.end); err != nil {
 				return err
 			}
 		}
@@ -169,10 +177,8 @@ func (p *videoPlan) inspectPackets(source *Source, segments []span) error {
 	for index := range inspectedWindowCount {
 		starts = append(starts, segments[(len(segments)-1)*index/(inspectedWindowCount-1)].start)
 	}
-	last := segments[len(segments)-1]
-	_, err := p.selectSamples(source, last.start, last.end)
-	return cmp.Or(err, inspectConcurrently(len(starts), func(index int) error {
-		_, err := p.readSamples(source, starts[index], starts[index]+1)
+	return inspectConcurrently(len(starts), func(index int) error {
+		_, err := p.readPictures(source, starts[index], starts[index]+1)
 		return err
-	}))
+	})
 }

@@ -46,7 +46,7 @@ type Plan struct {
 }
 
 // BuildSegment returns the segment at index of a copied track of manifest. It
-// fails with problem.UnsupportedMedia if those packets would not play correctly.
+// fails with encoder.ErrNeedsEncode if those packets would not play correctly.
 func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) ([]byte, error) {
 	source = new(*source)
 	source.packetBuffer = packetBuffers.Get().(*[]byte)

@@ -1,23 +1,19 @@
 package remux
 
 import (
-	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
-	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/mp4"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // videoTimescale represents the frame times of all standard rates exactly.
 const videoTimescale = 120_000
-
-// zeroFill marks bytes that a copy or download lost: emulation prevention keeps runs of zeros out of H.264.
-var zeroFill = make([]byte, 16)
 
 // videoPlan has its times in ticks of videoTimescale.
 type videoPlan struct {
@@ -73,85 +69,60 @@ func (p *videoPlan) selectSamples(source *Source, start, end int64) ([]container
 	return samples, nil
 }
 
-// readSegment returns the samples of the segment at index.
-func (p *videoPlan) readSegment(source *Source, starts segment.StartTimes, index int) ([]mp4.FullSample, error) {
-	end := p.findEnd(source)
-	if index+1 < len(starts) {
+// findBounds returns the ticks at which the segment at index starts and ends.
+func (p *videoPlan) findBounds(source *Source, starts segment.StartTimes, index int) (start, end int64) {
+	if end = p.findEnd(source); index+1 < len(starts) {
 		end = convertToTicks(starts[index+1], videoTimescale)
 	}
-	return p.readSamples(source, convertToTicks(starts[index], videoTimescale), end)
+	return convertToTicks(starts[index], videoTimescale), end
 }
 
-// readSamples reads and checks the result of selectSamples.
-func (p *videoPlan) readSamples(source *Source, start, end int64) ([]mp4.FullSample, error) {
-	packets, err := p.selectSamples(source, start, end)
-	if err != nil {
+// readSegment returns the samples of the segment at index. It fails with encoder.ErrNeedsEncode if they would not play.
+func (p *videoPlan) readSegment(source *Source, starts segment.StartTimes, index int) ([]mp4.FullSample, error) {
+	start, end := p.findBounds(source, starts, index)
+	pictures, err := p.readPictures(source, start, end)
+	if isRefusal(err) {
+		return nil, fmt.Errorf("%w: %w", encoder.ErrNeedsEncode, err)
+	} else if err != nil {
 		return nil, err
 	}
-	frames, err := source.readFrames(packets)
-	if err != nil {
-		return nil, err
-	}
-	samples, decodeTimes := make([]mp4.FullSample, len(packets)), p.computeDecodeTimes(packets, end)
-	for index, packet := range packets {
-		isIDR, err := p.checkFrame(frames[index], convertFromVideoTicks(packet.PTS))
-		flags := mp4.NonSyncSampleFlags
-		switch {
-		case err != nil:
-			return nil, err
-		case isIDR:
+	return p.buildSamples(pictures, start, end), nil
+}
+
+// buildSamples returns the samples of a segment from tick start to tick end.
+func (p *videoPlan) buildSamples(pictures []picture, start, end int64) []mp4.FullSample {
+	pictures[0].ticks = start
+	samples, decodeTimes := make([]mp4.FullSample, len(pictures)), p.computeDecodeTimes(pictures, end)
+	for index, current := range pictures {
+		flags, decodeTime := mp4.NonSyncSampleFlags, decodeTimes[index]
+		if current.isIDR {
 			flags = mp4.SyncSampleFlags
-		case index == 0:
-			return nil, newRefusal("the keyframe at %s is not an IDR frame", convertFromVideoTicks(start))
 		}
-		data, decodeTime := frames[index][0], decodeTimes[index]
-		duration, compositionOffset := decodeTimes[index+1]-decodeTime, packet.PTS+p.DelayTicks-decodeTime
+		duration, compositionOffset := decodeTimes[index+1]-decodeTime, current.ticks+p.DelayTicks-decodeTime
 		samples[index] = mp4.FullSample{
-			Sample:     mp4.NewSample(flags, uint32(duration), uint32(len(data)), int32(compositionOffset)),
-			DecodeTime: uint64(decodeTime), Data: data,
+			Sample:     mp4.NewSample(flags, uint32(duration), uint32(len(current.data)), int32(compositionOffset)),
+			DecodeTime: uint64(decodeTime), Data: current.data,
 		}
 	}
-	return samples, nil
+	return samples
 }
 
-// computeDecodeTimes returns the decode time of each packet, and then end. They are the
+// computeDecodeTimes returns the decode time of each picture, and then end. They are the
 // presentation times in ascending order, moved earlier where a composition offset would be negative.
-func (p *videoPlan) computeDecodeTimes(packets []container.Sample, end int64) []int64 {
-	times := make([]int64, 0, len(packets)+1)
-	for _, packet := range packets {
-		times = append(times, packet.PTS)
+func (p *videoPlan) computeDecodeTimes(pictures []picture, end int64) []int64 {
+	times := make([]int64, 0, len(pictures)+1)
+	for _, current := range pictures {
+		times = append(times, current.ticks)
 	}
 	slices.Sort(times)
+	lastTicks := times[len(times)-1]
 	times = append(times, end)
-	for index, packet := range slices.Backward(packets) {
-		times[index] = max(min(times[index], packet.PTS+p.DelayTicks, times[index+1]-1), times[0])
+	for index, current := range slices.Backward(pictures) {
+		// Without a delay, the picture that is presented last would get one tick, and the buffered range would end early.
+		if p.DelayTicks == 0 && current.ticks == lastTicks && current.ticks > pictures[len(pictures)-1].ticks {
+			times[index] = max(times[index+1]-(end-lastTicks), times[0]+int64(index))
+		}
+		times[index] = max(min(times[index], current.ticks+p.DelayTicks, times[index+1]-1), times[0])
 	}
 	return times
-}
-
-// checkFrame fails unless frames, the content of the packet at instant, is one picture that the init segment describes.
-func (p *videoPlan) checkFrame(frames [][]byte, instant time.Duration) (isIDR bool, err error) {
-	if len(frames) != 1 {
-		return false, newRefusal("the packet at %s holds %d frames, expected 1", instant, len(frames))
-	}
-	units, err := avc.GetNalusFromSample(frames[0])
-	hasSlice := false
-	for _, unit := range units {
-		if len(unit) == 0 {
-			continue
-		}
-		switch unitType := avc.GetNaluType(unit[0]); unitType {
-		case avc.NALU_IDR, avc.NALU_NON_IDR:
-			hasSlice, isIDR = true, unitType == avc.NALU_IDR
-		case avc.NALU_SPS, avc.NALU_PPS:
-			unit = bytes.TrimRight(unit, "\x00")
-			if !slices.ContainsFunc(p.ParameterSets, func(known []byte) bool { return bytes.Equal(known, unit) }) {
-				return false, newRefusal("the H.264 parameter sets change at %s", instant)
-			}
-		}
-	}
-	if err != nil || !hasSlice || bytes.Contains(frames[0], zeroFill) {
-		return false, problem.Errorf(problem.SourceDamaged, "the packet at %s is not an H.264 frame", instant)
-	}
-	return isIDR, nil
 }

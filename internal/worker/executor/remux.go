@@ -22,16 +22,28 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
 		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
 	}
-	return response, e.useSource(source.LimitReadAhead(ctx, 0), task, func(ctx context.Context, task Task, name string) error {
+	if !request.GetShouldEncode() {
+		ctx = source.LimitReadAhead(ctx, 0)
+	}
+	return response, e.useSource(ctx, task, func(ctx context.Context, task Task, name string) error {
 		job, err := e.buildJob(ctx, task, name)
 		if err != nil {
 			return err
 		}
-		if response.Data, err = e.config.Encoder.Remux(ctx, job); err != nil {
+		if request.GetShouldEncode() {
+			job.Threads = max(e.config.ReplacementThreads, 1)
+			err = e.config.Encoder.Encode(ctx, job, func(_ uint32, data []byte) error {
+				response.Data = data
+				return nil
+			})
+		} else {
+			response.Data, err = e.config.Encoder.Remux(ctx, job)
+		}
+		if err != nil {
 			return err
 		}
 		if stored := response.Data; request.GetShouldPublish() {
-			if e.config.StoresOnlyDigests {
+			if e.config.StoresOnlyDigests && !request.GetShouldEncode() {
 				stored = segment.EncodeDigestRecord(segment.ComputeDigest(stored))
 			}
 			if response.IsCommitted, err = e.commitObject(ctx, task, task.Title.Key(task.Track, index), stored); err != nil {

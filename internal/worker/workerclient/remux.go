@@ -7,6 +7,7 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -22,6 +23,8 @@ const (
 	maxFailureCount = 3
 	// maxFailedSegments bounds Pool.failedWorkers.
 	maxFailedSegments = 10_000
+	// replacementHedgeDelay leaves a second worker time to start its encode before the request times out.
+	replacementHedgeDelay = 5 * time.Second
 	// workerPollInterval applies while no worker is reachable.
 	workerPollInterval = 50 * time.Millisecond
 	probeTimeout       = 8 * time.Second
@@ -29,15 +32,22 @@ const (
 
 // Remux returns the segment of request, which starts at position, and whether this call made it ready.
 // It tries other workers while they are slow or unreachable, until ctx is done.
+// After encoder.ErrNeedsEncode, the caller repeats the request with ShouldEncode.
 func (p *Pool) Remux(
 	ctx context.Context, request *workerpb.RemuxRequest, position time.Duration,
 ) (built storeclient.Object, isCommitted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
+	routingHash := uint64(key.Title.Version) + uint64(position/routingPeriod)
+	if request.GetShouldEncode() {
+		routingHash += uint64(key.Index) // Consecutive replacements are encoded in parallel.
+	}
 	for err == nil {
 		var response *workerpb.RemuxResponse
-		if response, err = p.sendHedged(ctx, request, key, uint64(key.Title.Version)+uint64(position/routingPeriod)); response != nil {
+		if response, err = p.sendHedged(ctx, request, key, routingHash); response.GetNeedsEncode() {
+			return built, false, encoder.ErrNeedsEncode
+		} else if response != nil {
 			built, err = p.openResponse(key, response)
 			return built, response.GetIsCommitted(), err
 		} else if err == nil {
@@ -68,7 +78,11 @@ func (p *Pool) sendHedged(
 	asked := slices.Clone(failed)
 	var lastFailure error
 	responses, pendingCount, failureCount := make(chan workerResponse), 0, 0
-	for hedgeDelay := p.computeHedgeDelay(); ; {
+	hedgeDelay := p.computeHedgeDelay()
+	if request.GetShouldEncode() {
+		hedgeDelay = replacementHedgeDelay
+	}
+	for {
 		if next := p.selectWorker(routingHash, asked); next != nil {
 			asked, pendingCount = append(asked, next), pendingCount+1
 			go p.sendRequest(ctx, next, request, responses)
@@ -110,11 +124,15 @@ func (p *Pool) sendRequest(
 ) {
 	startTime := time.Now()
 	var response *workerpb.RemuxResponse
-	if member.callSlots.Acquire(ctx, 1) == nil {
-		response, _ = workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, request)
-		member.callSlots.Release(1)
+	if service := workerpb.NewRemuxServiceClient(member.connection); request.GetShouldEncode() {
+		response, _ = service.Remux(ctx, request) // An encode must neither delay copies nor count as their latency.
+	} else {
+		if member.callSlots.Acquire(ctx, 1) == nil {
+			response, _ = service.Remux(ctx, request)
+			member.callSlots.Release(1)
+		}
+		p.recordLatency(member, time.Since(startTime))
 	}
-	p.recordLatency(member, time.Since(startTime))
 	select {
 	case responses <- workerResponse{response, member}:
 	case <-ctx.Done():

@@ -87,6 +87,8 @@ type Video struct {
 	UntimedFrameCount int `json:",omitempty"`
 	// HasUnknownKeyframes means that neither the container nor the decoder identifies keyframes, so no seek is safe.
 	HasUnknownKeyframes bool `json:",omitempty"`
+	// HasInheritedParameterSets means that the probe has seen an H.264 keyframe that needs the SPS or PPS of an earlier packet.
+	HasInheritedParameterSets bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
 	// FrameRate is the constant output rate.
@@ -99,6 +101,7 @@ type Video struct {
 	PixelFormat string
 	// The colour properties use ffmpeg's names and are empty if unknown.
 	ColorSpace, ColorPrimaries, ColorTransfer string
+	IsFullRange                               bool `json:",omitempty"`
 
 	mayExceedFrameRate bool
 	reorderDepth       int

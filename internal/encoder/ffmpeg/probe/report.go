@@ -51,6 +51,7 @@ type streamReport struct {
 	FieldOrder        string `json:"field_order"`
 	PixelFormat       string `json:"pix_fmt"`
 	ColorSpace        string `json:"color_space"`
+	ColorRange        string `json:"color_range"`
 	ColorPrimaries    string `json:"color_primaries"`
 	ColorTransfer     string `json:"color_transfer"`
 	SideData          []struct {

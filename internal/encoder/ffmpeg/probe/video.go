@@ -44,6 +44,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		Stream: describeStream(report), Width: report.Width, Height: report.Height, PixelFormat: report.PixelFormat,
 		PixelAspectRatio: cmp.Or(report.SampleAspectRatio.getValue(), 1), NALLengthSize: report.NALLengthSize,
 		ColorSpace: report.ColorSpace, ColorPrimaries: report.ColorPrimaries, ColorTransfer: report.ColorTransfer,
+		IsFullRange: report.ColorRange == "pc",
 	}
 	// A capture can start in the middle of a GOP.
 	for _, packet := range report.packets {

@@ -2,6 +2,7 @@ package transcode
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,9 +42,13 @@ func (c *HeaderCache) addForeign(initSegment []byte) { c.foreign.Add(string(init
 // formatHeaderParameters returns a suffix for x264-params.
 func (j *Job) formatHeaderParameters() string {
 	if j.hasInBandHeaders {
-		return fmt.Sprint(":repeat-headers=1:sps-id=", inBandParameterID)
+		return cmp.Or(j.replacementParameters, formatInBandParameters(inBandParameterID))
 	}
 	return ""
+}
+
+func formatInBandParameters(parameterID int) string {
+	return fmt.Sprint(":repeat-headers=1:sps-id=", parameterID)
 }
 
 // checkHeaders checks that a player has the SPS and PPS of an AVC configuration record when it decodes keyframe.
@@ -54,7 +59,7 @@ func (j *Job) checkHeaders(configuration, keyframe []byte) error {
 	}
 	carrier := j.getTrackInfo().InitSegment
 	if j.hasInBandHeaders {
-		if carrier = keyframe; !hasPictureSize(j.getTrackInfo()) {
+		if carrier = keyframe; !j.Track.IsCopied() && !hasPictureSize(j.getTrackInfo()) {
 			return ErrForeignHeaders
 		}
 	}

@@ -33,6 +33,8 @@ type Job struct {
 
 	// hasInBandHeaders puts the SPS and PPS before each keyframe.
 	hasInBandHeaders bool
+	// replacementParameters is the suffix for x264-params of a job for segment.TrackOriginal.
+	replacementParameters string
 	// isEncoderBound means that decoding is a small share of the work.
 	isEncoderBound bool
 }
@@ -43,11 +45,16 @@ func (j *Job) getTrackInfo() *segment.TrackInfo { return j.Manifest.FindTrack(j.
 // frame count of the track if index follows the last segment.
 func (j *Job) computeFirstFrame(index uint32) int64 {
 	rate := j.getTrackInfo().FrameRate
-	if index < j.Manifest.SegmentCount() {
+	timeline := j.Manifest.GetTimeline(j.getTrackInfo())
+	nearest := int64(math.Round(timeline.GetStart(index).Seconds() * float64(rate.Frames) / float64(rate.Seconds)))
+	switch {
+	case index >= timeline.CountSegments():
+		return max(nearest, j.computeFirstFrame(index-1)+1)
+	case timeline.Starts != nil:
+		return nearest
+	default:
 		return rate.FirstFrame(index)
 	}
-	frameCount := math.Round(j.Manifest.Duration.Seconds() * float64(rate.Frames) / float64(rate.Seconds))
-	return max(int64(frameCount), rate.FirstFrame(index-1)+1)
 }
 
 // computeFrameRange returns the frames of the job's part of the segments from j.Segments.Start up to endIndex.

@@ -28,7 +28,7 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 	window := job.buildVideoWindow(video, firstFrame, endFrame)
 	job.isEncoderBound = job.checkEncoderBound(video)
 	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
-	job.hasInBandHeaders = job.Headers.isForeign(job.getTrackInfo().InitSegment)
+	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
 	attempt := func(in input.Input) error {
 		// An earlier attempt can have emitted segments.
 		firstFrame, endFrame := job.computeFrameRange(job.Segments.End)

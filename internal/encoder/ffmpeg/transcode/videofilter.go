@@ -100,6 +100,9 @@ func buildLetterboxFilter(video *probe.Video) string {
 
 // buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.
 func buildPictureFilter(video *probe.Video, in input.Input, track *segment.TrackInfo, hasZscale bool) string {
+	if track.Track.IsCopied() {
+		return buildReplacementFilter(video, in)
+	}
 	filters := listGeometryFilters(video, in)
 	width, height := track.Width, track.Height
 	if video.IsTransposed {
@@ -145,7 +148,7 @@ func buildScaleFilter(video *probe.Video, width, height int, hasZscale bool) str
 	defaultMatrix, primaries := "bt709", video.ColorPrimaries
 	if isHDR {
 		defaultMatrix, primaries = "bt2020", cmp.Or(primaries, "bt2020")
-	} else if min(video.Width, video.Height) <= 576 && max(video.Width, video.Height) < 1280 {
+	} else if video.IsStandardDefinition() {
 		defaultMatrix = "bt601"
 	}
 	matrix, isWideGamut := cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix), slices.Contains(wideGamutPrimaries, primaries)

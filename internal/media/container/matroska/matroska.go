@@ -139,10 +139,10 @@ type muxer struct {
 
 func (m muxer) BuildHeader() []byte { return slices.Clone(m.header) }
 
-func (m muxer) BuildSampleHeader(index int) []byte {
+func (m muxer) BuildSampleHeader(index int, size int64) []byte {
 	sample := m.samples[index]
 	children := slices.Concat(
 		buildElement(idTimestamp, buildInteger(sample.PTS-m.tickOffset)),
-		buildElementHeader(idSimpleBlock, int64(len(m.blockPrefix))+sample.Size), m.blockPrefix)
-	return append(buildElementHeader(idCluster, int64(len(children))+sample.Size), children...)
+		buildElementHeader(idSimpleBlock, int64(len(m.blockPrefix))+size), m.blockPrefix)
+	return append(buildElementHeader(idCluster, int64(len(children))+size), children...)
 }

@@ -55,7 +55,7 @@ func (m *muxer) BuildHeader() []byte {
 	return []byte(geometryBoxRemover.Replace(string(m.header)))
 }
 
-func (m *muxer) BuildSampleHeader(index int) []byte {
+func (m *muxer) BuildSampleHeader(index int, size int64) []byte {
 	sample, decodeTime := m.samples[index], m.decodeTimes[index]-m.tickOffset
 	flags := int64(dependentSampleFlags)
 	if sample.IsKeyframe {
@@ -68,6 +68,6 @@ func (m *muxer) BuildSampleHeader(index int) []byte {
 			buildBox("tfhd", buildWords(isBaseAtFragment, muxedTrackID)),
 			buildBox("tfdt", buildWords(version1, decodeTime>>32, decodeTime)),
 			buildBox("trun", buildWords(hasDataOffset|hasDurations|hasSizes|hasSampleFlags|hasCompositionOffsets, 1,
-				fragmentHeaderBytes, sample.Duration, sample.Size, flags, sample.PTS-m.decodeTimes[index]))))
-	return slices.Concat(fragment, buildWords(boxHeaderBytes+sample.Size), []byte("mdat"))
+				fragmentHeaderBytes, sample.Duration, size, flags, sample.PTS-m.decodeTimes[index]))))
+	return slices.Concat(fragment, buildWords(boxHeaderBytes+size), []byte("mdat"))
 }
