@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // MaxObjectBytes is the size limit of one stored object.
 const MaxObjectBytes = 32 << 20
+
+// MaxUngrantedBytes is the size of the largest transfer that can do without a grant. Such transfers share packets.
+const MaxUngrantedBytes = 16 << 10
 
 // MaxProvenanceBytes is the size limit of Request.Provenance.
 const MaxProvenanceBytes = 64 << 10
@@ -31,13 +35,26 @@ func NewFailure(code Code, format string, arguments ...any) *Response {
 	return &Response{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// CheckSizes returns an error unless the store accepts the sizes of Data and Provenance.
-func (r *Request) CheckSizes() error {
-	if size := len(r.Data); size < 1 || size > MaxObjectBytes {
+// ComputeAge returns the value of Request.AgeMilliseconds for an operation that began at startTime.
+func ComputeAge(startTime time.Time) uint32 { return uint32(time.Since(startTime).Milliseconds()) }
+
+// IsWrite reports whether the operation carries data to the node.
+func (r *Request) IsWrite() bool {
+	return r.Operation == Operation_PUBLISH || r.Operation == Operation_WRITE_SHARD
+}
+
+// IsLargeRead reports whether the request is for a shard that needs a grant.
+func (r *Request) IsLargeRead() bool {
+	return r.Operation == Operation_READ_SHARD && r.Size > MaxUngrantedBytes
+}
+
+// CheckSizes returns an error unless the store accepts an object of size bytes with provenance.
+func CheckSizes(size int, provenance []byte) error {
+	if size < 1 || size > MaxObjectBytes {
 		return fmt.Errorf("size is %d bytes, expected 1 to %d", size, MaxObjectBytes)
 	}
-	if size := len(r.Provenance); size > MaxProvenanceBytes {
-		return fmt.Errorf("provenance has %d bytes, expected at most %d", size, MaxProvenanceBytes)
+	if len(provenance) > MaxProvenanceBytes {
+		return fmt.Errorf("provenance has %d bytes, expected at most %d", len(provenance), MaxProvenanceBytes)
 	}
 	return nil
 }

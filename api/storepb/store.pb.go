@@ -39,19 +39,28 @@ const (
 	Operation_READ_SHARD Operation = 6
 	// REFRESH, with data if the node can read the object from its holders.
 	Operation_RELAY Operation = 7
+	// Commit key with the shards that the client has written. Returns the winning entry.
+	Operation_COMMIT Operation = 8
+	// Withdraw the request with this id if it waits for a grant. That request then fails.
+	Operation_CANCEL Operation = 9
+	// The response with this id has arrived.
+	Operation_ACKNOWLEDGE Operation = 10
 )
 
 // Enum value maps for Operation.
 var (
 	Operation_name = map[int32]string{
-		0: "OPERATION_UNSPECIFIED",
-		1: "PUBLISH",
-		2: "LOOKUP",
-		3: "GET",
-		4: "REFRESH",
-		5: "WRITE_SHARD",
-		6: "READ_SHARD",
-		7: "RELAY",
+		0:  "OPERATION_UNSPECIFIED",
+		1:  "PUBLISH",
+		2:  "LOOKUP",
+		3:  "GET",
+		4:  "REFRESH",
+		5:  "WRITE_SHARD",
+		6:  "READ_SHARD",
+		7:  "RELAY",
+		8:  "COMMIT",
+		9:  "CANCEL",
+		10: "ACKNOWLEDGE",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
@@ -62,6 +71,9 @@ var (
 		"WRITE_SHARD":           5,
 		"READ_SHARD":            6,
 		"RELAY":                 7,
+		"COMMIT":                8,
+		"CANCEL":                9,
+		"ACKNOWLEDGE":           10,
 	}
 )
 
@@ -92,6 +104,60 @@ func (Operation) EnumDescriptor() ([]byte, []int) {
 	return file_storepb_store_proto_rawDescGZIP(), []int{0}
 }
 
+// Priority orders grants. The lowest value is first.
+type Priority int32
+
+const (
+	// The transfer completes work for which a node already holds memory.
+	Priority_STARTED    Priority = 0
+	Priority_URGENT     Priority = 1
+	Priority_DEFERRABLE Priority = 2
+	Priority_REPAIR     Priority = 3
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0: "STARTED",
+		1: "URGENT",
+		2: "DEFERRABLE",
+		3: "REPAIR",
+	}
+	Priority_value = map[string]int32{
+		"STARTED":    0,
+		"URGENT":     1,
+		"DEFERRABLE": 2,
+		"REPAIR":     3,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_storepb_store_proto_enumTypes[1].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_storepb_store_proto_enumTypes[1]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{1}
+}
+
 type Code int32
 
 const (
@@ -106,6 +172,10 @@ const (
 	Code_UNAVAILABLE Code = 4
 	// The request is malformed.
 	Code_INVALID Code = 5
+	// The client may send the data. The final response follows.
+	Code_GRANTED Code = 6
+	// The shard was not stored, because its key has an entry or is retired.
+	Code_KEY_TAKEN Code = 7
 )
 
 // Enum value maps for Code.
@@ -117,6 +187,8 @@ var (
 		3: "FULL",
 		4: "UNAVAILABLE",
 		5: "INVALID",
+		6: "GRANTED",
+		7: "KEY_TAKEN",
 	}
 	Code_value = map[string]int32{
 		"OK":          0,
@@ -125,6 +197,8 @@ var (
 		"FULL":        3,
 		"UNAVAILABLE": 4,
 		"INVALID":     5,
+		"GRANTED":     6,
+		"KEY_TAKEN":   7,
 	}
 )
 
@@ -139,11 +213,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_storepb_store_proto_enumTypes[1].Descriptor()
+	return file_storepb_store_proto_enumTypes[2].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_storepb_store_proto_enumTypes[1]
+	return &file_storepb_store_proto_enumTypes[2]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -152,7 +226,7 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{1}
+	return file_storepb_store_proto_rawDescGZIP(), []int{2}
 }
 
 // DiskLevel is the highest watermark that a node's disk use has passed.
@@ -192,11 +266,11 @@ func (x DiskLevel) String() string {
 }
 
 func (DiskLevel) Descriptor() protoreflect.EnumDescriptor {
-	return file_storepb_store_proto_enumTypes[2].Descriptor()
+	return file_storepb_store_proto_enumTypes[3].Descriptor()
 }
 
 func (DiskLevel) Type() protoreflect.EnumType {
-	return &file_storepb_store_proto_enumTypes[2]
+	return &file_storepb_store_proto_enumTypes[3]
 }
 
 func (x DiskLevel) Number() protoreflect.EnumNumber {
@@ -205,7 +279,7 @@ func (x DiskLevel) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskLevel.Descriptor instead.
 func (DiskLevel) EnumDescriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_storepb_store_proto_rawDescGZIP(), []int{3}
 }
 
 // Blocker classifies NodeState.waiting_for. The values are those of replica.Blocker.
@@ -245,11 +319,11 @@ func (x Blocker) String() string {
 }
 
 func (Blocker) Descriptor() protoreflect.EnumDescriptor {
-	return file_storepb_store_proto_enumTypes[3].Descriptor()
+	return file_storepb_store_proto_enumTypes[4].Descriptor()
 }
 
 func (Blocker) Type() protoreflect.EnumType {
-	return &file_storepb_store_proto_enumTypes[3]
+	return &file_storepb_store_proto_enumTypes[4]
 }
 
 func (x Blocker) Number() protoreflect.EnumNumber {
@@ -258,7 +332,7 @@ func (x Blocker) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Blocker.Descriptor instead.
 func (Blocker) EnumDescriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 type RequestBatch struct {
@@ -315,11 +389,15 @@ func (x *RequestBatch) GetIsHeartbeat() bool {
 }
 
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	State         *NodeState             `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	State     *NodeState             `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Writes queue at the node, so small ones need grants too.
+	RequiresGrants bool `protobuf:"varint,3,opt,name=requires_grants,json=requiresGrants,proto3" json:"requires_grants,omitempty"`
+	// Reads of this stream wait for grants.
+	HasQueuedReads bool `protobuf:"varint,4,opt,name=has_queued_reads,json=hasQueuedReads,proto3" json:"has_queued_reads,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -366,6 +444,20 @@ func (x *ResponseBatch) GetState() *NodeState {
 	return nil
 }
 
+func (x *ResponseBatch) GetRequiresGrants() bool {
+	if x != nil {
+		return x.RequiresGrants
+	}
+	return false
+}
+
+func (x *ResponseBatch) GetHasQueuedReads() bool {
+	if x != nil {
+		return x.HasQueuedReads
+	}
+	return false
+}
+
 // Request is flat because each nested message would cost an allocation for every shard.
 type Request struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -377,15 +469,20 @@ type Request struct {
 	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	IsSealed bool   `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// A random number that all retries of one publish share.
-	Upload  uint64 `protobuf:"fixed64,7,opt,name=upload,proto3" json:"upload,omitempty"`
-	Shard   uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
-	Address uint64 `protobuf:"varint,9,opt,name=address,proto3" json:"address,omitempty"`
-	Size    uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
-	// Another node may already be coordinating this publish.
-	IsRepeated bool   `protobuf:"varint,12,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	Upload     uint64 `protobuf:"fixed64,7,opt,name=upload,proto3" json:"upload,omitempty"`
+	Shard      uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
+	Address    uint64 `protobuf:"varint,9,opt,name=address,proto3" json:"address,omitempty"`
+	Size       uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
 	Provenance []byte `protobuf:"bytes,13,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	// The shard replaces one of at least its size on the node, so a full node accepts it.
-	IsReplacement bool `protobuf:"varint,14,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	IsReplacement bool     `protobuf:"varint,14,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	Priority      Priority `protobuf:"varint,15,opt,name=priority,proto3,enum=playhead.store.v1.Priority" json:"priority,omitempty"`
+	// The time since the publish or read began. The oldest request of a priority is granted first.
+	AgeMilliseconds uint32 `protobuf:"varint,16,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
+	// The digest of the object, followed by its model.Upload.
+	Commit []byte `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The NodeState.process_id that the receiver had before the first shard of commit was written.
+	ProcessId     uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,13 +587,6 @@ func (x *Request) GetSize() uint32 {
 	return 0
 }
 
-func (x *Request) GetIsRepeated() bool {
-	if x != nil {
-		return x.IsRepeated
-	}
-	return false
-}
-
 func (x *Request) GetProvenance() []byte {
 	if x != nil {
 		return x.Provenance
@@ -511,6 +601,34 @@ func (x *Request) GetIsReplacement() bool {
 	return false
 }
 
+func (x *Request) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_STARTED
+}
+
+func (x *Request) GetAgeMilliseconds() uint32 {
+	if x != nil {
+		return x.AgeMilliseconds
+	}
+	return 0
+}
+
+func (x *Request) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Request) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -520,9 +638,12 @@ type Response struct {
 	Entry   []byte `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
 	Data    []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// The fields of an index.Receipt.
-	WriteIndex    uint64 `protobuf:"varint,6,opt,name=write_index,json=writeIndex,proto3" json:"write_index,omitempty"`
-	Address       uint64 `protobuf:"varint,7,opt,name=address,proto3" json:"address,omitempty"`
-	NodeId        uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	WriteIndex           uint64 `protobuf:"varint,6,opt,name=write_index,json=writeIndex,proto3" json:"write_index,omitempty"`
+	Address              uint64 `protobuf:"varint,7,opt,name=address,proto3" json:"address,omitempty"`
+	NodeId               uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NeedsAcknowledgement bool   `protobuf:"varint,9,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	// The nodes whose shards must be written again before a COMMIT can succeed.
+	StaleNodes    uint32 `protobuf:"varint,10,opt,name=stale_nodes,json=staleNodes,proto3" json:"stale_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +730,20 @@ func (x *Response) GetAddress() uint64 {
 func (x *Response) GetNodeId() uint32 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Response) GetNeedsAcknowledgement() bool {
+	if x != nil {
+		return x.NeedsAcknowledgement
+	}
+	return false
+}
+
+func (x *Response) GetStaleNodes() uint32 {
+	if x != nil {
+		return x.StaleNodes
 	}
 	return 0
 }
@@ -707,9 +842,15 @@ type NodeState struct {
 	RepairedTolerance int32  `protobuf:"varint,17,opt,name=repaired_tolerance,json=repairedTolerance,proto3" json:"repaired_tolerance,omitempty"`
 	RemovedNodes      uint32 `protobuf:"varint,18,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// Faults of this node's configuration, each with the command that resolves it.
-	Advice        []string  `protobuf:"bytes,20,rep,name=advice,proto3" json:"advice,omitempty"`
-	Version       string    `protobuf:"bytes,19,opt,name=version,proto3" json:"version,omitempty"`
-	Load          *NodeLoad `protobuf:"bytes,21,opt,name=load,proto3" json:"load,omitempty"`
+	Advice  []string  `protobuf:"bytes,20,rep,name=advice,proto3" json:"advice,omitempty"`
+	Version string    `protobuf:"bytes,19,opt,name=version,proto3" json:"version,omitempty"`
+	Load    *NodeLoad `protobuf:"bytes,21,opt,name=load,proto3" json:"load,omitempty"`
+	// The fields of the model.Availability that this node votes for.
+	LiveNodes    uint32 `protobuf:"varint,22,opt,name=live_nodes,json=liveNodes,proto3" json:"live_nodes,omitempty"`
+	SlowNodes    uint32 `protobuf:"varint,23,opt,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	MaxCopyBytes uint64 `protobuf:"varint,24,opt,name=max_copy_bytes,json=maxCopyBytes,proto3" json:"max_copy_bytes,omitempty"`
+	// A random number for each start of the node.
+	ProcessId     uint64 `protobuf:"fixed64,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +1030,34 @@ func (x *NodeState) GetLoad() *NodeLoad {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *NodeState) GetLiveNodes() uint32 {
+	if x != nil {
+		return x.LiveNodes
+	}
+	return 0
+}
+
+func (x *NodeState) GetSlowNodes() uint32 {
+	if x != nil {
+		return x.SlowNodes
+	}
+	return 0
+}
+
+func (x *NodeState) GetMaxCopyBytes() uint64 {
+	if x != nil {
+		return x.MaxCopyBytes
+	}
+	return 0
+}
+
+func (x *NodeState) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 // NodeLoad holds moving averages over about a second. They leave repairs out.
@@ -1362,10 +1531,12 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x13storepb/store.proto\x12\x11playhead.store.v1\"i\n" +
 	"\fRequestBatch\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.playhead.store.v1.RequestR\brequests\x12!\n" +
-	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"~\n" +
+	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"\xd1\x01\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\"\xfe\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\x12'\n" +
+	"\x0frequires_grants\x18\x03 \x01(\bR\x0erequiresGrants\x12(\n" +
+	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\"\xfe\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1377,13 +1548,16 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x05shard\x18\b \x01(\rR\x05shard\x12\x18\n" +
 	"\aaddress\x18\t \x01(\x04R\aaddress\x12\x12\n" +
 	"\x04size\x18\n" +
-	" \x01(\rR\x04size\x12\x1f\n" +
-	"\vis_repeated\x18\f \x01(\bR\n" +
-	"isRepeated\x12\x1e\n" +
+	" \x01(\rR\x04size\x12\x1e\n" +
 	"\n" +
 	"provenance\x18\r \x01(\fR\n" +
 	"provenance\x12%\n" +
-	"\x0eis_replacement\x18\x0e \x01(\bR\risReplacementJ\x04\b\v\x10\f\"\xdf\x01\n" +
+	"\x0eis_replacement\x18\x0e \x01(\bR\risReplacement\x127\n" +
+	"\bpriority\x18\x0f \x01(\x0e2\x1b.playhead.store.v1.PriorityR\bpriority\x12)\n" +
+	"\x10age_milliseconds\x18\x10 \x01(\rR\x0fageMilliseconds\x12\x16\n" +
+	"\x06commit\x18\x11 \x01(\fR\x06commit\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x12 \x01(\x06R\tprocessIdJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xb5\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +
@@ -1393,13 +1567,17 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vwrite_index\x18\x06 \x01(\x04R\n" +
 	"writeIndex\x12\x18\n" +
 	"\aaddress\x18\a \x01(\x04R\aaddress\x12\x17\n" +
-	"\anode_id\x18\b \x01(\rR\x06nodeId\"l\n" +
+	"\anode_id\x18\b \x01(\rR\x06nodeId\x123\n" +
+	"\x15needs_acknowledgement\x18\t \x01(\bR\x14needsAcknowledgement\x12\x1f\n" +
+	"\vstale_nodes\x18\n" +
+	" \x01(\rR\n" +
+	"staleNodes\"l\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDraining\"\xa4\x06\n" +
+	"isDraining\"\xa7\a\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1428,7 +1606,14 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\rremoved_nodes\x18\x12 \x01(\rR\fremovedNodes\x12\x16\n" +
 	"\x06advice\x18\x14 \x03(\tR\x06advice\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\tR\aversion\x12/\n" +
-	"\x04load\x18\x15 \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xbb\x02\n" +
+	"\x04load\x18\x15 \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\x12\x1d\n" +
+	"\n" +
+	"live_nodes\x18\x16 \x01(\rR\tliveNodes\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18\x17 \x01(\rR\tslowNodes\x12$\n" +
+	"\x0emax_copy_bytes\x18\x18 \x01(\x04R\fmaxCopyBytes\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x19 \x01(\x06R\tprocessId\"\xbb\x02\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
@@ -1461,7 +1646,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\x81\x01\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xaa\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPUBLISH\x10\x01\x12\n" +
@@ -1472,14 +1657,30 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vWRITE_SHARD\x10\x05\x12\x0e\n" +
 	"\n" +
 	"READ_SHARD\x10\x06\x12\t\n" +
-	"\x05RELAY\x10\a*R\n" +
+	"\x05RELAY\x10\a\x12\n" +
+	"\n" +
+	"\x06COMMIT\x10\b\x12\n" +
+	"\n" +
+	"\x06CANCEL\x10\t\x12\x0f\n" +
+	"\vACKNOWLEDGE\x10\n" +
+	"*?\n" +
+	"\bPriority\x12\v\n" +
+	"\aSTARTED\x10\x00\x12\n" +
+	"\n" +
+	"\x06URGENT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"DEFERRABLE\x10\x02\x12\n" +
+	"\n" +
+	"\x06REPAIR\x10\x03*n\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\v\n" +
 	"\aRETIRED\x10\x02\x12\b\n" +
 	"\x04FULL\x10\x03\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x04\x12\v\n" +
-	"\aINVALID\x10\x05*_\n" +
+	"\aINVALID\x10\x05\x12\v\n" +
+	"\aGRANTED\x10\x06\x12\r\n" +
+	"\tKEY_TAKEN\x10\a*_\n" +
 	"\tDiskLevel\x12\x0f\n" +
 	"\vDISK_NORMAL\x10\x00\x12\x1b\n" +
 	"\x17DISK_REFUSES_BACKGROUND\x10\x01\x12\x15\n" +
@@ -1507,51 +1708,53 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 	return file_storepb_store_proto_rawDescData
 }
 
-var file_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_storepb_store_proto_goTypes = []any{
 	(Operation)(0),        // 0: playhead.store.v1.Operation
-	(Code)(0),             // 1: playhead.store.v1.Code
-	(DiskLevel)(0),        // 2: playhead.store.v1.DiskLevel
-	(Blocker)(0),          // 3: playhead.store.v1.Blocker
-	(*RequestBatch)(nil),  // 4: playhead.store.v1.RequestBatch
-	(*ResponseBatch)(nil), // 5: playhead.store.v1.ResponseBatch
-	(*Request)(nil),       // 6: playhead.store.v1.Request
-	(*Response)(nil),      // 7: playhead.store.v1.Response
-	(*Member)(nil),        // 8: playhead.store.v1.Member
-	(*NodeState)(nil),     // 9: playhead.store.v1.NodeState
-	(*NodeLoad)(nil),      // 10: playhead.store.v1.NodeLoad
-	(*RepairState)(nil),   // 11: playhead.store.v1.RepairState
-	(*Subscription)(nil),  // 12: playhead.store.v1.Subscription
-	(*Position)(nil),      // 13: playhead.store.v1.Position
-	(*WatchRequest)(nil),  // 14: playhead.store.v1.WatchRequest
-	(*WatchResponse)(nil), // 15: playhead.store.v1.WatchResponse
-	(*TitleSnapshot)(nil), // 16: playhead.store.v1.TitleSnapshot
+	(Priority)(0),         // 1: playhead.store.v1.Priority
+	(Code)(0),             // 2: playhead.store.v1.Code
+	(DiskLevel)(0),        // 3: playhead.store.v1.DiskLevel
+	(Blocker)(0),          // 4: playhead.store.v1.Blocker
+	(*RequestBatch)(nil),  // 5: playhead.store.v1.RequestBatch
+	(*ResponseBatch)(nil), // 6: playhead.store.v1.ResponseBatch
+	(*Request)(nil),       // 7: playhead.store.v1.Request
+	(*Response)(nil),      // 8: playhead.store.v1.Response
+	(*Member)(nil),        // 9: playhead.store.v1.Member
+	(*NodeState)(nil),     // 10: playhead.store.v1.NodeState
+	(*NodeLoad)(nil),      // 11: playhead.store.v1.NodeLoad
+	(*RepairState)(nil),   // 12: playhead.store.v1.RepairState
+	(*Subscription)(nil),  // 13: playhead.store.v1.Subscription
+	(*Position)(nil),      // 14: playhead.store.v1.Position
+	(*WatchRequest)(nil),  // 15: playhead.store.v1.WatchRequest
+	(*WatchResponse)(nil), // 16: playhead.store.v1.WatchResponse
+	(*TitleSnapshot)(nil), // 17: playhead.store.v1.TitleSnapshot
 }
 var file_storepb_store_proto_depIdxs = []int32{
-	6,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
-	7,  // 1: playhead.store.v1.ResponseBatch.responses:type_name -> playhead.store.v1.Response
-	9,  // 2: playhead.store.v1.ResponseBatch.state:type_name -> playhead.store.v1.NodeState
+	7,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
+	8,  // 1: playhead.store.v1.ResponseBatch.responses:type_name -> playhead.store.v1.Response
+	10, // 2: playhead.store.v1.ResponseBatch.state:type_name -> playhead.store.v1.NodeState
 	0,  // 3: playhead.store.v1.Request.operation:type_name -> playhead.store.v1.Operation
-	1,  // 4: playhead.store.v1.Response.code:type_name -> playhead.store.v1.Code
-	8,  // 5: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
-	2,  // 6: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
-	11, // 7: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
-	3,  // 8: playhead.store.v1.NodeState.blocker:type_name -> playhead.store.v1.Blocker
-	10, // 9: playhead.store.v1.NodeState.load:type_name -> playhead.store.v1.NodeLoad
-	12, // 10: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
-	13, // 11: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
-	16, // 12: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
-	13, // 13: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
-	4,  // 14: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
-	14, // 15: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
-	5,  // 16: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
-	15, // 17: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
-	16, // [16:18] is the sub-list for method output_type
-	14, // [14:16] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 4: playhead.store.v1.Request.priority:type_name -> playhead.store.v1.Priority
+	2,  // 5: playhead.store.v1.Response.code:type_name -> playhead.store.v1.Code
+	9,  // 6: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
+	3,  // 7: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
+	12, // 8: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
+	4,  // 9: playhead.store.v1.NodeState.blocker:type_name -> playhead.store.v1.Blocker
+	11, // 10: playhead.store.v1.NodeState.load:type_name -> playhead.store.v1.NodeLoad
+	13, // 11: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
+	14, // 12: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
+	17, // 13: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
+	14, // 14: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
+	5,  // 15: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
+	15, // 16: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
+	6,  // 17: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
+	16, // 18: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -1564,7 +1767,7 @@ func file_storepb_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,

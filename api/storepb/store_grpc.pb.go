@@ -30,8 +30,11 @@ const (
 // StoreService is the data path of one store node. Keys, title versions and
 // index entries are in their binary encodings.
 type StoreServiceClient interface {
-	// Exchange multiplexes requests. Responses arrive in any order. Package exchange
+	// Exchange multiplexes requests. Responses arrive in any order. Package transport
 	// selects a codec that carries the data fields outside the protobuf message.
+	//
+	// The node grants bytes before they move. A write is first sent with size in place of data, and
+	// again in full, under the same id, after the response GRANTED. A large response waits in the node.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
 	// Watch reports the readiness of the subscribed title versions.
 	Watch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchRequest, WatchResponse], error)
@@ -78,8 +81,11 @@ type StoreService_WatchClient = grpc.BidiStreamingClient[WatchRequest, WatchResp
 // StoreService is the data path of one store node. Keys, title versions and
 // index entries are in their binary encodings.
 type StoreServiceServer interface {
-	// Exchange multiplexes requests. Responses arrive in any order. Package exchange
+	// Exchange multiplexes requests. Responses arrive in any order. Package transport
 	// selects a codec that carries the data fields outside the protobuf message.
+	//
+	// The node grants bytes before they move. A write is first sent with size in place of data, and
+	// again in full, under the same id, after the response GRANTED. A large response waits in the node.
 	Exchange(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
 	// Watch reports the readiness of the subscribed title versions.
 	Watch(grpc.BidiStreamingServer[WatchRequest, WatchResponse]) error

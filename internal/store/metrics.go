@@ -7,6 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/store/transport/grant"
 )
 
 type metrics struct {
@@ -15,7 +18,7 @@ type metrics struct {
 	shardReadFailures, shardWriteFailures prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer, getState func() *storepb.NodeState) *metrics {
+func newMetrics(registry prometheus.Registerer, getState func() *storepb.NodeState, exchange *transport.Server) *metrics {
 	factory := promauto.With(registry)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -35,6 +38,15 @@ func newMetrics(registry prometheus.Registerer, getState func() *storepb.NodeSta
 		}
 		return 0
 	})
+	registerGauge("playhead_store_available_nodes", "Nodes that should get shards, as this node sees them.", func() float64 {
+		return float64(model.NodeSet(getState().LiveNodes &^ getState().SlowNodes).Len())
+	})
+	registerGauge("playhead_store_write_seconds", "Recent mean time from the request for a shard's grant to its receipt.",
+		func() float64 { return float64(getState().Load.WriteSeconds) })
+	registerGauge("playhead_store_held_bytes", "Received data that waits for the disk or the index.",
+		func() float64 { return float64(exchange.GetStatistics().Inbound.HeldBytes) })
+	registerGrantMetrics(factory, "in", func() grant.Statistics { return exchange.GetStatistics().Inbound })
+	registerGrantMetrics(factory, "out", func() grant.Statistics { return exchange.GetStatistics().Outbound })
 	publishSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "playhead_store_publish_seconds", Help: "Duration of the publish attempts that this node coordinated.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
@@ -50,4 +62,17 @@ func newMetrics(registry prometheus.Registerer, getState func() *storepb.NodeSta
 		m.publishSeconds[storepb.Code(code)] = publishSeconds.WithLabelValues(strings.ToLower(name))
 	}
 	return m
+}
+
+func registerGrantMetrics(factory promauto.Factory, direction string, getStatistics func() grant.Statistics) {
+	labels := prometheus.Labels{"direction": direction}
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "playhead_store_granted_bytes_total", Help: "Bytes that this node has granted.", ConstLabels: labels,
+	}, func() float64 { return float64(getStatistics().GrantedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "playhead_store_grant_delay_seconds", Help: "Longest current wait for a grant, without repairs.", ConstLabels: labels,
+	}, func() float64 { return getStatistics().Delay.Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "playhead_store_grant_limit_bytes", Help: "Granted bytes that may be in transit.", ConstLabels: labels,
+	}, func() float64 { return float64(getStatistics().LimitBytes) })
 }

@@ -14,19 +14,19 @@ import (
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/transport"
 )
 
 const (
 	// maxConcurrentReads bounds the threads that a slow disk can block.
 	maxConcurrentReads = 256
+	maxRelayBytes      = 128 << 20
 	relayTimeout       = time.Second
 	barrierTimeout     = 2 * time.Second
 )
 
 // Exchange implements storepb.StoreServiceServer.
 func (s *server) Exchange(stream storepb.StoreService_ExchangeServer) error {
-	return transport.Serve(stream, s)
+	return s.exchange.Serve(stream)
 }
 
 // Watch implements storepb.StoreServiceServer.
@@ -54,8 +54,12 @@ func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.R
 	}
 	switch request.Operation {
 	case storepb.Operation_WRITE_SHARD:
-		s.writeShard(key, request, complete)
-	case storepb.Operation_PUBLISH:
+		if len(request.Data) > storepb.MaxUngrantedBytes && request.Priority != storepb.Priority_REPAIR {
+			go s.writeShardIfAbsent(key, request, complete)
+		} else {
+			s.writeShard(key, request, complete)
+		}
+	case storepb.Operation_PUBLISH, storepb.Operation_COMMIT:
 		go func() { complete(s.publishObject(key, request)) }()
 	case storepb.Operation_READ_SHARD:
 		go func() { complete(s.readShard(key, request)) }()
@@ -89,7 +93,7 @@ func (s *server) newEntryResponse(entry model.Entry, err error) *storepb.Respons
 
 // checkWrite returns the failure of a request that carries data, or nil if it may proceed.
 func (s *server) checkWrite(request *storepb.Request) *storepb.Response {
-	if err := request.CheckSizes(); err != nil {
+	if err := storepb.CheckSizes(len(request.Data), request.Provenance); err != nil {
 		return storepb.NewFailure(storepb.Code_INVALID, "%v", err)
 	}
 	if current := s.consensus.GetStatus(); !current.CanWrite {
@@ -103,6 +107,17 @@ func (s *server) checkWrite(request *storepb.Request) *storepb.Response {
 
 func getShardID(key segment.Key, request *storepb.Request) shardlog.ShardID {
 	return shardlog.ShardID{Key: key, Upload: request.Upload, Index: uint8(request.Shard)}
+}
+
+// writeShardIfAbsent is for shards so large that storing a duplicate costs more than an index lookup.
+func (s *server) writeShardIfAbsent(key segment.Key, request *storepb.Request, respond func(*storepb.Response)) {
+	if s.consensus.GetStatus().CanWrite {
+		if _, err := s.index.Lookup(key); err == nil || errors.Is(err, model.ErrRetired) {
+			respond(&storepb.Response{Code: storepb.Code_KEY_TAKEN})
+			return
+		}
+	}
+	s.writeShard(key, request, respond)
 }
 
 func (s *server) writeShard(key segment.Key, request *storepb.Request, respond func(*storepb.Response)) {
@@ -188,8 +203,8 @@ func (s *server) lookupEntry(key segment.Key, operation storepb.Operation) *stor
 // relayObject serves a client that cannot reach enough of the holders itself.
 func (s *server) relayObject(key segment.Key) *storepb.Response {
 	response := s.lookupEntry(key, storepb.Operation_REFRESH)
-	if entry, err := model.DecodeEntry(response.Entry); err == nil && s.publishBytes.TryAcquire(int64(entry.Size)) {
-		defer s.publishBytes.Release(int64(entry.Size))
+	if entry, err := model.DecodeEntry(response.Entry); err == nil && s.relayBytes.TryAcquire(int64(entry.Size)) {
+		defer s.relayBytes.Release(int64(entry.Size))
 		ctx, cancel := context.WithTimeout(s.requestContext, relayTimeout)
 		defer cancel()
 		response.Data, _ = s.writer.Pool.ReadObject(ctx, entry)

@@ -14,17 +14,18 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
-	stateRefreshInterval = 40 * time.Millisecond
+	stateRefreshInterval = transport.StateInterval
 	// indexReserveBytes of the file system are never used for shards, so that the
 	// index can still commit a purge. The last watermark adds a proportional reserve.
 	indexReserveBytes = 1 << 30
 	// A shard that replaces another may borrow the reserve down to replacementReserveBytes.
 	replacementReserveBytes = indexReserveBytes / 2
-	// writeFailureBackoff is the time after a failed write for which coded uploads leave this node out.
+	// writeFailureBackoff is the time after a failed write for which uploads leave this node out.
 	writeFailureBackoff = 2 * time.Second
 	shutdownReason      = "the node is shutting down"
 )
@@ -58,11 +59,16 @@ func (s *server) runStateRefresh(ctx context.Context) {
 	state := s.collectState()
 	state.WaitingFor, state.AcceptsShards = shutdownReason, false
 	s.state.Store(state)
+	s.exchange.AnnounceState()
 }
 
 func (s *server) refreshState() {
 	state := s.collectState()
-	if previous := s.state.Swap(state); previous.GetDiskLevel() != state.DiskLevel {
+	previous := s.state.Swap(state)
+	if previous.GetSlowNodes() != state.SlowNodes {
+		s.logger.Warn("the set of slow store nodes changed", "nodes", fmt.Sprint(model.NodeSet(state.SlowNodes).ListIDs()))
+	}
+	if previous.GetDiskLevel() != state.DiskLevel {
 		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),
 			"shard_bytes", state.ShardBytes, "capacity_bytes", state.CapacityBytes)
 	}
@@ -70,6 +76,7 @@ func (s *server) refreshState() {
 		s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // The repair may need the space of failed uploads.
 	}
 	s.writer.Pool.UpdateMembers()
+	s.exchange.AnnounceState()
 }
 
 func (s *server) collectState() *storepb.NodeState {
@@ -82,12 +89,15 @@ func (s *server) collectState() *storepb.NodeState {
 		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker),
 		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(),
 		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
+		Load: s.exchange.MeasureLoad(), MaxCopyBytes: uint64(s.config.MaxCopyBytes), ProcessId: s.processID,
 	}
 	state.CapacityBytes = s.measureCapacity(state.ShardBytes)
 	state.DiskLevel = computeDiskLevel(state.ShardBytes, state.CapacityBytes)
 	failureTime := s.lastWriteFailure.Load()
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
 	state.AcceptsShards = status.CanWrite && !isDiskFailing
+	vote := s.availability.updateVote(state, s.writer.Pool.GetMembers(), replicated)
+	state.LiveNodes, state.SlowNodes = uint32(vote.Live), uint32(vote.Slow)
 	if state.DiskLevel >= storepb.DiskLevel_DISK_REFUSES_SOON && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
 		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
 	}

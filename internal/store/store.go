@@ -1,5 +1,5 @@
-// Package store is the storage role. A node coordinates publishes (shards first,
-// then a put-if-absent in the replicated index), holds shards, and serves reads.
+// Package store is the storage role. A node holds shards, commits publishes with a
+// put-if-absent in the replicated index, and serves reads.
 package store
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -52,7 +53,7 @@ type Config struct {
 	DataDirectory string
 	// CapacityBytes limits the space for shards. Zero means the free space of the file system.
 	CapacityBytes int
-	// MaxCopyBytes is upload.Writer.MaxCopyBytes. All nodes must have the same value.
+	// MaxCopyBytes is placement.Policy.MaxCopyBytes. All nodes must have the same value.
 	MaxCopyBytes         int
 	IndexCacheBytes      int
 	RepairBytesPerSecond int
@@ -98,6 +99,8 @@ type server struct {
 	index            *index.Index
 	shards           *shardlog.Log
 	writer           upload.Writer
+	exchange         *transport.Server
+	availability     availabilityTracker
 	hub              *watch.Hub
 	repairer         *repair.Repairer
 	reclaimQueue     reclaim.Queue
@@ -106,6 +109,7 @@ type server struct {
 	// startIndex is the applied index that the node found on its disk.
 	startIndex uint64
 	startTime  time.Time
+	processID  uint64
 	// freeBytes is the free space of the file system.
 	freeBytes atomic.Int64
 
@@ -113,7 +117,7 @@ type server struct {
 	requestContext context.Context
 	// requestGate is read-locked by each request in progress, and locked for good by the shutdown.
 	requestGate     sync.RWMutex
-	publishBytes    *semaphore.Weighted
+	relayBytes      *semaphore.Weighted
 	concurrentReads *semaphore.Weighted
 }
 
@@ -133,9 +137,10 @@ func Run(ctx context.Context, environment *node.Node, config Config) error {
 func Serve(ctx context.Context, environment *node.Node, config Config, listener net.Listener) (err error) {
 	defer listener.Close()
 	s := &server{
-		config: config, name: environment.Name, logger: environment.Logger, startTime: time.Now(),
-		publishBytes: semaphore.NewWeighted(maxPublishBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
+		config: config, name: environment.Name, logger: environment.Logger, startTime: time.Now(), processID: rand.Uint64(),
+		relayBytes: semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
 	}
+	s.exchange = transport.NewServer(s)
 	// The index is opened first, because its lock keeps a second process out of the data directory.
 	s.consensus, err = consensus.Open(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Directory: filepath.Join(config.DataDirectory, consensusDirectoryName),
@@ -165,7 +170,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	s.reclaimQueue.Load(filepath.Join(config.DataDirectory, reclaimQueueName))
 	peers := maps.Clone(config.Peers)
 	delete(peers, config.ID)
-	s.writer.Index, s.writer.MaxCopyBytes = s.index, config.MaxCopyBytes
+	s.writer.GetState = s.index.GetState
 	s.writer.Pool = transport.NewPool(transport.Config{
 		Addresses: slices.Collect(maps.Values(peers)), Transport: environment.Transport, Logger: s.logger, Local: s,
 	})
@@ -177,7 +182,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	})
 	s.startIndex = s.index.GetState().AppliedIndex
 	s.refreshState()
-	s.metrics = newMetrics(environment.Metrics, s.GetState)
+	s.metrics = newMetrics(environment.Metrics, s.GetState, s.exchange)
 	environment.SetReadinessCheck(s.checkReadiness)
 	return s.run(ctx, environment.Transport, listener)
 }
@@ -219,6 +224,7 @@ func (s *server) observeChanges(changes index.Changes) {
 	s.hub.PublishChanges(changes)
 	s.repairer.ObserveCommits(changes.Committed...)
 	for _, entry := range changes.Committed {
+		s.exchange.RecordCommit(entry.Size)
 		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
 			s.shards.MarkCommitted(record)
 		}

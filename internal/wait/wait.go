@@ -1,8 +1,9 @@
-// Package wait provides a wake-up signal, a cancellable sleep and an exponential backoff.
+// Package wait provides wake-up signals, a cancellable sleep and an exponential backoff.
 package wait
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -19,6 +20,32 @@ func (s Signal) Notify() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// Broadcast wakes any number of goroutines. The zero value is ready.
+type Broadcast struct {
+	mutex   sync.Mutex
+	channel chan struct{}
+}
+
+// GetChannel returns a channel that the next Notify closes.
+func (b *Broadcast) GetChannel() <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.channel == nil {
+		b.channel = make(chan struct{})
+	}
+	return b.channel
+}
+
+// Notify closes the channel that GetChannel has returned since the previous call.
+func (b *Broadcast) Notify() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.channel != nil {
+		close(b.channel)
+		b.channel = nil
 	}
 }
 

@@ -5,6 +5,9 @@ import "math/bits"
 // NodeSet is a set of nodes as a bit mask, so | is the union and & the intersection.
 type NodeSet uint16
 
+// AllNodes holds every possible node.
+const AllNodes = ^NodeSet(1)
+
 // NewNodeSet returns the set that holds only id.
 func NewNodeSet(id NodeID) NodeSet { return 1 << id }
 

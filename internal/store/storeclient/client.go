@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
@@ -35,17 +35,19 @@ type Config struct {
 	Sealer Sealer
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// UsesCoordinator sends every object whole to one node, which writes its shards. The client then sends 1 byte for
+	// each byte instead of 1.8. It is off because the store nodes move 4.2 bytes instead of 1.8. Turn it on if the
+	// client's uplink is scarcer than the store's links. See journal/store-grants.md.
+	UsesCoordinator bool
 }
 
 // Client is a connection to the store. It is safe for concurrent use.
 type Client struct {
 	config Config
 	pool   *transport.Pool
-	// coordinatorSeed spreads the batches of different clients over the nodes.
-	coordinatorSeed uint32
-	publishWindow   *transport.Window
+	writer upload.Writer
 
-	publishLatency, lookupLatency transport.LatencyEstimator
+	lookupLatency transport.LatencyEstimator
 }
 
 // New returns a client that connects in the background.
@@ -63,9 +65,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	pool := transport.NewPool(transport.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})
-	return &Client{
-		config: config, pool: pool, coordinatorSeed: rand.Uint32(), publishWindow: transport.NewWindow(),
-	}, nil
+	return &Client{config: config, pool: pool, writer: upload.Writer{Pool: pool, GetState: pool.GetMembership}}, nil
 }
 
 // Close closes the connections. Watchers are closed separately.
@@ -100,8 +100,8 @@ func (c *Client) Get(ctx context.Context, key segment.Key) (Object, error) {
 
 // Read returns the object of entry, even if its shards have moved since entry was obtained.
 func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
+	// A timeout on the wait for grants would discard the shards that have arrived, just when the links are full.
+	var retryDeadline time.Time
 	backoff := wait.NewBackoff(minRetryDelay, maxRetryDelay)
 	// A failure with a current placement may be due to this client's own links, so later attempts request a relay.
 	for operation := storepb.Operation_REFRESH; ; operation = storepb.Operation_RELAY {
@@ -109,8 +109,10 @@ func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
 		if err == nil {
 			return c.openObject(entry, data)
 		}
-		if operation == storepb.Operation_RELAY && backoff.Sleep(ctx) != nil {
-			return Object{}, fmt.Errorf("%w: %w", err, ctx.Err())
+		if operation != storepb.Operation_RELAY {
+			retryDeadline = time.Now().Add(readTimeout)
+		} else if backoff.Sleep(ctx) != nil || time.Now().After(retryDeadline) {
+			return Object{}, fmt.Errorf("%w: %w", err, cmp.Or(ctx.Err(), context.DeadlineExceeded))
 		}
 		var refreshError error
 		if entry, data, refreshError = c.lookupEntry(ctx, entry.Key, operation); refreshError != nil {
@@ -134,15 +136,4 @@ func (c *Client) openObject(entry model.Entry, stored []byte) (Object, error) {
 		return Object{}, fmt.Errorf("unseal %s: %w", entry.Key, err)
 	}
 	return Object{Data: plaintext, Digest: segment.ComputeDigest(plaintext), IsSealed: true}, nil
-}
-
-func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (model.Entry, []byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	call := c.newEntryCall(key, &c.lookupLatency, &storepb.Request{Operation: operation})
-	return call.decodeResult(retryWithBackoff(ctx, func() bool { return call.sendAttempt(ctx, key) }))
-}
-
-func retryWithBackoff(ctx context.Context, send func() bool) error {
-	return wait.NewBackoff(minRetryDelay, maxRetryDelay).Retry(ctx, send)
 }

@@ -2,22 +2,24 @@ package storeclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
 
+// The resend delays apply after a node has reported a failure.
 const (
-	// maxBatchedBytes is the size above which an object fills enough packets by itself.
-	maxBatchedBytes = 16 << 10
-	// The resend delays apply to a retry that transfers the object again.
 	minResendDelay = 100 * time.Millisecond
 	maxResendDelay = 400 * time.Millisecond
 )
@@ -25,7 +27,7 @@ const (
 // Publish makes data the object of key unless the key already has one, and
 // returns the entry that holds the key. It retries until ctx ends, except after
 // problem.StoreFull and ErrRetired. The caller must not modify data afterwards,
-// because a hedged request may still be queued.
+// because an abandoned request may still be queued.
 func (c *Client) Publish(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
 ) (winner model.Entry, isWinner bool, err error) {
@@ -45,47 +47,137 @@ func (c *Client) PublishContent(
 			return model.Entry{}, false, fmt.Errorf("seal %s: %w", key, err)
 		}
 	}
-	upload, checksum := rand.Uint64(), storepb.ComputeChecksum(data)
-	request := &storepb.Request{
-		Operation: storepb.Operation_PUBLISH, Data: data, Checksum: checksum, IsSealed: content.IsSealed, Upload: upload,
-		Provenance: content.Provenance,
-	}
-	if err := request.CheckSizes(); err != nil {
+	if err := storepb.CheckSizes(len(data), content.Provenance); err != nil {
 		return model.Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
 	}
-	call := c.newEntryCall(key, &c.publishLatency, request)
-	winner, _, err = call.decodeResult(c.retryPublish(ctx, call, !content.IsDeferrable))
+	p := &publication{Client: c, content: content, startTime: time.Now(), object: upload.Object{
+		Key: key, Upload: model.UploadID(rand.Uint64()), Data: data, Priority: storepb.Priority_URGENT,
+	}}
+	if content.IsDeferrable {
+		p.object.Priority = storepb.Priority_DEFERRABLE
+	}
+	winner, err = p.retryAttempts(ctx)
 	if winner.Revision > 0 {
 		// A recode between two attempts has replaced the upload ID.
 		return winner, winner.Digest == segment.ComputeDigest(data), nil
 	}
-	return winner, err == nil && winner.Placement.Upload == model.UploadID(upload), err
+	return winner, err == nil && winner.Placement.Upload == p.object.Upload, err
 }
 
-// retryPublish keeps the window slot during the backoff, so that the window also limits the rate of failed attempts.
-func (c *Client) retryPublish(ctx context.Context, call *entryCall, isUrgent bool) error {
-	backoff, byteCount := wait.NewBackoff(minResendDelay, maxResendDelay), len(call.template.Data)
-	attempt := func(batch transport.Batch) bool {
-		routingKey := call.key
-		if batch.HasWaited && byteCount <= maxBatchedBytes {
-			routingKey = segment.Key{Index: batch.Number} // The batch goes to one node, in one message.
-		}
-		if call.sendAttempt(ctx, routingKey) {
-			return true
-		}
-		if slices.ContainsFunc(c.pool.GetMembers(), func(member transport.Member) bool { return member.CheckPublish() == nil }) {
-			_ = backoff.Sleep(ctx)
-		} else {
-			// No object is sent until a heartbeat changes a state.
-			backoff.Reset()
-			_ = wait.Sleep(ctx, transport.TickInterval/4)
-		}
-		return false
+// publication is the state that the attempts of one publish share.
+type publication struct {
+	*Client
+	content   Content
+	object    upload.Object
+	startTime time.Time
+	getDigest func() segment.Digest
+	// upload is nil until this client writes shards. processIDs, indexed by node ID, were recorded before its first write.
+	upload     *upload.Upload
+	processIDs [model.MaxNodeCount + 1]uint64
+}
+
+func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
+	// A coordinator batches the copies of small objects. The client has nothing to batch them with.
+	sendAttempt := p.sendToCoordinator
+	if len(p.object.Data) > storepb.MaxUngrantedBytes && !p.config.UsesCoordinator {
+		sendAttempt = p.writeAndCommit
+		p.getDigest = sync.OnceValue(func() segment.Digest { return segment.ComputeDigest(p.object.Data) })
+		go p.getDigest()
 	}
-	// A client that is still connecting has seen no overload.
-	err := retryWithBackoff(ctx, func() bool { return len(c.pool.GetMembers()) > 0 })
-	for err == nil && !c.publishWindow.RunAttempt(ctx, isUrgent, byteCount, attempt) {
-		err = ctx.Err()
+	lastFailure := ""
+	for backoff := wait.NewBackoff(minResendDelay, maxResendDelay); ctx.Err() == nil; _ = backoff.Sleep(ctx) {
+		switch response := sendAttempt(ctx); {
+		case response == nil:
+		// NOT_FOUND follows KEY_TAKEN if the store was restored in between.
+		case response.Code == storepb.Code_UNAVAILABLE || response.Code == storepb.Code_NOT_FOUND:
+			lastFailure = response.Message
+		default:
+			return decodeResponse(p.object.Key, response)
+		}
 	}
-	return err
+	if err := p.CheckReadiness(); err != nil {
+		lastFailure = err.Error()
+	}
+	return model.Entry{}, newUnavailableError(lastFailure, ctx.Err())
+}
+
+func (p *publication) newRequest(operation storepb.Operation) *storepb.Request {
+	return &storepb.Request{
+		Operation: operation, Key: p.object.Key.AppendTo(make([]byte, 0, segment.KeySize)), Upload: uint64(p.object.Upload),
+		IsSealed: p.content.IsSealed, Provenance: p.content.Provenance,
+		Priority: p.object.Priority, AgeMilliseconds: storepb.ComputeAge(p.startTime),
+	}
+}
+
+func (p *publication) listMembersByKey() []transport.Member {
+	return placement.RotateByKey(p.pool.GetMembers(), p.object.Key)
+}
+
+// sendToCoordinator has one node write the shards. It returns nil if ctx ends first.
+func (p *publication) sendToCoordinator(ctx context.Context) *storepb.Response {
+	return p.pool.CallCoordinator(ctx, p.listMembersByKey, func(transport.Member) *storepb.Request {
+		request := p.newRequest(storepb.Operation_PUBLISH)
+		request.Data, request.Checksum = p.object.Data, storepb.ComputeChecksum(p.object.Data)
+		return request
+	})
+}
+
+// writeAndCommit writes the missing shards from this process. It may return nil if ctx ends first.
+func (p *publication) writeAndCommit(ctx context.Context) *storepb.Response {
+	if _, err := p.pool.WaitUntilWritable(ctx); err != nil {
+		return nil
+	}
+	if p.upload == nil {
+		p.upload = p.writer.NewUpload(p.object)
+		for _, member := range p.pool.GetMembers() {
+			p.processIDs[member.ID] = member.GetLastState().GetProcessId()
+		}
+	}
+	written, err := p.upload.WriteShards(ctx)
+	switch {
+	case err == nil:
+		return p.commitUpload(ctx, written)
+	case errors.Is(err, upload.ErrUnreachable):
+		return p.sendToCoordinator(ctx) // A fault of this client's links must not lower k.
+	case errors.Is(err, upload.ErrKeyTaken):
+		return p.pool.CallCoordinator(ctx, p.listMembersByKey,
+			func(transport.Member) *storepb.Request { return p.newRequest(storepb.Operation_REFRESH) })
+	case errors.Is(err, model.ErrFull):
+		return storepb.NewFailure(storepb.Code_FULL, "%v", err)
+	default:
+		return storepb.NewFailure(storepb.Code_UNAVAILABLE, "%v", err)
+	}
+}
+
+func (p *publication) commitUpload(ctx context.Context, written model.Upload) *storepb.Response {
+	digest := p.getDigest()
+	commit := written.AppendTo(digest[:])
+	response := p.pool.CallCoordinator(ctx, p.listCommitters, func(member transport.Member) *storepb.Request {
+		request := p.newRequest(storepb.Operation_COMMIT)
+		request.Commit, request.Size, request.ProcessId = commit, uint32(len(p.object.Data)), p.processIDs[member.ID]
+		return request
+	})
+	if stale := model.NodeSet(response.GetStaleNodes()); stale == model.AllNodes {
+		p.upload = nil
+	} else {
+		p.upload.DiscardReceipts(stale)
+	}
+	return response
+}
+
+// listCommitters puts the leader first, which saves a round trip, and the nodes that would reject the receipts last.
+func (p *publication) listCommitters() []transport.Member {
+	getRank := func(member transport.Member) int {
+		switch state := member.GetState(); {
+		case state.GetProcessId() != p.processIDs[member.ID]:
+			return 2
+		case state.GetLeaderId() != uint32(member.ID):
+			return 1
+		default:
+			return 0
+		}
+	}
+	members := p.listMembersByKey()
+	slices.SortStableFunc(members, func(left, right transport.Member) int { return getRank(left) - getRank(right) })
+	return members
 }

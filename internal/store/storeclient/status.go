@@ -35,6 +35,9 @@ func (c *Client) CheckReadiness() error {
 	return err
 }
 
+// GetPublishCapacity returns the capacity and the use of the publish path. It does not block.
+func (c *Client) GetPublishCapacity() model.PublishCapacity { return c.pool.GetPublishCapacity() }
+
 // GetAdmission returns the tiers that the store refuses. It does not block.
 //
 // The fullest node stops background work, and a majority of full nodes stops soon

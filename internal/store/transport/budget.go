@@ -20,12 +20,11 @@ type hedgeBudget struct {
 	refillTime time.Time
 }
 
-// acquireHedges returns how many of count hedges may be sent now. The weight of byteCount divides
-// the refill rate but not the burst, because a request of any size can meet f stalled nodes in a row.
-func (b *hedgeBudget) acquireHedges(count, byteCount int) int {
+// acquireHedges returns how many of count hedges may be sent now.
+func (b *hedgeBudget) acquireHedges(count int) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.spent = max(b.spent-hedgesPerSecond*time.Since(b.refillTime).Seconds()/float64(getWeight(byteCount)), 0)
+	b.spent = max(b.spent-hedgesPerSecond*time.Since(b.refillTime).Seconds(), 0)
 	b.refillTime = time.Now()
 	count = min(count, int(maxHedgeBurst-b.spent))
 	b.spent += float64(count)

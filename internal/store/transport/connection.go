@@ -1,5 +1,5 @@
 // Package transport carries requests to store nodes over one batched stream for
-// each node, tracks which nodes are responsive, and hedges requests across them.
+// each node, moves their bytes when the node grants them, and tracks which nodes are available.
 // Clients and store nodes both use it.
 package transport
 
@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A node is avoided while it has an overdue call. If it had answered fewer than
+	// Reads avoid a node while it has an overdue call. If it had answered fewer than
 	// minPromptCalls since its previous stall, it is then avoided for penaltyFactor
 	// times that call's latency, up to maxPenalty. So a node that stays slow delays
 	// only a small share of requests, and an isolated stall costs nothing more.
@@ -36,31 +36,24 @@ type Connection struct {
 	lastState atomic.Pointer[storepb.NodeState]
 	// isSilent is set while a heartbeat is overdue.
 	isSilent atomic.Bool
+	// requiresGrants and hasQueuedReads are those of the latest storepb.ResponseBatch.
+	requiresGrants, hasQueuedReads atomic.Bool
+	// allowanceBytes limits ungrantedBytes.
+	allowanceBytes int
 	// stop ends the goroutine that maintains the stream.
 	stop func()
 
 	mutex sync.Mutex
 	// requests is nil while there is no stream.
 	requests     *sendQueue[*storepb.Request]
-	calls        map[uint64]*call
+	calls        map[uint64]*Call
 	lastID       uint64
 	overdueCount int
+	// ungrantedBytes is the data of the unanswered writes that were sent without a grant.
+	ungrantedBytes int
 	// promptCount counts the calls that were answered in time since the last stall.
 	promptCount int
 	penaltyEnd  time.Time
-}
-
-// call is one request in flight. Its connection's mutex guards isOverdue.
-type call struct {
-	id        uint64
-	offset    int
-	startTime time.Time
-	isOverdue bool
-	// isAnswered belongs to the receiver of completed.
-	isAnswered bool
-	response   *storepb.Response
-	// completed has room for this call.
-	completed chan<- *call
 }
 
 // GetState returns the node's last reported state, or nil if it is disconnected.
@@ -126,52 +119,11 @@ func (c *Connection) GetReachableState() *storepb.NodeState {
 	return c.GetState()
 }
 
-// startCall sends request, which it takes ownership of. The call is delivered
-// to completed exactly once, with code UNAVAILABLE if the stream fails.
-func (c *Connection) startCall(request *storepb.Request, offset int, completed chan<- *call) *call {
-	started := &call{offset: offset, startTime: time.Now(), completed: completed}
-	if request.Operation == storepb.Operation_PUBLISH {
-		if started.response = c.CheckPublish(); started.response != nil {
-			completed <- started
-			return started
-		}
-	}
-	c.mutex.Lock()
-	c.lastID++
-	started.id, request.Id = c.lastID, c.lastID
-	c.calls[started.id] = started
-	requests := c.requests
-	c.mutex.Unlock()
-	switch {
-	case c.local != nil:
-		c.local.HandleRequest(request, func(response *storepb.Response) { c.completeCall(started.id, response) })
-	case requests != nil:
-		requests.push(request)
-	default:
-		c.completeCall(started.id, c.newUnreachableFailure())
-	}
-	return started
-}
-
 func (c *Connection) newUnreachableFailure() *storepb.Response {
 	return storepb.NewFailure(storepb.Code_UNAVAILABLE, "store node at %s is unreachable", c.Address)
 }
 
-func (c *Connection) completeCall(id uint64, response *storepb.Response) {
-	c.mutex.Lock()
-	completed, ok := c.calls[id]
-	delete(c.calls, id)
-	if ok {
-		c.updateHealthLocked(completed)
-	}
-	c.mutex.Unlock()
-	if ok {
-		completed.response = response
-		completed.completed <- completed
-	}
-}
-
-func (c *Connection) updateHealthLocked(completed *call) {
+func (c *Connection) updateHealthLocked(completed *Call) {
 	if !completed.isOverdue {
 		if c.overdueCount == 0 {
 			c.promptCount++
@@ -188,7 +140,7 @@ func (c *Connection) updateHealthLocked(completed *call) {
 }
 
 // markOverdue makes the node unresponsive until it has answered overdue.
-func (c *Connection) markOverdue(overdue *call) {
+func (c *Connection) markOverdue(overdue *Call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, ok := c.calls[overdue.id]; ok && !overdue.isOverdue {
@@ -204,6 +156,6 @@ func (c *Connection) setRequestQueue(requests *sendQueue[*storepb.Request]) {
 	ids := slices.Collect(maps.Keys(c.calls))
 	c.mutex.Unlock()
 	for _, id := range ids {
-		c.completeCall(id, c.newUnreachableFailure())
+		c.completeCall(id, nil)
 	}
 }

@@ -16,9 +16,6 @@ const (
 	maxHedgeDoublings = 3
 	// transferTimePerByte allows for a link of 50 MB/s.
 	transferTimePerByte = 20 * time.Nanosecond
-	// minStragglerTimeout is above the hedge delay because giving up on a
-	// straggler costs a second round of writes now and a recode later.
-	minStragglerTimeout = 75 * time.Millisecond
 )
 
 // LatencyEstimator derives a hedge delay from the latencies of one kind of
@@ -57,13 +54,13 @@ type Fanout struct {
 }
 
 // sortByResponsiveness reorders offsets: first those of the responsive members, then the
-// slow ones, then those that have not answered yet. After an election every live member is slow.
+// slow or busy ones, then those that have not answered yet. After an election every live member is slow.
 func (f *Fanout) sortByResponsiveness(offsets []int) {
 	responsive := offsets[:0]
 	var slow, silent []int
 	for _, offset := range offsets {
 		switch member := f.Members[offset]; {
-		case member.IsResponsive():
+		case member.IsResponsive() && !member.hasQueuedReads.Load():
 			responsive = append(responsive, offset)
 		case !member.isStalled():
 			slow = append(slow, offset)
@@ -75,24 +72,30 @@ func (f *Fanout) sortByResponsiveness(offsets []int) {
 }
 
 // hasReachableCall reports whether one of calls has the given isAnswered and a member that is not silent.
-func (f *Fanout) hasReachableCall(calls []*call, isAnswered bool) bool {
-	return slices.ContainsFunc(calls, func(started *call) bool {
-		return started.isAnswered == isAnswered && f.Members[started.offset].GetReachableState() != nil
+func (f *Fanout) hasReachableCall(calls []*Call, isAnswered bool) bool {
+	return slices.ContainsFunc(calls, func(started *Call) bool {
+		return started.isAnswered == isAnswered && f.Members[started.Offset].GetReachableState() != nil
 	})
 }
 
 // countHedges returns how many of missingCount responses to request again. The
-// replacement of a call to a stalled member is free. Other hedges are taken from budget.
-func (f *Fanout) countHedges(calls []*call, missingCount, byteCount int, budget *hedgeBudget) int {
+// replacement of a call to a stalled member is free. Other hedges are taken from budget,
+// and go only to those of the members at unusedOffsets that have no queue.
+func (f *Fanout) countHedges(calls []*Call, unusedOffsets []int, missingCount int, budget *hedgeBudget) int {
 	freeCount := missingCount
 	for _, started := range calls {
-		if freeCount > 0 && !started.isAnswered && !f.Members[started.offset].isStalled() {
+		if freeCount > 0 && !started.isAnswered && !f.Members[started.Offset].isStalled() {
 			freeCount--
 		}
 	}
-	hedgeCount := min(missingCount, len(f.Members)-len(calls))
-	freeCount = min(freeCount, hedgeCount)
-	return freeCount + budget.acquireHedges(hedgeCount-freeCount, byteCount)
+	idleCount := 0
+	for _, offset := range unusedOffsets {
+		if member := f.Members[offset]; !member.hasQueuedReads.Load() && member.GetReachableState() != nil {
+			idleCount++
+		}
+	}
+	freeCount = min(freeCount, len(unusedOffsets))
+	return freeCount + budget.acquireHedges(max(min(missingCount, idleCount)-freeCount, 0))
 }
 
 // SendHedged calls RequiredCount members, one more after each rejected
@@ -105,12 +108,13 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 	for offset := range offsets {
 		offsets[offset] = offset
 	}
-	completed := make(chan *call, len(offsets))
-	calls := make([]*call, 0, len(offsets))
+	completed := make(chan *Call, len(offsets))
+	calls := make([]*Call, 0, len(offsets))
+	defer func() { cancelCalls(calls) }()
 	startCalls := func(count int) {
 		f.sortByResponsiveness(offsets[len(calls):])
 		for _, offset := range offsets[len(calls):min(len(calls)+count, len(offsets))] {
-			calls = append(calls, f.Members[offset].startCall(f.NewRequest(offset), offset, completed))
+			calls = append(calls, f.Members[offset].StartCall(f.NewRequest(offset), offset, completed))
 		}
 	}
 	hedgeDelay := latency.getHedgeDelay(byteCount)
@@ -126,7 +130,7 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 				return false
 			}
 			missingCount := f.RequiredCount - acceptedCount
-			allowedCount := f.countHedges(calls, missingCount, byteCount, &latency.budget)
+			allowedCount := f.countHedges(calls, offsets[len(calls):], missingCount, &latency.budget)
 			startCalls(allowedCount)
 			hedgeCount++
 			delay := hedgeDelay << min(hedgeCount, maxHedgeDoublings)
@@ -137,7 +141,7 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 			hedgeTimer.Reset(delay)
 		case answered := <-completed:
 			answered.isAnswered = true
-			if !f.AcceptResponse(answered.offset, answered.response) {
+			if !f.AcceptResponse(answered.Offset, answered.Response) {
 				rejectedCount++
 				startCalls(1)
 				continue
@@ -153,40 +157,37 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 	return false
 }
 
-// SendToAll calls every member and waits for all responses. Once RequiredCount
-// are accepted, it waits for the stragglers only for a multiple of the time so far.
+// SendToAll calls every member, and waits for all responses or the end of ctx.
 func (f *Fanout) SendToAll(ctx context.Context) {
-	startTime := time.Now()
-	completed := make(chan *call, len(f.Members))
-	calls := make([]*call, len(f.Members))
+	completed := make(chan *Call, len(f.Members))
+	calls := make([]*Call, len(f.Members))
+	defer cancelCalls(calls)
 	for offset, member := range f.Members {
-		calls[offset] = member.startCall(f.NewRequest(offset), offset, completed)
+		calls[offset] = member.StartCall(f.NewRequest(offset), offset, completed)
 	}
-	var stragglerTimeout <-chan time.Time
-	acceptedCount := 0
 	for range calls {
 		select {
 		case <-ctx.Done():
 			return
-		case <-stragglerTimeout:
-			f.markOverdueCalls(calls, time.Now())
-			return
 		case answered := <-completed:
-			if !f.AcceptResponse(answered.offset, answered.response) {
-				continue
-			}
-			if acceptedCount++; acceptedCount == f.RequiredCount {
-				stragglerTimeout = time.After(minStragglerTimeout + 2*time.Since(startTime))
-			}
+			f.AcceptResponse(answered.Offset, answered.Response)
+		}
+	}
+}
+
+func cancelCalls(calls []*Call) {
+	for _, started := range calls {
+		if !started.isAnswered {
+			started.Cancel()
 		}
 	}
 }
 
 // markOverdueCalls marks the unanswered calls that started before cutoff.
-func (f *Fanout) markOverdueCalls(calls []*call, cutoff time.Time) {
+func (f *Fanout) markOverdueCalls(calls []*Call, cutoff time.Time) {
 	for _, started := range calls {
 		if started.startTime.Before(cutoff) {
-			f.Members[started.offset].markOverdue(started)
+			f.Members[started.Offset].markOverdue(started)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func newTestFanout(requiredCount int, nodes ...*delayedNode) *Fanout {
 		AcceptResponse: func(_ int, response *storepb.Response) bool { return response.Code == storepb.Code_OK },
 	}
 	for _, node := range nodes {
-		fanout.Members = append(fanout.Members, Member{Connection: &Connection{local: node, calls: map[uint64]*call{}}})
+		fanout.Members = append(fanout.Members, Member{Connection: &Connection{local: node, calls: map[uint64]*Call{}}})
 	}
 	return fanout
 }
@@ -74,18 +74,6 @@ func TestRejectionMovesOnWithoutDelay(t *testing.T) {
 		require.True(t, newTestFanout(1, failing, failing, &delayedNode{}).SendHedged(t.Context(), &LatencyEstimator{}, 0))
 		require.False(t, newTestFanout(2, failing, failing, &delayedNode{}).SendHedged(t.Context(), &LatencyEstimator{}, 0))
 		require.Zero(t, time.Since(startTime))
-	})
-}
-
-func TestSendToAllAbandonsAStraggler(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fanout, startTime := newTestFanout(2, &delayedNode{latency: time.Minute}, &delayedNode{}, &delayedNode{}), time.Now()
-		fanout.SendToAll(t.Context())
-		require.Equal(t, minStragglerTimeout, time.Since(startTime))
-		time.Sleep(time.Minute)
-		require.False(t, fanout.Members[0].IsResponsive())
-		time.Sleep(maxPenalty)
-		require.True(t, fanout.Members[0].IsResponsive())
 	})
 }
 

@@ -45,6 +45,7 @@ type Pool struct {
 	members               atomic.Pointer[[]Member]
 	newestState           atomic.Pointer[storepb.NodeState]
 	lastStreamError       atomic.Pointer[error]
+	view                  atomic.Pointer[View]
 	readLatency           LatencyEstimator
 
 	mutex sync.Mutex
@@ -54,17 +55,24 @@ type Pool struct {
 	pinnedState *storepb.NodeState
 }
 
-const localAddress = "local"
+const (
+	localAddress = "local"
+	// A node without a queue lets each stream have an allowance of small writes in flight, which saves
+	// them the messages of a grant. Store nodes are few, and each forwards the writes of many clients.
+	clientAllowanceBytes = 2 * storepb.MaxUngrantedBytes
+	nodeAllowanceBytes   = 1 << 20
+)
 
 // NewPool starts to connect in the background.
 func NewPool(config Config) *Pool {
 	pool := &Pool{config: config, creationTime: time.Now(), connections: map[string]*Connection{}}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.members.Store(new([]Member))
+	pool.view.Store(&View{Outdated: make(chan struct{})})
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	if config.Local != nil {
-		pool.connections[localAddress] = &Connection{Address: localAddress, local: config.Local, calls: map[uint64]*call{}}
+		pool.connections[localAddress] = &Connection{Address: localAddress, local: config.Local, calls: map[uint64]*Call{}}
 	}
 	for _, address := range config.Addresses {
 		pool.connectLocked(address)
@@ -87,6 +95,21 @@ func (p *Pool) GetMembers() []Member { return *p.members.Load() }
 
 // GetNewestState returns the state from which GetMembers was derived, or nil.
 func (p *Pool) GetNewestState() *storepb.NodeState { return p.newestState.Load() }
+
+// GetMembership returns GetNewestState as a model.State that holds only the members and their states.
+func (p *Pool) GetMembership() *model.State {
+	state := &model.State{}
+	for _, member := range p.GetMembers() {
+		state.Members = append(state.Members, model.Member{ID: member.ID})
+		if member.IsLost {
+			state.LostNodes |= model.NewNodeSet(member.ID)
+		}
+		if member.IsDraining {
+			state.DrainingNodes |= model.NewNodeSet(member.ID)
+		}
+	}
+	return state
+}
 
 // DescribeLastFailure returns why a stream last failed, for a pool that has reached no node.
 func (p *Pool) DescribeLastFailure() string {
@@ -126,10 +149,11 @@ func (p *Pool) FindMember(id model.NodeID) (Member, bool) {
 // GetFaultTolerance returns f, the size of the largest minority of members.
 func GetFaultTolerance(members []Member) int { return (len(members) - 1) / 2 }
 
-// UpdateMembers adopts the membership of the reachable node with the highest applied index.
+// UpdateMembers adopts the membership of the reachable node with the highest applied index, and updates the View.
 func (p *Pool) UpdateMembers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	defer func() { p.updateViewLocked(p.GetMembers()) }()
 	var newest *storepb.NodeState
 	connectionByID := map[uint32]*Connection{}
 	for _, connection := range p.connections {
@@ -181,7 +205,10 @@ func (p *Pool) connectLocked(address string) *Connection {
 		return connection
 	}
 	ctx, cancel := context.WithCancel(p.ctx)
-	connection := &Connection{Address: address, stop: cancel, calls: map[uint64]*call{}}
+	connection := &Connection{Address: address, stop: cancel, calls: map[uint64]*Call{}, allowanceBytes: clientAllowanceBytes}
+	if p.config.Local != nil {
+		connection.allowanceBytes = nodeAllowanceBytes
+	}
 	p.connections[address] = connection
 	p.goroutines.Go(func() { p.maintainStream(ctx, connection) })
 	return connection

@@ -13,11 +13,16 @@ import (
 
 // ReadObject returns the stored bytes of entry, verified against its digest.
 func (p *Pool) ReadObject(ctx context.Context, entry model.Entry) ([]byte, error) {
+	return p.ReadWithPriority(ctx, entry, storepb.Priority_URGENT)
+}
+
+// ReadWithPriority is ReadObject with the priority of its grants.
+func (p *Pool) ReadWithPriority(ctx context.Context, entry model.Entry, priority storepb.Priority) ([]byte, error) {
 	holders := entry.Placement.Holders
 	// A shard that was corrupted before its checksum was computed shows only in
 	// the digest. One of the rotations leaves that shard out.
 	for first := range holders {
-		data, err := p.decodeObject(ctx, entry, slices.Concat(holders[first:], holders[:first]))
+		data, err := p.decodeObject(ctx, entry, slices.Concat(holders[first:], holders[:first]), priority)
 		if err != nil || segment.ComputeDigest(data) == entry.Digest {
 			return data, err
 		}
@@ -28,15 +33,16 @@ func (p *Pool) ReadObject(ctx context.Context, entry model.Entry) ([]byte, error
 // ReadAllShards returns the shards of entry from all holders, indexed
 // by shard. A shard that its holder did not return is nil. isDestroyed has the meaning of model.ErrDestroyed.
 func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) (shards [][]byte, isDestroyed bool) {
-	read := p.newShardRead(entry, entry.Placement.Holders)
-	read.RequiredCount = len(read.Members)
+	read := p.newShardRead(entry, entry.Placement.Holders, storepb.Priority_REPAIR)
 	read.SendToAll(ctx)
 	return read.shards, read.possibleCount < int(entry.Placement.DataShardCount)
 }
 
 // decodeObject decodes entry from the first of holders that answer.
-func (p *Pool) decodeObject(ctx context.Context, entry model.Entry, holders []model.Holder) ([]byte, error) {
-	read := p.newShardRead(entry, holders)
+func (p *Pool) decodeObject(
+	ctx context.Context, entry model.Entry, holders []model.Holder, priority storepb.Priority,
+) ([]byte, error) {
+	read := p.newShardRead(entry, holders, priority)
 	if !read.SendHedged(ctx, &p.readLatency, read.shardSize) {
 		if read.possibleCount < read.RequiredCount {
 			return nil, fmt.Errorf("read %s: %w: %s", entry.Key, model.ErrDestroyed, read.lastFailure)
@@ -54,13 +60,14 @@ type shardRead struct {
 	encodedKey  [segment.KeySize]byte
 	upload      model.UploadID
 	shardSize   int
+	priority    storepb.Priority
 	shards      [][]byte
 	lastFailure string
 	// possibleCount is the number of holders that may still have their shard.
 	possibleCount int
 }
 
-func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder) *shardRead {
+func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder, priority storepb.Priority) *shardRead {
 	dataShardCount := int(entry.Placement.DataShardCount)
 	shardCount := dataShardCount
 	for _, holder := range entry.Placement.Holders {
@@ -68,7 +75,7 @@ func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder) *shardRea
 	}
 	r := &shardRead{
 		upload: entry.Placement.Upload, shardSize: erasure.GetShardSize(entry.Size, dataShardCount),
-		shards: make([][]byte, shardCount), lastFailure: "no response",
+		shards: make([][]byte, shardCount), lastFailure: "no response", priority: priority,
 	}
 	entry.Key.AppendTo(r.encodedKey[:0])
 	r.Fanout = Fanout{RequiredCount: dataShardCount, NewRequest: r.newRequest, AcceptResponse: r.acceptResponse}
@@ -87,7 +94,7 @@ func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder) *shardRea
 
 func (r *shardRead) newRequest(offset int) *storepb.Request {
 	return &storepb.Request{
-		Operation: storepb.Operation_READ_SHARD, Key: r.encodedKey[:], Upload: uint64(r.upload),
+		Operation: storepb.Operation_READ_SHARD, Key: r.encodedKey[:], Upload: uint64(r.upload), Priority: r.priority,
 		Shard: uint32(r.holders[offset].Shard), Address: r.holders[offset].Address, Size: uint32(r.shardSize),
 	}
 }

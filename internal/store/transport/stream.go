@@ -18,6 +18,7 @@ const (
 	TickInterval = 100 * time.Millisecond
 	// Timeouts count ticks, so that a pause of this process does not expire them.
 	infrequentHeartbeatTicks = 10
+	probeTicks               = 3
 	silentTicks              = 4
 	disconnectTicks          = 20
 	minReconnectDelay        = 25 * time.Millisecond
@@ -33,6 +34,8 @@ type clientStream struct {
 	isHeartbeatDue atomic.Bool
 	// unansweredTicks counts the ticks since the first heartbeat that no batch has followed.
 	unansweredTicks atomic.Int32
+	// idleTicks counts the ticks since the latest batch.
+	idleTicks atomic.Int32
 }
 
 // maintainStream keeps a stream open for connection until ctx is done.
@@ -45,6 +48,7 @@ func (p *Pool) maintainStream(ctx context.Context, connection *Connection) {
 			backoff.Reset()
 			p.config.Logger.Warn("lost the connection to a store node", "address", connection.Address, "error", err)
 		}
+		p.UpdateMembers()
 		connection.setRequestQueue(nil)
 		if backoff.Sleep(ctx) != nil {
 			return
@@ -105,7 +109,9 @@ func (s *clientStream) receiveResponses() error {
 			return err
 		}
 		s.unansweredTicks.Store(0)
-		s.connection.isSilent.Store(false)
+		s.idleTicks.Store(0)
+		s.connection.requiresGrants.Store(batch.RequiresGrants)
+		s.connection.hasQueuedReads.Store(batch.HasQueuedReads)
 		if batch.State != nil {
 			if err := s.pool.admitState(batch.State); err != nil {
 				return err
@@ -118,9 +124,23 @@ func (s *clientStream) receiveResponses() error {
 			s.connection.lastState.Store(batch.State)
 			s.pool.UpdateMembers()
 		}
+		s.setSilent(false)
 		for _, response := range batch.Responses {
-			s.connection.completeCall(response.Id, response)
+			if response.NeedsAcknowledgement {
+				s.requests.push(&storepb.Request{Id: response.Id, Operation: storepb.Operation_ACKNOWLEDGE})
+			}
+			if response.Code == storepb.Code_GRANTED {
+				s.connection.sendGrantedWrite(response.Id)
+			} else {
+				s.connection.completeCall(response.Id, response)
+			}
 		}
+	}
+}
+
+func (s *clientStream) setSilent(isSilent bool) {
+	if s.connection.isSilent.Swap(isSilent) != isSilent {
+		s.pool.UpdateMembers()
 	}
 }
 
@@ -133,23 +153,21 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 		if ticks >= disconnectTicks {
 			return fmt.Errorf("no heartbeat response for %v", disconnectTicks*TickInterval)
 		}
-		s.connection.isSilent.Store(ticks >= silentTicks)
+		s.setSilent(ticks >= silentTicks)
 		if ticks > 0 {
 			s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
 		}
-		isRecovering := s.connection.GetState().GetWaitingFor() != ""
-		if isRecovering || s.pool.hasFrequentHeartbeats.Load() || tick%infrequentHeartbeatTicks == 0 ||
-			(ticks == 0 && s.connection.hasCallBefore(time.Now().Add(-maxQueueingDelay))) {
+		// A node that has reported a queue is expected to be slow, so it gets no additional heartbeats.
+		needsProbe := s.idleTicks.Add(1) >= probeTicks && ticks == 0 && !s.connection.requiresGrants.Load() &&
+			s.connection.hasCallBefore(time.Now().Add(-probeTicks*TickInterval))
+		if needsProbe || s.pool.hasFrequentHeartbeats.Load() || tick%infrequentHeartbeatTicks == 0 {
 			s.requestHeartbeat()
 		}
 	}
 }
 
-var tickOrigin = time.Now()
-
 // waitForTick waits for the next multiple of TickInterval.
 // All callers in a process wake together, which interrupts an encode only once.
 func waitForTick(ctx context.Context) error {
-	elapsed := time.Since(tickOrigin)
-	return wait.Sleep(ctx, TickInterval-elapsed%TickInterval)
+	return wait.Sleep(ctx, TickInterval-time.Duration(time.Now().Nanosecond())%TickInterval)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -72,15 +73,10 @@ func (r *Repairer) newPass() *pass {
 	return p
 }
 
-// canImprovePlacements reports whether every active node has accepted shards promptly for minStableTime.
+// canImprovePlacements reports whether every active node has been available, and has had no queue, for minStableTime.
 func (p *pass) canImprovePlacements() bool {
-	availableCount := 0
-	for _, member := range p.Writer.Pool.GetMembers() {
-		if p.policy.Active.Contains(member.ID) && p.Writer.IsAvailable(member) {
-			availableCount++
-		}
-	}
-	if availableCount < p.policy.Active.Len() {
+	pool := p.Writer.Pool
+	if p.policy.Active&^pool.GetView().GetAvailable() != 0 || pool.GetPublishCapacity().IsLimit() {
 		p.lastUnavailableTime = time.Now()
 	}
 	return time.Since(p.lastUnavailableTime) >= minStableTime
@@ -165,19 +161,19 @@ func (r *Repairer) isOutdated(entry model.Entry) bool {
 func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found defect) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	data, err := r.Writer.Pool.ReadObject(ctx, entry)
+	data, err := r.Writer.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
 	if err != nil && r.isOutdated(entry) {
 		r.deferRepair(entry.Key, found) // A recode or a purge freed the shards, so they are not destroyed.
 		return nil
 	} else if err != nil {
 		return err
 	}
-	object := upload.Object{Key: entry.Key, Data: data, Checksum: storepb.ComputeChecksum(data), Previous: entry.Placement}
+	object := upload.Object{Key: entry.Key, Data: data, Priority: storepb.Priority_REPAIR, Previous: entry.Placement}
 	command := index.ReplacePlacement{Key: entry.Key, ExpectedRevision: entry.Revision}
 	successCount := r.restoredCount
 	record, isHolder := shardlog.FindRecord(entry, r.ID)
 	// A replacement disk can be too small for the shards of its predecessor.
-	mustMove := isHolder && !r.Log.Contains(record) && r.Writer.GetPolicy(r.Writer.Index.GetState()).Full.Contains(r.ID)
+	mustMove := isHolder && !r.Log.Contains(record) && r.Writer.GetPolicy(r.Writer.GetState()).Full.Contains(r.ID)
 	if mustMove {
 		object.Previous.Holders = slices.DeleteFunc(slices.Clone(entry.Placement.Holders),
 			func(holder model.Holder) bool { return holder.Node == r.ID })
@@ -187,11 +183,12 @@ func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found def
 		command.Upload, err = r.Writer.RewriteShard(ctx, object, int(entry.Placement.DataShardCount), record.Index, r.ID)
 	} else {
 		object.Upload, successCount = model.UploadID(rand.Uint64()), r.recodedCount
-		command.Upload, err = r.Writer.WriteShards(ctx, object)
+		command.Upload, err = r.Writer.NewUpload(object).WriteShards(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("repair %s: %w", entry.Key, err)
 	}
+	failpoint.PauseIfArmed(failpoint.CommitHook)
 	results, err := r.Consensus.Propose(ctx, command)
 	if err != nil {
 		return fmt.Errorf("repair %s: %w", entry.Key, err)

@@ -1,4 +1,4 @@
-package storeclient
+package transport
 
 import (
 	"cmp"
@@ -9,10 +9,10 @@ import (
 
 // GetPublishCapacity combines the loads that the nodes last reported. It does not block.
 // Every available node takes a shard of each segment, so the busiest one sets the limit.
-func (c *Client) GetPublishCapacity() (capacity model.PublishCapacity) {
-	for _, member := range c.pool.GetMembers() {
+func (p *Pool) GetPublishCapacity() (capacity model.PublishCapacity) {
+	for _, member := range p.GetMembers() {
 		load := member.GetReachableState().GetLoad()
-		if load == nil {
+		if load == nil || !p.GetView().GetAvailable().Contains(member.ID) {
 			continue
 		}
 		capacity.UsedBytesPerSecond = max(capacity.UsedBytesPerSecond, float64(load.CommittedBytesPerSecond))

@@ -1,0 +1,179 @@
+// Package grant decides which transfers may use one direction of a store node's link, and when.
+//
+// Transfers wait here, as small records in priority order, and not as bytes in the network, where they would
+// delay heartbeats and urgent transfers alike. The constants are chosen in journal/store-grants.md.
+package grant
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+)
+
+const (
+	// The limit on the bytes in transit settles where a transfer takes its target duration. The
+	// part for each byte allows for a peer that divides a slow link among all store nodes.
+	baseTargetDuration    = 50 * time.Millisecond
+	targetDurationPerByte = 200 * time.Nanosecond
+	minLimitBytes         = 256 << 10
+	initialLimitBytes     = 2 << 20
+	maxLimitBytes         = 32 << 20
+	// limitGain is the largest relative change of the limit in one round of transfers.
+	limitGain = 0.5
+	// A grant stops counting as in transit after expiryFactor target durations, since its peer may be paused.
+	expiryFactor = 8
+	// repairShare of the limit is too little to build a queue in the network.
+	repairShare = 0.25
+	// maxHeldBytes bounds the data that has arrived and waits for the disk or the index.
+	maxHeldBytes = 64 << 20
+	// maxPeerSilence is twice the longest heartbeat interval.
+	maxPeerSilence = 2 * time.Second
+)
+
+type transferState uint8
+
+const (
+	waiting transferState = iota
+	inTransit
+	expired
+	finished
+)
+
+// Transfer is one request to move bytes.
+type Transfer struct {
+	ByteCount int
+	Priority  storepb.Priority
+	// StartTime is the start of the publish or read. It orders the transfers of one priority alike on all nodes.
+	StartTime time.Time
+	// OnGranted must not block or call the Queue.
+	OnGranted func()
+
+	peer                 *Peer
+	state                transferState
+	sequenceNumber       uint64
+	queueTime, grantTime time.Time
+}
+
+func compareTransfers(left, right *Transfer) int {
+	return cmp.Or(cmp.Compare(left.Priority, right.Priority), left.StartTime.Compare(right.StartTime),
+		cmp.Compare(left.sequenceNumber, right.sequenceNumber))
+}
+
+func (t *Transfer) getTargetDuration() time.Duration {
+	return baseTargetDuration + time.Duration(t.ByteCount)*targetDurationPerByte
+}
+
+// Queue grants transfers, most urgent first, while the bytes in transit are below a limit. It is safe for concurrent use.
+type Queue struct {
+	mutex                   sync.Mutex
+	limitBytes              float64
+	transitBytes, heldBytes int
+	grantedBytes            int64
+	lastSequenceNumber      uint64
+	transfersInTransit      map[*Transfer]struct{}
+	// waitingPeers have a waiting transfer. eligiblePeers are those that may get a grant, ordered by that transfer.
+	waitingPeers  map[*Peer]struct{}
+	eligiblePeers []*Peer
+	// activePeerCount counts the peers with an unfinished grant.
+	activePeerCount int
+	// waitingCount leaves repairs out.
+	waitingCount int
+}
+
+// NewQueue returns an empty Queue. The caller calls Tick several times a second.
+func NewQueue() *Queue {
+	return &Queue{limitBytes: initialLimitBytes, transfersInTransit: map[*Transfer]struct{}{}, waitingPeers: map[*Peer]struct{}{}}
+}
+
+// AddHeldBytes accounts for received data that is in memory. A negative byteCount releases it.
+func (q *Queue) AddHeldBytes(byteCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.heldBytes += byteCount
+	q.grantTransfersLocked()
+}
+
+func (q *Queue) hasRoomLocked(priority storepb.Priority) bool {
+	limitBytes := q.limitBytes
+	if priority == storepb.Priority_REPAIR {
+		limitBytes *= repairShare
+	}
+	// Coordinators release held bytes only after their started transfers, so those must not wait for held bytes.
+	return float64(q.transitBytes) < limitBytes && (priority == storepb.Priority_STARTED || q.transitBytes+q.heldBytes < maxHeldBytes)
+}
+
+func (q *Queue) grantTransfersLocked() {
+	for len(q.eligiblePeers) > 0 {
+		peer := q.eligiblePeers[0]
+		transfer := peer.waiting[0]
+		if !q.hasRoomLocked(transfer.Priority) {
+			return
+		}
+		peer.clearEligibilityLocked()
+		if peer.isSilent() {
+			continue
+		}
+		peer.removeWaitingLocked(transfer)
+		transfer.state, transfer.grantTime = inTransit, time.Now()
+		q.transfersInTransit[transfer] = struct{}{}
+		q.transitBytes += transfer.ByteCount
+		q.grantedBytes += int64(transfer.ByteCount)
+		peer.addGrantedBytesLocked(transfer.ByteCount)
+		peer.restoreEligibilityLocked()
+		transfer.OnGranted()
+	}
+}
+
+// adjustLimitLocked is the controller of LEDBAT (RFC 6817). The clamp keeps a minority of slow peers from lowering the limit.
+func (q *Queue) adjustLimitLocked(delivered *Transfer) {
+	offTarget := max(1-float64(time.Since(delivered.grantTime))/float64(delivered.getTargetDuration()), -1)
+	if offTarget < 0 || q.waitingCount > 0 || q.limitBytes < initialLimitBytes {
+		q.limitBytes = min(max(q.limitBytes+limitGain*offTarget*float64(delivered.ByteCount), minLimitBytes), maxLimitBytes)
+	}
+}
+
+func (q *Queue) endTransitLocked(transfer *Transfer) {
+	delete(q.transfersInTransit, transfer)
+	q.transitBytes -= transfer.ByteCount
+	transfer.state = expired
+}
+
+// Statistics describes a Queue.
+type Statistics struct {
+	// GrantedBytes is the total since the creation of the queue.
+	GrantedBytes int64
+	LimitBytes   int
+	HeldBytes    int
+	// Delay is the longest current wait of a transfer other than a repair. It is zero if only slow peers cause waits.
+	Delay time.Duration
+}
+
+// Tick expires overdue grants, and returns the current statistics.
+func (q *Queue) Tick() Statistics {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	for transfer := range q.transfersInTransit {
+		if now.Sub(transfer.grantTime) > expiryFactor*transfer.getTargetDuration() {
+			q.endTransitLocked(transfer)
+		}
+	}
+	q.grantTransfersLocked()
+	statistics := Statistics{GrantedBytes: q.grantedBytes, LimitBytes: int(q.limitBytes), HeldBytes: q.heldBytes}
+	if q.hasRoomLocked(storepb.Priority_URGENT) && (len(q.waitingPeers) < 2 || float64(q.transitBytes) < q.limitBytes/2) {
+		return statistics
+	}
+	for peer := range q.waitingPeers {
+		if peer.isSilent() {
+			continue
+		}
+		for _, transfer := range peer.waiting {
+			if transfer.Priority != storepb.Priority_REPAIR {
+				statistics.Delay = max(statistics.Delay, now.Sub(transfer.queueTime))
+			}
+		}
+	}
+	return statistics
+}

@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+const (
+	// StateInterval is the interval at which a node refreshes its state.
+	StateInterval = 40 * time.Millisecond
+	// loadSpan is the span of the moving averages, in samples.
+	loadSpan = float64(500*time.Millisecond) / float64(StateInterval)
+	// maxIngestLifetime bounds the time for which a passing stall limits the schedulers.
+	maxIngestLifetime = time.Minute
+	// minWriteRate and minWriteConcurrency make the quotients of an idle node decay to zero.
+	minWriteRate        = 1
+	minWriteConcurrency = 1e-3
+)
+
+// loadMeter measures a storepb.NodeLoad. It derives the duration of shard writes from
+// their concurrency by Little's law, so writes that never end count too. The zero value is ready.
+type loadMeter struct {
+	committedBytes, ingestBytes atomic.Int64
+
+	mutex                  sync.Mutex
+	sampleTime, changeTime time.Time
+	unfinishedCount        int
+	// These sums cover the time since sampleTime.
+	writeDuration          time.Duration
+	writeCount, writeBytes int
+
+	commitByteRate, ingestByteRate, writeRate, writeByteRate, writeConcurrency average.Moving
+
+	maxIngestByteRate float64
+	saturationTime    time.Time
+}
+
+func (m *loadMeter) addUnfinishedLocked(count int) {
+	now := time.Now()
+	m.writeDuration += time.Duration(m.unfinishedCount) * now.Sub(m.changeTime)
+	m.unfinishedCount, m.changeTime = m.unfinishedCount+count, now
+}
+
+func (m *loadMeter) startWrite() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addUnfinishedLocked(1)
+}
+
+// finishWrite takes a storedBytes of zero for a write that failed or was cancelled.
+func (m *loadMeter) finishWrite(storedBytes int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addUnfinishedLocked(-1)
+	m.writeCount++
+	m.writeBytes += storedBytes
+}
+
+func (m *loadMeter) takeSample(queueDelay time.Duration) *storepb.NodeLoad {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addUnfinishedLocked(0)
+	seconds := max(time.Since(m.sampleTime), StateInterval).Seconds()
+	m.commitByteRate.AddSample(float64(m.committedBytes.Swap(0))/seconds, loadSpan)
+	m.ingestByteRate.AddSample(float64(m.ingestBytes.Swap(0))/seconds, loadSpan)
+	m.writeRate.AddSample(float64(m.writeCount)/seconds, loadSpan)
+	m.writeByteRate.AddSample(float64(m.writeBytes)/seconds, loadSpan)
+	m.writeConcurrency.AddSample(m.writeDuration.Seconds()/seconds, loadSpan)
+	m.sampleTime, m.writeDuration, m.writeCount, m.writeBytes = time.Now(), 0, 0, 0
+	switch {
+	case queueDelay > model.SaturationDelay:
+		m.maxIngestByteRate, m.saturationTime = m.ingestByteRate.Mean, time.Now()
+	case time.Since(m.saturationTime) < maxIngestLifetime:
+		m.maxIngestByteRate = max(m.maxIngestByteRate, m.ingestByteRate.Mean)
+	default:
+		m.maxIngestByteRate = 0
+	}
+	return &storepb.NodeLoad{
+		CommittedBytesPerSecond: float32(m.commitByteRate.Mean),
+		IngestBytesPerSecond:    float32(m.ingestByteRate.Mean),
+		MaxIngestBytesPerSecond: float32(m.maxIngestByteRate),
+		WriteBytesPerSecond:     float32(m.writeByteRate.Mean / max(m.writeConcurrency.Mean, minWriteConcurrency)),
+		WriteSeconds:            float32(m.writeConcurrency.Mean / max(m.writeRate.Mean, minWriteRate)),
+		QueueSeconds:            float32(queueDelay.Seconds()),
+	}
+}

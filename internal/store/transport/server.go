@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/transport/grant"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+// congestionDelay is the wait for a grant from which small writes need grants too.
+const congestionDelay = 50 * time.Millisecond
+
+// Handler is the serving side of a store node.
+type Handler interface {
+	// HandleRequest must not block. It calls respond exactly once, from any goroutine.
+	HandleRequest(request *storepb.Request, respond func(*storepb.Response))
+	// GetState must not block. The result is immutable.
+	GetState() *storepb.NodeState
+}
+
+// Server serves the Exchange streams of one node, and grants the bytes that they move in each direction.
+type Server struct {
+	handler           Handler
+	inbound, outbound *grant.Queue
+	meter             loadMeter
+	requiresGrants    atomic.Bool
+	statistics        atomic.Pointer[LinkStatistics]
+	stateChanges      wait.Broadcast
+	// lastSummary belongs to the caller of AnnounceState.
+	lastSummary stateSummary
+}
+
+// LinkStatistics describes the grants of both directions.
+type LinkStatistics struct{ Inbound, Outbound grant.Statistics }
+
+// NewServer returns a Server. One goroutine calls MeasureLoad and AnnounceState in each StateInterval.
+func NewServer(handler Handler) *Server {
+	return &Server{handler: handler, inbound: grant.NewQueue(), outbound: grant.NewQueue()}
+}
+
+// RecordCommit adds an object that the index has committed to the load.
+func (s *Server) RecordCommit(byteCount int) { s.meter.committedBytes.Add(int64(byteCount)) }
+
+// MeasureLoad expires overdue grants, and returns the current load.
+func (s *Server) MeasureLoad() *storepb.NodeLoad {
+	statistics := &LinkStatistics{Inbound: s.inbound.Tick(), Outbound: s.outbound.Tick()}
+	s.statistics.Store(statistics)
+	s.requiresGrants.Store(statistics.Inbound.Delay > congestionDelay)
+	return s.meter.takeSample(statistics.Inbound.Delay)
+}
+
+// GetStatistics returns the statistics as of the latest MeasureLoad.
+func (s *Server) GetStatistics() *LinkStatistics { return s.statistics.Load() }
+
+// AnnounceState sends the handler's state on all streams if it has changed in a way that redirects
+// publishes. So clients need not poll a store that is in trouble.
+func (s *Server) AnnounceState() {
+	if summary := summarizeState(s.handler.GetState()); summary != s.lastSummary {
+		s.lastSummary = summary
+		s.stateChanges.Notify()
+	}
+}
