@@ -35,6 +35,8 @@ type Transport struct {
 	ExpiresAt time.Time
 	// IsInsecure allows plaintext on any address.
 	IsInsecure bool
+	// DialContext replaces TCP, for example by a simulated network, unless it is nil.
+	DialContext func(ctx context.Context, address string) (net.Conn, error)
 }
 
 func (t Transport) getCredentials() credentials.TransportCredentials {
@@ -69,6 +71,7 @@ func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(t.getCredentials()),
 		grpc.WithNoProxy(),
+		grpc.WithContextDialer(t.DialContext),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),

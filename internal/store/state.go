@@ -66,7 +66,7 @@ func (s *server) refreshState() {
 	state := s.collectState()
 	previous := s.state.Swap(state)
 	if previous.GetSlowNodes() != state.SlowNodes {
-		s.logger.Warn("the set of slow store nodes changed", "nodes", fmt.Sprint(model.NodeSet(state.SlowNodes).ListIDs()))
+		s.logger.Warn("the set of slow store nodes changed", "nodes", fmt.Sprintf("%d", model.NodeSet(state.SlowNodes).ListIDs()))
 	}
 	if previous.GetDiskLevel() != state.DiskLevel {
 		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),

@@ -160,7 +160,8 @@ func (s *serverStream) startWrite(request *storepb.Request) {
 		s.handleWrite(request, respond)
 		return
 	}
-	s.addTransfer(s.sender, request, byteCount, respond, func() { s.sendResponse(id, &storepb.Response{Code: storepb.Code_GRANTED}) })
+	s.addTransfer(s.sender, request, byteCount, respond,
+		func() { s.sendResponse(id, &storepb.Response{Code: storepb.Code_GRANTED}) })
 }
 
 func (s *serverStream) handleWrite(request *storepb.Request, respond func(*storepb.Response)) {

@@ -101,7 +101,8 @@ func (q *Queue) hasRoomLocked(priority storepb.Priority) bool {
 		limitBytes *= repairShare
 	}
 	// Coordinators release held bytes only after their started transfers, so those must not wait for held bytes.
-	return float64(q.transitBytes) < limitBytes && (priority == storepb.Priority_STARTED || q.transitBytes+q.heldBytes < maxHeldBytes)
+	return float64(q.transitBytes) < limitBytes &&
+		(priority == storepb.Priority_STARTED || q.transitBytes+q.heldBytes < maxHeldBytes)
 }
 
 func (q *Queue) grantTransfersLocked() {
