@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -132,6 +133,11 @@ func TestPurgeOfUnwatchedTitlesKeepsPinnedOnes(t *testing.T) {
 		fetchCurrentSegment(t, cluster, name, 0)
 	}
 	runProgram(t, playheadPath, "store", "retention", location, "--pin=kept.mp4", "--pin=caf\u00e9")
+	output, err := exec.CommandContext(t.Context(), playheadPath,
+		"store", "retention", location, "--pin=film.mp4", "--pin=Film.mp4").CombinedOutput()
+	require.NoError(t, err)
+	require.Contains(t, string(output), `the pin "Film.mp4" is no path`)
+	require.NotRegexp(t, `the pin "(film|kept).mp4"`, string(output))
 	for _, name := range []string{"gateway-0", "scheduler-0"} { // This ends their subscriptions.
 		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
 	}

@@ -14,7 +14,8 @@ Commands took an argument as an ID whenever it decoded as one. `clip~2024.mp4` i
 | **Refuse unless source and store together hold exactly one reading; `./` and `--ids` are explicit** | Chosen. `--stores` locates no gateway, so it always refuses |
 
 `token` contacts nothing. It takes `~2F` as the sign of an ID, which is wrong only for a top-level file with that text in its name.
-Pins are compared in NFC, since a typed `café` did not protect a directory that macOS had written.
+Pins are compared in NFC, since a typed `café` did not protect a directory that macOS had written. A pin that matches
+nothing gets a warning. Refusing it would forbid pinning a title before its upload.
 
 ## After the loss of most disks
 The surviving node can hold entries whose commit it never learned. Accepting the loss commits them, after `purge` had
@@ -50,3 +51,7 @@ That schedule now advances the restarted node's clock, and reports the same viol
 The checker believed the list that `purge` printed. It now excuses only the named titles: the planted bug `purge-of-all-titles`
 gives 20 violations of P1 and 55 of P5 in a 6 s run. `split-workers` had lost three of its four mandatory rounds because the viewers
 could end before a worker reached the hook. It now adds traces of 6 s until all four are complete.
+With `--duration 6s`, seeds 75, 80 and 81 complete all four.
+
+`random-operator` seeds 101 to 116 (40 s, 2 workers, load 0.4) made 13 purges, 7 losses of most disks and 3 restores, with no
+violation of a safety promise and no dead end. 4 of them missed P4, on an overloaded machine with seconds of run-queue delay.

@@ -58,8 +58,28 @@ func newStoreRetentionCommand() *cobra.Command {
 			}
 		}
 		printRetentionPolicy(command.OutOrStdout(), policy)
-		return nil
+		return reportUnmatchedPins(command, store, policy.PinnedIds)
 	})
+}
+
+// reportUnmatchedPins prints the pins that may be mistyped. They are no error, because a pin can precede its title.
+func reportUnmatchedPins(command *cobra.Command, store *admin.Client, pinnedIDs []string) error {
+	if len(pinnedIDs) == 0 {
+		return nil
+	}
+	var selection titleSelection
+	if _, err := selection.expandIDs(command.Context(), store, pinnedIDs); err != nil {
+		return err
+	}
+	for _, id := range selection.unknownIDs {
+		name, _ := segment.DecodeTitleID(id) // parseTitle has validated it.
+		if isInSource, err := newLocalSourceLookup(command)(id); err != nil {
+			command.PrintErrf("Warning: the pin %q matches no stored title.\n", name)
+		} else if !isInSource {
+			command.PrintErrf("Warning: the pin %q is no path within the source, and matches no stored title.\n", name)
+		}
+	}
+	return nil
 }
 
 func (o *retentionOptions) updatePolicy(policy *storepb.RetentionPolicy, flags *pflag.FlagSet, lookUp titleLookup) error {

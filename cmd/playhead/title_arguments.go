@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -45,6 +46,7 @@ func (p *titleParser) parseTitles(arguments []string, lookUp titleLookup) (ids [
 
 // parseTitle refuses an ambiguous argument, unless lookUp finds exactly one of its two titles.
 func (p *titleParser) parseTitle(argument string, lookUp titleLookup) (string, error) {
+	argument = strings.Trim(argument, "\r\ufeff") // From a list that was saved on Windows.
 	decodedPath, err := segment.DecodeTitleID(argument)
 	if p.areIDs {
 		return argument, err
@@ -88,12 +90,18 @@ func newStoreLookup(ctx context.Context, store *admin.Client) titleLookup {
 }
 
 // newClusterLookup searches the store and the source, because a title can be absent from either.
-// command is a result of withStoreClient, and only its --data-dir locates a gateway.
 func newClusterLookup(command *cobra.Command, store *admin.Client) titleLookup {
 	return func(id string) (bool, error) {
 		if isStored, err := newStoreLookup(command.Context(), store)(id); isStored || err != nil {
 			return isStored, err
 		}
+		return newLocalSourceLookup(command)(id)
+	}
+}
+
+// newLocalSourceLookup is for a command of withStoreClient, of whose flags only --data-dir locates a gateway.
+func newLocalSourceLookup(command *cobra.Command) titleLookup {
+	return func(id string) (bool, error) {
 		if addresses, _ := command.Flags().GetStringSlice("stores"); len(addresses) > 0 {
 			return false, errors.New("with --stores, the source cannot be searched")
 		}

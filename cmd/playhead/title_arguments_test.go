@@ -21,7 +21,7 @@ func TestArgumentNeverSelectsAnotherTitle(t *testing.T) {
 			return slices.Contains(names, name), err
 		}
 		expected := segment.EncodeTitleID(names[0])
-		for _, argument := range []string{names[0], expected} {
+		for _, argument := range []string{names[0], expected, "\ufeff" + names[0] + "\r"} {
 			if id, err := new(titleParser).parseTitle(argument, lookUp); err == nil || len(names) == 1 {
 				require.Equal(t, expected, id)
 			}
