@@ -28,7 +28,7 @@ func fetchOriginal(t *testing.T, gatewayURL, id string) (bodies [][]byte) {
 	title, err := gateway.GetTitle(t.Context(), id)
 	require.NoError(t, err)
 	require.NotNil(t, title.Original, id)
-	for _, track := range []client.Track{title.Original.Track, title.Original.AudioTracks[0]} {
+	for _, track := range append([]client.Track{title.Original.Track}, title.Original.AudioTracks...) {
 		for index := track.SegmentCount - 1; index >= 0; index-- {
 			fetched, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: track.FormatSegmentURL(index)})
 			require.NoError(t, err)

@@ -51,15 +51,21 @@ func formatDigest(body []byte) string { return fmt.Sprintf("%x", sha256.Sum256(b
 type fixtureWriter struct {
 	*testing.T
 	releaseFixture
-	program string
+	program        string
+	playsOriginals bool
+}
+
+func newFixtureWriter(t *testing.T, program string) *fixtureWriter {
+	w := &fixtureWriter{T: t, program: program, releaseFixture: releaseFixture{directory: t.TempDir(), Digests: map[string]string{}}}
+	require.NoError(t, os.Mkdir(w.getPath("archive"), 0o700))
+	runProgram(t, program, "keygen", w.getPath("source.key"))
+	return w
 }
 
 // writeReleaseFixture replaces the archive at path. Its store has grown, has two
 // segment keys, and was killed at the end, so opening it replays its logs.
 func writeReleaseFixture(t *testing.T, program, path string) {
-	w := &fixtureWriter{T: t, program: program, releaseFixture: releaseFixture{directory: t.TempDir(), Digests: map[string]string{}}}
-	require.NoError(t, os.Mkdir(w.getPath("archive"), 0o700))
-	runProgram(t, program, "keygen", w.getPath("source.key"))
+	w := newFixtureWriter(t, program)
 	names := []string{"noisy.mp4", "sealed.mp4.age", "clear.mkv", "chunked.playhead", "clear-too.ts", "purged.mp4", "replaced.mp4"}
 	for number, name := range names {
 		w.writeTitle(name, number)
@@ -95,7 +101,11 @@ func writeReleaseFixture(t *testing.T, program, path string) {
 		require.NoError(t, cluster.StopNode(t.Context(), store.Name, syscall.SIGKILL))
 	}
 	require.NoError(t, cluster.Stop())
+	w.writeArchive(path)
+}
 
+func (w *fixtureWriter) writeArchive(path string) {
+	t := w.T
 	encoded, err := json.MarshalIndent(w.releaseFixture, "", " ")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(w.getPath("expected.json"), encoded, 0o600))
@@ -137,7 +147,11 @@ func (w *fixtureWriter) sealFile(path, name string, arguments ...string) {
 func (w *fixtureWriter) playTitle(cluster *localcluster.Cluster, name string, digests map[string]string) *client.Title {
 	title, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetTitle(w.Context(), name)
 	require.NoError(w, err)
-	for _, track := range slices.Concat(title.Renditions, title.AudioTracks, title.SubtitleTracks) {
+	tracks := slices.Concat(title.Renditions, title.AudioTracks, title.SubtitleTracks)
+	if w.playsOriginals && title.Original != nil {
+		tracks = append(append(tracks, title.Original.Track), title.Original.AudioTracks...)
+	}
+	for _, track := range tracks {
 		urls := []string{track.InitURL}
 		for index := range storedSegmentCount {
 			urls = append(urls, track.FormatSegmentURL(index))

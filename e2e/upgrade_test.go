@@ -18,18 +18,14 @@ import (
 
 const releaseFixturePath = "testdata/release-3212737.tar.xz"
 
-var releasedProgram = flag.String("released-program", "", "path of a released playhead, with which to rewrite its fixture")
+var releasedProgram = flag.String("released-program", "", "released playhead with which the selected test rewrites its fixture")
 
 func TestReleasedDataDirectoryOpensUnchanged(t *testing.T) {
 	t.Parallel()
 	if *releasedProgram != "" {
 		writeReleaseFixture(t, *releasedProgram, releaseFixturePath)
 	}
-	fixture := &releaseFixture{directory: t.TempDir()}
-	runProgram(t, "tar", "-xJf", releaseFixturePath, "-C", fixture.directory)
-	encoded, err := os.ReadFile(fixture.getPath("expected.json"))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(encoded, fixture))
+	fixture := extractFixture(t, releaseFixturePath)
 
 	cluster := startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...)
 	fixture.requireSameResponses(t, cluster)
@@ -42,6 +38,15 @@ func TestReleasedDataDirectoryOpensUnchanged(t *testing.T) {
 
 	// The second start reads whatever the first has migrated.
 	fixture.requireSameResponses(t, startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...))
+}
+
+func extractFixture(t *testing.T, path string) *releaseFixture {
+	fixture := &releaseFixture{directory: t.TempDir()}
+	runProgram(t, "tar", "-xJf", path, "-C", fixture.directory)
+	encoded, err := os.ReadFile(fixture.getPath("expected.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, fixture))
+	return fixture
 }
 
 func (f *releaseFixture) requireSameResponses(t *testing.T, cluster *localcluster.Cluster) {

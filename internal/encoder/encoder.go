@@ -34,6 +34,13 @@ type Probe struct {
 	Manifest *segment.Manifest
 	// IndexPages are published under segment.TrackSourceIndex before the manifest.
 	IndexPages [][]byte
+	// HasStaleSidecars means that a review has kept stored subtitle tracks, which differ from those of the current sidecars.
+	HasStaleSidecars bool
+}
+
+// LoadIndexPage is Job.LoadIndexPage for a probe that is not published.
+func (p Probe) LoadIndexPage(_ context.Context, page uint32) ([]byte, error) {
+	return p.IndexPages[page], nil
 }
 
 // Job is a run of consecutive segments of one track.

@@ -27,8 +27,8 @@ type Manifest struct {
 	Origin Origin `json:"origin,omitzero"`
 	// ReviewIndex is the manifest's index in TrackManifest. It is set by the worker.
 	ReviewIndex uint32 `json:"review_index,omitempty"`
-	// IsOutdated means that the manifest was stored with an earlier ProbeRevision.
-	IsOutdated bool `json:"-"`
+	// RevisionLag is ProbeRevision less the revision with which the manifest was stored.
+	RevisionLag int `json:"-"`
 	// EncoderData is private to the encoder that probed the title.
 	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
 }
@@ -130,6 +130,6 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	if stored.Format != manifestFormat {
 		return nil, fmt.Errorf("title manifest has format %d, expected %d", stored.Format, manifestFormat)
 	}
-	stored.IsOutdated = stored.ProbeRevision < ProbeRevision
+	stored.RevisionLag = ProbeRevision - stored.ProbeRevision
 	return &stored.Manifest, nil
 }

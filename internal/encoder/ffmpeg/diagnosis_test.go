@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/renameio/v2"
@@ -108,4 +109,20 @@ func TestTitleDataOfAnotherReleaseIsProbedAgain(t *testing.T) {
 	title.Manifest.Duration /= 2
 	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
 	require.ErrorIs(t, err, segment.ErrSuperseded)
+}
+
+func TestErrorsOfAnEncryptedTitleQuoteNoSourceText(t *testing.T) {
+	t.Parallel()
+	// ffmpeg logs the MIME type of a FLAC picture, and then fails on the truncated block after it.
+	const headerBytes, pictureBlock = 42, "\x06\x00\x00\x30\x00\x00\x00\x03\x00\x00\x00\x06secret"
+	data := slices.Concat(generateFile(t, "flac", "-f lavfi -i sine=d=1")[:headerBytes],
+		[]byte(pictureBlock), make([]byte, 34), []byte{4, 0, 1, 0, 0})
+	for _, isEncrypted := range []bool{false, true} {
+		title := newTestTitle(t, data)
+		title.file.isEncrypted = isEncrypted
+		_, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+		require.Equal(t, problem.UnsupportedMedia, problem.GetCode(err))
+		isQuoted := !isEncrypted && !title.encoder.runner.IsFFmpeg6OrLater()
+		require.Equal(t, isQuoted, strings.Contains(err.Error()+title.warnings.String(), "secret"), err)
+	}
 }

@@ -70,6 +70,7 @@ func New(config Config) (*Encoder, error) {
 
 // Encode implements encoder.Encoder.
 func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {
+	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
 	return e.runDiagnosed(ctx, func() error {
 		return e.encodeJob(ctx, job, func(index uint32, data []byte) error {
 			job.Segments.Start = index + 1
@@ -80,6 +81,7 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 
 // Probe implements encoder.Encoder.
 func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (result encoder.Probe, err error) {
+	ctx = process.MarkConfidential(ctx, file.IsEncrypted())
 	err = e.runDiagnosed(ctx, func() error {
 		result, err = e.probeFile(ctx, title, file)
 		return err
@@ -127,7 +129,7 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 		}
 		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
 	case segment.KindAudio:
-		return transcode.EncodeAudio(ctx, job, r.data.Description.ListAudioTracks()[job.Track.Ordinal()])
+		return r.encodeAudio(ctx, job)
 	default:
 		return r.encodeSubtitles(ctx, job)
 	}

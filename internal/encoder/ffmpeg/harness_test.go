@@ -55,9 +55,10 @@ func writeTemporaryFile(t testing.TB, name string, data []byte) string {
 
 // memoryFile implements source.File.
 type memoryFile struct {
-	data      []byte
-	sidecars  []source.Sidecar
-	readBytes atomic.Int64
+	data        []byte
+	sidecars    []source.Sidecar
+	isEncrypted bool
+	readBytes   atomic.Int64
 	// fault, if set, fails the reads that include the middle byte.
 	fault atomic.Pointer[error]
 }
@@ -71,7 +72,7 @@ func (f *memoryFile) ReadAt(_ context.Context, buffer []byte, offset int64) (int
 }
 
 func (f *memoryFile) Size() int64       { return int64(len(f.data)) }
-func (f *memoryFile) IsEncrypted() bool { return false }
+func (f *memoryFile) IsEncrypted() bool { return f.isEncrypted }
 func (f *memoryFile) Close() error      { return nil }
 
 func (f *memoryFile) ReadSidecars(context.Context) ([]source.Sidecar, error) { return f.sidecars, nil }
@@ -108,7 +109,7 @@ func (title *testTitle) newJob(track segment.Track, start, end uint32) encoder.J
 	return encoder.Job{
 		Manifest: title.Manifest, File: title.file, Track: track, Segments: segment.Range{Start: start, End: end},
 		Threads:       cmp.Or(title.threadCount, 1+int(start%2)),
-		LoadIndexPage: func(_ context.Context, page uint32) ([]byte, error) { return title.IndexPages[page], nil },
+		LoadIndexPage: title.LoadIndexPage,
 	}
 }
 

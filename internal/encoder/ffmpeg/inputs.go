@@ -1,11 +1,13 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -19,10 +21,17 @@ import (
 
 // tryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
 func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attempt func(input.Input) error) (err error) {
+	repaired, err := r.repairAudio(ctx, window)
+	if repaired != nil {
+		err = attempt(*repaired)
+	}
+	if (repaired != nil || err != nil) && !isDecodingFailure(err) {
+		return err
+	}
 	if buildInput := r.selectDemultiplexer(window); buildInput != nil {
 		var in input.Input
 		if in, err = buildInput(window); err == nil {
-			err = attempt(r.addDecoderOptions(in, window))
+			err = r.attemptInput(in, window, attempt)
 		}
 		if !isDecodingFailure(err) {
 			return err
@@ -30,12 +39,31 @@ func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attemp
 		r.logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
 	}
 	for _, in := range r.listSeekingInputs(window) {
-		if err = attempt(r.addDecoderOptions(in, window)); !isDecodingFailure(err) {
+		if err = r.attemptInput(in, window, attempt); !isDecodingFailure(err) {
 			return err
 		}
 		r.logger.DebugContext(ctx, "seek did not yield the segment", "error", err)
 	}
 	return err
+}
+
+// matrixRemovers holds, by codec, the bitstream filter that declares the colour matrix unknown.
+var matrixRemovers = map[string]string{
+	"h264": "h264_metadata=matrix_coefficients=2", "hevc": "hevc_metadata=matrix_coefficients=2",
+	"av1": "av1_metadata=matrix_coefficients=2", "mpeg2video": "mpeg2_metadata=matrix_coefficients=2",
+	"vp9": "vp9_metadata=color_space=unknown", "prores": "prores_metadata=colorspace=bt709",
+}
+
+// attemptInput repeats attempt if ffmpeg 7 or later has rejected the reserved matrix 3, which it does before any filter.
+func (r *titleReader) attemptInput(in input.Input, window input.Window, attempt func(input.Input) error) error {
+	in = r.addDecoderOptions(in, window)
+	err := attempt(in)
+	if exit, hasExited := errors.AsType[*process.ExitError](err); !hasExited || !strings.Contains(exit.Log, "Invalid color space") {
+		return err
+	}
+	options := []string{"-colorspace", "unknown", "-bsf:v", cmp.Or(matrixRemovers[window.Stream.Codec], "null")}
+	in.Command.Arguments, in.Command.IsRecurring = append(options, in.Command.Arguments...), false
+	return attempt(in)
 }
 
 // selectDemultiplexer returns nil if only ffmpeg can find the packets of window.

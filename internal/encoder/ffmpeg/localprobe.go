@@ -44,6 +44,6 @@ func (e *Encoder) openByProbing(ctx context.Context, job encoder.Job) (*titleRea
 	}
 	job.Manifest = new(*job.Manifest)
 	job.Manifest.EncoderData = local.Manifest.EncoderData
-	job.LoadIndexPage = func(_ context.Context, page uint32) ([]byte, error) { return local.IndexPages[page], nil }
+	job.LoadIndexPage = local.LoadIndexPage
 	return openTitle(ctx, job, e.logger)
 }

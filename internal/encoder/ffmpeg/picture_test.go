@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -109,5 +110,14 @@ func TestResizingKeepsColorAndRange(t *testing.T) {
 			pixels := runFFmpeg(t, title.encodeTrack(t, track.Track, 1), "-i - -vf crop=2:2 -f rawvideo -")
 			require.InDeltaSlice(t, expectedPixel, pixels[len(pixels)-3:], 2, "%s range, %s", colorRange, track.Track)
 		}
+	}
+}
+
+func TestVideoWithAnUnusualMatrixPlays(t *testing.T) {
+	t.Parallel()
+	for _, matrix := range []int{3, 8, 10, 200} {
+		options := fmt.Sprint(h264Options, "-an -frames:v 4 -bsf:v h264_metadata=matrix_coefficients=", matrix)
+		title := probeTitle(t, signal{extension: "mp4", options: options}.generateSource(t))
+		require.Equal(t, []int{0, 1, 2, 3}, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)), matrix)
 	}
 }

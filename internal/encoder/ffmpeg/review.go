@@ -1,9 +1,11 @@
 package ffmpeg
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +15,6 @@ import (
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/source"
 )
 
 // maxDurationChange is the largest difference between two probes' durations that is no defect.
@@ -28,18 +29,20 @@ type review struct {
 	encodeFirstTrack func(context.Context) error
 }
 
-// defectChecks return the result of newDefect if segments made from the stored probe are wrong.
-// Each runs only if those before it found nothing, so both probes have the same streams after the first.
-var defectChecks = []func(*review, context.Context) error{
-	(*review).compareStreams,
-	(*review).compareTracks,
-	(*review).checkAudio,
-	(*review).checkMatroskaSubtitles,
-	(*review).compareVideo,
-	(*review).checkLastGOPs,
-	(*review).checkHEVCSeeks,
-	(*review).checkZeroRuns,
-	(*review).checkKeyframes,
+// defectChecks return the result of newDefect if segments made from the stored probe are wrong. They are indexed by the
+// last probe revision that they apply to. The last ones run first, and each runs only if those before it found nothing,
+// so both probes have the same streams after compareStreams.
+var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error{
+	0: {
+		(*review).checkAudio,
+		(*review).checkMatroskaSubtitles,
+		(*review).compareVideo,
+		(*review).checkLastGOPs,
+		(*review).checkHEVCSeeks,
+		(*review).checkZeroRuns,
+		(*review).checkKeyframes,
+	},
+	1: {(*review).compareStreams, (*review).compareTracks, (*review).checkParameterSets, (*review).compareCopiedTracks},
 }
 
 func newDefect(format string, arguments ...any) error {
@@ -48,7 +51,11 @@ func newDefect(format string, arguments ...any) error {
 
 // Review implements encoder.Reviewer.
 func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
-	result, err := e.Probe(ctx, job.Title, fileWithoutSidecars{job.File})
+	prober := *e
+	if len(job.Manifest.Original.Tracks) > 0 {
+		prober.originalMaxBitsPerSecond = math.MaxInt32 // The limit applies only to titles that have no original yet.
+	}
+	result, err := prober.Probe(ctx, job.Title, job.File)
 	if problem.GetCode(err) == problem.UnsupportedMedia {
 		return result, newDefect("%v", err)
 	} else if err != nil {
@@ -59,7 +66,7 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, e
 		return result, err
 	}
 	job.Manifest = result.Manifest
-	job.LoadIndexPage = func(_ context.Context, page uint32) ([]byte, error) { return result.IndexPages[page], nil }
+	job.LoadIndexPage = result.LoadIndexPage
 	if r.current, err = openTitle(ctx, job, e.logger); err != nil {
 		return result, err
 	}
@@ -67,19 +74,17 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, e
 	r.encodeFirstTrack = func(ctx context.Context) error {
 		return e.encodeJob(ctx, job, func(uint32, []byte) error { return nil })
 	}
-	for _, check := range defectChecks {
-		if err := check(r, ctx); err != nil {
-			return result, err
+	for _, checks := range slices.Backward(defectChecks[r.storedManifest.GetProbeRevision():]) {
+		for _, check := range checks {
+			if err := check(r, ctx); err != nil {
+				return result, err
+			}
 		}
 	}
 	r.keepStoredFormat()
-	err = r.keepStoredSidecars((*container.Pages)(&result.IndexPages))
+	result.HasStaleSidecars, err = r.keepStoredSidecars((*container.Pages)(&result.IndexPages))
 	return result, err
 }
-
-type fileWithoutSidecars struct{ source.File }
-
-func (fileWithoutSidecars) ReadSidecars(context.Context) ([]source.Sidecar, error) { return nil, nil }
 
 func (r *review) compareStreams(context.Context) error {
 	stored, current := r.stored.data.Description, r.current.data.Description
@@ -112,8 +117,8 @@ func (r *review) compareTracks(context.Context) error {
 // keepStoredFormat copies what the stored segments depend on, such as the use of B-frames, to the current manifest.
 func (r *review) keepStoredFormat() {
 	r.currentManifest.Duration = r.storedManifest.Duration
-	// The stored segments lack the keyframes at which aligned renditions are cut.
-	r.currentManifest.Original.HasAlignedRenditions = false
+	// Otherwise the stored segments lack the keyframes at which aligned renditions are cut.
+	r.currentManifest.Original.HasAlignedRenditions = r.storedManifest.Original.HasAlignedRenditions
 	for _, storedTrack := range r.storedManifest.Tracks {
 		if track := r.currentManifest.FindTrack(storedTrack.Track); track != nil {
 			track.Codec, track.InitSegment = storedTrack.Codec, storedTrack.InitSegment
@@ -121,18 +126,28 @@ func (r *review) keepStoredFormat() {
 	}
 }
 
-// keepStoredSidecars gives the current probe, which has pages, the sidecar tracks of the stored one.
-// The files can have changed since then, and all segments of a track must come from the same text.
-func (r *review) keepStoredSidecars(pages *container.Pages) (err error) {
-	storedPages, storedTracks := r.stored.data.SidecarPages, r.storedManifest.Tracks
-	for _, number := range storedPages {
+// keepStoredSidecars gives the current probe, which has pages, the sidecar tracks of the stored one if their cues differ.
+// The files or the parser can have changed, and all segments of a track must come from the same cues.
+func (r *review) keepStoredSidecars(pages *container.Pages) (isStale bool, err error) {
+	var storedCues [][]byte
+	for _, number := range r.stored.data.SidecarPages {
 		page, err := r.stored.loadPage(number)
 		if err != nil {
-			return err
+			return false, err
 		}
-		r.current.data.SidecarPages = append(r.current.data.SidecarPages, pages.AddPages(page))
+		storedCues = append(storedCues, page)
 	}
-	r.currentManifest.Tracks = append(r.currentManifest.Tracks, storedTracks[len(storedTracks)-len(storedPages):]...)
-	r.currentManifest.EncoderData, err = json.Marshal(r.current.data)
-	return err
+	current, hasSameCues := &r.current.data, func(cues []byte, number uint32) bool { return bytes.Equal(cues, (*pages)[number]) }
+	if slices.EqualFunc(storedCues, current.SidecarPages, hasSameCues) {
+		return false, nil
+	}
+	storedTracks, tracks := r.storedManifest.Tracks, r.currentManifest.Tracks
+	r.currentManifest.Tracks = slices.Concat(
+		tracks[:len(tracks)-len(current.SidecarPages)], storedTracks[len(storedTracks)-len(storedCues):])
+	current.SidecarPages = nil
+	for _, cues := range storedCues {
+		current.SidecarPages = append(current.SidecarPages, pages.AddPages(cues))
+	}
+	r.currentManifest.EncoderData, err = json.Marshal(current)
+	return true, err
 }

@@ -5,9 +5,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
+
+// reviewOldestProbe reviews the title as if its manifest had probe revision 0.
+func (title *testTitle) reviewOldestProbe(t *testing.T) (encoder.Probe, error) {
+	title.Manifest.RevisionLag = segment.ProbeRevision
+	return title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+}
 
 func TestReviewFindsVideoDefects(t *testing.T) {
 	t.Parallel()
@@ -37,7 +44,7 @@ func TestReviewFindsVideoDefects(t *testing.T) {
 			if cause == "repeated a frame" && title.encoder.runner.IsFFmpeg6OrLater() {
 				t.Skip("only ffmpeg 5 is known to drop these frames")
 			}
-			_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+			_, err := title.reviewOldestProbe(t)
 			require.ErrorIs(t, err, segment.ErrSuperseded)
 			require.ErrorContains(t, err, cause)
 		})
@@ -56,7 +63,7 @@ func TestReviewFindsChangedTracks(t *testing.T) {
 	} {
 		title := probeTitle(t, data)
 		editProbe(title)
-		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		_, err := title.reviewOldestProbe(t)
 		require.ErrorIs(t, err, segment.ErrSuperseded)
 		require.ErrorContains(t, err, cause)
 	}
@@ -74,7 +81,7 @@ func TestReviewKeepsTheTracksOfACorrectTitle(t *testing.T) {
 		storedCues, err := title.encodeRun(t, subtitleTrack, 0, 2)
 		require.NoError(t, err)
 		title.encoder.usesBFrames, title.file.sidecars = true, nil
-		title.Probe, err = title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		title.Probe, err = title.reviewOldestProbe(t)
 		require.NoError(t, err, name)
 		require.Equal(t, stored.Tracks, title.Manifest.Tracks)
 		cues, err := title.encodeRun(t, subtitleTrack, 0, 2)

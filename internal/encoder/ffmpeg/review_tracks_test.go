@@ -1,13 +1,11 @@
 package ffmpeg
 
 import (
-	"context"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -26,10 +24,7 @@ func TestReviewFindsWrongAudioAndSubtitles(t *testing.T) {
 	} {
 		title := probeTitle(t, data)
 		title.Manifest.EncoderData = regexp.MustCompile(`,"Gains":.*?\]\]`).ReplaceAll(title.Manifest.EncoderData, nil)
-		_, err := title.encoder.Review(t.Context(), encoder.Job{
-			Manifest: title.Manifest, File: title.file,
-			LoadIndexPage: func(_ context.Context, page uint32) ([]byte, error) { return title.IndexPages[page], nil },
-		})
+		_, err := title.reviewOldestProbe(t)
 		if expected == "" {
 			require.NoError(t, err)
 			continue

@@ -39,6 +39,13 @@ func (r *review) compareVideo(context.Context) error {
 	}
 }
 
+func (r *review) checkParameterSets(context.Context) error {
+	if video := r.current.data.Description.Video; video != nil && video.HasInheritedParameterSets {
+		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
+	}
+	return nil
+}
+
 // checkFirstGOP finds segments that were one frame early. If a segment was decoded from
 // the start of the stream, its start time was rounded to microseconds, and then down to a frame.
 func (r *review) checkFirstGOP(video *probe.Video) error {

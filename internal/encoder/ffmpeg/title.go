@@ -51,6 +51,8 @@ type titleReader struct {
 	source   *io.SectionReader
 	loadPage container.PageLoader
 	logger   *slog.Logger
+	// runner is set by adaptToRunner.
+	runner *process.Runner
 	// freezesAspectRatio means that ffmpeg gives every frame the pixel aspect ratio that its stream analysis has found.
 	freezesAspectRatio bool
 }
@@ -73,6 +75,7 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 
 // adaptToRunner prepares for the ways in which newer versions of ffmpeg differ.
 func (r *titleReader) adaptToRunner(runner *process.Runner) {
+	r.runner = runner
 	if r.freezesAspectRatio = runner.IsFFmpeg6OrLater(); r.freezesAspectRatio && r.data.Description.Format == probe.FormatMPEGVideo {
 		video := r.data.Description.Video // A seek would restart the timestamps at 0.
 		video.UntimedFrameCount = int((video.End - video.Start) / video.SourceFrameDuration)

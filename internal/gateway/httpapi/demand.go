@@ -44,7 +44,9 @@ func (s *server) putDemand(c *call) error {
 		return err
 	}
 	for _, track := range tracks {
-		if !track.IsCopied() {
+		if manifest.FindTrack(track).Version != 0 {
+			statement.SubtitleTracks, statement.SubtitleVersion = []segment.Track{track}, manifest.SubtitleVersion
+		} else if !track.IsCopied() {
 			statement.Tracks = append(statement.Tracks, track.ToEncoded())
 		}
 	}
@@ -179,10 +181,7 @@ func selectTracks(document *client.Demand, manifest *segment.Manifest) ([]segmen
 		if err != nil || track.Kind() != selection.kind || manifest.FindTrack(track) == nil {
 			return nil, problem.Errorf(codeInvalidDemand, "title %q has no %s %.40q", document.Title, selection.field, selection.name)
 		}
-		// Demand covers one version, so only its requests demand a track of another.
-		if manifest.FindTrack(track).Version == 0 {
-			tracks = append(tracks, track)
-		}
+		tracks = append(tracks, track)
 	}
 	return tracks, nil
 }
@@ -191,7 +190,7 @@ func selectTracks(document *client.Demand, manifest *segment.Manifest) ([]segmen
 func (s *server) findReadyEnd(
 	title segment.TitleRef, manifest *segment.Manifest, track *segment.TrackInfo, position time.Duration,
 ) time.Duration {
-	readiness, timeline := s.View.AcquireTitle(title.ID, title.TitleVersion), manifest.GetTimeline(track)
+	readiness, timeline := s.View.AcquireTitle(title.ID, track.GetKey(title.TitleVersion, 0).Title), manifest.GetTimeline(track)
 	defer readiness.Release()
 	index := timeline.FindIndex(position)
 	if track.Track.IsAligned() {

@@ -28,7 +28,8 @@ func TestReviewReplacesAnOutdatedManifest(t *testing.T) {
 		h.publishOutdatedManifest()
 		require.Equal(h, "init", h.sendGet(formatTrackURL(film, "init.mp4")).Body.String())
 		waitForResponse := h.startHeldGet(filmURL)
-		require.Equal(h, []demand.Window{newWindow(demand.Soon, 1, 2)}, h.requireOneDemand().Windows)
+		require.Equal(h, []demand.Window{newWindow(demand.Soon, segment.ProbeRevision, segment.ProbeRevision+1)},
+			h.requireOneDemand().Windows)
 		encoded, err := segment.EncodeManifest(filmManifest)
 		require.NoError(h, err)
 		h.store.publishObject(film.GetReviewKey(), encoded, false)

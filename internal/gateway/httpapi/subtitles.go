@@ -28,9 +28,24 @@ func (s *server) resolveAllTracks(c *call) (segment.TitleRef, titles.Manifest, e
 // updateSubtitles returns manifest with the subtitle tracks of the last known sidecars. It
 // keeps the old tracks if the new ones are not probed in time, so that the video plays.
 func (s *server) updateSubtitles(c *call, title segment.TitleRef, manifest titles.Manifest) titles.Manifest {
+	subtitles, replacement := s.findSubtitleManifest(c, title, manifest)
+	if subtitles != title && replacement.IsOutdated() {
+		s.waitForReview(c, subtitles)
+		subtitles, replacement = s.findSubtitleManifest(c, title, manifest)
+	}
+	if subtitles == title {
+		return manifest
+	}
+	return manifest.ReplaceSubtitles(subtitles, replacement)
+}
+
+// findSubtitleManifest returns title and manifest unless another version has the current subtitle tracks.
+func (s *server) findSubtitleManifest(
+	c *call, title segment.TitleRef, manifest titles.Manifest,
+) (segment.TitleRef, titles.Manifest) {
 	subtitles, err := s.Titles.FindSubtitleVersion(c.getContext(), title, manifest)
 	if err != nil || subtitles == title {
-		return manifest
+		return title, manifest
 	}
 	ctx, cancel := context.WithTimeout(c.getContext(), subtitleProbeTimeout)
 	defer cancel()
@@ -46,7 +61,7 @@ func (s *server) updateSubtitles(c *call, title segment.TitleRef, manifest title
 		s.Titles.InvalidateRevision(c.titleID)
 	}
 	if err != nil {
-		return manifest
+		return title, manifest
 	}
-	return manifest.ReplaceSubtitles(subtitles.Version, replacement)
+	return subtitles, replacement
 }

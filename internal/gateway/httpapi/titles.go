@@ -122,15 +122,19 @@ func describeTrack(title segment.TitleRef, manifest *segment.Manifest, info *seg
 // resolveCurrentVersion returns the current version of the call's title, and has it probed or reviewed if necessary.
 func (s *server) resolveCurrentVersion(c *call) (segment.TitleRef, titles.Manifest, error) {
 	title, manifest, err := s.findProbedVersion(c)
-	if err != nil || !manifest.IsOutdated {
+	if err != nil || !manifest.IsOutdated() {
 		return title, manifest, err
 	}
+	s.waitForReview(c, title)
+	return s.findProbedVersion(c)
+}
+
+func (s *server) waitForReview(c *call, title segment.TitleRef) {
 	s.Titles.WaitForReview(c.getContext(), title, func(key segment.Key) func() {
 		// After an upgrade every title in use needs a review, which must not delay must segments.
 		const lead = 2 * demand.MustHorizon
 		return s.Sessions.StateDemand(viewer.BuildRequestDemand(viewer.Title{TitleRef: title}, key, 0, demand.Soon, lead))
 	})
-	return s.findProbedVersion(c)
 }
 
 func (s *server) findProbedVersion(c *call) (title segment.TitleRef, manifest titles.Manifest, err error) {

@@ -60,12 +60,12 @@ func (r *Resolver) findStoredSubtitleVersion(ctx context.Context, title segment.
 }
 
 // ReplaceSubtitles returns m with the subtitle tracks and the warnings of replacement, the manifest of version.
-func (m Manifest) ReplaceSubtitles(version segment.Version, replacement Manifest) Manifest {
+func (m Manifest) ReplaceSubtitles(version segment.TitleRef, replacement Manifest) Manifest {
 	isSubtitles := func(track segment.TrackInfo) bool { return track.Track.Kind() == segment.KindSubtitles }
-	m.Manifest = new(*m.Manifest)
+	m.Manifest, m.SubtitleVersion = new(*m.Manifest), &version
 	m.Tracks, m.Warnings = slices.DeleteFunc(slices.Clone(m.Tracks), isSubtitles), replacement.Warnings
 	for _, track := range replacement.Tracks {
-		if track.Version = version; isSubtitles(track) {
+		if track.Version = version.Version; isSubtitles(track) {
 			m.Tracks = append(m.Tracks, track)
 		}
 	}

@@ -22,7 +22,9 @@ const manifestCacheBytes = 64 << 20
 // Manifest is a read-only manifest, and whether its title is encrypted.
 type Manifest struct {
 	*segment.Manifest
-	IsSealed        bool
+	IsSealed bool
+	// SubtitleVersion is set by ReplaceSubtitles.
+	SubtitleVersion *segment.TitleRef
 	storedBytes     int
 	sidecarRevision string
 }
@@ -133,9 +135,9 @@ func (r *Resolver) GetManifest(
 		manifest, err := r.describer.Describe(name)
 		return Manifest{Manifest: manifest}, err
 	}
-	key := version.Key(segment.TrackManifest, 0)
-	if title.IsReady(segment.TrackManifest, segment.ProbeRevision) {
-		key = version.GetReviewKey()
+	key := version.GetReviewKey()
+	for key.Index > 0 && !title.IsReady(key.Track, key.Index) {
+		key.Index--
 	}
 	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && title.IsReady(key.Track, key.Index) {
 		return manifest, nil

@@ -17,9 +17,12 @@ type Interval struct {
 
 // Statement is the demand that a client states through the API.
 type Statement struct {
-	Title    Title
-	Tracks   []segment.Track
-	Position time.Duration
+	Title  Title
+	Tracks []segment.Track
+	// SubtitleTracks belong to SubtitleVersion, which replaces the subtitles of Title after its sidecars have changed.
+	SubtitleTracks  []segment.Track
+	SubtitleVersion *segment.TitleRef
+	Position        time.Duration
 	// Rate is zero for a pause. Rates above MaxRate count as MaxRate.
 	Rate float64
 	// Intervals is nil for the default windows.
@@ -93,6 +96,14 @@ func (v *Viewer) buildStatedDemand(now time.Duration) demand.Demand {
 	}
 	stated := v.stated.buildDemand(v.stated.updatedAt, v.statement.Title, v.statement.Tracks, v.stated.position, windows)
 	stated.Age = now - v.stated.updatedAt
+	return stated
+}
+
+// buildSubtitleDemand returns the demand for Statement.SubtitleTracks that accompanies stated.
+func (v *Viewer) buildSubtitleDemand(stated demand.Demand) demand.Demand {
+	if stated.Tracks = v.statement.SubtitleTracks; len(stated.Tracks) > 0 {
+		stated.Title = *v.statement.SubtitleVersion
+	}
 	return stated
 }
 

@@ -20,13 +20,14 @@ const (
 	// UpdateInterval is the period at which the owner of a Viewer calls UpdateDemand.
 	UpdateInterval = 250 * time.Millisecond
 	// IDCount is the number of consecutive demand IDs that one Viewer uses.
-	IDCount = 64
+	IDCount = 65
 )
 
 // A slot is the offset of a demand's ID from the viewer's first ID.
 const (
 	statementSlot     = 0
-	firstEstimateSlot = 1
+	subtitleSlot      = 1
+	firstEstimateSlot = 2
 	estimateCount     = 3 // Video, audio and subtitles.
 	firstHeldSlot     = firstEstimateSlot + estimateCount
 )
@@ -155,6 +156,9 @@ func (v *Viewer) sendIfChanged(slot int, next demand.Demand) {
 
 // sendDemand replaces the demand of slot. Demand without windows or tracks is a withdrawal.
 func (v *Viewer) sendDemand(slot int, next demand.Demand) {
+	if slot == statementSlot {
+		v.sendDemand(subtitleSlot, v.buildSubtitleDemand(next))
+	}
 	if len(next.Windows) > 0 && len(next.Tracks) > 0 {
 		if v.sent[slot] == nil {
 			v.sent[slot] = new(demand.Demand)

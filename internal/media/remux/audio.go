@@ -2,11 +2,14 @@ package remux
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -20,6 +23,8 @@ const (
 	maxJitterSamples = samplesPerFrame/2 - 1
 	// maxSampledJitter applies instead where only some frames are seen, because a shift can reveal a gap before them.
 	maxSampledJitter = 4 * time.Millisecond
+	// maxDiscontinuityCount is the number of gaps and overlaps in a copied segment. More indicate another sample rate.
+	maxDiscontinuityCount = 4
 )
 
 // silentFrames holds, by channel count, an AAC frame without scale factor bands.
@@ -30,35 +35,34 @@ var silentFrames = map[byte][]byte{1: {0, 0, 0, 0x07}, 2: {0x20, 0, 0, 0, 0, 0, 
 type audioPlan struct {
 	Phase        int64
 	ChannelCount byte
-}
-
-// audioFrame is one AAC frame of the source.
-type audioFrame struct {
-	// start is the media time in samples, less the phase.
-	start int64
-	data  []byte
+	// CodecDelay is probe.Audio.CodecDelay.
+	CodecDelay time.Duration `json:",omitempty"`
 }
 
 func getAudioFrameRate(audio *probe.Audio) segment.FrameRate {
 	return segment.FrameRate{Frames: audio.SampleRate, Seconds: samplesPerFrame}
 }
 
-// convertTime returns audioFrame.start for a source timestamp.
-func (p audioPlan) convertTime(source *Source, audio *probe.Audio, timestamp time.Duration) int64 {
-	return convertToTicks(timestamp-source.Description.Origin, audio.SampleRate) - p.Phase
+// getGridOrigin returns the container's timestamp of frame 0.
+func (p audioPlan) getGridOrigin(source *Source, audio *probe.Audio) time.Duration {
+	return source.Description.Origin + p.CodecDelay + container.Timescale(audio.SampleRate).ConvertToDuration(p.Phase)
 }
 
-// readFrames returns at least the frames that start from media time start to end.
-func (p audioPlan) readFrames(source *Source, audio *probe.Audio, start, end time.Duration) (frames []audioFrame, err error) {
-	excerpt, err := source.findExcerpt(&audio.Stream, segment.KindAudio, start, end)
-	if err != nil {
-		return nil, err
+// readFrames returns the frames with the numbers [first, end). It fails with encoder.ErrNeedsEncode if they would not play.
+func (p audioPlan) readFrames(source *Source, audio *probe.Audio, first, end int64) ([]audioframes.Frame, error) {
+	frames, err := audioframes.Stream{
+		Audio: audio, Content: source.Content, Index: source.Index, LoadPage: source.LoadPage,
+		GridOrigin: p.getGridOrigin(source, audio),
+	}.ReadFrames(first, end-1)
+	frames = slices.DeleteFunc(frames, func(frame audioframes.Frame) bool {
+		return frame.GetNumber(samplesPerFrame) < first || frame.GetNumber(samplesPerFrame) >= end
+	})
+	if count := audioframes.CountDiscontinuities(frames, samplesPerFrame); count > maxDiscontinuityCount {
+		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", encoder.ErrNeedsEncode, count, first)
 	}
-	packets, err := source.readFrames(excerpt.Samples)
-	for index, packet := range packets {
-		packetStart := p.convertTime(source, audio, excerpt.Timescale.ConvertToDuration(excerpt.Samples[index].PTS))
-		for offset, data := range packet {
-			frames = append(frames, audioFrame{start: packetStart + int64(offset)*samplesPerFrame, data: data})
+	for _, frame := range frames {
+		if audioframes.InferChannelConfiguration(frame.Data, p.ChannelCount) != p.ChannelCount {
+			return nil, newRefusal("%w: the channels change at audio frame %d", encoder.ErrNeedsEncode, frame.GetNumber(samplesPerFrame))
 		}
 	}
 	return frames, err
@@ -71,16 +75,13 @@ func (p audioPlan) readSegment(
 	rate, timescale := getAudioFrameRate(audio), container.Timescale(audio.SampleRate)
 	first, end := rate.FirstFrame(index), rate.FirstFrame(index+1)
 	end = max(min(end, rate.FindFrameFrom(titleDuration-timescale.ConvertToDuration(p.Phase))), first+1)
-	frames, err := p.readFrames(source, audio,
-		timescale.ConvertToDuration(p.Phase+(first-1)*samplesPerFrame), timescale.ConvertToDuration(p.Phase+end*samplesPerFrame))
+	frames, err := p.readFrames(source, audio, first, end)
 	if err != nil {
 		return nil, err
 	}
 	samples := make([]mp4.FullSample, end-first)
 	for _, frame := range frames {
-		if number := divideRounding(frame.start, samplesPerFrame); first <= number && number < end {
-			samples[number-first].Data = frame.data
-		}
+		samples[frame.GetNumber(samplesPerFrame)-first].Data = frame.Data
 	}
 	for offset := range samples {
 		sample := &samples[offset]

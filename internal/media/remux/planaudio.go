@@ -32,8 +32,8 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 	// A frame that starts before time 0 only by a rounding error is kept.
 	tolerance := convertToTicks(timestampTolerance, audio.SampleRate)
 	phase := (audio.FramePhase - convertToTicks(source.Description.Origin, audio.SampleRate) + tolerance) & (samplesPerFrame - 1)
-	plan := audioPlan{Phase: max(phase-tolerance, 0), ChannelCount: configuration.ChannelConfiguration}
-	if track.PeakBitsPerSecond, err = plan.surveyFrames(source, audio, titleDuration); err != nil {
+	plan := audioPlan{Phase: max(phase-tolerance, 0), ChannelCount: configuration.ChannelConfiguration, CodecDelay: audio.CodecDelay}
+	if track.PeakBitsPerSecond, err = plan.inspectFrames(source, audio, titleDuration); err != nil {
 		return track, plan, err
 	}
 	track.BitsPerSecond, track.IsMono = track.PeakBitsPerSecond, plan.ChannelCount == 1
@@ -68,35 +68,37 @@ func readAudioConfiguration(source *Source, audio *probe.Audio) (*aac.AudioSpeci
 	return configuration, nil
 }
 
-// surveyFrames returns the peak bit rate, and fails if it finds a gap. It examines
+// inspectFrames returns the peak bit rate, and fails if it finds a gap. It examines
 // all frames if the index lists them, and otherwise those in the inspected windows.
-func (p audioPlan) surveyFrames(source *Source, audio *probe.Audio, titleDuration time.Duration) (bitsPerSecond int, err error) {
+func (p audioPlan) inspectFrames(source *Source, audio *probe.Audio, titleDuration time.Duration) (bitsPerSecond int, err error) {
 	if source.Description.Format == probe.FormatMP4 {
-		survey := audioSurvey{sampleRate: audio.SampleRate, maxJitter: maxJitterSamples}
+		scanner := audioScanner{sampleRate: audio.SampleRate, maxJitter: maxJitterSamples}
+		origin := p.getGridOrigin(source, audio)
 		for packet := range source.Index.ListExtents(source.Pages, &audio.Stream, source.Content.Size()) {
-			survey.addFrame(p.convertTime(source, audio, packet.Start), int(packet.Bytes))
+			scanner.addFrame(convertToTicks(packet.Start-origin, audio.SampleRate), int(packet.Bytes))
 		}
-		return survey.getPeakBitRate(), survey.refusal
+		return scanner.getPeakBitRate(), scanner.refusal
 	}
 	windows := source.listInspectedWindows(titleDuration - maxAudioShortfall)
 	bitRates := make([]int, len(windows))
 	err = inspectConcurrently(len(windows), func(index int) error {
-		frames, err := p.readFrames(source, audio, windows[index].start, windows[index].end)
-		survey := audioSurvey{sampleRate: audio.SampleRate, maxJitter: convertToTicks(maxSampledJitter, audio.SampleRate)}
+		rate := getAudioFrameRate(audio)
+		frames, err := p.readFrames(source, audio, rate.FindFrameFrom(windows[index].start), rate.FindFrameFrom(windows[index].end))
+		scanner := audioScanner{sampleRate: audio.SampleRate, maxJitter: convertToTicks(maxSampledJitter, audio.SampleRate)}
 		for _, frame := range frames {
-			survey.addFrame(frame.start, len(frame.data))
+			scanner.addFrame(frame.Start, len(frame.Data))
 		}
-		if err == nil && p.Phase+survey.nextStart < convertToTicks(windows[index].end-maxSampledJitter, audio.SampleRate) {
+		if err == nil && p.Phase+scanner.nextStart < convertToTicks(windows[index].end-maxSampledJitter, audio.SampleRate) {
 			err = newRefusal("the audio has a gap at %s", windows[index].end)
 		}
-		bitRates[index] = survey.getPeakBitRate()
-		return cmp.Or(err, survey.refusal)
+		bitRates[index] = scanner.getPeakBitRate()
+		return cmp.Or(err, scanner.refusal)
 	})
 	return slices.Max(bitRates), err
 }
 
-// audioSurvey follows consecutive frames.
-type audioSurvey struct {
+// audioScanner follows consecutive frames.
+type audioScanner struct {
 	sampleRate, frameCount int64
 	// maxJitter and nextStart count samples.
 	maxJitter, nextStart int64
@@ -105,9 +107,9 @@ type audioSurvey struct {
 	refusal                error
 }
 
-func (s *audioSurvey) getWindowFrameCount() int64 { return max(s.sampleRate/samplesPerFrame, 1) }
+func (s *audioScanner) getWindowFrameCount() int64 { return max(s.sampleRate/samplesPerFrame, 1) }
 
-func (s *audioSurvey) addFrame(start int64, size int) {
+func (s *audioScanner) addFrame(start int64, size int) {
 	if s.frameCount == 0 {
 		s.nextStart = divideRounding(start, samplesPerFrame) * samplesPerFrame
 	}
@@ -123,6 +125,6 @@ func (s *audioSurvey) addFrame(start int64, size int) {
 	s.peakBytes = max(s.peakBytes, s.windowBytes)
 }
 
-func (s *audioSurvey) getPeakBitRate() int {
+func (s *audioScanner) getPeakBitRate() int {
 	return int(8 * int64(s.peakBytes) * s.sampleRate / (samplesPerFrame * min(max(s.frameCount, 1), s.getWindowFrameCount())))
 }

@@ -40,7 +40,8 @@ func newFixedSource(packet []byte, milliseconds ...int64) *Source {
 	return &Source{
 		Content: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), Index: index,
 		Description: &probe.Description{
-			Video: &probe.Video{Stream: probe.Stream{End: 2300 * time.Millisecond}}, Audio: []*probe.Audio{{SampleRate: 44100}},
+			Video: &probe.Video{Stream: probe.Stream{End: 2300 * time.Millisecond}},
+			Audio: []*probe.Audio{{SampleRate: 44100, FrameStep: samplesPerFrame}},
 		},
 	}
 }
@@ -61,9 +62,9 @@ func TestSegmentBytesNeverChange(t *testing.T) {
 	require.Equal(t, "dd39ccc0382edb0cd8e6cf13a32d518712bf94ae4cb9d467bea94b317bdbda7d", segment.ComputeDigest(video).String())
 
 	track := &segment.TrackInfo{Track: segment.NewTrack(segment.KindAudio, 0).ToCopied()}
-	audio, err := fixedPlan.BuildSegment(newFixedSource(nil, 1997, 2020, 2044, 2113), fixedManifest, track, 1)
+	audio, err := fixedPlan.BuildSegment(newFixedSource([]byte{0x21}, 1997, 2020, 2044, 2113), fixedManifest, track, 1)
 	require.NoError(t, err)
-	require.Equal(t, "4685e0ae8485f0622d4283ae07ae4af50090b7be394a61ad31b2a271f354a057", segment.ComputeDigest(audio).String())
+	require.Equal(t, "c8fb0a2eefc3fac63f94d3651c74f60cb17fede9fc6cedb3b97abf7d2e3720ef", segment.ComputeDigest(audio).String())
 
 	track = &segment.TrackInfo{FrameRate: segment.FrameRate{Frames: 3, Seconds: 1}, Starts: segment.StartTimes{0, time.Second}}
 	aligned, err := fragment.NewCut(fixedManifest, track, 1).Join([][]byte{video, video})

@@ -3,6 +3,7 @@ package subtitles
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,7 +14,8 @@ import (
 var (
 	eventsSection = regexp.MustCompile(`(?im)^[ \t]*\[events\][ \t]*$`)
 	// timingLine matches a timing line of SubRip or WebVTT up to its settings.
-	timingLine = regexp.MustCompile(`^\s*-?\d+:\S+\s*-->\s*\S+`)
+	timingLine    = regexp.MustCompile(`^\s*-?\d+:\S+\s*-->\s*\S+`)
+	errorLocation = regexp.MustCompile(`^astisub: line \d+`)
 	// markupMasker hides cue markup from astisub, which drops some spaces and brackets, and logs some cue text.
 	markupMasker = strings.NewReplacer("&", "&amp;", "<", "&lt;", "-->", "--&amp;gt;", `{\`, "{\x00\\")
 )
@@ -35,7 +37,9 @@ func ParseFile(text string) ([]Cue, error) {
 		file, err = astisub.ReadFromSRT(normalizeLines(text, false))
 	}
 	if err != nil {
-		return nil, errors.New(strings.ReplaceAll(err.Error(), "astisub: ", ""))
+		// The parser's message quotes the file, which can be confidential.
+		location := strings.TrimPrefix(errorLocation.FindString(err.Error()), "astisub: ")
+		return nil, fmt.Errorf("%s has an invalid time, setting or number of fields", cmp.Or(location, "an event or a header"))
 	}
 	if len(file.Items) == 0 {
 		return nil, errors.New("it has no SubRip, WebVTT or SubStation Alpha cue")

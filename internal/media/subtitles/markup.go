@@ -7,7 +7,11 @@ import (
 	"strings"
 )
 
-const maxCueRunes = 2000
+const (
+	maxCueRunes = 2000
+	// tagEnd matches the WebVTT classes and HTML attributes after the name of a tag, but not the text "a<b and c>d".
+	tagEnd = `(?:\.[^\s<>]*)?(?:[ \t]+[\w-]+=[^<>\n]*)?[ \t]*/?>`
+)
 
 var (
 	eventReplacer = strings.NewReplacer(`\N`, "\n", `\n`, "\n", `\h`, "\u00a0",
@@ -17,7 +21,10 @@ var (
 	// overrideCodes matches the override blocks of an event, with the vector drawing that one can start.
 	overrideCodes = regexp.MustCompile(`\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
 	// markup matches the tags of SubRip and WebVTT. The group holds the name of a tag that is kept.
-	markup = regexp.MustCompile(`(?i)<(/?[biu])>|</?(?:font|c|v|lang|ruby|rt)(?:[ .][^<>\n]*)?>|<\d+:[\d:.]+>|\{\\[^}]*\}`)
+	markup = regexp.MustCompile(`(?i)<(/?(?:[biu]|em|strong|br))` + tagEnd + `|</?(?:s|span)` + tagEnd +
+		`|</?(?:font|c|v|lang|ruby|rt)(?:[ \t.][^<>\n]*)?>|<\d+:[\d:.]+>|\{\\[^}]*\}`)
+	// tagRenamer converts the HTML tags that SubRip files borrow.
+	tagRenamer = strings.NewReplacer("<br>", "\n", "</br>", "\n", "em", "i", "strong", "b")
 )
 
 // convertEventText converts the text of a SubStation Alpha event.
@@ -33,7 +40,7 @@ func convertText(text string) string {
 	for index, literal := range markup.Split(text, -1) {
 		converted.WriteString(textEscaper.Replace(html.UnescapeString(literal)))
 		if index < len(tags) && tags[index][1] != "" {
-			converted.WriteString(strings.ToLower(tags[index][0]))
+			converted.WriteString(tagRenamer.Replace("<" + strings.ToLower(tags[index][1]) + ">"))
 		}
 	}
 	var lines []string

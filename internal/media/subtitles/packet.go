@@ -3,7 +3,7 @@ package subtitles
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/Eyevinn/mp4ff/bits"
@@ -57,7 +57,7 @@ func joinCueBoxes(sample []byte) (text []byte, err error) {
 		header, err := mp4.DecodeHeaderSR(reader)
 		payloadSize := header.Size - uint64(header.Hdrlen)
 		if err != nil || payloadSize > uint64(reader.NrRemainingBytes()) {
-			return nil, fmt.Errorf("box %q of the WebVTT sample is truncated", header.Name)
+			return nil, errors.New("a box of the WebVTT sample is truncated")
 		}
 		if header.Name == "payl" {
 			text = append(append(text, reader.ReadBytes(int(payloadSize))...), '\n')

@@ -72,6 +72,9 @@ func TestCueTextIsKept(t *testing.T) {
 	for text, expected := range map[string]string{
 		"<i>a</i> <b>b</b>": "<i>a</i> <b>b</b>", "if a<b then <John>": "if a&lt;b then &lt;John&gt;", "A --> B": "A --&gt; B",
 		`C:\new {x}`: `C:\new {x}`, "42": "42", `{\i1}a{\i0} {\b1}b`: "a b", "&amp;lt;": "&amp;lt;",
+		"<i.foreign>a</i> <B.loud.x>b</B> <u.>c</u >": "<i>a</i> <b>b</b> <u>c</u>", "a<b and c>d": "a&lt;b and c&gt;d",
+		`<i class="x y">a</i><br/><em>b</em><BR><strong>c</strong>`: "<i>a</i>\n<i>b</i>\n<b>c</b>",
+		"<v.loud\tAnna><lang\tit><span style='a'><s>a</s></span>":   "a",
 	} {
 		for _, header := range []string{"", "WEBVTT\n\n"} {
 			cues, err := ParseFile(header + formatCues(text, 2))
@@ -86,6 +89,20 @@ func TestSyntaxErrorsNameTheCause(t *testing.T) {
 	require.ErrorContains(t, err, "line 6")
 	_, err = ParseFile("A transcript without times.")
 	require.ErrorContains(t, err, "no SubRip")
+}
+
+func TestSyntaxErrorsQuoteNoText(t *testing.T) {
+	const events = "[Events]\nFormat: Layer, Start, End, Text\nDialogue: "
+	for _, file := range []string{
+		"1\n00:secret --> 00:00:04,000\nb\n", "WEBVTT\n\n00:01.000 --> secret\nb\n", "WEBVTT\nX-TIMESTAMP-MAP=secret\n",
+		"WEBVTT\n\nRegion: secret\n", events + "secret,0:00:01.00,0:00:02.00,b\n", events + "0,secret,0:00:02.00,b\n",
+	} {
+		_, err := ParseFile(file)
+		require.Error(t, err, file)
+		require.NotContains(t, err.Error(), "secret")
+	}
+	_, err := DecodePacket("wvtt", []byte("the secret"))
+	require.NotContains(t, err.Error(), "secr")
 }
 
 func TestLegacyEncodingGivesTheRightTextOrAnError(t *testing.T) {

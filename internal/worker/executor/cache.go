@@ -37,8 +37,8 @@ func (e *Executor) loadManifest(
 		return describer.Describe(name)
 	}
 	manifest, err := e.loadManifestAt(ctx, title.Key(segment.TrackManifest, 0), isSealed)
-	if err == nil && manifest.IsOutdated {
-		if review, err := e.loadManifestAt(ctx, title.GetReviewKey(), isSealed); !errors.Is(err, model.ErrNotFound) {
+	for key := title.GetReviewKey(); err == nil && int(key.Index) > manifest.GetProbeRevision(); key.Index-- {
+		if review, err := e.loadManifestAt(ctx, key, isSealed); !errors.Is(err, model.ErrNotFound) {
 			return review, err
 		}
 	}

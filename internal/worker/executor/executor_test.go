@@ -118,3 +118,23 @@ func TestManifestUndoneByARestoreIsBusy(t *testing.T) {
 	task, _, _ := newTestTask(segment.Track720p, 1)
 	require.Equal(t, problem.Busy, problem.GetCode(executor.Execute(t.Context(), task)))
 }
+
+// recordStore holds the same object at every key.
+type recordStore struct {
+	provenance.Store
+	data []byte
+}
+
+func (s recordStore) Get(context.Context, segment.Key) (storeclient.Object, error) {
+	return storeclient.Object{Data: s.data}, nil
+}
+
+func TestDigestRecordOfOtherBytesSupersedesTheVersion(t *testing.T) {
+	executor := New(Config{Store: recordStore{data: segment.EncodeDigestRecord(segment.ComputeDigest([]byte("stored")))}})
+	defer executor.Close()
+	key := testTitle.Key(segment.TrackOriginal, 0)
+	require.NoError(t, executor.checkDigestRecord(t.Context(), key, []byte("stored")))
+	for _, rebuilt := range [][]byte{nil, []byte("other")} {
+		require.ErrorIs(t, executor.checkDigestRecord(t.Context(), key, rebuilt), segment.ErrSuperseded)
+	}
+}

@@ -1,11 +1,13 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -38,6 +40,9 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 			})
 		} else {
 			response.Data, err = e.config.Encoder.Remux(ctx, job)
+		}
+		if !request.GetShouldPublish() && job.Manifest.ReviewIndex > 0 && (err == nil || errors.Is(err, encoder.ErrNeedsEncode)) {
+			err = cmp.Or(e.checkDigestRecord(ctx, task.Title.Key(task.Track, index), response.GetData()), err)
 		}
 		if err != nil {
 			return err

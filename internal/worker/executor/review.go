@@ -1,11 +1,24 @@
 package executor
 
 import (
+	"bytes"
 	"context"
-	"time"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	// A review checks up to maxReviewedSegments evenly spaced stored segments of each track. For a copied track of a source
+	// with more than maxFullReviewBytes it checks maxSampledSegments, because each can cost the download of a chunk.
+	maxReviewedSegments, maxSampledSegments = 512, 16
+	maxFullReviewBytes                      = 256 << 20
+	reviewConcurrency                       = 4
 )
 
 // reviewSource returns the probe that replaces the outdated manifest of the task's title.
@@ -14,19 +27,80 @@ func (e *Executor) reviewSource(ctx context.Context, task Task, name string) (en
 	if !isReviewer {
 		return e.probeSource(ctx, task, name)
 	}
-	stored, err := e.loadManifestAt(ctx, task.Title.Key(segment.TrackManifest, 0), task.file.IsEncrypted())
+	stored, err := e.loadManifest(ctx, task.Title.TitleVersion, name, task.file.IsEncrypted())
 	if err != nil {
 		return encoder.Probe{}, err
 	}
-	probe, err := reviewer.Review(ctx, encoder.Job{
-		Title: task.Title, Manifest: stored, File: task.file, LoadIndexPage: e.newPageLoader(task, stored),
+	probe, err := e.probeWithOrigin(ctx, task, name, func(file source.File) (encoder.Probe, error) {
+		job := encoder.Job{Title: task.Title, Manifest: stored, File: file, LoadIndexPage: e.newPageLoader(task, stored)}
+		return reviewer.Review(ctx, job)
 	})
 	if err != nil {
 		return probe, err
 	}
-	probe.Manifest.Origin = segment.Origin{
-		Revision: task.Title.Revision, Generation: task.Title.Generation,
-		SidecarRevision: stored.GetSidecarRevision(), ProbedAt: time.Now(),
+	// Gateways take the subtitles from another version unless the revision is that of the current sidecars.
+	switch _, isSubtitleVersion := task.Title.GetSidecarRevision(); {
+	case probe.HasStaleSidecars && isSubtitleVersion:
+		return probe, fmt.Errorf("%w: its subtitle files yield other cues now", segment.ErrSuperseded)
+	case probe.HasStaleSidecars:
+		probe.Manifest.Origin.SidecarRevision = segment.UnknownSidecarRevision
+	case stored.Origin.Revision != "":
+		probe.Manifest.Origin.SidecarRevision = stored.Origin.SidecarRevision
 	}
-	return probe, nil
+	return probe, e.reviewStoredSegments(ctx, task, reviewer, stored, probe)
+}
+
+// reviewStoredSegments finds faults at positions that viewers have played, but a probe does not read.
+func (e *Executor) reviewStoredSegments(
+	ctx context.Context, task Task, reviewer encoder.Reviewer, stored *segment.Manifest, probe encoder.Probe,
+) error {
+	entries, err := e.config.Store.ListEntries(ctx, task.Title.ID)
+	if err != nil {
+		return err
+	}
+	storedIndexes := map[segment.Track][]uint32{}
+	for _, entry := range entries {
+		if key := entry.Key; key.Title == task.Title.TitleVersion && probe.Manifest.FindTrack(key.Track) != nil &&
+			(key.Track.IsCopied() || key.Track.Kind() == segment.KindSubtitles) {
+			storedIndexes[key.Track] = append(storedIndexes[key.Track], key.Index)
+		}
+	}
+	// A track that nobody has played can get another initialization segment, so its title stays warm.
+	for track := range storedIndexes {
+		if info := stored.FindTrack(track); info != nil && !bytes.Equal(info.InitSegment, probe.Manifest.FindTrack(track).InitSegment) {
+			return fmt.Errorf("%w: track %s has another initialization segment now", segment.ErrSuperseded, track)
+		}
+	}
+	group, ctx := errgroup.WithContext(source.LimitReadAhead(ctx, 0))
+	group.SetLimit(reviewConcurrency)
+	for track, indexes := range storedIndexes {
+		count := min(len(indexes), maxReviewedSegments)
+		if slices.Sort(indexes); track.IsCopied() && task.file.Size() > maxFullReviewBytes {
+			count = min(count, maxSampledSegments)
+		}
+		for number := range count {
+			group.Go(func() error {
+				index := indexes[number*len(indexes)/count]
+				object, err := e.config.Store.Get(ctx, task.Title.Key(track, index))
+				if err != nil {
+					return err
+				}
+				return reviewer.ReviewSegment(ctx, encoder.Job{
+					Title: task.Title, Manifest: probe.Manifest, File: task.file, LoadIndexPage: probe.LoadIndexPage,
+					Track: track, Segments: segment.Range{Start: index, End: index + 1}, Threads: 1,
+				}, object.Data)
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// checkDigestRecord finds a wrong segment of an earlier release among those that its review has not sampled.
+// rebuilt is nil if the segment at key cannot be copied.
+func (e *Executor) checkDigestRecord(ctx context.Context, key segment.Key, rebuilt []byte) error {
+	object, err := e.config.Store.Get(ctx, key)
+	if digest, isRecord := segment.DecodeDigestRecord(object.Data); isRecord && digest != segment.ComputeDigest(rebuilt) {
+		return fmt.Errorf("%w: segment %d of track %s is not copied as it was", segment.ErrSuperseded, key.Index, key.Track)
+	}
+	return err
 }

@@ -16,20 +16,29 @@ import (
 // explainFailure supersedes the task's version if failure asks for that. A
 // replaced source looks damaged, so it also prefers the result of the source's check.
 func (e *Executor) explainFailure(ctx context.Context, task Task, failure error) error {
-	if errors.Is(failure, segment.ErrSuperseded) {
-		return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, []byte("encoder")), failure)
-	} else if !problem.GetCode(failure).IsPermanent() {
+	isDefect := errors.Is(failure, segment.ErrSuperseded)
+	if !isDefect && !problem.GetCode(failure).IsPermanent() {
 		return failure
 	}
-	_, err := task.file.GetProvenance(ctx)
-	return cmp.Or(err, failure)
+	if _, err := task.file.GetProvenance(ctx); err != nil || !isDefect {
+		return cmp.Or(err, failure)
+	}
+	return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, []byte("encoder")), failure)
 }
 
-// probeSource is encoder.Encoder.Probe, and sets the origin of the manifest.
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
+	return e.probeWithOrigin(ctx, task, name, func(file source.File) (encoder.Probe, error) {
+		return e.config.Encoder.Probe(ctx, task.Title, file)
+	})
+}
+
+// probeWithOrigin calls probeFile, and sets the origin of its manifest.
+func (e *Executor) probeWithOrigin(
+	ctx context.Context, task Task, name string, probeFile func(source.File) (encoder.Probe, error),
+) (encoder.Probe, error) {
 	inspector, isInspector := e.config.Catalog.(source.Inspector)
 	if !isInspector {
-		return e.config.Encoder.Probe(ctx, task.Title, task.file)
+		return probeFile(task.file)
 	}
 	getSidecarRevision := sync.OnceValues(func() (string, error) { return inspector.GetSidecarRevision(ctx, name) })
 	// The sidecars are read after their revision, so that a change between the two is detected later.
@@ -40,7 +49,7 @@ func (e *Executor) probeSource(ctx context.Context, task Task, name string) (enc
 		return task.file.ReadSidecars(ctx)
 	})}
 	go func() { _, _ = file.waitForSidecars() }()
-	probe, err := e.config.Encoder.Probe(ctx, task.Title, file)
+	probe, err := probeFile(file)
 	if err != nil {
 		return probe, err
 	}

@@ -117,6 +117,8 @@ type Audio struct {
 	// The first frame decoded after a seek ends at sample FramePhase + n*FrameStep,
 	// for an integer n. FrameStep is 0 if frames follow no such grid.
 	FrameStep, FramePhase int64
+	// CodecDelay is how much earlier than its timestamp in the index a frame is presented.
+	CodecDelay time.Duration `json:",omitempty"`
 	// FrameDuration is that of the shortest of the first frames.
 	FrameDuration time.Duration `json:"-"`
 	// ChannelLayout is ffprobe's description, such as "5.1" or "1 channels (FL)". It is empty if unknown.

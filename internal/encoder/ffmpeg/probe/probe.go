@@ -41,11 +41,24 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 		return nil, err
 	} else if isIncomplete {
 		arguments = exhaustiveAnalysisArguments
+	} else if lacksDecodeTimes(head) {
+		arguments = []string{"-skip_frame", "default"}
+	}
+	if arguments != nil {
 		if head, err = readHead(ctx, runner, source, arguments...); err != nil {
 			return nil, err
 		}
 	}
 	return describeHead(ctx, runner, source, head, arguments)
+}
+
+// lacksDecodeTimes reports whether skipped frames have kept ffprobe from finding the reorder depth of H.264 in a
+// container without DTS. It then ignores the first packets when it derives the start and the frame rate of the stream.
+func lacksDecodeTimes(head *report) bool {
+	return slices.ContainsFunc(head.Streams, func(stream streamReport) bool {
+		stream.setEntries(head.Entries)
+		return stream.Codec == "h264" && len(stream.packets) > stream.ReorderDepth && stream.packets[stream.ReorderDepth].DTS == nil
+	})
 }
 
 // describeHead completes head, which ffprobe has reported when given arguments.
@@ -84,7 +97,7 @@ func describeHead(
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
 	for _, stream := range description.ListMediaStreams() {
-		if description.Format == formatFLV {
+		if description.Start = min(description.Start, stream.Start.Round(time.Microsecond)); description.Format == formatFLV {
 			stream.StartOffset = stream.FirstPacketOffset
 		}
 	}
@@ -118,12 +131,12 @@ func newCommand(source *io.SectionReader, arguments ...string) process.Command {
 func AddSpare(runner *process.Runner) { runner.AddSpare(newHeadCommand(nil)) }
 
 func newHeadCommand(source *io.SectionReader, arguments ...string) process.Command {
-	command := newCommand(source, append(arguments,
+	command := newCommand(source, append(slices.Concat([]string{"-skip_frame", "nokey"}, arguments),
 		// Without real_time, ffprobe 5.1 prints a CEA-608 caption that is still shown at the end in an endless loop.
 		"-real_time", "1",
-		"-of", "json", "-skip_frame", "nokey", "-skip_loop_filter", "all",
+		"-of", "json", "-skip_loop_filter", "all",
 		"-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
-		"format=format_name,start_time,duration:program=program_id:stream:packet=stream_index,pts,pos,flags:"+
+		"format=format_name,start_time,duration:program=program_id:stream:packet=stream_index,pts,dts,pos,flags:"+
 			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
 	command.IsRecurring = len(arguments) == 0
 	return command

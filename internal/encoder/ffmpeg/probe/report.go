@@ -71,6 +71,7 @@ type entryReport struct {
 	StreamIndex int    `json:"stream_index"`
 
 	PTS      *int64 `json:"pts"`
+	DTS      *int64 `json:"dts"`
 	Position int64  `json:"pos,string"`
 	Flags    string `json:"flags"`
 

@@ -49,8 +49,9 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	// A capture can start in the middle of a GOP.
 	for _, packet := range report.packets {
 		if strings.HasPrefix(packet.Flags, "K") {
-			if packet.PTS != nil {
-				video.Start = max(video.Start, report.convertTimestamp(*packet.PTS))
+			// An edit list can hide the keyframe. Otherwise a later start is one that ffprobe has taken from another stream.
+			if packet.PTS != nil && (report.convertTimestamp(*packet.PTS) > video.Start || *packet.PTS >= 0 && format != FormatMP4) {
+				video.Start = report.convertTimestamp(*packet.PTS)
 			}
 			break
 		}

@@ -2,6 +2,8 @@ package process
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -98,4 +100,23 @@ func (l *logReader) addLine(line string) {
 // summarizeErrors returns one short line that can be shown to a viewer. It must follow readToEnd.
 func (l *logReader) summarizeErrors() string {
 	return fmt.Sprintf("%.200s", strings.ReplaceAll(strings.TrimSpace(string(l.errorTail)), "\n", "; "))
+}
+
+// fixedMessages matches the common messages of ffmpeg that quote nothing.
+var fixedMessages = regexp.MustCompile(`EBML header parsing failed|Invalid data found when processing input|` +
+	`Invalid (argument|color space)|End of file|(moov atom|Decoder|Filter|Option|Stream) not found|(Function not|Not yet) implemented`)
+
+type confidentialKey struct{}
+
+// MarkConfidential keeps the messages of ffmpeg, which can quote a source, out of the errors of commands run with the result.
+func MarkConfidential(ctx context.Context, isConfidential bool) context.Context {
+	return context.WithValue(ctx, confidentialKey{}, isConfidential)
+}
+
+func redactExitError(ctx context.Context, err error) error {
+	isConfidential, _ := ctx.Value(confidentialKey{}).(bool)
+	if exit, isExit := errors.AsType[*ExitError](err); isExit && isConfidential {
+		return &ExitError{Log: cmp.Or(fixedMessages.FindString(exit.Log), "the message is withheld, because the title is encrypted")}
+	}
+	return err
 }

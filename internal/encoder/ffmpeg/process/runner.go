@@ -132,7 +132,7 @@ func runChild(ctx context.Context, child *child, command Command, consume func(i
 	err := consume(output)
 	if output.isAtEOF {
 		if exitErr := child.waitForExit(); exitErr != nil {
-			err = exitErr
+			err = redactExitError(ctx, exitErr)
 		}
 	}
 	if err != nil && ctx.Err() != nil {

@@ -24,16 +24,11 @@ const (
 	primingPacketCount  = 1
 )
 
-var (
-	audioClock = fmp4.Clock{Timescale: outputSampleRate, SampleDuration: samplesPerPacket}
-	// audioConfiguration is the start of the AudioSpecificConfig of stereo AAC-LC at 48 kHz.
-	audioConfiguration = []byte{0x11, 0x90}
-	aacOptions         = []string{fmt.Sprint("b:a=", audioBitsPerSecond), "flags=+bitexact"}
-)
+var aacOptions = []string{fmt.Sprint("b:a=", audioBitsPerSecond), "flags=+bitexact"}
 
 // DescribeAudioTrack returns the properties that all audio tracks share.
 func DescribeAudioTrack() (segment.TrackInfo, error) {
-	initSegment, err := fmp4.BuildAudioInit(audioClock)
+	initSegment, err := fmp4.BuildAudioInit(fmp4.Clock{Timescale: outputSampleRate, SampleDuration: samplesPerPacket})
 	return segment.TrackInfo{
 		Codec: "mp4a.40.2", BitsPerSecond: audioBitsPerSecond, InitSegment: initSegment,
 		FrameRate: segment.FrameRate{Frames: outputSampleRate, Seconds: samplesPerPacket},
@@ -41,13 +36,16 @@ func DescribeAudioTrack() (segment.TrackInfo, error) {
 }
 
 // EncodeAudio encodes the segments of an audio track. Time in which the source has no audio is silent.
-func EncodeAudio(ctx context.Context, job *Job, streams []*probe.Audio) error {
+// The track states its sample rate and channels, and its packet 0 starts at sample phase of the media time.
+func EncodeAudio(ctx context.Context, job *Job, streams []*probe.Audio, phase int64) error {
+	track := job.getTrackInfo()
+	origin := job.Origin + ComputeFrameTime(segment.FrameRate{Frames: track.FrameRate.Frames, Seconds: 1}, phase)
 	firstPacket, endPacket := job.computeFirstFrame(job.Segments.Start), job.computeFirstFrame(job.Segments.End)
 	var spans []audioSpan
 	for _, audio := range streams {
-		spans = append(spans, newAudioSpan(audio, job.Origin, firstPacket-preRollPacketCount, endPacket+postRollPacketCount))
+		spans = append(spans, newAudioSpan(audio, track, origin, firstPacket-preRollPacketCount, endPacket+postRollPacketCount))
 	}
-	run, span := audioRun{Job: job, firstPacket: firstPacket - preRollPacketCount - primingPacketCount}, spans[0]
+	run, span := audioRun{Job: job, phase: phase, firstPacket: firstPacket - preRollPacketCount - primingPacketCount}, spans[0]
 	if len(spans) > 1 {
 		command, err := job.mixStreams(ctx, spans)
 		if err != nil {

@@ -28,7 +28,9 @@ const (
 
 // audioSpan is the audio that one process encodes.
 type audioSpan struct {
-	audio *probe.Audio
+	audio      *probe.Audio
+	outputRate int64
+	isMono     bool
 	// sourceStart is the source timestamp, in source samples, at which resampling
 	// starts. It coincides with an output sample, so all spans resample in phase.
 	sourceStart int64
@@ -36,12 +38,12 @@ type audioSpan struct {
 	outputStart, outputEnd int64
 }
 
-func newAudioSpan(audio *probe.Audio, origin time.Duration, firstPacket, endPacket int64) audioSpan {
-	period := big.NewRat(audio.SampleRate, outputSampleRate)
+func newAudioSpan(audio *probe.Audio, track *segment.TrackInfo, origin time.Duration, firstPacket, endPacket int64) audioSpan {
+	period := big.NewRat(audio.SampleRate, track.FrameRate.Frames)
 	sourcePeriod, outputPeriod := period.Num().Int64(), period.Denom().Int64()
 	periodCount := int64(math.Floor(float64(firstPacket*samplesPerPacket) / float64(outputPeriod)))
 	span := audioSpan{
-		audio:       audio,
+		audio: audio, outputRate: track.FrameRate.Frames, isMono: track.IsMono,
 		outputStart: firstPacket*samplesPerPacket - periodCount*outputPeriod,
 		outputEnd:   endPacket*samplesPerPacket - periodCount*outputPeriod,
 	}
@@ -55,7 +57,7 @@ func (s audioSpan) countSamples(duration time.Duration) int64 {
 
 func (s audioSpan) getWindow() input.Window {
 	start := ComputeFrameTime(segment.FrameRate{Frames: s.audio.SampleRate, Seconds: 1}, s.sourceStart)
-	length := time.Duration(s.outputEnd) * time.Second / outputSampleRate
+	length := time.Duration(s.outputEnd) * time.Second / time.Duration(s.outputRate)
 	return input.Window{
 		Stream: &s.audio.Stream, Kind: segment.KindAudio, Start: start - decoderPreRoll, End: start + length + maxCodecDelay,
 	}
@@ -98,7 +100,11 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 
 // buildResamplingFilter fills gaps with silence and converts exactly the samples of the span to the output format.
 func (s audioSpan) buildResamplingFilter() string {
-	return fmt.Sprintf("aresample=%d:async=1:min_comp=0:min_hard_comp=%g:first_pts=0:%s,aresample=%d,"+
+	filter := fmt.Sprintf("aresample=%d:async=1:min_comp=0:min_hard_comp=%g:first_pts=0:%s,aresample=%d,"+
 		"apad,atrim=start_pts=%d:end_pts=%d",
-		s.audio.SampleRate, minAudioGap.Seconds(), downmixOptions, outputSampleRate, s.outputStart, s.outputEnd)
+		s.audio.SampleRate, minAudioGap.Seconds(), downmixOptions, s.outputRate, s.outputStart, s.outputEnd)
+	if s.isMono {
+		filter += ",aresample=ochl=mono"
+	}
+	return filter
 }

@@ -9,9 +9,13 @@ import (
 	"regexp"
 	"sync/atomic"
 
+	"github.com/Eyevinn/mp4ff/aac"
+	"github.com/Eyevinn/mp4ff/mp4"
+
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media/flv"
-	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
 // harmlessWarning matches the messages that say nothing about the samples.
@@ -23,6 +27,8 @@ type audioRun struct {
 	// packets holds the output of the current process, whose first packet has the number firstPacket.
 	packets     [][]byte
 	firstPacket int64
+	// phase is the decode time of packet 0.
+	phase int64
 }
 
 // encodePackets emits the segments that the job still has. ffmpeg logs a message before it pads
@@ -40,8 +46,8 @@ func (r *audioRun) encodePackets(ctx context.Context, command process.Command, f
 				return nil
 			case err != nil:
 				return err
-			case !bytes.HasPrefix(reader.Configuration, audioConfiguration):
-				return fmt.Errorf("AAC configuration is %x, expected %x as in the init segment", reader.Configuration, audioConfiguration)
+			case len(r.packets) == 0 && !matchesTrack(reader.Configuration, r.getTrackInfo()):
+				return fmt.Errorf("AAC configuration is %x, expected that of the init segment", reader.Configuration)
 			}
 			if r.packets = append(r.packets, packet.Data); hasWarning.Load() {
 				continue
@@ -60,6 +66,13 @@ func (r *audioRun) encodePackets(ctx context.Context, command process.Command, f
 	return r.emitCompleteSegments(r.Segments.End)
 }
 
+// matchesTrack reports whether record is the AudioSpecificConfig of track.
+func matchesTrack(record []byte, track *segment.TrackInfo) bool {
+	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(record))
+	return err == nil && configuration.ObjectType == aac.AAClc && int64(configuration.SamplingFrequency) == track.FrameRate.Frames &&
+		(configuration.ChannelConfiguration == 1) == track.IsMono && configuration.ChannelConfiguration <= 2
+}
+
 // emitCompleteSegments emits the segments before endIndex whose packets have arrived.
 func (r *audioRun) emitCompleteSegments(endIndex uint32) error {
 	for r.Segments.Start < endIndex {
@@ -67,11 +80,18 @@ func (r *audioRun) emitCompleteSegments(endIndex uint32) error {
 		if end-r.firstPacket > int64(len(r.packets)) {
 			break
 		}
-		var samples []fmp4.Sample
-		for number := start; number < end; number++ {
-			samples = append(samples, fmp4.Sample{Data: r.packets[number-r.firstPacket], FrameNumber: number, IsKeyframe: true})
+		var samples []mp4.FullSample
+		for _, packet := range r.packets[start-r.firstPacket : end-r.firstPacket] {
+			samples = append(samples, mp4.FullSample{
+				Sample: mp4.NewSample(mp4.SyncSampleFlags, samplesPerPacket, uint32(len(packet)), 0),
+				Data:   packet, DecodeTime: uint64(r.phase + (start+int64(len(samples)))*samplesPerPacket),
+			})
 		}
-		if err := r.emitSamples(audioClock, samples); err != nil {
+		data, err := fragment.Build(r.Segments.Start, samples)
+		if err == nil {
+			err = r.EmitNextSegment(data)
+		}
+		if err != nil {
 			return err
 		}
 	}

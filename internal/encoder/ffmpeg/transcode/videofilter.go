@@ -16,6 +16,9 @@ import (
 const outputFormatFilter = "setsar=1,format=yuv420p," +
 	"setparams=field_mode=prog:range=tv:color_primaries=bt709:color_trc=bt709:colorspace=bt709"
 
+// clearMatrixFilter hides the matrices that the filters of ffmpeg 7 reject. buildScaleFilter names the one to use.
+const clearMatrixFilter = "setparams=colorspace=unknown"
+
 // samplingBias keeps sampling times off the millisecond grid of source timestamps.
 const samplingBias = 7 * time.Microsecond
 
@@ -33,8 +36,8 @@ func buildTimingFilter(video *probe.Video, in input.Input, origin time.Duration,
 	// Output frame n of the fps filter is the last input frame before time n+1.
 	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
 	// Earlier frames all get the first microsecond, so that the last of them is output even if no frame follows.
-	filter := fmt.Sprintf("%s,setpts='max(PTS-(%d),1)',fps=%d/%d:round=down:eof_action=pass",
-		buildInputFilter(video, in), shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
+	filter := fmt.Sprintf("%s,%s,setpts='max(PTS-(%d),1)',fps=%d/%d:round=down:eof_action=pass",
+		clearMatrixFilter, buildInputFilter(video, in), shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
 	if !in.MayStartLate {
 		filter += ":start_time=0" // The first source frame is repeated until it is due.
 	}

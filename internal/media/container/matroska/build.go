@@ -14,11 +14,13 @@ import (
 
 const (
 	defaultTimestampScale = int64(time.Millisecond)
+	trackTypeVideo        = 1
+	trackTypeAudio        = 2
 	trackTypeSubtitle     = 0x11
 )
 
 // streamTrackTypes are the track types for which ffmpeg creates a stream.
-var streamTrackTypes = []int64{1, 2, trackTypeSubtitle, 0x21}
+var streamTrackTypes = []int64{trackTypeVideo, trackTypeAudio, trackTypeSubtitle, 0x21}
 
 // metadata holds the top-level elements that an index needs.
 type metadata struct {
@@ -64,6 +66,7 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 		index.Tracks[stream.Index] = track
 	}
 	for _, audio := range description.Audio {
+		audio.CodecDelay = time.Duration(entries[audio.Index].getInteger(idCodecDelay))
 		track := index.Tracks[audio.Index]
 		track.PCM = describePCMTrack(audio, entries[audio.Index], pages)
 		index.Tracks[audio.Index] = track
@@ -168,7 +171,7 @@ func (i *Index) correctNegativeStarts(reader *container.Reader, description *pro
 	}
 	for _, audio := range description.Audio {
 		if start, isNegative := starts[i.Tracks[audio.Index].Number]; isNegative {
-			audio.MoveStart(start - time.Duration(entries[audio.Index].getInteger(idCodecDelay)))
+			audio.MoveStart(start - audio.CodecDelay)
 			audio.AlignFrameGrid()
 		}
 	}

@@ -38,6 +38,7 @@ const (
 	idDisplayHeight        = 0x54BA
 	idDisplayUnit          = 0x54B2
 	idAudio                = 0xE1
+	idSamplingFrequency    = 0xB5
 	idChannels             = 0x9F
 	idBitDepth             = 0x6264
 	idContentEncodings     = 0x6D80

@@ -2,11 +2,8 @@ package matroska
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
-	"github.com/dimora/playhead/internal/media/container"
 )
 
 const unknownDisplayUnit = 4
@@ -44,24 +41,4 @@ func removeGeometry(entry element) element {
 		idPixelCropLeft, idPixelCropTop, idPixelCropRight, idPixelCropBottom, idDisplayWidth, idDisplayHeight, idDisplayUnit)
 	settings = append(settings, buildElement(idDisplayUnit, buildInteger(unknownDisplayUnit))...)
 	return append(entry.removeChildren(idVideo), buildElement(idVideo, settings)...)
-}
-
-// NewVideoExcerpt returns an excerpt that multiplexes packets from another container, with times in microseconds.
-// samples is not empty.
-func NewVideoExcerpt(codecID string, video *probe.Video, samples []container.Sample) *container.Excerpt {
-	const trackNumber, trackTypeVideo = 1, 1
-	size := append(
-		buildElement(idPixelWidth, buildInteger(int64(video.Width))), buildElement(idPixelHeight, buildInteger(int64(video.Height)))...)
-	entry := removeGeometry(slices.Concat(
-		buildElement(idTrackNumber, buildInteger(trackNumber)), buildElement(idTrackType, buildInteger(trackTypeVideo)),
-		buildElement(idCodecID, []byte(codecID)), buildElement(idVideo, size)))
-	// ffmpeg discards negative timestamps.
-	tickOffset := samples[0].PTS - time.Minute.Microseconds()
-	return &container.Excerpt{
-		Samples: samples, Timescale: container.Timescale(time.Second / time.Microsecond), TickOffset: tickOffset,
-		Muxer: muxer{
-			header: buildFileHeader(int64(time.Microsecond), entry), tickOffset: tickOffset, samples: samples,
-			blockPrefix: append(buildVarint(trackNumber), make([]byte, blockTimestampBytes+flagsBytes)...),
-		},
-	}
 }

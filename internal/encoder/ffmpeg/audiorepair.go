@@ -1,0 +1,128 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/Eyevinn/mp4ff/aac"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media/audioframes"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/matroska"
+)
+
+// fixedFrameCodecs maps the codecs whose frames have a constant duration to their Matroska codec IDs.
+var fixedFrameCodecs = map[string]string{"aac": "A_AAC", "ac3": "A_AC3", "eac3": "A_EAC3", "mp2": "A_MPEG/L2", "mp3": "A_MPEG/L3"}
+
+// repairAudio returns the input for a window of audio whose timestamps jitter, or whose AAC frames have other
+// channels than its configuration. ffmpeg would drop those frames. The result is nil for any other window.
+func (r *titleReader) repairAudio(ctx context.Context, window input.Window) (*input.Input, error) {
+	index, streams := r.data.getIndex(), r.data.Description.Audio
+	ordinal := slices.IndexFunc(streams, func(audio *probe.Audio) bool { return &audio.Stream == window.Stream })
+	if ordinal < 0 || fixedFrameCodecs[window.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 ||
+		!index.HasStream(window.Stream.Index) {
+		return nil, nil
+	}
+	record, err := index.ReadCodecConfiguration(r.loadPage, window.Stream.Index)
+	if err != nil && (r.data.Matroska != nil || window.Stream.Codec == "aac") {
+		return nil, ignoreUnsupported(err)
+	}
+	audio, timescale := streams[ordinal], container.Timescale(streams[ordinal].SampleRate)
+	repair := audioRepair{audio: audio, record: record}
+	findFrame := func(ticks int64) int64 {
+		return int64(math.Floor(float64(ticks-audio.FramePhase) / float64(audio.FrameStep)))
+	}
+	repair.frames, err = audioframes.Stream{
+		Audio: audio, Content: r.source, Index: index, LoadPage: r.loadPage,
+		GridOrigin: timescale.ConvertToDuration(audio.FramePhase) + audio.CodecDelay,
+	}.ReadFrames(findFrame(timescale.ConvertToTicks(window.Start)), findFrame(timescale.ConvertToTicks(window.End)))
+	if err == nil {
+		err = repair.findChannels(ctx, r.runner)
+	}
+	isMoved := func(frame audioframes.Frame) bool { return frame.IsMoved }
+	if err != nil || repair.channels == nil && !slices.ContainsFunc(repair.frames, isMoved) {
+		return nil, ignoreUnsupported(err)
+	}
+	in, _ := repair.buildInput()
+	return &in, nil
+}
+
+func ignoreUnsupported(err error) error {
+	if errors.Is(err, container.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// audioRepair holds the frames of one window.
+type audioRepair struct {
+	audio  *probe.Audio
+	record []byte
+	frames []audioframes.Frame
+	// channels holds the channel configuration of each AAC frame. It is nil if all have that of record.
+	channels []byte
+}
+
+// findChannels sets r.channels.
+func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner) error {
+	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(r.record))
+	isLowComplexity := err == nil && configuration.ObjectType == aac.AAClc &&
+		int64(configuration.SamplingFrequency) == r.audio.SampleRate
+	if r.audio.Codec != "aac" || !isLowComplexity || r.audio.Gains != nil {
+		return nil
+	}
+	for _, frame := range r.frames {
+		r.channels = append(r.channels, audioframes.InferChannelConfiguration(frame.Data, configuration.ChannelConfiguration))
+	}
+	if bytes.Count(r.channels, []byte{configuration.ChannelConfiguration}) == len(r.channels) {
+		r.channels = nil
+		return nil
+	}
+	// 5.1 starts with the same element as mono, but does not decode as mono.
+	in, excerpt := r.buildInput()
+	arguments := []string{"-f", "matroska", "-of", "csv=p=0", "-show_entries", "frame=pts", "-i", "pipe:0"}
+	const maxLineBytes = 64
+	command := process.Command{IsProbe: true, Arguments: arguments, Feed: in.Command.Feed}
+	output, err := runner.ReadOutput(ctx, command, maxLineBytes*len(r.frames))
+	decodedTimes := strings.FieldsFunc(string(output), func(char rune) bool { return !unicode.IsDigit(char) })
+	for index, sample := range excerpt.Samples {
+		if r.channels[index] == audioframes.Mono && !slices.Contains(decodedTimes, fmt.Sprint(sample.PTS-excerpt.TickOffset)) {
+			r.channels[index] = audioframes.Surround
+		}
+	}
+	return err
+}
+
+// buildInput gives each frame an ADTS header if r.channels is set.
+func (r *audioRepair) buildInput() (input.Input, *container.Excerpt) {
+	var packets []byte
+	samples, timescale := make([]container.Sample, len(r.frames)), container.Timescale(r.audio.SampleRate)
+	for index, frame := range r.frames {
+		offset := len(packets)
+		if r.channels != nil {
+			// NewADTSHeader fails only for a sample rate that ADTS has no code for.
+			header, err := aac.NewADTSHeader(int(r.audio.SampleRate), r.channels[index], aac.AAClc, uint16(len(frame.Data)))
+			if err == nil {
+				packets = append(packets, header.Encode()...)
+			}
+		}
+		packets = append(packets, frame.Data...)
+		samples[index] = container.Sample{
+			Offset: int64(offset), Size: int64(len(packets) - offset), IsKeyframe: true,
+			PTS: timescale.ConvertToDuration(r.audio.FramePhase + frame.Start).Microseconds(),
+		}
+	}
+	reader := container.NewReader(io.NewSectionReader(bytes.NewReader(packets), 0, int64(len(packets))))
+	excerpt := matroska.NewAudioExcerpt(fixedFrameCodecs[r.audio.Codec], r.record, r.audio.SampleRate, samples)
+	return excerpt.BuildInput(reader, input.Window{Stream: &r.audio.Stream}, keepEveryPacket), excerpt
+}

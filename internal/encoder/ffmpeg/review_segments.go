@@ -1,0 +1,58 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+func (r *review) compareCopiedTracks(context.Context) error {
+	for _, stored := range r.storedManifest.Original.Tracks {
+		switch current, ordinal := r.currentManifest.FindTrack(stored.Track), stored.Track.ToEncoded().Ordinal(); {
+		case current == nil:
+			return newDefect("track %s cannot be copied: %s", stored.Track, r.currentManifest.Original.Refusals[stored.Track])
+		case !slices.Equal(current.Starts, stored.Starts),
+			stored.Track.Kind() == segment.KindAudio && r.current.data.Remux.Audio[ordinal] != r.stored.data.Remux.Audio[ordinal]:
+			return newDefect("the segments of track %s start at other times now", stored.Track)
+		}
+	}
+	return nil
+}
+
+// ReviewSegment implements encoder.Reviewer.
+func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []byte) error {
+	if job.Track.Kind() == segment.KindSubtitles {
+		return e.reviewSubtitleSegment(ctx, job, stored)
+	}
+	digest, isRecord := segment.DecodeDigestRecord(stored)
+	if !isRecord {
+		digest = segment.ComputeDigest(stored)
+	}
+	switch rebuilt, err := e.Remux(ctx, job); {
+	case errors.Is(err, encoder.ErrNeedsEncode) || problem.GetCode(err) == problem.UnsupportedMedia:
+		return newDefect("%v", err)
+	case err == nil && segment.ComputeDigest(rebuilt) != digest:
+		return newDefect("segment %d of track %s has other packets or times now", job.Segments.Start, job.Track)
+	default:
+		return err
+	}
+}
+
+// reviewSubtitleSegment finds markup that was shown as text.
+func (e *Encoder) reviewSubtitleSegment(ctx context.Context, job encoder.Job, stored []byte) error {
+	escapedBracket := []byte("&lt;")
+	if !bytes.Contains(stored, escapedBracket) {
+		return nil
+	}
+	return e.Encode(ctx, job, func(index uint32, rebuilt []byte) error {
+		if bytes.Count(rebuilt, escapedBracket) < bytes.Count(stored, escapedBracket) {
+			return newDefect("segment %d of track %s showed markup as text", index, job.Track)
+		}
+		return nil
+	})
+}
