@@ -371,15 +371,19 @@ func (x *ShardLoad) GetLongestWaitUs() int64 {
 }
 
 type Assignment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsAnswer      bool                   `protobuf:"varint,1,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
-	Claims        []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
-	Promotions    []*Promotion           `protobuf:"bytes,3,rep,name=promotions,proto3" json:"promotions,omitempty"`
-	Truncations   []*Truncation          `protobuf:"bytes,4,rep,name=truncations,proto3" json:"truncations,omitempty"`
-	QueueSlackUs  int64                  `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
-	HasBackground bool                   `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
-	Load          *ShardLoad             `protobuf:"bytes,12,opt,name=load,proto3" json:"load,omitempty"`
-	Joins         []*Join                `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IsAnswer    bool                   `protobuf:"varint,1,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
+	Claims      []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	Promotions  []*Promotion           `protobuf:"bytes,3,rep,name=promotions,proto3" json:"promotions,omitempty"`
+	Truncations []*Truncation          `protobuf:"bytes,4,rep,name=truncations,proto3" json:"truncations,omitempty"`
+	// The changes of the healthy workers' addresses since the previous message, as in ShardState.worker_changes.
+	PeerChanges map[string]bool `protobuf:"bytes,14,rep,name=peer_changes,json=peerChanges,proto3" json:"peer_changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The receiver's address in peer_changes. It is set in the first message of a stream.
+	OwnAddress    string     `protobuf:"bytes,15,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	QueueSlackUs  int64      `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
+	HasBackground bool       `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
+	Load          *ShardLoad `protobuf:"bytes,12,opt,name=load,proto3" json:"load,omitempty"`
+	Joins         []*Join    `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +444,20 @@ func (x *Assignment) GetTruncations() []*Truncation {
 		return x.Truncations
 	}
 	return nil
+}
+
+func (x *Assignment) GetPeerChanges() map[string]bool {
+	if x != nil {
+		return x.PeerChanges
+	}
+	return nil
+}
+
+func (x *Assignment) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
+	}
+	return ""
 }
 
 func (x *Assignment) GetQueueSlackUs() int64 {
@@ -817,7 +835,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12&\n" +
-	"\x0flongest_wait_us\x18\x03 \x01(\x03R\rlongestWaitUs\"\xa2\x03\n" +
+	"\x0flongest_wait_us\x18\x03 \x01(\x03R\rlongestWaitUs\"\xda\x04\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x124\n" +
@@ -825,11 +843,17 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"promotions\x18\x03 \x03(\v2 .playhead.scheduler.v1.PromotionR\n" +
 	"promotions\x12C\n" +
-	"\vtruncations\x18\x04 \x03(\v2!.playhead.scheduler.v1.TruncationR\vtruncations\x12$\n" +
+	"\vtruncations\x18\x04 \x03(\v2!.playhead.scheduler.v1.TruncationR\vtruncations\x12U\n" +
+	"\fpeer_changes\x18\x0e \x03(\v22.playhead.scheduler.v1.Assignment.PeerChangesEntryR\vpeerChanges\x12\x1f\n" +
+	"\vown_address\x18\x0f \x01(\tR\n" +
+	"ownAddress\x12$\n" +
 	"\x0equeue_slack_us\x18\x05 \x01(\x12R\fqueueSlackUs\x12%\n" +
 	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x124\n" +
 	"\x04load\x18\f \x01(\v2 .playhead.scheduler.v1.ShardLoadR\x04load\x121\n" +
-	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joinsJ\x04\b\a\x10\b\"\xcc\x01\n" +
+	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joins\x1a>\n" +
+	"\x10PeerChangesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -879,7 +903,7 @@ func file_schedulerpb_claim_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_claim_proto_rawDescData
 }
 
-var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Claim)(nil),        // 0: playhead.scheduler.v1.Claim
 	(*Join)(nil),         // 1: playhead.scheduler.v1.Join
@@ -890,29 +914,31 @@ var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Registration)(nil), // 6: playhead.scheduler.v1.Registration
 	(*Outcome)(nil),      // 7: playhead.scheduler.v1.Outcome
 	(*Report)(nil),       // 8: playhead.scheduler.v1.Report
-	(*TitleRef)(nil),     // 9: playhead.scheduler.v1.TitleRef
-	(*NodeState)(nil),    // 10: playhead.scheduler.v1.NodeState
+	nil,                  // 9: playhead.scheduler.v1.Assignment.PeerChangesEntry
+	(*TitleRef)(nil),     // 10: playhead.scheduler.v1.TitleRef
+	(*NodeState)(nil),    // 11: playhead.scheduler.v1.NodeState
 }
 var file_schedulerpb_claim_proto_depIdxs = []int32{
-	9,  // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
+	10, // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
 	0,  // 1: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
 	0,  // 2: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
 	2,  // 3: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
 	3,  // 4: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
-	4,  // 5: playhead.scheduler.v1.Assignment.load:type_name -> playhead.scheduler.v1.ShardLoad
-	1,  // 6: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
-	0,  // 7: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
-	6,  // 8: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
-	7,  // 9: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
-	4,  // 10: playhead.scheduler.v1.Report.other_shards:type_name -> playhead.scheduler.v1.ShardLoad
-	10, // 11: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
-	8,  // 12: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
-	5,  // 13: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 5: playhead.scheduler.v1.Assignment.peer_changes:type_name -> playhead.scheduler.v1.Assignment.PeerChangesEntry
+	4,  // 6: playhead.scheduler.v1.Assignment.load:type_name -> playhead.scheduler.v1.ShardLoad
+	1,  // 7: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
+	0,  // 8: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
+	6,  // 9: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
+	7,  // 10: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
+	4,  // 11: playhead.scheduler.v1.Report.other_shards:type_name -> playhead.scheduler.v1.ShardLoad
+	11, // 12: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
+	8,  // 13: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
+	5,  // 14: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_claim_proto_init() }
@@ -927,7 +953,7 @@ func file_schedulerpb_claim_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_claim_proto_rawDesc), len(file_schedulerpb_claim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

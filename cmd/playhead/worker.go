@@ -74,7 +74,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
 	flags.StringVar(&options.listen, "listen", "",
-		"address at which gateways request originals (default: a free port, on loopback if the schedulers are)")
+		"address for gateways and other workers (default: a free port, on loopback if the schedulers are)")
 	flags.Uint32Var(&options.originalMaxBitsPerSecond, "original-max-bitrate", remux.DefaultMaxBitsPerSecond,
 		"highest peak bit/s at which a new title's video is offered without an encode (0: never)")
 	flags.BoolVar(&options.storesOnlyDigests, "original-digest-only", false,
@@ -98,6 +98,8 @@ func computeDefaultSlots() int {
 
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	runtime.GOMAXPROCS(o.slots + controlThreads)
+	peers := self.Transport.NewConnectionPool()
+	defer peers.Close()
 	catalog, err := o.openCatalog(self)
 	if err != nil {
 		return err
@@ -129,16 +131,12 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		}
 		return worker.Run(ctx, self, worker.Config{
 			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
-			Listener: listener, Remuxer: tasks,
+			Listener: listener, Remuxer: tasks, Peers: peers,
 		})
 	})
 }
 
-// openListener returns nil if no title can have an original.
 func (o *workerOptions) openListener(ctx context.Context, self *node.Node) (net.Listener, error) {
-	if o.encoder.Name == profile.NameFake && !o.encoder.FakeOriginals {
-		return nil, nil
-	}
 	if slices.ContainsFunc(o.schedulers, func(address string) bool { return !rpc.IsLoopback(address) }) {
 		return self.Listen(ctx, cmp.Or(o.listen, ":0"))
 	}

@@ -5,8 +5,6 @@ import (
 	"net"
 
 	"google.golang.org/grpc/peer"
-
-	"github.com/dimora/playhead/internal/scheduler/dispatch"
 )
 
 // resolveWorkerAddress replaces an unspecified host in the address of a registration by the origin of its stream.
@@ -19,25 +17,37 @@ func resolveWorkerAddress(stream context.Context, address string) string {
 	return address
 }
 
-// addWorkerAddressLocked ignores an empty address.
-func (s *server) addWorkerAddressLocked(address string, id dispatch.WorkerID) {
-	if address != "" {
-		s.workerAddresses[address] = id
-		s.queueWorkerChangeLocked(address, true)
+// updateWorkerAddressesLocked lists the workers that the dispatcher considers healthy, unless they drain.
+// The last address stays until its stream ends, because a doubtful worker is better than none.
+func (s *server) updateWorkerAddressesLocked() {
+	for id, connected := range s.workers {
+		isListed := s.dispatcher.IsWorkerHealthy(id) && !connected.isDraining
+		if isListed != connected.isListed && (isListed || len(s.workerAddresses) > 1) {
+			s.setWorkerListedLocked(connected, isListed)
+		}
 	}
 }
 
-// removeWorkerAddressLocked keeps an address that a stream later than id has registered.
-func (s *server) removeWorkerAddressLocked(address string, id dispatch.WorkerID) {
-	if s.workerAddresses[address] == id {
+// setWorkerListedLocked queues the change for all gateways and workers. An address stays while any of its streams is listed.
+func (s *server) setWorkerListedLocked(changed *workerStream, isListed bool) {
+	address := changed.address
+	if address == "" || isListed == changed.isListed {
+		return
+	}
+	if changed.isListed = isListed; isListed {
+		s.workerAddresses[address]++
+	} else if s.workerAddresses[address]--; s.workerAddresses[address] == 0 {
 		delete(s.workerAddresses, address)
-		s.queueWorkerChangeLocked(address, false)
 	}
-}
-
-func (s *server) queueWorkerChangeLocked(address string, hasJoined bool) {
+	_, isListed = s.workerAddresses[address]
 	for _, receiver := range s.gateways {
-		receiver.workerChanges[address] = hasJoined
+		receiver.workerChanges[address] = isListed
+	}
+	for _, receiver := range s.workers {
+		if receiver.peerChanges == nil {
+			receiver.peerChanges = map[string]bool{}
+		}
+		receiver.peerChanges[address] = isListed
 	}
 }
 

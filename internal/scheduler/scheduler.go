@@ -78,9 +78,9 @@ type server struct {
 	mutex      sync.Mutex
 	dispatcher *dispatch.Dispatcher
 	gateways   map[dispatch.GatewayID]*gateway
-	workers    map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]
-	// workerAddresses holds the latest stream of each remux address.
-	workerAddresses             map[string]dispatch.WorkerID
+	workers    map[dispatch.WorkerID]*workerStream
+	// workerAddresses holds the number of listed streams of each worker address.
+	workerAddresses             map[string]int
 	gatewayRoster, workerRoster roster
 	// connectionCount numbers the streams of gateways and workers.
 	connectionCount  uint64
@@ -98,8 +98,8 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	shard := &server{
 		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),
 		node: self, store: config.Store, startedAt: time.Now(),
-		gatewayRoster: roster{}, workerRoster: roster{}, workerAddresses: map[string]dispatch.WorkerID{},
-		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*stream.Outbox[claim.Assignment]{},
+		gatewayRoster: roster{}, workerRoster: roster{}, workerAddresses: map[string]int{},
+		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*workerStream{},
 	}
 	shard.dispatcher = dispatch.New(
 		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, shard)
@@ -178,6 +178,7 @@ func (s *server) tick() {
 		s.closeSilentGatewaysLocked()
 		s.dispatcher.SetStoreAdmission(admission)
 		s.dispatcher.Tick(now)
+		s.updateWorkerAddressesLocked()
 	})
 }
 

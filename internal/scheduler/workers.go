@@ -9,23 +9,47 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 )
 
+// workerStream is the state of one claim stream. The server's mutex guards it.
+type workerStream struct {
+	outbox  *stream.Outbox[queuedAssignment]
+	address string
+	// isListed means that gateways and other workers are told to use address.
+	isListed, isDraining, knowsOwnAddress bool
+	// peerChanges is the next schedulerpb.Assignment.PeerChanges.
+	peerChanges map[string]bool
+}
+
+// queuedAssignment is a schedulerpb.Assignment, which is encoded outside the server's mutex.
+type queuedAssignment struct {
+	claim.Assignment
+	peerChanges map[string]bool
+	ownAddress  string
+}
+
+func (a queuedAssignment) encode() *schedulerpb.Assignment {
+	message := schedulerpb.EncodeAssignment(a.Assignment)
+	message.PeerChanges, message.OwnAddress = a.peerChanges, a.ownAddress
+	return message
+}
+
 // StreamClaims implements schedulerpb.ClaimServiceServer.
 func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServer) error {
-	outbox := stream.NewOutbox[claim.Assignment](reports.Context())
+	outbox := stream.NewOutbox[queuedAssignment](reports.Context())
+	sender := &workerStream{outbox: outbox}
 	var id dispatch.WorkerID
-	var name, address string
+	var name string
 	s.update(func(time.Duration) {
 		s.connectionCount++
 		id = dispatch.WorkerID(s.connectionCount)
-		s.workers[id] = outbox
+		s.workers[id], sender.peerChanges = sender, s.listWorkerAddressesLocked()
 	})
 	defer s.update(func(now time.Duration) {
 		s.dispatcher.RemoveWorker(now, id)
 		delete(s.workers, id)
-		s.removeWorkerAddressLocked(address, id)
+		s.setWorkerListedLocked(sender, false)
 		s.workerRoster.removeStream(now, name)
 	})
-	send := func(assignment claim.Assignment) error { return reports.Send(schedulerpb.EncodeAssignment(assignment)) }
+	send := func(assignment queuedAssignment) error { return reports.Send(assignment.encode()) }
 	return outbox.Exchange(send, func() error {
 		message, err := reports.Recv()
 		if err != nil {
@@ -42,13 +66,15 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 					s.workerRoster.addStream(name)
 				}
 				s.workerRoster.setState(name, message.GetNode())
+				sender.isDraining = message.GetNode().GetIsDraining()
 			})
 		}
 		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {
-				if report.Registration != nil {
-					address = resolveWorkerAddress(reports.Context(), report.Registration.Address)
-					s.addWorkerAddressLocked(address, id)
+				if report.Registration != nil && sender.address == "" {
+					sender.address = resolveWorkerAddress(reports.Context(), report.Registration.Address)
+					report.Registration.Address = sender.address
+					s.setWorkerListedLocked(sender, true)
 				}
 				s.dispatcher.ApplyReport(now, id, report)
 			}
@@ -59,5 +85,11 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 
 // SendAssignment implements dispatch.Effects.
 func (s *server) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
-	s.workers[id].Enqueue(assignment)
+	receiver := s.workers[id]
+	queued := queuedAssignment{Assignment: assignment, peerChanges: receiver.peerChanges}
+	if !receiver.knowsOwnAddress {
+		queued.ownAddress = receiver.address
+	}
+	receiver.peerChanges, receiver.knowsOwnAddress = nil, true
+	receiver.outbox.Enqueue(queued)
 }

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +15,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -46,16 +44,14 @@ type remuxServer struct {
 	remuxCount, remuxBytes prometheus.Counter
 }
 
-// serveRemuxes answers gateways on listener until ctx is done.
-func serveRemuxes(ctx context.Context, self *node.Node, remuxer Remuxer, listener net.Listener) error {
-	metrics, server := promauto.With(self.Metrics), self.Transport.NewServer()
-	workerpb.RegisterRemuxServiceServer(server, &remuxServer{
+func newRemuxServer(ctx context.Context, self *node.Node, remuxer Remuxer) *remuxServer {
+	metrics := promauto.With(self.Metrics)
+	return &remuxServer{
 		node: self, remuxer: remuxer, slots: semaphore.NewWeighted(maxConcurrentRemuxes), probeSlot: semaphore.NewWeighted(1),
 		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
 		remuxCount: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
-	})
-	return rpc.Serve(ctx, server, listener)
+	}
 }
 
 // Remux implements workerpb.RemuxServiceServer.

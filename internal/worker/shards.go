@@ -40,6 +40,7 @@ func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
 		w.manager.Connect(now, shard)
 	})
 	defer w.update(func(now time.Duration) { w.manager.Disconnect(now, shard) })
+	defer w.peers.removeShard(shard)
 	send := func(report claim.Report) error {
 		message := schedulerpb.EncodeReport(report)
 		if isDraining := w.isDraining.Load(); isDraining || report.Registration != nil {
@@ -52,6 +53,7 @@ func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
 		if err != nil {
 			return err
 		}
+		w.peers.applyChanges(shard, message)
 		assignment, err := message.Decode()
 		w.update(func(now time.Duration) {
 			if err == nil && !outbox.IsClosed() {

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/profile"
+	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/worker/executor"
 	"github.com/dimora/playhead/internal/worker/slots"
@@ -45,9 +46,13 @@ type Config struct {
 	Cores    int
 	Settings profile.Settings
 	Executor Executor
-	// Listener, if set, accepts gateways for Remuxer. Run closes it.
+	// Listener, if set, accepts gateways for Remuxer, and other workers. Run closes it.
 	Listener net.Listener
 	Remuxer  Remuxer
+	// Peers holds the connections to other workers.
+	Peers *rpc.ConnectionPool
+	// OnPeers, if set, receives each new sorted list of the healthy workers' addresses, one call at a time. It must not block.
+	OnPeers func(ownAddress string, addresses []string)
 }
 
 // worker implements slots.Effects.
@@ -62,6 +67,7 @@ type worker struct {
 	lifetime   context.Context
 	goroutines sync.WaitGroup
 	isDraining atomic.Bool
+	peers      peerList
 
 	mutex   sync.Mutex
 	manager *slots.Manager
@@ -84,11 +90,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	defer stop()
 	if config.Listener != nil {
 		running.address = config.Listener.Addr().String()
-		running.goroutines.Go(func() {
-			if err := serveRemuxes(lifetime, self, config.Remuxer, config.Listener); err != nil {
-				self.Logger.Error("remuxes are no longer served", "error", err)
-			}
-		})
+		running.goroutines.Go(func() { running.serveNodes(config) })
 	}
 	for shard, address := range config.Schedulers {
 		connection, err := self.Transport.Dial(address)
@@ -108,6 +110,7 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 	created := &worker{
 		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
+		peers: peerList{onChange: config.OnPeers, byShard: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{
 		Name: self.Name, SlotCount: config.Slots, CoreCount: config.Cores,

@@ -1,0 +1,15 @@
+package worker
+
+import (
+	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/rpc"
+)
+
+// serveNodes answers gateways and other workers on config.Listener for the worker's lifetime.
+func (w *worker) serveNodes(config Config) {
+	server := w.node.Transport.NewServer()
+	workerpb.RegisterRemuxServiceServer(server, newRemuxServer(w.lifetime, w.node, config.Remuxer))
+	if err := rpc.Serve(w.lifetime, server, config.Listener); err != nil {
+		w.node.Logger.Error("gateways and other workers are no longer served", "error", err)
+	}
+}
