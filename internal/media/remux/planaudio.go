@@ -77,7 +77,10 @@ func (p audioPlan) inspectFrames(source *Source, audio *probe.Audio, titleDurati
 		for packet := range source.Index.ListExtents(source.Pages, &audio.Stream, source.Content.Size()) {
 			scanner.addFrame(convertToTicks(packet.Start-origin, audio.SampleRate), int(packet.Bytes))
 		}
-		return scanner.getPeakBitRate(), scanner.refusal
+		if source.Content.Size() <= MaxFullyInspectedBytes {
+			_, err = p.readFrames(source, audio, 0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
+		}
+		return scanner.getPeakBitRate(), cmp.Or(scanner.refusal, err)
 	}
 	windows := source.listInspectedWindows(titleDuration - maxAudioShortfall)
 	bitRates := make([]int, len(windows))

@@ -103,8 +103,8 @@ func (l *logReader) summarizeErrors() string {
 }
 
 // fixedMessages matches the common messages of ffmpeg that quote nothing.
-var fixedMessages = regexp.MustCompile(`EBML header parsing failed|Invalid data found when processing input|` +
-	`Invalid (argument|color space)|End of file|(moov atom|Decoder|Filter|Option|Stream) not found|(Function not|Not yet) implemented`)
+var fixedMessages = regexp.MustCompile(`EBML header parsing failed|Invalid data found when processing input|End of file|` +
+	`Invalid (argument|color space)|(moov atom|Decoder|Filter|Option|Stream) not found|(Function not|Not yet) implemented`)
 
 type confidentialKey struct{}
 
