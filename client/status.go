@@ -16,7 +16,7 @@ type Status struct {
 	Encoder     EncoderSettings `json:"encoder"`
 	// EncodeTime is cumulative since the schedulers started.
 	EncodeTime EncodeTime `json:"encode_time_s"`
-	// MustLoad is recent must work over worker capacity, as the schedulers estimate it.
+	// MustLoad is recent must work, with that of waiting sessions, over worker capacity, as the schedulers estimate it.
 	MustLoad float64 `json:"must_load"`
 	// MustWait is the recent time from must demand for a missing segment until it was ready. A
 	// wait that is unfinished or was abandoned counts once it has passed 3 s.
@@ -25,6 +25,8 @@ type Status struct {
 	OverdueCount int64 `json:"overdue_count"`
 	// WaitingSessionCount is the number of sessions, on all gateways, that wait for admission.
 	WaitingSessionCount int64 `json:"waiting_session_count"`
+	// AdmissionLimit is the capacity that they wait for: LimitWorkers, LimitStore or LimitGateways.
+	AdmissionLimit string `json:"admission_limit,omitempty"`
 	// QueueDepth counts the segments that are demanded and not claimed.
 	QueueDepth ByTier[int64] `json:"queue_depth"`
 	// BusyTiers lists the tiers that a scheduler or the store currently refuses.
@@ -212,3 +214,10 @@ type Claim struct {
 	Worker     string  `json:"worker"`
 	AgeSeconds float64 `json:"age_s"`
 }
+
+// Values of Status.AdmissionLimit.
+const (
+	LimitWorkers  = "workers"
+	LimitStore    = "store"
+	LimitGateways = "gateways"
+)

@@ -14,7 +14,7 @@ import (
 // EncodeAssignment converts assignment to its message.
 func EncodeAssignment(assignment claim.Assignment) *Assignment {
 	message := &Assignment{
-		IsAnswer: assignment.IsAnswer, Load: encodeLoad(assignment.Load), Claims: encodeClaims(assignment.Claims),
+		IsAnswer: assignment.IsAnswer, Claims: encodeClaims(assignment.Claims),
 		QueueSlackUs: assignment.QueueSlack.Microseconds(), HasBackground: assignment.HasBackground,
 	}
 	for _, join := range assignment.Joins {
@@ -33,7 +33,7 @@ func EncodeAssignment(assignment claim.Assignment) *Assignment {
 func (x *Assignment) Decode() (claim.Assignment, error) {
 	claims, err := decodeClaims(x.GetClaims())
 	assignment := claim.Assignment{
-		IsAnswer: x.GetIsAnswer(), Load: x.GetLoad().decode(), Claims: claims,
+		IsAnswer: x.GetIsAnswer(), Claims: claims,
 		QueueSlack: DecodeDuration(x.GetQueueSlackUs()), HasBackground: x.GetHasBackground(),
 	}
 	for _, join := range x.GetJoins() {
@@ -52,16 +52,6 @@ func (x *Assignment) Decode() (claim.Assignment, error) {
 			claim.Truncation{ID: claim.ID(truncation.GetId()), End: truncation.GetEnd()})
 	}
 	return assignment, err
-}
-
-func encodeLoad(load claim.ShardLoad) *ShardLoad {
-	return &ShardLoad{ShardCount: uint32(load.ShardCount), Slots: load.Slots, LongestWaitUs: load.LongestWait.Microseconds()}
-}
-
-func (x *ShardLoad) decode() claim.ShardLoad {
-	return claim.ShardLoad{
-		ShardCount: int(x.GetShardCount()), Slots: x.GetSlots(), LongestWait: DecodeDuration(x.GetLongestWaitUs()),
-	}
 }
 
 func encodeClaims(claims []claim.Claim) (messages []*Claim) {
@@ -123,8 +113,8 @@ func (x *Claim) decode() (claim.Claim, error) {
 func EncodeReport(report claim.Report) *Report {
 	message := &Report{
 		PushCount: uint32(report.PushCount), RequestCount: uint32(report.RequestCount), IsHeartbeat: report.IsHeartbeat,
-		BackgroundShardCount: uint32(report.BackgroundShardCount), OtherShards: encodeLoad(report.OtherShards),
-		SlotSlacksUs: make([]int64, len(report.Slots)),
+		BackgroundShardCount: uint32(report.BackgroundShardCount),
+		SlotSlacksUs:         make([]int64, len(report.Slots)),
 	}
 	for slot, slack := range report.Slots {
 		message.SlotSlacksUs[slot] = slack.Microseconds()
@@ -142,8 +132,7 @@ func EncodeReport(report claim.Report) *Report {
 		encoded := &Outcome{
 			Id: uint64(outcome.ID), Kind: uint32(outcome.Kind), Key: outcome.Key.AppendTo(make([]byte, 0, segment.KeySize)),
 			Tier: uint32(outcome.Tier), BusyTimeUs: outcome.BusyTime.Microseconds(), IsCostSample: outcome.IsCostSample,
-			PublishTimeUs: outcome.PublishTime.Microseconds(),
-			EncodedPart:   outcome.EncodedPart,
+			EncodedPart: outcome.EncodedPart,
 		}
 		if outcome.Err != nil {
 			// Protocol buffers reject invalid UTF-8, which an encoder's output can contain.
@@ -158,8 +147,8 @@ func EncodeReport(report claim.Report) *Report {
 func (x *Report) Decode() (report claim.Report, err error) {
 	report = claim.Report{
 		PushCount: int(x.GetPushCount()), RequestCount: int(x.GetRequestCount()), IsHeartbeat: x.GetIsHeartbeat(),
-		BackgroundShardCount: int(x.GetBackgroundShardCount()), OtherShards: x.GetOtherShards().decode(),
-		Slots: make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
+		BackgroundShardCount: int(x.GetBackgroundShardCount()),
+		Slots:                make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
 	}
 	for slot, slack := range x.GetSlotSlacksUs() {
 		report.Slots[slot] = DecodeDuration(slack)
@@ -190,7 +179,6 @@ func (x *Outcome) decode() (claim.Outcome, error) {
 	outcome := claim.Outcome{
 		ID: claim.ID(x.GetId()), Kind: claim.OutcomeKind(x.GetKind()), Key: key, Tier: demand.Tier(x.GetTier()),
 		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(), EncodedPart: x.GetEncodedPart(),
-		PublishTime: DecodeDuration(x.GetPublishTimeUs()),
 	}
 	if outcome.Kind == claim.Failed {
 		outcome.Err = problem.Errorf(problem.Code(x.GetErrorCode()), "%s", x.GetErrorMessage())

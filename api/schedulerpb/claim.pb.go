@@ -310,66 +310,6 @@ func (x *Truncation) GetEnd() uint32 {
 	return 0
 }
 
-type ShardLoad struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Slots         float64                `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	LongestWaitUs int64                  `protobuf:"varint,3,opt,name=longest_wait_us,json=longestWaitUs,proto3" json:"longest_wait_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardLoad) Reset() {
-	*x = ShardLoad{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardLoad) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardLoad) ProtoMessage() {}
-
-func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
-func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ShardLoad) GetShardCount() uint32 {
-	if x != nil {
-		return x.ShardCount
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetSlots() float64 {
-	if x != nil {
-		return x.Slots
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetLongestWaitUs() int64 {
-	if x != nil {
-		return x.LongestWaitUs
-	}
-	return 0
-}
-
 type Assignment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsAnswer    bool                   `protobuf:"varint,1,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
@@ -379,18 +319,17 @@ type Assignment struct {
 	// The changes of the healthy workers' addresses since the previous message, as in ShardState.worker_changes.
 	PeerChanges map[string]bool `protobuf:"bytes,14,rep,name=peer_changes,json=peerChanges,proto3" json:"peer_changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The receiver's address in peer_changes. It is set in the first message of a stream.
-	OwnAddress    string     `protobuf:"bytes,15,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
-	QueueSlackUs  int64      `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
-	HasBackground bool       `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
-	Load          *ShardLoad `protobuf:"bytes,12,opt,name=load,proto3" json:"load,omitempty"`
-	Joins         []*Join    `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
+	OwnAddress    string  `protobuf:"bytes,15,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	QueueSlackUs  int64   `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
+	HasBackground bool    `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
+	Joins         []*Join `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +341,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +354,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Assignment) GetIsAnswer() bool {
@@ -474,13 +413,6 @@ func (x *Assignment) GetHasBackground() bool {
 	return false
 }
 
-func (x *Assignment) GetLoad() *ShardLoad {
-	if x != nil {
-		return x.Load
-	}
-	return nil
-}
-
 func (x *Assignment) GetJoins() []*Join {
 	if x != nil {
 		return x.Joins
@@ -503,7 +435,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +447,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +460,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Registration) GetName() string {
@@ -586,14 +518,13 @@ type Outcome struct {
 	ErrorCode     string `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorMessage  string `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	EncodedPart   []byte `protobuf:"bytes,9,opt,name=encoded_part,json=encodedPart,proto3" json:"encoded_part,omitempty"`
-	PublishTimeUs int64  `protobuf:"varint,10,opt,name=publish_time_us,json=publishTimeUs,proto3" json:"publish_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +536,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +549,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -684,13 +615,6 @@ func (x *Outcome) GetEncodedPart() []byte {
 	return nil
 }
 
-func (x *Outcome) GetPublishTimeUs() int64 {
-	if x != nil {
-		return x.PublishTimeUs
-	}
-	return 0
-}
-
 type Report struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Registration         *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
@@ -700,7 +624,6 @@ type Report struct {
 	RequestCount         uint32                 `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	IsHeartbeat          bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	BackgroundShardCount uint32                 `protobuf:"varint,7,opt,name=background_shard_count,json=backgroundShardCount,proto3" json:"background_shard_count,omitempty"`
-	OtherShards          *ShardLoad             `protobuf:"bytes,12,opt,name=other_shards,json=otherShards,proto3" json:"other_shards,omitempty"`
 	// Set with the registration, and while the worker drains.
 	Node          *NodeState `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -709,7 +632,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[8]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +644,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[8]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +657,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{8}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetRegistration() *Registration {
@@ -786,13 +709,6 @@ func (x *Report) GetBackgroundShardCount() uint32 {
 	return 0
 }
 
-func (x *Report) GetOtherShards() *ShardLoad {
-	if x != nil {
-		return x.OtherShards
-	}
-	return nil
-}
-
 func (x *Report) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -830,12 +746,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"Truncation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"j\n" +
-	"\tShardLoad\x12\x1f\n" +
-	"\vshard_count\x18\x01 \x01(\rR\n" +
-	"shardCount\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12&\n" +
-	"\x0flongest_wait_us\x18\x03 \x01(\x03R\rlongestWaitUs\"\xda\x04\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xaa\x04\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x124\n" +
@@ -848,12 +759,11 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vown_address\x18\x0f \x01(\tR\n" +
 	"ownAddress\x12$\n" +
 	"\x0equeue_slack_us\x18\x05 \x01(\x12R\fqueueSlackUs\x12%\n" +
-	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x124\n" +
-	"\x04load\x18\f \x01(\v2 .playhead.scheduler.v1.ShardLoadR\x04load\x121\n" +
+	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x121\n" +
 	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joins\x1a>\n" +
 	"\x10PeerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\b\"\xcc\x01\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\f\x10\r\"\xcc\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -862,7 +772,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x06claims\x18\x04 \x03(\v2\x1c.playhead.scheduler.v1.ClaimR\x06claims\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x05 \x01(\rR\tcoreCount\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xaa\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x88\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x10\n" +
@@ -874,9 +784,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12!\n" +
-	"\fencoded_part\x18\t \x01(\fR\vencodedPart\x12&\n" +
-	"\x0fpublish_time_us\x18\n" +
-	" \x01(\x03R\rpublishTimeUs\"\xd1\x03\n" +
+	"\fencoded_part\x18\t \x01(\fR\vencodedPartJ\x04\b\n" +
+	"\x10\v\"\x92\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -885,9 +794,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"push_count\x18\x04 \x01(\rR\tpushCount\x12#\n" +
 	"\rrequest_count\x18\x05 \x01(\rR\frequestCount\x12!\n" +
 	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat\x124\n" +
-	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x12C\n" +
-	"\fother_shards\x18\f \x01(\v2 .playhead.scheduler.v1.ShardLoadR\votherShards\x124\n" +
-	"\x04node\x18\r \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04nodeJ\x04\b\b\x10\t2d\n" +
+	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x124\n" +
+	"\x04node\x18\r \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04nodeJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 
@@ -903,42 +811,39 @@ func file_schedulerpb_claim_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_claim_proto_rawDescData
 }
 
-var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Claim)(nil),        // 0: playhead.scheduler.v1.Claim
 	(*Join)(nil),         // 1: playhead.scheduler.v1.Join
 	(*Promotion)(nil),    // 2: playhead.scheduler.v1.Promotion
 	(*Truncation)(nil),   // 3: playhead.scheduler.v1.Truncation
-	(*ShardLoad)(nil),    // 4: playhead.scheduler.v1.ShardLoad
-	(*Assignment)(nil),   // 5: playhead.scheduler.v1.Assignment
-	(*Registration)(nil), // 6: playhead.scheduler.v1.Registration
-	(*Outcome)(nil),      // 7: playhead.scheduler.v1.Outcome
-	(*Report)(nil),       // 8: playhead.scheduler.v1.Report
-	nil,                  // 9: playhead.scheduler.v1.Assignment.PeerChangesEntry
-	(*TitleRef)(nil),     // 10: playhead.scheduler.v1.TitleRef
-	(*NodeState)(nil),    // 11: playhead.scheduler.v1.NodeState
+	(*Assignment)(nil),   // 4: playhead.scheduler.v1.Assignment
+	(*Registration)(nil), // 5: playhead.scheduler.v1.Registration
+	(*Outcome)(nil),      // 6: playhead.scheduler.v1.Outcome
+	(*Report)(nil),       // 7: playhead.scheduler.v1.Report
+	nil,                  // 8: playhead.scheduler.v1.Assignment.PeerChangesEntry
+	(*TitleRef)(nil),     // 9: playhead.scheduler.v1.TitleRef
+	(*NodeState)(nil),    // 10: playhead.scheduler.v1.NodeState
 }
 var file_schedulerpb_claim_proto_depIdxs = []int32{
-	10, // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
+	9,  // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
 	0,  // 1: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
 	0,  // 2: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
 	2,  // 3: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
 	3,  // 4: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
-	9,  // 5: playhead.scheduler.v1.Assignment.peer_changes:type_name -> playhead.scheduler.v1.Assignment.PeerChangesEntry
-	4,  // 6: playhead.scheduler.v1.Assignment.load:type_name -> playhead.scheduler.v1.ShardLoad
-	1,  // 7: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
-	0,  // 8: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
-	6,  // 9: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
-	7,  // 10: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
-	4,  // 11: playhead.scheduler.v1.Report.other_shards:type_name -> playhead.scheduler.v1.ShardLoad
-	11, // 12: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
-	8,  // 13: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
-	5,  // 14: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 5: playhead.scheduler.v1.Assignment.peer_changes:type_name -> playhead.scheduler.v1.Assignment.PeerChangesEntry
+	1,  // 6: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
+	0,  // 7: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
+	5,  // 8: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
+	6,  // 9: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
+	10, // 10: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
+	7,  // 11: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
+	4,  // 12: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_claim_proto_init() }
@@ -953,7 +858,7 @@ func file_schedulerpb_claim_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_claim_proto_rawDesc), len(file_schedulerpb_claim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

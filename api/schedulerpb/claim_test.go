@@ -31,11 +31,11 @@ var (
 		},
 		Outcomes: []claim.Outcome{{
 			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon, EncodedPart: []byte{1},
-			BusyTime: time.Second, PublishTime: time.Minute, IsCostSample: true,
+			BusyTime: time.Second, IsCostSample: true,
 			Err: problem.Errorf(problem.WrongKey, "no identity matches"),
 		}},
 		Slots:     claim.Slots{claim.IdleSlack, claim.ReservedSlack},
-		PushCount: 1, RequestCount: 2, IsHeartbeat: true, BackgroundShardCount: 3, OtherShards: claim.ShardLoad{Slots: 1.5},
+		PushCount: 1, RequestCount: 2, IsHeartbeat: true, BackgroundShardCount: 3,
 	}
 )
 
@@ -46,7 +46,6 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 	expected := claim.Assignment{
 		IsAnswer: true, Claims: sampleClaims, QueueSlack: claim.IdleSlack, HasBackground: true,
-		Load:       claim.ShardLoad{ShardCount: 1, Slots: 2.5, LongestWait: time.Second},
 		Joins:      []claim.Join{{Claim: sampleClaims[1], Parts: [][]byte{{1}, {2}}}},
 		Promotions: []claim.Promotion{{ID: 2, DueIn: -time.Second}}, Truncations: []claim.Truncation{{ID: 3, End: 4}},
 	}

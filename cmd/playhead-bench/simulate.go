@@ -42,7 +42,11 @@ func newSimulateCommand() *cobra.Command {
 	flags.Float64Var(&config.SpeedSpread, "speed-spread", 0, "largest deviation of a worker's speed from the mean, such as 0.3")
 	flags.DurationVar(&config.RoundTrip, "round-trip", simulator.DefaultRoundTrip, "network delay between any two nodes")
 	flags.DurationVar(&config.PublishDelay, "publish-delay", simulator.DefaultPublishDelay, "time from an encode to its commit")
-	faults := flags.StringSlice("fault", nil, "worker faults as kill|pause:SHARE:AT:DURATION, such as kill:0.3:100s:30s")
+	faults := flags.StringSlice("fault", nil, strings.Join(simulator.FaultKinds, "|")+":SHARE:AT:DURATION, such as kill:0.3:100s:30s")
+	hardware := flags.String("hardware", "ideal", "fake or ffmpeg replaces the delays and costs by those measured on single-core machines")
+	flags.IntVar(&config.GatewayCount, "gateways", 1, "number of gateways")
+	flags.DurationVar(&config.DemandDelay, "demand-delay", 0, "time by which the requests of every second viewer overtake its demand")
+	flags.Float64Var(&config.StoreBytesPerSecond, "store-bytes-per-second", 0, "rate of publishes that the store takes (default: no limit)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Player, config.IsExcluded, config.Download = viewers.Player, viewers.isExcluded, download.Download
 		if config.NewPolicy, err = selected.GetConstructor(); err != nil {
@@ -68,6 +72,9 @@ func newSimulateCommand() *cobra.Command {
 		config.IsConcurrent = selected.IsProduction() && eventsPerRoundTrip >= minConcurrentEventsPerRoundTrip
 		config.Cluster = cluster.Cluster
 		config.Cluster.WorkerSlots *= config.SlotsPerWorker
+		if err := config.ApplyHardware(*hardware); err != nil {
+			return err
+		}
 		measured, err := simulator.Run(command.Context(), config)
 		if err != nil {
 			return err
@@ -85,6 +92,10 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 		return fmt.Errorf("--speed-spread is %g, expected at least 0 and below 1", config.SpeedSpread)
 	case config.PublishDelay < 0 || config.PublishDelay > maxDelay:
 		return fmt.Errorf("--publish-delay is %s, expected 0 to %s", config.PublishDelay, maxDelay)
+	case config.DemandDelay < 0 || config.DemandDelay > maxDelay:
+		return fmt.Errorf("--demand-delay is %s, expected 0 to %s", config.DemandDelay, maxDelay)
+	case !(config.StoreBytesPerSecond == 0 || config.StoreBytesPerSecond >= 1):
+		return fmt.Errorf("--store-bytes-per-second is %g, expected 0 or at least 1", config.StoreBytesPerSecond)
 	case selected.LookAhead < 0 || selected.LookAhead > maxLookAhead:
 		return fmt.Errorf("--look-ahead is %s, expected 0 to %s", selected.LookAhead, maxLookAhead)
 	case selected.IsProduction() && selected.LookAhead != 0:
@@ -94,6 +105,6 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 	case !selected.IsProduction() && config.Player.IsStock:
 		return fmt.Errorf("--stock needs the gateway's playhead estimator, which --policy %s lacks", selected.Name)
 	}
-	return cmp.Or(validateCount("schedulers", selected.ShardCount, maxShardCount),
+	return cmp.Or(validateCount("schedulers", selected.ShardCount, maxShardCount), validateCount("gateways", config.GatewayCount, maxShardCount),
 		validateCount("worker-slots", config.SlotsPerWorker, worker.MaxSlots))
 }

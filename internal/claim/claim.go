@@ -86,16 +86,6 @@ type Assignment struct {
 	QueueSlack time.Duration
 	// HasBackground reports whether the shard has unclaimed background work.
 	HasBackground bool
-	Load          ShardLoad
-}
-
-// ShardLoad is what one shard needs to know of others to admit sessions.
-type ShardLoad struct {
-	ShardCount int
-	// Slots is the number of slots that the admitted sessions keep busy.
-	Slots float64
-	// LongestWait is the rank of the first waiting session, as a waiting time, or zero if none waits.
-	LongestWait time.Duration
 }
 
 // Registration describes a worker. The first Report on a connection carries it.
@@ -125,8 +115,6 @@ type Report struct {
 	// BackgroundShardCount is the number of shards that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundShardCount int
-	// OtherShards combines the loads of all shards but the receiver.
-	OtherShards ShardLoad
 }
 
 // NeedsAnswer reports whether the shard answers the report.
@@ -154,8 +142,6 @@ type Outcome struct {
 	Tier demand.Tier
 	// BusyTime is the slot time spent on the segment.
 	BusyTime time.Duration
-	// PublishTime is the duration of the publish of a Published outcome.
-	PublishTime time.Duration
 	// IsCostSample means that BusyTime is that of one complete single-threaded encode.
 	IsCostSample bool
 	// EncodedPart is the result of a claim for a part. Shards pass it on unread.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -19,8 +21,6 @@ const (
 	gatewayTimeout = 3 * time.Second
 	// demandsPerUpdate keeps a large batch from delaying workers' requests.
 	demandsPerUpdate = 128
-	// waitingReportInterval bounds the time spent on a long admission queue.
-	waitingReportInterval = 400 * time.Millisecond
 )
 
 // gateway is the state of one demand stream. The server's mutex guards it.
@@ -29,18 +29,18 @@ type gateway struct {
 	name        string
 	outbox      *stream.Outbox[*schedulerpb.DemandReply]
 	silentTicks int
+	// uptimeMicroseconds is that of the latest batch. Its echo gives the gateway the round trip.
+	uptimeMicroseconds int64
 	// workerChanges is the next schedulerpb.ShardState.WorkerChanges.
 	workerChanges map[string]bool
-	// wasWaitReported has an entry for each session that may be waiting for admission.
-	wasWaitReported map[demand.ID]bool
-	waitsReportedAt time.Time
+	// sessionStates is the next schedulerpb.DemandReply.SessionStates.
+	sessionStates map[uint64]uint32
 }
 
 // StreamDemand implements schedulerpb.DemandServiceServer.
 func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServer) error {
 	time.Sleep(registrationPeriod - time.Since(s.startedAt))
 	sender := &gateway{outbox: stream.NewOutbox[*schedulerpb.DemandReply](demands.Context()), silentTicks: 1}
-	sender.wasWaitReported = map[demand.ID]bool{}
 	s.update(func(time.Duration) {
 		s.connectionCount++
 		sender.id = dispatch.GatewayID(s.connectionCount)
@@ -61,7 +61,12 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 }
 
 func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) error {
+	state, err := decodeGatewayState(batch.GetState())
+	if err != nil {
+		return err
+	}
 	s.update(func(now time.Duration) {
+		sender.uptimeMicroseconds = max(sender.uptimeMicroseconds, batch.GetUptimeUs())
 		// Any batch is answered, so a shard with a backlog does not miss heartbeats.
 		if sender.silentTicks > 0 {
 			s.sendStateLocked(sender)
@@ -72,6 +77,9 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 			s.gatewayRoster.addStream(sender.name)
 		}
 		s.gatewayRoster.setState(sender.name, batch.GetNode())
+		if batch.GetState() != nil && !sender.outbox.IsClosed() {
+			s.dispatcher.SetGatewayState(sender.id, state)
+		}
 		for _, id := range batch.GetMovedIds() {
 			s.dispatcher.HandOverDemand(now, sender.id, demand.ID(id))
 		}
@@ -92,6 +100,21 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 	return nil
 }
 
+func decodeGatewayState(message *schedulerpb.GatewayState) (ledger.GatewayState, error) {
+	state := ledger.GatewayState{AdmissionRate: math.Inf(1)}
+	if message != nil && message.AdmissionRate != nil {
+		state.AdmissionRate = message.GetAdmissionRate()
+	}
+	for _, encoded := range message.GetBalances() {
+		balance, err := ledger.DecodeBalance(encoded)
+		if err != nil {
+			return state, err
+		}
+		state.Balances = append(state.Balances, balance)
+	}
+	return state, nil
+}
+
 func (s *server) stateDemands(sender *gateway, messages []*schedulerpb.Demand) (err error) {
 	demands := make([]demand.Demand, len(messages))
 	for offset, message := range messages {
@@ -105,9 +128,6 @@ func (s *server) stateDemands(sender *gateway, messages []*schedulerpb.Demand) (
 		}
 		for offset, message := range messages {
 			s.dispatcher.SetDemand(now, sender.id, demand.ID(message.GetId()), demands[offset])
-			if id := demands[offset].Session.ID; s.dispatcher.IsSessionWaiting(sender.id, id) && !sender.wasWaitReported[id] {
-				sender.wasWaitReported[id] = false
-			}
 		}
 	})
 	return nil
@@ -118,8 +138,8 @@ func (s *server) sendStateLocked(receiver *gateway) {
 	state := &schedulerpb.ShardState{
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
 		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
-		SlotCount:             uint32(s.dispatcher.CountSlots()),
-		FittingRenditionCount: uint32(admission.FittingRenditionCount),
+		SlotCount: uint32(s.dispatcher.CountSlots()), EchoedUptimeUs: receiver.uptimeMicroseconds,
+		FittingRenditionCount: uint32(admission.FittingRenditionCount), Balance: s.dispatcher.BuildBalance().Encode(),
 	}
 	for tier, isBusy := range admission.IsBusy {
 		if isBusy {
@@ -127,25 +147,24 @@ func (s *server) sendStateLocked(receiver *gateway) {
 		}
 	}
 	state.WorkerChanges, receiver.workerChanges = receiver.workerChanges, map[string]bool{}
-	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state, SessionStates: s.takeWaitingChangesLocked(receiver)})
+	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state})
 }
 
-func (s *server) takeWaitingChangesLocked(receiver *gateway) map[uint64]uint32 {
-	if time.Since(receiver.waitsReportedAt) < waitingReportInterval {
-		return nil
+// SendSessionState implements dispatch.Effects.
+func (s *server) SendSessionState(id dispatch.GatewayID, sessionID demand.ID, state demand.SessionState) {
+	receiver := s.gateways[id]
+	if receiver.sessionStates == nil {
+		receiver.sessionStates, s.unflushedGateways = map[uint64]uint32{}, append(s.unflushedGateways, receiver)
 	}
-	receiver.waitsReportedAt = time.Now()
-	changes := map[uint64]uint32{}
-	for id, wasReported := range receiver.wasWaitReported {
-		isWaiting := s.dispatcher.IsSessionWaiting(receiver.id, id)
-		if isWaiting != wasReported {
-			changes[uint64(id)], receiver.wasWaitReported[id] = uint32(convertBool(isWaiting)), isWaiting
-		}
-		if !isWaiting {
-			delete(receiver.wasWaitReported, id)
-		}
+	receiver.sessionStates[uint64(sessionID)] = uint32(state)
+}
+
+func (s *server) flushSessionStatesLocked() {
+	for _, receiver := range s.unflushedGateways {
+		receiver.outbox.Enqueue(&schedulerpb.DemandReply{SessionStates: receiver.sessionStates})
+		receiver.sessionStates = nil
 	}
-	return changes
+	s.unflushedGateways = nil
 }
 
 // SendFailure implements dispatch.Effects.

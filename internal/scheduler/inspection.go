@@ -51,7 +51,6 @@ func (s *server) buildStatusLocked() schedulerpb.ShardStatus {
 		runtime.Gosched()
 		s.mutex.Lock()
 	})
-	status.WaitingSessionCount = int64(s.dispatcher.CountWaitingSessions())
 	status.Nodes = s.listNodesLocked(status.Nodes)
 	for tier, isBusy := range s.dispatcher.GetAdmission().IsBusy {
 		if isBusy {

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
 )
 
 func (s *server) registerMetrics() {
@@ -32,12 +33,10 @@ func (s *server) listMetricsLocked() (metrics []prometheus.Metric) {
 	add(counter, "wasted_seconds_total", counters.WastedTime.Seconds(), "Slot time of cancelled and failed encodes.")
 	add(gauge, "must_load", s.dispatcher.ComputeMustLoad(), "This shard's must work over the capacity of all workers.")
 	add(gauge, "wait_target_seconds", s.dispatcher.GetWaitTarget().Seconds(), "Cold must wait above which a segment is split.")
-	add(gauge, "admitted_slots", s.dispatcher.DescribeLoad().Slots, "Slots that this shard's admitted sessions keep busy.")
-	add(gauge, "waiting_sessions", float64(s.dispatcher.CountWaitingSessions()), "Sessions that wait for admission.")
-	publishDelay, gatewayDelay := s.dispatcher.GetQueueingDelays()
-	add(gauge, "publish_delay_seconds", publishDelay.Seconds(), "Median queueing delay of publishes.")
-	add(gauge, "gateway_delay_seconds", gatewayDelay.Seconds(), "Queueing delay of the most congested gateway.")
-	add(gauge, "horizon_seconds", s.dispatcher.GetHorizon().Seconds(), "Slack above which work is shed; 60 is no limit.")
+	sums := s.dispatcher.GetSums()
+	add(gauge, "admitted_slots", sums.Charged[ledger.Workers], "Slots that this shard's admitted sessions keep busy.")
+	add(gauge, "admitted_bytes_per_second", sums.Charged[ledger.Store], "Publish rate that this shard's admitted sessions need.")
+	add(gauge, "waiting_sessions", float64(sums.WaitingCount), "Sessions that wait for admission.")
 	add(gauge, "worker_slots", float64(s.dispatcher.CountSlots()), "Slots on workers that take claims.")
 	add(gauge, "accepting", convertBool(s.checkAcceptanceLocked() == nil), "1 while the shard accepts demand.")
 	for tier, isBusy := range s.dispatcher.GetAdmission().IsBusy {

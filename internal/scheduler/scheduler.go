@@ -48,6 +48,7 @@ type Watcher interface {
 // Store is the part of storeclient.Client that the scheduler polls. No method blocks.
 type Store interface {
 	GetAdmission() demand.Admission
+	GetPublishCapacity() model.PublishCapacity
 	CheckReadiness() error
 }
 
@@ -82,6 +83,8 @@ type server struct {
 	// workerAddresses holds the number of listed streams of each worker address.
 	workerAddresses             map[string]int
 	gatewayRoster, workerRoster roster
+	// unflushedGateways lists the gateways that have unsent session states.
+	unflushedGateways []*gateway
 	// connectionCount numbers the streams of gateways and workers.
 	connectionCount  uint64
 	isDraining       bool
@@ -135,6 +138,7 @@ func (s *server) update(applyInputs func(now time.Duration)) {
 	now := time.Since(s.startedAt)
 	applyInputs(now)
 	s.dispatcher.Flush(now)
+	s.flushSessionStatesLocked()
 }
 
 // enqueueInput is update without the wait, for inputs that come from many goroutines
@@ -169,7 +173,7 @@ func readLocked[Value any](s *server, read func() Value) Value {
 }
 
 func (s *server) tick() {
-	admission, storeErr := s.store.GetAdmission(), s.store.CheckReadiness()
+	admission, capacity, storeErr := s.store.GetAdmission(), s.store.GetPublishCapacity(), s.store.CheckReadiness()
 	s.update(func(now time.Duration) {
 		s.storeOutageTicks++
 		if s.storeErr = storeErr; storeErr == nil {
@@ -177,6 +181,7 @@ func (s *server) tick() {
 		}
 		s.closeSilentGatewaysLocked()
 		s.dispatcher.SetStoreAdmission(admission)
+		s.dispatcher.SetStoreCapacity(capacity)
 		s.dispatcher.Tick(now)
 		s.updateWorkerAddressesLocked()
 	})

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math"
 	"slices"
 	"sort"
 )
@@ -24,6 +25,14 @@ func (s IndexSet) FindMissing(from uint32) uint32 {
 		return s[offset].End
 	}
 	return from
+}
+
+// FindPresent returns the lowest index at or after from that is in the set, or math.MaxUint32.
+func (s IndexSet) FindPresent(from uint32) uint32 {
+	if offset := s.findRange(from); offset < len(s) {
+		return max(s[offset].Start, from)
+	}
+	return math.MaxUint32
 }
 
 // Add inserts index.

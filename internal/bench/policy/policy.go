@@ -56,6 +56,8 @@ type Config struct {
 	ShardCount int
 	// LookAhead replaces the shipped look-ahead of a baseline, unless it is zero.
 	LookAhead time.Duration
+	// OnCharged is deadline.Config.OnCharged.
+	OnCharged func(slots float64)
 }
 
 // IsProduction reports whether the policy runs the production code.
@@ -64,7 +66,7 @@ func (c Config) IsProduction() bool { return c.Name == Deadline || c.Name == Mus
 // GetConstructor returns the value of simulator.Config.NewPolicy.
 func (c Config) GetConstructor() (func(*simulator.Simulation) simulator.Policy, error) {
 	if c.IsProduction() {
-		config := deadline.Config{ShardCount: c.ShardCount, IsMustOnly: c.Name == MustOnly}
+		config := deadline.Config{ShardCount: c.ShardCount, IsMustOnly: c.Name == MustOnly, OnCharged: c.OnCharged}
 		return func(simulation *simulator.Simulation) simulator.Policy { return deadline.New(simulation, config) }, nil
 	}
 	offset := slices.IndexFunc(Baselines, func(candidate Baseline) bool { return candidate.Name == c.Name })

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/profile"
 )
+
+const maxFittedViewerCount = 2000
 
 func buildConfig(t testing.TB, replayed *trace.Trace, selected Config, workerCount int) simulator.Config {
 	newPolicy, err := selected.GetConstructor()
@@ -105,11 +108,11 @@ func TestBaselinesStopAtTheirLookAhead(t *testing.T) {
 	replayed := parseTrace(t, `{"at_s": 0, "viewer": 1, "title": "synthetic-9", "rate": 0}
 		{"at_s": 0, "viewer": 2, "title": "synthetic-9", "rate": 0}
 		{"at_s": 200, "viewer": 1}`)
-	for selected, expectedCount := range map[Config]int{
+	for selected, expectedCount := range map[*Config]int{
 		{Name: "fifo"}: 16, {Name: "fifo-serial"}: 16, {Name: "edf"}: 31, {Name: "jellyfin"}: 93, {Name: "go-vod"}: 9,
 		{Name: "fifo", LookAhead: time.Second}: 3, {Name: MustOnly, ShardCount: 1}: 3,
 	} {
-		config := buildConfig(t, replayed, selected, 4)
+		config := buildConfig(t, replayed, *selected, 4)
 		indexes := recordEncodes(&config)
 		simulate(t, config)
 		require.Len(t, *indexes, expectedCount, selected)
@@ -156,12 +159,8 @@ func BenchmarkFullScale(b *testing.B) {
 }
 
 func simulateAtLoad(t *testing.T, name string, peakLoad float64, selected Config, workerCount int) *report.Report {
-	config, generated := buildConfig(t, nil, selected, workerCount), workload.Config{Name: name, Duration: 3 * time.Minute, Seed: 77}
-	var err error
-	generated.ViewerCount, err = workload.FindViewerCount(generated, config.Cluster, peakLoad)
-	require.NoError(t, err)
-	config.Trace, err = workload.BuildTrace(generated)
-	require.NoError(t, err)
+	config := buildConfig(t, nil, selected, workerCount)
+	fitWorkload(t, &config, workload.Config{Name: name, Duration: 3 * time.Minute, Seed: 77}, peakLoad)
 	return simulate(t, config)
 }
 
@@ -172,11 +171,26 @@ func TestSplittingHalvesTheWaitOfWholeSegments(t *testing.T) {
 	require.Less(t, split.ColdMustWait.P99, whole.ColdMustWait.P99/2)
 }
 
-func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
-	for _, name := range []string{"arrivals", "linear-arrivals"} {
-		result := simulateAtLoad(t, name, 3, Config{Name: Deadline, ShardCount: 2}, 20)
-		require.Less(t, result.RebufferRatio, 0.01, name)
-		require.Greater(t, *result.PlayedEncodeRatio, 0.8, name)
-		require.Greater(t, simulateAtLoad(t, name, 3, Config{Name: "edf"}, 20).RebufferRatio, 0.1, name)
+// fitWorkload sets config.Trace to generated, with the viewer count that gives peakLoad.
+func fitWorkload(t *testing.T, config *simulator.Config, generated workload.Config, peakLoad float64) {
+	fitTrace(config, func(viewerCount int) *trace.Trace {
+		generated.ViewerCount = viewerCount
+		built, err := workload.BuildTrace(generated)
+		require.NoError(t, err)
+		return built
+	}, func(work *report.MustWork) bool { return work.ComputePeakLoad() <= peakLoad })
+}
+
+// fitTrace sets config.Trace to the result of build for about the largest viewer count that isAccepted.
+func fitTrace(config *simulator.Config, build func(viewerCount int) *trace.Trace, isAccepted func(*report.MustWork) bool) {
+	isRejected := func(viewerCount int) bool {
+		config.Trace = build(viewerCount)
+		config.DescribeTitleCosts()
+		return !isAccepted(report.ComputeMustWork(config.Trace, trace.Shard{}, config.Cluster))
 	}
+	limit := config.Cluster.WorkerSlots
+	for limit < maxFittedViewerCount && !isRejected(limit) {
+		limit *= 2
+	}
+	config.Trace = build(max(sort.Search(limit, func(index int) bool { return isRejected(index + 1) }), 1))
 }

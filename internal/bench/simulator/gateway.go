@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +23,7 @@ const retryDelay = time.Second
 type gateway struct {
 	*Loop
 	simulation *Simulation
+	// handler is nil while the gateway is down.
 	handler    RequestHandler
 	population *viewer.Population
 	recorder   *report.Recorder
@@ -63,7 +66,49 @@ func (g *gateway) deliverAfter(delay time.Duration, fetch *viewer.Fetch, isCold 
 	})
 }
 
-func (g *gateway) StateDemand(owner *viewer.Viewer) {
+// restart fails all held requests, and refuses further ones for downtime.
+func (g *gateway) restart(policy DistributedPolicy, downtime time.Duration) {
+	if g.handler == nil {
+		return
+	}
+	policy.RemoveGateway(g.handler)
+	for _, id := range slices.SortedFunc(maps.Keys(g.held), func(left, right trace.SegmentID) int {
+		return cmp.Or(cmp.Compare(left.TitleIndex, right.TitleIndex), cmp.Compare(left.Track, right.Track), cmp.Compare(left.Index, right.Index))
+	}) {
+		for _, fetch := range g.held[id] {
+			g.retryRequest(fetch)
+		}
+	}
+	clear(g.held)
+	g.handler = nil
+	g.simulation.RunAfter(downtime, func() { g.handler = policy.AddGateway(g.Loop) })
+}
+
+func (g *gateway) retryRequest(fetch *viewer.Fetch) {
+	g.RunAfter(retryDelay, func() {
+		if fetch.IsPending {
+			g.handleRequest(fetch, true)
+		}
+	})
+}
+
+// sendStatement calls receive with the present state of owner, after any Config.DemandDelay.
+func (g *gateway) sendStatement(owner *viewer.Viewer, receive func(*viewer.Viewer)) {
+	if delay := g.simulation.DemandDelay; delay > 0 && owner.Index%2 == 1 {
+		snapshot := *owner
+		g.RunAfter(delay, func() {
+			if g.handler != nil {
+				receive(&snapshot)
+			}
+		})
+	} else if g.handler != nil {
+		receive(owner)
+	}
+}
+
+func (g *gateway) StateDemand(owner *viewer.Viewer) { g.sendStatement(owner, g.handleStatement) }
+
+func (g *gateway) handleStatement(owner *viewer.Viewer) {
 	statuses := g.handler.StateDemand(owner)
 	for _, status := range statuses {
 		if status == client.StatusBusy {
@@ -75,13 +120,19 @@ func (g *gateway) StateDemand(owner *viewer.Viewer) {
 	}
 }
 
-func (g *gateway) CloseSession(owner *viewer.Viewer) { g.handler.CloseSession(owner) }
+func (g *gateway) CloseSession(owner *viewer.Viewer) {
+	g.sendStatement(owner, func(closed *viewer.Viewer) { g.handler.CloseSession(closed) })
+}
 
 func (g *gateway) StartFetch(fetch *viewer.Fetch) { g.handleRequest(fetch, false) }
 
 func (g *gateway) CancelFetch(fetch *viewer.Fetch) { g.releaseRequest(fetch, sessions.Disconnected) }
 
 func (g *gateway) handleRequest(fetch *viewer.Fetch, wasRefused bool) {
+	if g.handler == nil {
+		g.retryRequest(fetch)
+		return
+	}
 	id := fetch.Segment
 	isReady := g.simulation.GetReadyIndexes(id.Stream).Contains(id.Index)
 	timeout := g.handler.ObserveRequest(fetch, !isReady)
@@ -95,11 +146,7 @@ func (g *gateway) handleRequest(fetch *viewer.Fetch, wasRefused bool) {
 			return
 		}
 		g.recorder.ErrorCounts[string(problem.Busy)]++
-		g.RunAfter(retryDelay, func() {
-			if fetch.IsPending {
-				g.handleRequest(fetch, true)
-			}
-		})
+		g.retryRequest(fetch)
 	})
 }
 

@@ -2,13 +2,13 @@ package simulator
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -21,10 +21,13 @@ type Machine struct {
 	simulation *Simulation
 	// costFactor is the inverse of the machine's speed.
 	costFactor float64
-	encodes    []*Encode
-	encodeTime report.EncodeTime
-	isDead     bool
-	pauseCount int
+	random     *rand.Rand
+	// usedProcessCount is the number of spare encoder processes that have not been replaced.
+	usedProcessCount int
+	encodes          []*Encode
+	encodeTime       report.EncodeTime
+	isDead           bool
+	pauseCount       int
 	// deferred holds the actions that became due during a pause.
 	deferred []func()
 }
@@ -46,6 +49,7 @@ type Encode struct {
 func (s *Simulation) startMachine(workerIndex int) {
 	machine := &Machine{ID: len(s.machines), Loop: s.workerLoops[workerIndex%len(s.workerLoops)], simulation: s}
 	machine.costFactor = 1 / (1 + s.SpeedSpread*(2*math.Mod(0.5+float64(workerIndex)*math.Phi, 1)-1))
+	machine.random = rand.New(rand.NewPCG(uint64(machine.ID), 0))
 	s.machines, s.latestMachines[workerIndex] = append(s.machines, machine), machine
 	s.policy.AddWorker(machine)
 }
@@ -76,24 +80,10 @@ type Work struct {
 
 // StartEncode calls onEncoded when work is done. The caller keeps the number of running encodes within the slots.
 func (m *Machine) StartEncode(work Work, onEncoded func()) *Encode {
-	s := m.simulation
-	cost := fake.ComputeStepCost(s.Cluster.Encoder, s.Trace.Titles[work.Segment.TitleIndex].Number,
-		fake.Step{Track: work.Segment.Track, Index: work.Segment.Index, Part: work.Part, IsContinuation: work.IsContinuation})
-	encode := &Encode{Work: work, machine: m, cost: time.Duration(float64(cost) * m.costFactor), onEncoded: onEncoded}
+	encode := &Encode{Work: work, machine: m, cost: m.drawCost(work), onEncoded: onEncoded}
 	m.encodes = append(m.encodes, encode)
 	encode.updateProgress()
 	return encode
-}
-
-// Publish commits a segment, and then calls onPublished.
-func (m *Machine) Publish(id trace.SegmentID, onPublished func()) {
-	s := m.simulation
-	m.RunAfter(s.PublishDelay, func() {
-		m.Execute(func() {
-			m.SendMessage(s.Loop, func() { s.commitSegment(id) })
-			onPublished()
-		})
-	})
 }
 
 // addPauses changes the number of faults that pause the machine.

@@ -6,6 +6,7 @@ package simulator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,6 +43,13 @@ type Config struct {
 	RoundTrip time.Duration
 	// PublishDelay is the time from the end of an encode until the store reports the segment ready.
 	PublishDelay time.Duration
+	Hardware
+	// StoreBytesPerSecond limits publishes, unless it is zero.
+	StoreBytesPerSecond float64
+	// DemandDelay delays the statements of every second viewer, so that its segment requests overtake them.
+	DemandDelay time.Duration
+	// GatewayCount is at least 1, whatever its value.
+	GatewayCount int
 	Player       viewer.Player
 	Download     viewer.Download
 	Faults       []Fault
@@ -69,6 +77,16 @@ type Policy interface {
 	HandleReady(id trace.SegmentID)
 }
 
+// DistributedPolicy is a Policy whose schedulers and gateways can fail.
+type DistributedPolicy interface {
+	Policy
+	CountSchedulers() int
+	// SetSchedulerRunning kills a scheduler, or starts it without state.
+	SetSchedulerRunning(index int, isRunning bool)
+	// RemoveGateway ends a result of AddGateway.
+	RemoveGateway(handler RequestHandler)
+}
+
 // WindowStatuses holds client.StatusAccepted or client.StatusBusy for each tier that has a window.
 type WindowStatuses [demand.TierCount]string
 
@@ -94,6 +112,8 @@ type Simulation struct {
 	ready [][len(segment.Renditions)]segment.IndexSet
 	// machines is indexed by Machine.ID, and latestMachines by worker index.
 	machines, latestMachines []*Machine
+	// storeIdleAt is the time at which the store has received all queued publishes.
+	storeIdleAt time.Duration
 }
 
 // Run simulates config.Trace to its end. It fails only if ctx ends.
@@ -101,7 +121,13 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	if slices.ContainsFunc(config.Trace.Events, func(event trace.Event) bool { return event.Track.IsCopied() }) {
 		return nil, errors.New("the trace plays an original, which no scheduling policy handles")
 	}
+	config.DescribeTitleCosts()
 	s := newSimulation(config)
+	for _, fault := range config.Faults {
+		if _, isDistributed := s.policy.(DistributedPolicy); !isDistributed && (fault.Kind == FaultKillScheduler || fault.Kind == FaultKillGateway) {
+			return nil, fmt.Errorf("fault %s needs the production schedulers and gateways, which a baseline policy lacks", fault.Kind)
+		}
+	}
 	pool, step := startLoopPool(s.concurrentLoops), time.Second
 	defer pool.close()
 	if config.IsConcurrent {
@@ -128,7 +154,7 @@ func newSimulation(config Config) *Simulation {
 		s.ready[stream.TitleIndex][stream.Track.Ordinal()] = slices.Clone(indexes)
 	}
 	s.policy = config.NewPolicy(s)
-	gatewayCount, workerLoopCount := 1, 1
+	gatewayCount, workerLoopCount := max(config.GatewayCount, 1), 1
 	if config.IsConcurrent {
 		gatewayCount, workerLoopCount = concurrentGatewayCount, concurrentWorkerLoopCount
 	}
@@ -142,7 +168,7 @@ func newSimulation(config Config) *Simulation {
 		s.startMachine(index)
 	}
 	for _, fault := range config.Faults {
-		s.scheduleFault(fault)
+		s.RunAfter(startupTime+fault.At, func() { s.startFault(fault) })
 	}
 	return s
 }
@@ -155,21 +181,6 @@ func (s *Simulation) AllocateLoop() *Loop {
 	loop := &Loop{networkDelay: s.networkDelay}
 	s.concurrentLoops = append(s.concurrentLoops, loop)
 	return loop
-}
-
-// GetReadyIndexes returns the ready segments of stream, on any loop. The result is valid until the next event.
-func (s *Simulation) GetReadyIndexes(stream trace.Stream) segment.IndexSet {
-	return s.ready[stream.TitleIndex][stream.Track.Ordinal()]
-}
-
-func (s *Simulation) commitSegment(id trace.SegmentID) {
-	if ready := &s.ready[id.TitleIndex][id.Track.Ordinal()]; !ready.Contains(id.Index) {
-		ready.Add(id.Index)
-		s.policy.HandleReady(id)
-		for _, receiver := range s.gateways {
-			s.SendMessage(receiver.Loop, func() { receiver.serveHeldRequests(id) })
-		}
-	}
 }
 
 func (s *Simulation) collectMeasurements() (*report.Measurements, error) {

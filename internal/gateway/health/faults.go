@@ -80,10 +80,21 @@ func (l *faultList) addLoadFaults(status *client.Status) {
 	}
 	// A wait that ends within moments makes no tier busy.
 	if status.WaitingSessionCount > 0 && slices.Contains(status.BusyTiers, client.TierSoon) {
-		l.addFault(client.HealthOverloaded, "%d sessions wait for admission: add workers", status.WaitingSessionCount)
+		l.addFault(client.HealthOverloaded, "%d sessions wait for admission: %s", status.WaitingSessionCount, adviseOnLimit(status.AdmissionLimit))
 	}
 	if status.OverdueCount > 0 {
 		l.addFault(client.HealthOverloaded, "%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)
+	}
+}
+
+func adviseOnLimit(limit string) string {
+	switch limit {
+	case client.LimitStore:
+		return "the store's publish rate is the limit: add store nodes"
+	case client.LimitGateways:
+		return "add gateways, or schedulers if their CPU is saturated"
+	default:
+		return "add workers"
 	}
 }
 

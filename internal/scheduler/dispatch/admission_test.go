@@ -2,113 +2,159 @@ package dispatch_test
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// reportThreeSlots gives the shard room for five viewers, each of which needs just under half a slot.
-func (h *shardHarness) reportThreeSlots(otherShards claim.ShardLoad, requestCount int) []claim.Claim {
-	slots := slices.Repeat(claim.Slots{claim.ReservedSlack}, 3)
-	return h.sendReport(0, claim.Report{Slots: slots, OtherShards: otherShards, RequestCount: requestCount})
+const free, waiting, admitted = demand.Free, demand.Waiting, demand.Admitted
+
+// runWithSlots ticks for duration with slotCount slots that take no pushed claim.
+func (h *shardHarness) runWithSlots(duration time.Duration, slotCount int) {
+	h.advanceTime(duration, func() []claim.Claim {
+		return h.reportSlots(0, slices.Repeat(claim.Slots{claim.ReservedSlack}, slotCount)...)
+	})
 }
 
-func (h *shardHarness) startSession(id demand.ID, titleID string, session demand.Session) {
-	stated := newDemand(titleID, 0, 2)
-	stated.Session, stated.Rate = session, 0.95
+// stateSession states a demand of session id at segment index, with the state that a gateway would know.
+func (h *shardHarness) stateSession(id demand.ID, titleID string, index uint32, stage demand.Stage) {
+	stated := newDemand(titleID, index, 2)
+	stated.Session, stated.SegmentCount = demand.Session{ID: id, Stage: stage, State: h.sessionStates[id]}, segmentCount
 	h.now += time.Millisecond
 	h.stateDemand(id, stated)
 }
 
 // listServedTitles claims all work, and returns its titles.
 func (h *shardHarness) listServedTitles() (titleIDs []string) {
-	for _, granted := range h.reportThreeSlots(claim.ShardLoad{}, 1000) {
+	for _, granted := range h.requestClaims(1000) {
 		titleIDs = append(titleIDs, granted.Title.ID)
 	}
 	slices.Sort(titleIDs)
 	return slices.Compact(titleIDs)
 }
 
-// fillShard starts sessions 1 to 8 of client 0.
-func fillShard(t *testing.T, otherShards claim.ShardLoad) *shardHarness {
+// fillShard starts sessions 1 to 8 on 3 slots. Each needs half a slot and a reserve, so that 3 fit.
+func fillShard(t *testing.T) *shardHarness {
 	h := newShardHarness(t, dispatch.Config{})
-	h.advanceTime(claim.TickInterval, func() []claim.Claim { return h.reportThreeSlots(otherShards, 0) })
+	otherShard := ledger.Balance{ShardID: 1, UnitCost: float64(time.Second)}
+	h.SetGatewayState(0, ledger.GatewayState{AdmissionRate: math.Inf(1), Balances: []ledger.Balance{otherShard}})
+	h.runWithSlots(5*time.Second, 3)
 	for id := demand.ID(1); id <= 8; id++ {
-		h.startSession(id, fmt.Sprint(id), demand.Session{Stage: demand.Newcomer})
+		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
 	}
+	h.runWithSlots(5*time.Second, 3)
+	require.Equal(t, []string{"1", "2", "3"}, h.listServedTitles())
 	return h
 }
 
 func TestNewcomersWaitInOrderUntilTheirCostFits(t *testing.T) {
-	h := fillShard(t, claim.ShardLoad{})
-	require.Equal(t, []string{"1", "2", "3", "4", "5"}, h.listServedTitles())
+	h := fillShard(t)
+	require.Equal(t, [...]bool{false, true, true}, h.GetAdmission().IsBusy, "the must window stays accepted")
+	require.Equal(t, 1, h.GetAdmission().FittingRenditionCount)
 	h.WithdrawDemand(h.now, gatewayID, 2)
-	h.flush()
-	require.Equal(t, []string{"6"}, h.listServedTitles())
-	require.Equal(t, 2, h.CountWaitingSessions())
-	require.False(t, h.GetAdmission().IsBusy[demand.Must])
-
-	seek := newDemand("1", 100, 2)
-	seek.Session.Stage = demand.Newcomer
-	h.stateDemand(1, seek)
+	h.runWithSlots(4*time.Second, 3)
+	require.Equal(t, []string{"4"}, h.listServedTitles())
+	h.stateSession(1, "1", 100, demand.Newcomer)
 	require.Equal(t, []string{"1"}, h.listServedTitles(), "a seek keeps the admission")
 }
 
+func TestStatusCountsTheLoadOfWaitingSessions(t *testing.T) {
+	status, _ := fillShard(t).BuildStatus(func() {})
+	require.EqualValues(t, 5, status.WaitingSessionCount)
+	require.Equal(t, client.LimitWorkers, status.AdmissionLimit)
+	require.InDelta(t, (3*3.0/10+5*0.5)/3, status.MustLoad, 0.1)
+}
+
 func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
-	h := fillShard(t, claim.ShardLoad{})
-	h.startSession(8, "8", demand.Session{Stage: demand.Playing})
-	require.Equal(t, 3, h.CountWaitingSessions())
+	h := fillShard(t)
+	h.stateSession(8, "8", 0, demand.Playing)
+	h.runWithSlots(time.Second, 3)
+	require.Equal(t, waiting, h.sessionStates[8])
 }
 
 func TestARequestThatOvertakesItsDemandWaitsForAdmission(t *testing.T) {
-	h := fillShard(t, claim.ShardLoad{})
-	h.startSession(9, "9", demand.Session{ID: 9, Stage: demand.RequestOnly})
-	require.NotContains(t, h.listServedTitles(), "9")
-}
-
-func TestAdmissionNamesTheRenditionsThatWouldFit(t *testing.T) {
-	h := fillShard(t, claim.ShardLoad{ShardCount: 1, Slots: 2.8})
-	require.Zero(t, h.GetAdmission().FittingRenditionCount)
-	h.reportThreeSlots(claim.ShardLoad{ShardCount: 1, Slots: 2.4}, 0)
-	require.Equal(t, 1, h.GetAdmission().FittingRenditionCount)
-	require.True(t, h.IsSessionWaiting(gatewayID, 1))
-}
-
-func TestTheLoadOfOtherShardsCounts(t *testing.T) {
-	otherShards := claim.ShardLoad{ShardCount: 1, Slots: 2}
-	h := fillShard(t, otherShards)
-	require.Equal(t, 8, h.CountWaitingSessions(), "the other shard may be admitting a session at the same time")
-	h.advanceTime(time.Second, func() []claim.Claim { return h.reportThreeSlots(otherShards, 0) })
-	require.Equal(t, 7, h.CountWaitingSessions())
-}
-
-func TestANewcomerOfALighterClientIsAdmittedFirst(t *testing.T) {
-	h := fillShard(t, claim.ShardLoad{})
-	h.listServedTitles()
-	h.startSession(9, "9", demand.Session{Stage: demand.Newcomer, Client: 7})
-	h.WithdrawDemand(h.now, gatewayID, 2)
-	h.flush()
-	require.Equal(t, []string{"9"}, h.listServedTitles())
+	h := fillShard(t)
+	for _, stage := range []demand.Stage{demand.RequestOnly, demand.Newcomer} {
+		h.stateSession(9, "9", 0, stage)
+		require.Empty(t, h.listServedTitles())
+		require.Equal(t, waiting, h.sessionStates[9])
+	}
 }
 
 func TestANewcomerWhoAddsNoEncodeDoesNotWait(t *testing.T) {
-	h := fillShard(t, claim.ShardLoad{})
-	h.startSession(9, "1", demand.Session{Stage: demand.Newcomer})
+	h := fillShard(t)
+	h.stateSession(9, "1", 0, demand.Newcomer)
 	h.isStoreSilent = true
-	h.startSession(10, "ready", demand.Session{Stage: demand.Newcomer})
+	h.stateSession(10, "ready", 0, demand.Newcomer)
 	h.ApplyStoreEvent(h.now, model.Event{
-		Title: newTitle("ready").TitleVersion, Ready: map[segment.Track]segment.IndexSet{segment.Track720p: {{End: segmentCount}}},
+		Title: newTitle("ready").TitleVersion, Ready: map[segment.Track]segment.IndexSet{segment.Track720p: {{End: 50}}},
 	})
 	h.flush()
-	require.Equal(t, 3, h.CountWaitingSessions())
+	require.EqualValues(t, 5, h.GetSums().WaitingCount)
+	h.stateSession(10, "ready", 48, demand.Playing)
+	require.Equal(t, admitted, h.sessionStates[10], "playback continues beyond the ready segments")
+}
+
+func TestAdmissionsSurviveTheLossOfTheGateway(t *testing.T) {
+	h := fillShard(t)
+	h.RemoveGateway(h.now, gatewayID)
+	clear(h.sessionStates)
+	for id := demand.ID(8); id >= 1; id-- {
+		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
+		h.runWithSlots(time.Second, 3)
+		require.Equal(t, id <= 3, h.sessionStates[id] == admitted, "session %d", id)
+	}
+}
+
+func TestAdmissionsSurviveZeroCapacityAndAMoveAwayAndBack(t *testing.T) {
+	h := fillShard(t)
+	expected := maps.Clone(h.sessionStates)
+	for id := range expected {
+		h.stateSession(id, fmt.Sprint(id), 0, demand.Playing)
+	}
+	h.runWithSlots(10*time.Second, 0)
+	for id := range expected {
+		h.HandOverDemand(h.now, gatewayID, id)
+	}
+	h.runWithSlots(100*time.Millisecond, 3)
+	for id := demand.ID(8); id >= 1; id-- {
+		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
+		h.runWithSlots(claim.TickInterval, 3)
+	}
+	require.Equal(t, expected, h.sessionStates)
+}
+
+func TestAnEndedSessionLeavesNoCharge(t *testing.T) {
+	h := fillShard(t)
+	h.RemoveGateway(h.now, gatewayID)
+	h.runWithSlots(11*time.Second, 3)
+	require.InDelta(t, 0, h.GetSums().Charged[ledger.Workers], 1e-9)
+	require.Zero(t, h.GetSums().WaitingCount)
+}
+
+func TestTheSessionsOfADownloadToolKeepNoViewerWaiting(t *testing.T) {
+	h := fillShard(t)
+	h.RemoveGateway(h.now, gatewayID)
+	h.runWithSlots(time.Minute, 3)
+	for id := demand.ID(100); id < 164; id++ {
+		h.stateSession(id, fmt.Sprint(id), 0, demand.RequestOnly)
+	}
+	h.runWithSlots(claim.TickInterval, 3)
+	h.stateSession(200, "viewer", 0, demand.Newcomer)
+	require.Equal(t, free, h.sessionStates[163])
+	require.Equal(t, "viewer", h.requestClaims(1)[0].Title.ID)
 }
 
 func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
@@ -123,45 +169,8 @@ func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
 	}
 	h.advanceTime(10*time.Second, nil)
 	stateRequest(100, "lone", 7)
-	h.startSession(101, "viewer", demand.Session{})
+	h.stateDemand(101, newDemand("viewer", 0, 2))
 	requireClaims(t, "lone:100 viewer:0 viewer:1 viewer:2", h.requestClaims(4))
 	require.Equal(t, 64+28, countSegments(h.requestClaims(1000)))
 	require.Zero(t, h.GetAdmission().IsBusy)
-}
-
-func TestANewcomerDisplacesOnlyTheSurplusOfAClientThatCausesOverload(t *testing.T) {
-	for burstDelay, expected := range map[time.Duration][]string{0: {"other"}, 6 * time.Second: nil} {
-		t.Run(burstDelay.String(), func(t *testing.T) {
-			h := newShardHarness(t, dispatch.Config{})
-			otherShards := claim.ShardLoad{}
-			reportSlots := func() []claim.Claim { return h.reportThreeSlots(otherShards, 0) }
-			h.advanceTime(claim.TickInterval, reportSlots)
-			for id := demand.ID(1); id <= 20; id++ {
-				if h.startSession(id, fmt.Sprint(id), demand.Session{Stage: demand.Newcomer}); id == 5 {
-					otherShards = claim.ShardLoad{ShardCount: 1, Slots: 3}
-					h.advanceTime(burstDelay+claim.TickInterval, reportSlots)
-				}
-			}
-			h.reportThreeSlots(otherShards, 1000)
-			h.startSession(21, "other", demand.Session{Stage: demand.Newcomer, Client: 7})
-			var titleIDs []string
-			for _, granted := range h.reportThreeSlots(otherShards, 1) {
-				titleIDs = append(titleIDs, granted.Title.ID)
-			}
-			require.Equal(t, expected, titleIDs)
-		})
-	}
-}
-
-func TestBulkSessionsDoNotBecomeViewersByAdvancing(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
-	h.advanceTime(claim.TickInterval, func() []claim.Claim { return h.reportThreeSlots(claim.ShardLoad{}, 0) })
-	for _, stage := range []demand.Stage{demand.RequestOnly, demand.Playing} {
-		for id := range demand.ID(64) {
-			h.startSession(id, fmt.Sprint(id), demand.Session{Stage: stage})
-		}
-	}
-	h.startSession(100, "viewer", demand.Session{Stage: demand.Newcomer})
-	require.Zero(t, h.CountWaitingSessions())
-	require.Equal(t, "viewer", h.reportThreeSlots(claim.ShardLoad{}, 1)[0].Title.ID)
 }

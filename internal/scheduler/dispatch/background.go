@@ -7,6 +7,7 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 type backgroundState struct {
 	// rotation holds the titles that may have background work. Its keys and position are
 	// points on the unrolled ring: a lap count above the low 32 bits of a title hash.
-	rotation      minHeap[*title]
+	rotation      timeheap.Heap[*title]
 	position      time.Duration
 	waitingTitles demand.TitleHashRange
 	// shardCount is the number of shards that divide the share and the byte budget.
@@ -47,7 +48,7 @@ type backgroundState struct {
 func (b *backgroundState) addViewer(current *viewer, now time.Duration) {
 	for _, window := range current.Windows {
 		for _, candidate := range current.cursors {
-			if current.title.rotationNode.owner == nil && window.Tier == demand.Background &&
+			if current.title.rotationNode.Owner == nil && window.Tier == demand.Background &&
 				candidate.track.ready.FindMissing(window.Start) < window.End {
 				b.scheduleTurn(current.title, now)
 			}
@@ -57,60 +58,60 @@ func (b *backgroundState) addViewer(current *viewer, now time.Duration) {
 
 func (b *backgroundState) scheduleTurn(waiting *title, now time.Duration) {
 	waiting.waitingSince = now
-	b.rotation.set(&waiting.rotationNode, b.position+1+time.Duration(uint32(waiting.TitleHash)-uint32(b.position+1)))
+	b.rotation.Set(&waiting.rotationNode, b.position+1+time.Duration(uint32(waiting.TitleHash)-uint32(b.position+1)))
 }
 
 // updateAdmission admits as many titles as have had a turn recently, or all if none has waited long.
 func (b *backgroundState) updateAdmission(now time.Duration, recentClaimCount int) {
 	b.waitingTitles = demand.TitleHashRange{}
-	hasWaitedLong := func(node *heapNode[*title]) bool { return now-node.value.waitingSince > maxUnrefusedWait }
+	hasWaitedLong := func(node *timeheap.Node[*title]) bool { return now-node.Value.waitingSince > maxUnrefusedWait }
 	if len(b.rotation) <= recentClaimCount || !slices.ContainsFunc(b.rotation, hasWaitedLong) {
 		return
 	}
 	turns := make([]time.Duration, len(b.rotation))
 	for offset, node := range b.rotation {
-		turns[offset] = node.key
+		turns[offset] = node.Key
 	}
 	slices.Sort(turns)
 	first := turns[recentClaimCount]
 	b.waitingTitles = demand.TitleHashRange{Start: uint32(first), Length: uint32(min(b.position+1+1<<32-first, math.MaxUint32))}
 }
 
-func (d *Dispatcher) accrueBackgroundBudgets() {
-	state := &d.background
-	slotShare := backgroundShare * float64(d.slotCount) / float64(state.shardCount)
+func (q *workQueue) accrueBackgroundBudgets() {
+	state := &q.background
+	slotShare := backgroundShare * float64(q.slotCount) / float64(state.shardCount)
 	state.timeCredit = min(state.timeCredit+time.Duration(slotShare*float64(claim.TickInterval)),
 		time.Duration(slotShare*float64(shareCarryOver)))
-	byteRate := float64(d.config.BackgroundBytesPerSecond) / float64(state.shardCount)
+	byteRate := float64(q.config.BackgroundBytesPerSecond) / float64(state.shardCount)
 	state.byteCredit = min(state.byteCredit+byteRate*claim.TickInterval.Seconds(), byteRate*byteCarryOver.Seconds())
 }
 
-func (d *Dispatcher) canClaimBackground() bool {
-	return d.background.rotation.Len() > 0 && !d.storeAdmission.IsBusy[demand.Background] &&
-		!d.congestion.isBeyondHorizon(claim.BackgroundSlack) &&
-		(d.config.BackgroundBytesPerSecond == 0 || d.background.byteCredit > 0)
+func (q *workQueue) canClaimBackground() bool {
+	return q.background.rotation.Len() > 0 && !q.storeAdmission.IsBusy[demand.Background] &&
+		q.ledger.HasOutputCredit() &&
+		(q.config.BackgroundBytesPerSecond == 0 || q.background.byteCredit > 0)
 }
 
-func (d *Dispatcher) isShareDue() bool { return d.background.timeCredit > 0 && d.canClaimBackground() }
+func (q *workQueue) isShareDue() bool { return q.background.timeCredit > 0 && q.canClaimBackground() }
 
 // claimBackground gives holder a claim for the title whose turn it is, and reports whether there was one.
-func (d *Dispatcher) claimBackground(holder *worker, slack time.Duration) bool {
-	state := &d.background
-	for d.canClaimBackground() {
+func (q *workQueue) claimBackground(holder *worker, slack time.Duration) bool {
+	state := &q.background
+	for q.canClaimBackground() {
 		turn := state.rotation[0]
-		state.position = turn.key
-		first := d.findBackgroundSegment(turn.value)
+		state.position = turn.Key
+		first := q.findBackgroundSegment(turn.Value)
 		if first == nil {
-			turn.remove()
+			turn.Remove()
 			continue
 		}
-		state.scheduleTurn(turn.value, d.now)
-		granted := d.sendClaim(holder, first, d.planClaim(holder, first, slack))
+		state.scheduleTurn(turn.Value, q.now)
+		granted := q.leases.sendClaim(holder, first, q.planner.planClaim(holder, first, slack))
 		if !granted.isEncoding() {
 			continue
 		}
-		state.byteCredit -= float64(granted.Segments.Len()) * d.costs.estimateSize(granted.Track)
-		d.statistics.getCurrentBucket().backgroundClaimCount++
+		state.byteCredit -= float64(granted.Segments.Len()) * q.costs.estimateSize(granted.Track)
+		q.statistics.getCurrentBucket().backgroundClaimCount++
 		charge := granted.Cost
 		for _, continuation := range granted.Continuations {
 			charge += continuation.Cost
@@ -127,7 +128,7 @@ func (d *Dispatcher) claimBackground(holder *worker, slack time.Duration) bool {
 
 // findBackgroundSegment returns an unqueued cursor at the first claimable background
 // segment of the title's next viewer that has one, or nil.
-func (d *Dispatcher) findBackgroundSegment(next *title) *cursor {
+func (q *workQueue) findBackgroundSegment(next *title) *cursor {
 	var first *cursor
 	for remaining := len(next.viewers); remaining > 0 && first == nil && next.isSchedulable(); remaining-- {
 		next.backgroundOffset = (next.backgroundOffset + 1) % len(next.viewers)
@@ -137,7 +138,7 @@ func (d *Dispatcher) findBackgroundSegment(next *title) *cursor {
 				continue
 			}
 			for _, candidate := range current.cursors {
-				if index := d.findClaimable(candidate.track, window, nil); index < window.End && (first == nil || index < first.index) {
+				if index := q.findClaimable(candidate.track, window, nil); index < window.End && (first == nil || index < first.index) {
 					first = &cursor{viewer: current, track: candidate.track, index: index}
 					first.entersAt = first.computeEntry(index)
 				}

@@ -300,3 +300,5 @@ func (w *clusterWorker) CancelJob(id claim.ID) {
 	require.NotNil(w.cluster.t, w.jobs[id], "the cancelled job has ended or never started")
 	delete(w.jobs, id)
 }
+
+func (*clusterShard) SendSessionState(dispatch.GatewayID, demand.ID, demand.SessionState) {}

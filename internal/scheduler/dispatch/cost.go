@@ -45,6 +45,8 @@ type step struct {
 // factors for the rendition or track kind, the title and the worker. Those are learned from workers' reports.
 type costModel struct {
 	costs, sizes [profileCount]average.Moving
+	// sustainedCosts has, by segment.TrackKind, one sample for each track whose unitCost has settled.
+	sustainedCosts [kindCount]average.Moving
 	// workerSamples keeps the mean of the workers' factors at 1.
 	workerSamples average.Moving
 }
@@ -139,6 +141,9 @@ func (m *costModel) getUnitCost() float64 { return m.costs[segment.KindVideo].Me
 func (m *costModel) recordCost(held *lease, cost time.Duration) {
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
 	average.AddSample(sample, profileSpan)
+	if held.Part.IsWhole() {
+		m.recordSustainedCost(held.track, sample)
+	}
 	if held.Track.Kind() == segment.KindVideo {
 		m.costs[segment.KindVideo].AddSample(sample, profileSpan)
 		for profile := kindCount; profile < profileCount; profile++ {

@@ -12,17 +12,17 @@ import (
 // costlyPartCost on one core. Only threads shorten that. The rest of the deadline allows for their overhead.
 const costlyPartCost = 2 * time.Second
 
-func (d *Dispatcher) estimateShortestSplit(owner *viewer, estimated *track, index uint32, holder *worker) time.Duration {
+func (p *claimPlanner) estimateShortestSplit(owner *viewer, estimated *track, index uint32, holder *worker) time.Duration {
 	if estimated.id.Kind() != segment.KindVideo {
 		return 0
 	}
 	last := step{index: index, part: segment.Part{Start: segment.PartUnits - minPartUnits, End: segment.PartUnits}}
-	return d.costs.estimateCost(owner, estimated, last, holder)
+	return p.costs.estimateCost(owner, estimated, last, holder)
 }
 
-func (d *Dispatcher) isCostly(first *cursor) bool {
+func (p *claimPlanner) isCostly(first *cursor) bool {
 	return first.viewer.findTier(first.index) == demand.Must &&
-		d.estimateShortestSplit(first.viewer, first.track, first.index, nil) > costlyPartCost
+		p.estimateShortestSplit(first.viewer, first.track, first.index, nil) > costlyPartCost
 }
 
 // countThreads returns the number of cores that a must encode would get.
@@ -34,12 +34,12 @@ func (w *worker) countThreads() int {
 }
 
 // preferMultiCoreWorker returns the worker with the most available cores if the cursor's segment is costly, or else fallback.
-func (d *Dispatcher) preferMultiCoreWorker(head *cursor, fallback *worker) *worker {
+func (p *claimPlanner) preferMultiCoreWorker(head *cursor, fallback *worker) *worker {
 	best := fallback
-	if head.track.isUntried(head.index) && !d.isBulk(head.viewer.session) && d.isCostly(head) {
-		for _, node := range d.targets {
-			if node.value.countThreads() > best.countThreads() {
-				best = node.value
+	if head.track.isUntried(head.index) && !head.viewer.session.isBulk() && p.isCostly(head) {
+		for _, node := range p.pool.targets {
+			if node.Value.countThreads() > best.countThreads() {
+				best = node.Value
 			}
 		}
 	}
@@ -47,25 +47,25 @@ func (d *Dispatcher) preferMultiCoreWorker(head *cursor, fallback *worker) *work
 }
 
 // adviseWorkerSize names the worker size that a segment needs, if no worker can encode it within the deadline.
-func (d *Dispatcher) adviseWorkerSize(owner *viewer, advised *track, index uint32) string {
-	shortest := d.estimateShortestSplit(owner, advised, index, nil)
+func (p *claimPlanner) adviseWorkerSize(owner *viewer, advised *track, index uint32) string {
+	shortest := p.estimateShortestSplit(owner, advised, index, nil)
 	if shortest <= demand.MustDeadline || !advised.hasCostSample() {
 		return ""
 	}
-	for _, node := range d.targets {
-		shortest = min(shortest, d.estimateShortestSplit(owner, advised, index, node.value)/time.Duration(max(node.value.CoreCount, 1)))
+	for _, node := range p.pool.targets {
+		shortest = min(shortest, p.estimateShortestSplit(owner, advised, index, node.Value)/time.Duration(max(node.Value.CoreCount, 1)))
 	}
 	if shortest <= demand.MustDeadline {
 		return ""
 	}
-	coreCount := d.costs.estimateCost(owner, advised, step{index: index}, nil)/costlyPartCost + 1
+	coreCount := p.costs.estimateCost(owner, advised, step{index: index}, nil)/costlyPartCost + 1
 	return fmt.Sprintf("decoding from the previous keyframe takes about %.1f s on the best worker, however the segment is split: "+
 		"add workers with at least %d cores", shortest.Seconds(), coreCount)
 }
 
 // recordLateSegment keeps, for the status, the advice for a segment that has missed its deadline.
-func (d *Dispatcher) recordLateSegment(late *lease, index uint32) {
-	if advice := d.adviseWorkerSize(late.owner, late.track, index); advice != "" {
-		d.statistics.sizeAdvice, d.statistics.sizeAdviceAt = fmt.Sprintf("title %s: %s", late.Title.ID, advice), d.now
+func (p *claimPlanner) recordLateSegment(late *lease, index uint32) {
+	if advice := p.adviseWorkerSize(late.owner, late.track, index); advice != "" {
+		p.statistics.sizeAdvice, p.statistics.sizeAdviceAt = fmt.Sprintf("title %s: %s", late.Title.ID, advice), p.now
 	}
 }

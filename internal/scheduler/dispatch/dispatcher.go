@@ -7,17 +7,22 @@
 package dispatch
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // GatewayID identifies one connection from a gateway.
-type GatewayID uint64
+type GatewayID = ledger.GatewayID
 
 // WorkerID identifies one connection from a worker.
 type WorkerID uint64
@@ -37,66 +42,58 @@ type Effects interface {
 	SendAssignment(worker WorkerID, assignment claim.Assignment)
 	// SendFailure tells a gateway that a segment which it demands has failed.
 	SendFailure(gateway GatewayID, key segment.Key, err error)
+	// SendSessionState tells a gateway the state of a session for which it has stated another.
+	SendSessionState(gateway GatewayID, sessionID demand.ID, state demand.SessionState)
 	// Subscribe starts the store events of title, of which the first is a snapshot.
 	Subscribe(title segment.TitleVersion)
 	// Unsubscribe ends the store events of title.
 	Unsubscribe(title segment.TitleVersion)
 }
 
-// Dispatcher holds the state of one shard. It is not safe for concurrent use.
-type Dispatcher struct {
+// environment is what all parts of a Dispatcher share.
+type environment struct {
 	config  Config
 	effects Effects
 	now     time.Duration
-
-	viewers  map[GatewayID]map[demand.ID]*viewer
-	sessions map[sessionKey]*session
-	clients  map[uint64]*clientState
-	titles   map[segment.TitleVersion]*title
-	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
-	queues [classCount]minHeap[*cursor]
-	// rescans holds titles by the time at which their cursors must be recomputed.
-	rescans minHeap[*title]
-	// expiries holds the titles without viewers by the time at which they are dropped.
-	expiries minHeap[*title]
-
-	workers map[WorkerID]*worker
-	// targets holds every worker, the best one for a pushed claim first.
-	targets minHeap[*worker]
-	// quarantined lists the workers that get no claims because of their faults.
-	quarantined []*worker
-	retries     []retry
-	// unflushed lists the workers that have an unsent assignment.
-	unflushed   []*worker
-	nextClaimID claim.ID
 	// slotCount is the number of slots that took claims at the last tick.
-	slotCount int
-	// hedgeCount is the number of leases that are hedges.
-	hedgeCount int
-	// waitTarget is the time after its entry into a must window by which a segment should be encoded.
-	waitTarget time.Duration
-	// queueSlack is the moving average of the slack of the most urgent queued work, up to spareSlack.
-	queueSlack time.Duration
-
-	background     backgroundState
+	slotCount      int
 	storeAdmission demand.Admission
-	admission      admissionState
-	congestion     congestionState
-	// overloadedUntil is the time until which far tiers are refused.
-	overloadedUntil time.Duration
-	costs           costModel
-	statistics      statistics
+	costs          costModel
+	statistics     statistics
+	ledger         *ledger.Ledger
+}
+
+// Dispatcher passes the inputs of one shard to its parts. It is not safe for concurrent use.
+type Dispatcher struct {
+	*environment
+	// Each part uses only those before it.
+	sessions *sessionTable
+	titles   *titleTable
+	pool     *workerPool
+	planner  *claimPlanner
+	leases   *leaseTable
+	queue    *workQueue
+
+	viewers map[GatewayID]map[demand.ID]*viewer
+	// storeRate has no sample while the store knows no limit.
+	storeRate average.Moving
+	// hasCalibratedCharges means that every session has been charged since the first video encode was timed.
+	hasCalibratedCharges bool
 }
 
 // New returns a dispatcher without demand or workers.
 func New(config Config, effects Effects) *Dispatcher {
-	return &Dispatcher{
-		config: config, effects: effects, nextClaimID: config.FirstClaimID, costs: newCostModel(),
-		waitTarget: minWaitTarget, queueSlack: spareSlack, congestion: congestionState{horizon: maxHorizon},
-		sessions: map[sessionKey]*session{}, clients: map[uint64]*clientState{},
-		viewers: map[GatewayID]map[demand.ID]*viewer{}, titles: map[segment.TitleVersion]*title{},
-		workers: map[WorkerID]*worker{}, background: backgroundState{shardCount: 1},
+	shared := &environment{config: config, effects: effects, costs: newCostModel(), ledger: ledger.New(uint64(config.FirstClaimID))}
+	d := &Dispatcher{environment: shared, viewers: map[GatewayID]map[demand.ID]*viewer{}}
+	d.sessions = &sessionTable{environment: shared, byID: map[demand.ID]*session{}, requesters: map[uint64]*requesterSet{}}
+	d.titles = &titleTable{environment: shared, byVersion: map[segment.TitleVersion]*title{}}
+	d.pool = &workerPool{environment: shared, workers: map[WorkerID]*worker{}}
+	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: minWaitTarget, queueSlack: spareSlack}
+	d.leases = &leaseTable{environment: shared, titles: d.titles, pool: d.pool, planner: d.planner, nextClaimID: config.FirstClaimID}
+	d.queue = &workQueue{
+		environment: shared, titles: d.titles, pool: d.pool, planner: d.planner, leases: d.leases, background: backgroundState{shardCount: 1},
 	}
+	return d
 }
 
 // SetDemand states or replaces a demand.
@@ -109,40 +106,75 @@ func (d *Dispatcher) SetDemand(now time.Duration, gateway GatewayID, id demand.I
 	if current == nil {
 		current = newViewer(gateway)
 		d.viewers[gateway][id] = current
-		d.joinSession(current, id, stated)
 	}
-	// A session that waits for the video at its playhead cannot have played, whatever positions it states.
-	if stated.Session.Stage != demand.Playing || !current.session.isWaiting() || !current.lacksVideoAtPlayhead() {
-		d.updateStage(current.session, stated.Session.Stage)
-	}
+	d.sessions.updateSession(current, stated)
 	d.restateViewer(current, stated)
 }
 
+// removal is the reason for which a demand ends.
+type removal int
+
+const (
+	withdrawn removal = iota
+	movedToShard
+	gatewayLost
+)
+
 // WithdrawDemand removes a demand and cancels the work that only it needed.
 func (d *Dispatcher) WithdrawDemand(now time.Duration, gateway GatewayID, id demand.ID) {
+	d.removeDemand(now, gateway, id, withdrawn)
+}
+
+// HandOverDemand removes a demand that continues on another shard. The segments that are being encoded for it are finished.
+func (d *Dispatcher) HandOverDemand(now time.Duration, gateway GatewayID, id demand.ID) {
+	d.removeDemand(now, gateway, id, movedToShard)
+}
+
+func (d *Dispatcher) removeDemand(now time.Duration, gateway GatewayID, id demand.ID, reason removal) {
 	d.now = now
 	if current := d.viewers[gateway][id]; current != nil {
 		delete(d.viewers[gateway], id)
+		current.isHandedOver = reason != withdrawn
 		d.detachViewer(current)
-		d.leaveSession(current)
+		d.sessions.leaveSession(current, reason == gatewayLost)
 	}
 }
 
-// HandOverDemand removes a demand that continues elsewhere. The segments that are being encoded for it are finished.
-func (d *Dispatcher) HandOverDemand(now time.Duration, gateway GatewayID, id demand.ID) {
-	if current := d.viewers[gateway][id]; current != nil {
-		current.isHandedOver = true
-		d.WithdrawDemand(now, gateway, id)
-	}
+// SetGatewayState applies a heartbeat of gateway.
+func (d *Dispatcher) SetGatewayState(gateway GatewayID, state ledger.GatewayState) {
+	d.ledger.SetGatewayState(gateway, state)
 }
 
-// RemoveGateway hands over all demand of gateway.
+// RemoveGateway removes all demand of gateway, which is expected to return through another.
 func (d *Dispatcher) RemoveGateway(now time.Duration, gateway GatewayID) {
 	for _, id := range slices.Sorted(maps.Keys(d.viewers[gateway])) {
-		d.HandOverDemand(now, gateway, id)
+		d.removeDemand(now, gateway, id, gatewayLost)
 	}
 	delete(d.viewers, gateway)
-	d.congestion.removeGateway(gateway)
+	d.ledger.RemoveGateway(gateway)
+}
+
+// BuildBalance returns what gateways relay to the other shards.
+func (d *Dispatcher) BuildBalance() ledger.Balance {
+	return d.ledger.BuildBalance(d.costs.getTypicalCost(int(segment.KindVideo)))
+}
+
+// GetSums returns the charges of the shard's sessions.
+func (d *Dispatcher) GetSums() ledger.Sums { return d.ledger.GetSums() }
+
+// storeUtilization is the share of the store's rate that counts as capacity. Unlike a slot, a publish cannot be preempted.
+const storeUtilization = 0.9
+
+// SetStoreCapacity must be called before each Tick, unless the store has no limit.
+func (d *Dispatcher) SetStoreCapacity(capacity model.PublishCapacity) {
+	if d.storeRate.AddSample(capacity.BytesPerSecond, float64(time.Second/claim.TickInterval)); capacity.BytesPerSecond == 0 {
+		d.storeRate = average.Moving{}
+	}
+	d.ledger.AccrueOutputCredit(d.getStoreRate(), capacity.IsLimit())
+}
+
+func (d *Dispatcher) getStoreRate() float64 {
+	return cmp.Or(ledger.X("STORE", 0.9)*d.storeRate.Mean, math.Inf(1))
 }
 
 // SetStoreAdmission sets the tiers that the store refuses.
@@ -151,29 +183,31 @@ func (d *Dispatcher) SetStoreAdmission(admission demand.Admission) { d.storeAdmi
 // Tick must be called every claim.TickInterval.
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.now = now
-	d.checkWorkers()
-	d.expireQuarantines()
-	d.updateWaitTarget()
-	d.accrueBackgroundBudgets()
-	d.updateCongestion()
-	d.detectOverload()
+	d.leases.checkWorkers()
+	d.pool.expireQuarantines()
+	d.planner.updateWaitTarget(d.queue.measureSlack())
+	d.queue.accrueBackgroundBudgets()
+	d.sessions.expireSessions()
+	d.calibrateCharges()
+	d.ledger.Tick(now, ledger.Load{ledger.Workers: float64(d.slotCount), ledger.Store: d.getStoreRate()})
+	d.queue.detectOverload()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {
-		d.background.updateAdmission(now, d.statistics.countBackgroundClaims(admissionBuckets))
+		d.queue.background.updateAdmission(now, d.statistics.countBackgroundClaims(admissionBuckets))
 	}
 }
 
 // Flush pushes queued work to the slots that are free or that it preempts, and sends all pending messages.
 func (d *Dispatcher) Flush(now time.Duration) {
 	d.now = now
+	d.applySessionChanges()
 	d.rescanTitles()
-	d.admitWaitingSessions()
-	d.pushRetries()
-	d.pushClaims()
-	for len(d.unflushed) > 0 {
-		last := len(d.unflushed) - 1
-		receiver := d.unflushed[last]
-		d.unflushed = d.unflushed[:last]
+	d.leases.pushRetries()
+	d.queue.pushClaims()
+	for len(d.pool.unflushed) > 0 {
+		last := len(d.pool.unflushed) - 1
+		receiver := d.pool.unflushed[last]
+		d.pool.unflushed = d.pool.unflushed[:last]
 		if receiver.hasUnsentAssignment {
 			d.sendAssignment(receiver)
 		}

@@ -24,15 +24,15 @@ func (w *worker) isSilent() bool {
 
 // expireLeases requeues the claims of a silent worker. If the worker resumes, it
 // finishes their current segments, and the store keeps whichever version is first.
-func (d *Dispatcher) expireLeases(silent *worker) {
+func (t *leaseTable) expireLeases(silent *worker) {
 	silent.slots = nil
-	d.rankWorker(silent)
+	t.pool.rankWorker(silent)
 	for _, held := range slices.Backward(silent.leases) {
-		if silent.silentTicks > leaseTicks || d.isUrgent(held) {
-			d.revokeLease(held, held.nextIndex+1)
-			d.statistics.ExpiredLeaseCount++
+		if silent.silentTicks > leaseTicks || t.isUrgent(held) {
+			t.revokeLease(held, held.nextIndex+1)
+			t.statistics.ExpiredLeaseCount++
 		}
 	}
 }
 
-func (d *Dispatcher) isUrgent(held *lease) bool { return held.dueAt-held.Cost-d.now < urgentSlack }
+func (t *leaseTable) isUrgent(held *lease) bool { return held.dueAt-held.Cost-t.now < urgentSlack }

@@ -14,10 +14,10 @@ import (
 func (d *Dispatcher) ExplainSegment(now time.Duration, key segment.Key) client.SegmentExplanation {
 	d.now = now
 	explanation := client.SegmentExplanation{Track: key.Track.String(), State: client.StateUndemanded, Claims: []client.Claim{}}
-	if d.titles[key.Title] == nil || d.titles[key.Title].findTrack(key.Track) == nil {
+	if d.titles.byVersion[key.Title] == nil || d.titles.byVersion[key.Title].findTrack(key.Track) == nil {
 		return explanation
 	}
-	current := d.titles[key.Title].findTrack(key.Track)
+	current := d.titles.byVersion[key.Title].findTrack(key.Track)
 	if current.ready.Contains(key.Index) {
 		explanation.State = client.StateReady
 		return explanation
@@ -47,7 +47,7 @@ func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *cl
 	for _, candidate := range current.title.viewers {
 		if candidate.findTier(index) < demand.TierCount && slices.Contains(candidate.Tracks, current.id) {
 			if explanation.ViewerCount++; explanation.ViewerCount == 1 {
-				explanation.Advice = d.adviseWorkerSize(candidate, current, index)
+				explanation.Advice = d.planner.adviseWorkerSize(candidate, current, index)
 			}
 			tier = min(tier, candidate.findTier(index))
 			entersAt = min(entersAt, (&cursor{viewer: candidate, track: current}).computeEntry(index))
@@ -59,9 +59,9 @@ func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *cl
 	explanation.State, explanation.Tier = client.StateQueued, tier.String()
 	explanation.DeadlineSeconds = (entersAt + demand.MustDeadline - d.now).Seconds()
 	key := entersAt - d.costs.estimateCost(current.title.viewers[0], current, step{index: index}, nil)
-	for _, queue := range d.queues {
+	for _, queue := range d.queue.queues {
 		for _, node := range queue {
-			explanation.Rank += node.value.countSegmentsBefore(key)
+			explanation.Rank += node.Value.countSegmentsBefore(key)
 		}
 	}
 }
@@ -70,7 +70,7 @@ func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *cl
 func (c *cursor) countSegmentsBefore(key time.Duration) int {
 	count := 0
 	for index := c.index; c.viewer.findTier(index) <= demand.Soon; index = c.track.ready.FindMissing(index + 1) {
-		if c.node.key+c.computeEntry(index)-c.entersAt >= key {
+		if c.node.Key+c.computeEntry(index)-c.entersAt >= key {
 			break
 		}
 		count++

@@ -51,63 +51,63 @@ func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
 	}
 }
 
-func (d *Dispatcher) recordFailure(held *lease, index uint32, err error) {
+func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	failedTrack := held.track
 	if failedTrack.ready.Contains(index) {
 		return
 	}
-	d.statistics.FailureCount++
-	failedTrack.resumesAt = d.now + minTrackBackoff<<min(failedTrack.failureCount, maxBackoffDoublings)
+	t.statistics.FailureCount++
+	failedTrack.resumesAt = t.now + minTrackBackoff<<min(failedTrack.failureCount, maxBackoffDoublings)
 	failedTrack.failureCount++
 	pending := failedTrack.ensurePending(index)
 	if pending.failure == nil {
 		pending.failure = &failure{}
 	}
 	failed := pending.failure
-	failed.err, failed.failedAt = err, d.now
+	failed.err, failed.failedAt = err, t.now
 	failed.attemptCount++
 	// A run reads ahead, so its error can belong to a later segment. The retry is a single segment.
 	isPermanent := problem.GetCode(err).IsPermanent() && held.Segments.Len() == 1
-	failed.awaitsOtherWorker = d.addRetry(held, index, isPermanent)
+	failed.awaitsOtherWorker = t.addRetry(held, index, isPermanent)
 	failed.isFinal = !failed.awaitsOtherWorker && (failed.attemptCount >= maxAttempts || isPermanent)
 	if !failed.isFinal {
 		return
 	}
 	failed.workers = nil
-	d.statistics.recordFinalFailure(d.now, held.Title.ID, err)
+	t.statistics.recordFinalFailure(t.now, held.Title.ID, err)
 	failedTrack.title.hasFailure = true
 	var notified []GatewayID
 	for _, current := range failedTrack.title.viewers {
 		if current.findTier(index) <= demand.Soon && !slices.Contains(notified, current.gateway) {
 			notified = append(notified, current.gateway)
-			d.effects.SendFailure(current.gateway, held.Title.Key(held.Track, index), err)
+			t.effects.SendFailure(current.gateway, held.Title.Key(held.Track, index), err)
 		}
 	}
 }
 
 // sendKnownFailures reports the failed segments that a request of the viewer can
 // be waiting for: those in its must windows, and the first missing one of each soon window.
-func (d *Dispatcher) sendKnownFailures(current *viewer) {
+func (t *leaseTable) sendKnownFailures(current *viewer) {
 	// A gateway learns of a purge from the store. A report from here could be one that a restore has undone.
 	if !current.title.hasFailure || current.title.isRetired {
 		return
 	}
 	for demanded, index := range current.iterateMustSegments(current.Windows) {
-		d.sendKnownFailure(current, demanded, index)
+		t.sendKnownFailure(current, demanded, index)
 	}
 	for _, window := range current.Windows {
 		for _, queued := range current.cursors {
 			if index := queued.track.ready.FindMissing(window.Start); window.Tier == demand.Soon && index < window.End {
-				d.sendKnownFailure(current, queued.track, index)
+				t.sendKnownFailure(current, queued.track, index)
 			}
 		}
 	}
 }
 
-func (d *Dispatcher) sendKnownFailure(current *viewer, demanded *track, index uint32) {
+func (t *leaseTable) sendKnownFailure(current *viewer, demanded *track, index uint32) {
 	key := current.Title.Key(demanded.id, index)
 	pending := demanded.pending[index]
-	if pending != nil && pending.failure.getRetryTime(current.findTier(index)) > d.now && pending.failure.isFinal {
-		d.effects.SendFailure(current.gateway, key, pending.failure.err)
+	if pending != nil && pending.failure.getRetryTime(current.findTier(index)) > t.now && pending.failure.isFinal {
+		t.effects.SendFailure(current.gateway, key, pending.failure.err)
 	}
 }

@@ -53,19 +53,20 @@ type shardHarness struct {
 	awaitedSnapshots []segment.TitleVersion
 	isStoreSilent    bool
 
-	claims      []claim.Claim
-	joins       []claim.Join
-	holders     map[claim.ID]dispatch.WorkerID
-	pushCounts  map[dispatch.WorkerID]int
-	truncations []claim.Truncation
-	promotions  []claim.Promotion
-	failures    []error
+	claims        []claim.Claim
+	joins         []claim.Join
+	holders       map[claim.ID]dispatch.WorkerID
+	pushCounts    map[dispatch.WorkerID]int
+	truncations   []claim.Truncation
+	promotions    []claim.Promotion
+	failures      []error
+	sessionStates map[demand.ID]demand.SessionState
 }
 
 func newShardHarness(t *testing.T, config dispatch.Config) *shardHarness {
 	t.Parallel()
 	h := &shardHarness{holders: map[claim.ID]dispatch.WorkerID{}, pushCounts: map[dispatch.WorkerID]int{}}
-	h.Dispatcher = dispatch.New(config, h)
+	h.Dispatcher, h.sessionStates = dispatch.New(config, h), map[demand.ID]demand.SessionState{}
 	return h
 }
 
@@ -84,6 +85,10 @@ func (h *shardHarness) SendAssignment(worker dispatch.WorkerID, assignment claim
 
 func (h *shardHarness) SendFailure(_ dispatch.GatewayID, _ segment.Key, err error) {
 	h.failures = append(h.failures, err)
+}
+
+func (h *shardHarness) SendSessionState(_ dispatch.GatewayID, sessionID demand.ID, state demand.SessionState) {
+	h.sessionStates[sessionID] = state
 }
 
 func (h *shardHarness) Subscribe(title segment.TitleVersion) {

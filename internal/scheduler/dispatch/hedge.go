@@ -22,51 +22,51 @@ const (
 )
 
 // checkWorkers expires the leases of silent workers and hedges the overdue claims of the others.
-func (d *Dispatcher) checkWorkers() {
+func (t *leaseTable) checkWorkers() {
 	var silentWorkers []*worker
 	var overdueLeases []*lease
-	d.slotCount = 0
-	for _, node := range d.targets {
-		checked := node.value
+	t.slotCount = 0
+	for _, node := range t.pool.targets {
+		checked := node.Value
 		if checked.silentTicks++; checked.isSilent() {
 			silentWorkers = append(silentWorkers, checked)
 			continue
 		}
-		d.slotCount += len(checked.slots)
+		t.slotCount += len(checked.slots)
 		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {
 			checked.checkedOffset = (checked.checkedOffset + 1) % len(checked.leases)
-			if held := checked.leases[checked.checkedOffset]; d.isOverdue(held) {
+			if held := checked.leases[checked.checkedOffset]; t.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
 			}
 		}
 	}
 	for _, silent := range silentWorkers {
-		d.expireLeases(silent)
+		t.expireLeases(silent)
 	}
 	for _, held := range overdueLeases {
 		switch {
 		case held.isHedge && len(held.holder.slots) == 0:
 			// The holder cannot publish either, and its lease would prevent another hedge until the publish timeout.
-			d.revokeLease(held, held.Segments.End)
-		case !held.isHedge && d.hedgeCount <= d.slotCount/slotsPerHedge:
-			d.hedgeLease(held)
+			t.revokeLease(held, held.Segments.End)
+		case !held.isHedge && t.hedgeCount <= t.slotCount/slotsPerHedge:
+			t.hedgeLease(held)
 		}
 	}
 }
 
 // isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate.
-func (d *Dispatcher) isOverdue(held *lease) bool {
+func (t *leaseTable) isOverdue(held *lease) bool {
 	index := held.track.ready.FindMissing(held.Segments.Start)
 	pending := held.track.pending[index]
 	if pending == nil || pending.viewerCount == 0 {
 		return false
 	}
-	elapsed, cost := d.now-held.progressedAt, d.costs.scaleWork(held.work, held.track, held.holder)
+	elapsed, cost := t.now-held.progressedAt, t.costs.scaleWork(held.work, held.track, held.holder)
 	switch {
 	case index < held.nextIndex:
 		return elapsed > overdueMargin
-	case held.Part.IsWhole() && elapsed > max(cost, minWaitTarget) && d.now-pending.enteredAt > demand.MustDeadline/2 &&
-		!pending.isOverdue(d.now) && d.waitTarget < maxEarlyHedgeTarget:
+	case held.Part.IsWhole() && elapsed > max(cost, minWaitTarget) && t.now-pending.enteredAt > demand.MustDeadline/2 &&
+		!pending.isOverdue(t.now) && t.planner.waitTarget < maxEarlyHedgeTarget:
 		return true // Parts can still meet the deadline.
 	case !held.track.hasCostSample():
 		return elapsed > unknownCostTimeout
@@ -77,34 +77,34 @@ func (d *Dispatcher) isOverdue(held *lease) bool {
 
 // hedgeLease pushes the work of held on its first missing segment to a second worker, if that
 // segment is in a must window, the work has no other lease and it is not within a retry delay.
-func (d *Dispatcher) hedgeLease(held *lease) {
+func (t *leaseTable) hedgeLease(held *lease) {
 	index := held.track.ready.FindMissing(held.Segments.Start)
 	pending := held.track.pending[index]
-	if pending == nil || pending.viewerCount == 0 || pending.failure.getRetryTime(demand.Must) > d.now ||
+	if pending == nil || pending.viewerCount == 0 || pending.failure.getRetryTime(demand.Must) > t.now ||
 		pending.countLeases(held.Part) != 1 || held.Part.IsWhole() && len(pending.leases) > 1 {
 		return
 	}
-	target := d.findTargetExcept(held.holder)
+	target := t.pool.findTargetExcept(held.holder)
 	if target == nil {
 		return
 	}
 	viewers := held.track.title.viewers
 	offset := slices.IndexFunc(viewers, func(candidate *viewer) bool {
-		return candidate.findTier(index) == demand.Must && (index < held.nextIndex || !d.isBulk(candidate.session))
+		return candidate.findTier(index) == demand.Must && (index < held.nextIndex || !candidate.session.isBulk())
 	})
 	if offset < 0 {
 		return
 	}
-	first := &cursor{viewer: viewers[offset], track: held.track, index: index, entersAt: d.now, isHedge: true}
+	first := &cursor{viewer: viewers[offset], track: held.track, index: index, entersAt: t.now, isHedge: true}
 	// A hedge is never more urgent than a new must segment, so it displaces no must work.
-	hedge := d.planClaim(target, first, -d.costs.estimateCost(first.viewer, held.track, step{index: index}, nil))
+	hedge := t.planner.planClaim(target, first, -t.costs.estimateCost(first.viewer, held.track, step{index: index}, nil))
 	if !held.Part.IsWhole() {
-		hedge.Part, hedge.Cost = held.Part, d.costs.scaleWork(held.work, held.track, target)
+		hedge.Part, hedge.Cost = held.Part, t.costs.scaleWork(held.work, held.track, target)
 	}
-	if pushed := d.pushClaim(target, first, hedge); pushed != nil {
+	if pushed := t.pushClaim(target, first, hedge); pushed != nil {
 		pushed.isHedge = true
-		d.scheduleRescan(held.track.title, d.now)
-		d.statistics.HedgeCount++
-		d.hedgeCount++
+		t.titles.scheduleRescan(held.track.title, t.now)
+		t.statistics.HedgeCount++
+		t.hedgeCount++
 	}
 }

@@ -11,6 +11,18 @@ import (
 // minPromotion is the smallest change of a deadline that is worth a message.
 const minPromotion = 250 * time.Millisecond
 
+// leaseTable sends claims and follows them to their end. Each lease is listed by its worker, its owner and its segments.
+type leaseTable struct {
+	*environment
+	titles      *titleTable
+	pool        *workerPool
+	planner     *claimPlanner
+	nextClaimID claim.ID
+	// hedgeCount is the number of leases that are hedges.
+	hedgeCount int
+	retries    []retry
+}
+
 // lease is the shard's record of a claim. It lasts until all its segments are ready.
 type lease struct {
 	claim.Claim
@@ -31,14 +43,14 @@ type lease struct {
 func (l *lease) isEncoding() bool { return l.nextIndex < l.Segments.End }
 
 // estimateRemainingCost returns the time until held has encoded the segment at index.
-func (d *Dispatcher) estimateRemainingCost(held *lease, index uint32) time.Duration {
-	elapsed := d.now - held.progressedAt
+func (t *leaseTable) estimateRemainingCost(held *lease, index uint32) time.Duration {
+	elapsed := t.now - held.progressedAt
 	var work float64
 	for next := held.nextIndex + 1; next <= index; next++ {
 		work += computeWork(held.owner, held.Track, step{index: next, isContinuation: true})
 	}
-	return max(d.costs.scaleWork(held.work, held.track, held.holder)-elapsed, elapsed/8) +
-		d.costs.scaleWork(work, held.track, held.holder)
+	return max(t.costs.scaleWork(held.work, held.track, held.holder)-elapsed, elapsed/8) +
+		t.costs.scaleWork(work, held.track, held.holder)
 }
 
 func deleteLease(leases []*lease, deleted *lease) []*lease {
@@ -55,20 +67,20 @@ func (l *lease) setOwner(owner *viewer) {
 }
 
 // uncoverSegments detaches the lease from its segments at and after start.
-func (d *Dispatcher) uncoverSegments(held *lease, start uint32) {
+func (t *leaseTable) uncoverSegments(held *lease, start uint32) {
 	for index := start; index < held.Segments.End; index++ {
 		if pending := held.track.pending[index]; pending != nil {
 			pending.leases = deleteLease(pending.leases, held)
 			held.track.deleteIfUnused(index, pending)
-			d.scheduleRescan(held.track.title, d.now)
+			t.titles.scheduleRescan(held.track.title, t.now)
 		}
 	}
 }
 
-func (d *Dispatcher) addLease(holder *worker, claimed *track, owner *viewer, granted claim.Claim) *lease {
+func (t *leaseTable) addLease(holder *worker, claimed *track, owner *viewer, granted claim.Claim) *lease {
 	added := &lease{
 		Claim: granted, holder: holder, track: claimed,
-		nextIndex: granted.Segments.Start, progressedAt: d.now, dueAt: d.now + granted.Slack + granted.Cost,
+		nextIndex: granted.Segments.Start, progressedAt: t.now, dueAt: t.now + granted.Slack + granted.Cost,
 		work: computeWork(owner, claimed.id, step{index: granted.Segments.Start, part: granted.Part}),
 	}
 	if len(holder.leases) == 0 {
@@ -76,6 +88,7 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, owner *viewer, gra
 	}
 	holder.leases = append(holder.leases, added)
 	added.setOwner(owner)
+	t.recordOutput(added, granted.Segments.Len())
 	for index := granted.Segments.Start; index < granted.Segments.End; index++ {
 		if !claimed.ready.Contains(index) {
 			pending := claimed.ensurePending(index)
@@ -85,80 +98,87 @@ func (d *Dispatcher) addLease(holder *worker, claimed *track, owner *viewer, gra
 	return added
 }
 
-func (d *Dispatcher) removeLease(held *lease) {
-	d.uncoverSegments(held, held.Segments.Start)
+func (t *leaseTable) recordOutput(held *lease, segmentCount int) {
+	if held.Part.IsWhole() {
+		t.ledger.RecordOutput(float64(segmentCount) * t.costs.estimateSize(held.Track))
+	}
+}
+
+func (t *leaseTable) removeLease(held *lease) {
+	t.uncoverSegments(held, held.Segments.Start)
 	held.setOwner(nil)
 	held.holder.leases = deleteLease(held.holder.leases, held)
 	if held.isHedge {
 		held.isHedge = false
-		d.hedgeCount--
+		t.hedgeCount--
 	}
 }
 
-func (d *Dispatcher) removeIfComplete(held *lease) {
+func (t *leaseTable) removeIfComplete(held *lease) {
 	if held.track.ready.FindMissing(held.Segments.Start) >= held.Segments.End {
-		d.removeLease(held)
+		t.removeLease(held)
 	}
 }
 
 // shortenLease requeues the unencoded segments of held from end on.
-func (d *Dispatcher) shortenLease(held *lease, end uint32) {
+func (t *leaseTable) shortenLease(held *lease, end uint32) {
 	end = min(max(end, held.nextIndex), held.Segments.End)
-	d.uncoverSegments(held, end)
+	t.uncoverSegments(held, end)
+	t.recordOutput(held, -int(held.Segments.End-end))
 	held.Segments.End = end
-	d.removeIfComplete(held)
+	t.removeIfComplete(held)
 }
 
 // truncateLease tells the holder to stop at end, and requeues the rest.
-func (d *Dispatcher) truncateLease(held *lease, end uint32) {
+func (t *leaseTable) truncateLease(held *lease, end uint32) {
 	if end < held.Segments.End {
-		assignment := d.editAssignment(held.holder)
+		assignment := t.pool.editAssignment(held.holder)
 		assignment.Truncations = append(assignment.Truncations, claim.Truncation{ID: held.ID, End: end})
-		d.shortenLease(held, end)
+		t.shortenLease(held, end)
 	}
 }
 
 // revokeLease tells the holder to stop at end, and requeues every missing segment of held.
-func (d *Dispatcher) revokeLease(held *lease, end uint32) {
-	d.truncateLease(held, end)
-	d.removeLease(held)
+func (t *leaseTable) revokeLease(held *lease, end uint32) {
+	t.truncateLease(held, end)
+	t.removeLease(held)
 }
 
-func (d *Dispatcher) applyOutcome(sender *worker, outcome claim.Outcome) {
+func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 	offset := slices.IndexFunc(sender.leases, func(held *lease) bool { return held.ID == outcome.ID })
-	d.statistics.recordEncodeTime(outcome)
+	t.statistics.recordEncodeTime(outcome)
 	if offset < 0 {
 		return
 	}
 	switch held, index := sender.leases[offset], outcome.Key.Index; outcome.Kind {
 	case claim.Encoded:
-		d.advanceLease(held, outcome)
+		t.advanceLease(held, outcome)
 	case claim.Published:
-		d.markReady(held.track, index)
+		t.markReady(held.track, index)
 	case claim.Released:
-		d.shortenLease(held, index)
+		t.shortenLease(held, index)
 	case claim.Failed:
-		wasSplit := d.abandonSplit(held.track.pending[index])
-		d.removeLease(held)
+		wasSplit := t.abandonSplit(held.track.pending[index])
+		t.removeLease(held)
 		if !wasSplit {
-			d.recordFailure(held, index, outcome.Err)
+			t.recordFailure(held, index, outcome.Err)
 		}
 	}
 }
 
 // advanceLease applies an Encoded outcome.
-func (d *Dispatcher) advanceLease(held *lease, outcome claim.Outcome) {
+func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 	if outcome.IsCostSample {
 		if !held.track.hasCostSample() {
-			d.scheduleRescan(held.track.title, d.now)
+			t.titles.scheduleRescan(held.track.title, t.now)
 		}
-		d.costs.recordCost(held, outcome.BusyTime)
+		t.costs.recordCost(held, outcome.BusyTime)
 	}
 	if !held.Part.IsWhole() {
-		d.recordPart(held, outcome.EncodedPart)
+		t.recordPart(held, outcome.EncodedPart)
 		return
 	}
-	held.nextIndex, held.progressedAt = outcome.Key.Index+1, d.now
+	held.nextIndex, held.progressedAt = outcome.Key.Index+1, t.now
 	if held.isEncoding() {
 		next := held.GetContinuation(held.nextIndex)
 		held.Cost, held.dueAt = next.Cost, held.dueAt+next.Interval
@@ -168,7 +188,7 @@ func (d *Dispatcher) advanceLease(held *lease, outcome claim.Outcome) {
 
 // expediteLease makes held meet the deadline that its segment at index has for the
 // viewer of urgent. It splits a run that would reach the segment too late.
-func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
+func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 	entersAt := urgent.computeEntry(index)
 	if index < held.nextIndex {
 		held.dueAt = min(held.dueAt, entersAt)
@@ -178,39 +198,39 @@ func (d *Dispatcher) expediteLease(held *lease, urgent *cursor, index uint32) {
 	for next := held.nextIndex + 1; next <= index; next++ {
 		dueAt -= held.GetContinuation(next).Cost
 	}
-	if d.isNewClaimFaster(held, cursor{viewer: urgent.viewer, track: urgent.track, index: index, entersAt: entersAt}) {
-		d.truncateLease(held, index)
+	if t.isNewClaimFaster(held, cursor{viewer: urgent.viewer, track: urgent.track, index: index, entersAt: entersAt}) {
+		t.truncateLease(held, index)
 		return
 	}
 	if held.owner == nil {
 		held.setOwner(urgent.viewer)
 	}
-	if dueAt < held.dueAt-minPromotion && held.dueAt > d.now {
+	if dueAt < held.dueAt-minPromotion && held.dueAt > t.now {
 		held.dueAt = dueAt
-		assignment := d.editAssignment(held.holder)
-		assignment.Promotions = append(assignment.Promotions, claim.Promotion{ID: held.ID, DueIn: dueAt - d.now})
+		assignment := t.pool.editAssignment(held.holder)
+		assignment.Promotions = append(assignment.Promotions, claim.Promotion{ID: held.ID, DueIn: dueAt - t.now})
 	}
 }
 
 // isNewClaimFaster reports whether held would miss the wait target for the segment of needed, and a new claim would do better.
-func (d *Dispatcher) isNewClaimFaster(held *lease, needed cursor) bool {
-	timeLeft := max(needed.entersAt-d.now, 0)
+func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
+	timeLeft := max(needed.entersAt-t.now, 0)
 	if timeLeft > demand.MustHorizon || !held.Part.IsWhole() {
 		return false
 	}
-	remaining := d.estimateRemainingCost(held, needed.index)
+	remaining := t.estimateRemainingCost(held, needed.index)
 	if needed.index > held.nextIndex {
-		return d.isWorthRestart(needed, remaining)
+		return t.planner.isWorthRestart(needed, remaining)
 	}
-	if remaining-timeLeft <= d.waitTarget || held.IsBlocking && held.holder.CoreCount > 1 {
+	if remaining-timeLeft <= t.planner.waitTarget || held.IsBlocking && held.holder.CoreCount > 1 {
 		return false
 	}
-	partCost, isSplit := d.planSplit(&needed, d.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil))
+	partCost, isSplit := t.planner.planSplit(&needed, t.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil))
 	return isSplit && partCost+overdueMargin < remaining
 }
 
 // cancelAbandonedLeases finds a new owner for each claim that previous no longer needs, or cancels it.
-func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
+func (t *leaseTable) cancelAbandonedLeases(previous *viewer) {
 	for _, held := range slices.Backward(previous.leases) {
 		if held.isNeededBy(previous) {
 			continue
@@ -224,9 +244,9 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 		case offset >= 0:
 			held.setOwner(viewers[offset])
 		case previous.isHandedOver:
-			d.truncateLease(held, held.nextIndex+1)
+			t.truncateLease(held, held.nextIndex+1)
 		default:
-			d.truncateLease(held, held.nextIndex)
+			t.truncateLease(held, held.nextIndex)
 		}
 	}
 }
@@ -234,5 +254,6 @@ func (d *Dispatcher) cancelAbandonedLeases(previous *viewer) {
 // isNeededBy reports whether candidate demands the current segment. A background
 // window does not keep a foreground claim, which would run ahead of its rank.
 func (l *lease) isNeededBy(candidate *viewer) bool {
-	return candidate.findTier(l.nextIndex) <= max(l.Tier, demand.Soon) && slices.Contains(candidate.Tracks, l.Track)
+	return candidate.findTier(l.nextIndex) <= max(l.Tier, demand.Soon) && slices.Contains(candidate.Tracks, l.Track) &&
+		!candidate.session.isWaiting()
 }

@@ -50,9 +50,9 @@ const (
 	busyRetryAfter = 5 * time.Second
 )
 
-func (d *Dispatcher) classifyCursor(current *cursor) queueClass {
+func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	switch owner := current.viewer; {
-	case d.isBulk(owner.session):
+	case owner.session.isBulk():
 		return classBulk
 	case owner.findTier(current.index) != demand.Must:
 		return classLookAhead
@@ -86,35 +86,38 @@ func computeViewerCredit(pending *pendingSegment) time.Duration {
 }
 
 // startViewer records a claim for the cursor's segment, made with the given slack.
-func (d *Dispatcher) startViewer(claimed *cursor, slack time.Duration) {
+func (q *workQueue) startViewer(claimed *cursor, slack time.Duration) {
 	if owner := claimed.viewer; claimed.isBlocking() && !owner.hasStarted {
-		owner.hasStarted, owner.firstClaimAt, owner.firstClaimKey = true, d.now, d.now+slack
+		owner.hasStarted, owner.firstClaimAt, owner.firstClaimKey = true, q.now, q.now+slack
 	}
 }
 
-func (d *Dispatcher) detectOverload() {
-	state := &d.admission
-	if len(state.waiting) == 0 {
-		state.emptyAt = d.now
+func (q *workQueue) detectOverload() {
+	if q.ledger.GetSums().WaitingCount == 0 {
+		q.noneWaitingAt = q.now
 	}
-	isOverloaded := len(state.waiting) > 0 && d.now-min(state.emptyAt, state.waiting[0].value.arrivedAt) > overloadWait
+	if q.now-q.noneWaitingAt > overloadWait || q.hasQueuedLongerThan(overloadWait) {
+		q.overloadedUntil = q.now + overloadHold
+	}
+}
+
+func (q *workQueue) hasQueuedLongerThan(mustWait time.Duration) bool {
 	for class := classNewcomer; class <= classPlaying; class++ {
-		first := d.findClassHead(class)
-		isOverloaded = isOverloaded || first != nil && d.now-first.entersAt > overloadWait
+		if first := q.findClassHead(class); first != nil && q.now-first.entersAt > mustWait {
+			return true
+		}
 	}
-	if isOverloaded {
-		d.overloadedUntil = d.now + overloadHold
-	}
+	return false
 }
 
 // GetAdmission returns the tiers that the shard refuses as busy. Their demand stays queued.
 func (d *Dispatcher) GetAdmission() demand.Admission {
 	admission := d.storeAdmission
-	isOverloaded := d.now < d.overloadedUntil
+	isOverloaded := d.now < d.queue.overloadedUntil
 	admission.IsBusy[demand.Soon] = admission.IsBusy[demand.Soon] || isOverloaded
 	admission.IsBusy[demand.Background] = admission.IsBusy[demand.Background] || isOverloaded
-	admission.FittingRenditionCount = d.countFittingRenditions()
-	admission.WaitingTitles = d.background.waitingTitles
+	admission.FittingRenditionCount = d.sessions.countFittingRenditions()
+	admission.WaitingTitles = d.queue.background.waitingTitles
 	admission.RetryAfter = max(admission.RetryAfter, busyRetryAfter)
 	return admission
 }

@@ -18,42 +18,42 @@ const (
 	maxPartCostRatio = 1.15
 )
 
-func (d *Dispatcher) canSplit(first *cursor) bool {
+func (p *claimPlanner) canSplit(first *cursor) bool {
 	pending, owner := first.track.pending[first.index], first.viewer
 	// Gateways leave a viewer who scrubs only the segment at its playhead, to limit it to one slot.
 	isThrottled := first.isBlocking() && owner.findTier(first.index+1) == demand.Background
 	return first.track.id.Kind() == segment.KindVideo && (pending == nil || !pending.hasSplitFailed) &&
-		!isThrottled && !d.isBulk(owner.session) && owner.findTier(first.index) != demand.Background
+		!isThrottled && !owner.session.isBulk() && owner.findTier(first.index) != demand.Background
 }
 
 // planSplit returns the time that each part takes on an average worker, with the fewest parts that meet
 // the wait target, or else as many as are worth their cost. isFaster compares that with wholeCost.
-func (d *Dispatcher) planSplit(first *cursor, wholeCost time.Duration) (partCost time.Duration, isFaster bool) {
-	if !d.canSplit(first) {
+func (p *claimPlanner) planSplit(first *cursor, wholeCost time.Duration) (partCost time.Duration, isFaster bool) {
+	if !p.canSplit(first) {
 		return wholeCost, false
 	}
-	timeLeft, margin := max(first.entersAt-d.now, 0), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
+	timeLeft, margin := max(first.entersAt-p.now, 0), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
 	if !first.track.hasCostSample() {
 		margin *= unknownCostRatio
 	}
 	if first.isHedge {
-		timeLeft = minWaitTarget - d.waitTarget
+		timeLeft = minWaitTarget - p.waitTarget
 	}
 	computeWait := func(cost time.Duration) time.Duration { return time.Duration(margin*float64(cost)) - timeLeft }
 	// The segments of a must window must all find workers, and the first of them has priority.
-	maxCount := len(d.targets) / 4
+	maxCount := len(p.pool.targets) / 4
 	if first.isBlocking() {
-		maxCount = len(d.targets) / 2
+		maxCount = len(p.pool.targets) / 2
 	}
 	partCost = wholeCost
-	for count, total := 2, wholeCost; count <= min(maxPartCount, maxCount) && computeWait(partCost) > d.waitTarget; count++ {
+	for count, total := 2, wholeCost; count <= min(maxPartCount, maxCount) && computeWait(partCost) > p.waitTarget; count++ {
 		var nextTotal time.Duration
 		for index := range count {
 			planned := step{index: first.index, part: segment.NewEvenPart(index, count)}
-			nextTotal += d.costs.estimateCost(first.viewer, first.track, planned, nil)
+			nextTotal += p.costs.estimateCost(first.viewer, first.track, planned, nil)
 		}
 		next := nextTotal / time.Duration(count)
-		if !d.isWorthOverhead(computeWait(partCost), computeWait(next), max(nextTotal-total, 0)) {
+		if !p.isWorthOverhead(computeWait(partCost), computeWait(next), max(nextTotal-total, 0)) {
 			break
 		}
 		partCost, total = next, nextTotal
@@ -63,9 +63,9 @@ func (d *Dispatcher) planSplit(first *cursor, wholeCost time.Duration) (partCost
 
 // choosePart returns what holder should encode of the cursor's segment, a part or the whole, and split.partCost.
 // Parts are cut from the end, where the pre-roll is longest, so that each takes its holder the same time.
-func (d *Dispatcher) choosePart(first *cursor, holder *worker) (part segment.Part, partCost time.Duration) {
+func (p *claimPlanner) choosePart(first *cursor, holder *worker) (part segment.Part, partCost time.Duration) {
 	estimateCost := func(part segment.Part) time.Duration {
-		return d.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: part}, holder)
+		return p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: part}, holder)
 	}
 	pending := first.track.pending[first.index]
 	part, isSplit := pending.findUnclaimedPart()
@@ -74,10 +74,10 @@ func (d *Dispatcher) choosePart(first *cursor, holder *worker) (part segment.Par
 	} else {
 		// Threads are as fast as parts, and need no extra keyframes.
 		threadCount := 1
-		if first.isBlocking() || holder.CoreCount > 1 && d.isCostly(first) {
+		if first.isBlocking() || holder.CoreCount > 1 && p.isCostly(first) {
 			threadCount = holder.countThreads()
 		}
-		if partCost, isSplit = d.planSplit(first, estimateCost(segment.Part{})/time.Duration(threadCount)); !isSplit {
+		if partCost, isSplit = p.planSplit(first, estimateCost(segment.Part{})/time.Duration(threadCount)); !isSplit {
 			return segment.Part{}, 0
 		}
 		part.End = segment.PartUnits

@@ -23,32 +23,32 @@ type workerFaults struct {
 	duration time.Duration
 }
 
-func (d *Dispatcher) recordWorkerFault(suspect *worker, err error) {
+func (p *workerPool) recordWorkerFault(suspect *worker, err error) {
 	faults := &suspect.faults
-	if d.now-faults.lastAt > faultRetention {
+	if p.now-faults.lastAt > faultRetention {
 		*faults = workerFaults{}
 	}
-	faults.count, faults.lastErr, faults.lastAt = faults.count+1, err, d.now
-	if faults.count > 1 && !d.isQuarantined(suspect) && d.workers[suspect.id] != nil &&
-		len(d.quarantined) <= len(d.workers)/workersPerQuarantine {
+	faults.count, faults.lastErr, faults.lastAt = faults.count+1, err, p.now
+	if faults.count > 1 && !p.isQuarantined(suspect) && p.workers[suspect.id] != nil &&
+		len(p.quarantined) <= len(p.workers)/workersPerQuarantine {
 		faults.duration = min(max(2*faults.duration, minQuarantine), maxQuarantine)
-		d.quarantined, suspect.slots = append(d.quarantined, suspect), nil
-		d.rankWorker(suspect)
+		p.quarantined, suspect.slots = append(p.quarantined, suspect), nil
+		p.rankWorker(suspect)
 	}
 }
 
-func (d *Dispatcher) isQuarantined(checked *worker) bool {
-	return slices.Contains(d.quarantined, checked)
+func (p *workerPool) isQuarantined(checked *worker) bool {
+	return slices.Contains(p.quarantined, checked)
 }
 
 // isFaulty reports whether a worker has recently had repeated faults, in quarantine or not.
-func (d *Dispatcher) isFaulty(checked *worker) bool {
-	return checked.faults.count > 1 && d.now-checked.faults.lastAt <= faultRetention
+func (p *workerPool) isFaulty(checked *worker) bool {
+	return checked.faults.count > 1 && p.now-checked.faults.lastAt <= faultRetention
 }
 
 // expireQuarantines also ends them if no other worker takes claims. A worker's next report restores its slots.
-func (d *Dispatcher) expireQuarantines() {
-	d.quarantined = slices.DeleteFunc(d.quarantined, func(listed *worker) bool {
-		return d.now >= listed.faults.lastAt+listed.faults.duration || d.slotCount == 0
+func (p *workerPool) expireQuarantines() {
+	p.quarantined = slices.DeleteFunc(p.quarantined, func(listed *worker) bool {
+		return p.now >= listed.faults.lastAt+listed.faults.duration || p.slotCount == 0
 	})
 }

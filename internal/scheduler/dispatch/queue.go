@@ -6,12 +6,27 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // orderStep separates the keys of segments that enter a must window together, so
 // that they are claimed in playback order, audio before video.
 const orderStep = 100 * time.Nanosecond
+
+// workQueue orders the unclaimed work, and hands it to free slots.
+type workQueue struct {
+	*environment
+	titles  *titleTable
+	pool    *workerPool
+	planner *claimPlanner
+	leases  *leaseTable
+	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
+	queues     [classCount]timeheap.Heap[*cursor]
+	background backgroundState
+	// noneWaitingAt is the last tick at which no session waited, and overloadedUntil the time until which far tiers are refused.
+	noneWaitingAt, overloadedUntil time.Duration
+}
 
 // cursor points at the most urgent unclaimed segment in the must and soon windows
 // of one track of one viewer. The queues hold cursors instead of segments, so their
@@ -25,7 +40,7 @@ type cursor struct {
 	entersAt time.Duration
 	// isHedge marks an unqueued cursor for a segment that is already claimed.
 	isHedge bool
-	node    heapNode[*cursor]
+	node    timeheap.Node[*cursor]
 }
 
 func (c *cursor) isBlocking() bool {
@@ -33,14 +48,14 @@ func (c *cursor) isBlocking() bool {
 }
 
 // updateCursor recomputes the cursor's segment, class and key.
-func (d *Dispatcher) updateCursor(current *cursor) {
-	d.delayStoppedPlayhead(current)
+func (q *workQueue) updateCursor(current *cursor) {
+	q.delayStoppedPlayhead(current)
 	isFound := false
 	for _, window := range current.viewer.Windows {
 		if window.Tier == demand.Background || !current.track.title.isSchedulable() || current.viewer.session.isWaiting() {
 			continue
 		}
-		index := d.findClaimable(current.track, window, current)
+		index := q.findClaimable(current.track, window, current)
 		if index >= window.End {
 			continue
 		}
@@ -48,31 +63,31 @@ func (d *Dispatcher) updateCursor(current *cursor) {
 			current.index, current.entersAt, isFound = index, entersAt, true
 		}
 	}
-	if !isFound || d.isAccumulatingRun(current) {
-		current.node.remove()
+	if !isFound || q.planner.isAccumulatingRun(current) {
+		current.node.Remove()
 		return
 	}
-	key := current.entersAt - d.computeLeadTime(current)
-	class := d.classifyCursor(current)
+	key := current.entersAt - q.computeLeadTime(current)
+	class := q.classifyCursor(current)
 	switch {
 	case class == classBulk:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
-		key += min(time.Duration(current.viewer.session.client.loneRequestCount)*time.Second, demand.SoonHorizon)
+		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)
 	case class == classNewcomer || class == classSeeking:
 		key -= computeViewerCredit(current.track.pending[current.index])
 	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:
 		// The rest of the must window follows the first claim at the same urgency.
 		key = current.viewer.firstClaimKey + current.computeOrderOffset()
 	}
-	d.queues[class].set(&current.node, key)
+	q.queues[class].Set(&current.node, key)
 }
 
 // delayStoppedPlayhead accounts for the wait of a playhead whose own segment is missing.
-func (d *Dispatcher) delayStoppedPlayhead(current *cursor) {
+func (q *workQueue) delayStoppedPlayhead(current *cursor) {
 	index := segment.ToIndex(current.viewer.Position)
 	if pending := current.track.pending[index]; pending != nil {
-		cost := d.costs.estimateCost(current.viewer, current.track, step{index: index}, nil)
-		endsAt := d.now + min(cost, d.waitTarget)
+		cost := q.costs.estimateCost(current.viewer, current.track, step{index: index}, nil)
+		endsAt := q.now + min(cost, q.planner.waitTarget)
 		if len(pending.leases) > 0 {
 			endsAt = pending.leases[0].progressedAt + min(cost, pending.leases[0].Cost)
 		}
@@ -90,14 +105,14 @@ func (c *cursor) computeEntry(index uint32) time.Duration {
 
 // computeLeadTime returns the time by which the cursor's encode precedes its entry.
 // A viewer needs all tracks together, so each has the lead time of the most expensive.
-func (d *Dispatcher) computeLeadTime(current *cursor) time.Duration {
+func (q *workQueue) computeLeadTime(current *cursor) time.Duration {
 	var leadTime time.Duration
 	for _, sibling := range current.viewer.cursors {
-		leadTime = max(leadTime, d.computeRunLead(current.viewer, sibling.track, current.index))
+		leadTime = max(leadTime, q.planner.computeRunLead(current.viewer, sibling.track, current.index))
 	}
 	if current.track.id == segment.TrackManifest {
 		// The viewer's wait continues with the first segment.
-		leadTime += time.Duration(d.costs.costs[findProfile(segment.Track720p)].Mean)
+		leadTime += time.Duration(q.costs.costs[findProfile(segment.Track720p)].Mean)
 	}
 	return leadTime - current.computeOrderOffset()
 }
@@ -113,9 +128,9 @@ func (c *cursor) computeOrderOffset() time.Duration {
 // findClaimable returns the first index in window that is not ready, claimed or
 // failed, or at least window.End. If urgent is not nil, the claims that it passes
 // are promoted or split to meet that cursor's deadlines.
-func (d *Dispatcher) findClaimable(current *track, window demand.Window, urgent *cursor) uint32 {
-	if window.Tier != demand.Must && current.resumesAt > d.now {
-		d.scheduleRescan(current.title, current.resumesAt)
+func (q *workQueue) findClaimable(current *track, window demand.Window, urgent *cursor) uint32 {
+	if window.Tier != demand.Must && current.resumesAt > q.now {
+		q.titles.scheduleRescan(current.title, current.resumesAt)
 		return window.End
 	}
 	index := current.ready.FindMissing(window.Start)
@@ -125,45 +140,45 @@ func (d *Dispatcher) findClaimable(current *track, window demand.Window, urgent 
 			break
 		}
 		for _, held := range slices.Backward(pending.leases) {
-			if urgent != nil && !d.isBulk(urgent.viewer.session) {
-				d.expediteLease(held, urgent, index)
+			if urgent != nil && !urgent.viewer.session.isBulk() {
+				q.leases.expediteLease(held, urgent, index)
 			}
 		}
 		if pending.isClaimed() {
 			continue
 		}
 		retryAt := pending.failure.getRetryTime(window.Tier)
-		if retryAt <= d.now {
+		if retryAt <= q.now {
 			break
 		}
-		d.scheduleRescan(current.title, retryAt)
+		q.titles.scheduleRescan(current.title, retryAt)
 	}
 	return index
 }
 
 // findHead returns the most urgent cursor and its slack, or nil and claim.IdleSlack.
-func (d *Dispatcher) findHead() (*cursor, time.Duration) {
+func (q *workQueue) findHead() (*cursor, time.Duration) {
 	var head *cursor
 	headSlack := claim.IdleSlack
 	for class := range classCount {
-		if first := d.findClassHead(class); first != nil {
-			if slack := limitUrgency(class, first.node.key-d.now); slack < headSlack {
+		if first := q.findClassHead(class); first != nil {
+			if slack := limitUrgency(class, first.node.Key-q.now); slack < headSlack {
 				head, headSlack = first, slack
 			}
 		}
 	}
-	if headSlack > 0 && d.storeAdmission.IsBusy[demand.Soon] || d.congestion.isBeyondHorizon(headSlack) {
+	if headSlack > 0 && (q.storeAdmission.IsBusy[demand.Soon] || !q.ledger.HasOutputCredit()) || q.ledger.IsOutputBlocked() {
 		return nil, claim.IdleSlack
 	}
 	return head, headSlack
 }
 
 // findClassHead returns the first cursor of a queue, after updating those whose segment is no longer claimable.
-func (d *Dispatcher) findClassHead(class queueClass) *cursor {
-	for queue := &d.queues[class]; len(*queue) > 0; {
-		first := (*queue)[0].value
-		d.updateCursor(first)
-		if len(*queue) > 0 && (*queue)[0].value == first {
+func (q *workQueue) findClassHead(class queueClass) *cursor {
+	for queue := &q.queues[class]; len(*queue) > 0; {
+		first := (*queue)[0].Value
+		q.updateCursor(first)
+		if len(*queue) > 0 && (*queue)[0].Value == first {
 			return first
 		}
 	}

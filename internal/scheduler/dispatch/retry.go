@@ -25,59 +25,59 @@ type retry struct {
 }
 
 // addRetry notes that held has failed at index, and reports whether another worker is tried next.
-func (d *Dispatcher) addRetry(held *lease, index uint32, isPermanent bool) bool {
+func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool {
 	failed := held.track.pending[index].failure
-	d.retries = slices.DeleteFunc(d.retries, func(listed retry) bool { return listed.failure == failed })
+	t.retries = slices.DeleteFunc(t.retries, func(listed retry) bool { return listed.failure == failed })
 	if code := problem.GetCode(failed.err); code == problem.StoreFull || code == problem.Busy ||
 		slices.Contains(failed.workers, held.holder) {
 		return false
 	}
 	failed.workers = append(failed.workers, held.holder)
 	if count := len(failed.workers); count >= maxAttempts || isPermanent && count >= confirmingWorkerCount ||
-		d.findTargetExcept(failed.workers...) == nil {
+		t.pool.findTargetExcept(failed.workers...) == nil {
 		return false
 	}
-	d.retries = append(d.retries, retry{failed: held, index: index, failure: failed})
+	t.retries = append(t.retries, retry{failed: held, index: index, failure: failed})
 	return true
 }
 
 // findTargetExcept returns the best other worker that takes claims, or nil.
-func (d *Dispatcher) findTargetExcept(excluded ...*worker) (target *worker) {
+func (p *workerPool) findTargetExcept(excluded ...*worker) (target *worker) {
 	// Its ancestors in the heap are all excluded, which bounds its depth.
-	for _, node := range d.targets[:min(len(d.targets), 2<<len(excluded)-1)] {
-		if len(node.value.slots) > 0 && !slices.Contains(excluded, node.value) && (target == nil || node.key < target.node.key) {
-			target = node.value
+	for _, node := range p.targets[:min(len(p.targets), 2<<len(excluded)-1)] {
+		if len(node.Value.slots) > 0 && !slices.Contains(excluded, node.Value) && (target == nil || node.Key < target.node.Key) {
+			target = node.Value
 		}
 	}
 	return target
 }
 
 // pushRetries removes the retries that have ended, and pushes those that can take a slot.
-func (d *Dispatcher) pushRetries() {
-	d.retries = slices.DeleteFunc(d.retries, func(listed retry) bool {
+func (t *leaseTable) pushRetries() {
+	t.retries = slices.DeleteFunc(t.retries, func(listed retry) bool {
 		if listed.failed.track.ready.Contains(listed.index) {
 			for _, suspect := range listed.failure.workers {
-				d.recordWorkerFault(suspect, listed.failure.err)
+				t.pool.recordWorkerFault(suspect, listed.failure.err)
 			}
 			return true
 		}
 		pending := listed.failed.track.pending[listed.index]
-		return pending == nil || len(pending.leases) == 0 && d.now >= listed.failure.failedAt+otherWorkerTimeout
+		return pending == nil || len(pending.leases) == 0 && t.now >= listed.failure.failedAt+otherWorkerTimeout
 	})
-	for _, listed := range d.retries {
-		if first := listed.buildCursor(d.now); first != nil {
-			if target := d.findTargetExcept(listed.failure.workers...); target != nil {
-				d.pushClaim(target, first, d.planRetry(target, first, listed))
+	for _, listed := range t.retries {
+		if first := listed.buildCursor(t.now); first != nil {
+			if target := t.pool.findTargetExcept(listed.failure.workers...); target != nil {
+				t.pushClaim(target, first, t.planRetry(target, first, listed))
 			}
 		}
 	}
 }
 
 // claimRetry gives requester a retry that it has not failed, and reports whether there is one.
-func (d *Dispatcher) claimRetry(requester *worker) bool {
-	for _, listed := range d.retries {
-		if first := listed.buildCursor(d.now); first != nil && !slices.Contains(listed.failure.workers, requester) {
-			d.sendClaim(requester, first, d.planRetry(requester, first, listed))
+func (t *leaseTable) claimRetry(requester *worker) bool {
+	for _, listed := range t.retries {
+		if first := listed.buildCursor(t.now); first != nil && !slices.Contains(listed.failure.workers, requester) {
+			t.sendClaim(requester, first, t.planRetry(requester, first, listed))
 			return true
 		}
 	}
@@ -100,11 +100,11 @@ func (r retry) buildCursor(now time.Duration) *cursor {
 	return nil
 }
 
-func (d *Dispatcher) planRetry(holder *worker, first *cursor, planned retry) claim.Claim {
+func (t *leaseTable) planRetry(holder *worker, first *cursor, planned retry) claim.Claim {
 	first.track.pending[first.index].hasSplitFailed = true // A part could go to the worker that has failed.
 	slack := planned.failed.Slack
 	if first.viewer.findTier(first.index) == demand.Must {
 		slack = min(slack, -planned.failed.Cost)
 	}
-	return d.planClaim(holder, first, slack)
+	return t.planner.planClaim(holder, first, slack)
 }

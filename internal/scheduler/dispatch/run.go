@@ -23,8 +23,8 @@ const (
 
 // isAccumulatingRun reports whether the cursor is near the end of a window that
 // advances. Claiming each segment as it enters would make every run one segment long.
-func (d *Dispatcher) isAccumulatingRun(current *cursor) bool {
-	return current.viewer.isAdvancing && current.entersAt-d.now > minAccumulationSlack &&
+func (p *claimPlanner) isAccumulatingRun(current *cursor) bool {
+	return current.viewer.isAdvancing && current.entersAt-p.now > minAccumulationSlack &&
 		current.viewer.findTier(current.index+accumulatedRunLength-1) == demand.TierCount
 }
 
@@ -38,13 +38,13 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 
 // planContinuations returns the further segments of a run that starts at the segment of first, which takes firstCost.
 // The run grows with its slack and ends at a keyframe, but holds only segments that it will finish in time.
-func (d *Dispatcher) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
+func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
 	var continuations []claim.Continuation
 	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
 	if first.track.id.Kind() != segment.KindVideo {
 		minLength = amortizedRunLength
 	}
-	entersAt, endsAt, admission := first.entersAt, d.now+firstCost, d.storeAdmission
+	entersAt, endsAt, admission := first.entersAt, p.now+firstCost, p.storeAdmission
 	for index := first.index + 1; ; index++ {
 		if first.viewer.isRunBoundary(first.track.id, index) {
 			if alignedCount = len(continuations); alignedCount+1 >= minLength {
@@ -61,11 +61,11 @@ func (d *Dispatcher) planContinuations(first *cursor, holder *worker, slack, fir
 			break
 		}
 		next := claim.Continuation{
-			Cost:     d.costs.estimateContinuation(first.viewer, first.track, index, holder),
+			Cost:     p.costs.estimateContinuation(first.viewer, first.track, index, holder),
 			Interval: max(first.computeEntry(index)-entersAt, 0),
 		}
 		entersAt, endsAt = entersAt+next.Interval, endsAt+next.Cost
-		if d.isWorthRestart(cursor{viewer: first.viewer, track: first.track, index: index, entersAt: entersAt}, endsAt-d.now) {
+		if p.isWorthRestart(cursor{viewer: first.viewer, track: first.track, index: index, entersAt: entersAt}, endsAt-p.now) {
 			break
 		}
 		continuations = append(continuations, next)
@@ -74,25 +74,25 @@ func (d *Dispatcher) planContinuations(first *cursor, holder *worker, slack, fir
 }
 
 // isWorthRestart reports whether a new claim should encode the segment of needed, which a run would finish after remaining.
-func (d *Dispatcher) isWorthRestart(needed cursor, remaining time.Duration) bool {
-	timeLeft := max(needed.entersAt-d.now, 0)
-	if remaining-timeLeft <= d.waitTarget {
+func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bool {
+	timeLeft := max(needed.entersAt-p.now, 0)
+	if remaining-timeLeft <= p.waitTarget {
 		return false
 	}
-	cost := d.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil)
-	overhead := cost - d.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
-	cost, _ = d.planSplit(&needed, cost)
-	return d.isWorthOverhead(remaining-timeLeft, max(cost-timeLeft, 0), overhead)
+	cost := p.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil)
+	overhead := cost - p.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
+	cost, _ = p.planSplit(&needed, cost)
+	return p.isWorthOverhead(remaining-timeLeft, max(cost-timeLeft, 0), overhead)
 }
 
 // computeRunLead returns the time by which a run from index to the next keyframe
 // must precede the entry of its first segment, so that it finishes each one before its entry.
-func (d *Dispatcher) computeRunLead(owner *viewer, planned *track, index uint32) time.Duration {
-	lag := d.costs.estimateCost(owner, planned, step{index: index}, nil)
+func (p *claimPlanner) computeRunLead(owner *viewer, planned *track, index uint32) time.Duration {
+	lag := p.costs.estimateCost(owner, planned, step{index: index}, nil)
 	lead := lag
 	for next := index + 1; planned.id.Kind() == segment.KindVideo && owner.findTier(index) != demand.Must &&
 		next < index+claim.MaxSegmentCount && !owner.isRunBoundary(planned.id, next); next++ {
-		lag += d.costs.estimateContinuation(owner, planned, next, nil)
+		lag += p.costs.estimateContinuation(owner, planned, next, nil)
 		lag -= owner.computePlayTime(segment.Duration)
 		lead = max(lead, lag)
 	}

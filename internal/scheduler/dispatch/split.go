@@ -57,51 +57,51 @@ func (p *pendingSegment) isClaimed() bool {
 }
 
 // recordPart keeps the part that held has encoded. Its holder joins the segment if that was the last one.
-func (d *Dispatcher) recordPart(held *lease, encoded []byte) {
+func (t *leaseTable) recordPart(held *lease, encoded []byte) {
 	pending := held.track.pending[held.Segments.Start]
 	pending.split.parts[held.Part.Start] = encoded
 	pending.split.encodedUnits |= maskUnits(held.Part)
 	if pending.split.isEncoded() && len(held.holder.slots) > 0 {
-		d.sendJoin(held.holder, held.track, held.owner, held.Claim)
+		t.sendJoin(held.holder, held.track, held.owner, held.Claim)
 	}
-	d.removeLease(held)
+	t.removeLease(held)
 	for _, duplicate := range slices.Backward(pending.leases) {
 		if duplicate.Part == held.Part {
-			d.revokeLease(duplicate, 0)
+			t.revokeLease(duplicate, 0)
 		}
 	}
 }
 
 // sendJoin has joiner join and publish the first segment of granted. The lease is that of an encoded segment.
-func (d *Dispatcher) sendJoin(joiner *worker, joined *track, owner *viewer, granted claim.Claim) *lease {
-	granted.ID, granted.Part, granted.Segments.End = d.allocateClaimID(), segment.Part{}, granted.Segments.Start+1
+func (t *leaseTable) sendJoin(joiner *worker, joined *track, owner *viewer, granted claim.Claim) *lease {
+	granted.ID, granted.Part, granted.Segments.End = t.allocateClaimID(), segment.Part{}, granted.Segments.Start+1
 	parts := slices.Clone(joined.pending[granted.Segments.Start].split.parts[:])
 	parts = slices.DeleteFunc(parts, func(part []byte) bool { return part == nil })
-	assignment := d.editAssignment(joiner)
+	assignment := t.pool.editAssignment(joiner)
 	assignment.Joins = append(assignment.Joins, claim.Join{Claim: granted, Parts: parts})
-	added := d.addLease(joiner, joined, owner, granted)
+	added := t.addLease(joiner, joined, owner, granted)
 	added.nextIndex = granted.Segments.End
 	return added
 }
 
 // abandonSplit discards the parts of a segment, which is then encoded whole. It reports whether there was a split.
-func (d *Dispatcher) abandonSplit(pending *pendingSegment) bool {
+func (t *leaseTable) abandonSplit(pending *pendingSegment) bool {
 	if pending == nil || pending.split == nil {
 		return false
 	}
 	pending.split, pending.hasSplitFailed = nil, true
 	for _, held := range slices.Backward(pending.leases) {
 		if !held.Part.IsWhole() {
-			d.revokeLease(held, 0)
+			t.revokeLease(held, 0)
 		}
 	}
 	return true
 }
 
 // recordLostPart abandons a split that keeps losing workers. Only whole encodes count as failed attempts.
-func (d *Dispatcher) recordLostPart(held *lease) {
+func (t *leaseTable) recordLostPart(held *lease) {
 	pending := held.track.pending[held.Segments.Start]
 	if pending.split.lostCount++; pending.split.lostCount > maxPartCount {
-		d.abandonSplit(pending)
+		t.abandonSplit(pending)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/histogram"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
 )
 
 const (
@@ -113,18 +114,19 @@ func (s *statistics) listFaults(now time.Duration) []client.Fault {
 // GetCounters returns the shard's totals.
 func (d *Dispatcher) GetCounters() Counters {
 	counters := d.statistics.Counters
-	counters.ClaimCount = int64(d.nextClaimID - d.config.FirstClaimID)
+	counters.ClaimCount = int64(d.leases.nextClaimID - d.config.FirstClaimID)
 	return counters
 }
 
-// ComputeMustLoad returns the shard's recent must work over the capacity of all workers.
+// ComputeMustLoad returns the shard's recent must work, with that which its waiting sessions would add, over the capacity of all workers.
 func (d *Dispatcher) ComputeMustLoad() float64 {
 	var work time.Duration
 	for _, recent := range d.statistics.buckets {
 		work += recent.mustWork
 	}
 	period := time.Duration(min(d.statistics.rotationCount, bucketCount-1))*bucketDuration + d.now - d.statistics.rotatedAt
-	return float64(work) / float64(max(period, bucketDuration)) / float64(max(d.slotCount, 1))
+	slots := float64(work)/float64(max(period, bucketDuration)) + d.ledger.GetSums().Waiting[ledger.Workers]
+	return slots / float64(max(d.slotCount, 1))
 }
 
 // MergeMustWaits returns the distribution of recent cold must waits.

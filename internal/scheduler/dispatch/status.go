@@ -23,6 +23,7 @@ const (
 // every viewer, so it calls yield often; during yield the dispatcher may handle other inputs.
 func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogram) {
 	status := client.Status{MustLoad: d.ComputeMustLoad(), Faults: d.statistics.listFaults(d.now)}
+	status.WaitingSessionCount, status.AdmissionLimit = d.ledger.GetSums().WaitingCount, d.ledger.FindLimit()
 	if d.statistics.sizeAdvice != "" && d.now-d.statistics.sizeAdviceAt < bucketCount*bucketDuration {
 		status.Faults = append(status.Faults, client.Fault{Health: client.HealthOverloaded, Detail: d.statistics.sizeAdvice})
 	}
@@ -33,8 +34,8 @@ func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogr
 		status.EncodeTime.Total += seconds[tier]
 	}
 	status.EncodeTime.ByTier, status.EncodeTime.Wasted = convertByTier(seconds), d.statistics.WastedTime.Seconds()
-	for _, listed := range d.workers {
-		status.Nodes = append(status.Nodes, d.describeWorker(listed))
+	for _, listed := range d.pool.workers {
+		status.Nodes = append(status.Nodes, d.pool.describeWorker(listed))
 		status.Encoder = client.EncoderSettings{
 			Name: listed.Settings.Name, FakeCostSeconds: listed.Settings.FakeCost.Seconds(),
 			FakeSegmentBytes: listed.Settings.FakeSegmentBytes, FakeSlowRatio: listed.Settings.FakeSlowRatio,
@@ -46,7 +47,7 @@ func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogr
 	}
 	var depths [demand.TierCount]int64
 	visitedCount := 0
-	for _, listed := range d.titles {
+	for _, listed := range d.titles.byVersion {
 		for _, current := range listed.tracks {
 			current.addQueueDepths(&depths)
 			for _, pending := range current.pending {
@@ -74,7 +75,7 @@ func convertByTier[Value any](values [demand.TierCount]Value) client.ByTier[Valu
 	return client.ByTier[Value]{Must: values[demand.Must], Soon: values[demand.Soon], Background: values[demand.Background]}
 }
 
-func (d *Dispatcher) describeWorker(w *worker) client.Node {
+func (p *workerPool) describeWorker(w *worker) client.Node {
 	node := client.Node{
 		Name: w.Name, Role: "worker", IsHealthy: len(w.slots) > 0,
 		Slots: w.SlotCount, BusySlots: len(w.slots) - w.slots.CountAtLeast(claim.IdleSlack),
@@ -82,7 +83,7 @@ func (d *Dispatcher) describeWorker(w *worker) client.Node {
 	switch {
 	case w.silentTicks > urgentLeaseTicks && !node.IsHealthy:
 		node.Detail = "sends no heartbeats"
-	case d.isFaulty(w):
+	case p.isFaulty(w):
 		node.IsHealthy, node.Detail = true, "fails where other workers succeed: "+w.faults.lastErr.Error()
 	case !node.IsHealthy:
 		node.Detail = "cannot publish"
@@ -147,10 +148,10 @@ func (t *track) addQueueDepths(depths *[demand.TierCount]int64) {
 // BuildTimeline returns the claimed and the demanded segments of each track of a title.
 func (d *Dispatcher) BuildTimeline(version segment.TitleVersion) map[segment.Track]client.TrackTimeline {
 	timelines := map[segment.Track]client.TrackTimeline{}
-	if d.titles[version] == nil {
+	if d.titles.byVersion[version] == nil {
 		return timelines
 	}
-	for _, current := range d.titles[version].tracks {
+	for _, current := range d.titles.byVersion[version].tracks {
 		var demanded [demand.TierCount][]client.IndexRange
 		for tier, indexes := range current.mergeWindows() {
 			demanded[tier] = convertIndexSet(indexes)

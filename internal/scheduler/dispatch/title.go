@@ -6,19 +6,31 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// titleRetention is the time for which a title without viewers keeps its
-// subscription, its learned costs and its failures.
-const titleRetention = 10 * time.Second
+// retentionTime is the time for which a title without viewers keeps its
+// subscription, its learned costs and its failures, and a session without demand its admission.
+const retentionTime = 10 * time.Second
+
+// titleTable holds the titles that have demand or claims.
+type titleTable struct {
+	*environment
+	byVersion map[segment.TitleVersion]*title
+	// rescans holds titles by the time at which their cursors must be recomputed.
+	rescans timeheap.Heap[*title]
+	// expiries holds the titles without viewers by the time at which they are dropped.
+	expiries timeheap.Heap[*title]
+}
 
 // title is the state of one title version.
 type title struct {
 	segment.TitleRef
-	viewers []*viewer
-	tracks  []*track
+	viewers      []*viewer
+	tracks       []*track
+	subscribedAt time.Duration
 	// hasSnapshot is set once the store has said what is ready. Nothing is claimed before.
 	hasSnapshot bool
 	isRetired   bool
@@ -33,7 +45,7 @@ type title struct {
 	// backgroundOffset selects the viewer whose background window is served next.
 	backgroundOffset int
 
-	rescanNode, expiryNode, rotationNode heapNode[*title]
+	rescanNode, expiryNode, rotationNode timeheap.Node[*title]
 }
 
 // track is the state of one track of a title.
@@ -41,8 +53,10 @@ type track struct {
 	title *title
 	id    segment.Track
 	ready segment.IndexSet
-	// counted holds the segments that were ready at first or have been counted as must load.
-	counted segment.IndexSet
+	// initiallyReady holds the segments of the first snapshot, and counted those that have been counted as must work.
+	initiallyReady, counted segment.IndexSet
+	// unitCost is the measured nanoseconds for one unit of work, on the workers that have encoded the track.
+	unitCost average.Moving
 	// pending holds the missing segments that are in a must window, claimed or failed.
 	pending map[uint32]*pendingSegment
 	// failureCount counts consecutive failures, which suspend work outside must windows until resumesAt.
@@ -98,38 +112,48 @@ func (t *track) isUntried(index uint32) bool {
 	return !t.ready.Contains(index)
 }
 
+// isEncoded reports whether the segment at index is ready or being published.
+func (t *track) isEncoded(index uint32) bool {
+	if pending := t.pending[index]; pending != nil {
+		return slices.ContainsFunc(pending.leases, func(held *lease) bool { return index < held.nextIndex })
+	}
+	return t.ready.Contains(index)
+}
+
+func (t *track) getKindIndex() int { return min(int(t.id.Kind()), kindCount-1) }
+
 func (t *track) deleteIfUnused(index uint32, pending *pendingSegment) {
 	if pending.viewerCount == 0 && len(pending.leases) == 0 && pending.failure == nil {
 		delete(t.pending, index)
 	}
 }
 
-func (d *Dispatcher) ensureTitle(ref segment.TitleRef) *title {
-	found := d.titles[ref.TitleVersion]
+func (t *titleTable) ensureTitle(ref segment.TitleRef) *title {
+	found := t.byVersion[ref.TitleVersion]
 	if found == nil {
-		found = &title{TitleRef: ref}
-		found.rescanNode.value, found.expiryNode.value, found.rotationNode.value = found, found, found
-		d.titles[ref.TitleVersion] = found
-		d.expiries.set(&found.expiryNode, d.now+titleRetention)
-		d.effects.Subscribe(ref.TitleVersion)
+		found = &title{TitleRef: ref, subscribedAt: t.now}
+		found.rescanNode.Value, found.expiryNode.Value, found.rotationNode.Value = found, found, found
+		t.byVersion[ref.TitleVersion] = found
+		t.expiries.Set(&found.expiryNode, t.now+retentionTime)
+		t.effects.Subscribe(ref.TitleVersion)
 	}
 	return found
 }
 
 func (d *Dispatcher) expireTitles() {
-	for expired, isDue := d.expiries.popDue(d.now); isDue; expired, isDue = d.expiries.popDue(d.now) {
-		d.cancelTitleLeases(expired)
-		expired.rescanNode.remove()
-		delete(d.titles, expired.TitleVersion)
+	for expired, isDue := d.titles.expiries.PopDue(d.now); isDue; expired, isDue = d.titles.expiries.PopDue(d.now) {
+		d.leases.cancelTitleLeases(expired)
+		expired.rescanNode.Remove()
+		delete(d.titles.byVersion, expired.TitleVersion)
 		d.effects.Unsubscribe(expired.TitleVersion)
 	}
 }
 
-func (d *Dispatcher) cancelTitleLeases(cancelled *title) {
+func (t *leaseTable) cancelTitleLeases(cancelled *title) {
 	for _, current := range cancelled.tracks {
 		for _, index := range slices.Sorted(maps.Keys(current.pending)) {
 			for pending := current.pending[index]; pending != nil && len(pending.leases) > 0; {
-				d.revokeLease(pending.leases[0], 0)
+				t.revokeLease(pending.leases[0], 0)
 			}
 		}
 	}
@@ -137,14 +161,14 @@ func (d *Dispatcher) cancelTitleLeases(cancelled *title) {
 
 // scheduleRescan recomputes the title's cursors at dueAt or earlier. Cursors only
 // advance by themselves, so every event that makes a segment claimable again needs it.
-func (d *Dispatcher) scheduleRescan(changed *title, dueAt time.Duration) {
-	if node := &changed.rescanNode; node.owner == nil || dueAt < node.key {
-		d.rescans.set(node, dueAt)
+func (t *titleTable) scheduleRescan(changed *title, dueAt time.Duration) {
+	if node := &changed.rescanNode; node.Owner == nil || dueAt < node.Key {
+		t.rescans.Set(node, dueAt)
 	}
 }
 
 func (d *Dispatcher) rescanTitles() {
-	for changed, isDue := d.rescans.popDue(d.now); isDue; changed, isDue = d.rescans.popDue(d.now) {
+	for changed, isDue := d.titles.rescans.PopDue(d.now); isDue; changed, isDue = d.titles.rescans.PopDue(d.now) {
 		for _, current := range changed.viewers {
 			d.enqueueViewer(current)
 		}
@@ -154,7 +178,7 @@ func (d *Dispatcher) rescanTitles() {
 // ApplyStoreEvent records what the store reports about a subscribed title.
 func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event model.Event) {
 	d.now = now
-	changed := d.titles[event.Title]
+	changed := d.titles.byVersion[event.Title]
 	if changed == nil {
 		return
 	}
@@ -164,10 +188,10 @@ func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event model.Event) {
 	case model.EventReady:
 		key := event.Entry.Key
 		d.costs.recordSize(key.Track, event.Entry.Size)
-		d.markReady(changed.ensureTrack(key.Track), key.Index)
+		d.leases.markReady(changed.ensureTrack(key.Track), key.Index)
 	case model.EventRetired:
 		changed.isRetired = true
-		d.cancelTitleLeases(changed)
+		d.leases.cancelTitleLeases(changed)
 	}
 }
 
@@ -176,19 +200,21 @@ func (d *Dispatcher) applySnapshot(changed *title, ready map[segment.Track]segme
 		current := changed.ensureTrack(id)
 		for _, indexes := range ready[id] {
 			current.ready.AddRange(indexes)
-			current.counted.AddRange(indexes)
+			if !changed.hasSnapshot {
+				current.initiallyReady.AddRange(indexes)
+			}
 		}
 		for _, index := range slices.Sorted(maps.Keys(current.pending)) {
 			if current.ready.Contains(index) {
-				d.markReady(current, index)
+				d.leases.markReady(current, index)
 			}
 		}
 	}
 	changed.hasSnapshot = true
-	d.scheduleRescan(changed, d.now)
+	d.titles.scheduleRescan(changed, d.now)
 }
 
-func (d *Dispatcher) markReady(current *track, index uint32) {
+func (t *leaseTable) markReady(current *track, index uint32) {
 	current.ready.Add(index)
 	pending := current.pending[index]
 	if pending == nil {
@@ -197,15 +223,15 @@ func (d *Dispatcher) markReady(current *track, index uint32) {
 	delete(current.pending, index)
 	current.failureCount = 0
 	if pending.viewerCount > 0 && current.title.hasSnapshot {
-		if pending.isOverdue(d.now) && len(pending.leases) > 0 {
-			d.recordLateSegment(pending.leases[0], index)
+		if pending.isOverdue(t.now) && len(pending.leases) > 0 {
+			t.planner.recordLateSegment(pending.leases[0], index)
 		}
-		d.statistics.recordMustWait(d.now - pending.enteredAt)
+		t.statistics.recordMustWait(t.now - pending.enteredAt)
 	}
 	for _, held := range pending.leases {
 		if (len(pending.leases) > 1 || !held.Part.IsWhole()) && held.nextIndex <= index {
-			d.truncateLease(held, index)
+			t.truncateLease(held, index)
 		}
-		d.removeIfComplete(held)
+		t.removeIfComplete(held)
 	}
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -37,6 +38,10 @@ type viewer struct {
 	startedAt time.Duration
 	// playsAt is the time at which the playhead is expected to leave Position.
 	playsAt time.Duration
+	// playedAt is the time of the last statement with a nonzero rate, or else of the first.
+	playedAt time.Duration
+	// wasWaiting is the state of the session when it was last applied to the viewer.
+	wasWaiting bool
 	// isAdvancing means that the playhead is playing and has moved forward since the previous statement.
 	isAdvancing bool
 	// hasStarted means that the segment at the playhead has been ready or claimed since the last seek.
@@ -116,6 +121,9 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 	current.isAdvancing = isContinued && stated.Rate > 0 && stated.Position > current.Position
 	current.Demand, current.statedAt, current.playsAt = stated, statedAt, statedAt
 	current.startedAt = max(current.startedAt, statedAt-stated.SinceSeek)
+	if stated.Rate > 0 || current.title == nil {
+		current.playedAt = statedAt
+	}
 	if stated.Rate == 0 {
 		current.playsAt += expectedPause
 	}
@@ -124,19 +132,19 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 	}
 	current.addMustReferences(max(earliestEntry, current.startedAt))
 	d.removeMustReferences(current, previousWindows)
-	d.cancelAbandonedLeases(current)
-	d.sendKnownFailures(current)
+	d.leases.cancelAbandonedLeases(current)
+	d.leases.sendKnownFailures(current)
 	d.enqueueViewer(current)
 }
 
 func (d *Dispatcher) attachViewer(current *viewer) {
-	attached := d.ensureTitle(current.Title)
-	attached.expiryNode.remove()
+	attached := d.titles.ensureTitle(current.Title)
+	attached.expiryNode.Remove()
 	current.title, current.titleOffset = attached, len(attached.viewers)
 	attached.viewers = append(attached.viewers, current)
 	for _, id := range current.Tracks {
 		added := &cursor{viewer: current, track: attached.ensureTrack(id)}
-		added.node.value = added
+		added.node.Value = added
 		current.cursors = append(current.cursors, added)
 	}
 }
@@ -144,17 +152,17 @@ func (d *Dispatcher) attachViewer(current *viewer) {
 func (d *Dispatcher) detachViewer(current *viewer) {
 	d.removeMustReferences(current, current.Windows)
 	current.Windows = nil
-	d.cancelAbandonedLeases(current)
+	d.leases.cancelAbandonedLeases(current)
 	for _, removed := range current.cursors {
-		removed.node.remove()
+		removed.node.Remove()
 	}
 	detached, last := current.title, len(current.title.viewers)-1
 	moved := detached.viewers[last]
 	detached.viewers[current.titleOffset], moved.titleOffset = moved, current.titleOffset
 	detached.viewers = slices.Delete(detached.viewers, last, last+1)
 	if last == 0 {
-		detached.rotationNode.remove()
-		d.expiries.set(&detached.expiryNode, d.now+titleRetention)
+		detached.rotationNode.Remove()
+		d.titles.expiries.Set(&detached.expiryNode, d.now+retentionTime)
 	}
 	current.title, current.cursors = nil, nil
 }
@@ -188,13 +196,51 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 	if !current.title.isSchedulable() {
 		return
 	}
-	if d.reviewAdmission(current); !current.session.isWaiting() {
-		d.countMustWork(current)
+	d.sessions.updateCharge(current.session)
+	d.applySessionState(current)
+	if !current.session.isWaiting() {
+		d.sessions.countMustWork(current)
 	}
 	isMissing := func(queued *cursor) bool { return !queued.track.ready.Contains(segment.ToIndex(current.Position)) }
 	current.hasStarted = current.hasStarted || !slices.ContainsFunc(current.cursors, isMissing)
 	for _, queued := range current.cursors {
-		d.updateCursor(queued)
+		d.queue.updateCursor(queued)
 	}
-	d.background.addViewer(current, d.now)
+	d.queue.background.addViewer(current, d.now)
+}
+
+func (d *Dispatcher) applySessionState(current *viewer) {
+	d.sessions.sendSessionState(current)
+	if current.wasWaiting == current.session.isWaiting() {
+		return
+	}
+	if current.wasWaiting = !current.wasWaiting; current.wasWaiting {
+		d.leases.cancelAbandonedLeases(current)
+		return
+	}
+	current.startedAt, current.playsAt = d.now, max(current.playsAt, d.now)
+	if len(current.title.viewers) > len(current.session.viewers) && current.session.account.GetState() == demand.Admitted {
+		d.titles.scheduleRescan(current.title, d.now) // Waiting sessions at the same position now add no work.
+	}
+}
+
+// applySessionChanges starts or stops the work of the sessions whose state has changed.
+func (d *Dispatcher) applySessionChanges() {
+	for len(d.sessions.changedSessions) > 0 {
+		changed := d.sessions.changedSessions[0]
+		d.sessions.changedSessions = d.sessions.changedSessions[1:]
+		for _, member := range changed.viewers {
+			d.enqueueViewer(member)
+		}
+	}
+}
+
+// calibrateCharges charges the sessions that have arrived before the cost of an encode was known.
+func (d *Dispatcher) calibrateCharges() {
+	if !d.hasCalibratedCharges && d.sessions.isCalibrated() {
+		d.hasCalibratedCharges = true
+		for _, id := range slices.Sorted(maps.Keys(d.sessions.byID)) {
+			d.sessions.updateCharge(d.sessions.byID[id])
+		}
+	}
 }

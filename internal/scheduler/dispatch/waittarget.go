@@ -18,26 +18,31 @@ const (
 	queueSlackPeriod = time.Second
 )
 
-// updateWaitTarget lengthens the target as the queue runs out of slack. Parts and short runs
-// cost extra CPU, so a cluster without spare capacity splits only its costliest segments.
-func (d *Dispatcher) updateWaitTarget() {
+// measureSlack returns the slack of the most urgent queued work, up to spareSlack.
+func (q *workQueue) measureSlack() time.Duration {
 	slack := spareSlack
 	for class := classNewcomer; class < classCount; class++ {
 		// The segments after a seek have no slack either, and count only if they remain queued.
-		if first := d.findClassHead(class); first != nil && (class == classLookAhead || d.now-first.entersAt > 2*preemptionDelay) {
-			slack = min(slack, max(first.entersAt-d.computeLeadTime(first)-d.now, first.node.key-d.now, -demand.MustDeadline))
+		if first := q.findClassHead(class); first != nil && (class == classLookAhead || q.now-first.entersAt > 2*preemptionDelay) {
+			slack = min(slack, max(first.entersAt-q.computeLeadTime(first)-q.now, first.node.Key-q.now, -demand.MustDeadline))
 		}
 	}
-	d.queueSlack += (slack - d.queueSlack) / (queueSlackPeriod / claim.TickInterval)
-	d.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-d.queueSlack))
+	return slack
+}
+
+// updateWaitTarget lengthens the target as the queue runs out of slack. Parts and short runs
+// cost extra CPU, so a cluster without spare capacity splits only its costliest segments.
+func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
+	p.queueSlack += (slack - p.queueSlack) / (queueSlackPeriod / claim.TickInterval)
+	p.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-p.queueSlack))
 }
 
 // isWorthOverhead reports whether shortening a wait to newWait justifies overhead of extra CPU time.
 // Nothing is spent on a wait within the target. Beyond it, the value of a second saved rises with the cube of the wait.
-func (d *Dispatcher) isWorthOverhead(wait, newWait, overhead time.Duration) bool {
-	ratio := float64(wait) / float64(d.waitTarget)
+func (p *claimPlanner) isWorthOverhead(wait, newWait, overhead time.Duration) bool {
+	ratio := float64(wait) / float64(p.waitTarget)
 	return ratio > 1 && float64(wait-newWait)*ratio*ratio*ratio > float64(overhead)
 }
 
 // GetWaitTarget returns the estimated wait for a cold must segment above which the segment is split.
-func (d *Dispatcher) GetWaitTarget() time.Duration { return d.waitTarget }
+func (d *Dispatcher) GetWaitTarget() time.Duration { return d.planner.waitTarget }

@@ -7,6 +7,7 @@ import (
 	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 )
 
 const (
@@ -15,6 +16,18 @@ const (
 	// slackPerCostFactor weighs a worker's speed against the slack of the work that a push would preempt.
 	slackPerCostFactor = 10 * time.Second
 )
+
+// workerPool holds the connected workers.
+type workerPool struct {
+	*environment
+	workers map[WorkerID]*worker
+	// targets holds every worker, the best one for a pushed claim first.
+	targets timeheap.Heap[*worker]
+	// quarantined lists the workers that get no claims because of their faults.
+	quarantined []*worker
+	// unflushed lists the workers that have an unsent assignment.
+	unflushed []*worker
+}
 
 // worker is the state of one worker connection.
 type worker struct {
@@ -36,13 +49,13 @@ type worker struct {
 
 	assignment          claim.Assignment
 	hasUnsentAssignment bool
-	node                heapNode[*worker]
+	node                timeheap.Node[*worker]
 }
 
 // ApplyReport handles a message from a worker. The first one on a connection must carry a registration.
 func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Report) {
 	d.now = now
-	sender := d.workers[id]
+	sender := d.pool.workers[id]
 	if sender == nil {
 		if report.Registration == nil {
 			return
@@ -50,7 +63,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 		sender = d.registerWorker(id, *report.Registration)
 	}
 	needsAnswer := report.NeedsAnswer()
-	if d.isQuarantined(sender) {
+	if d.pool.isQuarantined(sender) {
 		report.Slots, report.RequestCount = nil, 0
 	}
 	sender.silentTicks, sender.idleSilentTicks, sender.slots = 0, 0, report.Slots
@@ -58,19 +71,17 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	for _, slack := range sender.unreportedPushes {
 		sender.slots.Occupy(slack)
 	}
-	d.rankWorker(sender)
-	d.background.shardCount = max(report.BackgroundShardCount, 1)
-	d.admission.otherShards = report.OtherShards
+	d.pool.rankWorker(sender)
+	d.queue.background.shardCount = max(report.BackgroundShardCount, 1)
 	for _, outcome := range report.Outcomes {
-		d.congestion.recordOutcome(outcome)
-		d.applyOutcome(sender, outcome)
+		d.leases.applyOutcome(sender, outcome)
 	}
 	if needsAnswer {
 		if len(sender.assignment.Claims) > 0 {
 			d.sendAssignment(sender)
 		}
 		d.rescanTitles()
-		d.answerRequests(sender, report.RequestCount)
+		d.queue.answerRequests(sender, report.RequestCount)
 		sender.assignment.IsAnswer = true
 		d.sendAssignment(sender)
 	}
@@ -78,10 +89,10 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 
 func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration) *worker {
 	added := &worker{Registration: registration, id: id}
-	added.node.value, added.Claims = added, nil
-	d.workers[id] = added
+	added.node.Value, added.Claims = added, nil
+	d.pool.workers[id] = added
 	for _, restated := range registration.Claims {
-		d.removeIfComplete(d.addLease(added, d.ensureTitle(restated.Title).ensureTrack(restated.Track), nil, restated))
+		d.leases.removeIfComplete(d.leases.addLease(added, d.titles.ensureTitle(restated.Title).ensureTrack(restated.Track), nil, restated))
 	}
 	return added
 }
@@ -90,34 +101,34 @@ func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration
 // a failed attempt, so a source that crashes workers does not do so without end.
 func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 	d.now = now
-	removed := d.workers[id]
+	removed := d.pool.workers[id]
 	if removed == nil {
 		return
 	}
 	for len(removed.leases) > 0 {
 		held := removed.leases[0]
 		if !held.Part.IsWhole() {
-			d.recordLostPart(held)
+			d.leases.recordLostPart(held)
 		}
-		d.removeLease(held)
+		d.leases.removeLease(held)
 		if held.Part.IsWhole() && held.nextIndex < held.Segments.End {
-			d.recordFailure(held, held.nextIndex, problem.Errorf(problem.Busy, "the worker disconnected during the encode"))
+			d.leases.recordFailure(held, held.nextIndex, problem.Errorf(problem.Busy, "the worker disconnected during the encode"))
 		}
 	}
 	removed.slots, removed.hasUnsentAssignment = nil, false
-	removed.node.remove()
-	delete(d.workers, id)
+	removed.node.Remove()
+	delete(d.pool.workers, id)
 }
 
 // rankWorker orders workers by the slack of their least urgent slot. Among those
 // with a free slot, the one with the most comes first, and then the one whose
 // state is the most recent, which another shard is the least likely to have filled.
 // A slow worker comes after all others that urgent work can preempt; it requests look-ahead work instead.
-func (d *Dispatcher) rankWorker(ranked *worker) {
+func (p *workerPool) rankWorker(ranked *worker) {
 	const maxRankedIdleSlots = 1024
 	score := ranked.slots.GetMaxSlack()
 	if score == claim.IdleSlack {
-		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + d.now
+		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + p.now
 	}
 	if score > 0 {
 		score = max(score-time.Duration((ranked.getCostFactor()-1)*float64(slackPerCostFactor)), 0)
@@ -125,31 +136,30 @@ func (d *Dispatcher) rankWorker(ranked *worker) {
 	if ranked.getCostFactor() > slowWorkerFactor {
 		score = min(score, 0)
 	}
-	d.targets.set(&ranked.node, -score)
+	p.targets.Set(&ranked.node, -score)
 }
 
-func (d *Dispatcher) recordPush(target *worker, slack time.Duration) {
+func (p *workerPool) recordPush(target *worker, slack time.Duration) {
 	target.unreportedPushes = append(target.unreportedPushes, slack)
 	target.slots.Occupy(slack)
-	d.rankWorker(target)
+	p.rankWorker(target)
 }
 
 // editAssignment returns the message that the next Flush sends to receiver.
-func (d *Dispatcher) editAssignment(receiver *worker) *claim.Assignment {
+func (p *workerPool) editAssignment(receiver *worker) *claim.Assignment {
 	if !receiver.hasUnsentAssignment {
 		receiver.hasUnsentAssignment = true
-		d.unflushed = append(d.unflushed, receiver)
+		p.unflushed = append(p.unflushed, receiver)
 	}
 	return &receiver.assignment
 }
 
 func (d *Dispatcher) sendAssignment(receiver *worker) {
-	receiver.assignment.QueueSlack = d.computeQueueSlack()
-	if d.isQuarantined(receiver) {
+	receiver.assignment.QueueSlack = d.queue.computeQueueSlack()
+	if d.pool.isQuarantined(receiver) {
 		receiver.assignment.QueueSlack = claim.IdleSlack
 	}
-	receiver.assignment.HasBackground = d.background.rotation.Len() > 0
-	receiver.assignment.Load = d.DescribeLoad()
+	receiver.assignment.HasBackground = d.queue.background.rotation.Len() > 0
 	d.effects.SendAssignment(receiver.id, receiver.assignment)
 	receiver.assignment, receiver.hasUnsentAssignment = claim.Assignment{}, false
 }

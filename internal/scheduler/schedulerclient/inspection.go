@@ -102,6 +102,7 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 		merged.Faults = append(merged.Faults, part.Status.Faults...)
 		merged.OverdueCount += part.Status.OverdueCount
 		merged.WaitingSessionCount += part.Status.WaitingSessionCount
+		merged.AdmissionLimit = max(merged.AdmissionLimit, part.Status.AdmissionLimit)
 		merged.MustLoad += part.Status.MustLoad
 		addByTier(&merged.QueueDepth, part.Status.QueueDepth)
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)

@@ -65,3 +65,6 @@ func (s *Store) sendEvent(event model.Event) {
 		s.onEvent(event)
 	}
 }
+
+// GetPublishCapacity reports no limit.
+func (*Store) GetPublishCapacity() model.PublishCapacity { return model.PublishCapacity{} }

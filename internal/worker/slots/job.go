@@ -2,6 +2,7 @@ package slots
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"time"
 
@@ -14,8 +15,7 @@ import (
 // the time. A longer encode binds its successor when it ends.
 const shortCost = 150 * time.Millisecond
 
-// maxBackgroundWait is the total suspension after which a background job is
-// released. While the job stays, the worker requests no work from the most urgent shard.
+// maxBackgroundWait is the total suspension after which a background job is released.
 const maxBackgroundWait = 5 * time.Second
 
 // job is a claim that the worker holds. Its Slack is kept current.
@@ -78,8 +78,16 @@ func (m *Manager) findJob(id claim.ID) *job {
 
 // assignSlots moves waiting jobs, least slack first, into free slots and into the slots of jobs that they preempt.
 func (m *Manager) assignSlots() {
-	for len(m.waiting) > 0 {
-		next := slices.MinFunc(m.waiting, compareSlack)
+	for {
+		var next *job
+		for _, held := range m.waiting {
+			if !m.yieldsToShards(held) && (next == nil || held.Slack < next.Slack) {
+				next = held
+			}
+		}
+		if next == nil {
+			return
+		}
 		if len(m.running) == m.config.SlotCount {
 			victim := slices.MaxFunc(m.running, compareSlack)
 			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.Slack) {
@@ -91,10 +99,23 @@ func (m *Manager) assignSlots() {
 	}
 }
 
+// yieldsToShards reports whether a preempted job stays suspended while a free slot is offered to the most urgent
+// shard. If it resumed, all shards would push to its slot at once, and the first would win instead of the most urgent.
+func (m *Manager) yieldsToShards(held *job) bool {
+	return !noYield && held.isStarted() && !held.isShort() && slices.ContainsFunc(m.links, func(shardLink *link) bool {
+		return shardLink.isResponsive() && (shardLink.isPolled || shardLink.hasWork && claim.CanPreempt(shardLink.queueSlack, 0, held.Slack))
+	})
+}
+
+var noYield = os.Getenv("X_NOYIELD") != ""
+
 // releaseWaitingJobs returns to their shards the jobs that another worker would
 // finish sooner, and bounds the rest, because a suspended encoder keeps its memory.
 func (m *Manager) releaseWaitingJobs() {
 	slotWait := claim.IdleSlack
+	if len(m.running) < m.config.SlotCount {
+		slotWait = 0
+	}
 	for _, held := range m.running {
 		slotWait = min(slotWait, held.getRemainingCost()+time.Duration(held.Segments.End-held.nextIndex-1)*held.Cost)
 	}
@@ -147,7 +168,7 @@ func (m *Manager) removeJob(held *job) {
 		m.effects.CancelJob(held.ID)
 	}
 	held.Segments.End = held.nextIndex
-	if !held.isShort() && len(m.waiting) == 0 {
+	if !held.isShort() && slices.Contains(m.running, held) && (!noYield || len(m.waiting) == 0) {
 		m.pollShards()
 	}
 	m.running, m.waiting = deleteJob(m.running, held), deleteJob(m.waiting, held)

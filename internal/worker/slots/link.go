@@ -31,7 +31,6 @@ type link struct {
 	queueStartAt  time.Duration
 	hasWork       bool
 	hasBackground bool
-	load          claim.ShardLoad
 
 	// report accumulates the next report. It is sent once it needs an answer or isReportDue is set.
 	report      claim.Report
@@ -62,7 +61,7 @@ func (l *link) recordAssignment(now time.Duration, assignment claim.Assignment) 
 	l.hasAnswered, l.isPolled, l.silentTicks = true, false, 0
 	l.queueStartAt, l.hasWork = now+assignment.QueueSlack, assignment.QueueSlack != claim.IdleSlack
 	l.queueSlack = assignment.QueueSlack
-	l.hasBackground, l.load = assignment.HasBackground, assignment.Load
+	l.hasBackground = assignment.HasBackground
 	if assignment.IsAnswer {
 		l.unanswered = slices.Delete(l.unanswered, 0, min(len(l.unanswered), 1))
 		return
@@ -106,7 +105,12 @@ func (m *Manager) pollShards() {
 
 // requestClaims asks the most urgent shard for a claim for each slot that is free or about to be.
 func (m *Manager) requestClaims() {
-	count := m.config.SlotCount - len(m.waiting)
+	count := m.config.SlotCount
+	for _, held := range m.waiting {
+		if !m.yieldsToShards(held) {
+			count--
+		}
+	}
 	for _, held := range m.running {
 		if !held.isShort() || held.nextIndex+1 < held.Segments.End {
 			count--
@@ -198,10 +202,6 @@ func (m *Manager) relayShardStates(report *claim.Report) {
 	for _, shardLink := range m.links {
 		if !shardLink.isResponsive() {
 			continue
-		}
-		if others := &report.OtherShards; report != &shardLink.report {
-			others.ShardCount++
-			others.Slots, others.LongestWait = others.Slots+shardLink.load.Slots, max(others.LongestWait, shardLink.load.LongestWait)
 		}
 		if shardLink.hasBackground {
 			report.BackgroundShardCount++

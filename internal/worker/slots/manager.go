@@ -73,7 +73,6 @@ type publish struct {
 	job       *job
 	index     uint32
 	startTick int
-	startedAt time.Duration
 }
 
 // NewManager returns a manager that is connected to no shard.
@@ -179,7 +178,7 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID, encodedPart []by
 }
 
 func (m *Manager) addPublish(owner *job, index uint32) {
-	m.publishes = append(m.publishes, publish{job: owner, index: index, startTick: m.tickCount, startedAt: m.now})
+	m.publishes = append(m.publishes, publish{job: owner, index: index, startTick: m.tickCount})
 }
 
 // HandlePublished records the end of a publish. It follows each encoded whole segment and each join once.
@@ -188,11 +187,11 @@ func (m *Manager) HandlePublished(now time.Duration, id claim.ID, index uint32, 
 	if offset < 0 {
 		return
 	}
-	owner, publishTime := m.publishes[offset].job, now-m.publishes[offset].startedAt
+	owner := m.publishes[offset].job
 	wasBacklogged := m.isPublishBacklogged()
 	m.publishes = slices.Delete(m.publishes, offset, offset+1)
 	if err == nil {
-		owner.link.addOutcome(claim.Outcome{ID: id, Kind: claim.Published, Key: owner.getKey(index), PublishTime: publishTime})
+		owner.link.addOutcome(claim.Outcome{ID: id, Kind: claim.Published, Key: owner.getKey(index)})
 		if wasBacklogged && !m.isPublishBacklogged() {
 			m.advanceTime(now)
 			m.reconcile()

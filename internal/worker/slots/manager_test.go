@@ -106,7 +106,19 @@ func TestUrgentWorkSuspendsLookAheadWorkOfAnotherShard(t *testing.T) {
 	h.pushClaims(0, newClaim(3, -5*time.Second, 1))
 	h.requireLog("release 3")
 	h.HandleEncoded(h.now, 2, nil)
+	h.answerReports(0, 30*time.Second)
+	h.answerReports(1, claim.IdleSlack)
 	h.requireLog("resume 1")
+}
+
+func TestASuspendedJobDoesNotKeepAFreeSlotFromTheMostUrgentShard(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	h.pushClaims(0, newClaim(1, time.Minute, 1))
+	h.pushClaims(1, newClaim(2, -time.Second, 1))
+	h.HandleEncoded(h.now, 2, nil)
+	h.answerReports(0, -time.Second)
+	h.answerReports(1, -2*time.Second)
+	h.requireLog("start 1 x1, suspend 1, start 2 x1, request from 1")
 }
 
 func TestASuspendedJobIsReleasedWhenARestartIsFaster(t *testing.T) {

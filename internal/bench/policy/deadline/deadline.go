@@ -3,13 +3,12 @@
 package deadline
 
 import (
-	"cmp"
-	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	gatewayviewer "github.com/dimora/playhead/internal/gateway/viewer"
-	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -18,25 +17,27 @@ type Config struct {
 	ShardCount int
 	// IsMustOnly makes viewers state no soon or background window.
 	IsMustOnly bool
+	// OnCharged, if set, receives the charges of all shards' admitted sessions once a second.
+	OnCharged func(slots float64)
 }
 
 // cluster implements simulator.Policy.
 type cluster struct {
 	Config
-	simulation *simulator.Simulation
-	shards     []*shard
+	simulation      *simulator.Simulation
+	shards          []*shard
+	shardStartCount int
 	// workers is indexed by simulator.Machine.ID, and titles by trace.Title.Index.
 	workers         []*worker
 	titles          []*title
 	titlesByVersion map[segment.TitleVersion]*title
-	gateways        []*gateway
+	// gateways is indexed by dispatch.GatewayID.
+	gateways []*gateway
 }
 
 type title struct {
 	gatewayviewer.Title
-	index        int32
-	shard        *shard
-	isSubscribed bool
+	index int32
 }
 
 // New returns the policy for one simulation.
@@ -45,18 +46,29 @@ func New(simulation *simulator.Simulation, config Config) simulator.Policy {
 		Config: config, simulation: simulation, titlesByVersion: map[segment.TitleVersion]*title{},
 	}
 	for index := range config.ShardCount {
-		c.shards = append(c.shards, newShard(c, index))
+		c.shards = append(c.shards, newShard(c, index, simulation.AllocateLoop()))
 	}
 	for _, played := range simulation.Trace.Titles {
 		ref := segment.NewTitleRef(played.ID, fake.Revision, simulation.Cluster.Encoder.Profile(), 0)
 		// The trace has only synthetic titles.
 		manifest, _ := fake.Catalog{GOPs: simulation.Cluster.Encoder.FakeGOPs}.Describe(played.ID)
 		added := &title{Title: gatewayviewer.NewTitle(ref, manifest), index: played.Index}
-		added.shard = slices.MaxFunc(c.shards, func(a, b *shard) int {
-			return cmp.Compare(
-				schedulerclient.ComputeShardWeight(a.nameHash, ref.TitleHash), schedulerclient.ComputeShardWeight(b.nameHash, ref.TitleHash))
-		})
 		c.titles, c.titlesByVersion[ref.TitleVersion] = append(c.titles, added), added
 	}
+	simulation.RunEvery(0, time.Second, c.reportCharges)
 	return c
+}
+
+func (c *cluster) reportCharges() (isObserved bool) {
+	if c.OnCharged == nil {
+		return false
+	}
+	var slots float64
+	for _, listed := range c.shards {
+		if !listed.isDead {
+			slots += listed.core.GetSums().Charged[ledger.Workers]
+		}
+	}
+	c.OnCharged(slots)
+	return true
 }

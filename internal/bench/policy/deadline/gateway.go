@@ -15,27 +15,19 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// admissionInterval is the period of the heartbeats from which a gateway learns which tiers are busy.
-const admissionInterval = 100 * time.Millisecond
-
 // gateway implements simulator.RequestHandler.
 type gateway struct {
 	*cluster
-	*simulator.Loop
-	id dispatch.GatewayID
-	// admissions is indexed by shard.
-	admissions   []demand.Admission
+	*router
 	sessions     *sessions.Group
 	lastDemandID demand.ID
 	holds        map[*viewer.Fetch]sessions.Hold
-	// shardsByDemand holds the shard on which each demand is stated.
-	shardsByDemand map[demand.ID]*shard
 }
 
 func (c *cluster) AddGateway(loop *simulator.Loop) simulator.RequestHandler {
 	added := &gateway{
-		cluster: c, Loop: loop, id: dispatch.GatewayID(len(c.gateways)), admissions: make([]demand.Admission, c.ShardCount),
-		holds: map[*viewer.Fetch]sessions.Hold{}, shardsByDemand: map[demand.ID]*shard{},
+		cluster: c, router: newRouter(loop, dispatch.GatewayID(len(c.gateways)), c.ShardCount),
+		holds: map[*viewer.Fetch]sessions.Hold{},
 	}
 	added.sessions = sessions.NewGroup(added, func() demand.ID {
 		added.lastDemandID += gatewayviewer.IDCount
@@ -44,10 +36,12 @@ func (c *cluster) AddGateway(loop *simulator.Loop) simulator.RequestHandler {
 	c.gateways = append(c.gateways, added)
 	loop.RunEvery(0, gatewayviewer.UpdateInterval, func() bool {
 		added.sessions.UpdateSessions(loop.Now())
-		return true
+		return !added.isDead
 	})
 	return added
 }
+
+func (*cluster) RemoveGateway(handler simulator.RequestHandler) { handler.(*gateway).close() }
 
 func getSessionID(owner *viewer.Viewer) sessions.ID {
 	return sessions.ID{Scope: strconv.Itoa(owner.SessionNumber), Name: sessions.MintedPrefix + strconv.Itoa(owner.Index)}
@@ -67,7 +61,7 @@ func (g *gateway) StateDemand(owner *viewer.Viewer) (statuses simulator.WindowSt
 		statement.Intervals = []gatewayviewer.Interval{{Tier: demand.Must, Start: owner.Position, End: end}}
 	}
 	intervals, _ := g.getViewer(owner).StateDemand(g.Now(), statement)
-	admission := g.admissions[stated.shard.index].ResolveForTitle(stated.TitleHash)
+	admission := g.findOwner(stated.TitleHash).admission.ResolveForTitle(stated.TitleHash)
 	for _, interval := range intervals {
 		statuses[interval.Tier] = client.StatusAccepted
 		if admission.IsBusy[interval.Tier] {
@@ -113,23 +107,5 @@ func (g *gateway) ReleaseRequest(fetch *viewer.Fetch, outcome sessions.Outcome) 
 		g.getViewer(fetch.Viewer).ObserveDelivery(key)
 	} else if outcome == sessions.Answered && fetch.DownloadSession != "" {
 		g.sessions.GetViewer(g.Now(), sessions.ID{Name: fetch.DownloadSession}).ObserveDelivery(key)
-	}
-}
-
-// SetDemand implements gatewayviewer.Sink.
-func (g *gateway) SetDemand(id demand.ID, stated demand.Demand) {
-	owner := g.titlesByVersion[stated.Title.TitleVersion].shard
-	if g.shardsByDemand[id] != owner {
-		g.WithdrawDemand(id)
-		g.shardsByDemand[id] = owner
-	}
-	owner.sendInput(g.Loop, func(now time.Duration) { owner.core.SetDemand(now, g.id, id, stated) })
-}
-
-// WithdrawDemand implements gatewayviewer.Sink.
-func (g *gateway) WithdrawDemand(id demand.ID) {
-	if owner := g.shardsByDemand[id]; owner != nil {
-		delete(g.shardsByDemand, id)
-		owner.sendInput(g.Loop, func(now time.Duration) { owner.core.WithdrawDemand(now, g.id, id) })
 	}
 }

@@ -8,41 +8,86 @@ import (
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-const claimIDsPerShard = 1 << 48
+const (
+	claimIDsPerShard = 1 << 48
+	// registrationPeriod is the time from a scheduler's start until it answers gateways.
+	registrationPeriod = 350 * time.Millisecond
+)
 
 // shard implements dispatch.Effects for one scheduler.
 type shard struct {
 	*simulator.Loop
-	cluster  *cluster
-	index    int
-	nameHash uint64
-	core     *dispatch.Dispatcher
+	cluster       *cluster
+	index         int
+	nameHash      uint64
+	core          *dispatch.Dispatcher
+	subscriptions map[*title]bool
+	isDead        bool
 }
 
-func newShard(c *cluster, index int) *shard {
+func newShard(c *cluster, index int, loop *simulator.Loop) *shard {
 	s := &shard{
-		Loop: c.simulation.AllocateLoop(), cluster: c, index: index,
+		Loop: loop, cluster: c, index: index, subscriptions: map[*title]bool{},
 		nameHash: segment.HashTitle(fmt.Sprintf("scheduler-%d", index)),
 	}
-	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(index+1) * claimIDsPerShard}, s)
+	c.shardStartCount++
+	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(c.shardStartCount) * claimIDsPerShard}, s)
 	s.RunEvery(computeTickPhase(index, c.ShardCount), claim.TickInterval, func() bool {
-		s.core.Tick(s.Now())
-		s.core.Flush(s.Now())
-		return true
+		s.applyInput(func(now time.Duration) {
+			s.core.SetStoreCapacity(c.simulation.GetPublishCapacity())
+			s.core.Tick(now)
+		})
+		return !s.isDead
 	})
-	s.RunEvery(0, admissionInterval, func() bool {
-		admission := s.core.GetAdmission()
-		for _, receiver := range c.gateways {
-			s.SendMessage(receiver.Loop, func() { receiver.admissions[index] = admission })
+	s.RunEvery(registrationPeriod, heartbeatInterval, func() bool {
+		state := shardState{shard: s, admission: s.core.GetAdmission(), balance: s.core.BuildBalance()}
+		if s.isDead {
+			return false
 		}
+		s.broadcastState(state)
 		return true
 	})
 	return s
+}
+
+func (s *shard) broadcastState(state shardState) {
+	for _, receiver := range s.cluster.gateways {
+		s.SendMessage(receiver.Loop, func() { receiver.applyShardState(s.index, state) })
+	}
+}
+
+func (c *cluster) CountSchedulers() int { return c.ShardCount }
+
+func (c *cluster) SetSchedulerRunning(index int, isRunning bool) {
+	previous := c.shards[index]
+	if previous.isDead != isRunning {
+		return
+	}
+	if previous.isDead = true; isRunning {
+		c.shards[index] = newShard(c, index, previous.Loop)
+	} else {
+		previous.broadcastState(shardState{})
+	}
+	for _, connected := range c.workers {
+		connected.machine.Execute(func() {
+			if isRunning {
+				connected.core.Connect(connected.machine.Now(), index)
+			} else {
+				connected.core.Disconnect(connected.machine.Now(), index)
+			}
+		})
+	}
+}
+
+func (s *shard) SendSessionState(id dispatch.GatewayID, sessionID demand.ID, state demand.SessionState) {
+	receiver := s.cluster.gateways[id]
+	s.SendMessage(receiver.Loop, func() { receiver.sessionStates.SetState(sessionID, state) })
 }
 
 // computeTickPhase spreads the ticks of count nodes evenly.
@@ -56,14 +101,20 @@ func (s *shard) sendInput(sender *simulator.Loop, input func(now time.Duration))
 }
 
 func (s *shard) applyInput(input func(now time.Duration)) {
-	input(s.Now())
-	s.core.Flush(s.Now())
+	if !s.isDead {
+		input(s.Now())
+		s.core.Flush(s.Now())
+	}
 }
 
 func (s *shard) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
 	receiver := s.cluster.workers[id]
 	s.SendMessage(receiver.machine.Loop, func() {
-		receiver.machine.Execute(func() { receiver.core.ApplyAssignment(receiver.machine.Now(), s.index, assignment) })
+		receiver.machine.Execute(func() {
+			if !s.isDead {
+				receiver.core.ApplyAssignment(receiver.machine.Now(), s.index, assignment)
+			}
+		})
 	})
 }
 
@@ -79,22 +130,25 @@ func (s *shard) Subscribe(version segment.TitleVersion) {
 				snapshot.Ready[rendition.Track] = slices.Clone(ready)
 			}
 		}
-		subscribed.isSubscribed = true
+		s.subscriptions[subscribed] = true
 		s.applyInput(func(now time.Duration) { s.core.ApplyStoreEvent(now, snapshot) })
 	})
 }
 
 func (s *shard) Unsubscribe(version segment.TitleVersion) {
-	s.cluster.titlesByVersion[version].isSubscribed = false
+	delete(s.subscriptions, s.cluster.titlesByVersion[version])
 }
 
 func (c *cluster) HandleReady(id trace.SegmentID) {
 	changed := c.titles[id.TitleIndex]
-	changed.shard.sendInput(c.simulation.Loop, func(now time.Duration) {
-		if changed.isSubscribed {
-			changed.shard.core.ApplyStoreEvent(now, model.Event{
-				Kind: model.EventReady, Title: changed.TitleVersion, Entry: model.Entry{Key: changed.Key(id.Track, id.Index)},
-			})
-		}
-	})
+	entry := model.Entry{Key: changed.Key(id.Track, id.Index), Size: simulator.ComputeSegmentSize(id.Track)}
+	for _, receiver := range c.shards {
+		c.simulation.SendMessage(receiver.Loop, func() {
+			if receiver.subscriptions[changed] {
+				receiver.applyInput(func(now time.Duration) {
+					receiver.core.ApplyStoreEvent(now, model.Event{Kind: model.EventReady, Title: changed.TitleVersion, Entry: entry})
+				})
+			}
+		})
+	}
 }

@@ -1,0 +1,136 @@
+package deadline
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/simulator"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
+	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+)
+
+// heartbeatInterval is the period at which gateways and shards exchange their states.
+const heartbeatInterval = 100 * time.Millisecond
+
+// router is schedulerclient.Router in virtual time. It implements viewer.Sink.
+type router struct {
+	*simulator.Loop
+	id dispatch.GatewayID
+	// shardStates is indexed by shard.
+	shardStates   []shardState
+	demands       map[demand.ID]*routedDemand
+	sessionStates schedulerclient.SessionStates
+	isDead        bool
+}
+
+// shardState is zero for an unreachable shard.
+type shardState struct {
+	shard     *shard
+	admission demand.Admission
+	balance   ledger.Balance
+}
+
+type routedDemand struct {
+	demand.Demand
+	statedAt time.Duration
+	owner    *shard
+}
+
+func newRouter(loop *simulator.Loop, id dispatch.GatewayID, shardCount int) *router {
+	r := &router{
+		Loop: loop, id: id, shardStates: make([]shardState, shardCount),
+		demands: map[demand.ID]*routedDemand{}, sessionStates: schedulerclient.SessionStates{},
+	}
+	loop.RunEvery(0, heartbeatInterval, func() bool {
+		r.sendStates()
+		return !r.isDead
+	})
+	return r
+}
+
+func (r *router) close() {
+	for _, state := range r.shardStates {
+		r.sendInput(state.shard, func(now time.Duration) { state.shard.core.RemoveGateway(now, r.id) })
+	}
+	clear(r.shardStates)
+	r.isDead = true
+}
+
+func (r *router) sendInput(receiver *shard, input func(now time.Duration)) {
+	if receiver != nil && !r.isDead {
+		receiver.sendInput(r.Loop, input)
+	}
+}
+
+func (r *router) sendStates() {
+	for _, receiver := range r.shardStates {
+		state := ledger.GatewayState{AdmissionRate: math.Inf(1)}
+		for _, other := range r.shardStates {
+			if other.shard != nil && other.shard != receiver.shard {
+				state.Balances = append(state.Balances, other.balance)
+			}
+		}
+		r.sendInput(receiver.shard, func(time.Duration) { receiver.shard.core.SetGatewayState(r.id, state) })
+	}
+}
+
+func (r *router) applyShardState(index int, state shardState) {
+	hasChanged := r.shardStates[index].shard != state.shard
+	if r.shardStates[index] = state; !hasChanged {
+		return
+	}
+	r.sendStates()
+	for _, id := range slices.Sorted(maps.Keys(r.demands)) {
+		if routed := r.demands[id]; routed.owner != r.findOwner(routed.Title.TitleHash).shard {
+			r.sendDemand(id, routed)
+		}
+	}
+}
+
+func (r *router) findOwner(titleHash uint64) *shardState {
+	owner, highestWeight := &r.shardStates[0], uint64(0)
+	for index := range r.shardStates {
+		if candidate := &r.shardStates[index]; candidate.shard != nil {
+			if weight := schedulerclient.ComputeShardWeight(candidate.shard.nameHash, titleHash); weight >= highestWeight {
+				owner, highestWeight = candidate, weight
+			}
+		}
+	}
+	return owner
+}
+
+func (r *router) SetDemand(id demand.ID, stated demand.Demand) {
+	routed := r.demands[id]
+	if routed == nil {
+		routed = &routedDemand{}
+		r.demands[id] = routed
+		r.sessionStates.AddDemands(stated.Session.ID, 1)
+	}
+	routed.Demand, routed.statedAt = stated, r.Now()-stated.Age
+	if previous := routed.owner; previous != r.findOwner(stated.Title.TitleHash).shard {
+		routed.owner = nil
+		r.sendInput(previous, func(now time.Duration) { previous.core.WithdrawDemand(now, r.id, id) })
+	}
+	r.sendDemand(id, routed)
+}
+
+func (r *router) sendDemand(id demand.ID, routed *routedDemand) {
+	previous, owner, stated := routed.owner, r.findOwner(routed.Title.TitleHash).shard, routed.Demand
+	if routed.owner = owner; previous != owner {
+		r.sendInput(previous, func(now time.Duration) { previous.core.HandOverDemand(now, r.id, id) })
+	}
+	stated.Age, stated.Session.State = r.Now()-routed.statedAt, r.sessionStates.GetState(stated.Session.ID)
+	r.sendInput(owner, func(now time.Duration) { owner.core.SetDemand(now, r.id, id, stated) })
+}
+
+func (r *router) WithdrawDemand(id demand.ID) {
+	if routed := r.demands[id]; routed != nil {
+		delete(r.demands, id)
+		r.sessionStates.AddDemands(routed.Session.ID, -1)
+		r.sendInput(routed.owner, func(now time.Duration) { routed.owner.core.WithdrawDemand(now, r.id, id) })
+	}
+}

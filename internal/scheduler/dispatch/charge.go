@@ -1,0 +1,175 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var (
+	// chargeHorizon is the playback time over which the work that a session adds is averaged.
+	chargeHorizon = time.Duration(ledger.X("HORIZON", 30)) * time.Second
+	// settledSampleCount is the number of timed segments from which a track is charged its own cost.
+	settledSampleCount = ledger.X("SPAN", 5)
+	// readyHorizon is the ready media time ahead from which a viewer needs no encode.
+	readyHorizon = time.Duration(ledger.X("READY", 600)) * time.Second
+)
+
+// frontier is the segment before index end of a track.
+type frontier struct {
+	track *track
+	end   uint32
+}
+
+// updateCharge tells the ledger what the session adds: the playback of each track in which no other session is just ahead of it.
+func (t *sessionTable) updateCharge(charged *session) {
+	if charged.id == 0 {
+		return
+	}
+	charge := ledger.Charge{HasPlayed: charged.stage == demand.Playing}
+	// The demands of a session overlap, and it plays one track of each kind.
+	var expected, possible [kindCount]ledger.Load
+	for _, member := range charged.viewers {
+		charge.Gateway = member.gateway
+		if !member.title.hasSnapshot {
+			charge.NeedsAdmission = charge.NeedsAdmission || charged.isWaiting()
+		}
+		for _, queued := range member.cursors {
+			load, kind := t.estimateAddedLoad(queued), queued.track.getKindIndex()
+			if load == (ledger.Load{}) {
+				continue
+			}
+			if queued.track.id.Kind() == segment.KindVideo {
+				charge.NeedsAdmission = true
+				charge.Credit = max(charge.Credit, computeViewerCredit(queued.track.pending[segment.ToIndex(member.Position)]))
+			}
+			// The initial estimate can be 40 times too high, which must not start an overload.
+			if member.Rate > 0 && t.isCalibrated() {
+				expected[kind] = expected[kind].Max(load)
+			}
+			if !queued.track.hasSettledCost() {
+				load[ledger.Workers] *= max(ledger.X("UNKNOWN", unknownCostRatio), queued.track.unitCost.Mean/t.estimateSustainedCost(queued.track))
+			}
+			if t.now-member.playedAt < chargeHorizon*time.Duration(ledger.X("PAUSE", 1)) || member.Rate > 0 {
+				possible[kind] = possible[kind].Max(load)
+			}
+		}
+	}
+	for kind, load := range expected {
+		charge.Load, charge.Reserve = charge.Load.Add(load), charge.Reserve.Add(possible[kind].Add(load.Scale(-1)))
+	}
+	t.ledger.SetCharge(charged.account, charge)
+}
+
+// estimateAddedLoad returns the mean rate, within chargeHorizon, of the must work that the cursor's viewer will be the first to need.
+func (t *sessionTable) estimateAddedLoad(queued *cursor) ledger.Load {
+	member, demanded := queued.viewer, queued.track
+	var start uint32
+	for _, window := range member.Windows {
+		if window.Tier == demand.Must {
+			start = max(start, window.End)
+		}
+	}
+	if start == 0 || !member.title.isSchedulable() || member.session.isBulk() {
+		return ledger.Load{}
+	}
+	// A request, or a statement with a higher rate, can be ahead of this must window.
+	own := member.session.frontiers[demanded.getKindIndex()]
+	if own.track == demanded && own.end-start <= segment.CountSegments(chargeHorizon) {
+		start = own.end
+	} else if member.findUncharged(demanded, start-1) < start {
+		return ledger.Load{}
+	}
+	if !member.needsEncodeNear(demanded, start) {
+		return ledger.Load{}
+	}
+	playTime := member.computePlayTime(segment.Duration).Seconds()
+	segmentsPerSecond := min(1/playTime, float64(member.findUncharged(demanded, start)-start)/chargeHorizon.Seconds())
+	return t.estimateWork(member, demanded, start).Scale(segmentsPerSecond)
+}
+
+func (t *sessionTable) estimateWork(owner *viewer, demanded *track, index uint32) ledger.Load {
+	cost := time.Duration(t.estimateSustainedCost(demanded) * computeWork(owner, demanded.id, step{index: index, isContinuation: true}))
+	return ledger.Load{ledger.Workers: cost.Seconds(), ledger.Store: t.costs.estimateSize(demanded.id)}
+}
+
+func (t *track) hasSettledCost() bool { return t.unitCost.SampleCount >= settledSampleCount }
+
+// estimateSustainedCost returns the nanoseconds for one unit of work. Unlike scaleWork it ignores a track's
+// first samples: cheap encodes end first, so after a burst of arrivals the sum of the estimates would be too low.
+func (t *sessionTable) estimateSustainedCost(estimated *track) float64 {
+	if ledger.X("NOTRACK", 0) == 1 {
+		return float64(t.costs.scaleWork(1, estimated, nil))
+	}
+	kind := estimated.getKindIndex()
+	switch {
+	case estimated.hasSettledCost():
+		return estimated.unitCost.Mean
+	case kind == int(segment.KindVideo):
+		return cmp.Or(t.costs.sustainedCosts[kind].Mean, t.ledger.FindUnitCost(), t.costs.getUnitCost())
+	default:
+		return t.costs.getTypicalCost(kind)
+	}
+}
+
+// getTypicalCost returns the nanoseconds for one unit of work in an unknown track of a kind, or zero before the first sample.
+func (m *costModel) getTypicalCost(kind int) float64 {
+	return cmp.Or(m.sustainedCosts[kind].Mean, m.costs[kind].Mean*min(m.costs[kind].SampleCount, 1))
+}
+
+// isCalibrated reports whether any shard has timed a video encode.
+func (t *sessionTable) isCalibrated() bool {
+	return t.costs.getTypicalCost(int(segment.KindVideo)) > 0 || t.ledger.FindUnitCost() > 0 && ledger.X("NOPEER", 0) == 0
+}
+
+func (m *costModel) recordSustainedCost(encoded *track, unitCost float64) {
+	if encoded.unitCost.AddSample(unitCost, workerSpan); encoded.unitCost.SampleCount == settledSampleCount {
+		m.sustainedCosts[encoded.getKindIndex()].AddSample(encoded.unitCost.Mean, profileSpan)
+	}
+}
+
+// findUncharged returns the first index from start on that would be no new must work.
+func (v *viewer) findUncharged(demanded *track, start uint32) uint32 {
+	end := min(demanded.counted.FindPresent(start), max(v.getTitleEnd(), start))
+	// After a failover, what is ready ahead of an admitted viewer is its own look-ahead.
+	if v.startedAt < v.title.subscribedAt-segment.Duration && v.session.account.GetState() == demand.Admitted && ledger.X("NOMOVED", 0) == 0 {
+		return end
+	}
+	return min(end, demanded.initiallyReady.FindPresent(start))
+}
+
+func (v *viewer) getTitleEnd() uint32 { return cmp.Or(v.SegmentCount, math.MaxUint32) }
+
+func (v *viewer) needsEncodeNear(demanded *track, index uint32) bool {
+	return demanded.ready.FindMissing(index) < min(index+segment.CountSegments(readyHorizon), v.getTitleEnd())
+}
+
+// countMustWork records the segments that enter a must window for the first time.
+func (t *sessionTable) countMustWork(current *viewer) {
+	owner := current.session
+	for demanded, index := range current.iterateMustSegments(current.Windows) {
+		if current.findUncharged(demanded, index) == index || owner.isBulk() {
+			continue
+		}
+		demanded.counted.Add(index)
+		owner.frontiers[demanded.getKindIndex()] = frontier{track: demanded, end: index + 1}
+		work := t.estimateWork(current, demanded, index)
+		t.statistics.recordMustWork(time.Duration(work[ledger.Workers] * float64(time.Second)))
+		if current.needsEncodeNear(demanded, index) && t.isCalibrated() {
+			t.ledger.RecordMustWork(work, !current.hasStarted && !demanded.ready.Contains(index))
+		}
+	}
+}
+
+// countFittingRenditions returns demand.Admission.FittingRenditionCount.
+func (t *sessionTable) countFittingRenditions() (count int) {
+	freeWork := t.ledger.ComputeFreeCapacity()[ledger.Workers] * float64(segment.Duration) / t.costs.getUnitCost()
+	for count < len(renditionWork) && unknownCostRatio*renditionWork[count] <= freeWork {
+		count++
+	}
+	return count
+}

@@ -1,0 +1,33 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// claimPlanner chooses the extent of a claim: a part of a segment, or a run of segments.
+type claimPlanner struct {
+	*environment
+	pool *workerPool
+	// waitTarget is the time after its entry into a must window by which a segment should be encoded.
+	waitTarget time.Duration
+	// queueSlack is the moving average of the slack of the most urgent queued work, up to spareSlack.
+	queueSlack time.Duration
+}
+
+// planClaim returns the claim that holder would get at the segment of first: a part or a run.
+func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Duration) claim.Claim {
+	planned := claim.Claim{
+		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
+		Slack: slack, IsBlocking: first.isBlocking() && !first.viewer.session.isBulk(),
+	}
+	planned.Part, _ = p.choosePart(first, holder)
+	planned.Cost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
+	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
+		planned.Continuations = p.planContinuations(first, holder, slack, planned.Cost)
+	}
+	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}
+	return planned
+}

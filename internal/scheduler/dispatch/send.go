@@ -1,0 +1,37 @@
+package dispatch
+
+import "github.com/dimora/playhead/internal/claim"
+
+// pushClaim returns nil, and sends nothing, unless planned can take a slot of target.
+func (t *leaseTable) pushClaim(target *worker, first *cursor, planned claim.Claim) *lease {
+	if !claim.CanPreempt(planned.Slack, planned.Cost, target.slots.GetMaxSlack()) {
+		return nil
+	}
+	pushed := t.sendClaim(target, first, planned)
+	if pushed.isEncoding() {
+		t.pool.recordPush(target, planned.Slack)
+	}
+	return pushed
+}
+
+// sendClaim sends planned, or a join if all parts of its segment are encoded.
+func (t *leaseTable) sendClaim(holder *worker, first *cursor, planned claim.Claim) *lease {
+	switch pending := first.track.ensurePending(first.index); {
+	case pending.split.isEncoded():
+		return t.sendJoin(holder, first.track, first.viewer, planned)
+	case pending.split == nil && !planned.Part.IsWhole():
+		_, partCost := t.planner.choosePart(first, holder)
+		pending.split = &split{partCost: partCost}
+		t.statistics.SplitCount++
+	}
+	planned.ID = t.allocateClaimID()
+	assignment := t.pool.editAssignment(holder)
+	assignment.Claims = append(assignment.Claims, planned)
+	first.track.title.lastWorker = holder
+	return t.addLease(holder, first.track, first.viewer, planned)
+}
+
+func (t *leaseTable) allocateClaimID() claim.ID {
+	t.nextClaimID++
+	return t.nextClaimID - 1
+}

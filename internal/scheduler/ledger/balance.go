@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Balance is what a shard tells the others. Shards have no connections to each other, so gateways relay it.
+type Balance struct {
+	// ShardID is unique for each start of a shard, and Sequence rises with each of its balances.
+	ShardID, Sequence uint64
+	Sums
+	Totals Totals
+	// UnitCost is the shard's estimate for a title that has not been encoded, or zero. It lets a new shard charge its sessions.
+	UnitCost float64
+	// NextRank is the waiting time, with its adjustments, of the session that the shard would admit next.
+	NextRank time.Duration
+}
+
+// Sums adds up the current charges of accounts.
+type Sums struct {
+	// Charged and Reserved cover the sessions that get work, and Waiting and WaitingReserve the others.
+	Charged, Reserved, Waiting, WaitingReserve Load
+	WaitingCount                               int64
+}
+
+func (s *Sums) add(other Sums, sign float64) {
+	s.Charged, s.Reserved = s.Charged.Add(other.Charged.Scale(sign)), s.Reserved.Add(other.Reserved.Scale(sign))
+	s.WaitingReserve = s.WaitingReserve.Add(other.WaitingReserve.Scale(sign))
+	s.Waiting, s.WaitingCount = s.Waiting.Add(other.Waiting.Scale(sign)), s.WaitingCount+int64(sign)*other.WaitingCount
+}
+
+// Totals holds counters, of which only differences have a meaning.
+type Totals struct {
+	// MustWork is the work that has entered must windows, and SeekWork the part that plays and seeks have caused.
+	MustWork, SeekWork Load
+	// Admitted adds up the charges that sessions had at their admission.
+	Admitted Load
+}
+
+func (t *Totals) add(other Totals, sign float64) {
+	t.MustWork, t.SeekWork = t.MustWork.Add(other.MustWork.Scale(sign)), t.SeekWork.Add(other.SeekWork.Scale(sign))
+	t.Admitted = t.Admitted.Add(other.Admitted.Scale(sign))
+}
+
+// Encode returns the wire format of b.
+func (b Balance) Encode() []byte {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, b) // Every field has a fixed size.
+	return encoded
+}
+
+// DecodeBalance reverses Balance.Encode.
+func DecodeBalance(encoded []byte) (decoded Balance, err error) {
+	if size, err := binary.Decode(encoded, binary.LittleEndian, &decoded); err != nil || size != len(encoded) {
+		return decoded, fmt.Errorf("a shard's balance has %d bytes, expected %d", len(encoded), binary.Size(decoded))
+	}
+	return decoded, nil
+}
+
+// BuildBalance returns the shard's current balance.
+func (l *Ledger) BuildBalance(unitCost float64) Balance {
+	l.own.UnitCost = unitCost
+	l.own.Sequence++
+	return l.own
+}
+
+// FindUnitCost returns the highest Balance.UnitCost of the other shards.
+func (l *Ledger) FindUnitCost() (unitCost float64) {
+	for index := range l.peers {
+		unitCost = max(unitCost, l.peers[index].UnitCost)
+	}
+	return unitCost
+}
+
+// updatePeers applies the balances that are newer than the known ones. A shard counts until no
+// gateway reaches it, however old its balance is: by then its sessions have moved to other shards.
+func (l *Ledger) updatePeers(balances []Balance) {
+	for _, balance := range balances {
+		index := slices.IndexFunc(l.peers, balance.isSameShard)
+		if index < 0 && !balance.isSameShard(l.own) {
+			l.peers = append(l.peers, balance)
+		} else if index >= 0 && balance.Sequence > l.peers[index].Sequence {
+			l.totals.add(balance.Totals, 1)
+			l.totals.add(l.peers[index].Totals, -1)
+			l.peers[index] = balance
+		}
+	}
+	l.peers = slices.DeleteFunc(l.peers, func(peer Balance) bool {
+		return !slices.ContainsFunc(l.gateways, func(relay *gateway) bool { return slices.ContainsFunc(relay.Balances, peer.isSameShard) })
+	})
+}
+
+func (b Balance) isSameShard(other Balance) bool { return b.ShardID == other.ShardID }
+
+// sumShards returns the sums of all shards.
+func (l *Ledger) sumShards() Sums {
+	sums := l.own.Sums
+	for index := range l.peers {
+		sums.add(l.peers[index].Sums, 1)
+	}
+	return sums
+}
+
+func (l *Ledger) addToTotals(added Totals) {
+	l.own.Totals.add(added, 1)
+	l.totals.add(added, 1)
+}

@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/dimora/playhead/internal/claim"
+)
+
+const (
+	// loadPeriod is the period over which promise P4 averages the load.
+	loadPeriod = 30 * time.Second
+	// holdTicks is the time in which a session that changes its shard or title is charged again.
+	holdTicks = int(3 * time.Second / claim.TickInterval)
+	// relayTicks is the time in which the other shards learn of an admission.
+	relayTicks = int(300 * time.Millisecond / claim.TickInterval)
+)
+
+// sample is the state of the ledger at one tick.
+type sample struct {
+	// totals and used cover all shards.
+	totals                      Totals
+	used, capacity, ownAdmitted Load
+}
+
+// history holds the samples of the last loadPeriod.
+type history struct {
+	samples     [loadPeriod / claim.TickInterval]sample
+	sampleCount int
+}
+
+func (h *history) addSample(added sample) {
+	h.sampleCount++
+	*h.getSample(0) = added
+}
+
+// getSample returns the sample of age ticks ago, which is zero before the first.
+func (h *history) getSample(age int) *sample {
+	return &h.samples[(h.sampleCount+len(h.samples)-age)%len(h.samples)]
+}
+
+// computeRates returns the mean rate of each of totals during loadPeriod.
+func (h *history) computeRates(totals Totals) (rates Totals) {
+	totals.add(h.getSample(len(h.samples)-1).totals, -1)
+	rates.add(totals, 1/loadPeriod.Seconds())
+	return rates
+}
+
+// findPeaks returns the highest capacity within holdTicks, and the highest use less Totals.Admitted.
+func (h *history) findPeaks() (capacity, usedLessAdmitted Load) {
+	usedLessAdmitted = h.getSample(0).totals.Admitted.Scale(-1)
+	for age := range int(X("HOLD", float64(holdTicks))) {
+		past := h.getSample(age)
+		capacity, usedLessAdmitted = capacity.Max(past.capacity), usedLessAdmitted.Max(past.used.subtract(past.totals.Admitted))
+	}
+	return capacity, usedLessAdmitted
+}

@@ -1,0 +1,257 @@
+// Package ledger decides which sessions get work. Each session has an Account, which is charged
+// the sustained work that it adds, and each shard knows the Balance of the others.
+//
+// While the offered load is one that the cluster must or can serve, every session is admitted on
+// arrival. Otherwise the ledger is overloaded: newcomers wait until their charge fits into the
+// shard's share of the free capacity. journal/admission.md has the measurement behind each rule.
+//
+// A Ledger is deterministic, has no I/O or clock, and is not safe for concurrent use.
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var (
+	// targetUtilization is the share of each capacity that is given out under overload.
+	targetUtilization = X("TARGET", 0.95)
+	// promisedLoad is the load up to which promise P4 holds.
+	promisedLoad = X("PROMISE", 0.92)
+	// seekWeight discounts the work after seeks, because look-ahead work yields to it.
+	seekWeight = X("SEEKW", 0.5)
+	// maxPeakLoad bounds a short peak, which cannot be told from the start of an overload.
+	maxPeakLoad = X("PEAK", 1.06)
+	// errorSlots bounds the allowance for wrong estimates, which cancel out among many sessions.
+	errorSlots = X("ERR", 1.5)
+	// maxBlockingShare is the share of the capacity that stays free for the first waiting session. Others overtake a larger one.
+	maxBlockingShare = X("BLOCK", 0.05)
+)
+
+// Ledger is the admission state of one shard.
+type Ledger struct {
+	own      Balance
+	peers    []Balance
+	gateways []*gateway
+	// totals covers all shards, also those that have failed.
+	totals  Totals
+	history history
+	// capacity and peakUsedLessAdmitted are the results of history.findPeaks.
+	capacity, peakUsedLessAdmitted Load
+	// drainedWork is the part of totals.MustWork that a queue which is served at promisedLoad would have finished.
+	drainedWork Load
+	// overloadTicks rises up to holdTicks while the offered load is too high, and falls otherwise.
+	overloadTicks int
+	isLoadUnknown bool
+	// outputCredit is the number of bytes that the shard may still claim for work that is not urgent.
+	outputCredit    float64
+	isOutputBlocked bool
+
+	// interrupted holds the waiting sessions that have played.
+	interrupted timeheap.Heap[*Account]
+	// provisional holds the sessions that were admitted while there was no overload, the latest first.
+	provisional    timeheap.Heap[*Account]
+	clients        map[uint64]*clientEntry
+	largestClients timeheap.Heap[*clientEntry]
+}
+
+// New returns a ledger without capacity. shardID is Balance.ShardID.
+func New(shardID uint64) *Ledger {
+	return &Ledger{
+		own: Balance{ShardID: shardID}, clients: map[uint64]*clientEntry{}, capacity: Load{Store: math.Inf(1)},
+		outputCredit: math.Inf(1),
+	}
+}
+
+// RecordMustWork counts work that enters a must window for the first time.
+func (l *Ledger) RecordMustWork(work Load, isSeek bool) {
+	added := Totals{MustWork: work}
+	if isSeek {
+		added.SeekWork = work
+	}
+	l.addToTotals(added)
+}
+
+// Tick must be called every claim.TickInterval, with the capacity of the whole cluster.
+func (l *Ledger) Tick(now time.Duration, capacity Load) {
+	sums := l.sumShards()
+	if capacity[Workers] > 0 || l.history.sampleCount > 0 {
+		l.history.addSample(sample{
+			totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
+		})
+		l.capacity, l.peakUsedLessAdmitted = l.history.findPeaks()
+	}
+	l.isLoadUnknown = l.isLoadUnknown && l.history.sampleCount < 2*holdTicks
+	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
+		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
+	}
+	for _, listed := range l.gateways {
+		listed.accrueCredit()
+	}
+	isOverloaded := l.isLoadUnknown || !l.canServeAll(sums)
+	if isOverloaded {
+		l.revokeProvisionalAdmissions()
+	}
+	if isOverloaded && l.sumShards().WaitingCount > 0 {
+		l.overloadTicks = min(l.overloadTicks+1, int(X("LATCH", float64(holdTicks))))
+	} else {
+		l.overloadTicks = max(l.overloadTicks-1, 0)
+	}
+	l.admitWaitingAccounts(now)
+}
+
+// canServeAll reports whether all sessions of sums can play: either their load fits,
+// or the must work so far is within the conditions of P4, and so may be a short peak.
+func (l *Ledger) canServeAll(sums Sums) bool {
+	offered := sums.Charged.Add(sums.Waiting)
+	maxError := min(errorSlots, offered[Workers]/2)
+	if l.isWithinCapacity(offered.Add(Load{Workers: min(sums.Reserved[Workers]+sums.WaitingReserve[Workers], maxError)})) {
+		return true
+	}
+	firstWindows := sums.Waiting.Scale((demand.MustHorizon + segment.Duration).Seconds())
+	backlog := l.totals.MustWork.subtract(l.drainedWork).Add(firstWindows)
+	mustLoad := l.history.computeRates(l.totals).MustWork.Add(firstWindows.Scale(1 / loadPeriod.Seconds()))
+	longestPart := time.Duration(max(l.own.UnitCost, l.FindUnitCost()) / 2)
+	return l.isWithinCapacity(Load{Store: offered[Store]}) && offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
+		backlog.isWithin(l.capacity.Scale(X("DEPTH", (demand.MustDeadline-longestPart).Seconds()))) && mustLoad.isWithin(l.capacity.Scale(promisedLoad))
+}
+
+func (l *Ledger) isWithinCapacity(sustained Load) bool {
+	return l.capacity[Workers] > 0 && sustained.Add(l.computeSeekLoad()).isWithin(l.capacity.Scale(X("CEIL", 1)))
+}
+
+func (l *Ledger) computeSeekLoad() Load {
+	return l.history.computeRates(l.totals).SeekWork.Scale(seekWeight)
+}
+
+// ComputeFreeCapacity returns what all shards together can give out under overload.
+func (l *Ledger) ComputeFreeCapacity() Load {
+	if l.isLoadUnknown {
+		return Load{}
+	}
+	return l.computeLimit().subtract(l.findPeakUse())
+}
+
+// findPeakUse returns the highest use within holdTicks, with the admissions since then.
+func (l *Ledger) findPeakUse() Load { return l.sumUsed().Max(l.peakUsedLessAdmitted.Add(l.totals.Admitted)) }
+
+func (l *Ledger) sumUsed() Load {
+	sums := l.sumShards()
+	return sums.Charged.Add(sums.Reserved)
+}
+
+// computeLimit returns the capacity for sustained charges under overload.
+func (l *Ledger) computeLimit() Load {
+	return l.capacity.Scale(targetUtilization).subtract(l.computeSeekLoad())
+}
+
+// admitOnArrival reports whether it has admitted a free account.
+func (l *Ledger) admitOnArrival(account *Account) bool {
+	sums := l.sumShards()
+	sums.add(account.charge.getSums(demand.Free), -1)
+	sums.add(account.charge.getSums(demand.Waiting), 1)
+	isAdmitted := account.isInterrupted() && l.isWithinCapacity(sums.Charged) ||
+		l.overloadTicks == 0 && l.canServeAll(sums) && l.ensureGateway(account.charge.Gateway).hasCredit()
+	if isAdmitted {
+		l.admitAccount(account)
+	}
+	return isAdmitted
+}
+
+func (l *Ledger) admitAccount(account *Account) {
+	l.setState(account, demand.Admitted)
+	l.addToTotals(Totals{Admitted: account.charge.Load})
+	if !account.isInterrupted() {
+		l.ensureGateway(account.charge.Gateway).credit--
+	}
+	if l.overloadTicks == 0 {
+		l.provisional.Set(&account.node, -account.arrivedAt)
+	}
+}
+
+func (l *Ledger) revokeAdmission(account *Account) {
+	l.addToTotals(Totals{Admitted: account.charge.Load.Scale(-1)})
+	l.enqueueAccount(account)
+}
+
+// revokeProvisionalAdmissions corrects the start of an overload, which looks like a short peak.
+// A session that has no video yet loses nothing but time.
+func (l *Ledger) revokeProvisionalAdmissions() {
+	for len(l.provisional) > 0 && !l.sumUsed().isWithin(l.computeLimit()) && X("NOREVOKE", 0) == 0 {
+		latest := l.provisional[0].Value
+		if latest.node.Remove(); latest.charge.NeedsAdmission && !latest.holder.HasVideo() {
+			l.revokeAdmission(latest)
+		}
+	}
+}
+
+func (l *Ledger) admitWaitingAccounts(now time.Duration) {
+	for len(l.interrupted) > 0 && (l.overloadTicks == 0 || l.isWithinCapacity(l.sumShards().Charged)) {
+		l.admitAccount(l.interrupted[0].Value)
+	}
+	for {
+		free := l.ComputeFreeCapacity()
+		next, isEligible := l.findNextAccount(free)
+		if l.own.NextRank = math.MinInt64; isEligible {
+			l.own.NextRank = now - next.node.Key
+		}
+		switch {
+		case next == nil:
+			return
+		case l.overloadTicks == 0 || isEligible && l.isWithinShare(next, free):
+			l.admitAccount(next)
+		case next.charge.sumLoads().isWithin(free) || !l.displaceFor(next):
+			return
+		}
+	}
+}
+
+// findNextAccount returns the first waiting account that fits into free or may block the queue, or else the first of all.
+func (l *Ledger) findNextAccount(free Load) (next *Account, isEligible bool) {
+	limit := free.Max(l.capacity.Scale(maxBlockingShare))
+	canBeNext := func(candidate *Account) bool { return candidate.charge.sumLoads().isWithin(limit) }
+	first := l.findFirstAccount(1, func(*Account) bool { return true })
+	if first == nil || canBeNext(first) || l.isIdle() {
+		return first, first != nil
+	}
+	if next = l.findFirstAccount(math.MaxInt, canBeNext); next == nil {
+		return first, false
+	}
+	return next, true
+}
+
+// findFirstAccount searches the first nodeCount nodes of the queue of each gateway that has credit.
+func (l *Ledger) findFirstAccount(nodeCount int, isMatch func(*Account) bool) (first *Account) {
+	for _, listed := range l.gateways {
+		for _, node := range listed.waiting[:min(len(listed.waiting), nodeCount)] {
+			if listed.hasCredit() && (first == nil || node.Key < first.node.Key) && isMatch(node.Value) {
+				first = node.Value
+			}
+		}
+	}
+	return first
+}
+
+// isIdle reports whether a session is admitted even if it exceeds the whole capacity.
+func (l *Ledger) isIdle() bool {
+	return !l.isLoadUnknown && l.capacity[Workers] > 0 && l.findPeakUse().isWithin(l.capacity.Scale(1-targetUtilization))
+}
+
+// isWithinShare divides free among the shards in proportion to their waiting sessions. It assumes that the others
+// have used their shares as this one has within relayTicks. The shard with the highest rank may round its share up.
+func (l *Ledger) isWithinShare(next *Account, free Load) bool {
+	needed := next.charge.sumLoads()
+	unrelayed := l.own.Totals.Admitted.subtract(l.history.getSample(relayTicks).ownAdmitted).Max(Load{})
+	hasTurn := !slices.ContainsFunc(l.peers, func(peer Balance) bool { return peer.WaitingCount > 0 && peer.NextRank > l.own.NextRank })
+	if !hasTurn {
+		unrelayed = unrelayed.Add(needed)
+	}
+	othersPerOwn := float64(l.sumShards().WaitingCount)/float64(l.own.WaitingCount) - 1
+	return needed.Add(unrelayed.Scale(othersPerOwn*X("SHARE", 1))).isWithin(free) || hasTurn && l.isIdle()
+}

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
+)
+
+// probeGain lets the output exceed the store's rate while no publish queues, because the store measures its rate only at its limit.
+var probeGain = X("GAIN", 1.25)
+
+// AccrueOutputCredit must be called once a tick. It gives the shard the bytes that its
+// sessions are charged, and an equal part of the rest of storeRate, which can be +Inf.
+func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
+	if math.IsInf(storeRate, 1) {
+		l.outputCredit, l.isOutputBlocked = storeRate, false
+		return
+	}
+	sums, rate := l.sumShards(), probeGain*storeRate
+	if isStoreQueueing {
+		rate = storeRate
+	}
+	if spare := rate - sums.Charged[Store]; spare >= 0 {
+		rate = l.own.Charged[Store] + spare/float64(len(l.peers)+1)
+	} else {
+		rate *= l.own.Charged[Store] / sums.Charged[Store]
+	}
+	tickBytes := rate * claim.TickInterval.Seconds()
+	l.outputCredit = max(min(l.outputCredit+tickBytes, tickBytes*float64(relayTicks)), -rate*demand.MustDeadline.Seconds())
+	l.isOutputBlocked = isStoreQueueing && l.outputCredit < -rate*X("BLK", 1.5)
+}
+
+// RecordOutput counts the bytes that a claim will publish. byteCount is negative for those that it no longer will.
+func (l *Ledger) RecordOutput(byteCount float64) { l.outputCredit -= byteCount }
+
+// HasOutputCredit reports whether the cluster can take the output of work that is not urgent.
+// If no gateway takes newcomers, either all of them or this shard are saturated.
+func (l *Ledger) HasOutputCredit() bool {
+	takesNewcomers := func(listed *gateway) bool { return listed.AdmissionRate > 0 }
+	return (l.outputCredit >= 0 || X("NOSHED", 0) == 1) && (len(l.gateways) == 0 || slices.ContainsFunc(l.gateways, takesNewcomers))
+}
+
+// IsOutputBlocked reports whether urgent work waits too. It then stays in order, and can be cancelled.
+func (l *Ledger) IsOutputBlocked() bool { return l.isOutputBlocked }
