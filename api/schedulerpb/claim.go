@@ -136,7 +136,8 @@ func EncodeReport(report claim.Report) *Report {
 		}
 		if outcome.Err != nil {
 			// Protocol buffers reject invalid UTF-8, which an encoder's output can contain.
-			encoded.ErrorCode, encoded.ErrorMessage = string(problem.GetCode(outcome.Err)), strings.ToValidUTF8(outcome.Err.Error(), "?")
+			encoded.ErrorCode, encoded.ErrorMessage = string(problem.GetCode(outcome.Err)),
+				strings.ToValidUTF8(outcome.Err.Error(), "?")
 		}
 		message.Outcomes = append(message.Outcomes, encoded)
 	}

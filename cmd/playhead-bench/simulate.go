@@ -42,11 +42,15 @@ func newSimulateCommand() *cobra.Command {
 	flags.Float64Var(&config.SpeedSpread, "speed-spread", 0, "largest deviation of a worker's speed from the mean, such as 0.3")
 	flags.DurationVar(&config.RoundTrip, "round-trip", simulator.DefaultRoundTrip, "network delay between any two nodes")
 	flags.DurationVar(&config.PublishDelay, "publish-delay", simulator.DefaultPublishDelay, "time from an encode to its commit")
-	faults := flags.StringSlice("fault", nil, strings.Join(simulator.FaultKinds, "|")+":SHARE:AT:DURATION, such as kill:0.3:100s:30s")
-	hardware := flags.String("hardware", "ideal", "fake or ffmpeg replaces the delays and costs by those measured on single-core machines")
+	faults := flags.StringSlice("fault", nil,
+		strings.Join(simulator.FaultKinds, "|")+":SHARE:AT:DURATION, such as kill:0.3:100s:30s")
+	hardware := flags.String("hardware", "ideal",
+		"fake or ffmpeg replaces the delays and costs by those measured on single-core machines")
 	flags.IntVar(&config.GatewayCount, "gateways", 1, "number of gateways")
-	flags.DurationVar(&config.DemandDelay, "demand-delay", 0, "time by which the requests of every second viewer overtake its demand")
-	flags.Float64Var(&config.StoreBytesPerSecond, "store-bytes-per-second", 0, "rate of publishes that the store takes (default: no limit)")
+	flags.DurationVar(&config.DemandDelay, "demand-delay", 0,
+		"time by which the requests of every second viewer overtake its demand")
+	flags.Float64Var(&config.StoreBytesPerSecond, "store-bytes-per-second", 0,
+		"rate of publishes that the store takes (default: no limit)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Player, config.IsExcluded, config.Download = viewers.Player, viewers.isExcluded, download.Download
 		if config.NewPolicy, err = selected.GetConstructor(); err != nil {
@@ -105,6 +109,7 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 	case !selected.IsProduction() && config.Player.IsStock:
 		return fmt.Errorf("--stock needs the gateway's playhead estimator, which --policy %s lacks", selected.Name)
 	}
-	return cmp.Or(validateCount("schedulers", selected.ShardCount, maxShardCount), validateCount("gateways", config.GatewayCount, maxShardCount),
+	return cmp.Or(validateCount("schedulers", selected.ShardCount, maxShardCount),
+		validateCount("gateways", config.GatewayCount, maxShardCount),
 		validateCount("worker-slots", config.SlotsPerWorker, worker.MaxSlots))
 }

@@ -36,7 +36,8 @@ func pickOne[Value any](random *rand.Rand, values ...Value) Value {
 
 func drawCohort(random *rand.Rand, isBurst bool) cohort {
 	drawn := cohort{
-		arrivalStart: shapeStartSeconds, arrivalPeriod: pickOne(random, 5.0, 20, 40, 70), watchTime: pickOne(random, 20.0, 60, 200, 200),
+		arrivalStart: shapeStartSeconds, arrivalPeriod: pickOne(random, 5.0, 20, 40, 70),
+		watchTime:     pickOne(random, 20.0, 60, 200, 200),
 		eventInterval: pickOne(random, 10.0, 30, 60, math.Inf(1)),
 		firstTitle:    pickOne(random, 0, 1000), titleCount: pickOne(random, 1, 30, 1_000_000, 1_000_000),
 		positionStep: pickOne(random, 0, 0, 0.01, -8, 5),

@@ -19,7 +19,8 @@ const (
 	// FaultPause freezes the workers with their connections open.
 	FaultPause = "pause"
 	// FaultKillScheduler and FaultKillGateway are FaultKill for those roles. They need a DistributedPolicy.
-	FaultKillScheduler, FaultKillGateway = "kill-scheduler", "kill-gateway"
+	FaultKillScheduler = "kill-scheduler"
+	FaultKillGateway   = "kill-gateway"
 	// FaultSlowStore leaves the store a share of Config.StoreBytesPerSecond.
 	FaultSlowStore = "slow-store"
 )
@@ -45,7 +46,8 @@ func ParseFault(text string) (Fault, error) {
 			return Fault{Kind: fields[0], Share: share, At: at, Duration: duration}, nil
 		}
 	}
-	return Fault{}, fmt.Errorf("fault is %q, expected %s:SHARE:AT:DURATION, such as kill:0.3:100s:30s", text, strings.Join(FaultKinds, "|"))
+	return Fault{}, fmt.Errorf("fault is %q, expected %s:SHARE:AT:DURATION, such as kill:0.3:100s:30s", text,
+		strings.Join(FaultKinds, "|"))
 }
 
 func (f Fault) countAffected(nodeCount int) int {

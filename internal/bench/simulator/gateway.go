@@ -73,7 +73,8 @@ func (g *gateway) restart(policy DistributedPolicy, downtime time.Duration) {
 	}
 	policy.RemoveGateway(g.handler)
 	for _, id := range slices.SortedFunc(maps.Keys(g.held), func(left, right trace.SegmentID) int {
-		return cmp.Or(cmp.Compare(left.TitleIndex, right.TitleIndex), cmp.Compare(left.Track, right.Track), cmp.Compare(left.Index, right.Index))
+		return cmp.Or(cmp.Compare(left.TitleIndex, right.TitleIndex), cmp.Compare(left.Track, right.Track),
+			cmp.Compare(left.Index, right.Index))
 	}) {
 		for _, fetch := range g.held[id] {
 			g.retryRequest(fetch)

@@ -41,7 +41,8 @@ func (c *Config) ApplyHardware(name string) error {
 		c.LostCPURatio = 0.07
 	case "ffmpeg":
 		c.LostCPURatio, c.SpeedSpread, c.TitleFactors = 0.14, 0.2, []float64{1.3, 1.12, 1.12, 0.97, 0.49}
-		c.Cluster.Encoder.FakeCost, c.Cluster.Encoder.FakeGOPs = 1560*time.Millisecond, []time.Duration{2 * time.Second, 4 * time.Second}
+		c.Cluster.Encoder.FakeCost, c.Cluster.Encoder.FakeGOPs = 1560*time.Millisecond,
+			[]time.Duration{2 * time.Second, 4 * time.Second}
 	default:
 		return fmt.Errorf("--hardware is %q, expected ideal, fake or ffmpeg", name)
 	}
@@ -58,7 +59,8 @@ func (c *Config) DescribeTitleCosts() {
 		unitCost := c.computeUnitCost(title).Seconds()
 		title.Cost = &trace.Cost{DecodeRatio: prerollSharePerSecond * unitCost, LongestGOP: c.getKeyframeInterval(title)}
 		for _, x264Share := range x264Shares {
-			title.Cost.EncodeRatios = append(title.Cost.EncodeRatios, (decodeShare+scaleShare+x264Share)*unitCost/(decodeShare+scaleShare+x264Shares[1])/segment.Duration.Seconds())
+			title.Cost.EncodeRatios = append(title.Cost.EncodeRatios,
+				(decodeShare+scaleShare+x264Share)*unitCost/(decodeShare+scaleShare+x264Shares[1])/segment.Duration.Seconds())
 		}
 	}
 }

@@ -124,7 +124,8 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	config.DescribeTitleCosts()
 	s := newSimulation(config)
 	for _, fault := range config.Faults {
-		if _, isDistributed := s.policy.(DistributedPolicy); !isDistributed && (fault.Kind == FaultKillScheduler || fault.Kind == FaultKillGateway) {
+		if _, isDistributed := s.policy.(DistributedPolicy); !isDistributed &&
+			(fault.Kind == FaultKillScheduler || fault.Kind == FaultKillGateway) {
 			return nil, fmt.Errorf("fault %s needs the production schedulers and gateways, which a baseline policy lacks", fault.Kind)
 		}
 	}

@@ -80,7 +80,8 @@ func (l *faultList) addLoadFaults(status *client.Status) {
 	}
 	// A wait that ends within moments makes no tier busy.
 	if status.WaitingSessionCount > 0 && slices.Contains(status.BusyTiers, client.TierSoon) {
-		l.addFault(client.HealthOverloaded, "%d sessions wait for admission: %s", status.WaitingSessionCount, adviseOnLimit(status.AdmissionLimit))
+		l.addFault(client.HealthOverloaded, "%d sessions wait for admission: %s", status.WaitingSessionCount,
+			adviseOnLimit(status.AdmissionLimit))
 	}
 	if status.OverdueCount > 0 {
 		l.addFault(client.HealthOverloaded, "%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)

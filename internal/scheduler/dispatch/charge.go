@@ -10,13 +10,13 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-var (
+const (
 	// chargeHorizon is the playback time over which the work that a session adds is averaged.
-	chargeHorizon = time.Duration(ledger.X("HORIZON", 30)) * time.Second
+	chargeHorizon = 30 * time.Second
 	// settledSampleCount is the number of timed segments from which a track is charged its own cost.
-	settledSampleCount = ledger.X("SPAN", 5)
+	settledSampleCount = 5
 	// readyHorizon is the ready media time ahead from which a viewer needs no encode.
-	readyHorizon = time.Duration(ledger.X("READY", 600)) * time.Second
+	readyHorizon = 10 * time.Minute
 )
 
 // frontier is the segment before index end of a track.
@@ -52,9 +52,9 @@ func (t *sessionTable) updateCharge(charged *session) {
 				expected[kind] = expected[kind].Max(load)
 			}
 			if !queued.track.hasSettledCost() {
-				load[ledger.Workers] *= max(ledger.X("UNKNOWN", unknownCostRatio), queued.track.unitCost.Mean/t.estimateSustainedCost(queued.track))
+				load[ledger.Workers] *= max(unknownCostRatio, queued.track.unitCost.Mean/t.estimateSustainedCost(queued.track))
 			}
-			if t.now-member.playedAt < chargeHorizon*time.Duration(ledger.X("PAUSE", 1)) || member.Rate > 0 {
+			if t.now-member.playedAt < chargeHorizon || member.Rate > 0 {
 				possible[kind] = possible[kind].Max(load)
 			}
 		}
@@ -65,7 +65,8 @@ func (t *sessionTable) updateCharge(charged *session) {
 	t.ledger.SetCharge(charged.account, charge)
 }
 
-// estimateAddedLoad returns the mean rate, within chargeHorizon, of the must work that the cursor's viewer will be the first to need.
+// estimateAddedLoad returns the mean rate, within chargeHorizon, of the must work that
+// the cursor's viewer will be the first to need.
 func (t *sessionTable) estimateAddedLoad(queued *cursor) ledger.Load {
 	member, demanded := queued.viewer, queued.track
 	var start uint32
@@ -93,7 +94,8 @@ func (t *sessionTable) estimateAddedLoad(queued *cursor) ledger.Load {
 }
 
 func (t *sessionTable) estimateWork(owner *viewer, demanded *track, index uint32) ledger.Load {
-	cost := time.Duration(t.estimateSustainedCost(demanded) * computeWork(owner, demanded.id, step{index: index, isContinuation: true}))
+	cost := time.Duration(t.estimateSustainedCost(demanded) *
+		computeWork(owner, demanded.id, step{index: index, isContinuation: true}))
 	return ledger.Load{ledger.Workers: cost.Seconds(), ledger.Store: t.costs.estimateSize(demanded.id)}
 }
 
@@ -102,9 +104,6 @@ func (t *track) hasSettledCost() bool { return t.unitCost.SampleCount >= settled
 // estimateSustainedCost returns the nanoseconds for one unit of work. Unlike scaleWork it ignores a track's
 // first samples: cheap encodes end first, so after a burst of arrivals the sum of the estimates would be too low.
 func (t *sessionTable) estimateSustainedCost(estimated *track) float64 {
-	if ledger.X("NOTRACK", 0) == 1 {
-		return float64(t.costs.scaleWork(1, estimated, nil))
-	}
 	kind := estimated.getKindIndex()
 	switch {
 	case estimated.hasSettledCost():
@@ -123,7 +122,7 @@ func (m *costModel) getTypicalCost(kind int) float64 {
 
 // isCalibrated reports whether any shard has timed a video encode.
 func (t *sessionTable) isCalibrated() bool {
-	return t.costs.getTypicalCost(int(segment.KindVideo)) > 0 || t.ledger.FindUnitCost() > 0 && ledger.X("NOPEER", 0) == 0
+	return t.costs.getTypicalCost(int(segment.KindVideo)) > 0 || t.ledger.FindUnitCost() > 0
 }
 
 func (m *costModel) recordSustainedCost(encoded *track, unitCost float64) {
@@ -136,7 +135,7 @@ func (m *costModel) recordSustainedCost(encoded *track, unitCost float64) {
 func (v *viewer) findUncharged(demanded *track, start uint32) uint32 {
 	end := min(demanded.counted.FindPresent(start), max(v.getTitleEnd(), start))
 	// After a failover, what is ready ahead of an admitted viewer is its own look-ahead.
-	if v.startedAt < v.title.subscribedAt-segment.Duration && v.session.account.GetState() == demand.Admitted && ledger.X("NOMOVED", 0) == 0 {
+	if v.startedAt < v.title.subscribedAt-segment.Duration && v.session.account.GetState() == demand.Admitted {
 		return end
 	}
 	return min(end, demanded.initiallyReady.FindPresent(start))

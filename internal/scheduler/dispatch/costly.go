@@ -53,7 +53,8 @@ func (p *claimPlanner) adviseWorkerSize(owner *viewer, advised *track, index uin
 		return ""
 	}
 	for _, node := range p.pool.targets {
-		shortest = min(shortest, p.estimateShortestSplit(owner, advised, index, node.Value)/time.Duration(max(node.Value.CoreCount, 1)))
+		shortest = min(shortest, p.estimateShortestSplit(owner, advised, index,
+			node.Value)/time.Duration(max(node.Value.CoreCount, 1)))
 	}
 	if shortest <= demand.MustDeadline {
 		return ""

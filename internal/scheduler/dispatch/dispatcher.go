@@ -89,9 +89,11 @@ func New(config Config, effects Effects) *Dispatcher {
 	d.titles = &titleTable{environment: shared, byVersion: map[segment.TitleVersion]*title{}}
 	d.pool = &workerPool{environment: shared, workers: map[WorkerID]*worker{}}
 	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: minWaitTarget, queueSlack: spareSlack}
-	d.leases = &leaseTable{environment: shared, titles: d.titles, pool: d.pool, planner: d.planner, nextClaimID: config.FirstClaimID}
+	d.leases = &leaseTable{environment: shared, titles: d.titles, pool: d.pool, planner: d.planner,
+		nextClaimID: config.FirstClaimID}
 	d.queue = &workQueue{
-		environment: shared, titles: d.titles, pool: d.pool, planner: d.planner, leases: d.leases, background: backgroundState{shardCount: 1},
+		environment: shared, titles: d.titles, pool: d.pool, planner: d.planner, leases: d.leases,
+		background: backgroundState{shardCount: 1},
 	}
 	return d
 }
@@ -174,7 +176,7 @@ func (d *Dispatcher) SetStoreCapacity(capacity model.PublishCapacity) {
 }
 
 func (d *Dispatcher) getStoreRate() float64 {
-	return cmp.Or(ledger.X("STORE", 0.9)*d.storeRate.Mean, math.Inf(1))
+	return cmp.Or(storeUtilization*d.storeRate.Mean, math.Inf(1))
 }
 
 // SetStoreAdmission sets the tiers that the store refuses.

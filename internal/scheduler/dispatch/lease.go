@@ -225,7 +225,8 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 	if remaining-timeLeft <= t.planner.waitTarget || held.IsBlocking && held.holder.CoreCount > 1 {
 		return false
 	}
-	partCost, isSplit := t.planner.planSplit(&needed, t.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil))
+	partCost, isSplit := t.planner.planSplit(&needed,
+		t.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil))
 	return isSplit && partCost+overdueMargin < remaining
 }
 

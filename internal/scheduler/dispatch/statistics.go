@@ -118,7 +118,8 @@ func (d *Dispatcher) GetCounters() Counters {
 	return counters
 }
 
-// ComputeMustLoad returns the shard's recent must work, with that which its waiting sessions would add, over the capacity of all workers.
+// ComputeMustLoad returns the shard's recent must work, with that which its waiting
+// sessions would add, over the capacity of all workers.
 func (d *Dispatcher) ComputeMustLoad() float64 {
 	var work time.Duration
 	for _, recent := range d.statistics.buckets {

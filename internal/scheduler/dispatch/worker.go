@@ -92,7 +92,8 @@ func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration
 	added.node.Value, added.Claims = added, nil
 	d.pool.workers[id] = added
 	for _, restated := range registration.Claims {
-		d.leases.removeIfComplete(d.leases.addLease(added, d.titles.ensureTitle(restated.Title).ensureTrack(restated.Track), nil, restated))
+		d.leases.removeIfComplete(d.leases.addLease(added, d.titles.ensureTitle(restated.Title).ensureTrack(restated.Track), nil,
+			restated))
 	}
 	return added
 }

@@ -88,7 +88,8 @@ func (l *Ledger) updatePeers(balances []Balance) {
 		}
 	}
 	l.peers = slices.DeleteFunc(l.peers, func(peer Balance) bool {
-		return !slices.ContainsFunc(l.gateways, func(relay *gateway) bool { return slices.ContainsFunc(relay.Balances, peer.isSameShard) })
+		return !slices.ContainsFunc(l.gateways,
+			func(relay *gateway) bool { return slices.ContainsFunc(relay.Balances, peer.isSameShard) })
 	})
 }
 

@@ -54,7 +54,7 @@ func (l *Ledger) computeClientDelay(waiting *Account) time.Duration {
 // displaceFor gives favoured the admission of the latest session of the largest client, if that
 // client exceeds this shard's part of its quota and remains larger. It reports whether it did.
 func (l *Ledger) displaceFor(favoured *Account) bool {
-	if len(l.largestClients) == 0 || X("NODISPLACE", 0) == 1 {
+	if len(l.largestClients) == 0 {
 		return false
 	}
 	largest := l.largestClients[0].Value.admitted

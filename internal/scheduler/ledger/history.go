@@ -48,7 +48,7 @@ func (h *history) computeRates(totals Totals) (rates Totals) {
 // findPeaks returns the highest capacity within holdTicks, and the highest use less Totals.Admitted.
 func (h *history) findPeaks() (capacity, usedLessAdmitted Load) {
 	usedLessAdmitted = h.getSample(0).totals.Admitted.Scale(-1)
-	for age := range int(X("HOLD", float64(holdTicks))) {
+	for age := range holdTicks {
 		past := h.getSample(age)
 		capacity, usedLessAdmitted = capacity.Max(past.capacity), usedLessAdmitted.Max(past.used.subtract(past.totals.Admitted))
 	}

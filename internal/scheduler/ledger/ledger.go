@@ -19,19 +19,19 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-var (
+const (
 	// targetUtilization is the share of each capacity that is given out under overload.
-	targetUtilization = X("TARGET", 0.95)
+	targetUtilization = 0.95
 	// promisedLoad is the load up to which promise P4 holds.
-	promisedLoad = X("PROMISE", 0.92)
+	promisedLoad = 0.92
 	// seekWeight discounts the work after seeks, because look-ahead work yields to it.
-	seekWeight = X("SEEKW", 0.5)
+	seekWeight = 0.5
 	// maxPeakLoad bounds a short peak, which cannot be told from the start of an overload.
-	maxPeakLoad = X("PEAK", 1.06)
+	maxPeakLoad = 1.06
 	// errorSlots bounds the allowance for wrong estimates, which cancel out among many sessions.
-	errorSlots = X("ERR", 1.5)
+	errorSlots = 1.5
 	// maxBlockingShare is the share of the capacity that stays free for the first waiting session. Others overtake a larger one.
-	maxBlockingShare = X("BLOCK", 0.05)
+	maxBlockingShare = 0.05
 )
 
 // Ledger is the admission state of one shard.
@@ -99,7 +99,7 @@ func (l *Ledger) Tick(now time.Duration, capacity Load) {
 		l.revokeProvisionalAdmissions()
 	}
 	if isOverloaded && l.sumShards().WaitingCount > 0 {
-		l.overloadTicks = min(l.overloadTicks+1, int(X("LATCH", float64(holdTicks))))
+		l.overloadTicks = min(l.overloadTicks+1, holdTicks)
 	} else {
 		l.overloadTicks = max(l.overloadTicks-1, 0)
 	}
@@ -118,12 +118,14 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 	backlog := l.totals.MustWork.subtract(l.drainedWork).Add(firstWindows)
 	mustLoad := l.history.computeRates(l.totals).MustWork.Add(firstWindows.Scale(1 / loadPeriod.Seconds()))
 	longestPart := time.Duration(max(l.own.UnitCost, l.FindUnitCost()) / 2)
-	return l.isWithinCapacity(Load{Store: offered[Store]}) && offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
-		backlog.isWithin(l.capacity.Scale(X("DEPTH", (demand.MustDeadline-longestPart).Seconds()))) && mustLoad.isWithin(l.capacity.Scale(promisedLoad))
+	return l.isWithinCapacity(Load{Store: offered[Store]}) &&
+		offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
+		backlog.isWithin(l.capacity.Scale((demand.MustDeadline - longestPart).Seconds())) &&
+		mustLoad.isWithin(l.capacity.Scale(promisedLoad))
 }
 
 func (l *Ledger) isWithinCapacity(sustained Load) bool {
-	return l.capacity[Workers] > 0 && sustained.Add(l.computeSeekLoad()).isWithin(l.capacity.Scale(X("CEIL", 1)))
+	return l.capacity[Workers] > 0 && sustained.Add(l.computeSeekLoad()).isWithin(l.capacity)
 }
 
 func (l *Ledger) computeSeekLoad() Load {
@@ -139,7 +141,9 @@ func (l *Ledger) ComputeFreeCapacity() Load {
 }
 
 // findPeakUse returns the highest use within holdTicks, with the admissions since then.
-func (l *Ledger) findPeakUse() Load { return l.sumUsed().Max(l.peakUsedLessAdmitted.Add(l.totals.Admitted)) }
+func (l *Ledger) findPeakUse() Load {
+	return l.sumUsed().Max(l.peakUsedLessAdmitted.Add(l.totals.Admitted))
+}
 
 func (l *Ledger) sumUsed() Load {
 	sums := l.sumShards()
@@ -183,7 +187,7 @@ func (l *Ledger) revokeAdmission(account *Account) {
 // revokeProvisionalAdmissions corrects the start of an overload, which looks like a short peak.
 // A session that has no video yet loses nothing but time.
 func (l *Ledger) revokeProvisionalAdmissions() {
-	for len(l.provisional) > 0 && !l.sumUsed().isWithin(l.computeLimit()) && X("NOREVOKE", 0) == 0 {
+	for len(l.provisional) > 0 && !l.sumUsed().isWithin(l.computeLimit()) {
 		latest := l.provisional[0].Value
 		if latest.node.Remove(); latest.charge.NeedsAdmission && !latest.holder.HasVideo() {
 			l.revokeAdmission(latest)
@@ -248,10 +252,11 @@ func (l *Ledger) isIdle() bool {
 func (l *Ledger) isWithinShare(next *Account, free Load) bool {
 	needed := next.charge.sumLoads()
 	unrelayed := l.own.Totals.Admitted.subtract(l.history.getSample(relayTicks).ownAdmitted).Max(Load{})
-	hasTurn := !slices.ContainsFunc(l.peers, func(peer Balance) bool { return peer.WaitingCount > 0 && peer.NextRank > l.own.NextRank })
+	hasTurn := !slices.ContainsFunc(l.peers,
+		func(peer Balance) bool { return peer.WaitingCount > 0 && peer.NextRank > l.own.NextRank })
 	if !hasTurn {
 		unrelayed = unrelayed.Add(needed)
 	}
 	othersPerOwn := float64(l.sumShards().WaitingCount)/float64(l.own.WaitingCount) - 1
-	return needed.Add(unrelayed.Scale(othersPerOwn*X("SHARE", 1))).isWithin(free) || hasTurn && l.isIdle()
+	return needed.Add(unrelayed.Scale(othersPerOwn)).isWithin(free) || hasTurn && l.isIdle()
 }

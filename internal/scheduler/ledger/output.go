@@ -8,8 +8,9 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 )
 
-// probeGain lets the output exceed the store's rate while no publish queues, because the store measures its rate only at its limit.
-var probeGain = X("GAIN", 1.25)
+// probeGain lets the output exceed the store's rate while no publish queues, because
+// the store measures its rate only at its limit.
+const probeGain = 1.25
 
 // AccrueOutputCredit must be called once a tick. It gives the shard the bytes that its
 // sessions are charged, and an equal part of the rest of storeRate, which can be +Inf.
@@ -29,7 +30,7 @@ func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
 	}
 	tickBytes := rate * claim.TickInterval.Seconds()
 	l.outputCredit = max(min(l.outputCredit+tickBytes, tickBytes*float64(relayTicks)), -rate*demand.MustDeadline.Seconds())
-	l.isOutputBlocked = isStoreQueueing && l.outputCredit < -rate*X("BLK", 1.5)
+	l.isOutputBlocked = isStoreQueueing && l.outputCredit < -rate*1.5
 }
 
 // RecordOutput counts the bytes that a claim will publish. byteCount is negative for those that it no longer will.
@@ -39,7 +40,7 @@ func (l *Ledger) RecordOutput(byteCount float64) { l.outputCredit -= byteCount }
 // If no gateway takes newcomers, either all of them or this shard are saturated.
 func (l *Ledger) HasOutputCredit() bool {
 	takesNewcomers := func(listed *gateway) bool { return listed.AdmissionRate > 0 }
-	return (l.outputCredit >= 0 || X("NOSHED", 0) == 1) && (len(l.gateways) == 0 || slices.ContainsFunc(l.gateways, takesNewcomers))
+	return l.outputCredit >= 0 && (len(l.gateways) == 0 || slices.ContainsFunc(l.gateways, takesNewcomers))
 }
 
 // IsOutputBlocked reports whether urgent work waits too. It then stays in order, and can be cancelled.

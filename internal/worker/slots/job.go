@@ -2,7 +2,6 @@ package slots
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
@@ -102,12 +101,11 @@ func (m *Manager) assignSlots() {
 // yieldsToShards reports whether a preempted job stays suspended while a free slot is offered to the most urgent
 // shard. If it resumed, all shards would push to its slot at once, and the first would win instead of the most urgent.
 func (m *Manager) yieldsToShards(held *job) bool {
-	return !noYield && held.isStarted() && !held.isShort() && slices.ContainsFunc(m.links, func(shardLink *link) bool {
-		return shardLink.isResponsive() && (shardLink.isPolled || shardLink.hasWork && claim.CanPreempt(shardLink.queueSlack, 0, held.Slack))
+	return held.isStarted() && !held.isShort() && slices.ContainsFunc(m.links, func(shardLink *link) bool {
+		return shardLink.isResponsive() && (shardLink.isPolled || shardLink.hasWork &&
+			claim.CanPreempt(shardLink.queueSlack, 0, held.Slack))
 	})
 }
-
-var noYield = os.Getenv("X_NOYIELD") != ""
 
 // releaseWaitingJobs returns to their shards the jobs that another worker would
 // finish sooner, and bounds the rest, because a suspended encoder keeps its memory.
@@ -168,7 +166,7 @@ func (m *Manager) removeJob(held *job) {
 		m.effects.CancelJob(held.ID)
 	}
 	held.Segments.End = held.nextIndex
-	if !held.isShort() && slices.Contains(m.running, held) && (!noYield || len(m.waiting) == 0) {
+	if !held.isShort() && slices.Contains(m.running, held) {
 		m.pollShards()
 	}
 	m.running, m.waiting = deleteJob(m.running, held), deleteJob(m.waiting, held)
