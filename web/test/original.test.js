@@ -1,11 +1,10 @@
 // Checks the frames that players present. Each title shows its frame number as bars, least significant bit on the left.
 /** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { after, describe, test } from "node:test";
+import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import puppeteer from "puppeteer-core";
 import { createPage, seekVideo } from "./browser.js";
+import { createFirefoxPage } from "./firefox.js";
 import { openStockPlayer } from "./stock-players.js";
 
 const TIMEOUT_MS = 90_000;
@@ -27,12 +26,6 @@ const SWITCH_SCRIPTS = {
     player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === ${height}));`,
 };
 const PLAYER_SETTINGS = { "hls.js": {}, Shaka: { abr: { useNetworkInformation: false, defaultBandwidthEstimate: 1e7 } } };
-
-// Playwright drives only its own build of Firefox. The methods of a page that these tests call are the same.
-const firefoxBrowser = await puppeteer.launch({
-  browser: "firefox", executablePath: execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim(),
-});
-after(() => firefoxBrowser.close());
 
 /**
  * Opens a title, and records each presented frame in window.presented.
@@ -157,8 +150,7 @@ describe("originals", { concurrency: true }, () => {
     }
 
     test(`hls.js in Firefox starts on the original of ${title} and seeks exactly`, async (testContext) => {
-      const page = /** @type {Page} */ (/** @type {unknown} */ (await (await firefoxBrowser.createBrowserContext()).newPage()));
-      testContext.after(() => page.close());
+      const page = await createFirefoxPage(testContext);
       await openTitle(page, "hls.js", title);
       await checkSeeks(page);
     });

@@ -1,6 +1,7 @@
 package h264
 
 import (
+	"cmp"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 )
 
@@ -52,9 +54,34 @@ func FuzzParameterSetsAndSlice(f *testing.F) {
 	sets, units := encodeKeyframes(f, "testsrc2=s=48x32", "crf=30")
 	f.Add(sets.ListUnits()[0], sets.ListUnits()[1], units[0])
 	f.Fuzz(func(t *testing.T, sps, pps, slice []byte) {
+		_, _ = SetDisplayProperties(sps, nil, nil)
 		sets := NewParameterSets([][]byte{sps, pps})
 		sets.CanParsePacket(JoinUnits([][]byte{slice}))
 		require.False(t, sets.addUnit(pps))
 		require.False(t, IsSliceless(append(JoinUnits(units[:1]), slice...)))
 	})
+}
+
+func TestSetDisplayPropertiesChangesNothingElse(t *testing.T) {
+	t.Parallel()
+	units := [][]byte{[]byte("\x67\x42\xc0\x0a\xda\x79")} // Baseline without a VUI.
+	for _, parameters := range []string{"cqm=jvt:sar=7/5", "overscan=crop:colormatrix=bt709", "8x8dct=0:keyint=9"} {
+		sets, _ := encodeKeyframes(t, "color=s=50x34", parameters)
+		units = append(units, sets.ListUnits()[0])
+	}
+	for _, unit := range units {
+		expected, err := avc.ParseSPSNALUnit(unit, true)
+		require.NoError(t, err)
+		unit, err = SetDisplayProperties(unit, &mp4.PaspBox{HSpacing: 4, VSpacing: 3},
+			&mp4.ColrBox{ColorPrimaries: 1, TransferCharacteristics: 13, MatrixCoefficients: 6, FullRangeFlag: true})
+		require.NoError(t, err)
+		actual, err := avc.ParseSPSNALUnit(unit, true)
+		require.NoError(t, err)
+		vui := cmp.Or(expected.VUI, &avc.VUIParameters{})
+		vui.SampleAspectRatioWidth, vui.SampleAspectRatioHeight, vui.VideoFormat = 4, 3, 5
+		vui.VideoSignalTypePresentFlag, vui.VideoFullRangeFlag, vui.ColourDescriptionFlag = true, true, true
+		vui.ColourPrimaries, vui.TransferCharacteristics, vui.MatrixCoefficients = 1, 13, 6
+		expected.VUI, expected.NrBytesRead = vui, actual.NrBytesRead
+		require.Equal(t, expected, actual)
+	}
 }

@@ -42,7 +42,7 @@ var UncopyableChanges = map[string]Change{
 	"temporary_size":         changeParameterSets(Clip{Size: "240x144"}, true),
 	"temporary_entropy":      changeParameterSets(Clip{X264Parameters: "cabac=0"}, true),
 	"temporary_interlacing":  changeParameterSets(Clip{X264Parameters: "tff=1"}, true),
-	"inherited_quantization": changeParameterSets(Clip{X264Parameters: "crf=30"}, false),
+	"inherited_quantization": changeParameterSets(Clip{X264Parameters: "crf=18"}, false),
 	"inherited_entropy":      changeParameterSets(Clip{X264Parameters: "cabac=0"}, false),
 	"inherited_size":         changeParameterSets(Clip{Size: "240x144"}, false),
 	"inherited_id":           changeParameterSets(Clip{X264Parameters: "sps-id=1"}, false),

@@ -10,7 +10,6 @@ import (
 	"github.com/Eyevinn/mp4ff/avc"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
-	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -61,13 +60,12 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 		return track, newRefusal("the video ends at %s of %s", end, titleDuration)
 	}
 	p.FrameTicks = convertToTicks(video.SourceFrameDuration, videoTimescale)
-	clock := fmp4.Clock{Timescale: videoTimescale, SampleDuration: uint32(p.FrameTicks)}
 	if mayReorderFrames(sps) && reorderDelay*p.FrameTicks <= maxDelayTicks {
-		clock.ReorderDelay, p.DelayTicks = reorderDelay, reorderDelay*p.FrameTicks
+		p.DelayTicks = reorderDelay * p.FrameTicks
 	}
 	track.Width, track.Height = video.Width, video.Height
 	track.FrameRate = segment.FrameRate{Frames: videoTimescale, Seconds: p.FrameTicks}
-	if track.InitSegment, track.Codec, err = fmp4.BuildVideoInit(clock, configuration, listDisplayBoxes(video, sps)...); err != nil {
+	if track.InitSegment, track.Codec, err = p.buildInit(video, sps); err != nil {
 		return track, newRefusal("%w", err)
 	}
 	segments, err := p.divideIntoSegments(source)

@@ -21,8 +21,10 @@ type videoPlan struct {
 	FrameTicks int64
 	// DelayTicks is added to each composition time. The edit list of the init segment takes it off again.
 	DelayTicks int64
-	// ParameterSets holds the SPS and PPS NAL units of the init segment.
+	// ParameterSets holds the SPS and PPS NAL units of the source's configuration record.
 	ParameterSets [][]byte
+	// DisplaySPS, if set, replaces that SPS in the init segment and in packets.
+	DisplaySPS []byte `json:",omitempty"`
 }
 
 // convertTime returns the tick of a media time. It removes the rounding error of a time on the frame grid.
@@ -94,6 +96,7 @@ func (p *videoPlan) buildSamples(pictures []picture, start, end int64) []mp4.Ful
 	pictures[0].ticks = start
 	samples, decodeTimes := make([]mp4.FullSample, len(pictures)), p.computeDecodeTimes(pictures, end)
 	for index, current := range pictures {
+		current.data = p.applyDisplaySPS(current.data)
 		flags, decodeTime := mp4.NonSyncSampleFlags, decodeTimes[index]
 		if current.isIDR {
 			flags = mp4.SyncSampleFlags

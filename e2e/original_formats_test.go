@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"cmp"
+	"encoding/json"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/media/mediatest"
+)
+
+// formatTitle is an element of TITLES in web/test/formats.test.js.
+type formatTitle struct {
+	Name        string
+	FrameRate   int
+	SeekFrames  []int
+	AspectRatio float64
+	// MaxSeekError counts frames. Chromium seeks by sample durations, which reordered frames without a delay cannot state.
+	MaxSeekError int
+
+	clip         mediatest.Clip
+	change       mediatest.Change
+	muxerOptions string
+}
+
+// The probe reads neither of the changed GOPs of a large clip.
+const firstChangedGOP, changedGOPCount = 6, 2
+
+func (f *formatTitle) writeSource(t *testing.T, directory string) {
+	f.FrameRate, f.AspectRatio = cmp.Or(f.FrameRate, 12), cmp.Or(f.AspectRatio, 160.0/96)
+	f.clip.FrameRate, f.clip.GOPFrames = strconv.Itoa(f.FrameRate), cmp.Or(f.clip.GOPFrames, 2*f.FrameRate)
+	clip := f.clip.Encode(t)
+	if clip.IsLarge = f.change != nil; clip.IsLarge {
+		f.change(t, clip, firstChangedGOP, firstChangedGOP+changedGOPCount)
+	}
+	clip.WriteFile(t, filepath.Join(directory, f.Name), f.muxerOptions)
+	for offset, gop := range []int{firstChangedGOP, 1, firstChangedGOP + 1, 10, firstChangedGOP} {
+		f.SeekFrames = append(f.SeekFrames, gop*clip.GOPFrames+offset-1)
+	}
+}
+
+func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
+	t.Parallel()
+	requireBrowser(t)
+	requirePrograms(t, "firefox-esr")
+	const fullRange = "scale=out_range=pc,setparams=range=unknown"
+	openGOP := mediatest.UncopyableChanges["open_gop"]
+	titles, source := []*formatTitle{
+		{Name: "open-gop.mkv", change: openGOP},
+		{Name: "inherited-pps.mp4", change: mediatest.UncopyableChanges["inherited_quantization"]},
+		{Name: "baseline-size.mp4", change: mediatest.UncopyableChanges["temporary_size"],
+			clip: mediatest.Clip{X264Parameters: "cabac=0:8x8dct=0:bframes=0:weightp=0"}},
+		{Name: "padded.mp4", change: mediatest.CopyableChanges["padded_slices"]},
+		{Name: "sei-samples.mp4", FrameRate: 25, change: mediatest.CopyableChanges["sei_samples"]},
+		{Name: "one-fps.mp4", FrameRate: 1, MaxSeekError: 1, clip: mediatest.Clip{GOPFrames: 5}},
+		{Name: "full-range.mkv", clip: mediatest.Clip{Filter: fullRange}, muxerOptions: "-color_range pc", change: openGOP},
+		{Name: "full-range-sps.mp4", clip: mediatest.Clip{Filter: "format=yuvj420p,setparams=colorspace=smpte170m"}},
+		{Name: "matrix-only.mp4", clip: mediatest.Clip{Filter: "setparams=colorspace=smpte170m"}},
+		{Name: "container-709.mkv", clip: mediatest.Clip{Filter: "colormatrix=bt601:bt709,setparams=colorspace=unknown"},
+			muxerOptions: "-colorspace bt709"},
+	}, t.TempDir()
+	for _, title := range titles {
+		title.writeSource(t, source)
+	}
+	encoded, err := json.Marshal(titles)
+	require.NoError(t, err)
+	require.NoError(t, newBrowserTest(t, "formats", startCluster(t, source).Gateways[0], "TITLES="+string(encoded)).Run())
+}
+
+func TestReplacementsAreStoredInDigestOnlyMode(t *testing.T) {
+	t.Parallel()
+	title, source := formatTitle{Name: "film.mkv", change: mediatest.UncopyableChanges["open_gop"]}, t.TempDir()
+	title.writeSource(t, source)
+	cluster := startCluster(t, source, "--original-digest-only")
+	require.Equal(t, mediatest.GOPCount*title.clip.GOPFrames,
+		countDecodedFrames(t, cluster.Gateways[0]+"/v1/titles/film.mkv/original.m3u8"))
+	expected := fetchOriginal(t, cluster.Gateways[0], title.Name)
+	require.NoError(t, cluster.Stop())
+
+	cluster = startClusterIn(t, cluster.DataDirectory, source, "--original-digest-only", "--workers", "1")
+	requireSameBodies(t, expected, fetchOriginal(t, cluster.Gateways[0], title.Name))
+	// The GOP before an open one needs a replacement too.
+	require.EqualValues(t, len(expected)-changedGOPCount-1, sumWorkerMetric(t, cluster, "playhead_remuxes_total"))
+}

@@ -1,0 +1,76 @@
+// Checks the frames of the originals in TITLES, which package mediatest has generated.
+/** @import {Page} from "playwright-core" */
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { createPage, seekVideo } from "./browser.js";
+import { createFirefoxPage } from "./firefox.js";
+import { openStockPlayer } from "./stock-players.js";
+
+const TIMEOUT_MS = Number(process.env.BROWSER_TIMEOUT_MS ?? 90_000);
+const POLL_INTERVAL_MS = 50;
+const EXPECTED_COLOR = [0, 160, 0];
+const MAX_COLOR_ERROR = 6;
+
+/** @type {{Name: string, FrameRate: number, SeekFrames: number[], AspectRatio: number, MaxSeekError: number}[]} */
+const titles = JSON.parse(process.env.TITLES ?? "");
+
+/**
+ * Waits until the state of the video satisfies isExpected, and returns it.
+ * @param {Page} page
+ * @param {string} expectation
+ * @param {(state: ReturnType<typeof describeVideo>) => boolean} isExpected
+ */
+async function waitForState(page, expectation, isExpected) {
+  for (const deadline = Date.now() + TIMEOUT_MS; ; await setTimeout(POLL_INTERVAL_MS)) {
+    const state = await page.$eval("video", describeVideo);
+    assert.ok(!state.error && Date.now() < deadline, `the video is ${JSON.stringify(state)}, expected ${expectation}`);
+    if (isExpected(state)) return state;
+  }
+}
+
+/** @param {HTMLVideoElement} video */
+function describeVideo(video) {
+  const bitCount = 10;
+  const context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(bitCount, 2).getContext("2d"));
+  context.imageSmoothingEnabled = false;
+  context.drawImage(video, 0, 0, bitCount, 2);
+  const { data } = context.getImageData(0, 0, bitCount, 2);
+  const columns = [...Array(bitCount).keys()];
+  // hls.js recovers from a decoding error by reloading the element.
+  video.onerror ??= () => (video.dataset.error = video.error?.message);
+  return {
+    number: columns.reduce((sum, bit) => sum + ((data[4 * bit] >> 7) << bit), 0),
+    color: [0, 1, 2].map((channel) => columns.reduce((sum, column) => sum + data[4 * (bitCount + column) + channel], 0) / bitCount),
+    isReady: video.readyState >= video.HAVE_CURRENT_DATA && !video.seeking,
+    aspectRatio: video.videoWidth / video.videoHeight,
+    position: video.currentTime,
+    hasEnded: video.ended,
+    bufferedRangeCount: video.buffered.length,
+    error: video.dataset.error,
+  };
+}
+
+describe("formats of originals", { concurrency: 4 }, () => {
+  for (const title of titles) {
+    for (const [player, openPage] of /** @type {const} */ ([["hls.js", createPage], ["Shaka", createPage], ["hls.js", createFirefoxPage]])) {
+      test(`${title.Name} in ${player} from ${openPage.name}`, async (testContext) => {
+        const page = await openPage(testContext);
+        await openStockPlayer(page, player, `/v1/titles/${title.Name}/original.m3u8`);
+        await waitForState(page, "a frame", (state) => state.isReady);
+        await page.$eval("video", (video) => void (video.playbackRate = 8));
+        await waitForState(page, "the end", (state) => state.hasEnded && state.bufferedRangeCount === 1);
+        for (const number of title.SeekFrames) {
+          await seekVideo(page, (number + 0.5) / title.FrameRate);
+          const { color, aspectRatio } = await waitForState(page, `frame ${number}`, (state) => state.isReady && Math.abs(state.number - number) <= title.MaxSeekError);
+          // Firefox draws all video to a canvas as if it had limited range.
+          const isColorUnknown = openPage === createFirefoxPage && title.Name.startsWith("full-range");
+          assert.ok(isColorUnknown || color.every((value, channel) => Math.abs(value - EXPECTED_COLOR[channel]) <= MAX_COLOR_ERROR),
+            `frame ${number} has the colour ${color}, expected ${EXPECTED_COLOR}`);
+          assert.ok(Math.abs(aspectRatio / title.AspectRatio - 1) < 0.01,
+            `frame ${number} has the aspect ratio ${aspectRatio}, expected ${title.AspectRatio}`);
+        }
+      });
+    }
+  }
+});
