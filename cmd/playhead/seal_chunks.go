@@ -50,7 +50,7 @@ func (o sealOptions) openChunkedTitle(ctx context.Context, writer sealed.Writer,
 	if err != nil {
 		return nil, err
 	}
-	return manifest.OpenTitle(ctx, writer.Store, identities, sealed.AgeUnitBytes, sealed.MaxGCMChunkBytes)
+	return manifest.OpenTitle(ctx, writer.Store, identities, nil)
 }
 
 func isSameLocation(first, second string) bool {

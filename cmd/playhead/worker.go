@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg"
@@ -20,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/source/slicerpc"
 	"github.com/dimora/playhead/internal/worker"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
@@ -27,6 +29,9 @@ import (
 // controlThreads is the number of Go threads kept free of encodes. Without
 // them, a claim or heartbeat waits 10 ms for the runtime to preempt a fake encode.
 const controlThreads = 2
+
+// sourceCacheLimitDivisor is the memory limit over the largest default size of each of the two source caches.
+const sourceCacheLimitDivisor = 10
 
 // bytesPerSlot is the memory of a running and a suspended ffmpeg at 1080p.
 const bytesPerSlot = 400 << 20
@@ -69,7 +74,7 @@ func newWorkerCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.addFlags(flags)
-	defaultCacheBytes := max(memory.ReadLimit().FitSize(archive.DefaultCacheBytes, cacheLimitDivisor), archive.MinCacheBytes)
+	defaultCacheBytes := max(memory.ReadLimit().FitSize(archive.DefaultCacheBytes, sourceCacheLimitDivisor), archive.MinCacheBytes)
 	flags.IntVar(&options.slots, "slots", computeDefaultSlots(), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
@@ -84,9 +89,10 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", defaultCacheBytes,
 		"size of a worker's cache of source bytes")
-	flags.Int64Var(&options.archive.ChunkCacheBytes, "chunk-cache-bytes",
-		max(memory.ReadLimit().FitSize(archive.DefaultChunkCacheBytes, cacheLimitDivisor), archive.MinCacheBytes),
+	flags.Int64Var(&options.archive.ChunkCacheBytes, "chunk-cache-bytes", defaultCacheBytes,
 		"size of a worker's cache of AES-256-GCM chunks")
+	flags.BoolVar(&options.archive.SharesOnlyDigests, "share-only-digests", false,
+		"read chunks only from the source, never from other workers: less traffic between workers, more from the source")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
 	return command
 }
@@ -100,9 +106,16 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	runtime.GOMAXPROCS(o.slots + controlThreads)
 	peers := self.Transport.NewConnectionPool()
 	defer peers.Close()
+	sliceClient := slicerpc.NewClient(peers, self.Metrics)
+	o.archive.Peers = sliceClient
 	catalog, err := o.openCatalog(self)
 	if err != nil {
 		return err
+	}
+	var sliceServer workerpb.SliceServiceServer
+	if titles, isArchive := catalog.(*archive.Catalog); isArchive {
+		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder()}
+		go memory.PaceCollector(ctx, titles.CountCacheBytes)
 	}
 	store, err := o.openStore(self)
 	if err != nil {
@@ -132,6 +145,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		return worker.Run(ctx, self, worker.Config{
 			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
 			Listener: listener, Remuxer: tasks, Peers: peers,
+			Slices: sliceServer, OnPeers: sliceClient.SetPeers,
 		})
 	})
 }

@@ -35,7 +35,7 @@ type Describer interface {
 // File is the plaintext of one revision of a title. It is safe for concurrent use.
 type File interface {
 	// ReadAt follows io.ReaderAt. It never returns bytes of another revision or
-	// bytes that failed authentication.
+	// bytes that failed authentication. A read of no bytes only starts the read-ahead.
 	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
 	// Size returns the plaintext length in bytes.
 	Size() int64

@@ -9,6 +9,9 @@ import (
 func (w *worker) serveNodes(config Config) {
 	server := w.node.Transport.NewServer()
 	workerpb.RegisterRemuxServiceServer(server, newRemuxServer(w.lifetime, w.node, config.Remuxer))
+	if config.Slices != nil {
+		workerpb.RegisterSliceServiceServer(server, config.Slices)
+	}
 	if err := rpc.Serve(w.lifetime, server, config.Listener); err != nil {
 		w.node.Logger.Error("gateways and other workers are no longer served", "error", err)
 	}

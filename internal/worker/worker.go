@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/node"
@@ -49,6 +50,8 @@ type Config struct {
 	// Listener, if set, accepts gateways for Remuxer, and other workers. Run closes it.
 	Listener net.Listener
 	Remuxer  Remuxer
+	// Slices, if set, is served to other workers.
+	Slices workerpb.SliceServiceServer
 	// Peers holds the connections to other workers.
 	Peers *rpc.ConnectionPool
 	// OnPeers, if set, receives each new sorted list of the healthy workers' addresses, one call at a time. It must not block.

@@ -1,15 +1,19 @@
 package container
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 )
 
 const (
 	readAheadBytes = 128 << 10
+	// maxPlanGapBytes is the largest gap between two ranges that is read instead of sending a second request.
+	maxPlanGapBytes = 256 << 10
 	// MaxRangeBytes is the size of the largest packet or table that is read into memory.
 	MaxRangeBytes = 128 << 20
 )
@@ -19,6 +23,7 @@ type Reader struct {
 	source       *io.SectionReader
 	buffer       []byte
 	bufferOffset int64
+	plan         source.ReadPlan
 }
 
 // NewReader returns a reader of source.
@@ -26,6 +31,19 @@ func NewReader(source *io.SectionReader) *Reader { return &Reader{source: source
 
 // Size returns the length of the source in bytes.
 func (r *Reader) Size() int64 { return r.source.Size() }
+
+// PlanReads announces that the next reads are those of samples, so that a remote source loads them all at once.
+func (r *Reader) PlanReads(samples ...Sample) {
+	r.plan = nil
+	for _, sample := range slices.SortedFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.Offset, b.Offset) }) {
+		if last, end := len(r.plan)-1, sample.Offset+sample.Size; last >= 0 && sample.Offset <= r.plan[last].End+maxPlanGapBytes {
+			r.plan[last].End = max(r.plan[last].End, end)
+		} else if end > sample.Offset {
+			r.plan = append(r.plan, source.Range{Start: sample.Offset, End: end})
+		}
+	}
+	source.SetReadPlan(r.source, r.plan)
+}
 
 // ReadAtMost is ReadRange for a range that may extend past the end of the source.
 func (r *Reader) ReadAtMost(offset, size int64) ([]byte, error) {
@@ -41,7 +59,11 @@ func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
 		return nil, problem.Errorf(problem.SourceDamaged,
 			"the source is truncated: it has %d bytes, but refers to %d bytes at offset %d", r.Size(), size, offset)
 	case offset < r.bufferOffset || offset+size > r.bufferOffset+int64(len(r.buffer)):
-		err := r.fillBuffer(offset, min(size+readAheadBytes, r.Size()-offset))
+		end := min(offset+size+readAheadBytes, r.Size())
+		if planned := r.plan.FindRemaining(offset); planned != nil {
+			end = min(end, planned[0].End)
+		}
+		err := r.fillBuffer(offset, max(end-offset, size))
 		if problem.GetCode(err) == problem.SourceDamaged {
 			// The damage can lie after the range.
 			err = r.fillBuffer(offset, size)

@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -22,21 +23,15 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
-// Values of Config.CacheBytes. The minimum holds two of the largest blocks.
+// Values of Config.CacheBytes and Config.ChunkCacheBytes. The minimum holds the largest slice of a chunk.
 const (
-	DefaultCacheBytes = 80 << 20
-	// DefaultChunkCacheBytes holds four of the largest AES-256-GCM chunks, which can only be read whole.
-	DefaultChunkCacheBytes = cachedChunkCount*sealed.MaxGCMChunkBytes + 1<<20
-	MinCacheBytes          = 20 << 20
+	DefaultCacheBytes = 128 << 20
+	MinCacheBytes     = 20 << 20
 )
 
-// journal/source-range-reads.md has the measurements behind the block and read-ahead sizes.
 const (
-	localBlockBytes      = 4 * sealed.AgeUnitBytes
-	remoteBlockBytes     = 16 * sealed.AgeUnitBytes
-	remoteReadAheadBytes = 6 * remoteBlockBytes
-	// cachedChunkCount is the least number of GCM chunks that stay cached, if necessary in part.
-	cachedChunkCount = 4
+	// journal/source-range-reads.md has the measurements behind remoteReadAheadBytes.
+	remoteReadAheadBytes = 6 << 20
 	// fileCacheBytes bounds the keys and manifests of recently opened titles.
 	fileCacheBytes = 2 * sealed.MaxManifestBytes
 )
@@ -52,8 +47,13 @@ type Config struct {
 	IdentityFiles []string
 	// CacheBytes bounds the plaintext held in memory. Zero means DefaultCacheBytes.
 	CacheBytes int64
-	// ChunkCacheBytes is the same for titles with AES-256-GCM chunks. Zero means DefaultChunkCacheBytes.
+	// ChunkCacheBytes is the same for the ciphertext of AES-256-GCM chunks.
 	ChunkCacheBytes int64
+	// Peers optionally shares the reads of those chunks with other workers.
+	Peers sealed.Peers
+	// SharesOnlyDigests reads all ciphertext from the archive and none from Peers, which saves traffic between workers.
+	// It is off because the archive then sends more bytes. Turn it on if those are cheaper: see journal/shared-chunk-reads.md.
+	SharesOnlyDigests bool
 	// Metrics optionally receives the playhead_source_* metrics.
 	Metrics prometheus.Registerer
 }
@@ -66,15 +66,15 @@ type IdentityUse struct {
 
 // Catalog implements source.Catalog.
 type Catalog struct {
-	store         objectstore.Store
-	identities    []sealed.Identity
-	blockBytes    int64
-	blocks        *blockcache.Cache
-	gcmChunks     *blockcache.Cache
-	gcmBlockBytes int64
+	store       objectstore.Store
+	identities  []sealed.Identity
+	blocks      *blockcache.Cache
+	sliceHolder *sealed.SliceHolder
+	gcm         *sealed.GCMReader
 	// manifests is nil without Config.ManifestLocation.
 	manifests objectstore.Store
 	files     *otter.Cache[objectstore.Object, *file]
+	fileLoads singleflight.Group
 
 	usedIdentityIDs sync.Map
 	identityUses    chan IdentityUse
@@ -104,29 +104,36 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 		}
 		store = manifestOverlay{store, manifests}
 	}
-	// The kernel reads ahead in local files.
-	var blockBytes, readAheadBytes int64 = localBlockBytes, 0
+	var readAheadBytes int64 // The kernel reads ahead in local files.
 	if store.IsRemote() {
-		blockBytes, readAheadBytes = remoteBlockBytes, remoteReadAheadBytes
+		readAheadBytes = remoteReadAheadBytes
 	}
-	blocks := blockcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes), readAheadBytes)
-	chunkCacheBytes := cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes)
-	gcmChunks := blockcache.New(chunkCacheBytes, readAheadBytes)
-	metrics := promauto.With(config.Metrics)
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source plaintext cached in memory."},
-		func() float64 { return float64(blocks.GetUsedBytes() + gcmChunks.GetUsedBytes()) })
 	counted := &objectstore.CountingStore{Store: store}
-	metrics.NewCounterFunc(prometheus.CounterOpts{
-		Name: "playhead_source_read_bytes_total", Help: "Bytes read from the source, read-ahead included.",
-	}, func() float64 { return float64(counted.ReadBytes.Load()) })
-	return &Catalog{
-		store: counted, manifests: manifests, gcmChunks: gcmChunks, identities: identities, blockBytes: blockBytes, blocks: blocks,
+	holder := sealed.NewSliceHolder(counted, identities, cmp.Or(config.ChunkCacheBytes, DefaultCacheBytes))
+	catalog := &Catalog{
+		store: counted, manifests: manifests, identities: identities, identityUses: make(chan IdentityUse, len(identities)),
+		blocks:      blockcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes), readAheadBytes),
+		sliceHolder: holder, gcm: sealed.NewGCMReader(holder, config.Peers, store.IsRemote() && !config.SharesOnlyDigests),
 		files: otter.Must(&otter.Options[objectstore.Object, *file]{
 			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
 		}),
-		gcmBlockBytes: chunkCacheBytes / cachedChunkCount, identityUses: make(chan IdentityUse, len(identities)),
-	}, nil
+	}
+	metrics := promauto.With(config.Metrics)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source bytes cached in memory."},
+		func() float64 { return float64(catalog.CountCacheBytes()) })
+	metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "playhead_source_read_bytes_total", Help: "Bytes read from the source, read-ahead included.",
+	}, func() float64 { return float64(counted.ReadBytes.Load()) })
+	return catalog, nil
 }
+
+// CountCacheBytes returns the size of the cached plaintext and ciphertext.
+func (c *Catalog) CountCacheBytes() int64 {
+	return c.blocks.GetUsedBytes() + c.sliceHolder.GetUsedBytes()
+}
+
+// GetSliceHolder returns what the Config.Peers of other workers call.
+func (c *Catalog) GetSliceHolder() *sealed.SliceHolder { return c.sliceHolder }
 
 // GetRevision implements source.Catalog.
 func (c *Catalog) GetRevision(ctx context.Context, name string) (string, error) {
@@ -137,14 +144,15 @@ func (c *Catalog) GetRevision(ctx context.Context, name string) (string, error) 
 	return object.Revision, err
 }
 
-// Open implements source.Catalog. Reopening a recent title costs one Stat.
+// Open implements source.Catalog. Reopening a recent title costs one Stat, or no request if it is a chunked
+// title in S3, whose chunks authenticate themselves against the cached manifest.
 func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File, error) {
 	if err := checkTitleName(name); err != nil {
 		return nil, err
 	}
 	object := objectstore.Object{Name: name, Revision: revision}
 	if sealed.IsManifestName(name) {
-		if cached, isCached := c.files.GetIfPresent(object); isCached {
+		if cached, isCached := c.files.GetIfPresent(object); isCached && !c.store.IsRemote() {
 			return cached, sealed.CheckTitleRevision(ctx, c.store, object)
 		}
 		return c.loadFile(ctx, object)
@@ -162,19 +170,28 @@ func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File,
 	return opened, nil
 }
 
+// loadFile shares one read among concurrent callers, which the cancellation of one of them does not end.
 func (c *Catalog) loadFile(ctx context.Context, object objectstore.Object) (*file, error) {
 	if cached, ok := c.files.GetIfPresent(object); ok {
 		return cached, nil
 	}
-	opened, err := c.openFile(ctx, object)
-	if err != nil {
-		return nil, err
+	results := c.fileLoads.DoChan(fmt.Sprintf("%#v", object), func() (any, error) {
+		opened, err := c.openFile(context.WithoutCancel(ctx), object)
+		if err != nil {
+			return opened, err
+		}
+		c.files.Set(object, opened)
+		if _, wasUsed := c.usedIdentityIDs.LoadOrStore(opened.identityID, nil); opened.IsEncrypted() && !wasUsed {
+			c.identityUses <- IdentityUse{IdentityID: opened.identityID, TitleName: object.Name}
+		}
+		return opened, nil
+	})
+	select {
+	case result := <-results:
+		return result.Val.(*file), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	c.files.Set(object, opened)
-	if _, wasUsed := c.usedIdentityIDs.LoadOrStore(opened.identityID, nil); opened.IsEncrypted() && !wasUsed {
-		c.identityUses <- IdentityUse{IdentityID: opened.identityID, TitleName: object.Name}
-	}
-	return opened, nil
 }
 
 // HasIdentities reports whether the catalog holds any identity.

@@ -3,12 +3,16 @@ package archive
 import (
 	"fmt"
 	"io"
-	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/bench/objectserver"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/s3test"
@@ -25,35 +29,62 @@ func readSequentially(b *testing.B, reader io.ReaderAt, length int64) {
 	buffer := make([]byte, 32<<10)
 	for offset := int64(0); offset < length; offset += int64(len(buffer)) {
 		if _, err := reader.ReadAt(buffer, seekOffset+offset); err != nil {
-			b.Fatal(err)
+			b.Error(err)
+			return
 		}
 	}
 }
 
-// BenchmarkRemoteSeek reads 2 s and 10 s of an 8 Mbit/s age file with an empty
-// cache, through a proxy that models S3: 30 ms and 80 MB/s for each request.
-func BenchmarkRemoteSeek(b *testing.B) {
-	serverURL := s3test.Start(b)
-	f := newFixture(b, s3test.Location)
-	f.writeTitle("film.age", generateBytes(1, benchmarkTitleBytes))
-	startProxy(b, serverURL, func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
-		var first, last int64
-		_, _ = fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last)
-		time.Sleep(30*time.Millisecond + time.Duration(last-first)*time.Second/80e6)
-		server.ServeHTTP(writer, request)
-	})
-	for _, length := range []int64{2e6, 10e6} {
-		for _, sizes := range [][2]int64{{64, 0}, {1024, 0}, {4096, 0}, {1024, 2048}, {1024, 6144}, {1024, 12288}, {256, 6144}} {
-			b.Run(fmt.Sprintf("read=%dMB/block=%dKiB/ahead=%dKiB", length/1e6, sizes[0], sizes[1]), func(b *testing.B) {
-				catalog := f.openCatalog()
-				catalog.blockBytes = sizes[0] << 10
-				opened, err := catalog.OpenObject(b.Context(), "film.age")
-				require.NoError(b, err)
-				for b.Loop() {
-					catalog.blocks = blockcache.New(DefaultCacheBytes, sizes[1]<<10)
-					readSequentially(b, source.NewReader(b.Context(), opened), length)
+// BenchmarkSharedSeek lets 20 of 40 workers open one cold title and read the same 3 MB of it, as the parts of a split segment
+// do. Each worker has its own model of S3: 30 ms, 80 MB/s for each request and 300 MB/s in all.
+func BenchmarkSharedSeek(b *testing.B) {
+	const workerCount, readerCount, length = 40, 20, 3e6
+	for _, chunkBytes := range []int{16 << 20, 64 << 20} {
+		f := newFixture(b, b.TempDir())
+		f.writeGCMTitle(generateBytes(1, benchmarkTitleBytes), chunkBytes)
+		directory := f.config.Location
+		f.config.Location, f.config.CacheBytes, f.config.ChunkCacheBytes = "s3://archive", 32<<20, 0
+		for _, mode := range []string{"unshared", "shared", "paused", "faulty"} {
+			b.Run(fmt.Sprintf("chunk=%dMiB/%s", chunkBytes>>20, mode), func(b *testing.B) {
+				config := objectserver.Config{
+					Directory: directory, Latency: 30 * time.Millisecond, RequestBytesPerSecond: 80e6, TotalBytesPerSecond: 300e6,
+					FaultRatio: map[string]float64{"faulty": 0.01}[mode], FaultDelay: 2 * time.Second,
 				}
-				b.ReportMetric(float64(getReadBytes(opened))/float64(b.N)/1e6, "MB-read/op")
+				workers := make([]*testWorker, workerCount)
+				for index := range workers {
+					server := httptest.NewServer(objectserver.NewHandler(config))
+					b.Cleanup(server.Close)
+					s3test.SetEnvironment(b, server.URL)
+					workers[index] = startWorker(b, f.config)
+				}
+				if mode == "paused" {
+					connectWorkers(workers, listenSilently(b), listenSilently(b), listenSilently(b), listenSilently(b))
+				} else if mode != "unshared" {
+					connectWorkers(workers)
+				}
+				var durations []time.Duration
+				for b.Loop() {
+					name := fmt.Sprint(len(durations), "/film.playhead")
+					revision, err := workers[workerCount-1].GetRevision(b.Context(), name)
+					require.NoError(b, err)
+					startTime := time.Now()
+					var readers sync.WaitGroup
+					for _, worker := range workers[:readerCount] {
+						readers.Go(func() {
+							if opened, err := worker.Open(b.Context(), name, revision); assert.NoError(b, err) {
+								reader := source.NewReader(b.Context(), opened)
+								source.SetReadPlan(reader, source.ReadPlan{{Start: seekOffset, End: seekOffset + length}})
+								readSequentially(b, reader, length)
+							}
+						})
+					}
+					readers.Wait()
+					durations = append(durations, time.Since(startTime))
+				}
+				slices.Sort(durations)
+				b.ReportMetric(float64(durations[b.N/2].Milliseconds()), "median-ms")
+				b.ReportMetric(float64(durations[b.N-1].Milliseconds()), "max-ms")
+				b.ReportMetric(float64(countReadBytes(workers))/float64(b.N)/1e6, "MB-read/op")
 			})
 		}
 	}

@@ -45,7 +45,7 @@ func testChunkDefects(_ *testing.T, f *fixture) {
 	f.requireReadError("film.playhead", problem.SourceDamaged, "film.playhead")
 }
 
-func encryptGCM(t *testing.T, key, plaintext []byte) []byte {
+func encryptGCM(t testing.TB, key, plaintext []byte) []byte {
 	block, err := aes.NewCipher(key)
 	require.NoError(t, err)
 	aead, err := cipher.NewGCMWithRandomNonce(block)

@@ -20,8 +20,9 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"RandomRanges": testRandomRanges, "BoundarySizes": testBoundarySizes, "ReadsOnlyNeededBytes": testReadsOnlyNeededBytes,
 	"Replacement": testReplacement, "DamagedAgeFile": testDamagedAgeFile, "ChunkDefects": testChunkDefects,
 	"ExistingChunks": testExistingChunks, "IdentityRotation": testIdentityRotation, "Listing": testListing,
-	"Sidecars": testSidecars, "Rekey": testRekey,
-	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted,
+	"Sidecars": testSidecars, "Rekey": testRekey, "SharedChunkReads": testSharedChunkReads,
+	"ChangeAfterAuthentication": testChangeAfterAuthentication,
+	"SidecarRevision":           testSidecarRevision, "IsEncrypted": testIsEncrypted,
 }
 
 func TestDirectoryConformance(t *testing.T) {

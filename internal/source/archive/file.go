@@ -18,7 +18,6 @@ const fileOverheadBytes = 4 << 10
 type file struct {
 	blockcache.Content
 	catalog   *Catalog
-	cache     *blockcache.Cache
 	name      string
 	contentID string
 	// identityID is empty for a plain file.
@@ -41,8 +40,8 @@ func (c *Catalog) OpenObject(ctx context.Context, name string) (source.File, err
 
 func (c *Catalog) newPlainFile(object objectstore.Object) *file {
 	return &file{
-		Content: plainContent{store: c.store, object: object, blockBytes: c.blockBytes}, catalog: c, name: object.Name,
-		contentID: fmt.Sprint(object.Name, "\x00", object.Revision, object.Stamp), memoryBytes: fileOverheadBytes, cache: c.blocks,
+		Content: plainContent{store: c.store, object: object}, catalog: c, name: object.Name,
+		contentID: fmt.Sprint(object.Name, "\x00", object.Revision, object.Stamp), memoryBytes: fileOverheadBytes,
 	}
 }
 
@@ -52,7 +51,7 @@ func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*fil
 	}
 	opened, store := c.newPlainFile(object), prefetchTail(ctx, c.store, object)
 	defer store.releaseTail()
-	ageFile, err := sealed.OpenAgeFile(ctx, store, object, c.identities, c.blockBytes)
+	ageFile, err := sealed.OpenAgeFile(ctx, store, object, c.identities)
 	if errors.Is(err, sealed.ErrNotEncrypted) {
 		return opened, nil
 	} else if err != nil {
@@ -67,20 +66,18 @@ func (c *Catalog) openChunkedTitle(ctx context.Context, object objectstore.Objec
 	if err := objectstore.CheckRevision(object, manifest.Object, err); err != nil {
 		return nil, err
 	}
-	title, err := manifest.OpenTitle(ctx, c.store, c.identities, c.blockBytes, c.gcmBlockBytes)
+	title, err := manifest.OpenTitle(ctx, c.store, c.identities, c.gcm)
 	if err != nil {
 		return nil, err
 	}
 	opened := c.newPlainFile(object)
-	if opened.Content, opened.identityID = title, title.Identity.GetID(); title.HasGCMChunks() {
-		opened.cache = c.gcmChunks
-	}
+	opened.Content, opened.identityID = title, title.Identity.GetID()
 	opened.memoryBytes += uint32(manifest.Object.Size)
 	return opened, nil
 }
 
 func (f *file) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	return f.cache.ReadAt(ctx, f.contentID, f.Content, buffer, offset)
+	return f.catalog.blocks.ReadAt(ctx, f.contentID, f.Content, buffer, offset)
 }
 
 func (f *file) IsEncrypted() bool { return f.identityID != "" }
@@ -89,17 +86,16 @@ func (*file) Close() error { return nil }
 
 // plainContent is the blockcache.Content of an unencrypted object.
 type plainContent struct {
-	store      objectstore.Store
-	object     objectstore.Object
-	blockBytes int64
+	store  objectstore.Store
+	object objectstore.Object
 }
 
 func (p plainContent) Size() int64 { return p.object.Size }
 
-func (p plainContent) LocateBlock(offset int64) blockcache.Block {
-	return blockcache.Block{End: p.Size()}.LocateSubblock(offset, p.blockBytes)
+func (p plainContent) LocateExtent(int64) source.Range {
+	return source.Range{End: p.Size()}
 }
 
-func (p plainContent) LoadBlock(ctx context.Context, block blockcache.Block) ([]byte, error) {
+func (p plainContent) LoadBlocks(ctx context.Context, block source.Range) ([]byte, error) {
 	return objectstore.ReadBytes(ctx, p.store, p.object, block.Start, block.Length())
 }

@@ -17,7 +17,11 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
-const testChunkBytes = 300_001
+const (
+	testChunkBytes = 300_001
+	// These are the usual sizes of one read of a directory and of S3.
+	localBlockBytes, remoteBlockBytes = 256 << 10, 1 << 20
+)
 
 // fixture is an archive with one identity.
 type fixture struct {

@@ -33,8 +33,9 @@ func (c *Catalog) FindEndChunks(ctx context.Context, name, revision string) ([]s
 	if err := checkTitleName(name); err != nil || !sealed.IsManifestName(name) {
 		return nil, err
 	}
-	opened, err := c.loadFile(ctx, objectstore.Object{Name: name, Revision: revision})
-	if err != nil {
+	object := objectstore.Object{Name: name, Revision: revision}
+	opened, err := c.loadFile(ctx, object)
+	if err := cmp.Or(err, sealed.CheckTitleRevision(ctx, c.store, object)); err != nil {
 		return nil, err
 	}
 	names := opened.Content.(*sealed.ChunkedTitle).ListChunkObjects()

@@ -3,74 +3,72 @@
 package blockcache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/internal/source"
 )
 
-// entryOverheadBytes is charged for each block, so that tiny blocks are bounded too.
-const entryOverheadBytes = 2 << 10
+// journal/source-range-reads.md has the measurements behind these sizes.
+const (
+	// BlockBytes is the unit in which content is authenticated and cached.
+	BlockBytes = 64 << 10
+	// Adjacent blocks are loaded together, up to maxLoadBytes. A miss outside a source.ReadPlan loads at least minLoadBytes.
+	minLoadBytes = 4 * BlockBytes
+	maxLoadBytes = 16 * BlockBytes
+)
 
-// Content is immutable plaintext that is divided into blocks. It is safe for concurrent use.
+// Content is immutable plaintext that is divided into extents, each of which is divided
+// into blocks from its start on. It is safe for concurrent use.
 type Content interface {
 	// Size returns the length in bytes.
 	Size() int64
-	// LocateBlock returns the block that holds offset, which is in [0, Size).
-	LocateBlock(offset int64) Block
-	// LoadBlock reads and authenticates a block. It must end without cancellation.
-	LoadBlock(ctx context.Context, block Block) ([]byte, error)
-}
-
-// Block is the byte range [Start, End) of some Content.
-type Block struct{ Start, End int64 }
-
-// Length returns the size of the block in bytes.
-func (b Block) Length() int64 { return b.End - b.Start }
-
-// LocateSubblock divides b into pieces of blockBytes, and returns the one that holds offset.
-func (b Block) LocateSubblock(offset, blockBytes int64) Block {
-	start := offset - (offset-b.Start)%blockBytes
-	return Block{Start: start, End: min(start+blockBytes, b.End)}
+	// LocateExtent returns the extent that holds offset, which is in [0, Size).
+	LocateExtent(offset int64) source.Range
+	// LoadBlocks reads and authenticates whole blocks of one extent. It must end without cancellation.
+	LoadBlocks(ctx context.Context, blocks source.Range) ([]byte, error)
 }
 
 type blockKey struct {
 	contentID string
-	Block
+	start     int64
 }
 
-// entry is a block that is loaded once isLoaded is closed.
+// entry is a run of blocks that is loaded once isLoaded is closed.
 type entry struct {
+	source.Range
 	isLoaded chan struct{}
 	data     []byte
 	err      error
 }
 
-// Cache holds the most recently used blocks. Eviction is by recency alone: a
-// frequency-based policy would reject a block between its read-ahead and its only use.
+// Cache holds the most recently used blocks.
 type Cache struct {
 	maxBytes, readAheadBytes int64
 	// loadingBytes bounds the memory of loads in progress, which eviction cannot free.
 	loadingBytes *semaphore.Weighted
 
-	mutex     sync.Mutex
-	entries   *simplelru.LRU[blockKey, *entry]
-	usedBytes int64
+	mutex sync.Mutex
+	// entries is keyed by the first block of each entry, and entryByBlock by all.
+	entries      *LRU[blockKey, *entry]
+	entryByBlock map[blockKey]*entry
 }
 
-// New returns a cache of maxBytes, which must exceed the largest block. A
-// sequential reader has up to readAheadBytes loading in parallel beyond its block.
+// New returns a cache of maxBytes. A sequential reader has up to readAheadBytes loading in parallel.
 func New(maxBytes, readAheadBytes int64) *Cache {
-	cache := &Cache{maxBytes: maxBytes, readAheadBytes: readAheadBytes, loadingBytes: semaphore.NewWeighted(maxBytes)}
-	// NewLRU fails only for a size below 1.
-	cache.entries, _ = simplelru.NewLRU(math.MaxInt, func(key blockKey, _ *entry) {
-		cache.usedBytes -= key.Length() + entryOverheadBytes
+	cache := &Cache{
+		maxBytes: maxBytes, readAheadBytes: readAheadBytes, loadingBytes: semaphore.NewWeighted(maxBytes),
+		entryByBlock: map[blockKey]*entry{},
+	}
+	cache.entries = NewLRU(maxBytes, (*entry).Length, func(key blockKey, removed *entry) {
+		for ; key.start < removed.End; key.start += BlockBytes {
+			delete(cache.entryByBlock, key)
+		}
 	})
 	return cache
 }
@@ -79,23 +77,27 @@ func New(maxBytes, readAheadBytes int64) *Cache {
 func (c *Cache) GetUsedBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.usedBytes
+	return c.entries.GetUsedBytes()
 }
 
-// ReadAt reads content as io.ReaderAt does. Equal contentIDs must mean equal content.
+// contentView is the part of a Cache that holds one Content.
+type contentView struct {
+	*Cache
+	contentID string
+	content   Content
+}
+
+// ReadAt reads content as source.File does. Equal contentIDs must mean equal content.
 func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, buffer []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, fmt.Errorf("read offset %d is negative", offset)
 	}
-	count := 0
-	for count < len(buffer) {
-		position := offset + int64(count)
-		if position >= content.Size() {
-			return count, io.EOF
+	view, count := contentView{c, contentID, content}, 0
+	for position := offset; position < content.Size(); position = offset + int64(count) {
+		loading := view.startLoads(ctx, source.Range{Start: position, End: offset + int64(len(buffer))})
+		if len(buffer) == 0 {
+			return 0, nil
 		}
-		key := blockKey{contentID, content.LocateBlock(position)}
-		loading := c.startLoad(ctx, key, content)
-		c.readAhead(ctx, key, content, offset+int64(len(buffer)))
 		select {
 		case <-loading.isLoaded:
 		case <-ctx.Done():
@@ -104,59 +106,81 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 		if loading.err != nil {
 			return count, loading.err
 		}
-		count += copy(buffer[count:], loading.data[position-key.Start:])
-	}
-	return count, nil
-}
-
-// readAhead starts to load the blocks after current, at least up to readEnd. The window is
-// halved after a seek, which is recognized by the absence of the previous block.
-func (c *Cache) readAhead(ctx context.Context, current blockKey, content Content, readEnd int64) {
-	windowBytes := c.readAheadBytes
-	if current.Start == 0 || !c.contains(blockKey{current.contentID, content.LocateBlock(current.Start - 1)}) {
-		windowBytes /= 2
-	}
-	end := max(readEnd, current.End+min(windowBytes, source.GetReadAheadLimit(ctx)))
-	for next := current; next.End < min(end, content.Size()); {
-		next.Block = content.LocateBlock(next.End)
-		if next.Length() > c.readAheadBytes || next.End-current.Start > c.maxBytes/4 {
-			return // It would evict the blocks of other readers.
+		if count += copy(buffer[count:], loading.data[position-loading.Start:]); count == len(buffer) {
+			return count, nil
 		}
-		c.startLoad(ctx, next, content)
 	}
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	return count, io.EOF
 }
 
-func (c *Cache) contains(key blockKey) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries.Contains(key)
+// startLoads starts to load read and its read-ahead, and returns the entry that holds read.Start.
+func (v contentView) startLoads(ctx context.Context, read source.Range) (first *entry) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	plan := source.GetReadPlan(ctx)
+	ranges, aheadBytes := plan.FindRemaining(read.Start), v.readAheadBytes
+	if ranges == nil {
+		ranges, aheadBytes = source.ReadPlan{{End: v.content.Size()}}, v.selectReadAheadLocked(ctx, read.Start, plan)
+		if v.findEntryLocked(read.Start) == nil {
+			read.End = max(read.End, read.Start+minLoadBytes-BlockBytes+1)
+		}
+	}
+	// The window advances in whole loads.
+	windowEnd := max(read.End, (read.End+aheadBytes)/maxLoadBytes*maxLoadBytes, read.Start+1)
+	windowEnd = min(windowEnd, read.Start+v.maxBytes/4, v.content.Size()) // More would evict the blocks of other readers.
+	for ; len(ranges) > 0 && ranges[0].Start < windowEnd; ranges = ranges[1:] {
+		for position, end := max(ranges[0].Start, read.Start), min(ranges[0].End, windowEnd); position < end; {
+			loading := v.ensureEntryLocked(ctx, position, end)
+			first, position = cmp.Or(first, loading), loading.End
+		}
+	}
+	return first
 }
 
-// startLoad returns the entry of key, and loads it if it is new. All readers
-// share one load, so it outlives the cancellation of the reader that started it.
-func (c *Cache) startLoad(ctx context.Context, key blockKey, content Content) *entry {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if existing, ok := c.entries.Get(key); ok {
+// selectReadAheadLocked returns the read-ahead in bytes for a read at offset, which is outside plan.
+func (v contentView) selectReadAheadLocked(ctx context.Context, offset int64, plan source.ReadPlan) int64 {
+	aheadBytes := v.readAheadBytes
+	if len(plan) > 0 { // The plan was a little too short.
+		aheadBytes = min(aheadBytes, minLoadBytes)
+	} else if offset < maxLoadBytes || v.findEntryLocked(offset-maxLoadBytes) == nil { // It follows a seek.
+		aheadBytes /= 2
+	}
+	return min(aheadBytes, source.GetReadAheadLimit(ctx))
+}
+
+func (v contentView) findEntryLocked(offset int64) *entry {
+	return v.entryByBlock[blockKey{v.contentID, v.content.LocateExtent(offset).LocatePiece(offset, BlockBytes).Start}]
+}
+
+// ensureEntryLocked returns the entry that holds offset. A new one also holds the missing blocks that follow, up
+// to end. All readers share its load, which therefore outlives the cancellation of the reader that started it.
+func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *entry {
+	if existing := v.findEntryLocked(offset); existing != nil {
+		v.entries.Get(blockKey{v.contentID, existing.Start})
 		return existing
 	}
-	created := &entry{isLoaded: make(chan struct{})}
-	c.entries.Add(key, created)
-	for c.usedBytes += key.Length() + entryOverheadBytes; c.usedBytes > c.maxBytes; {
-		c.entries.RemoveOldest()
+	extent := v.content.LocateExtent(offset)
+	start := extent.LocatePiece(offset, BlockBytes).Start
+	created := &entry{Range: source.Range{Start: start, End: start}, isLoaded: make(chan struct{})}
+	for created.End < min(end, extent.End, start+maxLoadBytes) && v.entryByBlock[blockKey{v.contentID, created.End}] == nil {
+		v.entryByBlock[blockKey{v.contentID, created.End}] = created
+		created.End = min(created.End+BlockBytes, extent.End)
 	}
-	go c.loadEntry(context.WithoutCancel(ctx), key, content, created)
+	v.entries.Add(blockKey{v.contentID, start}, created)
+	go v.loadEntry(context.WithoutCancel(ctx), created)
 	return created
 }
 
-func (c *Cache) loadEntry(ctx context.Context, key blockKey, content Content, target *entry) {
+func (v contentView) loadEntry(ctx context.Context, target *entry) {
 	defer close(target.isLoaded)
-	weight := min(key.Length(), c.maxBytes)
-	_ = c.loadingBytes.Acquire(ctx, weight) // ctx is never cancelled.
-	defer c.loadingBytes.Release(weight)
-	if target.data, target.err = content.LoadBlock(ctx, key.Block); target.err != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.entries.Remove(key)
+	_ = v.loadingBytes.Acquire(ctx, target.Length()) // ctx is never cancelled.
+	defer v.loadingBytes.Release(target.Length())
+	if target.data, target.err = v.content.LoadBlocks(ctx, target.Range); target.err != nil {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		v.entries.Remove(blockKey{v.contentID, target.Start})
 	}
 }

@@ -1,34 +1,104 @@
 package blockcache
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
 	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/dimora/playhead/internal/source"
 )
 
-const testBlockBytes = 100
-
-type zeroContent struct{}
-
-func (zeroContent) Size() int64 { return 1 << 20 }
-
-func (c zeroContent) LocateBlock(offset int64) Block {
-	return Block{End: c.Size()}.LocateSubblock(offset, testBlockBytes)
+// testFile is a source.File, and the Content behind it.
+type testFile struct {
+	source.File
+	cache       *Cache
+	data        []byte
+	extentBytes int64
+	latency     time.Duration
+	loadedBytes atomic.Int64
 }
 
-func (zeroContent) LoadBlock(_ context.Context, block Block) ([]byte, error) {
-	return make([]byte, block.Length()), nil
+func (f *testFile) Size() int64 { return int64(len(f.data)) }
+
+func (f *testFile) LocateExtent(offset int64) source.Range {
+	return source.Range{End: f.Size()}.LocatePiece(offset, f.extentBytes)
+}
+
+func (f *testFile) LoadBlocks(_ context.Context, blocks source.Range) ([]byte, error) {
+	extent := f.LocateExtent(blocks.Start)
+	if blocks.Start != extent.LocatePiece(blocks.Start, BlockBytes).Start ||
+		blocks.End != extent.LocatePiece(blocks.End-1, BlockBytes).End {
+		return nil, fmt.Errorf("%v is not whole blocks of extent %v", blocks, extent)
+	}
+	f.loadedBytes.Add(blocks.Length())
+	time.Sleep(f.latency)
+	return f.data[blocks.Start:blocks.End], nil
+}
+
+func (f *testFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	return f.cache.ReadAt(ctx, "title", f, buffer, offset)
+}
+
+func newRemoteFile() *testFile {
+	return &testFile{cache: New(64<<20, 6<<20), data: make([]byte, 32<<20), extentBytes: 4 << 20, latency: time.Second}
 }
 
 func TestReadAheadStaysWithinTheLimitOfTheContext(t *testing.T) {
-	for limit, expectedBlockCount := range map[int64]int64{0: 3, testBlockBytes: 4, math.MaxInt64: 9} {
-		cache, ctx := New(1<<20, 6*testBlockBytes), source.LimitReadAhead(t.Context(), limit)
-		_, err := cache.ReadAt(ctx, "title", zeroContent{}, make([]byte, 2*testBlockBytes), 1050)
-		require.NoError(t, err)
-		require.Equal(t, expectedBlockCount, cache.GetUsedBytes()/(testBlockBytes+entryOverheadBytes), "limit %d", limit)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		for limit, expectedBytes := range map[int64]int64{0: minLoadBytes, 1 << 20: 1 << 20, math.MaxInt64: 3 << 20} {
+			file := newRemoteFile()
+			_, err := file.ReadAt(source.LimitReadAhead(t.Context(), limit), make([]byte, 100), 10<<20+50)
+			require.NoError(t, err)
+			require.Equal(t, expectedBytes, file.loadedBytes.Load(), "limit %d", limit)
+		}
+	})
+}
+
+func TestPlanLoadsOnlyItsRangesInOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, plan := newRemoteFile(), source.ReadPlan{{Start: 3 << 20, End: 6 << 20}, {Start: 7 << 20, End: 7<<20 + 100}}
+		reader, startTime := source.NewReader(source.LimitReadAhead(t.Context(), 0), file), time.Now()
+		source.SetReadPlan(reader, plan)
+		for _, planned := range plan {
+			_, err := io.Copy(io.Discard, io.NewSectionReader(reader, planned.Start, planned.Length()))
+			require.NoError(t, err)
+		}
+		require.Equal(t, file.latency, time.Since(startTime))
+		require.EqualValues(t, 3<<20+BlockBytes, file.loadedBytes.Load())
+	})
+}
+
+func TestReadsAreRightUnderAnyPlan(t *testing.T) {
+	data := make([]byte, 3<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	offsets := rapid.Map(rapid.Int64Range(0, 400), func(step int64) int64 { return step * 8191 })
+	rapid.Check(t, func(t *rapid.T) {
+		const cacheBytes = 2 << 20
+		file := &testFile{cache: New(cacheBytes, offsets.Draw(t, "read-ahead")), data: data, extentBytes: 999 + offsets.Draw(t, "extent")}
+		reader := source.NewReader(t.Context(), file)
+		for range 8 {
+			var plan source.ReadPlan
+			bounds := slices.Sorted(slices.Values(rapid.SliceOfNDistinct(offsets, 0, 6, rapid.ID).Draw(t, "plan")))
+			for ; len(bounds) >= 2; bounds = bounds[2:] {
+				plan = append(plan, source.Range{Start: bounds[0], End: bounds[1]})
+			}
+			source.SetReadPlan(reader, plan)
+			offset, buffer := offsets.Draw(t, "offset"), make([]byte, 1+offsets.Draw(t, "length"))
+			count, err := reader.ReadAt(buffer, offset)
+			expected := data[min(offset, file.Size()):min(offset+int64(len(buffer)), file.Size())]
+			require.True(t, bytes.Equal(expected, buffer[:count]), err)
+			require.LessOrEqual(t, file.cache.GetUsedBytes(), int64(cacheBytes))
+		}
+	})
 }

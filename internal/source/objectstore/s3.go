@@ -2,34 +2,27 @@ package objectstore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
 )
 
 const (
-	maxAttempts = 4
-	// firstAttemptTimeout lets a stalled request be repeated within the wait of a
-	// held viewer request. It doubles with each attempt, and grows with the
-	// response size at minBytesPerSecond.
-	firstAttemptTimeout = time.Second
-	minBytesPerSecond   = 2 << 20
-	firstRetryDelay     = 40 * time.Millisecond
-	listPageKeys        = 1000
+	// A read is divided into at most maxParallelRanges requests of at least minRangeBytes.
+	maxParallelRanges = 4
+	minRangeBytes     = 1 << 20
+	listPageKeys      = 1000
 	// uploadPartBytes limits an object of unknown size to 10,000 parts, 320 GiB.
 	uploadPartBytes = 32 << 20
 )
@@ -39,6 +32,7 @@ type s3Store struct {
 	environment s3Environment
 	transport   http.RoundTripper
 	clients     atomic.Pointer[s3Clients]
+	hedging     hedge.Policy
 	bucket      string
 	// prefix is empty or ends with "/".
 	prefix string
@@ -47,7 +41,7 @@ type s3Store struct {
 func (*s3Store) IsRemote() bool { return true }
 
 func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
-	return retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client minio.Core) (Object, error) {
+	return retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client attemptClient) (Object, error) {
 		info, err := client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 		if err == nil && info.ETag == "" {
 			err = newMissingError(Object{Name: name}) // Some servers answer for a directory.
@@ -63,7 +57,7 @@ func (s *s3Store) ReadHead(ctx context.Context, name string, maxBytes int64) (Ob
 	}
 	var options minio.GetObjectOptions
 	options.Set("Range", fmt.Sprintf("bytes=0-%d", maxBytes-1))
-	result, err := retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client minio.Core) (response, error) {
+	result, err := retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client attemptClient) (response, error) {
 		body, info, header, err := client.GetObject(ctx, s.bucket, s.prefix+name, options)
 		if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 			return response{}, nil
@@ -84,29 +78,46 @@ func (s *s3Store) ReadHead(ctx context.Context, name string, maxBytes int64) (Ob
 	return result.object, result.head, err
 }
 
-// ReadRange checks the response headers too, because some servers ignore If-Match or Range.
 func (s *s3Store) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	var requests errgroup.Group
+	count := min(max(len(buffer)/minRangeBytes, 1), maxParallelRanges)
+	for index := range count {
+		start, end := len(buffer)*index/count, len(buffer)*(index+1)/count
+		requests.Go(func() error { return s.fetchRange(ctx, object, buffer[start:end], offset+int64(start)) })
+	}
+	return requests.Wait()
+}
+
+// fetchRange checks the response headers too, because some servers ignore If-Match or Range.
+func (s *s3Store) fetchRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
 	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(buffer))-1)
 	var options minio.GetObjectOptions
 	options.Set("Range", "bytes="+byteRange)
 	if object.Revision != "" {
 		options.Set("If-Match", `"`+object.Revision+`"`)
 	}
-	_, err := retryRequest(ctx, s, object, len(buffer), func(ctx context.Context, client minio.Core) (int, error) {
+	hedgeBuffer, err := retryRequest(ctx, s, object, len(buffer), func(ctx context.Context, client attemptClient) ([]byte, error) {
 		body, info, header, err := client.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		defer body.Close()
 		if object.Revision != "" && info.ETag != object.Revision {
-			return 0, newGoneError(object.Name)
+			return nil, newGoneError(object.Name)
 		}
 		if received := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(received, "bytes "+byteRange+"/") {
-			return 0, problem.Errorf(problem.SourceUnavailable,
+			return nil, problem.Errorf(problem.SourceUnavailable,
 				"read %q: Content-Range is %.80q, expected bytes %s", object.Name, received, byteRange)
 		}
-		return io.ReadFull(body, buffer)
+		if client.isHedge {
+			hedgeBuffer := make([]byte, len(buffer))
+			_, err = io.ReadFull(body, hedgeBuffer)
+			return hedgeBuffer, err
+		}
+		_, err = io.ReadFull(body, buffer)
+		return nil, err
 	})
+	copy(buffer, hedgeBuffer)
 	return err
 }
 
@@ -159,7 +170,7 @@ type listPage struct {
 
 func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (listPage, error) {
 	prefix, object := s.prefix+namePrefix, Object{Name: namePrefix}
-	return retryRequest(ctx, s, object, 0, func(ctx context.Context, client minio.Core) (page listPage, err error) {
+	return retryRequest(ctx, s, object, 0, func(ctx context.Context, client attemptClient) (page listPage, err error) {
 		// The call that exposes page boundaries takes no context. The transport's timeouts end an abandoned one.
 		var result minio.ListBucketV2Result
 		done := make(chan error, 1)
@@ -200,55 +211,4 @@ func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size 
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {
 	return s.clients.Load().writer.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
-}
-
-// retryRequest repeats request after timeouts, connection failures, throttling and
-// server errors. responseBytes is the expected size of the response body.
-func retryRequest[Result any](
-	ctx context.Context, store *s3Store, object Object, responseBytes int, request func(context.Context, minio.Core) (Result, error),
-) (Result, error) {
-	delays := backoff.NewExponentialBackOff()
-	delays.InitialInterval, delays.Multiplier = firstRetryDelay, 3
-	timeout := firstAttemptTimeout + time.Duration(responseBytes)*time.Second/minBytesPerSecond
-	return backoff.Retry(ctx, func() (Result, error) {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		timeout *= 2
-		clients := store.clients.Load()
-		result, err := request(attemptContext, clients.reader)
-		if store.followRegion(attemptContext, clients, object, err) {
-			result, err = request(attemptContext, store.clients.Load().reader)
-		}
-		return result, store.convertError(object, err)
-	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttempts))
-}
-
-// convertError attaches a problem code, and marks errors that a retry would repeat.
-func (s *s3Store) convertError(object Object, err error) error {
-	if urlError, ok := errors.AsType[*url.Error](err); ok {
-		err = urlError.Err
-	}
-	response := minio.ToErrorResponse(err)
-	switch status := response.StatusCode; {
-	case err == nil, problem.GetCode(err) != problem.Internal:
-		return backoff.Permanent(err)
-	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable && object.Revision != "":
-		return backoff.Permanent(newGoneError(object.Name))
-	case status == http.StatusNotFound && response.Code != minio.NoSuchBucket:
-		return backoff.Permanent(newMissingError(object))
-	case response.Code == "InvalidObjectState":
-		return backoff.Permanent(problem.Errorf(problem.SourceArchived,
-			"%q is in an archive storage class: restore it in S3 first (InvalidObjectState)", object.Name))
-	case response.Code == minio.AccessDenied && s.environment.credentials.isAnonymous():
-		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
-			"read %q from S3 without credentials: %s: %w", object.Name, response.Code, fs.ErrPermission))
-	case response.Code == minio.AccessDenied:
-		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
-			"read %q from S3: %s: %w", object.Name, response.Code, fs.ErrPermission))
-	case status == 0, status >= http.StatusInternalServerError,
-		status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
-		return problem.Errorf(problem.SourceUnavailable, "read %q from S3: %w", object.Name, err)
-	default:
-		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable, "read %q from S3: %s: %w", object.Name, response.Code, err))
-	}
 }

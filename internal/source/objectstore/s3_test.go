@@ -1,6 +1,8 @@
 package objectstore
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -232,4 +234,36 @@ func TestRotatedProfileFilesAreReadAgain(t *testing.T) {
 			require.Regexp(t, step.expected, authorization.Load(), variable)
 		}
 	}
+}
+
+func TestLargeReadIsParallelAndHedgesAStalledBody(t *testing.T) {
+	expected := bytes.Repeat([]byte("0123456"), maxParallelRanges*minRangeBytes/6)
+	var requestCount atomic.Int32
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "video/mp4")
+		content := io.ReadSeeker(bytes.NewReader(expected))
+		if requestCount.Add(1) == 1 {
+			content = stalledContent{content, writer, request}
+		}
+		http.ServeContent(writer, request, "film.mp4", time.Unix(1e9, 0), content)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), firstAttemptTimeout*3/2) // No retry starts within it.
+	defer cancel()
+	actual, err := ReadBytes(ctx, openMockStore(t), Object{Name: "film.mp4"}, 1, int64(len(expected)-1))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected[1:], actual))
+	require.Greater(t, int(requestCount.Load()), maxParallelRanges)
+}
+
+// stalledContent sends the header of a response, and no body.
+type stalledContent struct {
+	io.ReadSeeker
+	writer  http.ResponseWriter
+	request *http.Request
+}
+
+func (c stalledContent) Read([]byte) (int, error) {
+	_ = http.NewResponseController(c.writer).Flush()
+	<-c.request.Context().Done()
+	return 0, c.request.Context().Err()
 }

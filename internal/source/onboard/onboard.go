@@ -100,7 +100,7 @@ func (c *Config) checkManifest(ctx context.Context, name string) (isKept bool, _
 	if err != nil {
 		return true, err
 	}
-	title, err := manifest.OpenTitle(ctx, c.Archive, c.ManifestIdentities, sealed.AgeUnitBytes, sealed.MaxGCMChunkBytes)
+	title, err := manifest.OpenTitle(ctx, c.Archive, c.ManifestIdentities, nil)
 	if err != nil {
 		return true, err
 	}

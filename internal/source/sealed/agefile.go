@@ -10,7 +10,7 @@ import (
 	"filippo.io/age/armor"
 
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -35,22 +35,20 @@ type AgeFile struct {
 	// Identity is the key that opened the file.
 	Identity Identity
 
-	store      objectstore.RangeReader
-	object     objectstore.Object
-	chunk      Chunk
-	blockBytes int64
+	store  objectstore.RangeReader
+	object objectstore.Object
+	chunk  Chunk
 }
 
-// OpenAgeFile authenticates the header and the length of object. blockBytes is a multiple of AgeUnitBytes.
+// OpenAgeFile authenticates the header and the length of object.
 func OpenAgeFile(
-	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, identities []Identity, blockBytes int64,
+	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, identities []Identity,
 ) (*AgeFile, error) {
 	file, err := openAgeHeader(ctx, store, object, identities, maxHeaderBytes)
 	if err != nil {
 		return nil, err
 	}
-	file.blockBytes = blockBytes
-	_, err = file.LoadBlock(ctx, blockcache.Block{Start: (countAgeUnits(file.Size()) - 1) * AgeUnitBytes, End: file.Size()})
+	_, err = file.LoadBlocks(ctx, source.Range{Start: (countAgeUnits(file.Size()) - 1) * AgeUnitBytes, End: file.Size()})
 	if errors.Is(err, errAuthentication) {
 		return nil, newTruncationError(object)
 	}
@@ -114,14 +112,14 @@ func readAgeHeader(
 // Size implements blockcache.Content.
 func (f *AgeFile) Size() int64 { return f.chunk.Size }
 
-// LocateBlock implements blockcache.Content.
-func (f *AgeFile) LocateBlock(offset int64) blockcache.Block {
-	return blockcache.Block{End: f.Size()}.LocateSubblock(offset, f.blockBytes)
+// LocateExtent implements blockcache.Content.
+func (f *AgeFile) LocateExtent(int64) source.Range {
+	return source.Range{End: f.Size()}
 }
 
-// LoadBlock implements blockcache.Content.
-func (f *AgeFile) LoadBlock(ctx context.Context, block blockcache.Block) ([]byte, error) {
-	plaintext, err := f.chunk.decryptBlock(ctx, f.store, f.object, block)
+// LoadBlocks implements blockcache.Content.
+func (f *AgeFile) LoadBlocks(ctx context.Context, block source.Range) ([]byte, error) {
+	plaintext, err := f.chunk.readAgeUnits(ctx, f.store, f.object, block)
 	if errors.Is(err, errAuthentication) {
 		return nil, problem.Errorf(problem.SourceDamaged,
 			"%q has a damaged chunk in plaintext bytes %d to %d: %w", f.object.Name, block.Start, block.End, err)

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -29,7 +29,7 @@ const (
 const (
 	// AgeUnitBytes is the plaintext length of each authenticated unit of an age payload.
 	AgeUnitBytes = 64 << 10
-	// MaxGCMChunkBytes bounds an AES-256-GCM chunk, which is authenticated whole, in memory.
+	// MaxGCMChunkBytes bounds an AES-256-GCM chunk, all of which is read before its first byte is used.
 	MaxGCMChunkBytes = 64 << 20
 
 	tagBytes      = 16
@@ -60,6 +60,9 @@ type Chunk struct {
 	Tag []byte `json:"tag"`
 }
 
+// getObject requires a Name that is relative to the root of the store.
+func (c *Chunk) getObject() objectstore.Object { return objectstore.Object{Name: c.Name} }
+
 func countAgeUnits(plaintextBytes int64) int64 {
 	return max((plaintextBytes+AgeUnitBytes-1)/AgeUnitBytes, 1)
 }
@@ -72,28 +75,17 @@ func (c *Chunk) computeHeaderBytes() int64 {
 	return c.StoredSize - c.Size - countAgeUnits(c.Size)*tagBytes
 }
 
-// decryptBlock returns a range of the chunk's plaintext, or errAuthentication.
-// The range of an age chunk consists of whole units. A GCM chunk is read whole.
-func (c *Chunk) decryptBlock(
-	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, block blockcache.Block,
+// readAgeUnits returns whole units of the plaintext of an age chunk, or errAuthentication.
+func (c *Chunk) readAgeUnits(
+	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, units source.Range,
 ) ([]byte, error) {
-	firstUnit := block.Start / AgeUnitBytes
-	offset, length := block.Start+firstUnit*tagBytes, block.Length()+countAgeUnits(block.Length())*tagBytes
-	if c.Cipher == CipherGCM {
-		offset, length = 0, c.Size+tagBytes
-	}
+	firstUnit := units.Start / AgeUnitBytes
+	offset, length := units.Start+firstUnit*tagBytes, units.Length()+countAgeUnits(units.Length())*tagBytes
 	ciphertext, err := objectstore.ReadBytes(ctx, store, object, c.computeHeaderBytes()+offset, length)
 	if err != nil {
 		return nil, err
 	}
-	if c.Cipher == CipherAge {
-		return c.decryptAgeUnits(ciphertext, firstUnit)
-	}
-	plaintext, err := c.decryptGCM(ciphertext)
-	if err != nil || block.Length() == c.Size {
-		return plaintext, err
-	}
-	return bytes.Clone(plaintext[block.Start:block.End]), nil
+	return c.decryptAgeUnits(ciphertext, firstUnit)
 }
 
 func (c *Chunk) newGCM() (cipher.AEAD, error) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -23,14 +23,14 @@ type ChunkedTitle struct {
 	manifestObject objectstore.Object
 	chunks         []*Chunk
 	// endOffsets holds the plaintext offset at which each chunk ends.
-	endOffsets                []int64
-	blockBytes, gcmBlockBytes int64
+	endOffsets []int64
+	gcm        *GCMReader
 }
 
 // OpenTitle decrypts the manifest, whose chunks are in store. It reads no chunk.
-// A GCM chunk over gcmBlockBytes has several blocks, each of which costs a read of the whole chunk.
+// Only ChunkedTitle.LoadBlocks needs gcm.
 func (f ManifestFile) OpenTitle(
-	ctx context.Context, store objectstore.Store, identities []Identity, blockBytes, gcmBlockBytes int64,
+	ctx context.Context, store objectstore.Store, identities []Identity, gcm *GCMReader,
 ) (*ChunkedTitle, error) {
 	text, identity, err := f.decrypt(ctx, identities)
 	if err != nil {
@@ -41,8 +41,7 @@ func (f ManifestFile) OpenTitle(
 		return nil, problem.Errorf(problem.SourceDamaged, "manifest %q is invalid: %w", f.Object.Name, err)
 	}
 	title := &ChunkedTitle{
-		Identity: identity, store: store, manifestObject: f.Object, chunks: manifest.Chunks,
-		blockBytes: blockBytes, gcmBlockBytes: gcmBlockBytes,
+		Identity: identity, store: store, manifestObject: f.Object, chunks: manifest.Chunks, gcm: gcm,
 	}
 	var endOffset int64
 	for _, chunk := range title.chunks {
@@ -52,38 +51,37 @@ func (f ManifestFile) OpenTitle(
 	return title, nil
 }
 
-// HasGCMChunks reports whether any chunk has CipherGCM.
-func (t *ChunkedTitle) HasGCMChunks() bool {
-	return slices.ContainsFunc(t.chunks, func(chunk *Chunk) bool { return chunk.Cipher == CipherGCM })
-}
-
 // Size implements blockcache.Content.
 func (t *ChunkedTitle) Size() int64 { return t.endOffsets[len(t.endOffsets)-1] }
 
-// LocateBlock implements blockcache.Content. A block lies within one chunk.
-func (t *ChunkedTitle) LocateBlock(offset int64) blockcache.Block {
+// LocateExtent implements blockcache.Content. An extent is an age chunk, or a slice of a GCM chunk.
+func (t *ChunkedTitle) LocateExtent(offset int64) source.Range {
 	index, extent := t.locateChunk(offset)
-	if t.chunks[index].Cipher == CipherGCM {
-		return extent.LocateSubblock(offset, t.gcmBlockBytes)
+	if chunk := t.chunks[index]; chunk.Cipher == CipherGCM {
+		return extent.LocatePiece(offset, chunk.computeSliceBytes())
 	}
-	return extent.LocateSubblock(offset, t.blockBytes)
+	return extent
 }
 
-// LoadBlock implements blockcache.Content.
-func (t *ChunkedTitle) LoadBlock(ctx context.Context, block blockcache.Block) ([]byte, error) {
-	index, extent := t.locateChunk(block.Start)
-	withinChunk := blockcache.Block{Start: block.Start - extent.Start, End: block.End - extent.Start}
-	object := objectstore.Object{Name: t.getObjectName(index)}
-	plaintext, err := t.chunks[index].decryptBlock(ctx, t.store, object, withinChunk)
+// LoadBlocks implements blockcache.Content.
+func (t *ChunkedTitle) LoadBlocks(ctx context.Context, blocks source.Range) (plaintext []byte, err error) {
+	index, extent := t.locateChunk(blocks.Start)
+	withinChunk := source.Range{Start: blocks.Start - extent.Start, End: blocks.End - extent.Start}
+	chunk := *t.chunks[index]
+	if chunk.Name = t.getObjectName(index); chunk.Cipher == CipherGCM {
+		plaintext, err = t.gcm.readBlocks(ctx, t.Identity, &chunk, withinChunk)
+	} else {
+		plaintext, err = chunk.readAgeUnits(ctx, t.store, chunk.getObject(), withinChunk)
+	}
 	if err != nil {
 		return nil, t.explainFailure(ctx, index, err)
 	}
 	return plaintext, nil
 }
 
-func (t *ChunkedTitle) locateChunk(offset int64) (index int, extent blockcache.Block) {
+func (t *ChunkedTitle) locateChunk(offset int64) (index int, extent source.Range) {
 	index, _ = slices.BinarySearch(t.endOffsets, offset+1)
-	return index, blockcache.Block{Start: t.endOffsets[index] - t.chunks[index].Size, End: t.endOffsets[index]}
+	return index, source.Range{Start: t.endOffsets[index] - t.chunks[index].Size, End: t.endOffsets[index]}
 }
 
 func (t *ChunkedTitle) getObjectName(index int) string {

@@ -64,12 +64,12 @@ func (i Inspector) describeChunk(ctx context.Context, name string, index int) (*
 	if err != nil {
 		return nil, err
 	}
-	file, err := OpenAgeFile(ctx, i.Store, object, i.Identities, verifyBlockBytes)
+	file, err := OpenAgeFile(ctx, i.Store, object, i.Identities)
 	if errors.Is(err, ErrNotEncrypted) {
 		return i.describeGCMChunk(ctx, object, index)
 	}
 	for offset := int64(0); err == nil && offset < file.Size(); offset += verifyBlockBytes {
-		_, err = file.LoadBlock(ctx, file.LocateBlock(offset))
+		_, err = file.LoadBlocks(ctx, file.LocateExtent(offset).LocatePiece(offset, verifyBlockBytes))
 	}
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -48,7 +47,8 @@ func checkTitleKey(ctx context.Context, store objectstore.Store, manifestName st
 	if isRandom, err := chunks[0].startsWithRandomBytes(ctx, store, manifestName); err != nil || !isRandom {
 		return nil //nolint:nilerr // Without the first chunk, the failure counts as damage.
 	}
-	if others := slices.Delete(slices.Clone(chunks), failedIndex, failedIndex+1); len(others) > 0 &&
+	isSkipped := func(chunk *Chunk) bool { return chunk == chunks[failedIndex] || chunk.Cipher != CipherGCM }
+	if others := slices.DeleteFunc(slices.Clone(chunks), isSkipped); len(others) > 0 &&
 		!errors.Is(FindSmallestChunk(others).authenticate(ctx, store, manifestName), errAuthentication) {
 		return nil
 	}
@@ -58,7 +58,10 @@ func checkTitleKey(ctx context.Context, store objectstore.Store, manifestName st
 
 func (c *Chunk) authenticate(ctx context.Context, store objectstore.Store, manifestName string) error {
 	object := objectstore.Object{Name: resolveChunkName(manifestName, c.Name)}
-	_, err := c.decryptBlock(ctx, store, object, blockcache.Block{End: c.Size})
+	ciphertext, err := objectstore.ReadBytes(ctx, store, object, c.computeHeaderBytes(), c.Size+tagBytes)
+	if err == nil {
+		_, err = c.decryptGCM(ciphertext)
+	}
 	return err
 }
 

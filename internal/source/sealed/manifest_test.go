@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -34,8 +34,11 @@ func decryptFirstBlock(t *testing.T, store objectstore.Store, text []byte) ([]by
 		return nil, err
 	}
 	chunk := parsed.Chunks[0]
-	block := blockcache.Block{End: min(chunk.Size, AgeUnitBytes)}
-	return chunk.decryptBlock(t.Context(), store, objectstore.Object{Name: chunk.Name}, block)
+	block := source.Range{End: min(chunk.Size, AgeUnitBytes)}
+	if chunk.Cipher == CipherAge {
+		return chunk.readAgeUnits(t.Context(), store, chunk.getObject(), block)
+	}
+	return NewGCMReader(NewSliceHolder(store, nil, 1<<20), nil, false).readBlocks(t.Context(), Identity{}, chunk, block)
 }
 
 func TestManifestWrittenByAnotherProgram(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"regexp"
 
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -66,11 +66,11 @@ func (f ManifestFile) decrypt(ctx context.Context, identities []Identity) ([]byt
 		return nil, Identity{}, problem.Errorf(problem.SourceDamaged,
 			"manifest %q has %d bytes, expected at most %d", f.Object.Name, f.Object.Size, maxStoredManifestBytes)
 	}
-	file, err := OpenAgeFile(ctx, memoryObject(f.stored), f.Object, identities, AgeUnitBytes)
+	file, err := OpenAgeFile(ctx, memoryObject(f.stored), f.Object, identities)
 	if err != nil {
 		return nil, Identity{}, err
 	}
-	text, err := file.LoadBlock(ctx, blockcache.Block{End: file.Size()})
+	text, err := file.LoadBlocks(ctx, source.Range{End: file.Size()})
 	return text, file.Identity, err
 }
 

@@ -83,6 +83,7 @@ func (i *Index) findSamples(
 		if err != nil {
 			return nil, err
 		}
+		reader.PlanReads(container.Sample{Offset: offset, Size: i.estimateScanEnd(loadPage, window) - offset})
 		samples, err := i.selectSamples(reader, offset, window)
 		if err != nil {
 			return nil, err
@@ -110,6 +111,24 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 		offset = cue.Offset
 	}
 	return offset, err
+}
+
+// estimateScanEnd interpolates between the cues the offset at which selectSamples stops. It returns 0 if no cue follows window.
+func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Window) int64 {
+	// It covers container.MaxReorderDistance frames, and the share of a GOP's bytes that its keyframe takes.
+	const scanMargin = 800 * time.Millisecond
+	if i.CuePage == nil {
+		return 0
+	}
+	page, _ := loadPage(*i.CuePage) // findCluster has reported an error.
+	ticks, previous := i.Timescale.ConvertToTicks(window.End+scanMargin), container.Sample{Offset: i.FirstCluster}
+	for cue := range container.DecodeSamples(page) {
+		if cue.PTS > max(ticks, previous.PTS) {
+			return previous.Offset + int64(float64(cue.Offset-previous.Offset)*float64(ticks-previous.PTS)/float64(cue.PTS-previous.PTS))
+		}
+		previous = cue
+	}
+	return 0
 }
 
 func (i *Index) selectSamples(reader *container.Reader, offset int64, window input.Window) ([]container.Sample, error) {

@@ -27,7 +27,9 @@ type Track struct {
 func (i Index) HasStream(streamIndex int) bool { return len(i[streamIndex].PageStarts) > 0 }
 
 // FindExcerpt implements container.Index.
-func (i Index) FindExcerpt(_ *container.Reader, loadPage container.PageLoader, window input.Window) (*container.Excerpt, error) {
+func (i Index) FindExcerpt(
+	reader *container.Reader, loadPage container.PageLoader, window input.Window,
+) (*container.Excerpt, error) {
 	track := i[window.Stream.Index]
 	header, err := loadPage(track.HeaderPage)
 	if err != nil {
@@ -37,6 +39,7 @@ func (i Index) FindExcerpt(_ *container.Reader, loadPage container.PageLoader, w
 	if err != nil {
 		return nil, err
 	}
+	reader.PlanReads(samples...)
 	muxer := newMuxer(header, samples)
 	return &container.Excerpt{Samples: samples, Timescale: track.Timescale, Muxer: muxer, TickOffset: muxer.tickOffset}, nil
 }

@@ -1,0 +1,92 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/minio/minio-go/v7"
+
+	"github.com/dimora/playhead/internal/hedge"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	maxAttempts = 4
+	// firstAttemptTimeout lets a stalled request be repeated within the wait of a
+	// held viewer request. It doubles with each attempt, and grows with the
+	// response size at minBytesPerSecond.
+	firstAttemptTimeout = time.Second
+	minBytesPerSecond   = 2 << 20
+	firstRetryDelay     = 40 * time.Millisecond
+	// A request to S3 usually takes expectedLatency, and its response arrives at expectedBytesPerSecond.
+	expectedLatency        = 30 * time.Millisecond
+	expectedBytesPerSecond = 80_000_000
+)
+
+// attemptClient sends one attempt of a request.
+type attemptClient struct {
+	minio.Core
+	// isHedge means that another attempt is in progress.
+	isHedge bool
+}
+
+// retryRequest hedges request, and repeats it after timeouts, connection failures, throttling and
+// server errors. responseBytes is the expected size of the response body.
+func retryRequest[Result any](
+	ctx context.Context, store *s3Store, object Object, responseBytes int,
+	request func(context.Context, attemptClient) (Result, error),
+) (Result, error) {
+	delays := backoff.NewExponentialBackOff()
+	delays.InitialInterval, delays.Multiplier = firstRetryDelay, 3
+	timeout := firstAttemptTimeout + time.Duration(responseBytes)*time.Second/minBytesPerSecond
+	expected := expectedLatency + time.Duration(responseBytes)*time.Second/expectedBytesPerSecond
+	return backoff.Retry(ctx, func() (Result, error) {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		timeout *= 2
+		result, err := hedge.Run(attemptContext, &store.hedging, expected, func(ctx context.Context, isHedge bool) (Result, error) {
+			clients := store.clients.Load()
+			result, err := request(ctx, attemptClient{clients.reader, isHedge})
+			if store.followRegion(ctx, clients, object, err) {
+				return request(ctx, attemptClient{store.clients.Load().reader, isHedge})
+			}
+			return result, err
+		})
+		return result, store.convertError(object, err)
+	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttempts))
+}
+
+// convertError attaches a problem code, and marks errors that a retry would repeat.
+func (s *s3Store) convertError(object Object, err error) error {
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		err = urlError.Err
+	}
+	response := minio.ToErrorResponse(err)
+	switch status := response.StatusCode; {
+	case err == nil, problem.GetCode(err) != problem.Internal:
+		return backoff.Permanent(err)
+	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable && object.Revision != "":
+		return backoff.Permanent(newGoneError(object.Name))
+	case status == http.StatusNotFound && response.Code != minio.NoSuchBucket:
+		return backoff.Permanent(newMissingError(object))
+	case response.Code == "InvalidObjectState":
+		return backoff.Permanent(problem.Errorf(problem.SourceArchived,
+			"%q is in an archive storage class: restore it in S3 first (InvalidObjectState)", object.Name))
+	case response.Code == minio.AccessDenied && s.environment.credentials.isAnonymous():
+		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
+			"read %q from S3 without credentials: %s: %w", object.Name, response.Code, fs.ErrPermission))
+	case response.Code == minio.AccessDenied:
+		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
+			"read %q from S3: %s: %w", object.Name, response.Code, fs.ErrPermission))
+	case status == 0, status >= http.StatusInternalServerError,
+		status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
+		return problem.Errorf(problem.SourceUnavailable, "read %q from S3: %w", object.Name, err)
+	default:
+		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable, "read %q from S3: %s: %w", object.Name, response.Code, err))
+	}
+}

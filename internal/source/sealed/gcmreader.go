@@ -1,0 +1,145 @@
+package sealed
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/gcmrange"
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+// Peers reaches the SliceHolder of each other worker. All workers agree on the owner of a slice while their lists of
+// workers agree. Nothing that a peer returns is trusted, and a failure costs only reads of the archive.
+type Peers interface {
+	// HasOtherOwner reports whether a slice belongs to another worker.
+	HasOtherOwner(id SliceID) bool
+	// RequestDigests returns the result of SliceHolder.AnswerDigestRequest on the owner of a slice, and that
+	// worker's address. Both are empty if this worker must read the slice.
+	RequestDigests(ctx context.Context, id SliceID, request []byte) (response []byte, address string)
+	// RequestCiphertext returns the result of SliceHolder.FindCiphertext on the worker at address, or nil.
+	RequestCiphertext(ctx context.Context, address string, id SliceID, within source.Range) []byte
+}
+
+// GCMReader reads authenticated ranges of GCM chunks. It is safe for concurrent use.
+type GCMReader struct {
+	holder *SliceHolder
+	peers  Peers
+	// readsFromPeers lets deferrable reads take their ciphertext from the owner of its slice.
+	readsFromPeers bool
+	// chunks is keyed by the first slice of each chunk.
+	chunks *otter.Cache[SliceID, authenticChunk]
+}
+
+// authenticChunk holds digests that match the tag of a chunk.
+type authenticChunk struct {
+	digests []byte
+	// addresses holds, for each slice, the other worker that has read it.
+	addresses []string
+}
+
+// NewGCMReader returns a reader that shares the authentication of chunks with peers, unless that is nil.
+func NewGCMReader(holder *SliceHolder, peers Peers, readsFromPeers bool) *GCMReader {
+	return &GCMReader{
+		holder: holder, peers: peers, readsFromPeers: readsFromPeers,
+		chunks: newDigestCache(func(value authenticChunk) []byte { return value.digests }),
+	}
+}
+
+func (r *GCMReader) isShared(chunk *Chunk) bool { return r.peers != nil && chunk.Size > minSliceBytes }
+
+// readBlocks returns the plaintext of whole blocks within one slice of chunk, or errAuthentication.
+func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Chunk, blocks source.Range) ([]byte, error) {
+	key, err := gcmrange.NewKey(chunk.Key)
+	if err != nil {
+		return nil, err
+	}
+	chunkSlices, sliceIndex := chunk.listSlices(), blocks.Start/chunk.computeSliceBytes()
+	slice := chunkSlices[sliceIndex]
+	id, within := slice.computeID(), source.Range{Start: blocks.Start - slice.Start, End: blocks.End - slice.Start}
+	readArchive := sync.OnceValues(func() ([]byte, error) {
+		return objectstore.ReadBytes(ctx, r.holder.store, chunk.getObject(), chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
+	})
+	prefersPeer := r.readsFromPeers && source.IsDeferrable(ctx)
+	if !prefersPeer && r.isShared(chunk) && r.peers.HasOtherOwner(id) && r.holder.FindCiphertext(id, within) == nil {
+		go func() { _, _ = readArchive() }()
+	}
+	authentic, err := r.chunks.Get(ctx, chunkSlices[0].computeID(), otter.LoaderFunc[SliceID, authenticChunk](
+		func(ctx context.Context, _ SliceID) (authenticChunk, error) {
+			return r.authenticateChunk(ctx, identity, key, chunk)
+		}))
+	if err != nil {
+		return nil, err
+	}
+	isAuthentic := func(ciphertext []byte) bool {
+		return int64(len(ciphertext)) == blocks.Length() && key.MatchesDigests(authentic.digests, ciphertext, blocks.Start)
+	}
+	data := bytes.Clone(r.holder.FindCiphertext(id, within))
+	if address := authentic.addresses[sliceIndex]; data == nil && prefersPeer && address != "" {
+		data = r.peers.RequestCiphertext(ctx, address, id, within)
+	}
+	if !isAuthentic(data) {
+		if data, err = readArchive(); err != nil || !isAuthentic(data) {
+			return nil, cmp.Or(err, errAuthentication)
+		}
+	}
+	key.Decrypt(data, data, chunk.Nonce, blocks.Start)
+	return data, nil
+}
+
+// authenticateChunk fails only after this worker has read the chunk, because cached digests can be those of a damaged copy.
+func (r *GCMReader) authenticateChunk(
+	ctx context.Context, identity Identity, key gcmrange.Key, chunk *Chunk,
+) (authenticChunk, error) {
+	authentic, err := combineDigests(key, chunk, func(slice chunkSlice) (digests sliceDigests, _ string, err error) {
+		if r.isShared(chunk) {
+			request := identity.sealMessage(slice, nil)
+			response, address := r.peers.RequestDigests(ctx, slice.computeID(), request)
+			if identity.openMessage(&digests, response, request) {
+				return digests, address, nil
+			}
+		}
+		digests, err = r.holder.getDigests(ctx, slice)
+		return digests, "", err
+	})
+	if !errors.Is(err, errAuthentication) {
+		return authentic, err
+	}
+	return combineDigests(key, chunk, func(slice chunkSlice) (sliceDigests, string, error) {
+		r.holder.digests.Invalidate(slice.computeID())
+		digests, err := r.holder.getDigests(ctx, slice)
+		return digests, "", err
+	})
+}
+
+// combineDigests calls getDigests for all slices of chunk concurrently. It returns errAuthentication unless they match the tag.
+func combineDigests(
+	key gcmrange.Key, chunk *Chunk, getDigests func(chunkSlice) (_ sliceDigests, address string, _ error),
+) (authenticChunk, error) {
+	chunkSlices := chunk.listSlices()
+	results, combined := make([]sliceDigests, len(chunkSlices)), authenticChunk{addresses: make([]string, len(chunkSlices))}
+	var requests errgroup.Group
+	for index, slice := range chunkSlices {
+		requests.Go(func() (err error) {
+			results[index], combined.addresses[index], err = getDigests(slice)
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return authenticChunk{}, err
+	}
+	for _, result := range results {
+		combined.digests = append(combined.digests, result.Digests...)
+	}
+	message := gcmrange.Message{Size: chunk.Size, Nonce: chunk.Nonce, AssociatedData: chunk.AssociatedData, Tag: chunk.Tag}
+	if !bytes.Equal(results[len(results)-1].StoredTag, message.Tag) || !key.MatchesTag(message, combined.digests) {
+		return authenticChunk{}, errAuthentication
+	}
+	return combined, nil
+}

@@ -1,0 +1,90 @@
+package sealed
+
+import (
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/gcmrange"
+)
+
+// A GCM chunk has up to maxSliceCount slices, each of which one worker reads. journal/shared-chunk-reads.md has the alternatives.
+const (
+	maxSliceCount = 4
+	// minSliceBytes is also the size up to which a worker reads a whole chunk by itself.
+	minSliceBytes = 1 << 20
+)
+
+// SliceID identifies a slice, and the key that its digests are computed with.
+type SliceID [sha256.Size]byte
+
+// chunkSlice is a range of the ciphertext of a GCM chunk, whose Name is relative to the root of the store.
+type chunkSlice struct {
+	Chunk *Chunk
+	source.Range
+}
+
+// sliceDigests is what a slice adds to the authentication of its chunk.
+type sliceDigests struct {
+	Digests []byte
+	// StoredTag is the end of the object, and is set for the last slice.
+	StoredTag []byte
+}
+
+func (c *Chunk) computeSliceBytes() int64 {
+	const step = maxSliceCount * gcmrange.PieceBytes
+	return max((c.Size+step-1)/step*gcmrange.PieceBytes, minSliceBytes)
+}
+
+func (c *Chunk) listSlices() (list []chunkSlice) {
+	for offset := int64(0); offset < c.Size; offset = list[len(list)-1].End {
+		list = append(list, chunkSlice{c, source.Range{End: c.Size}.LocatePiece(offset, c.computeSliceBytes())})
+	}
+	return list
+}
+
+func (s chunkSlice) computeID() SliceID {
+	text, _ := json.Marshal(s) // No field can fail.
+	return sha256.Sum256(text)
+}
+
+func (s chunkSlice) validate() error {
+	if s.Chunk == nil || s.Chunk.Cipher != CipherGCM || s.Chunk.validate() != nil || !slices.Contains(s.Chunk.listSlices(), s) {
+		return errors.New("the request does not describe a slice of an AES-256-GCM chunk")
+	}
+	return nil
+}
+
+// newMessageCipher returns the cipher of the messages between workers. Like a manifest, they open only with the identity.
+func (i Identity) newMessageCipher() cipher.AEAD {
+	// Both calls fail only for other key sizes.
+	key, _ := hkdf.Key(sha256.New, fmt.Append(nil, i.secret), nil, "playhead slice messages v1", chacha20poly1305.KeySize)
+	aead, _ := chacha20poly1305.NewX(key)
+	return aead
+}
+
+// sealMessage encrypts a chunkSlice, or the sliceDigests that answer request.
+func (i Identity) sealMessage(message any, request []byte) []byte {
+	text, _ := json.Marshal(message) // No field can fail.
+	nonce := make([]byte, chacha20poly1305.NonceSizeX)
+	_, _ = rand.Read(nonce)
+	return i.newMessageCipher().Seal(nonce, nonce, text, request)
+}
+
+// openMessage reverses sealMessage, and reports whether it succeeded.
+func (i Identity) openMessage(message any, ciphertext, request []byte) bool {
+	const nonceBytes = chacha20poly1305.NonceSizeX
+	if len(ciphertext) < nonceBytes {
+		return false
+	}
+	text, err := i.newMessageCipher().Open(nil, ciphertext[:nonceBytes], ciphertext[nonceBytes:], request)
+	return err == nil && json.Unmarshal(text, message) == nil
+}
