@@ -18,7 +18,7 @@ func EncodeAssignment(assignment claim.Assignment) *Assignment {
 		QueueSlackUs: assignment.QueueSlack.Microseconds(), HasBackground: assignment.HasBackground,
 	}
 	for _, join := range assignment.Joins {
-		message.Joins = append(message.Joins, &Join{Claim: encodeClaim(join.Claim), Parts: join.Parts})
+		message.Joins = append(message.Joins, &Join{Claim: encodeClaim(join.Claim), Parts: encodeLocations(join.Parts)})
 	}
 	for _, promotion := range assignment.Promotions {
 		message.Promotions = append(message.Promotions, &Promotion{Id: uint64(promotion.ID), DueInUs: promotion.DueIn.Microseconds()})
@@ -41,7 +41,7 @@ func (x *Assignment) Decode() (claim.Assignment, error) {
 		if err != nil {
 			return assignment, err
 		}
-		assignment.Joins = append(assignment.Joins, claim.Join{Claim: joined, Parts: join.GetParts()})
+		assignment.Joins = append(assignment.Joins, claim.Join{Claim: joined, Parts: decodeLocations(join.GetParts())})
 	}
 	for _, promotion := range x.GetPromotions() {
 		assignment.Promotions = append(assignment.Promotions,
@@ -52,6 +52,20 @@ func (x *Assignment) Decode() (claim.Assignment, error) {
 			claim.Truncation{ID: claim.ID(truncation.GetId()), End: truncation.GetEnd()})
 	}
 	return assignment, err
+}
+
+func encodeLocations(locations []claim.PartLocation) (messages []*PartLocation) {
+	for _, location := range locations {
+		messages = append(messages, &PartLocation{Id: uint64(location.ID), Address: location.Address})
+	}
+	return messages
+}
+
+func decodeLocations(messages []*PartLocation) (locations []claim.PartLocation) {
+	for _, message := range messages {
+		locations = append(locations, claim.PartLocation{ID: claim.ID(message.GetId()), Address: message.GetAddress()})
+	}
+	return locations
 }
 
 func encodeClaims(claims []claim.Claim) (messages []*Claim) {
@@ -67,6 +81,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		Start: encoded.Segments.Start, End: encoded.Segments.End, Tier: uint32(encoded.Tier),
 		PartStart: uint32(encoded.Part.Start), PartEnd: uint32(encoded.Part.End),
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
+		OtherParts: encodeLocations(encoded.OtherParts),
 	}
 	for _, next := range encoded.Continuations {
 		message.ContinuationsUs = append(message.ContinuationsUs, next.Cost.Microseconds(), next.Interval.Microseconds())
@@ -90,7 +105,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 		ID: claim.ID(x.GetId()), Title: x.GetTitle().Decode(), Track: segment.Track(x.GetTrack()),
 		Segments: segment.Range{Start: x.GetStart(), End: x.GetEnd()}, Tier: demand.Tier(x.GetTier()),
 		Part: segment.Part{Start: uint8(x.GetPartStart()), End: uint8(x.GetPartEnd())}, IsBlocking: x.GetIsBlocking(),
-		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()),
+		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()), OtherParts: decodeLocations(x.GetOtherParts()),
 	}
 	switch segments := decoded.Segments; {
 	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:
@@ -132,7 +147,7 @@ func EncodeReport(report claim.Report) *Report {
 		encoded := &Outcome{
 			Id: uint64(outcome.ID), Kind: uint32(outcome.Kind), Key: outcome.Key.AppendTo(make([]byte, 0, segment.KeySize)),
 			Tier: uint32(outcome.Tier), BusyTimeUs: outcome.BusyTime.Microseconds(), IsCostSample: outcome.IsCostSample,
-			EncodedPart: outcome.EncodedPart,
+			MissingPart: (*uint64)(outcome.MissingPart),
 		}
 		if outcome.Err != nil {
 			// Protocol buffers reject invalid UTF-8, which an encoder's output can contain.
@@ -179,7 +194,7 @@ func (x *Outcome) decode() (claim.Outcome, error) {
 	key, err := segment.DecodeKey(x.GetKey())
 	outcome := claim.Outcome{
 		ID: claim.ID(x.GetId()), Kind: claim.OutcomeKind(x.GetKind()), Key: key, Tier: demand.Tier(x.GetTier()),
-		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(), EncodedPart: x.GetEncodedPart(),
+		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(), MissingPart: (*claim.ID)(x.MissingPart),
 	}
 	if outcome.Kind == claim.Failed {
 		outcome.Err = problem.Errorf(problem.Code(x.GetErrorCode()), "%s", x.GetErrorMessage())

@@ -35,7 +35,8 @@ type Claim struct {
 	PartStart  uint32                 `protobuf:"varint,10,opt,name=part_start,json=partStart,proto3" json:"part_start,omitempty"`
 	PartEnd    uint32                 `protobuf:"varint,11,opt,name=part_end,json=partEnd,proto3" json:"part_end,omitempty"`
 	// Two values for each continuation: cost and interval.
-	ContinuationsUs []int64 `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
+	ContinuationsUs []int64         `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
+	OtherParts      []*PartLocation `protobuf:"bytes,13,rep,name=other_parts,json=otherParts,proto3" json:"other_parts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -154,17 +155,76 @@ func (x *Claim) GetContinuationsUs() []int64 {
 	return nil
 }
 
+func (x *Claim) GetOtherParts() []*PartLocation {
+	if x != nil {
+		return x.OtherParts
+	}
+	return nil
+}
+
+type PartLocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartLocation) Reset() {
+	*x = PartLocation{}
+	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartLocation) ProtoMessage() {}
+
+func (x *PartLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartLocation.ProtoReflect.Descriptor instead.
+func (*PartLocation) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PartLocation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PartLocation) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	Parts         [][]byte               `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts         []*PartLocation        `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	mi := &file_schedulerpb_claim_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +236,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	mi := &file_schedulerpb_claim_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +249,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{1}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Join) GetClaim() *Claim {
@@ -199,7 +259,7 @@ func (x *Join) GetClaim() *Claim {
 	return nil
 }
 
-func (x *Join) GetParts() [][]byte {
+func (x *Join) GetParts() []*PartLocation {
 	if x != nil {
 		return x.Parts
 	}
@@ -216,7 +276,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[2]
+	mi := &file_schedulerpb_claim_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +288,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[2]
+	mi := &file_schedulerpb_claim_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +301,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{2}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Promotion) GetId() uint64 {
@@ -268,7 +328,7 @@ type Truncation struct {
 
 func (x *Truncation) Reset() {
 	*x = Truncation{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[3]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +340,7 @@ func (x *Truncation) String() string {
 func (*Truncation) ProtoMessage() {}
 
 func (x *Truncation) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[3]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +353,7 @@ func (x *Truncation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncation.ProtoReflect.Descriptor instead.
 func (*Truncation) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{3}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Truncation) GetId() uint64 {
@@ -329,7 +389,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +401,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +414,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Assignment) GetIsAnswer() bool {
@@ -435,7 +495,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +507,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +520,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Registration) GetName() string {
@@ -515,16 +575,16 @@ type Outcome struct {
 	BusyTimeUs   int64  `protobuf:"varint,5,opt,name=busy_time_us,json=busyTimeUs,proto3" json:"busy_time_us,omitempty"`
 	IsCostSample bool   `protobuf:"varint,6,opt,name=is_cost_sample,json=isCostSample,proto3" json:"is_cost_sample,omitempty"`
 	// A problem.Code, set only for a failure.
-	ErrorCode     string `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage  string `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	EncodedPart   []byte `protobuf:"bytes,9,opt,name=encoded_part,json=encodedPart,proto3" json:"encoded_part,omitempty"`
+	ErrorCode     string  `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string  `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	MissingPart   *uint64 `protobuf:"fixed64,11,opt,name=missing_part,json=missingPart,proto3,oneof" json:"missing_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +596,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +609,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -608,11 +668,11 @@ func (x *Outcome) GetErrorMessage() string {
 	return ""
 }
 
-func (x *Outcome) GetEncodedPart() []byte {
-	if x != nil {
-		return x.EncodedPart
+func (x *Outcome) GetMissingPart() uint64 {
+	if x != nil && x.MissingPart != nil {
+		return *x.MissingPart
 	}
-	return nil
+	return 0
 }
 
 type Report struct {
@@ -632,7 +692,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +704,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +717,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetRegistration() *Registration {
@@ -720,7 +780,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xda\x02\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xa0\x03\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -736,10 +796,15 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"part_start\x18\n" +
 	" \x01(\rR\tpartStart\x12\x19\n" +
 	"\bpart_end\x18\v \x01(\rR\apartEnd\x12)\n" +
-	"\x10continuations_us\x18\f \x03(\x03R\x0fcontinuationsUs\"P\n" +
+	"\x10continuations_us\x18\f \x03(\x03R\x0fcontinuationsUs\x12D\n" +
+	"\vother_parts\x18\r \x03(\v2#.playhead.scheduler.v1.PartLocationR\n" +
+	"otherParts\"8\n" +
+	"\fPartLocation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +
 	"\x04Join\x122\n" +
-	"\x05claim\x18\x01 \x01(\v2\x1c.playhead.scheduler.v1.ClaimR\x05claim\x12\x14\n" +
-	"\x05parts\x18\x02 \x03(\fR\x05parts\"7\n" +
+	"\x05claim\x18\x01 \x01(\v2\x1c.playhead.scheduler.v1.ClaimR\x05claim\x129\n" +
+	"\x05parts\x18\x03 \x03(\v2#.playhead.scheduler.v1.PartLocationR\x05partsJ\x04\b\x02\x10\x03\"7\n" +
 	"\tPromotion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\tdue_in_us\x18\x02 \x01(\x12R\adueInUs\".\n" +
@@ -772,7 +837,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x06claims\x18\x04 \x03(\v2\x1c.playhead.scheduler.v1.ClaimR\x06claims\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x05 \x01(\rR\tcoreCount\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x88\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xa4\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x10\n" +
@@ -783,8 +848,10 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x0eis_cost_sample\x18\x06 \x01(\bR\fisCostSample\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12!\n" +
-	"\fencoded_part\x18\t \x01(\fR\vencodedPartJ\x04\b\n" +
+	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12&\n" +
+	"\fmissing_part\x18\v \x01(\x06H\x00R\vmissingPart\x88\x01\x01B\x0f\n" +
+	"\r_missing_partJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
 	"\x10\v\"\x92\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
@@ -811,39 +878,42 @@ func file_schedulerpb_claim_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_claim_proto_rawDescData
 }
 
-var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Claim)(nil),        // 0: playhead.scheduler.v1.Claim
-	(*Join)(nil),         // 1: playhead.scheduler.v1.Join
-	(*Promotion)(nil),    // 2: playhead.scheduler.v1.Promotion
-	(*Truncation)(nil),   // 3: playhead.scheduler.v1.Truncation
-	(*Assignment)(nil),   // 4: playhead.scheduler.v1.Assignment
-	(*Registration)(nil), // 5: playhead.scheduler.v1.Registration
-	(*Outcome)(nil),      // 6: playhead.scheduler.v1.Outcome
-	(*Report)(nil),       // 7: playhead.scheduler.v1.Report
-	nil,                  // 8: playhead.scheduler.v1.Assignment.PeerChangesEntry
-	(*TitleRef)(nil),     // 9: playhead.scheduler.v1.TitleRef
-	(*NodeState)(nil),    // 10: playhead.scheduler.v1.NodeState
+	(*PartLocation)(nil), // 1: playhead.scheduler.v1.PartLocation
+	(*Join)(nil),         // 2: playhead.scheduler.v1.Join
+	(*Promotion)(nil),    // 3: playhead.scheduler.v1.Promotion
+	(*Truncation)(nil),   // 4: playhead.scheduler.v1.Truncation
+	(*Assignment)(nil),   // 5: playhead.scheduler.v1.Assignment
+	(*Registration)(nil), // 6: playhead.scheduler.v1.Registration
+	(*Outcome)(nil),      // 7: playhead.scheduler.v1.Outcome
+	(*Report)(nil),       // 8: playhead.scheduler.v1.Report
+	nil,                  // 9: playhead.scheduler.v1.Assignment.PeerChangesEntry
+	(*TitleRef)(nil),     // 10: playhead.scheduler.v1.TitleRef
+	(*NodeState)(nil),    // 11: playhead.scheduler.v1.NodeState
 }
 var file_schedulerpb_claim_proto_depIdxs = []int32{
-	9,  // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
-	0,  // 1: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
-	0,  // 2: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
-	2,  // 3: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
-	3,  // 4: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
-	8,  // 5: playhead.scheduler.v1.Assignment.peer_changes:type_name -> playhead.scheduler.v1.Assignment.PeerChangesEntry
-	1,  // 6: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
-	0,  // 7: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
-	5,  // 8: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
-	6,  // 9: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
-	10, // 10: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
-	7,  // 11: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
-	4,  // 12: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
+	1,  // 1: playhead.scheduler.v1.Claim.other_parts:type_name -> playhead.scheduler.v1.PartLocation
+	0,  // 2: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
+	1,  // 3: playhead.scheduler.v1.Join.parts:type_name -> playhead.scheduler.v1.PartLocation
+	0,  // 4: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
+	3,  // 5: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
+	4,  // 6: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
+	9,  // 7: playhead.scheduler.v1.Assignment.peer_changes:type_name -> playhead.scheduler.v1.Assignment.PeerChangesEntry
+	2,  // 8: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
+	0,  // 9: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
+	6,  // 10: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
+	7,  // 11: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
+	11, // 12: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
+	8,  // 13: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
+	5,  // 14: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_claim_proto_init() }
@@ -852,13 +922,14 @@ func file_schedulerpb_claim_proto_init() {
 		return
 	}
 	file_schedulerpb_demand_proto_init()
+	file_schedulerpb_claim_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_claim_proto_rawDesc), len(file_schedulerpb_claim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,7 +30,7 @@ var (
 			Settings: profile.Settings{Name: profile.NameFake, FakeCost: time.Second}, Claims: sampleClaims,
 		},
 		Outcomes: []claim.Outcome{{
-			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon, EncodedPart: []byte{1},
+			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon, MissingPart: new(claim.ID(7)),
 			BusyTime: time.Second, IsCostSample: true,
 			Err: problem.Errorf(problem.WrongKey, "no identity matches"),
 		}},
@@ -46,7 +46,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 	expected := claim.Assignment{
 		IsAnswer: true, Claims: sampleClaims, QueueSlack: claim.IdleSlack, HasBackground: true,
-		Joins:      []claim.Join{{Claim: sampleClaims[1], Parts: [][]byte{{1}, {2}}}},
+		Joins:      []claim.Join{{Claim: sampleClaims[1], Parts: []claim.PartLocation{{ID: 1, Address: "a:1"}, {ID: 2}}}},
 		Promotions: []claim.Promotion{{ID: 2, DueIn: -time.Second}}, Truncations: []claim.Truncation{{ID: 3, End: 4}},
 	}
 	assignment, err := schedulerpb.EncodeAssignment(expected).Decode()

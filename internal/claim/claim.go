@@ -8,6 +8,7 @@
 package claim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -31,7 +32,7 @@ type Claim struct {
 	Title    segment.TitleRef
 	Track    segment.Track
 	Segments segment.Range
-	// Part is whole unless Segments is one video segment. An encoded part returns to the shard instead of being published.
+	// Part is whole unless Segments is one video segment. An encoded part stays on its worker for a Join.
 	Part  segment.Part
 	Tier  demand.Tier
 	Slack time.Duration
@@ -41,6 +42,21 @@ type Claim struct {
 	Continuations []Continuation
 	// IsBlocking means that a playhead is stopped at the first segment.
 	IsBlocking bool
+	// OtherParts is set for the last part that is claimed. Its worker prefetches them, and gets the Join.
+	OtherParts []PartLocation
+}
+
+// PartLocation names the claim for a part, and the Registration.Address of its worker.
+type PartLocation struct {
+	ID      ID
+	Address string
+}
+
+// MissingPartError means that a Join did not get the part of the claim ID.
+type MissingPartError struct{ ID ID }
+
+func (e *MissingPartError) Error() string {
+	return fmt.Sprintf("cannot get the part of claim %d", e.ID)
 }
 
 // Continuation describes a segment of a claim other than its first.
@@ -57,7 +73,8 @@ func (c *Claim) GetContinuation(index uint32) Continuation {
 // Join is a claim to publish one segment from its encoded parts. It needs no slot.
 type Join struct {
 	Claim
-	Parts [][]byte
+	// Parts is in presentation order.
+	Parts []PartLocation
 }
 
 // Promotion makes a claim more urgent.
@@ -144,8 +161,8 @@ type Outcome struct {
 	BusyTime time.Duration
 	// IsCostSample means that BusyTime is that of one complete single-threaded encode.
 	IsCostSample bool
-	// EncodedPart is the result of a claim for a part. Shards pass it on unread.
-	EncodedPart []byte
+	// MissingPart is MissingPartError.ID if Err is one.
+	MissingPart *ID
 	// Err is the cause of a Failed outcome, with its problem.Code.
 	Err error
 }

@@ -30,14 +30,18 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	}
 	if !started.Part.IsWhole() {
 		w.partsStarted.Inc()
+		w.parts.PrefetchParts(started.OtherParts)
 	}
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		IsDue: started.Slack < segment.Duration,
 		OnEncoded: func(_ uint32, encodedPart []byte) {
+			if encodedPart != nil {
+				w.parts.AddPart(started.ID, encodedPart)
+			}
 			w.update(func(now time.Duration) {
-				if w.manager.HandleEncoded(now, started.ID, encodedPart) {
+				if w.manager.HandleEncoded(now, started.ID) {
 					w.encodesStarted[started.Tier].Inc()
 				}
 			})
@@ -60,12 +64,16 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 func (w *worker) StartJoin(started claim.Join) {
 	w.joinsStarted.Inc()
 	task := executor.Task{
-		Title: started.Title, Track: started.Track, Segments: started.Segments, PartsToJoin: started.Parts,
+		Title: started.Title, Track: started.Track, Segments: started.Segments,
 		OnEncoded:   func(uint32, []byte) {},
 		OnPublished: func(index uint32, err error) { w.handlePublished(started.Claim, index, err) },
 	}
 	w.goroutines.Go(func() {
-		if err := w.executor.Execute(w.lifetime, task); err != nil {
+		var err error
+		if task.PartsToJoin, err = w.parts.CollectParts(w.lifetime, started.Parts); err == nil {
+			err = w.executor.Execute(w.lifetime, task)
+		}
+		if err != nil {
 			task.OnPublished(started.Segments.Start, err)
 		}
 	})

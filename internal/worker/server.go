@@ -12,6 +12,7 @@ func (w *worker) serveNodes(config Config) {
 	if config.Slices != nil {
 		workerpb.RegisterSliceServiceServer(server, config.Slices)
 	}
+	workerpb.RegisterPartServiceServer(server, w.parts)
 	if err := rpc.Serve(w.lifetime, server, config.Listener); err != nil {
 		w.node.Logger.Error("gateways and other workers are no longer served", "error", err)
 	}

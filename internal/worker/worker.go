@@ -22,6 +22,7 @@ import (
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/worker/executor"
+	"github.com/dimora/playhead/internal/worker/parts"
 	"github.com/dimora/playhead/internal/worker/slots"
 )
 
@@ -62,6 +63,7 @@ type Config struct {
 type worker struct {
 	node                       *node.Node
 	executor                   Executor
+	parts                      *parts.Exchange
 	address                    string
 	startedAt                  time.Time
 	encodesStarted             [demand.TierCount]prometheus.Counter
@@ -113,6 +115,7 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 	created := &worker{
 		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
+		parts: parts.NewExchange(config.Peers),
 		peers: peerList{onChange: config.OnPeers, byShard: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{

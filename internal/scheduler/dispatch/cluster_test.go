@@ -30,6 +30,7 @@ type cluster struct {
 	workers []*clusterWorker
 	demands []demand.Demand
 	ready   map[segment.Key]bool
+	parts   map[claim.ID]encodedPart
 	// hasFaults enables delays and failures.
 	hasFaults bool
 }
@@ -88,7 +89,7 @@ func FuzzCluster(f *testing.F) {
 func newCluster(t *testing.T, seed uint64) *cluster {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := &cluster{
-		t: t, random: random, hasFaults: true, ready: map[segment.Key]bool{},
+		t: t, random: random, hasFaults: true, ready: map[segment.Key]bool{}, parts: map[claim.ID]encodedPart{},
 		shards: make([]*clusterShard, 1+random.IntN(3)), demands: make([]demand.Demand, 1+random.IntN(8)),
 	}
 	for id := range dispatch.WorkerID(1 + random.IntN(10)) {
@@ -250,20 +251,31 @@ func (w *clusterWorker) finishSegment(running *clusterJob) {
 	if running.Segments.Start++; running.Segments.IsEmpty() {
 		delete(w.jobs, running.ID)
 	}
-	if !running.Part.IsWhole() {
-		w.HandleEncoded(c.now, running.ID, key.AppendTo([]byte{running.Part.Start, running.Part.End}))
-		return
+	w.HandleEncoded(c.now, running.ID)
+	if running.Part.IsWhole() {
+		w.queuePublish(running.ID, key)
+	} else {
+		c.parts[running.ID] = encodedPart{running.Part, key}
 	}
-	w.HandleEncoded(c.now, running.ID, nil)
-	w.queuePublish(running.ID, key)
+}
+
+type encodedPart struct {
+	segment.Part
+	key segment.Key
 }
 
 func (w *clusterWorker) StartJoin(started claim.Join) {
-	key := getFirstKey(started.Claim)
+	c, key := w.cluster, getFirstKey(started.Claim)
 	var end byte
-	for _, part := range started.Parts {
-		require.Equal(w.cluster.t, key.AppendTo([]byte{end, part[1]}), part)
-		end = part[1]
+	for _, location := range started.Parts {
+		part := c.parts[location.ID]
+		require.Equal(c.t, encodedPart{segment.Part{Start: end, End: part.End}, key}, part)
+		if end = part.End; c.drawFault(20) {
+			w.publishes = append(w.publishes, func() {
+				w.HandlePublished(c.now, started.ID, key.Index, &claim.MissingPartError{ID: location.ID})
+			})
+			return
+		}
 	}
 	require.EqualValues(w.cluster.t, segment.PartUnits, end)
 	w.queuePublish(started.ID, key)

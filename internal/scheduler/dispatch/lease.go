@@ -158,6 +158,10 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 	case claim.Released:
 		t.shortenLease(held, index)
 	case claim.Failed:
+		if outcome.MissingPart != nil {
+			t.recordMissingPart(held, *outcome.MissingPart)
+			return
+		}
 		wasSplit := t.abandonSplit(held.track.pending[index])
 		t.removeLease(held)
 		if !wasSplit {
@@ -175,7 +179,7 @@ func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 		t.costs.recordCost(held, outcome.BusyTime)
 	}
 	if !held.Part.IsWhole() {
-		t.recordPart(held, outcome.EncodedPart)
+		t.recordPart(held)
 		return
 	}
 	held.nextIndex, held.progressedAt = outcome.Key.Index+1, t.now

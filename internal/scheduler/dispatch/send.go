@@ -16,13 +16,17 @@ func (t *leaseTable) pushClaim(target *worker, first *cursor, planned claim.Clai
 
 // sendClaim sends planned, or a join if all parts of its segment are encoded.
 func (t *leaseTable) sendClaim(holder *worker, first *cursor, planned claim.Claim) *lease {
-	switch pending := first.track.ensurePending(first.index); {
+	pending := first.track.ensurePending(first.index)
+	switch {
 	case pending.split.isEncoded():
 		return t.sendJoin(holder, first.track, first.viewer, planned)
 	case pending.split == nil && !planned.Part.IsWhole():
 		_, partCost := t.planner.choosePart(first, holder)
 		pending.split = &split{partCost: partCost}
 		t.statistics.SplitCount++
+	}
+	if !planned.Part.IsWhole() {
+		planned.OtherParts = pending.locateOtherParts(planned.Part)
 	}
 	planned.ID = t.allocateClaimID()
 	assignment := t.pool.editAssignment(holder)

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -9,33 +10,42 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// split is the state of a segment that is encoded in parts. The shard keeps the
-// encoded parts until the segment is ready, so a lost worker costs only its own part or join.
+// split is the state of a segment that is encoded in parts. Each part stays on its worker, so a lost worker costs only its own.
 type split struct {
 	// partCost is the planned encode time of each part.
 	partCost time.Duration
-	// parts holds each encoded part at its first unit, and encodedUnits has a bit for each of their units.
-	parts        [segment.PartUnits][]byte
-	encodedUnits uint64
-	// lostCount counts the parts whose worker has disconnected.
-	lostCount int
+	// encoded holds the ended leases of the encoded parts.
+	encoded []*lease
+	// lostCount counts the parts whose worker has disconnected. hasMissedPart means that a join could not get a part.
+	lostCount     int
+	hasMissedPart bool
 }
 
 const allUnits = 1<<segment.PartUnits - 1
 
 func maskUnits(part segment.Part) uint64 { return 1<<part.End - 1<<part.Start }
 
-func (s *split) isEncoded() bool { return s != nil && s.encodedUnits == allUnits }
+func maskLeases(leases []*lease) (units uint64) {
+	for _, held := range leases {
+		units |= maskUnits(held.Part)
+	}
+	return units
+}
+
+// maskEncodedUnits also discards the parts of silent and disconnected workers.
+func (s *split) maskEncodedUnits() uint64 {
+	s.encoded = slices.DeleteFunc(s.encoded, func(part *lease) bool { return part.holder.isSilent() || part.holder.node.Owner == nil })
+	return maskLeases(s.encoded)
+}
+
+func (s *split) isEncoded() bool { return s != nil && s.maskEncodedUnits() == allUnits }
 
 // findUnclaimedPart returns the last range of units that are neither encoded nor claimed.
 func (p *pendingSegment) findUnclaimedPart() (part segment.Part, isFound bool) {
 	if p == nil || p.split == nil {
 		return part, false
 	}
-	covered := p.split.encodedUnits
-	for _, held := range p.leases {
-		covered |= maskUnits(held.Part)
-	}
+	covered := p.split.maskEncodedUnits() | maskLeases(p.leases)
 	part.End = uint8(bits.Len64(allUnits &^ covered))
 	part.Start = uint8(bits.Len64(covered & maskUnits(part)))
 	return part, covered != allUnits
@@ -56,13 +66,41 @@ func (p *pendingSegment) isClaimed() bool {
 	return len(p.leases) > 0 && !hasUnclaimedPart
 }
 
-// recordPart keeps the part that held has encoded. Its holder joins the segment if that was the last one.
-func (t *leaseTable) recordPart(held *lease, encoded []byte) {
+// locateOtherParts returns claim.Claim.OtherParts for a new claim for part.
+func (p *pendingSegment) locateOtherParts(part segment.Part) []claim.PartLocation {
+	others := slices.DeleteFunc(slices.Concat(p.split.encoded, p.leases), func(held *lease) bool {
+		return held.Part == part || held.Part.IsWhole()
+	})
+	if maskLeases(others)|maskUnits(part) != allUnits {
+		return nil
+	}
+	return locateParts(others)
+}
+
+func locateParts(parts []*lease) (locations []claim.PartLocation) {
+	for _, part := range parts {
+		locations = append(locations, claim.PartLocation{ID: part.ID, Address: part.holder.Address})
+	}
+	return locations
+}
+
+// selectJoiner returns a holder that takes claims, or nil. It prefers the latest that has prefetched the other parts.
+func (s *split) selectJoiner() (joiner *worker) {
+	for _, part := range s.encoded {
+		if len(part.holder.slots) > 0 && (joiner == nil || part.OtherParts != nil) {
+			joiner = part.holder
+		}
+	}
+	return joiner
+}
+
+// recordPart notes the part that held has encoded, and starts the join if that was the last one.
+func (t *leaseTable) recordPart(held *lease) {
 	pending := held.track.pending[held.Segments.Start]
-	pending.split.parts[held.Part.Start] = encoded
-	pending.split.encodedUnits |= maskUnits(held.Part)
-	if pending.split.isEncoded() && len(held.holder.slots) > 0 {
-		t.sendJoin(held.holder, held.track, held.owner, held.Claim)
+	if pending.split.encoded = append(pending.split.encoded, held); pending.split.isEncoded() {
+		if joiner := pending.split.selectJoiner(); joiner != nil {
+			t.sendJoin(joiner, held.track, held.owner, held.Claim)
+		}
 	}
 	t.removeLease(held)
 	for _, duplicate := range slices.Backward(pending.leases) {
@@ -75,10 +113,11 @@ func (t *leaseTable) recordPart(held *lease, encoded []byte) {
 // sendJoin has joiner join and publish the first segment of granted. The lease is that of an encoded segment.
 func (t *leaseTable) sendJoin(joiner *worker, joined *track, owner *viewer, granted claim.Claim) *lease {
 	granted.ID, granted.Part, granted.Segments.End = t.allocateClaimID(), segment.Part{}, granted.Segments.Start+1
-	parts := slices.Clone(joined.pending[granted.Segments.Start].split.parts[:])
-	parts = slices.DeleteFunc(parts, func(part []byte) bool { return part == nil })
+	granted.OtherParts = nil
+	parts := joined.pending[granted.Segments.Start].split.encoded
+	slices.SortFunc(parts, func(left, right *lease) int { return cmp.Compare(left.Part.Start, right.Part.Start) })
 	assignment := t.pool.editAssignment(joiner)
-	assignment.Joins = append(assignment.Joins, claim.Join{Claim: granted, Parts: parts})
+	assignment.Joins = append(assignment.Joins, claim.Join{Claim: granted, Parts: locateParts(parts)})
 	added := t.addLease(joiner, joined, owner, granted)
 	added.nextIndex = granted.Segments.End
 	return added
@@ -103,5 +142,20 @@ func (t *leaseTable) recordLostPart(held *lease) {
 	pending := held.track.pending[held.Segments.Start]
 	if pending.split.lostCount++; pending.split.lostCount > maxPartCount {
 		t.abandonSplit(pending)
+	}
+}
+
+// recordMissingPart ends a join that could not get the part of the claim id. That part is
+// encoded again once. After that the segment is encoded whole, which needs no connection between workers.
+func (t *leaseTable) recordMissingPart(join *lease, id claim.ID) {
+	defer t.removeLease(join)
+	pending := join.track.pending[join.Segments.Start]
+	isMissing := func(part *lease) bool { return part.ID == id }
+	switch {
+	case pending == nil || pending.split == nil || !slices.ContainsFunc(pending.split.encoded, isMissing):
+	case pending.split.hasMissedPart:
+		t.abandonSplit(pending)
+	default:
+		pending.split.encoded, pending.split.hasMissedPart = slices.DeleteFunc(pending.split.encoded, isMissing), true
 	}
 }

@@ -27,7 +27,7 @@ func (h *shardHarness) reportPool(slack time.Duration, excluded ...claim.Claim) 
 
 func (h *shardHarness) completePart(granted claim.Claim) {
 	h.sendReport(h.holders[granted.ID], claim.Report{Slots: claim.Slots{claim.IdleSlack}, Outcomes: []claim.Outcome{{
-		ID: granted.ID, Key: getFirstKey(granted), BusyTime: granted.Cost, IsCostSample: true, EncodedPart: []byte{granted.Part.Start},
+		ID: granted.ID, Key: getFirstKey(granted), BusyTime: granted.Cost, IsCostSample: true,
 	}}})
 }
 
@@ -44,14 +44,16 @@ func splitLastSegment(t *testing.T) (*shardHarness, []claim.Claim) {
 	return h, parts
 }
 
-func TestTheWorkerOfTheLastPartJoins(t *testing.T) {
+func TestTheWorkerThatHasPrefetchedThePartsJoins(t *testing.T) {
 	h, parts := splitLastSegment(t)
+	require.Equal(t, []claim.PartLocation{{ID: parts[1].ID}}, parts[0].OtherParts)
+	require.Empty(t, parts[1].OtherParts)
 	h.completePart(parts[0])
 	require.Empty(t, h.joins)
 	h.completePart(parts[1])
 	require.Len(t, h.joins, 1)
-	require.Equal(t, [][]byte{{0}, {parts[1].Part.Start}}, h.joins[0].Parts)
-	require.Equal(t, h.holders[parts[1].ID], h.holders[h.joins[0].ID])
+	require.Equal(t, []claim.PartLocation{{ID: parts[0].ID}, {ID: parts[1].ID}}, h.joins[0].Parts)
+	require.Equal(t, h.holders[parts[0].ID], h.holders[h.joins[0].ID])
 }
 
 func TestWorkWithSlackIsNotSplit(t *testing.T) {
@@ -91,16 +93,31 @@ func TestALostOrSlowPartIsClaimedAgainAlone(t *testing.T) {
 	}
 }
 
-func TestALostJoinIsRepeatedWithoutAnEncode(t *testing.T) {
+func TestALostJoinerCostsOnlyItsOwnPart(t *testing.T) {
 	h, parts := splitLastSegment(t)
 	h.completePart(parts[0])
 	h.completePart(parts[1])
 	h.RemoveWorker(h.now, h.holders[h.joins[0].ID])
-	require.Empty(t, h.flush())
-	require.Len(t, h.joins, 2)
+	replacement := requireClaims(t, "a:199", h.flush())[0]
+	require.Equal(t, parts[0].Part, replacement.Part)
+	h.completePart(replacement)
+	require.Equal(t, []claim.PartLocation{{ID: replacement.ID}, {ID: parts[1].ID}}, h.joins[1].Parts)
 	require.Empty(t, h.advanceTime(500*time.Millisecond, func() []claim.Claim { return h.reportPool(claim.IdleSlack) }))
 	require.Len(t, h.joins, 3, "an overdue publish is hedged")
-	require.Equal(t, h.joins[0].Parts, h.joins[2].Parts)
+	require.Equal(t, h.joins[1].Parts, h.joins[2].Parts)
+}
+
+func TestWorkersThatCannotReachEachOtherEncodeTheSegmentWhole(t *testing.T) {
+	h, parts := splitLastSegment(t)
+	h.completePart(parts[0])
+	missing := parts[1]
+	for attempt, expected := range []segment.Part{missing.Part, {}} {
+		h.completePart(missing)
+		outcome := claim.Outcome{Kind: claim.Failed, Err: errors.New("connection refused"), MissingPart: new(missing.ID)}
+		missing = requireClaims(t, "a:199", h.reportOutcome(h.joins[attempt].Claim, outcome))[0]
+		require.Equal(t, expected, missing.Part)
+	}
+	require.Empty(t, h.failures)
 }
 
 func TestAFailedPartMakesTheNextAttemptWhole(t *testing.T) {

@@ -22,7 +22,7 @@ func buildPartHeader(job encoder.Job) ([]byte, segment.Key) {
 	return key.AppendTo(nil), key
 }
 
-// packPart returns the form in which the job's part travels through the scheduler, which has no keys.
+// packPart returns the form in which the job's part travels to the joining worker.
 func (e *Executor) packPart(ctx context.Context, job encoder.Job, file *provenance.File, data []byte) ([]byte, error) {
 	header, key := buildPartHeader(job)
 	failpoint.PauseIfArmed(failpoint.PartHook)

@@ -55,7 +55,7 @@ func TestAWorkerWithAPublishBacklogRequestsOnlyOverdueWork(t *testing.T) {
 		h := newHarness(t, 1, 1)
 		for id := range claim.ID(17) {
 			h.pushClaims(0, newClaim(id, time.Minute, 1))
-			h.HandleEncoded(h.now, id, nil)
+			h.HandleEncoded(h.now, id)
 		}
 		h.answerReports(0, claim.IdleSlack)
 		h.answerReports(1, claim.IdleSlack)

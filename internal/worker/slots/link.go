@@ -48,12 +48,11 @@ type link struct {
 
 func (l *link) isResponsive() bool { return l.isConnected && l.silentTicks < answerTimeoutTicks }
 
-// addOutcome queues outcome. Only an outcome that returns work or a part to the shard is sent at once.
+// addOutcome queues outcome. Only an outcome that returns work to the shard is sent at once.
 func (l *link) addOutcome(outcome claim.Outcome) {
 	if l.isConnected {
 		l.report.Outcomes = append(l.report.Outcomes, outcome)
-		l.isReportDue = l.isReportDue || outcome.Kind == claim.Released || outcome.Kind == claim.Failed ||
-			outcome.EncodedPart != nil
+		l.isReportDue = l.isReportDue || outcome.Kind == claim.Released || outcome.Kind == claim.Failed
 	}
 }
 

@@ -6,6 +6,7 @@
 package slots
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// publishBacklog, plus one for each slot, is the number of unfinished publishes from which the worker takes only
 	// work that is out of slack. It bounds the queue that builds up before the shards can detect congestion.
 	publishBacklog = 16
+	// partTransferTime is the time for which a draining worker stays after it has encoded a part.
+	partTransferTime = 300 * time.Millisecond
 )
 
 // Config describes a worker.
@@ -65,6 +68,8 @@ type Manager struct {
 	meanCost   time.Duration
 	tickCount  int
 	isDraining bool
+	// sendsPartUntil is the time until which another worker may be getting the latest part.
+	sendsPartUntil time.Duration
 	// slotBuffer is reused by computeSlots.
 	slotBuffer claim.Slots
 }
@@ -153,19 +158,21 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 	m.reconcile()
 }
 
-// HandleEncoded records that a job has encoded its current segment, or its part as encodedPart. The
+// HandleEncoded records that a job has encoded its current segment, or its part. The
 // last segment frees the slot. It reports whether the job continues with another segment.
-func (m *Manager) HandleEncoded(now time.Duration, id claim.ID, encodedPart []byte) (hasNextSegment bool) {
+func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment bool) {
 	m.advanceTime(now)
 	held := m.findJob(id)
 	if held == nil {
 		return false
 	}
 	outcome := held.buildOutcome(claim.Encoded)
-	outcome.IsCostSample, outcome.EncodedPart = held.threadCount == 1, encodedPart
+	outcome.IsCostSample = held.threadCount == 1
 	held.link.addOutcome(outcome)
 	if held.Part.IsWhole() {
 		m.addPublish(held, held.nextIndex)
+	} else {
+		held.link.isReportDue, m.sendsPartUntil = true, now+partTransferTime
 	}
 	held.nextIndex++
 	if hasNextSegment = held.nextIndex < held.Segments.End; hasNextSegment {
@@ -199,7 +206,11 @@ func (m *Manager) HandlePublished(now time.Duration, id claim.ID, index uint32, 
 		return
 	}
 	m.advanceTime(now)
-	owner.link.addOutcome(claim.Outcome{ID: id, Kind: claim.Failed, Key: owner.getKey(index), Err: err})
+	outcome := claim.Outcome{ID: id, Kind: claim.Failed, Key: owner.getKey(index), Err: err}
+	if missing, isMissing := errors.AsType[*claim.MissingPartError](err); isMissing {
+		outcome.MissingPart = &missing.ID
+	}
+	owner.link.addOutcome(outcome)
 	if m.findJob(id) != nil {
 		m.releaseJob(owner)
 	}
@@ -246,8 +257,10 @@ func (m *Manager) Drain(now time.Duration) {
 	m.reconcile()
 }
 
-// IsIdle reports whether the worker has no job and no unfinished publish.
-func (m *Manager) IsIdle() bool { return len(m.running)+len(m.waiting)+len(m.publishes) == 0 }
+// IsIdle reports whether the worker has no job, no unfinished publish and no part in transfer.
+func (m *Manager) IsIdle() bool {
+	return len(m.running)+len(m.waiting)+len(m.publishes) == 0 && m.now >= m.sendsPartUntil
+}
 
 // CountBusySlots returns the number of slots that hold a job.
 func (m *Manager) CountBusySlots() int { return len(m.running) }

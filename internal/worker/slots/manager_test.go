@@ -105,7 +105,7 @@ func TestUrgentWorkSuspendsLookAheadWorkOfAnotherShard(t *testing.T) {
 	h.requireLog("start 1 x1, suspend 1, start 2 x1")
 	h.pushClaims(0, newClaim(3, -5*time.Second, 1))
 	h.requireLog("release 3")
-	h.HandleEncoded(h.now, 2, nil)
+	h.HandleEncoded(h.now, 2)
 	h.answerReports(0, 30*time.Second)
 	h.answerReports(1, claim.IdleSlack)
 	h.requireLog("resume 1")
@@ -115,7 +115,7 @@ func TestASuspendedJobDoesNotKeepAFreeSlotFromTheMostUrgentShard(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, time.Minute, 1))
 	h.pushClaims(1, newClaim(2, -time.Second, 1))
-	h.HandleEncoded(h.now, 2, nil)
+	h.HandleEncoded(h.now, 2)
 	h.answerReports(0, -time.Second)
 	h.answerReports(1, -2*time.Second)
 	h.requireLog("start 1 x1, suspend 1, start 2 x1, request from 1")
@@ -144,7 +144,7 @@ func TestASuspendedBackgroundJobIsReleased(t *testing.T) {
 func TestAFreeSlotGoesToTheMostUrgentResponsiveShard(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, 0, 1))
-	h.HandleEncoded(h.now, 1, nil)
+	h.HandleEncoded(h.now, 1)
 	h.answerReports(0, 5*time.Second)
 	h.requireLog("start 1 x1")
 	h.answerReports(1, time.Second)
@@ -161,7 +161,7 @@ func TestTheNextClaimIsPrefetchedBehindAShortEncode(t *testing.T) {
 	short.ID = 2
 	h.ApplyAssignment(h.now, 0, claim.Assignment{IsAnswer: true, Claims: []claim.Claim{short}})
 	h.requireLog("start 1 x1, request from 0")
-	h.HandleEncoded(h.now, 1, nil)
+	h.HandleEncoded(h.now, 1)
 	h.requireLog("start 2 x1, request from 0")
 }
 
@@ -172,7 +172,7 @@ func TestABlockingSegmentGetsAllCores(t *testing.T) {
 	h.pushClaims(0, newClaim(1, time.Minute, 5))
 	h.pushClaims(0, blocking, newClaim(3, -time.Second, 1), newClaim(4, -time.Second, 1))
 	h.requireLog("start 1 x1, start 2 x8, suspend 1")
-	h.HandleEncoded(h.now, 2, nil)
+	h.HandleEncoded(h.now, 2)
 	h.requireLog("resume 1, start 3 x4, start 4 x4")
 }
 
@@ -180,8 +180,8 @@ func TestATruncatedRunStopsAfterItsLastSegment(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, time.Minute, 5))
 	h.ApplyAssignment(h.now, 0, claim.Assignment{Truncations: []claim.Truncation{{ID: 1, End: 2}}, QueueSlack: claim.IdleSlack})
-	require.True(t, h.HandleEncoded(h.now, 1, nil))
-	require.False(t, h.HandleEncoded(h.now, 1, nil))
+	require.True(t, h.HandleEncoded(h.now, 1))
+	require.False(t, h.HandleEncoded(h.now, 1))
 	h.requireLog("start 1 x1, cancel 1")
 }
 
@@ -189,7 +189,7 @@ func TestAReconnectionRestatesRunningAndPublishingClaims(t *testing.T) {
 	h := newHarness(t, 3, 1)
 	h.pushClaims(0, newClaim(1, 0, 5), newClaim(2, 0, 1))
 	h.pushClaims(1, newClaim(3, 0, 1))
-	h.HandleEncoded(h.now, 2, nil)
+	h.HandleEncoded(h.now, 2)
 	h.Disconnect(h.now, 0)
 	h.Connect(h.now, 0)
 	require.Equal(t, []claim.Claim{newClaim(1, 0, 1), newClaim(2, 0, 1)}, h.lastReports[0].Registration.Claims)
@@ -200,7 +200,7 @@ func TestADrainFinishesAndPublishesTheCurrentSegment(t *testing.T) {
 	h.pushClaims(0, newClaim(1, 0, 5))
 	h.Drain(h.now)
 	h.pushClaims(0, newClaim(2, -time.Second, 1))
-	h.HandleEncoded(h.now, 1, nil)
+	h.HandleEncoded(h.now, 1)
 	h.requireLog("start 1 x1, release 1, release 2, cancel 1")
 	require.False(t, h.IsIdle())
 	h.HandlePublished(h.now, 1, 0, nil)
@@ -210,7 +210,7 @@ func TestADrainFinishesAndPublishesTheCurrentSegment(t *testing.T) {
 func TestAWorkerThatCannotPublishOffersNoSlots(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, 0, 1))
-	h.HandleEncoded(h.now, 1, nil)
+	h.HandleEncoded(h.now, 1)
 	h.advanceTime(3 * time.Second)
 	require.Empty(t, h.lastReports[0].Slots)
 	h.HandlePublished(h.now, 1, 0, nil)

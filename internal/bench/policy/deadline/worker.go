@@ -77,13 +77,10 @@ func (w *worker) publishSegment(claimID claim.ID, id trace.SegmentID) {
 func (w *worker) startEncode(claimID claim.ID, work simulator.Work) {
 	running := w.jobs[claimID]
 	running.encode = w.machine.StartEncode(work, func() {
-		var encodedPart []byte
 		if running.encode = nil; work.Part.IsWhole() {
 			w.publishSegment(claimID, work.Segment)
-		} else {
-			encodedPart = []byte{work.Part.Start}
 		}
-		if w.core.HandleEncoded(w.machine.Now(), claimID, encodedPart) && w.jobs[claimID] != nil {
+		if w.core.HandleEncoded(w.machine.Now(), claimID) && w.jobs[claimID] != nil {
 			work.Segment.Index, work.IsContinuation = work.Segment.Index+1, true
 			w.startEncode(claimID, work)
 		} else {
