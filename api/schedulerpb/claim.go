@@ -81,7 +81,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		Start: encoded.Segments.Start, End: encoded.Segments.End, Tier: uint32(encoded.Tier),
 		PartStart: uint32(encoded.Part.Start), PartEnd: uint32(encoded.Part.End),
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
-		OtherParts: encodeLocations(encoded.OtherParts),
+		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(),
 	}
 	for _, next := range encoded.Continuations {
 		message.ContinuationsUs = append(message.ContinuationsUs, next.Cost.Microseconds(), next.Interval.Microseconds())
@@ -106,6 +106,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 		Segments: segment.Range{Start: x.GetStart(), End: x.GetEnd()}, Tier: demand.Tier(x.GetTier()),
 		Part: segment.Part{Start: uint8(x.GetPartStart()), End: uint8(x.GetPartEnd())}, IsBlocking: x.GetIsBlocking(),
 		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()), OtherParts: decodeLocations(x.GetOtherParts()),
+		Age: DecodeDuration(x.GetAgeUs()),
 	}
 	switch segments := decoded.Segments; {
 	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:
@@ -147,7 +148,7 @@ func EncodeReport(report claim.Report) *Report {
 		encoded := &Outcome{
 			Id: uint64(outcome.ID), Kind: uint32(outcome.Kind), Key: outcome.Key.AppendTo(make([]byte, 0, segment.KeySize)),
 			Tier: uint32(outcome.Tier), BusyTimeUs: outcome.BusyTime.Microseconds(), IsCostSample: outcome.IsCostSample,
-			MissingPart: (*uint64)(outcome.MissingPart),
+			MissingPart: (*uint64)(outcome.MissingPart), ReadTimeUs: outcome.ReadTime.Microseconds(),
 		}
 		if outcome.Err != nil {
 			// Protocol buffers reject invalid UTF-8, which an encoder's output can contain.
@@ -195,6 +196,7 @@ func (x *Outcome) decode() (claim.Outcome, error) {
 	outcome := claim.Outcome{
 		ID: claim.ID(x.GetId()), Kind: claim.OutcomeKind(x.GetKind()), Key: key, Tier: demand.Tier(x.GetTier()),
 		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(), MissingPart: (*claim.ID)(x.MissingPart),
+		ReadTime: DecodeDuration(x.GetReadTimeUs()),
 	}
 	if outcome.Kind == claim.Failed {
 		outcome.Err = problem.Errorf(problem.Code(x.GetErrorCode()), "%s", x.GetErrorMessage())

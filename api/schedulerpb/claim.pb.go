@@ -37,6 +37,7 @@ type Claim struct {
 	// Two values for each continuation: cost and interval.
 	ContinuationsUs []int64         `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
 	OtherParts      []*PartLocation `protobuf:"bytes,13,rep,name=other_parts,json=otherParts,proto3" json:"other_parts,omitempty"`
+	AgeUs           int64           `protobuf:"zigzag64,14,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *Claim) GetOtherParts() []*PartLocation {
 		return x.OtherParts
 	}
 	return nil
+}
+
+func (x *Claim) GetAgeUs() int64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
 }
 
 type PartLocation struct {
@@ -578,6 +586,7 @@ type Outcome struct {
 	ErrorCode     string  `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorMessage  string  `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	MissingPart   *uint64 `protobuf:"fixed64,11,opt,name=missing_part,json=missingPart,proto3,oneof" json:"missing_part,omitempty"`
+	ReadTimeUs    int64   `protobuf:"varint,12,opt,name=read_time_us,json=readTimeUs,proto3" json:"read_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +680,13 @@ func (x *Outcome) GetErrorMessage() string {
 func (x *Outcome) GetMissingPart() uint64 {
 	if x != nil && x.MissingPart != nil {
 		return *x.MissingPart
+	}
+	return 0
+}
+
+func (x *Outcome) GetReadTimeUs() int64 {
+	if x != nil {
+		return x.ReadTimeUs
 	}
 	return 0
 }
@@ -780,7 +796,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xa0\x03\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xb7\x03\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -798,7 +814,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\bpart_end\x18\v \x01(\rR\apartEnd\x12)\n" +
 	"\x10continuations_us\x18\f \x03(\x03R\x0fcontinuationsUs\x12D\n" +
 	"\vother_parts\x18\r \x03(\v2#.playhead.scheduler.v1.PartLocationR\n" +
-	"otherParts\"8\n" +
+	"otherParts\x12\x15\n" +
+	"\x06age_us\x18\x0e \x01(\x12R\x05ageUs\"8\n" +
 	"\fPartLocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +
@@ -837,7 +854,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x06claims\x18\x04 \x03(\v2\x1c.playhead.scheduler.v1.ClaimR\x06claims\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x05 \x01(\rR\tcoreCount\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xa4\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xc6\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x10\n" +
@@ -849,7 +866,9 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\a \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12&\n" +
-	"\fmissing_part\x18\v \x01(\x06H\x00R\vmissingPart\x88\x01\x01B\x0f\n" +
+	"\fmissing_part\x18\v \x01(\x06H\x00R\vmissingPart\x88\x01\x01\x12 \n" +
+	"\fread_time_us\x18\f \x01(\x03R\n" +
+	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\x92\x03\n" +

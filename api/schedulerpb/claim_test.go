@@ -31,6 +31,7 @@ var (
 		},
 		Outcomes: []claim.Outcome{{
 			ID: 1, Kind: claim.Failed, Key: sampleTitle.Key(segment.Track720p, 3), Tier: demand.Soon, MissingPart: new(claim.ID(7)),
+			ReadTime: time.Millisecond,
 			BusyTime: time.Second, IsCostSample: true,
 			Err: problem.Errorf(problem.WrongKey, "no identity matches"),
 		}},

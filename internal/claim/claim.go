@@ -36,6 +36,8 @@ type Claim struct {
 	Part  segment.Part
 	Tier  demand.Tier
 	Slack time.Duration
+	// Age is the time since the first segment entered a must window. It is negative before that.
+	Age time.Duration
 	// Cost is the estimated encode time of the first segment, or of the part.
 	Cost time.Duration
 	// Continuations has an element for each further segment.
@@ -157,8 +159,8 @@ type Outcome struct {
 	Kind OutcomeKind
 	Key  segment.Key
 	Tier demand.Tier
-	// BusyTime is the slot time spent on the segment.
-	BusyTime time.Duration
+	// BusyTime is the time for which the segment had a core, and ReadTime that for which it waited for input.
+	BusyTime, ReadTime time.Duration
 	// IsCostSample means that BusyTime is that of one complete single-threaded encode.
 	IsCostSample bool
 	// MissingPart is MissingPartError.ID if Err is one.

@@ -18,12 +18,14 @@ var errMissingSegments = errors.New("the encoder returned before its last segmen
 type job struct {
 	cancel     context.CancelFunc
 	suspension encoder.Suspension
+	timer      *stageTimer
 }
 
 // StartJob implements slots.Effects.
 func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	ctx, cancel := context.WithCancel(w.lifetime)
-	control := &job{cancel: cancel}
+	timer := startStageTimer(started, stageOpen)
+	control := &job{cancel: cancel, timer: timer}
 	w.jobs[started.ID] = control
 	if started.Track != segment.TrackManifest && started.Part.Start == 0 {
 		w.encodesStarted[started.Tier].Inc()
@@ -35,18 +37,30 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
-		IsDue: started.Slack < segment.Duration,
+		IsDue:    started.Slack < segment.Duration,
+		OnOpened: func() { w.update(func(time.Duration) { timer.advancePhase(stageEncode) }) },
+		OnBlocked: func(isBlocked bool) {
+			w.update(func(now time.Duration) {
+				timer.recordElapsed()
+				timer.isBlocked = isBlocked
+				w.manager.HandleBlocked(now, started.ID, isBlocked)
+			})
+		},
 		OnEncoded: func(_ uint32, encodedPart []byte) {
 			if encodedPart != nil {
 				w.parts.AddPart(started.ID, encodedPart)
 			}
 			w.update(func(now time.Duration) {
+				if encodedPart != nil {
+					w.reportStagesLocked(timer)
+				}
+				timer.advancePhase(stagePublish)
 				if w.manager.HandleEncoded(now, started.ID) {
 					w.encodesStarted[started.Tier].Inc()
 				}
 			})
 		},
-		OnPublished: func(index uint32, err error) { w.handlePublished(started, index, err) },
+		OnPublished: func(index uint32, err error) { w.handlePublished(timer, index, err) },
 	}
 	w.goroutines.Go(func() {
 		defer cancel()
@@ -63,14 +77,16 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 // StartJoin implements slots.Effects.
 func (w *worker) StartJoin(started claim.Join) {
 	w.joinsStarted.Inc()
+	timer := startStageTimer(started.Claim, stageTransfer)
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments,
-		OnEncoded:   func(uint32, []byte) {},
-		OnPublished: func(index uint32, err error) { w.handlePublished(started.Claim, index, err) },
+		OnEncoded:   func(uint32, []byte) { w.update(func(time.Duration) { timer.advancePhase(stagePublish) }) },
+		OnPublished: func(index uint32, err error) { w.handlePublished(timer, index, err) },
 	}
 	w.goroutines.Go(func() {
 		var err error
 		if task.PartsToJoin, err = w.parts.CollectParts(w.lifetime, started.Parts); err == nil {
+			timer.advancePhase(stageJoin)
 			err = w.executor.Execute(w.lifetime, task)
 		}
 		if err != nil {
@@ -79,9 +95,12 @@ func (w *worker) StartJoin(started claim.Join) {
 	})
 }
 
-func (w *worker) handlePublished(owner claim.Claim, index uint32, err error) {
-	w.logFailure(w.lifetime, owner, err)
-	w.update(func(now time.Duration) { w.manager.HandlePublished(now, owner.ID, index, err) })
+func (w *worker) handlePublished(owner *stageTimer, index uint32, err error) {
+	w.logFailure(w.lifetime, owner.Claim, err)
+	w.update(func(now time.Duration) {
+		w.manager.HandlePublished(now, owner.ID, index, err)
+		w.reportStagesLocked(owner)
+	})
 }
 
 // logFailure logs err, unless it is nil or the result of cancelling ctx.
@@ -94,7 +113,10 @@ func (w *worker) logFailure(ctx context.Context, failed claim.Claim, err error) 
 
 // SetJobSuspended implements slots.Effects.
 func (w *worker) SetJobSuspended(id claim.ID, isSuspended bool) {
-	w.jobs[id].suspension.SetSuspended(isSuspended)
+	changed := w.jobs[id]
+	changed.suspension.SetSuspended(isSuspended)
+	changed.timer.recordElapsed()
+	changed.timer.isSuspended = isSuspended
 }
 
 // CancelJob implements slots.Effects.

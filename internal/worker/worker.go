@@ -68,6 +68,7 @@ type worker struct {
 	startedAt                  time.Time
 	encodesStarted             [demand.TierCount]prometheus.Counter
 	partsStarted, joinsStarted prometheus.Counter
+	stageSeconds               *prometheus.HistogramVec
 	// lifetime ends after the drain. It bounds everything in goroutines.
 	lifetime   context.Context
 	goroutines sync.WaitGroup
@@ -123,6 +124,7 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		ShardCount: len(config.Schedulers), Settings: config.Settings,
 	}, created)
 	metrics := promauto.With(self.Metrics)
+	created.stageSeconds = newStageHistogram(metrics)
 	encodesStarted := metrics.NewCounterVec(
 		prometheus.CounterOpts{Name: "playhead_encodes_started_total", Help: "Segment encodes started."}, []string{"tier"})
 	for tier := range created.encodesStarted {

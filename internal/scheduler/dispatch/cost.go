@@ -45,6 +45,8 @@ type step struct {
 // factors for the rendition or track kind, the title and the worker. Those are learned from workers' reports.
 type costModel struct {
 	costs, sizes [profileCount]average.Moving
+	// readTimes holds the time for which a claim waits for input before its first segment ends.
+	readTimes [profileCount]average.Moving
 	// sustainedCosts has, by segment.TrackKind, one sample for each track whose unitCost has settled.
 	sustainedCosts [kindCount]average.Moving
 	// workerSamples keeps the mean of the workers' factors at 1.
@@ -121,7 +123,19 @@ func computeWork(owner *viewer, id segment.Track, planned step) float64 {
 
 // estimateCost returns the time that holder, which may be nil, needs for a step that owner demands.
 func (m *costModel) estimateCost(owner *viewer, estimated *track, planned step, holder *worker) time.Duration {
-	return m.scaleWork(computeWork(owner, estimated.id, planned), estimated, holder)
+	return m.scaleWork(computeWork(owner, estimated.id, planned), estimated, holder) + m.getReadTime(estimated.id, planned.isContinuation)
+}
+
+// estimateStepCost is estimateCost for the current step of held.
+func (m *costModel) estimateStepCost(held *lease, holder *worker) time.Duration {
+	return m.scaleWork(held.work, held.track, holder) + m.getReadTime(held.Track, held.nextIndex > held.Segments.Start)
+}
+
+func (m *costModel) getReadTime(id segment.Track, isContinuation bool) time.Duration {
+	if isContinuation {
+		return 0
+	}
+	return time.Duration(m.readTimes[findProfile(id)].Mean)
 }
 
 // estimateContinuation is estimateCost for a whole segment that follows another in its claim.
@@ -138,7 +152,12 @@ func (m *costModel) scaleWork(work float64, estimated *track, holder *worker) ti
 func (m *costModel) getUnitCost() float64 { return m.costs[segment.KindVideo].Mean }
 
 // recordCost learns from the step that held has finished.
-func (m *costModel) recordCost(held *lease, cost time.Duration) {
+func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
+	if held.nextIndex == held.Segments.Start {
+		m.readTimes[findProfile(held.Track)].AddSample(float64(readTime), profileSpan)
+	} else {
+		cost += readTime
+	}
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
 	average.AddSample(sample, profileSpan)
 	if held.Part.IsWhole() {

@@ -61,7 +61,7 @@ func (t *leaseTable) isOverdue(held *lease) bool {
 	if pending == nil || pending.viewerCount == 0 {
 		return false
 	}
-	elapsed, cost := t.now-held.progressedAt, t.costs.scaleWork(held.work, held.track, held.holder)
+	elapsed, cost := t.now-held.progressedAt, t.costs.estimateStepCost(held, held.holder)
 	switch {
 	case index < held.nextIndex:
 		return elapsed > overdueMargin
@@ -99,7 +99,7 @@ func (t *leaseTable) hedgeLease(held *lease) {
 	// A hedge is never more urgent than a new must segment, so it displaces no must work.
 	hedge := t.planner.planClaim(target, first, -t.costs.estimateCost(first.viewer, held.track, step{index: index}, nil))
 	if !held.Part.IsWhole() {
-		hedge.Part, hedge.Cost = held.Part, t.costs.scaleWork(held.work, held.track, target)
+		hedge.Part, hedge.Cost = held.Part, t.costs.estimateStepCost(held, target)
 	}
 	if pushed := t.pushClaim(target, first, hedge); pushed != nil {
 		pushed.isHedge = true

@@ -49,7 +49,7 @@ func (t *leaseTable) estimateRemainingCost(held *lease, index uint32) time.Durat
 	for next := held.nextIndex + 1; next <= index; next++ {
 		work += computeWork(held.owner, held.Track, step{index: next, isContinuation: true})
 	}
-	return max(t.costs.scaleWork(held.work, held.track, held.holder)-elapsed, elapsed/8) +
+	return max(t.costs.estimateStepCost(held, held.holder)-elapsed, elapsed/8) +
 		t.costs.scaleWork(work, held.track, held.holder)
 }
 
@@ -176,7 +176,7 @@ func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 		if !held.track.hasCostSample() {
 			t.titles.scheduleRescan(held.track.title, t.now)
 		}
-		t.costs.recordCost(held, outcome.BusyTime)
+		t.costs.recordCost(held, outcome.BusyTime, outcome.ReadTime)
 	}
 	if !held.Part.IsWhole() {
 		t.recordPart(held)

@@ -21,7 +21,7 @@ type claimPlanner struct {
 func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Duration) claim.Claim {
 	planned := claim.Claim{
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
-		Slack: slack, IsBlocking: first.isBlocking() && !first.viewer.session.isBulk(),
+		Slack: slack, Age: p.now - first.entersAt, IsBlocking: first.isBlocking() && !first.viewer.session.isBulk(),
 	}
 	planned.Part, _ = p.choosePart(first, holder)
 	planned.Cost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)

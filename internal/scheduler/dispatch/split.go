@@ -113,7 +113,7 @@ func (t *leaseTable) recordPart(held *lease) {
 // sendJoin has joiner join and publish the first segment of granted. The lease is that of an encoded segment.
 func (t *leaseTable) sendJoin(joiner *worker, joined *track, owner *viewer, granted claim.Claim) *lease {
 	granted.ID, granted.Part, granted.Segments.End = t.allocateClaimID(), segment.Part{}, granted.Segments.Start+1
-	granted.OtherParts = nil
+	granted.OtherParts, granted.Age = nil, 0
 	parts := joined.pending[granted.Segments.Start].split.encoded
 	slices.SortFunc(parts, func(left, right *lease) int { return cmp.Compare(left.Part.Start, right.Part.Start) })
 	assignment := t.pool.editAssignment(joiner)

@@ -59,7 +59,9 @@ func (e *Executor) loadManifestAt(ctx context.Context, key segment.Key, isSealed
 // newPageLoader returns encoder.Job.LoadIndexPage for a manifest of the task's title.
 func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(context.Context, uint32) ([]byte, error) {
 	return func(ctx context.Context, page uint32) ([]byte, error) {
-		return e.loadIndexPage(ctx, manifest.GetIndexPageKey(task.Title.TitleVersion, page), task.file.IsEncrypted())
+		return monitorRead(task.monitor, func() ([]byte, error) {
+			return e.loadIndexPage(ctx, manifest.GetIndexPageKey(task.Title.TitleVersion, page), task.file.IsEncrypted())
+		})
 	}
 }
 

@@ -67,6 +67,10 @@ type Task struct {
 	Suspension *encoder.Suspension
 	// IsDue means that the first segment is about to enter a must window, so its publish ranks with those of must work.
 	IsDue bool
+	// OnOpened, if set, is called when the source is open and its manifest loaded.
+	OnOpened func()
+	// OnBlocked, if set, is called when the task starts and stops waiting for the source or the store.
+	OnBlocked func(isBlocked bool)
 	// OnEncoded is called, before Execute returns, when a segment's encode ends.
 	// encodedPart is the result of a task for a part, and otherwise nil.
 	OnEncoded func(index uint32, encodedPart []byte)
@@ -75,8 +79,15 @@ type Task struct {
 	// ready, whichever worker's version won.
 	OnPublished func(index uint32, err error)
 
-	// file is set by Execute.
-	file *provenance.File
+	// file and monitor are set by Execute.
+	file    *provenance.File
+	monitor *inputMonitor
+}
+
+func (t Task) reportOpened() {
+	if t.OnOpened != nil {
+		t.OnOpened()
+	}
 }
 
 // Executor runs tasks concurrently.
@@ -130,7 +141,10 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	if err != nil {
 		return problem.Errorf(problem.TitleNotFound, "%w", err)
 	}
-	file, err := e.config.Catalog.Open(ctx, name, title.GetSourceRevision())
+	task.monitor = newInputMonitor(task.OnBlocked)
+	file, err := monitorRead(task.monitor, func() (source.File, error) {
+		return e.config.Catalog.Open(ctx, name, title.GetSourceRevision())
+	})
 	if err != nil {
 		return err
 	}
@@ -143,8 +157,9 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 }
 
 func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encoder.Job, error) {
-	isSealed := task.file.IsEncrypted()
-	manifest, err := e.loadManifest(ctx, task.Title.TitleVersion, name, isSealed)
+	manifest, err := monitorRead(task.monitor, func() (*segment.Manifest, error) {
+		return e.loadManifest(ctx, task.Title.TitleVersion, name, task.file.IsEncrypted())
+	})
 	if err != nil {
 		return encoder.Job{}, fmt.Errorf("load the manifest of title %s: %w", task.Title.ID, err)
 	}
@@ -152,7 +167,7 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 		return encoder.Job{}, fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
 	}
 	return encoder.Job{
-		Title: task.Title, Manifest: manifest, File: task.file, Track: task.Track, Segments: task.Segments, Part: task.Part,
+		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
 		LoadIndexPage: e.newPageLoader(task, manifest),
 	}, nil
@@ -163,6 +178,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 	if err != nil {
 		return err
 	}
+	task.reportOpened()
 	publish := func(index uint32, data []byte) error {
 		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
 			return e.publishObject(ctx, task, task.Track, index, data)
@@ -196,6 +212,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
 			index, segment.ProbeRevision)
 	}
+	task.reportOpened()
 	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
 	go func() { _, _ = waitForEndChunks() }()
 	probe, probeErr := examineSource(ctx, task, name)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -137,4 +138,19 @@ func TestDigestRecordOfOtherBytesSupersedesTheVersion(t *testing.T) {
 	for _, rebuilt := range [][]byte{nil, []byte("other")} {
 		require.ErrorIs(t, executor.checkDigestRecord(t.Context(), key, rebuilt), segment.ErrSuperseded)
 	}
+}
+
+func TestOnlySlowReadsBlockATask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var states []bool
+		monitor := newInputMonitor(func(isBlocked bool) { states = append(states, isBlocked) })
+		for _, duration := range []time.Duration{minBlockedTime / 2, time.Second, minBlockedTime / 2} {
+			_, _ = monitorRead(monitor, func() (int, error) {
+				time.Sleep(duration)
+				return 0, nil
+			})
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, []bool{true, false}, states)
+	})
 }

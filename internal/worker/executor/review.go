@@ -86,7 +86,7 @@ func (e *Executor) reviewStoredSegments(
 					return err
 				}
 				return reviewer.ReviewSegment(ctx, encoder.Job{
-					Title: task.Title, Manifest: probe.Manifest, File: task.file, LoadIndexPage: probe.LoadIndexPage,
+					Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
 					Track: track, Segments: segment.Range{Start: index, End: index + 1}, Threads: 1,
 				}, object.Data)
 			})

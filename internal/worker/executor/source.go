@@ -38,11 +38,11 @@ func (e *Executor) probeWithOrigin(
 ) (encoder.Probe, error) {
 	inspector, isInspector := e.config.Catalog.(source.Inspector)
 	if !isInspector {
-		return probeFile(task.file)
+		return probeFile(task.getEncoderFile())
 	}
 	getSidecarRevision := sync.OnceValues(func() (string, error) { return inspector.GetSidecarRevision(ctx, name) })
 	// The sidecars are read after their revision, so that a change between the two is detected later.
-	file := probedFile{task.file, sync.OnceValues(func() ([]source.Sidecar, error) {
+	file := probedFile{task.getEncoderFile(), sync.OnceValues(func() ([]source.Sidecar, error) {
 		if _, err := getSidecarRevision(); err != nil {
 			return nil, err
 		}

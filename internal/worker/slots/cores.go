@@ -18,9 +18,7 @@ const (
 
 // applyJobStates starts, suspends and resumes jobs to match the slot assignment.
 func (m *Manager) applyJobStates() {
-	for _, held := range m.waiting {
-		m.setSuspended(held, true)
-	}
+	m.shareBlockedCores()
 	var exclusiveJobs []*job
 	for _, held := range m.running {
 		if held.isBlockingNow() {
@@ -32,6 +30,25 @@ func (m *Manager) applyJobStates() {
 	}
 	for _, held := range m.running {
 		m.setSuspended(held, slices.ContainsFunc(exclusiveJobs, held.yieldsCoreTo))
+	}
+}
+
+// shareBlockedCores suspends the waiting jobs, except for one for each running job that waits for input.
+func (m *Manager) shareBlockedCores() {
+	idleCount := 0
+	for _, held := range m.running {
+		if held.isBlocked {
+			idleCount++
+		}
+	}
+	if idleCount > 0 {
+		slices.SortStableFunc(m.waiting, compareSlack)
+	}
+	for _, held := range m.waiting {
+		hasCore := idleCount > 0 && !held.isBlocked
+		if m.setSuspended(held, !hasCore); hasCore {
+			idleCount--
+		}
 	}
 }
 

@@ -23,14 +23,16 @@ type job struct {
 	link        *link
 	receivedAt  time.Duration
 	isRequested bool
-	// nextIndex is the segment being encoded, and busyTime the slot time spent on it.
-	nextIndex uint32
-	busyTime  time.Duration
+	// nextIndex is the segment being encoded, to which busyTime and readTime refer as in claim.Outcome.
+	nextIndex          uint32
+	busyTime, readTime time.Duration
 	// threadCount is zero until the job starts.
 	threadCount int
 	// startedEnd is Segments.End as it was passed to Effects.StartJob.
 	startedEnd  uint32
 	isSuspended bool
+	// isBlocked means that the job waits for input, which continues while it is suspended.
+	isBlocked bool
 }
 
 func (j *job) isStarted() bool { return j.threadCount > 0 }
@@ -39,21 +41,34 @@ func (j *job) isShort() bool { return j.Cost <= shortCost && j.busyTime <= short
 
 // getRemainingCost estimates the time left for the current segment. Past the
 // estimated cost, it grows with the overrun.
-func (j *job) getRemainingCost() time.Duration { return max(j.Cost-j.busyTime, j.busyTime/8) }
+func (j *job) getRemainingCost() time.Duration { return max(j.Cost-j.busyTime-j.readTime, j.busyTime/8) }
+
+func (j *job) chargeTime(elapsed time.Duration) {
+	// A longer gap between ticks means that the process was paused.
+	active := min(elapsed, 10*claim.TickInterval)
+	switch {
+	case j.isSuspended:
+		j.Slack -= elapsed
+	case j.isBlocked:
+		j.readTime += active
+	default:
+		j.busyTime += active
+	}
+}
 
 // startContinuation moves the slack and the cost from the segment just encoded to that at nextIndex.
 func (j *job) startContinuation() {
 	next := j.GetContinuation(j.nextIndex)
 	if j.Slack < claim.MaxForegroundSlack {
-		j.Slack += j.Cost - j.busyTime + next.Interval - next.Cost
+		j.Slack += j.Cost - j.busyTime - j.readTime + next.Interval - next.Cost
 	}
-	j.Cost, j.busyTime = next.Cost, 0
+	j.Cost, j.busyTime, j.readTime = next.Cost, 0, 0
 }
 
 func (j *job) getKey(index uint32) segment.Key { return j.Title.Key(j.Track, index) }
 
 func (j *job) buildOutcome(kind claim.OutcomeKind) claim.Outcome {
-	return claim.Outcome{ID: j.ID, Kind: kind, Key: j.getKey(j.nextIndex), Tier: j.Tier, BusyTime: j.busyTime}
+	return claim.Outcome{ID: j.ID, Kind: kind, Key: j.getKey(j.nextIndex), Tier: j.Tier, BusyTime: j.busyTime, ReadTime: j.readTime}
 }
 
 func compareSlack(left, right *job) int { return cmp.Compare(left.Slack, right.Slack) }

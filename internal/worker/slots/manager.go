@@ -158,6 +158,15 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 	m.reconcile()
 }
 
+// HandleBlocked records that a job has started or stopped waiting for input.
+func (m *Manager) HandleBlocked(now time.Duration, id claim.ID, isBlocked bool) {
+	m.advanceTime(now)
+	if held := m.findJob(id); held != nil {
+		held.isBlocked = isBlocked
+		m.reconcile()
+	}
+}
+
 // HandleEncoded records that a job has encoded its current segment, or its part. The
 // last segment frees the slot. It reports whether the job continues with another segment.
 func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment bool) {
@@ -234,7 +243,7 @@ func (m *Manager) Tick(now time.Duration) {
 		shardLink.tick(m.hasClaimsOf(shardLink))
 	}
 	for _, held := range slices.Backward(m.running) {
-		if held.busyTime > encodeTimeout {
+		if held.busyTime+held.readTime > encodeTimeout {
 			m.failJob(held, problem.Errorf(problem.Internal, "encode of segment %d exceeded %s", held.nextIndex, encodeTimeout))
 		}
 	}
@@ -274,16 +283,10 @@ func (m *Manager) IsRegistered() bool {
 func (m *Manager) advanceTime(now time.Duration) {
 	elapsed := now - m.now
 	m.now = now
-	for _, held := range m.running {
-		if held.isSuspended {
-			held.Slack -= elapsed
-		} else {
-			// A longer gap between ticks means that the process was paused.
-			held.busyTime += min(elapsed, 10*claim.TickInterval)
+	for _, jobs := range [...][]*job{m.running, m.waiting} {
+		for _, held := range jobs {
+			held.chargeTime(elapsed)
 		}
-	}
-	for _, held := range m.waiting {
-		held.Slack -= elapsed
 	}
 }
 

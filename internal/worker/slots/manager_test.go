@@ -217,3 +217,21 @@ func TestAWorkerThatCannotPublishOffersNoSlots(t *testing.T) {
 	h.answerReports(0, claim.IdleSlack)
 	require.Equal(t, claim.Slots{claim.IdleSlack}, h.lastReports[0].Slots)
 }
+
+func TestAJobThatWaitsForInputYieldsItsCore(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	h.pushClaims(0, newClaim(1, time.Minute, 1))
+	part := newClaim(2, -time.Second, 1)
+	part.Part.End = 1
+	h.pushClaims(1, part)
+	h.log = nil
+	h.HandleBlocked(h.now, 2, true)
+	h.requireLog("resume 1")
+	h.advanceTime(100 * time.Millisecond)
+	h.HandleBlocked(h.now, 2, false)
+	h.requireLog("suspend 1")
+	h.advanceTime(50 * time.Millisecond)
+	h.HandleEncoded(h.now, 2)
+	outcome := h.lastReports[1].Outcomes[0]
+	require.Equal(t, []time.Duration{100 * time.Millisecond, 50 * time.Millisecond}, []time.Duration{outcome.ReadTime, outcome.BusyTime})
+}
