@@ -76,7 +76,7 @@ func newWorkerCommand() *cobra.Command {
 	options.addFlags(flags)
 	defaultCacheBytes := max(memory.ReadLimit().FitSize(archive.DefaultCacheBytes, sourceCacheLimitDivisor), archive.MinCacheBytes)
 	flags.IntVar(&options.slots, "slots", computeDefaultSlots(), "number of concurrent encodes")
-	flags.IntVar(&options.cores, "encode-threads", runtime.GOMAXPROCS(0), "most threads that one urgent encode may use")
+	flags.IntVar(&options.cores, "encode-threads", countCores(), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
 	flags.StringVar(&options.listen, "listen", "",
 		"address for gateways and other workers (default: a free port, on loopback if the schedulers are)")
@@ -99,7 +99,7 @@ func newWorkerCommand() *cobra.Command {
 
 // computeDefaultSlots returns the number of encodes that the cores and the memory limit allow.
 func computeDefaultSlots() int {
-	return max(int(memory.ReadLimit().FitSize(int64(runtime.GOMAXPROCS(0)), bytesPerSlot)), 1)
+	return max(int(memory.ReadLimit().FitSize(int64(countCores()), bytesPerSlot)), 1)
 }
 
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
@@ -129,8 +129,8 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	defer segmentEncoder.Close()
 	config := executor.Config{
 		Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store, StoresOnlyDigests: o.storesOnlyDigests,
-		ReplacementThreads: o.cores,
-		TrustsOlderCopies:  o.trustsSourceCopies,
+		ReplacementThreads: o.cores, MemoryLimit: memory.ReadLimit(),
+		TrustsOlderCopies: o.trustsSourceCopies,
 	}
 	if o.segmentKeys != nil {
 		config.Sealer = o.segmentKeys

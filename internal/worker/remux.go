@@ -18,11 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// maxConcurrentRemuxes bounds memory. It covers the latency of S3 at 300 remuxes a second.
-	maxConcurrentRemuxes = 48
-	replacementTimeout   = 2 * time.Minute
-)
+const replacementTimeout = 2 * time.Minute
 
 var errRequestEnded = errors.New("the request ended while its encode was queued")
 
@@ -38,7 +34,7 @@ type remuxServer struct {
 	lifetime               context.Context
 	node                   *node.Node
 	remuxer                Remuxer
-	slots, probeSlot       *semaphore.Weighted
+	probeSlot              *semaphore.Weighted
 	replacementSlot        *semaphore.Weighted
 	replacements           singleflight.Group
 	remuxCount, remuxBytes prometheus.Counter
@@ -47,7 +43,7 @@ type remuxServer struct {
 func newRemuxServer(ctx context.Context, self *node.Node, remuxer Remuxer) *remuxServer {
 	metrics := promauto.With(self.Metrics)
 	return &remuxServer{
-		node: self, remuxer: remuxer, slots: semaphore.NewWeighted(maxConcurrentRemuxes), probeSlot: semaphore.NewWeighted(1),
+		node: self, remuxer: remuxer, probeSlot: semaphore.NewWeighted(1),
 		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
 		remuxCount: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
@@ -56,7 +52,7 @@ func newRemuxServer(ctx context.Context, self *node.Node, remuxer Remuxer) *remu
 
 // Remux implements workerpb.RemuxServiceServer.
 func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
-	buildSegment := s.copySegment
+	buildSegment := s.remuxer.Remux
 	if request.GetShouldEncode() {
 		buildSegment = s.encodeReplacement
 	}
@@ -74,14 +70,6 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 	s.remuxCount.Inc()
 	s.remuxBytes.Add(float64(len(response.GetData())))
 	return response, nil
-}
-
-func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
-	if err := s.slots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.slots.Release(1)
-	return s.remuxer.Remux(ctx, request)
 }
 
 // encodeReplacement runs one encode at a time, shared by all requests for its segment. An encode that

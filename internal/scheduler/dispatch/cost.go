@@ -123,7 +123,8 @@ func computeWork(owner *viewer, id segment.Track, planned step) float64 {
 
 // estimateCost returns the time that holder, which may be nil, needs for a step that owner demands.
 func (m *costModel) estimateCost(owner *viewer, estimated *track, planned step, holder *worker) time.Duration {
-	return m.scaleWork(computeWork(owner, estimated.id, planned), estimated, holder) + m.getReadTime(estimated.id, planned.isContinuation)
+	work := computeWork(owner, estimated.id, planned)
+	return m.scaleWork(work, estimated, holder) + m.getReadTime(estimated.id, planned.isContinuation)
 }
 
 // estimateStepCost is estimateCost for the current step of held.

@@ -34,7 +34,9 @@ func maskLeases(leases []*lease) (units uint64) {
 
 // maskEncodedUnits also discards the parts of silent and disconnected workers.
 func (s *split) maskEncodedUnits() uint64 {
-	s.encoded = slices.DeleteFunc(s.encoded, func(part *lease) bool { return part.holder.isSilent() || part.holder.node.Owner == nil })
+	s.encoded = slices.DeleteFunc(s.encoded, func(part *lease) bool {
+		return part.holder.isSilent() || part.holder.node.Owner == nil
+	})
 	return maskLeases(s.encoded)
 }
 

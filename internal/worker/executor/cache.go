@@ -7,25 +7,25 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-const (
-	maxCachedManifests  = 1024
-	indexPageCacheBytes = 32 << 20
-	sharedReadTimeout   = 3 * time.Second
-)
+const sharedReadTimeout = 3 * time.Second
 
-func newManifestCache() *otter.Cache[segment.Key, *segment.Manifest] {
-	return otter.Must(&otter.Options[segment.Key, *segment.Manifest]{MaximumSize: maxCachedManifests})
+func newManifestCache(limit memory.Limit) *otter.Cache[segment.Key, *segment.Manifest] {
+	return otter.Must(&otter.Options[segment.Key, *segment.Manifest]{
+		MaximumWeight: uint64(scaleBudget(manifestCacheBytes, limit)),
+		Weigher:       func(_ segment.Key, manifest *segment.Manifest) uint32 { return uint32(estimateManifestBytes(manifest)) },
+	})
 }
 
-func newIndexPageCache() *otter.Cache[segment.Key, []byte] {
+func newIndexPageCache(limit memory.Limit) *otter.Cache[segment.Key, []byte] {
 	return otter.Must(&otter.Options[segment.Key, []byte]{
-		MaximumWeight: indexPageCacheBytes,
+		MaximumWeight: uint64(scaleBudget(indexPageCacheBytes, limit)),
 		Weigher:       func(_ segment.Key, page []byte) uint32 { return uint32(segment.KeySize + len(page)) },
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
@@ -23,12 +24,7 @@ import (
 )
 
 const (
-	// publishQueueBytes bounds the finished segments held in memory. When the
-	// queue is full, encodes wait, which limits claims to the store's throughput.
-	publishQueueBytes = 64 << 20
-	// minPublishWeight bounds the queue to 256 small segments.
-	minPublishWeight = publishQueueBytes / 256
-	publishTimeout   = time.Minute
+	publishTimeout = time.Minute
 	// pagePublishLimit is the number of index pages of one probe published at a time.
 	pagePublishLimit = 128
 )
@@ -50,6 +46,8 @@ type Config struct {
 	ReplacementThreads int
 	// TrustsOlderCopies is that of provenance.Config.
 	TrustsOlderCopies bool
+	// MemoryLimit sizes the caches and queues. Zero is no limit.
+	MemoryLimit memory.Limit
 }
 
 // Task is one claim: a run of segments, or a probe if Track is segment.TrackManifest.
@@ -97,6 +95,7 @@ type Executor struct {
 	manifests  *otter.Cache[segment.Key, *segment.Manifest]
 	indexPages *otter.Cache[segment.Key, []byte]
 
+	remuxBudget     *semaphore.Weighted
 	publishQueue    *semaphore.Weighted
 	publishes       sync.WaitGroup
 	publishContext  context.Context
@@ -107,8 +106,10 @@ type Executor struct {
 func New(config Config) *Executor {
 	publishContext, cancel := context.WithCancel(context.Background())
 	return &Executor{
-		config: config, manifests: newManifestCache(), indexPages: newIndexPageCache(),
-		publishQueue: semaphore.NewWeighted(publishQueueBytes), publishContext: publishContext, cancelPublishes: cancel,
+		config: config, manifests: newManifestCache(config.MemoryLimit), indexPages: newIndexPageCache(config.MemoryLimit),
+		remuxBudget:    semaphore.NewWeighted(scaleBudget(remuxBytes, config.MemoryLimit)),
+		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
+		publishContext: publishContext, cancelPublishes: cancel,
 		guard: provenance.NewGuard(provenance.Config{
 			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
 		}),
@@ -253,7 +254,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 func (e *Executor) enqueuePublish(
 	ctx context.Context, task Task, index uint32, size int, publish func(context.Context) error,
 ) error {
-	weight := int64(min(max(size, minPublishWeight), publishQueueBytes))
+	weight := min(max(int64(size), minTaskBytes), scaleBudget(publishQueueBytes, e.config.MemoryLimit))
 	// TryAcquire succeeds even if ctx is done, so a finished encode is not discarded.
 	if !e.publishQueue.TryAcquire(weight) {
 		if err := e.publishQueue.Acquire(ctx, weight); err != nil {

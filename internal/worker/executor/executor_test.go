@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/problem"
@@ -73,7 +75,7 @@ func newTestTask(track segment.Track, segmentCount uint32) (Task, *atomic.Int32,
 }
 
 func TestQueueIsBoundedAndSurvivesCancellation(t *testing.T) {
-	const queueLength = publishQueueBytes / minPublishWeight
+	const queueLength = publishQueueBytes / minTaskBytes
 	executor, store := newTestExecutor(t)
 	task, encodedCount, published := newTestTask(segment.Track720p, 2*queueLength)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -153,4 +155,36 @@ func TestOnlySlowReadsBlockATask(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, []bool{true, false}, states)
 	})
+}
+
+func TestRemuxesAreBoundedByTheMemoryLimit(t *testing.T) {
+	store := &blockingStore{unblocked: make(chan struct{})}
+	remuxer := &countingRemuxer{}
+	executor := New(Config{
+		Catalog: fake.Catalog{HasOriginals: true}, Profile: testProfile, Store: store, Encoder: remuxer, MemoryLimit: 64 << 20,
+	})
+	defer executor.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	var calls sync.WaitGroup
+	for index := range uint32(20) {
+		request := &workerpb.RemuxRequest{
+			Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal), Index: index, ShouldPublish: true,
+		}
+		calls.Go(func() { _, _ = executor.Remux(ctx, request) })
+	}
+	calls.Wait()
+	require.Positive(t, remuxer.byteCount.Load())
+	require.LessOrEqual(t, 3*remuxer.byteCount.Load(), int64(8<<20))
+}
+
+type countingRemuxer struct {
+	fake.Encoder
+	byteCount atomic.Int64
+}
+
+func (r *countingRemuxer) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
+	data, err := r.Encoder.Remux(ctx, job)
+	r.byteCount.Add(int64(len(data)))
+	return data, err
 }

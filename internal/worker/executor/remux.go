@@ -32,15 +32,12 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		if err != nil {
 			return err
 		}
-		if request.GetShouldEncode() {
-			job.Threads = max(e.config.ReplacementThreads, 1)
-			err = e.config.Encoder.Encode(ctx, job, func(_ uint32, data []byte) error {
-				response.Data = data
-				return nil
-			})
-		} else {
-			response.Data, err = e.config.Encoder.Remux(ctx, job)
+		weight := e.computeRemuxWeight(job, request.GetShouldEncode())
+		if err := e.remuxBudget.Acquire(ctx, weight); err != nil {
+			return err
 		}
+		defer e.remuxBudget.Release(weight)
+		response.Data, err = e.buildCopiedSegment(ctx, job, request.GetShouldEncode())
 		if !request.GetShouldPublish() && job.Manifest.ReviewIndex > 0 && (err == nil || errors.Is(err, encoder.ErrNeedsEncode)) {
 			err = cmp.Or(e.checkDigestRecord(ctx, task.Title.Key(task.Track, index), response.GetData()), err)
 		}
@@ -60,6 +57,18 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		}
 		return err
 	})
+}
+
+func (e *Executor) buildCopiedSegment(ctx context.Context, job encoder.Job, shouldEncode bool) (built []byte, err error) {
+	if !shouldEncode {
+		return e.config.Encoder.Remux(ctx, job)
+	}
+	job.Threads = max(e.config.ReplacementThreads, 1)
+	err = e.config.Encoder.Encode(ctx, job, func(_ uint32, data []byte) error {
+		built = data
+		return nil
+	})
+	return built, err
 }
 
 // Probe makes the manifest of title ready without a claim.

@@ -77,7 +77,7 @@ func (e *Exchange) GetPart(ctx context.Context, request *workerpb.PartRequest) (
 	return &workerpb.PartResponse{Data: data}, err
 }
 
-// PrefetchParts requests parts that may still be encoding. Their connections are then open, and each is sent when its encode ends.
+// PrefetchParts requests parts that may still be encoding. Each is sent when its encode ends.
 func (e *Exchange) PrefetchParts(locations []claim.PartLocation) { e.requestParts(locations) }
 
 // CollectParts returns encoded parts in the order of locations, or a *claim.MissingPartError.
@@ -87,7 +87,8 @@ func (e *Exchange) CollectParts(ctx context.Context, locations []claim.PartLocat
 	parts = make([][]byte, len(locations))
 	for index, part := range e.requestParts(locations) {
 		if parts[index], err = part.waitForResult(ctx); err != nil {
-			return nil, fmt.Errorf("%w at worker address %q: %w", &claim.MissingPartError{ID: locations[index].ID}, locations[index].Address, err)
+			missing := &claim.MissingPartError{ID: locations[index].ID}
+			return nil, fmt.Errorf("%w at worker address %q: %w", missing, locations[index].Address, err)
 		}
 	}
 	return parts, nil

@@ -27,7 +27,9 @@ func startExchange(t *testing.T) (exchange *parts.Exchange, address string, stop
 func TestAPrefetchedPartOutlivesItsHolder(t *testing.T) {
 	holder, holderAddress, stopHolder := startExchange(t)
 	joiner, joinerAddress, _ := startExchange(t)
-	locations := []claim.PartLocation{{ID: 1, Address: holderAddress}, {ID: 2, Address: joinerAddress}, {ID: 3, Address: holderAddress}}
+	locations := []claim.PartLocation{
+		{ID: 1, Address: holderAddress}, {ID: 2, Address: joinerAddress}, {ID: 3, Address: holderAddress},
+	}
 	joiner.PrefetchParts(locations[:1])
 	holder.AddPart(1, []byte("first"))
 	joiner.AddPart(2, []byte("second"))

@@ -90,5 +90,5 @@ func (m *Manager) computeThreadCount(started *job) int {
 	if started.IsBlocking {
 		return max(m.config.CoreCount-startedCount, 1)
 	}
-	return max(m.config.CoreCount/mustCount, 1)
+	return max(m.config.CoreCount/max(mustCount, 1), 1)
 }

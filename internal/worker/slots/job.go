@@ -41,7 +41,9 @@ func (j *job) isShort() bool { return j.Cost <= shortCost && j.busyTime <= short
 
 // getRemainingCost estimates the time left for the current segment. Past the
 // estimated cost, it grows with the overrun.
-func (j *job) getRemainingCost() time.Duration { return max(j.Cost-j.busyTime-j.readTime, j.busyTime/8) }
+func (j *job) getRemainingCost() time.Duration {
+	return max(j.Cost-j.busyTime-j.readTime, j.busyTime/8)
+}
 
 func (j *job) chargeTime(elapsed time.Duration) {
 	// A longer gap between ticks means that the process was paused.

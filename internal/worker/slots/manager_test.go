@@ -233,5 +233,17 @@ func TestAJobThatWaitsForInputYieldsItsCore(t *testing.T) {
 	h.advanceTime(50 * time.Millisecond)
 	h.HandleEncoded(h.now, 2)
 	outcome := h.lastReports[1].Outcomes[0]
-	require.Equal(t, []time.Duration{100 * time.Millisecond, 50 * time.Millisecond}, []time.Duration{outcome.ReadTime, outcome.BusyTime})
+	require.Equal(t, 100*time.Millisecond, outcome.ReadTime)
+	require.Equal(t, 50*time.Millisecond, outcome.BusyTime)
+}
+
+func TestAQueuedMustJobStartsOnTheCoreOfABlockedJob(t *testing.T) {
+	h := newHarness(t, 1, 4)
+	short := newClaim(1, -time.Second, 1)
+	short.Track, short.Cost = segment.TrackManifest, 50*time.Millisecond
+	h.pushClaims(0, short)
+	h.ApplyAssignment(h.now, 0, claim.Assignment{IsAnswer: true, Claims: []claim.Claim{newClaim(2, -time.Second, 1)}})
+	h.log = nil
+	h.HandleBlocked(h.now, 1, true)
+	h.requireLog("start 2 x4")
 }

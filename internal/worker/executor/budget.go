@@ -1,0 +1,50 @@
+package executor
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/memory"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// These are the sizes under a memory limit of at least fullBudgetLimit. Below it they shrink in proportion.
+const (
+	fullBudgetLimit     = 2 << 30
+	manifestCacheBytes  = 32 << 20
+	indexPageCacheBytes = 32 << 20
+	// publishQueueBytes bounds the finished segments held in memory. When the
+	// queue is full, encodes wait, which limits claims to the store's throughput.
+	publishQueueBytes = 64 << 20
+	// remuxBytes bounds the remuxes in progress.
+	remuxBytes = 256 << 20
+)
+
+// minTaskBytes is the least that a queued publish or a remux counts for.
+const minTaskBytes = publishQueueBytes / 256
+
+func scaleBudget(size int64, limit memory.Limit) int64 {
+	return cmp.Or(limit, math.MaxInt64).FitSize(size, fullBudgetLimit/size)
+}
+
+// computeRemuxWeight counts the segment three times: plain, sealed and as shards.
+func (e *Executor) computeRemuxWeight(job encoder.Job, isReplacement bool) int64 {
+	if isReplacement {
+		return 0 // Replacements run one at a time, and no copy may wait for one.
+	}
+	track := job.Manifest.FindTrack(job.Track)
+	timeline := job.Manifest.GetTimeline(track)
+	duration := timeline.GetStart(job.Segments.End) - timeline.GetStart(job.Segments.Start)
+	size := int64(3 * duration.Seconds() * float64(track.PeakBitsPerSecond) / 8)
+	return min(max(size, minTaskBytes), scaleBudget(remuxBytes, e.config.MemoryLimit))
+}
+
+func estimateManifestBytes(manifest *segment.Manifest) int {
+	const fixedBytes, bytesPerStartTime = 8 << 10, 8
+	size := fixedBytes + len(manifest.EncoderData) + len(manifest.SourceCosts)
+	for _, track := range manifest.Original.Tracks {
+		size += bytesPerStartTime * len(track.Starts)
+	}
+	return size
+}
