@@ -1,5 +1,7 @@
 version: "2"
 run:
+  build-tags:
+    - libav
   allow-parallel-runners: true
 linters:
   default: standard
@@ -32,6 +34,10 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      # The pointer checks that cgo generates compare 0 with 0.
+      - path: /libav/
+        text: dupSubExpr
     paths:
       - node_modules
 formatters:

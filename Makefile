@@ -19,13 +19,16 @@ HLS_MODULE := web/assets/vendor/hls.js
 # Debian installs nginx in /usr/sbin, which only root has in its PATH.
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 
-.PHONY: build install demo demo-build demo-programs precompile test lint dist
+.PHONY: build encoder install demo demo-build demo-programs precompile test lint dist
 
-build: $(HLS_MODULE)
+build: $(HLS_MODULE) encoder
 	$(GO_BUILD) -o bin/ ./cmd/...
 
+encoder:
+	scripts/build-encoder.sh bin
+
 install: build
-	install -D -t "$(PREFIX)/bin" bin/playhead bin/playhead-bench
+	install -D -t "$(PREFIX)/bin" bin/playhead bin/playhead-*
 
 demo: demo-build $(DEMO_DIRECTORY)/archive
 	exec bin/playhead up $(DEMO_DIRECTORY)/archive --identity $(DEMO_DIRECTORY)/identity.key \
@@ -33,12 +36,12 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 # gotestsum ends with every skipped or failed test and its cause.
-test: $(HLS_MODULE) $(GOTESTSUM)
+test: $(HLS_MODULE) $(GOTESTSUM) encoder
 	scripts/install-programs.sh xz unshare ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus
 	$(GOTESTSUM) --format-hide-empty-pkg -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
 	$(GOTESTSUM) --format testname -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
 
-lint: $(GOLANGCI_LINT) $(NODE_MODULES)
+lint: $(GOLANGCI_LINT) $(NODE_MODULES) encoder
 	scripts/install-programs.sh shellcheck
 	$(GOLANGCI_LINT) run ./...
 	npm --prefix web run lint
@@ -57,6 +60,7 @@ precompile:
 
 demo-programs: $(HLS_MODULE)
 	scripts/install-programs.sh ffmpeg
+	scripts/build-encoder.sh bin
 
 $(DEMO_DIRECTORY)/archive: | demo-build
 	scripts/create-demo-archive.sh bin/playhead $(DEMO_DIRECTORY)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident/residenttest"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 )
@@ -44,6 +45,10 @@ func buildAndRun(m *testing.M) int {
 	defer os.RemoveAll(directory)
 	if output, err := exec.Command("go", "build", "-o", directory, "../cmd/...").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "go build: %v\n%s", err, output)
+		return 1
+	}
+	if _, err := residenttest.Build(directory); err != nil {
+		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
 	playheadPath, benchPath = filepath.Join(directory, "playhead"), filepath.Join(directory, "playhead-bench")

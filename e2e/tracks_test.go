@@ -63,7 +63,9 @@ func TestAWorkerWhoseFFmpegFailsFailsNoRequest(t *testing.T) {
 	// The script passes the worker's self-test, and so looks like a damaged source.
 	script := fmt.Appendf(nil, "#!/bin/sh\ncase \"$*\" in -version|*lavfi*) exec %s \"$@\";; esac\nexit 1\n", program)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "ffmpeg"), script, 0o700))
-	command := newChildCommand(t, worker.Argv[0], worker.Argv[1:]...)
+	// No playhead-encoder lies beside this link.
+	require.NoError(t, os.Link(worker.Argv[0], filepath.Join(directory, "playhead")))
+	command := newChildCommand(t, filepath.Join(directory, "playhead"), worker.Argv[1:]...)
 	command.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"))
 	startServer(t, command)
 	waitForStatusOK(t, strings.Replace(worker.MetricsURL, "metrics", "readyz", 1))

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: install-programs.sh PROGRAM...
 # Installs each PROGRAM that is not in PATH: from conda-forge into .tools/conda, or with apt-get.
+# The name libav stands for the libraries of playhead-encoder.
 set -euo pipefail
 
 apt_packages=()
@@ -11,6 +12,10 @@ for program in "$@"; do
     weed) conda_packages+=(seaweedfs) ;;
     prometheus) conda_packages+=(prometheus) ;;
     unshare) apt_packages+=(util-linux) ;;
+    libav) pkg-config --exists libavfilter x264 2>/dev/null || apt_packages+=(pkg-config libavfilter-dev libx264-dev) ;;
+    gcc) apt_packages+=(gcc libc6-dev) ;;
+    aarch64-linux-gnu-gcc) apt_packages+=(gcc-aarch64-linux-gnu libc6-dev-arm64-cross) ;;
+    x86_64-linux-gnu-gcc) apt_packages+=(gcc-x86-64-linux-gnu libc6-dev-amd64-cross) ;;
     xz) apt_packages+=(xz-utils) ;;
     mkvmerge) apt_packages+=(mkvtoolnix) ;;
     *) apt_packages+=("$program") ;;

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 )
@@ -39,5 +41,17 @@ func (e *Encoder) runSelfTest(ctx context.Context) error {
 	if _, err := e.runner.ReadOutput(ctx, process.Command{IsProbe: true, Arguments: arguments}, 0); err != nil {
 		return err
 	}
-	return transcode.CheckEncoder(ctx, e.runner, arguments)
+	if err := transcode.CheckEncoder(ctx, e.runner, process.Command{Arguments: arguments}); err != nil {
+		return err
+	}
+	const maxFileBytes = 1 << 20
+	arguments = append(arguments, "-c:v", "libx264", "-preset", "ultrafast", "-threads", "1", "-f", "matroska", "pipe:1")
+	file, err := e.runner.ReadOutput(ctx, process.Command{Arguments: arguments}, maxFileBytes)
+	if err != nil {
+		return err
+	}
+	return transcode.CheckEncoder(ctx, e.runner, input.NewPipedCommand(func(stdin io.Writer) error {
+		_, err := stdin.Write(file)
+		return err
+	}))
 }

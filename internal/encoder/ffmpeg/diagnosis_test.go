@@ -44,6 +44,7 @@ func TestAFaultOfTheWorkerIsNotOneOfTheSource(t *testing.T) {
 	} {
 		require.NoError(t, os.WriteFile(scriptPath, nil, 0o600))
 		title := probeTitle(t, data)
+		title.openEncoder(t, Config{})
 		require.NoError(t, os.WriteFile(scriptPath, []byte(script), 0o600))
 		_, err := title.encodeRun(t, segment.Track360p, 0, 1)
 		require.ErrorContains(t, err, expected)
@@ -64,6 +65,7 @@ func TestFFmpegIsUpgradedUnderARunningEncoder(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(scriptPath, formatVersionScript(otherVersion), 0o600))
 	title := newTestTitle(t, data)
+	title.openEncoder(t, Config{})
 	title.Probe = probed.Probe
 	require.NoError(t, os.WriteFile(scriptPath, nil, 0o600))
 	require.Len(t, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)), 163)

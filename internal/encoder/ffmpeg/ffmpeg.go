@@ -9,18 +9,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
+
+// DefaultIdleProcessCount resident processes serve the video and audio of a first viewer, and a suspended encode.
+const DefaultIdleProcessCount = 3
 
 // Config configures an Encoder.
 type Config struct {
@@ -33,11 +35,15 @@ type Config struct {
 	UsesBFrames bool
 	// OriginalMaxBitsPerSecond is the highest peak bit rate of video that is copied. 0 gives no title an original.
 	OriginalMaxBitsPerSecond int
-	// UrgentThreadCount is Job.Threads of an urgent job. Unless it is 0, New starts the processes of the first jobs.
+	// ResidentEncoderPath names the playhead-encoder program. If it is empty, each encode launches ffmpeg.
+	ResidentEncoderPath string
+	// IdleProcessCount is the number of resident processes that New starts.
+	IdleProcessCount int
+	// UrgentThreadCount, if positive, selects the installed playhead-encoder.
 	UrgentThreadCount int
 }
 
-// Encoder implements encoder.Encoder with the ffmpeg and ffprobe programs on PATH.
+// Encoder implements encoder.Encoder with playhead-encoder, and the ffmpeg and ffprobe programs on PATH.
 type Encoder struct {
 	logger      *slog.Logger
 	runner      *process.Runner
@@ -55,14 +61,15 @@ func New(config Config) (*Encoder, error) {
 	if err != nil {
 		return nil, err
 	}
+	logger := cmp.Or(config.Logger, slog.Default())
 	if config.UrgentThreadCount > 0 {
-		probe.AddSpare(runner)
-		for _, threadCount := range slices.Compact([]int{config.UrgentThreadCount, 1}) {
-			transcode.AddSpares(runner, threadCount)
-		}
+		config.ResidentEncoderPath, config.IdleProcessCount = resident.FindProgram(), DefaultIdleProcessCount
+	}
+	if config.ResidentEncoderPath != "" {
+		runner.UseResidentEncoder(config.ResidentEncoderPath, config.IdleProcessCount, logger)
 	}
 	return &Encoder{
-		logger: cmp.Or(config.Logger, slog.Default()), runner: runner, usesBFrames: config.UsesBFrames,
+		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
 		originalMaxBitsPerSecond: config.OriginalMaxBitsPerSecond,
 		headers:                  transcode.NewHeaderCache(), localProbes: newProbeCache(),
 	}, nil

@@ -18,9 +18,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident/residenttest"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
+
+var residentEncoderPath string
+
+func TestMain(m *testing.M) { os.Exit(residenttest.RunTests(m, &residentEncoderPath)) }
 
 // runFFmpeg runs ffmpeg with space-separated arguments and returns its standard output.
 func runFFmpeg(t testing.TB, stdin []byte, format string, values ...any) []byte {
@@ -90,11 +95,17 @@ type testTitle struct {
 
 func newTestTitle(t testing.TB, data []byte, sidecars ...source.Sidecar) *testTitle {
 	title := &testTitle{file: &memoryFile{data: data, sidecars: sidecars}}
-	var err error
-	title.encoder, err = New(Config{Logger: slog.New(slog.NewTextHandler(&title.warnings, nil))})
-	require.NoError(t, err)
-	t.Cleanup(func() { title.encoder.Close() })
+	title.openEncoder(t, Config{ResidentEncoderPath: residentEncoderPath})
 	return title
+}
+
+// openEncoder replaces title.encoder.
+func (title *testTitle) openEncoder(t testing.TB, config Config) {
+	config.Logger = slog.New(slog.NewTextHandler(&title.warnings, nil))
+	opened, err := New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { opened.Close() })
+	title.encoder = opened
 }
 
 func probeTitle(t testing.TB, data []byte, sidecars ...source.Sidecar) *testTitle {

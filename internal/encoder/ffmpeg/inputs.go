@@ -62,7 +62,7 @@ func (r *titleReader) attemptInput(in input.Input, window input.Window, attempt 
 		return err
 	}
 	options := []string{"-colorspace", "unknown", "-bsf:v", cmp.Or(matrixRemovers[window.Stream.Codec], "null")}
-	in.Command.Arguments, in.Command.IsRecurring = append(options, in.Command.Arguments...), false
+	in.Command.Arguments, in.Command.FeedsExcerpt = append(options, in.Command.Arguments...), false
 	return attempt(in)
 }
 
@@ -111,7 +111,8 @@ func (r *titleReader) addDecoderOptions(in input.Input, window input.Window) inp
 	if video.X264Build > 0 {
 		options = append(options, "-x264_build", strconv.Itoa(video.X264Build))
 	}
-	in.Command.Arguments, in.Command.IsRecurring = append(options, in.Command.Arguments...), in.Command.IsRecurring && options == nil
+	in.Command.Arguments = append(options, in.Command.Arguments...)
+	in.Command.FeedsExcerpt = in.Command.FeedsExcerpt && options == nil
 	return in
 }
 

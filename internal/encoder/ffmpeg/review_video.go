@@ -115,7 +115,6 @@ func (r *review) checkLastGOPs(ctx context.Context) error {
 		command := excerpt.BuildInput(reader, window, keepEveryPacket).Command
 		command.Arguments = slices.Concat(
 			[]string{"-threads", "1"}, command.Arguments, []string{"-fps_mode", "passthrough", "-f", "framecrc", "-"})
-		command.IsRecurring = false
 		checksums, err := r.runner.ReadOutput(ctx, command, maxChecksumBytes)
 		if err != nil {
 			return classifyReviewError(err)

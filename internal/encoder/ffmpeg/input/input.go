@@ -9,6 +9,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -43,13 +44,11 @@ type Input struct {
 
 // NewPipedCommand returns the command of an input to which feed writes an MP4 or Matroska file with one stream.
 func NewPipedCommand(feed func(io.Writer) error) process.Command {
-	// Stream analysis would decode the first frames twice, the first time on one thread.
-	// Strict decoding replaces it for H.264 that does not declare its reorder depth.
 	arguments := []string{
-		"-nofind_stream_info", "-strict", "1",
-		"-format_whitelist", "mov,matroska", "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0",
+		"-nofind_stream_info", "-strict", resident.DecoderStrictness,
+		"-format_whitelist", resident.InputFormats, "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0",
 	}
-	return process.Command{Arguments: arguments, Feed: feed, IsRecurring: true}
+	return process.Command{Arguments: arguments, Feed: feed, FeedsExcerpt: true}
 }
 
 // NewEmptyAudioInput returns an audio input without samples.

@@ -123,23 +123,18 @@ func newCommand(source *io.SectionReader, arguments ...string) process.Command {
 	// The limits let ffprobe find an audio stream that starts late in a container without a header.
 	limits := []string{"-analyzeduration", "15M", "-probesize", "16M"}
 	return process.Command{
-		IsProbe: true, IsUrgent: true, Source: source, Arguments: slices.Concat(limits, arguments, sourceproxy.ListInputArguments()),
+		IsProbe: true, Source: source, Arguments: slices.Concat(limits, arguments, sourceproxy.ListInputArguments()),
 	}
 }
 
-// AddSpare starts the process with which a later call of Describe begins.
-func AddSpare(runner *process.Runner) { runner.AddSpare(newHeadCommand(nil)) }
-
 func newHeadCommand(source *io.SectionReader, arguments ...string) process.Command {
-	command := newCommand(source, append(slices.Concat([]string{"-skip_frame", "nokey"}, arguments),
+	return newCommand(source, append(slices.Concat([]string{"-skip_frame", "nokey"}, arguments),
 		// Without real_time, ffprobe 5.1 prints a CEA-608 caption that is still shown at the end in an endless loop.
 		"-real_time", "1",
 		"-of", "json", "-skip_loop_filter", "all",
 		"-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
 		"format=format_name,start_time,duration:program=program_id:stream:packet=stream_index,pts,dts,pos,flags:"+
 			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
-	command.IsRecurring = len(arguments) == 0
-	return command
 }
 
 func readHead(ctx context.Context, runner *process.Runner, source *io.SectionReader, arguments ...string) (*report, error) {

@@ -40,18 +40,12 @@ type logReader struct {
 	visitLine     func(line string)
 }
 
-func newLogReader(pipe *os.File, process *os.Process) *logReader {
+func newLogReader(pipe *os.File, process *os.Process, visitLine func(line string)) *logReader {
 	connection, _ := pipe.SyscallConn() // Fails only for a nil file.
-	return &logReader{pipe: connection, process: process}
+	return &logReader{pipe: connection, process: process, visitLine: visitLine}
 }
 
-func (l *logReader) setVisitor(visitLine func(line string)) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.visitLine = visitLine
-}
-
-// readToEnd returns when the process has exited.
+// readToEnd returns when the command has ended.
 func (l *logReader) readToEnd() { _ = l.pipe.Read(l.drainPipe) }
 
 // catchUp returns once every line that the process has written so far was visited.

@@ -1,130 +1,162 @@
 package process
 
 import (
-	"slices"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 )
 
 const (
-	// maxSpareCount bounds the idle processes of a worker. Each holds about 12 MB of private memory.
-	maxSpareCount = 8
-	// refillDelay lets the worker send the result of an urgent command before spares compete for the core.
-	refillDelay = 50 * time.Millisecond
+	// startTimeout bounds the loading of the libraries.
+	startTimeout = 30 * time.Second
+	// cancelTimeout is the time in which a resident process must finish its frame and end a cancelled encode.
+	cancelTimeout = time.Second
 )
 
-// pool holds spare processes: ones that have loaded their libraries and wait
-// for input. That takes ffmpeg about 100 ms of CPU, which a later command with
-// the same arguments need not wait for. No spare loads while an urgent command runs.
-type pool struct {
-	mutex sync.Mutex
-	// spares are ordered from oldest to newest.
-	spares      []*spare
-	urgentCount int
-	isClosed    bool
+// residentProcess is a running playhead-encoder.
+type residentProcess struct {
+	command *exec.Cmd
+	socket  *net.UnixConn
 }
 
-// spare is a requested process. child is nil until it is started.
-type spare struct {
-	command Command
-	*child
-}
-
-func (s *spare) discard() {
-	if s.child != nil {
-		s.kill()
+// startResidentProcess returns once the process has loaded its libraries, which takes about 80 ms of CPU.
+func startResidentProcess(path string, needsZscale bool) (*residentProcess, error) {
+	syscall.ForkLock.RLock()
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(descriptors[0])
+		syscall.CloseOnExec(descriptors[1])
 	}
-}
-
-func (p *pool) findSpareLocked(command Command) int {
-	return slices.IndexFunc(p.spares, func(held *spare) bool { return slices.Equal(held.command.Arguments, command.Arguments) })
-}
-
-// takeChild returns the oldest spare for command, or starts a process.
-func (p *pool) takeChild(command Command) (*child, error) {
-	var taken *child
-	p.mutex.Lock()
-	if index := p.findSpareLocked(command); index >= 0 && p.spares[index].child != nil {
-		taken = p.spares[index].child
-		p.spares = slices.Delete(p.spares, index, index+1)
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, err
 	}
-	p.mutex.Unlock()
-	if taken != nil {
-		select {
-		case <-taken.exited:
-			taken.kill()
-		default:
-			return taken, nil
+	childSocket := os.NewFile(uintptr(descriptors[1]), "socket")
+	p := &residentProcess{command: newExecCommand(path, resident.ProtocolArgument)}
+	var log strings.Builder
+	p.command.ExtraFiles, p.command.Stderr = []*os.File{childSocket}, &log
+	if p.socket, err = resident.OpenSocket(os.NewFile(uintptr(descriptors[0]), "socket")); err == nil {
+		if err = p.command.Start(); err != nil {
+			p.socket.Close()
 		}
 	}
-	return startChild(command)
+	if childSocket.Close(); err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(startTimeout, func() { p.socket.Close() }).Stop()
+	greeting, err := p.readReply()
+	if err == nil && needsZscale && greeting != resident.GreetingZscale {
+		err = errors.New("unlike ffmpeg, it lacks zscale")
+	}
+	if err != nil {
+		exitErr := p.kill()
+		return nil, fmt.Errorf("%w: %w: %.200s", err, exitErr, log.String())
+	}
+	return p, nil
 }
 
-// requestSpare adds a spare for command as soon as no urgent command runs. A full pool evicts its
-// newest duplicate, so that frequent commands do not displace rare ones, or else its oldest spare.
-func (p *pool) requestSpare(command Command) {
+func (p *residentProcess) readReply() (byte, error) {
+	var reply [1]byte
+	_, err := io.ReadFull(p.socket, reply[:])
+	return reply[0], err
+}
+
+// kill returns the cause of the exit.
+func (p *residentProcess) kill() error {
+	_ = p.command.Process.Kill() // Fails only if the process has exited.
+	p.socket.Close()
+	return p.command.Wait()
+}
+
+// pool holds the idle resident processes. It grows to the highest number of concurrent encodes.
+type pool struct {
+	path string
+
+	mutex sync.Mutex
+	// idle ends with the process that was used last, whose memory is still mapped.
+	idle     []*residentProcess
+	isClosed bool
+}
+
+// takeIdle returns nil if no process is idle.
+func (p *pool) takeIdle() (taken *residentProcess) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.spares = append(p.spares, &spare{command: Command{IsProbe: command.IsProbe, Arguments: command.Arguments}})
-	if len(p.spares) > maxSpareCount {
-		evictedIndex := 0
-		for index, held := range p.spares {
-			if p.findSpareLocked(held.command) < index {
-				evictedIndex = index
+	if last := len(p.idle) - 1; last >= 0 {
+		taken, p.idle = p.idle[last], p.idle[:last]
+	}
+	return taken
+}
+
+func (p *pool) addIdle(process *residentProcess) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		_ = process.kill()
+	} else {
+		p.idle = append(p.idle, process)
+	}
+}
+
+// startEncode passes request to an idle process that is still alive, or else to a new one.
+func (p *pool) startEncode(request *resident.Request, streams resident.Streams, needsZscale bool) (_ child, err error) {
+	for isNew := false; !isNew; {
+		process := p.takeIdle()
+		if isNew = process == nil; isNew {
+			if process, err = startResidentProcess(p.path, needsZscale); err != nil {
+				break
 			}
 		}
-		p.spares[evictedIndex].discard()
-		p.spares = slices.Delete(p.spares, evictedIndex, evictedIndex+1)
-	}
-	p.refillLocked()
-}
-
-// pauseRefill stops the spares that are still loading, until refillDelay after the call of resume.
-func (p *pool) pauseRefill() (resume func()) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.urgentCount++
-	p.signalSparesLocked(syscall.SIGSTOP)
-	return func() {
-		time.AfterFunc(refillDelay, func() {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.urgentCount--
-			p.refillLocked()
-		})
-	}
-}
-
-// refillLocked starts the requested spares.
-func (p *pool) refillLocked() {
-	if p.isClosed || p.urgentCount > 0 {
-		return
-	}
-	p.signalSparesLocked(syscall.SIGCONT)
-	p.spares = slices.DeleteFunc(p.spares, func(held *spare) bool {
-		if held.child == nil {
-			held.child, _ = startChild(held.command) // takeChild reports an error if it persists.
+		if err = resident.SendRequest(process.socket, request, streams); err == nil {
+			return &residentEncode{residentProcess: process, pool: p}, nil
 		}
-		return held.child == nil
-	})
-}
-
-func (p *pool) signalSparesLocked(signal syscall.Signal) {
-	for _, held := range p.spares {
-		if held.child != nil {
-			_ = held.process.Signal(signal) // Fails only if the process has exited.
-		}
+		_ = process.kill()
 	}
+	return nil, err
 }
 
 func (p *pool) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, held := range p.spares {
-		if held.discard(); held.child != nil {
-			<-held.exited
-		}
+	for _, process := range p.idle {
+		_ = process.kill()
 	}
-	p.spares, p.isClosed = nil, true
+	p.idle, p.isClosed = nil, true
+}
+
+// residentEncode implements child.
+type residentEncode struct {
+	*residentProcess
+	pool       *pool
+	hasCrashed bool
+}
+
+func (e *residentEncode) getProcess() *os.Process { return e.command.Process }
+
+func (e *residentEncode) waitForStatus() (hasFailed bool, _ error) {
+	status, err := e.readReply()
+	if e.hasCrashed = err != nil; e.hasCrashed {
+		return false, fmt.Errorf("%s has crashed: %w", resident.ProgramName, errors.Join(e.kill(), err))
+	}
+	return status != resident.StatusSuccess, nil
+}
+
+func (e *residentEncode) stop(ended <-chan struct{}) {
+	_ = e.getProcess().Signal(syscall.SIGCONT) // Fails only if the process has exited.
+	timer := time.AfterFunc(cancelTimeout, func() { _ = e.getProcess().Kill() })
+	<-ended
+	if isInTime := timer.Stop(); isInTime && !e.hasCrashed {
+		e.pool.addIdle(e.residentProcess)
+	} else if !e.hasCrashed {
+		_ = e.kill()
+	}
 }

@@ -1,18 +1,17 @@
-// Package process runs ffmpeg and ffprobe as child processes that exchange all
-// media through pipes.
+// Package process runs ffmpeg, ffprobe and playhead-encoder as child processes that exchange all media through pipes.
 package process
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
+	"log/slog"
+	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 )
 
 // Command describes one run of ffmpeg or ffprobe.
@@ -23,22 +22,16 @@ type Command struct {
 	Arguments []string
 	// Source is the file that sourceproxy.ListInputArguments refers to.
 	Source *io.SectionReader
-	// Filter is the filter graph, Chapters is the output's chapters as FFMETADATA, and EncoderOptions
-	// holds codec and muxer options as name=value. Runner.AddDeferredArguments applies them.
-	Filter, Chapters string
-	EncoderOptions   []string
-	// Feed writes the standard input. If it fails, the process is killed before
-	// it can take the failure for the end of the stream.
+	// Feed writes the standard input. If it fails, no further output is read.
 	Feed func(io.Writer) error
+	// FeedsExcerpt means that Feed writes a file that playhead-encoder can read, and that it needs no special options.
+	FeedsExcerpt bool
+	// Request, if set, is equivalent to Arguments. With FeedsExcerpt, it saves the launch of ffmpeg.
+	Request *resident.Request
 	// VisitLogLine, if set, gets each warning and error before the output that follows it can be read.
 	VisitLogLine func(line string)
-	// IsRecurring means that a command with the same Arguments is likely to follow.
-	IsRecurring bool
-	// IsUrgent keeps spare processes from loading while the command runs.
-	IsUrgent bool
-	// Niceness is from 0 to 19. It is ignored if the parent lacks the privilege to set it.
-	Niceness   int
-	Suspension *encoder.Suspension
+	Priority     resident.Priority
+	Suspension   *encoder.Suspension
 }
 
 // ExitError reports a process that failed by itself.
@@ -53,6 +46,8 @@ func (e *ExitError) Error() string { return fmt.Sprintf("ffmpeg failed: %q", e.L
 type Runner struct {
 	installation atomic.Pointer[installation]
 	pool         pool
+	logger       *slog.Logger
+	warnOnce     sync.Once
 }
 
 // NewRunner checks that PATH has a usable ffmpeg and ffprobe.
@@ -62,84 +57,56 @@ func NewRunner() (*Runner, error) {
 	return runner, runner.ReloadInstallation()
 }
 
-// AddDeferredArguments extends command.Arguments, which name one input, to apply the filter, chapters and options.
-// ffmpeg reads them from pipes after it has opened that input, so one spare process can serve any of them.
-func (r *Runner) AddDeferredArguments(command Command) []string {
-	filterOption, version := "-/filter", r.GetVersion()
-	if version < libavformatOfFFmpeg7 {
-		filterOption = "-filter_script"
+// UseResidentEncoder names the playhead-encoder program, and starts processCount idle processes. It must precede Run.
+func (r *Runner) UseResidentEncoder(path string, processCount int, logger *slog.Logger) {
+	r.pool.path, r.logger = path, logger
+	for range processCount {
+		process, err := startResidentProcess(path, r.HasZscale())
+		if err != nil {
+			r.reportResidentError(err)
+			return
+		}
+		r.pool.addIdle(process)
 	}
-	inputEnd := slices.Index(command.Arguments, "-i") + 2
-	arguments := slices.Concat(
-		// With the chapters as a second input, ffmpeg 5.1 would poll a reader thread every 10 ms.
-		[]string{"-thread_queue_size", "0"}, command.Arguments[:inputEnd],
-		[]string{"-f", "ffmetadata", "-i", "pipe:5", "-map_chapters", "1", filterOption, "pipe:3"}, command.Arguments[inputEnd:])
-	if version < libavformatOfFFmpeg8 {
-		return append(arguments, "-fpre", "/dev/fd/4")
-	}
-	// ffmpeg 8.1 and later ignore the codec options of a preset file.
-	for _, option := range command.EncoderOptions {
-		name, value, _ := strings.Cut(option, "=")
-		arguments = append(arguments, "-"+name, value)
-	}
-	return arguments
 }
 
-// Run passes the standard output of command to consume. The process is killed
+func (r *Runner) reportResidentError(err error) {
+	r.warnOnce.Do(func() {
+		r.logger.Warn("the resident encoder does not start, so each encode launches ffmpeg, which is slower: "+
+			"build it for this machine's ffmpeg libraries with make build", "path", r.pool.path, "error", err)
+	})
+}
+
+// Run passes the standard output of command to consume. The command is ended
 // when consume returns, so its exit status counts only if consume read up to
 // io.EOF. The cause of ctx and an error of command.Feed take precedence.
 func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reader) error) error {
-	if command.IsUrgent {
-		defer r.pool.pauseRefill()()
+	if command.Source == nil {
+		return r.execute(ctx, command, nil, consume)
 	}
-	child, err := r.pool.takeChild(command)
+	proxy, err := sourceproxy.Listen()
 	if err != nil {
 		return err
 	}
-	if command.IsRecurring {
-		r.AddSpare(command)
-	}
-	run := func(ctx context.Context) error { return runChild(ctx, child, command, consume) }
-	if command.Source != nil {
-		return child.proxy.Serve(ctx, command.Source, run)
-	}
-	return run(ctx)
+	defer proxy.Close()
+	return proxy.Serve(ctx, command.Source, func(ctx context.Context) error {
+		return r.execute(ctx, command, []string{proxy.FormatVariable()}, consume)
+	})
 }
 
-// AddSpare starts a process for a later command with the same Arguments, once no urgent command runs.
-func (r *Runner) AddSpare(command Command) { r.pool.requestSpare(command) }
+func (r *Runner) startChild(command Command, streams resident.Streams, environment []string) (child, error) {
+	if r.pool.path != "" && command.FeedsExcerpt && command.Request != nil {
+		started, err := r.pool.startEncode(command.Request, streams, r.HasZscale())
+		if err == nil {
+			return started, nil
+		}
+		r.reportResidentError(err)
+	}
+	return startProgram(command, streams, environment)
+}
 
-// Close ends the spare processes.
+// Close ends the resident processes.
 func (r *Runner) Close() { r.pool.close() }
-
-func runChild(ctx context.Context, child *child, command Command, consume func(io.Reader) error) error {
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, child.process.Pid, command.Niceness) // See Command.Niceness.
-	ctx, cancel := context.WithCancelCause(ctx)
-	fed := make(chan struct{})
-	defer func() {
-		cancel(nil)
-		<-fed
-	}()
-	child.log.setVisitor(command.VisitLogLine)
-	go child.supervise(ctx, command.Suspension)
-	go func() {
-		defer close(fed)
-		if err := child.writeInputs(command); err != nil {
-			cancel(err)
-		}
-	}()
-	output := &outputReader{ctx: ctx, child: child}
-	err := consume(output)
-	if output.isAtEOF {
-		if exitErr := child.waitForExit(); exitErr != nil {
-			err = redactExitError(ctx, exitErr)
-		}
-	}
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
 
 // ReadOutput runs command and returns its standard output, of at most maxBytes.
 func (r *Runner) ReadOutput(ctx context.Context, command Command, maxBytes int) (output []byte, err error) {
@@ -151,24 +118,4 @@ func (r *Runner) ReadOutput(ctx context.Context, command Command, maxBytes int) 
 		return err
 	})
 	return output, err
-}
-
-// outputReader discards whatever a process writes after ctx is done, because
-// that output can be the result of a failed source read.
-type outputReader struct {
-	ctx     context.Context
-	child   *child
-	isAtEOF bool
-}
-
-func (r *outputReader) Read(buffer []byte) (int, error) {
-	count, err := r.child.stdout.Read(buffer)
-	if hasResourceError := r.child.log.catchUp(); hasResourceError {
-		count, err = 0, io.EOF
-	}
-	if r.ctx.Err() != nil {
-		return 0, context.Cause(r.ctx)
-	}
-	r.isAtEOF = errors.Is(err, io.EOF)
-	return count, err
 }

@@ -2,13 +2,14 @@ package process
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,29 +18,67 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident/residenttest"
+	"github.com/dimora/playhead/internal/media/flv"
 )
 
-// endlessCommand writes nothing, so no closed pipe ends it.
-var endlessCommand = Command{Arguments: strings.Fields("-re -f lavfi -i anullsrc -f null -")}
+var residentEncoderPath string
 
-func newRunner(t *testing.T) *Runner {
+// parentVariable holds residentEncoderPath in the process that TestStoppedChildDiesWithItsParent kills.
+const parentVariable = "PLAYHEAD_TEST_PARENT"
+
+func TestMain(m *testing.M) {
+	if residentEncoderPath = os.Getenv(parentVariable); residentEncoderPath != "" {
+		os.Exit(m.Run())
+	}
+	os.Exit(residenttest.RunTests(m, &residentEncoderPath))
+}
+
+// newRunner returns a runner with one idle resident process, and the ID of that.
+func newRunner(t *testing.T) (_ *Runner, pid int) {
+	if residentEncoderPath == "" {
+		t.Skip("playhead-encoder cannot be built")
+	}
 	runner, err := NewRunner()
 	require.NoError(t, err)
 	t.Cleanup(runner.Close)
-	return runner
+	runner.UseResidentEncoder(residentEncoderPath, 1, slog.Default())
+	return runner, getIdlePID(t, runner)
 }
 
-// newFilterCommand returns a command that passes "abcd" through an audio filter, and whose feed ends with feedErr.
-func newFilterCommand(runner *Runner, filter string, feedErr error) Command {
-	arguments := runner.AddDeferredArguments(Command{Arguments: strings.Fields("-f u8 -i pipe:0")})
+func getIdlePID(t *testing.T, runner *Runner) int {
+	require.Len(t, runner.pool.idle, 1)
+	return runner.pool.idle[0].command.Process.Pid
+}
+
+// newFilterCommand returns a command that encodes a short tone through a filter, and whose feed ends with feedErr.
+func newFilterCommand(t *testing.T, filter string, feedErr error) Command {
+	file, err := exec.Command("ffmpeg", strings.Fields("-f lavfi -i sine=d=0.1 -c:a pcm_s16le -f matroska -")...).Output()
+	require.NoError(t, err)
 	return Command{
-		Arguments: append(arguments, "-f", "u8", "pipe:1"), Filter: filter, IsRecurring: true,
+		Arguments: []string{"-i", "pipe:0", "-filter", filter, "-c:a", "aac", "-f", "flv", "pipe:1"}, FeedsExcerpt: true,
+		Request: &resident.Request{Filter: filter, DecoderThreadCount: 1, FilterThreadCount: 1}, Suspension: &encoder.Suspension{},
 		Feed: func(stdin io.Writer) error {
-			_, err := io.WriteString(stdin, "abcd")
+			_, err := stdin.Write(file)
 			return errors.Join(err, feedErr)
 		},
 	}
 }
+
+func runFilter(t *testing.T, runner *Runner, filter string) error {
+	output, err := runner.ReadOutput(t.Context(), newFilterCommand(t, filter, nil), maxOutputBytes)
+	if err == nil {
+		_, err = flv.NewReader(bytes.NewReader(output)).ReadPacket()
+	}
+	return err
+}
+
+const (
+	maxOutputBytes = 10_000
+	// endlessFilter appends silence without an end.
+	endlessFilter = "apad"
+)
 
 // waitForState waits until the process has one of the state letters of proc(5). X stands for no process.
 func waitForState(t *testing.T, pid int, expectedStates string) {
@@ -51,99 +90,95 @@ func waitForState(t *testing.T, pid int, expectedStates string) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
-func TestSpareRunsTheNextCommandWithItsOwnFilter(t *testing.T) {
-	runner := newRunner(t)
-	runFilter := func(filter string) string {
-		output, err := runner.ReadOutput(t.Context(), newFilterCommand(runner, filter, nil), 10)
-		require.NoError(t, err)
-		return string(output)
-	}
-	require.Equal(t, "abcd", runFilter("anull"))
-	spare := runner.pool.spares[0]
-	require.Equal(t, "ab", runFilter("atrim=end_sample=2"))
-	require.NoError(t, spare.waitForExit())
+func TestResidentProcessIsReusedAndReplaced(t *testing.T) {
+	runner, pid := newRunner(t)
+	require.NoError(t, runFilter(t, runner, "anull"))
+	require.Error(t, runFilter(t, runner, "absent"))
+	require.Equal(t, pid, getIdlePID(t, runner))
 
-	spare = runner.pool.spares[0]
-	require.NoError(t, spare.process.Kill())
-	require.Error(t, spare.waitForExit())
-	require.Equal(t, "abcd", runFilter("anull"), "a dead spare is replaced")
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	_, err := runner.pool.idle[0].readReply()
+	require.Error(t, err)
+	require.NoError(t, runFilter(t, runner, "anull"), "an idle process has died")
 
-	spare = runner.pool.spares[0]
+	pid = getIdlePID(t, runner)
+	err = runner.Run(t.Context(), newFilterCommand(t, endlessFilter, nil), func(output io.Reader) error {
+		require.NoError(t, syscall.Kill(pid, syscall.SIGABRT))
+		_, err := io.Copy(io.Discard, output)
+		return err
+	})
+	require.ErrorContains(t, err, "has crashed")
+	require.NotErrorAs(t, err, new(*ExitError), "a crash says nothing about the source")
+	require.NoError(t, runFilter(t, runner, "anull"))
+
+	pid = getIdlePID(t, runner)
 	runner.Close()
-	waitForState(t, spare.process.Pid, "X")
-}
-
-func TestNoSpareLoadsDuringAnUrgentCommand(t *testing.T) {
-	runner := newRunner(t)
-	command := newFilterCommand(runner, "anull", nil)
-	runner.AddSpare(command)
-	runner.AddSpare(command)
-	countSpares := func() int {
-		runner.pool.mutex.Lock()
-		defer runner.pool.mutex.Unlock()
-		return len(slices.DeleteFunc(slices.Clone(runner.pool.spares), func(held *spare) bool { return held.child == nil }))
-	}
-	otherPID := runner.pool.spares[1].process.Pid
-	command.IsUrgent = true
-	require.NoError(t, runner.Run(t.Context(), command, func(io.Reader) error {
-		waitForState(t, otherPID, "T")
-		require.Equal(t, 1, countSpares())
-		return nil
-	}))
-	waitForState(t, otherPID, "RS")
-	require.Equal(t, 2, countSpares())
-}
-
-func TestFrequentCommandsDoNotDisplaceARareSpare(t *testing.T) {
-	runner, rare := newRunner(t), Command{Arguments: []string{"rare"}}
-	runner.pool.pauseRefill()
-	runner.AddSpare(rare)
-	for range 2 * maxSpareCount {
-		runner.AddSpare(endlessCommand)
-	}
-	require.Len(t, runner.pool.spares, maxSpareCount)
-	require.Zero(t, runner.pool.findSpareLocked(rare))
+	waitForState(t, pid, "X")
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {
-	runner, feedErr := newRunner(t), errors.New("injected fault")
-	output, err := runner.ReadOutput(t.Context(), newFilterCommand(runner, "apad=whole_len=8", feedErr), 10)
-	require.ErrorIs(t, err, feedErr)
-	require.Empty(t, output)
-
-	var exitErr *ExitError
-	_, err = runner.ReadOutput(t.Context(), newFilterCommand(runner, "absent", nil), 10)
-	require.ErrorAs(t, err, &exitErr)
-	_, err = runner.ReadOutput(t.Context(), newFilterCommand(runner, "apad", nil), 10)
-	require.ErrorContains(t, err, "exceeds 10 bytes")
+	runner, _ := newRunner(t)
+	for _, runner.pool.path = range []string{residentEncoderPath, ""} {
+		feedErr := errors.New("injected fault")
+		_, err := runner.ReadOutput(t.Context(), newFilterCommand(t, endlessFilter, feedErr), maxOutputBytes)
+		require.ErrorIs(t, err, feedErr)
+		require.ErrorAs(t, runFilter(t, runner, "absent"), new(*ExitError))
+		require.ErrorContains(t, runFilter(t, runner, endlessFilter), "exceeds 10000 bytes")
+	}
 }
 
-func TestSuspensionStopsAndCancellationKills(t *testing.T) {
-	child, err := startChild(endlessCommand)
-	require.NoError(t, err)
+func TestSuspensionStopsAndCancellationKeepsTheProcess(t *testing.T) {
+	runner, pid := newRunner(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var suspension encoder.Suspension
-	go child.supervise(ctx, &suspension)
-	for _, expectedStates := range []string{"T", "RS", "T"} {
-		suspension.SetSuspended(expectedStates == "T")
-		waitForState(t, child.process.Pid, expectedStates)
+	command := newFilterCommand(t, endlessFilter, nil)
+	require.ErrorIs(t, runner.Run(ctx, command, func(output io.Reader) error {
+		for _, expectedStates := range []string{"T", "RS", "T"} {
+			command.Suspension.SetSuspended(expectedStates == "T")
+			waitForState(t, pid, expectedStates)
+		}
+		cancel()
+		_, err := io.Copy(io.Discard, output)
+		return err
+	}), context.Canceled)
+	require.Equal(t, pid, getIdlePID(t, runner))
+	require.NoError(t, runFilter(t, runner, "anull"))
+}
+
+func TestProcessThatIgnoresACancellationIsKilled(t *testing.T) {
+	runner, pid := newRunner(t)
+	// The filters log one line, and then loop without a result.
+	command, started := newFilterCommand(t, "apad,aselect='if(n,0,print(0,24))'", nil), make(chan struct{})
+	command.VisitLogLine = func(string) { close(started) }
+	require.NoError(t, runner.Run(t.Context(), command, func(io.Reader) error {
+		<-started
+		return nil
+	}))
+	waitForState(t, pid, "X")
+	require.NoError(t, runFilter(t, runner, "anull"))
+}
+
+func TestSuspendedCommandIsFedWithoutAProcess(t *testing.T) {
+	runner, pid := newRunner(t)
+	command := newFilterCommand(t, "anull", nil)
+	command.Suspension.SetSuspended(true)
+	feed := command.Feed
+	command.Feed = func(stdin io.Writer) error {
+		defer command.Suspension.SetSuspended(false)
+		return errors.Join(feed(stdin), runFilter(t, runner, "anull"))
 	}
-	cancel()
-	waitForState(t, child.process.Pid, "X")
+	_, err := runner.ReadOutput(t.Context(), command, maxOutputBytes)
+	require.NoError(t, err)
+	require.Equal(t, pid, getIdlePID(t, runner))
 }
 
 func TestStoppedChildDiesWithItsParent(t *testing.T) {
-	const parentVariable = "PLAYHEAD_TEST_IS_PARENT"
-	if os.Getenv(parentVariable) != "" {
-		child, err := startChild(endlessCommand)
-		require.NoError(t, err)
-		require.NoError(t, child.process.Signal(syscall.SIGSTOP))
-		fmt.Println(child.process.Pid)
-		t.Fatal(child.waitForExit())
+	if _, pid := newRunner(t); os.Getenv(parentVariable) != "" {
+		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+		fmt.Println(pid)
+		waitForState(t, pid, "X")
 	}
 	parent := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
-	parent.Env = append(os.Environ(), parentVariable+"=1")
+	parent.Env = append(os.Environ(), parentVariable+"="+residentEncoderPath)
 	output, err := parent.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, parent.Start())

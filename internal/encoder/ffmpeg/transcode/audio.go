@@ -24,8 +24,6 @@ const (
 	primingPacketCount  = 1
 )
 
-var aacOptions = []string{fmt.Sprint("b:a=", audioBitsPerSecond), "flags=+bitexact"}
-
 // DescribeAudioTrack returns the properties that all audio tracks share.
 func DescribeAudioTrack() (segment.TrackInfo, error) {
 	initSegment, err := fmp4.BuildAudioInit(fmp4.Clock{Timescale: outputSampleRate, SampleDuration: samplesPerPacket})

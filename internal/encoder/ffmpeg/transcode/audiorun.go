@@ -36,9 +36,9 @@ type audioRun struct {
 // then on, segments wait for the checks of the exit status and the packet count.
 func (r *audioRun) encodePackets(ctx context.Context, command process.Command, filter string) error {
 	var hasWarning atomic.Bool
-	command.EncoderOptions, r.packets = aacOptions, nil
+	r.packets = nil
 	command.VisitLogLine = func(line string) { hasWarning.CompareAndSwap(false, !harmlessWarning.MatchString(line)) }
-	err := r.Runner.Run(ctx, r.buildCommand(command, filter, encoderArguments), func(output io.Reader) error {
+	err := r.Runner.Run(ctx, r.buildEncodeCommand(command, filter, nil), func(output io.Reader) error {
 		for reader := flv.NewReader(output); ; {
 			packet, err := reader.ReadPacket()
 			switch {

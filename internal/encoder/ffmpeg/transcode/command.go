@@ -2,68 +2,75 @@ package transcode
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// encoderArguments select the encoder for either kind of track, and an output
-// that flv.Reader can read while it is written, with unshifted timestamps.
-var encoderArguments = []string{
-	"-c:a", "aac", "-c:v", "libx264", "-fps_mode", "passthrough", "-bsf:v", "filter_units=remove_types=6",
-	"-force_key_frames", "chapters-0.001", // ffmpeg 6 and later can round the start of a chapter past its frame.
-	"-f", "flv", "-flvflags", "no_duration_filesize+no_metadata", "-avoid_negative_ts", "disabled",
-}
-
-// AddSpares starts two processes, of which one can serve any job with threadCount threads and an indexed source.
-func AddSpares(runner *process.Runner, threadCount int) {
-	job := &Job{Job: encoder.Job{Track: segment.Track720p, Threads: threadCount}, Runner: runner}
-	for _, job.isEncoderBound = range []bool{false, true} {
-		runner.AddSpare(job.buildCommand(input.NewPipedCommand(nil), "", encoderArguments))
-	}
-}
-
 // CheckEncoder encodes a video input as a job would, and discards the result.
-func CheckEncoder(ctx context.Context, runner *process.Runner, inputArguments []string) error {
+func CheckEncoder(ctx context.Context, runner *process.Runner, command process.Command) error {
 	job := &Job{Job: encoder.Job{Track: segment.Track720p, Threads: 1}, Runner: runner}
-	command := process.Command{Arguments: inputArguments, EncoderOptions: []string{"preset=veryfast", "threads=1"}}
-	return runner.Run(ctx, job.buildCommand(command, outputFormatFilter, encoderArguments), func(output io.Reader) error {
+	settings := &resident.Video{Preset: x264Preset, Parameters: "threads=1"}
+	command = job.buildEncodeCommand(command, "fps=25,"+outputFormatFilter, settings)
+	return runner.Run(ctx, command, func(output io.Reader) error {
 		_, err := flv.NewReader(output).ReadPacket()
 		return err
 	})
 }
 
-// buildCommand completes the command of an input with a filter graph and output options.
-// The arguments are the same for most jobs, so that they can share spare processes.
-func (j *Job) buildCommand(command process.Command, filter string, outputArguments []string) process.Command {
-	command.Filter, command.Suspension, command.Niceness = filter, j.Suspension, j.computeNiceness()
-	command.IsUrgent = j.IsBlocking || j.Tier == demand.Must
-	// Each flush wakes the worker, so packets wait in a buffer of about one audio segment unless that delays a result.
-	flushOption := "flush_packets=0"
-	if (j.Track.Kind() == segment.KindVideo || command.IsUrgent) && j.Segments.Len() > 1 || !j.Part.IsWhole() {
-		flushOption = "flush_packets=1"
+// buildEncodeCommand completes the command of an input so that it writes H.264, or AAC if video is nil, for a flv.Reader.
+func (j *Job) buildEncodeCommand(command process.Command, filter string, video *resident.Video) process.Command {
+	command.Request = &resident.Request{
+		Filter: filter, DecoderThreadCount: j.countDecoderThreads(), FilterThreadCount: j.countThreads(),
+		Video: video, AudioBitsPerSecond: audioBitsPerSecond, Priority: j.computePriority(),
 	}
-	command.EncoderOptions = append([]string{flushOption}, command.EncoderOptions...)
+	arguments := []string{"-c:a", "aac", "-b:a", strconv.Itoa(audioBitsPerSecond), "-flags", "+bitexact"}
+	if video != nil {
+		arguments = []string{
+			"-c:v", "libx264", "-preset", video.Preset, "-x264-params", video.Parameters, "-fps_mode", "passthrough",
+			"-forced-idr", "1", "-force_key_frames", j.formatKeyframeTimes(video.Keyframes), "-bsf:v", "filter_units=remove_types=6",
+		}
+	}
+	return j.buildCommand(command, filter, append(arguments,
+		"-f", "flv", "-flvflags", "no_duration_filesize+no_metadata", "-avoid_negative_ts", "disabled", "-flush_packets", "1"))
+}
+
+func (j *Job) formatKeyframeTimes(keyframes []int64) string {
+	times := []string{"0"}
+	for _, number := range keyframes {
+		// ffmpeg 6 and later can round the exact time past its frame.
+		start := ComputeFrameTime(j.getTrackInfo().FrameRate, number) - time.Millisecond
+		times = append(times, fmt.Sprint(start.Microseconds(), "us"))
+	}
+	return strings.Join(times, ",")
+}
+
+// buildCommand completes the command of an input with a filter graph and output options.
+func (j *Job) buildCommand(command process.Command, filter string, outputArguments []string) process.Command {
+	command.Suspension, command.Priority = j.Suspension, j.computePriority()
 	filterThreads, decoderThreads := strconv.Itoa(j.countThreads()), strconv.Itoa(j.countDecoderThreads())
 	command.Arguments = slices.Concat(
 		// The video filter graph is kept when the resolution changes, because it counts frames.
 		[]string{"-copyts", "-filter_threads", filterThreads, "-threads", decoderThreads, "-noautorotate", "-reinit_filter:v", "0"},
-		j.Runner.AddDeferredArguments(command),
-		[]string{"-map_metadata", "-1"}, outputArguments, []string{"pipe:1"})
+		command.Arguments, []string{"-filter", filter, "-map_metadata", "-1", "-map_chapters", "-1"},
+		outputArguments, []string{"pipe:1"})
 	return command
 }
 
-// computeNiceness orders the encodes that compete for a core, also those of
+// computePriority orders the encodes that compete for a core, also those of
 // different workers on one machine. The range is moderate, because a job can
 // become urgent while it runs and an unprivileged process cannot lower niceness.
-func (j *Job) computeNiceness() int {
+func (j *Job) computePriority() resident.Priority {
 	switch {
 	case j.IsBlocking:
 		return 0

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -23,8 +24,8 @@ const (
 var ErrDamagedFrame = problem.Errorf(problem.SourceDamaged, "a video frame that the segment needs is damaged")
 
 // damageMessage matches what the supported versions of ffmpeg log for a frame that a decoder has concealed or rejected.
-var damageMessage = regexp.MustCompile(
-	`^(corrupt decoded frame|Error while decoding stream|Decoding error|Error submitting packet to decoder)`)
+var damageMessage = regexp.MustCompile("^(" + resident.CorruptFrameMessage + "|" + resident.DecodingErrorMessage +
+	"|Decoding error|Error submitting packet to decoder)")
 
 // resynchronizationMessage matches what the demuxers of FLV, Ogg and ASF log when they skip damaged bytes.
 var resynchronizationMessage = regexp.MustCompile(`^(Packet mismatch|CRC mismatch|ff asf bad header)`)

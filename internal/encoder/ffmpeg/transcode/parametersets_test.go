@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,14 +41,13 @@ func TestInitSegmentMatchesX264(t *testing.T) {
 
 // encodeInitSegment lets x264 choose the level.
 func encodeInitSegment(t *testing.T, runner *process.Runner, track segment.TrackInfo, hasBFrames bool) (data []byte) {
-	manifest := &segment.Manifest{Tracks: []segment.TrackInfo{track}}
+	manifest := &segment.Manifest{Duration: segment.Duration, Tracks: []segment.TrackInfo{track}}
 	job := &Job{Job: encoder.Job{Manifest: manifest, Track: track.Track, Threads: 1}, Runner: runner}
 	picture := fmt.Sprintf("color=size=%dx%d:rate=%d/%d", track.Width, track.Height, track.FrameRate.Frames, track.FrameRate.Seconds)
-	isLevel := func(option string) bool { return strings.HasPrefix(option, "level=") }
-	command := job.buildCommand(process.Command{
-		Arguments:      []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"},
-		EncoderOptions: slices.DeleteFunc(job.listX264Options(hasBFrames), isLevel),
-	}, outputFormatFilter, encoderArguments)
+	settings := job.buildVideoSettings(hasBFrames)
+	settings.Parameters = regexp.MustCompile(`:level=\d+`).ReplaceAllString(settings.Parameters, "")
+	command := process.Command{Arguments: []string{"-f", "lavfi", "-i", picture, "-frames:v", "1"}}
+	command = job.buildEncodeCommand(command, outputFormatFilter, settings)
 	require.NoError(t, runner.Run(t.Context(), command, func(output io.Reader) error {
 		packets := flv.NewReader(output)
 		_, err := packets.ReadPacket()

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
@@ -38,8 +36,7 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
 		}
-		in.Command.EncoderOptions, in.Command.Chapters = job.listX264Options(hasBFrames), job.formatKeyframeChapters()
-		command := job.buildCommand(in.Command, filter, encoderArguments)
+		command := job.buildEncodeCommand(in.Command, filter, job.buildVideoSettings(hasBFrames))
 		monitor := newDamageMonitor(in, video.End-job.Origin)
 		command.VisitLogLine = monitor.visitLine
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
@@ -68,22 +65,6 @@ func (j *Job) buildVideoWindow(video *probe.Video, firstFrame, endFrame int64) i
 		window.SamplingTimes = times
 	}
 	return window
-}
-
-// formatKeyframeChapters returns a chapter for the first frame of each segment, on the grid or aligned.
-// Chapters are the only list of keyframes that every version of ffmpeg reads after it has started.
-func (j *Job) formatKeyframeChapters() string {
-	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
-	keyframes := j.Manifest.ListAlignedKeyframes(j.Track, firstFrame+1, endFrame)
-	for index := j.Segments.Start + 1; index < j.Segments.End; index++ {
-		keyframes = append(keyframes, j.computeFirstFrame(index))
-	}
-	var chapters strings.Builder
-	rate := j.getTrackInfo().FrameRate
-	for _, frame := range slices.Compact(slices.Sorted(slices.Values(keyframes))) {
-		fmt.Fprintf(&chapters, "[CHAPTER]\nTIMEBASE=%d/%d\nSTART=%[3]d\nEND=%[3]d\n", rate.Seconds, rate.Frames, frame-firstFrame)
-	}
-	return chapters.String()
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.

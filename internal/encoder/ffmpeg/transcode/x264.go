@@ -2,10 +2,14 @@ package transcode
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 )
 
 const (
+	x264Preset = "veryfast"
 	// headerParameters keep the SPS and PPS independent of the source.
 	headerParameters = "stitchable=1:chromaloc=0"
 	// speedParameters take a third off the time of the preset, at its size and quality and with
@@ -13,8 +17,8 @@ const (
 	speedParameters = "partitions=i8x8:subme=1:aq-strength=0.9"
 )
 
-// listX264Options returns process.Command.EncoderOptions for a video job.
-func (j *Job) listX264Options(hasBFrames bool) []string {
+// buildVideoSettings configures x264 for the segments that the job still has.
+func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	track := j.getTrackInfo()
 	// The parts of a segment share its rate buffer, so that they have the same peak together.
 	bufferStart, bufferEnd := j.Part.Select(0, int64(computeBufferBits(track)))
@@ -24,9 +28,22 @@ func (j *Job) listX264Options(hasBFrames bool) []string {
 	if hasBFrames {
 		bFrameCount = 3
 	}
-	return []string{
-		"preset=veryfast", "crf=23", "forced-idr=1", fmt.Sprint("threads=", j.countEncoderThreads()), fmt.Sprint("bf=", bFrameCount),
-		fmt.Sprint("maxrate=", track.BitsPerSecond), fmt.Sprint("bufsize=", bufferEnd-bufferStart), fmt.Sprint("level=", level),
-		fmt.Sprintf("x264-params=%s:%s:scenecut=0:keyint=infinite", headerParameters+j.formatHeaderParameters(), speedParameters),
+	parameters := fmt.Sprintf("%s:%s:scenecut=0:keyint=infinite:threads=%d:bframes=%d:level=%d:crf=23:vbv-maxrate=%d:vbv-bufsize=%d",
+		headerParameters+j.formatHeaderParameters(), speedParameters, j.countEncoderThreads(), bFrameCount, level,
+		track.BitsPerSecond/1000, (bufferEnd-bufferStart)/1000)
+	return &resident.Video{Preset: x264Preset, Parameters: parameters, Keyframes: j.listKeyframes()}
+}
+
+// listKeyframes returns the first frame of each later segment, on the grid or aligned, counted from the job's first frame.
+func (j *Job) listKeyframes() []int64 {
+	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
+	keyframes := j.Manifest.ListAlignedKeyframes(j.Track, firstFrame+1, endFrame)
+	for index := j.Segments.Start + 1; index < j.Segments.End; index++ {
+		keyframes = append(keyframes, j.computeFirstFrame(index))
 	}
+	for index := range keyframes {
+		keyframes[index] -= firstFrame
+	}
+	slices.Sort(keyframes)
+	return slices.Compact(keyframes)
 }

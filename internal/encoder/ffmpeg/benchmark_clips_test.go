@@ -1,0 +1,79 @@
+package ffmpeg
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var (
+	clipPattern     = flag.String("clips", "", "glob pattern of the 1080p sources of BenchmarkClips")
+	outputDirectory = flag.String("output-dir", "", "directory to which BenchmarkClips writes its tracks, for quality metrics")
+)
+
+// BenchmarkClips encodes the first 10 s of real footage on one thread, as one run, as single segments and in parts.
+func BenchmarkClips(b *testing.B) {
+	const segmentCount = 5
+	paths, err := filepath.Glob(*clipPattern)
+	require.NoError(b, err)
+	for _, path := range paths {
+		for _, track := range []segment.Track{segment.Track360p, segment.Track720p, segment.Track1080p} {
+			for _, shape := range []struct {
+				name                 string
+				runLength, partCount int
+			}{{"run", segmentCount, 1}, {"segments", 1, 1}, {"parts", 1, 4}} {
+				b.Run(fmt.Sprintf("%s/%s/%s", track, shape.name, filepath.Base(path)), func(b *testing.B) {
+					data, err := os.ReadFile(path)
+					require.NoError(b, err)
+					title := probeTitle(b, data)
+					title.threadCount = 1
+					var output []byte
+					startCPUTime := readCPUTime(b)
+					for b.Loop() {
+						output = title.encodeInJobs(b, track, segmentCount, uint32(shape.runLength), shape.partCount)
+					}
+					title.encoder.Close() // The time of a child counts once it has exited.
+					b.ReportMetric(float64((readCPUTime(b)-startCPUTime).Milliseconds())/float64(b.N*segmentCount), "cpu-ms/segment")
+					b.ReportMetric(float64(len(output))/segmentCount, "B/segment")
+					if name := fmt.Sprintf("%s_%s_%s.mp4", track, shape.name, filepath.Base(path)); *outputDirectory != "" {
+						require.NoError(b, os.WriteFile(filepath.Join(*outputDirectory, name), output, 0o600))
+					}
+				})
+			}
+		}
+	}
+}
+
+// encodeInJobs returns the init segment of track and the fragments of its first segmentCount segments.
+func (title *testTitle) encodeInJobs(t testing.TB, track segment.Track, segmentCount, runLength uint32, partCount int) []byte {
+	output := slices.Clone(title.Manifest.FindTrack(track).InitSegment)
+	for start := uint32(0); start < segmentCount; start += runLength {
+		job := title.newJob(track, start, start+runLength)
+		for partIndex := range partCount {
+			job.Part = segment.NewEvenPart(partIndex, partCount)
+			require.NoError(t, title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
+				output = append(output, data...)
+				return nil
+			}))
+		}
+	}
+	return output
+}
+
+func readCPUTime(t testing.TB) (total time.Duration) {
+	for _, scope := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+		var usage syscall.Rusage
+		require.NoError(t, syscall.Getrusage(scope, &usage))
+		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	return total
+}

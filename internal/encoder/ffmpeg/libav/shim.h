@@ -1,0 +1,19 @@
+// Macros, which cgo cannot use, and what differs between the supported versions of the libraries.
+#include <errno.h>
+#include <malloc.h>
+#include <stdint.h>
+#include <stdlib.h>
+
+#include <libavcodec/avcodec.h>
+#include <libavfilter/avfilter.h>
+#include <libavfilter/buffersink.h>
+#include <libavfilter/buffersrc.h>
+#include <libavformat/avformat.h>
+#include <x264.h>
+
+enum { ERROR_AGAIN = AVERROR(EAGAIN), ERROR_EOF = AVERROR_EOF };
+
+// From ffmpeg 7 on, filters negotiate the colour space and range.
+enum { NEGOTIATES_COLOR = LIBAVFILTER_VERSION_MAJOR >= 10 };
+
+static inline x264_t *open_x264(x264_param_t *parameters) { return x264_encoder_open(parameters); }

@@ -1,0 +1,156 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
+)
+
+// execution is one run of a command. It implements io.Reader for the standard output.
+type execution struct {
+	ctx context.Context
+	// streams holds the worker's ends of the pipes.
+	streams resident.Streams
+	child   child
+	log     *logReader
+	isAtEOF bool
+	// exitErr is valid once ended is closed.
+	exitErr error
+	ended   chan struct{}
+}
+
+func openPipes() (parentStreams, childStreams resident.Streams, _ error) {
+	var errs [3]error
+	childStreams[0], parentStreams[0], errs[0] = os.Pipe()
+	parentStreams[1], childStreams[1], errs[1] = os.Pipe()
+	parentStreams[2], childStreams[2], errs[2] = os.Pipe()
+	return parentStreams, childStreams, errors.Join(errs[:]...)
+}
+
+// execute starts to feed a suspended command, but gives it a process only when it is resumed.
+func (r *Runner) execute(ctx context.Context, command Command, environment []string, consume func(io.Reader) error) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	streams, childStreams, err := openPipes()
+	defer childStreams.Close()
+	defer streams.Close()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	e := &execution{ctx: ctx, streams: streams, ended: make(chan struct{})}
+	group.Go(func() {
+		if err := e.writeInput(command.Feed); err != nil {
+			cancel(err)
+		}
+	})
+	if err := waitUntilResumed(ctx, command.Suspension); err != nil {
+		return err
+	}
+	if e.child, err = r.startChild(command, childStreams, environment); err != nil {
+		return err
+	}
+	childStreams.Close()
+	e.log = newLogReader(streams[2], e.child.getProcess(), command.VisitLogLine)
+	group.Go(e.waitForEnd)
+	group.Go(func() { e.supervise(command.Suspension) })
+	if err = consume(e); e.isAtEOF {
+		if <-e.ended; e.exitErr != nil {
+			err = redactExitError(ctx, e.exitErr)
+		}
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func waitUntilResumed(ctx context.Context, suspension *encoder.Suspension) error {
+	for {
+		isSuspended, changed := suspension.GetState()
+		if !isSuspended {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// writeInput leaves the standard input open if feed fails.
+func (e *execution) writeInput(feed func(io.Writer) error) error {
+	if feed != nil {
+		if err := feed(feedWriter{e.streams[0]}); err != nil && !errors.Is(err, errStdinClosed) {
+			return err
+		}
+	}
+	e.streams[0].Close()
+	return nil
+}
+
+// errStdinClosed means that the process needs no more input.
+var errStdinClosed = errors.New("standard input of ffmpeg is closed")
+
+// feedWriter makes write errors distinguishable from the errors of a source.
+type feedWriter struct{ pipe io.Writer }
+
+func (w feedWriter) Write(data []byte) (int, error) {
+	count, err := w.pipe.Write(data)
+	if err != nil {
+		return count, errStdinClosed
+	}
+	return count, nil
+}
+
+func (e *execution) waitForEnd() {
+	defer close(e.ended)
+	e.log.readToEnd()
+	hasFailed, err := e.child.waitForStatus()
+	if e.exitErr = err; e.log.catchUp() {
+		e.exitErr = fmt.Errorf("ffmpeg lacks resources on the worker: %s", e.log.resourceError)
+	} else if hasFailed {
+		e.exitErr = &ExitError{Log: e.log.summarizeErrors()}
+	}
+}
+
+// supervise stops and continues the process as suspension changes, and ends the command when e.ctx is done.
+func (e *execution) supervise(suspension *encoder.Suspension) {
+	for e.ctx.Err() == nil {
+		isSuspended, changed := suspension.GetState()
+		signal := syscall.SIGCONT
+		if isSuspended {
+			signal = syscall.SIGSTOP
+		}
+		_ = e.child.getProcess().Signal(signal) // Fails only if the process has exited.
+		select {
+		case <-changed:
+		case <-e.ctx.Done():
+		}
+	}
+	e.streams[1].Close()
+	e.streams[0].Close()
+	e.child.stop(e.ended)
+}
+
+// Read discards whatever a process writes after e.ctx is done, because that output can be the result of a failed source read.
+func (e *execution) Read(buffer []byte) (int, error) {
+	count, err := e.streams[1].Read(buffer)
+	if hasResourceError := e.log.catchUp(); hasResourceError {
+		count, err = 0, io.EOF
+	}
+	if e.ctx.Err() != nil {
+		return 0, context.Cause(e.ctx)
+	}
+	e.isAtEOF = errors.Is(err, io.EOF)
+	return count, err
+}
