@@ -115,6 +115,7 @@ func TestMatroskaCodecDelayIsApplied(t *testing.T) {
 		require.NoError(t, exec.Command("mkvpropedit", path, "--edit", "track:a1", "--set", setting).Run())
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
+		require.True(t, compareWithFFprobe(t, data))
 		title := probeWithOriginal(t, data)
 		copied, _ := title.copyAudio(t)
 		for _, track := range [][]byte{title.encodeTrack(t, firstAudioTrack, 1), copied} {

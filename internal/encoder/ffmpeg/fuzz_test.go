@@ -25,6 +25,7 @@ func FuzzContainers(f *testing.F) {
 		f.Add(data)
 		f.Add(bytes.Repeat(data, 2))
 	}
+	f.Add(generateFile(f, "mkv", "-f lavfi -i color=s=16x16 -f lavfi -i anullsrc -t 0.2 %s", mainOptions))
 	f.Add(generateFile(f, "vob", "-f lavfi -i sine=r=48000:d=0.1 -c:a pcm_dvd"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
@@ -42,7 +43,7 @@ func FuzzContainers(f *testing.F) {
 func readMPEGVideo(t *testing.T, source *io.SectionReader, format string, streamID int64) error {
 	description := &probe.Description{Format: format, Video: &probe.Video{Stream: probe.Stream{ID: streamID, End: time.Minute}}}
 	program := mpeg.SelectStreams(source, []int64{streamID})
-	layout, _, err := mpeg.SurveySource(program, description)
+	layout, _, err := mpeg.ScanLayout(program, description)
 	require.NoError(t, err)
 	shifted, err := io.ReadAll(mpeg.ApplySpans(program, layout.Spans))
 	require.NoError(t, err)
@@ -74,10 +75,13 @@ func feedIndexedVideo(reader *container.Reader) (err error) {
 	var pages container.Pages
 	var index container.Index
 	if tables, tablesErr := mp4.ReadTables(reader); tablesErr == nil {
-		tables.ListPlainTracks(reader)
+		tables.DescribePlainFile(reader)
 		index = tables.BuildIndex(description, &pages)
+	} else if metadata, metadataErr := matroska.ReadMetadata(reader); metadataErr == nil {
+		metadata.DescribePlainFile(reader)
+		index, err = matroska.BuildIndex(metadata, reader, description, &pages)
 	} else {
-		index, err = matroska.BuildIndex(reader, description, &pages)
+		return metadataErr
 	}
 	if err != nil || !index.HasStream(0) {
 		return err

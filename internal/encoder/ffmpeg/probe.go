@@ -27,10 +27,11 @@ type titleProbe struct {
 	usesBFrames bool
 	logger      *slog.Logger
 	source      *io.SectionReader
-	// tables is nil unless the source is MP4.
-	tables *mp4.Tables
-	data   titleData
-	pages  container.Pages
+	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
+	tables   *mp4.Tables
+	metadata *matroska.Metadata
+	data     titleData
+	pages    container.Pages
 }
 
 func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
@@ -53,23 +54,33 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
 }
 
-func (p *titleProbe) describeSource(ctx context.Context) error {
-	head := p.source
-	if tables, err := mp4.ReadTables(container.NewReader(p.source)); err == nil {
-		p.tables, head = tables, tables.AbridgeSource(p.source)
-		if tracks := tables.ListPlainTracks(container.NewReader(p.source)); tracks != nil {
-			if p.data.Description, err = probe.DescribePlainMP4(ctx, p.runner, head, tracks); p.data.Description != nil || err != nil {
-				return err
-			}
-		}
+// readContainer sets p.tables or p.metadata, if either applies. head is the view of the source for ffprobe.
+func (p *titleProbe) readContainer() (head *io.SectionReader, plain *probe.PlainFile, err error) {
+	reader := container.NewReader(p.source)
+	if p.tables, err = mp4.ReadTables(reader); err == nil {
+		return p.tables.TruncateTables(p.source), p.tables.DescribePlainFile(reader), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
+		return nil, nil, err
+	}
+	if p.metadata, err = matroska.ReadMetadata(reader); err == nil {
+		plain = p.metadata.DescribePlainFile(reader)
+	}
+	return p.source, plain, ignoreUnsupported(err)
+}
+
+func (p *titleProbe) describeSource(ctx context.Context) error {
+	head, plain, err := p.readContainer()
+	if err != nil {
+		return err
+	}
+	if p.data.Description, err = probe.DescribePlainFile(ctx, p.runner, head, plain); p.data.Description != nil || err != nil {
 		return err
 	}
 	description, err := probe.Describe(ctx, p.runner, head)
 	if p.data.Description = description; err != nil || !description.IsMPEG() {
 		return err
 	}
-	return p.surveyMPEG(ctx)
+	return p.scanMPEG(ctx)
 }
 
 // indexSource builds the index, if the container has one, and finds the end of each stream.
@@ -82,10 +93,10 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		return nil
 	case description.IsMPEG():
-		description.Warnings = append(description.Warnings, mpeg.ListSurveyWarnings(p.source)...)
+		description.Warnings = append(description.Warnings, mpeg.ListLayoutWarnings(p.source)...)
 		return p.measureMPEGEnds(ctx)
-	case description.Format == probe.FormatMatroska:
-		p.data.Matroska, err = matroska.BuildIndex(container.NewReader(p.source), description, &p.pages)
+	case description.Format == probe.FormatMatroska && p.metadata != nil:
+		p.data.Matroska, err = matroska.BuildIndex(p.metadata, container.NewReader(p.source), description, &p.pages)
 		if !errors.Is(err, container.ErrUnsupported) {
 			return err
 		}

@@ -9,11 +9,11 @@ import (
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 )
 
-// surveyMPEG reduces a transport or program stream to one program with a continuous clock, and adds its late streams.
-func (p *titleProbe) surveyMPEG(ctx context.Context) error {
+// scanMPEG reduces a transport or program stream to one program with a continuous clock, and adds its late streams.
+func (p *titleProbe) scanMPEG(ctx context.Context) error {
 	head := p.data.Description
 	program := mpeg.SelectStreams(p.source, head.ProgramStreamIDs)
-	layout, lateStreams, err := mpeg.SurveySource(program, head)
+	layout, lateStreams, err := mpeg.ScanLayout(program, head)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkZeroRuns,
 		(*review).checkKeyframes,
 	},
-	1: {(*review).compareStreams, (*review).compareTracks, (*review).checkParameterSets, (*review).compareCopiedTracks},
+	1: {(*review).compareStreams, (*review).compareTracks, (*review).checkDecoderSettings, (*review).compareCopiedTracks},
 }
 
 func newDefect(format string, arguments ...any) error {
@@ -82,7 +82,9 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, e
 		}
 	}
 	r.keepStoredFormat()
-	result.HasStaleSidecars, err = r.keepStoredSidecars((*container.Pages)(&result.IndexPages))
+	if result.HasStaleSidecars, err = r.keepStoredSidecars((*container.Pages)(&result.IndexPages)); err == nil {
+		result.Manifest.EncoderData, err = json.Marshal(r.current.data)
+	}
 	return result, err
 }
 
@@ -148,6 +150,5 @@ func (r *review) keepStoredSidecars(pages *container.Pages) (isStale bool, err e
 	for _, cues := range storedCues {
 		current.SidecarPages = append(current.SidecarPages, pages.AddPages(cues))
 	}
-	r.currentManifest.EncoderData, err = json.Marshal(current)
-	return true, err
+	return true, nil
 }

@@ -17,7 +17,7 @@ func (r *review) compareCopiedTracks(context.Context) error {
 		case current == nil:
 			return newDefect("track %s cannot be copied: %s", stored.Track, r.currentManifest.Original.Refusals[stored.Track])
 		case !slices.Equal(current.Starts, stored.Starts),
-			stored.Track.Kind() == segment.KindAudio && r.current.data.Remux.Audio[ordinal] != r.stored.data.Remux.Audio[ordinal]:
+			stored.Track.Kind() == segment.KindAudio && !r.current.data.Remux.AdoptAudioPlan(r.stored.data.Remux, ordinal):
 			return newDefect("the segments of track %s start at other times now", stored.Track)
 		}
 	}

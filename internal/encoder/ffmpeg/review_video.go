@@ -28,7 +28,7 @@ func (r *review) compareVideo(context.Context) error {
 		return newDefect("the container's crop or field order was ignored")
 	case video.HasUnorderedTimestamps || r.current.data.Matroska != nil && r.current.data.Matroska.HasVFWPresentationTimes:
 		return newDefect("frames were timed in decoding order")
-	case video.UntimedFrameCount > 0 || video.DecoderDelay != r.stored.data.Description.Video.DecoderDelay:
+	case video.UntimedFrameCount > 0:
 		return newDefect("the times of frames without a timestamp were inferred wrongly")
 	case video.HasUnknownKeyframes:
 		return newDefect("decoding started at frames that can depend on earlier ones")
@@ -39,11 +39,15 @@ func (r *review) compareVideo(context.Context) error {
 	}
 }
 
-func (r *review) checkParameterSets(context.Context) error {
-	if video := r.current.data.Description.Video; video != nil && video.HasInheritedParameterSets {
+func (r *review) checkDecoderSettings(context.Context) error {
+	switch video := r.current.data.Description.Video; {
+	case video != nil && video.HasInheritedParameterSets:
 		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
+	case video != nil && video.DecoderDelay != r.stored.data.Description.Video.DecoderDelay:
+		return newDefect("frames were timed in decoding order")
+	default:
+		return nil
 	}
-	return nil
 }
 
 // checkFirstGOP finds segments that were one frame early. If a segment was decoded from

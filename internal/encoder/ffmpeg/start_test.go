@@ -13,13 +13,13 @@ func TestVideoStartsAtItsFirstFrameWithoutEarlyAudio(t *testing.T) {
 	t.Parallel()
 	extensions, codecs := []string{"mkv"}, []string{h264Options + "-bf 0", h264Options}
 	if *shouldTestAllFormats {
-		extensions = append(extensions, "mp4", "ts", "flv", "nut", "mov")
+		extensions = append(extensions, "mp4", "ts", "flv", "nut", "mov", "asf")
 		codecs = append(codecs, h264Options+"-g 1", hevcOptions, hevcOptions+"-bf 0", mpeg4Options, mpeg2Options)
 	}
 	for _, extension := range extensions {
 		for number, codec := range codecs {
 			for _, audio := range []string{"-an", "-af aselect=gt(t\\,4)"} {
-				if extension == "flv" && number > 2 {
+				if (extension == "flv" || extension == "asf") && number > 2 {
 					continue
 				}
 				t.Run(fmt.Sprint(extension, number, audio), func(t *testing.T) {

@@ -56,6 +56,19 @@ func MayChangeFormat(codec string, configuration, prefix []byte) bool {
 	return false
 }
 
+// FindConstantSPS returns the only SPS of an AVC configuration record, if it has a VUI and the first packet does not replace it.
+func FindConstantSPS(configuration []byte, reader *Reader, firstPacketOffset int64) *avc.SPS {
+	record, recordErr := avc.DecodeAVCDecConfRec(configuration)
+	prefix, readErr := reader.ReadRange(firstPacketOffset, PacketPrefixBytes)
+	if recordErr != nil || readErr != nil || len(record.SPSnalus) != 1 || MayChangeFormat("h264", configuration, prefix) {
+		return nil
+	}
+	if sps, err := avc.ParseSPSNALUnit(record.SPSnalus[0], true); err == nil && sps.VUI != nil {
+		return sps
+	}
+	return nil
+}
+
 // HasNonIDRSlice reports whether an H.264 packet holds a picture that does not reset the decoder.
 func HasNonIDRSlice(packet []byte, lengthSize int) bool {
 	for unit := range h264.ListUnits(packet, lengthSize) {

@@ -20,10 +20,11 @@ const (
 	// sampleOverheadBytes is the size of a sample's entry in a segment, and fragmentOverheadBytes that of the other headers.
 	sampleOverheadBytes   = 16
 	fragmentOverheadBytes = 100
-	// MaxFullyInspectedBytes is the longest range of a source whose packets the probe all reads. Of a longer one it reads
-	// those at inspectedWindowCount positions. BuildSegment checks the others when they are requested.
+	// MaxFullyInspectedBytes is the longest range of a source whose packets the probe all reads. Of a longer one it reads only
+	// some near the start and the index, because any other can cost the download of a chunk. BuildSegment checks the rest.
 	MaxFullyInspectedBytes = 8 << 20
-	inspectedWindowCount   = 5
+	// inspectedKeyframeCount includes the first keyframe, which is an IDR frame even if the GOPs are open.
+	inspectedKeyframeCount = 3
 	inspectedWindowLength  = 250 * time.Millisecond
 )
 
@@ -96,12 +97,7 @@ func (s *Source) listInspectedWindows(end time.Duration) []window {
 	if s.Content.Size() <= MaxFullyInspectedBytes || end < inspectedWindowLength {
 		return []window{{0, end}}
 	}
-	windows := make([]window, inspectedWindowCount)
-	for index := range windows {
-		start := (end - inspectedWindowLength) * time.Duration(index) / (inspectedWindowCount - 1)
-		windows[index] = window{start, start + inspectedWindowLength}
-	}
-	return windows
+	return []window{{0, inspectedWindowLength}, {end - inspectedWindowLength, end}}
 }
 
 // inspectConcurrently overlaps the latency of reads. It returns the error with the lowest index, so that probes agree.

@@ -170,10 +170,15 @@ func (p *videoPlan) inspectPackets(source *Source, segments []span) error {
 		}
 		return nil
 	}
-	// A frame that is wrongly listed as a keyframe is usually the smallest.
-	starts := []int64{slices.MinFunc(segments, func(a, b span) int { return cmp.Compare(a.keyframeBytes, b.keyframeBytes) }).start}
-	for index := range inspectedWindowCount {
-		starts = append(starts, segments[(len(segments)-1)*index/(inspectedWindowCount-1)].start)
+	var starts []int64
+	var offset int64
+	for index, inspected := range segments[:min(len(segments), inspectedKeyframeCount)] {
+		if index < 2 || offset <= MaxFullyInspectedBytes {
+			starts, offset = append(starts, inspected.start), offset+inspected.bytes
+		}
+	}
+	if source.Description.Format == probe.FormatMatroska {
+		starts = append(starts, last.start) // Its index has read the last GOP.
 	}
 	return inspectConcurrently(len(starts), func(index int) error {
 		_, err := p.readPictures(source, starts[index], starts[index]+1)

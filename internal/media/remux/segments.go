@@ -16,8 +16,8 @@ const (
 
 // span is a GOP or a segment, from tick start to tick end.
 type span struct {
-	start, end           int64
-	bytes, keyframeBytes int64
+	start, end int64
+	bytes      int64
 }
 
 // listGOPs returns the GOPs from media time 0 to the end of the video. It fails if their times overlap.
@@ -27,7 +27,7 @@ func (p *videoPlan) listGOPs(source *Source) (gops []span, refusal error) {
 		ticks := p.convertTime(extent.Start - source.Description.Origin)
 		startsGOP := extent.StartsWithKeyframe && ticks >= 0 && ticks < end
 		if startsGOP {
-			gops = append(gops, span{start: ticks, end: end, keyframeBytes: extent.Bytes})
+			gops = append(gops, span{start: ticks, end: end})
 		}
 		if len(gops) > 0 {
 			current := &gops[len(gops)-1]

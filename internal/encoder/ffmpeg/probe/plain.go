@@ -1,8 +1,10 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -14,26 +16,40 @@ import (
 )
 
 const (
-	// PlainPacketCount is the length of PlainTrack.Packets.
-	PlainPacketCount = headPacketCount / 2
-	aacFrameSamples  = 1024
+	// HeadPacketCount is the number of packets of all streams from which a source is described.
+	HeadPacketCount = headPacketCount
+	// AACFrameSamples is the length of a frame of plain audio.
+	AACFrameSamples = 1024
 )
 
 // plainColorNames maps the code points of ITU-T H.273 that mean the same for primaries, transfer and matrix to ffmpeg's names.
 var plainColorNames = map[uint]string{1: "bt709", 2: "", 6: "smpte170m"}
 
-// PlainTrack is an MP4 track that starts at time 0, and whose boxes add nothing to its codec configuration.
+// PlainFile is an MP4 or Matroska file whose container adds nothing to the codec configurations.
+type PlainFile struct {
+	Format string
+	// Duration is zero if the tracks state it.
+	Duration time.Duration
+	// Tracks starts with the only video track.
+	Tracks []PlainTrack
+}
+
+// PlainTrack is one track of a PlainFile.
 type PlainTrack struct {
-	ID, Timescale, SampleCount int64
-	// MediaTicks is the duration of all samples, and PresentedTicks what the edit list leaves of it.
-	MediaTicks, PresentedTicks int64
-	Language                   string
-	// Exactly one of SPS and AAC is set.
-	SPS *avc.SPS
-	AAC *aac.AudioSpecificConfig
-	// Packets are the first ones. Each lasts PacketTicks.
-	Packets     []PlainPacket
-	PacketTicks int64
+	ID, Timescale, StartTicks int64
+	// MediaTicks is the duration of all SampleCount samples, and PresentedTicks what the edit list leaves of it. Matroska has none.
+	SampleCount, MediaTicks, PresentedTicks int64
+	// Tags and Disposition use ffmpeg's names.
+	Tags        map[string]string
+	Disposition map[string]int
+	// Exactly one of SPS, AAC and SubtitleCodec is set.
+	SPS           *avc.SPS
+	AAC           *aac.AudioSpecificConfig
+	SubtitleCodec string
+	// FrameDuration is the declared duration of a video frame.
+	FrameDuration time.Duration
+	// Packets are the first ones.
+	Packets []PlainPacket
 }
 
 // PlainPacket locates one packet of a PlainTrack.
@@ -42,20 +58,22 @@ type PlainPacket struct {
 	IsKeyframe  bool
 }
 
-// DescribePlainMP4 returns what Describe would for the most common kind of source, without the 200 ms of CPU
-// that ffprobe takes. It returns nil if only decoding can tell a property of one of tracks.
-func DescribePlainMP4(
-	ctx context.Context, runner *process.Runner, source *io.SectionReader, tracks []PlainTrack,
+// DescribePlainFile returns what Describe would for the most common kinds of source, without the 200 ms of CPU
+// that ffprobe takes. It returns nil if file is nil, or if only decoding can tell a property of one of its tracks.
+func DescribePlainFile(
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, file *PlainFile,
 ) (*Description, error) {
+	if file == nil {
+		return nil, nil
+	}
 	head := &report{}
-	head.Format.Name = FormatMP4
-	for index, track := range tracks {
+	head.Format.Name, head.Format.Duration, head.Format.StartTime = file.Format, seconds(file.Duration), math.MaxInt64
+	for index, track := range file.Tracks {
 		stream := streamReport{
-			Index: index, ID: strconv.FormatInt(track.ID, 10), TimeBase: ratio{1, track.Timescale}, StartPTS: new(int64),
-			FrameCount: track.SampleCount, Disposition: map[string]int{"default": 1},
-			Tags: map[string]string{"language": track.Language},
+			Index: index, ID: strconv.FormatInt(track.ID, 10), TimeBase: ratio{1, track.Timescale}, StartPTS: &track.StartTicks,
+			FrameCount: track.SampleCount, Disposition: track.Disposition, Tags: track.Tags, Type: "subtitle", Codec: track.SubtitleCodec,
 		}
-		if !stream.setPlainVideo(&track) && !stream.setPlainAudio(&track) {
+		if stream.Codec == "" && !stream.setPlainVideo(&track) && !stream.setPlainAudio(&track) {
 			return nil, nil
 		}
 		stream.Duration = seconds(stream.convertTimestamp(track.PresentedTicks).Round(time.Microsecond))
@@ -65,9 +83,9 @@ func DescribePlainMP4(
 			if packet.IsKeyframe {
 				entry.Flags = "K"
 			}
-			if head.Entries = append(head.Entries, entry); packet.IsKeyframe && packet.PTS >= 0 {
+			if head.Entries = append(head.Entries, entry); packet.IsKeyframe && packet.PTS >= track.StartTicks {
 				head.Entries = append(head.Entries,
-					entryReport{Type: "frame", StreamIndex: index, Timestamp: &packet.PTS, SampleCount: aacFrameSamples})
+					entryReport{Type: "frame", StreamIndex: index, Timestamp: &packet.PTS, SampleCount: AACFrameSamples})
 			}
 		}
 	}
@@ -76,13 +94,14 @@ func DescribePlainMP4(
 
 // setPlainVideo reports whether track is progressive, limited-range 8-bit 4:2:0 H.264 with square pixels and a usual frame rate.
 func (s *streamReport) setPlainVideo(track *PlainTrack) bool {
-	sps, divisor := track.SPS, computeGCD(track.Timescale, track.PacketTicks)
-	rate := ratio{track.Timescale / divisor, track.PacketTicks / divisor}
+	sps, rateIndex := track.SPS, slices.IndexFunc(standardFrameRates, func(rate ratio) bool {
+		return (convertSeconds(1/rate.getValue()) - track.FrameDuration).Abs() <= time.Nanosecond
+	})
 	if sps == nil || sps.VUI == nil || !sps.VUI.BitstreamRestrictionFlag || sps.VUI.VideoFullRangeFlag ||
 		sps.VUI.SampleAspectRatioWidth != sps.VUI.SampleAspectRatioHeight || !sps.FrameMbsOnlyFlag || sps.PicStructPresent() ||
 		sps.ChromaFormatIDC != 1 || sps.BitDepthLumaMinus8 != 0 || sps.QPPrimeYZeroTransformBypassFlag ||
-		!slices.Contains(standardFrameRates, rate) || track.Packets[0].PTS != 0 ||
-		slices.ContainsFunc(track.Packets, func(packet PlainPacket) bool { return packet.PTS < 0 }) {
+		rateIndex < 0 || len(track.Packets) == 0 || track.Packets[0].PTS != track.StartTicks || !track.Packets[0].IsKeyframe ||
+		slices.ContainsFunc(track.Packets, func(packet PlainPacket) bool { return packet.PTS < track.StartTicks }) {
 		return false
 	}
 	if vui := sps.VUI; vui.ColourDescriptionFlag {
@@ -97,18 +116,19 @@ func (s *streamReport) setPlainVideo(track *PlainTrack) bool {
 	}
 	s.Type, s.Codec, s.PixelFormat, s.NALLengthSize = "video", "h264", "yuv420p", 4
 	s.Width, s.Height, s.ReorderDepth = int(sps.Width), int(sps.Height), int(sps.VUI.MaxNumReorderFrames)
-	s.BaseFrameRate, s.AverageFrameRate = rate, ratio{track.SampleCount * track.Timescale, track.MediaTicks}
+	s.BaseFrameRate = standardFrameRates[rateIndex]
+	s.AverageFrameRate = cmp.Or(ratio{track.SampleCount * track.Timescale, track.MediaTicks}, s.BaseFrameRate)
 	return true
 }
 
 // setPlainAudio reports whether track is mono or stereo AAC-LC, at a sample rate too high for undeclared HE-AAC.
 func (s *streamReport) setPlainAudio(track *PlainTrack) bool {
-	if track.AAC == nil {
+	if track.AAC == nil || len(track.Packets) < minGridFrameCount {
 		return false
 	}
 	s.Type, s.Codec, s.SampleRate = "audio", "aac", int64(track.AAC.SamplingFrequency)
 	s.ChannelCount = int(track.AAC.ChannelConfiguration)
 	s.ChannelLayout = map[int]string{1: "mono", 2: "stereo"}[s.ChannelCount]
 	return track.AAC.ObjectType == aac.AAClc && !track.AAC.SBRPresentFlag && !track.AAC.FrameLengthFlag && s.ChannelLayout != "" &&
-		(s.SampleRate == 44100 || s.SampleRate == 48000) && s.SampleRate == track.Timescale && track.PacketTicks == aacFrameSamples
+		(s.SampleRate == 44100 || s.SampleRate == 48000)
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// formatASF stores only the DTS of H.264.
+const formatASF = "asf"
+
 // minInterlacedSize is the smallest picture that the deinterlacer accepts.
 const minInterlacedSize = 16
 
@@ -49,6 +52,9 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	// A capture can start in the middle of a GOP.
 	for _, packet := range report.packets {
 		if strings.HasPrefix(packet.Flags, "K") {
+			if format == formatASF {
+				packet.PTS = cmp.Or(packet.PTS, packet.DTS)
+			}
 			// An edit list can hide the keyframe. Otherwise a later start is one that ffprobe has taken from another stream.
 			if packet.PTS != nil && (report.convertTimestamp(*packet.PTS) > video.Start || *packet.PTS >= 0 && format != FormatMP4) {
 				video.Start = report.convertTimestamp(*packet.PTS)
@@ -62,7 +68,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
 	video.reorderDepth = report.ReorderDepth
 	video.mayExceedFrameRate = mayExceedFrameRate(report, video)
-	if format == "avi" || format == FormatMPEGVideo {
+	if format == "avi" || format == FormatMPEGVideo || format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
 		video.UseDecodeTimes()
 	}
 	for _, sideData := range report.SideData {

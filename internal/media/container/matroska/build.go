@@ -3,6 +3,7 @@ package matroska
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -22,27 +23,23 @@ const (
 // streamTrackTypes are the track types for which ffmpeg creates a stream.
 var streamTrackTypes = []int64{trackTypeVideo, trackTypeAudio, trackTypeSubtitle, 0x21}
 
-// metadata holds the top-level elements that an index needs.
-type metadata struct {
+// Metadata holds the top-level elements that a probe needs.
+type Metadata struct {
 	segmentOffset, firstCluster, fileSize int64
 	elements                              map[uint64]element
 }
 
 // BuildIndex indexes the streams of description and sets their probe.Stream.End.
-// It corrects negative starts. It reads the header, the cues and the first and last clusters.
-func BuildIndex(reader *container.Reader, description *probe.Description, pages *container.Pages) (*Index, error) {
-	file, err := readMetadata(reader)
-	if err != nil {
-		return nil, err
-	}
+// It corrects negative starts. It reads the first and last clusters.
+func BuildIndex(
+	file *Metadata, reader *container.Reader, description *probe.Description, pages *container.Pages,
+) (_ *Index, err error) {
 	scale := cmp.Or(file.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale)
 	index := &Index{
 		Timescale: container.Timescale(time.Second) / container.Timescale(scale), FirstCluster: file.firstCluster,
 		Tracks: map[int]Track{},
 	}
-	entries := slices.DeleteFunc(slices.Collect(file.elements[idTracks].listChildren(idTrackEntry)), func(entry element) bool {
-		return !slices.Contains(streamTrackTypes, entry.getInteger(idTrackType)) || entry.findChild(idCodecID) == nil
-	})
+	entries := file.listStreamEntries()
 	streams := append(description.ListMediaStreams(), description.Subtitles...)
 	for _, stream := range streams {
 		if stream.Index >= len(entries) {
@@ -83,6 +80,13 @@ func BuildIndex(reader *container.Reader, description *probe.Description, pages 
 	return index, nil
 }
 
+// listStreamEntries returns the TrackEntry of each of ffmpeg's streams.
+func (m *Metadata) listStreamEntries() []element {
+	return slices.DeleteFunc(slices.Collect(m.elements[idTracks].listChildren(idTrackEntry)), func(entry element) bool {
+		return !slices.Contains(streamTrackTypes, entry.getInteger(idTrackType)) || entry.findChild(idCodecID) == nil
+	})
+}
+
 // buildFileHeader returns the start of a file whose only track has the TrackEntry entry.
 func buildFileHeader(timestampScale int64, entry element) []byte {
 	return slices.Concat(
@@ -92,14 +96,17 @@ func buildFileHeader(timestampScale int64, entry element) []byte {
 		buildElement(idTracks, buildElement(idTrackEntry, entry)))
 }
 
-func readMetadata(reader *container.Reader) (*metadata, error) {
-	file := &metadata{fileSize: reader.Size(), elements: map[uint64]element{}}
+// ReadMetadata reads the header and the cues. It returns container.ErrUnsupported for other formats.
+func ReadMetadata(reader *container.Reader) (*Metadata, error) {
+	file := &Metadata{fileSize: reader.Size(), elements: map[uint64]element{}}
 	for {
 		next, err := file.readElement(reader, file.firstCluster)
 		if err != nil {
 			return nil, err
 		}
-		if next.id == idCluster {
+		if file.firstCluster == 0 && next.id != idEBML {
+			return nil, fmt.Errorf("%w: no EBML header", container.ErrUnsupported)
+		} else if next.id == idCluster {
 			break
 		}
 		file.firstCluster = next.getEnd()
@@ -110,7 +117,8 @@ func readMetadata(reader *container.Reader) (*metadata, error) {
 	for seek := range file.elements[idSeekHead].listChildren(idSeek) {
 		offset := file.segmentOffset + seek.getInteger(idSeekPosition)
 		if file.needsElement(uint64(seek.getInteger(idSeekID))) && offset < reader.Size()-maxHeaderBytes {
-			if _, err := file.readElement(reader, offset); err != nil {
+			_, err := file.readElement(reader, offset)
+			if err != nil && (seek.getInteger(idSeekID) != idTags || !errors.Is(err, container.ErrUnsupported)) {
 				return nil, err
 			}
 		}
@@ -118,12 +126,12 @@ func readMetadata(reader *container.Reader) (*metadata, error) {
 	return file, nil
 }
 
-func (m *metadata) needsElement(id uint64) bool {
-	return slices.Contains([]uint64{idSeekHead, idInfo, idTracks, idCues}, id) && m.elements[id] == nil
+func (m *Metadata) needsElement(id uint64) bool {
+	return slices.Contains([]uint64{idSeekHead, idInfo, idTracks, idCues, idTags}, id) && m.elements[id] == nil
 }
 
 // readElement reads the header at offset, and keeps the payload if it is needed and complete.
-func (m *metadata) readElement(reader *container.Reader, offset int64) (header, error) {
+func (m *Metadata) readElement(reader *container.Reader, offset int64) (header, error) {
 	next, err := readHeader(reader, offset)
 	if err != nil || !m.needsElement(next.id) || next.getEnd() > reader.Size() {
 		return next, err
@@ -134,7 +142,7 @@ func (m *metadata) readElement(reader *container.Reader, offset int64) (header, 
 }
 
 // encodeCues returns a page with the cues of one track.
-func (m *metadata) encodeCues(trackNumber int64) []byte {
+func (m *Metadata) encodeCues(trackNumber int64) []byte {
 	var encoder container.SampleEncoder
 	for point := range m.elements[idCues].listChildren(idCuePoint) {
 		for position := range point.listChildren(idCueTrackPositions) {

@@ -41,7 +41,7 @@ type SubtitleTrack struct {
 }
 
 // describeSubtitleTrack also corrects stream.Codec from the TrackEntry entry.
-func (m *metadata) describeSubtitleTrack(stream *probe.Stream, entry element, pages *container.Pages) (track SubtitleTrack) {
+func (m *Metadata) describeSubtitleTrack(stream *probe.Stream, entry element, pages *container.Pages) (track SubtitleTrack) {
 	if bytes.HasPrefix(entry.findChild(idCodecID), []byte("S_TEXT/WEBVTT")) {
 		stream.Codec = subtitles.CodecText
 	}

@@ -27,7 +27,7 @@ type trackBuilder struct {
 	endPTS          int64
 	encoders        []*container.SampleEncoder
 	pageStarts      []int64
-	// limit is zero if the track is too short to abridge.
+	// limit is zero if the track is too short to truncate.
 	limit tableLimit
 }
 
@@ -54,8 +54,8 @@ type Tables struct {
 	sampleCount  int
 	isFragmented bool
 	fileSize     int64
-	// abridgedMovie can replace the moov box, which has movieSize bytes at movieOffset.
-	abridgedMovie          []byte
+	// truncatedMovie can replace the moov box, which has movieSize bytes at movieOffset.
+	truncatedMovie         []byte
 	movieOffset, movieSize int64
 }
 
@@ -101,7 +101,7 @@ func (t *Tables) addMovie(movie box) {
 			children = append(children, buildBox(boxType, child))
 		}
 	}
-	t.abridgedMovie = buildBox("moov", children...)
+	t.truncatedMovie = buildBox("moov", children...)
 	for defaults := range movie.findBox("mvex").listChildren("trex") {
 		if builder := t.builders[defaults.getWord(1)]; builder != nil {
 			builder.defaults = bytes.Clone(defaults)
@@ -109,7 +109,7 @@ func (t *Tables) addMovie(movie box) {
 	}
 }
 
-// addTrack adds the samples of a trak box, and returns an abridged copy of it.
+// addTrack adds the samples of a trak box, and returns a truncated copy of it.
 func (t *Tables) addTrack(track box) box {
 	builder, table := &trackBuilder{tables: t}, track.findBox("mdia", "minf", "stbl")
 	// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
@@ -120,10 +120,10 @@ func (t *Tables) addTrack(track box) box {
 	if len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
 		builder.limit = tableLimit{}
 	}
-	abridged := box(abridgeBox("trak", track, builder.limit))
-	builder.media = abridged.findBox("trak", "mdia")
+	truncated := box(truncateBox("trak", track, builder.limit))
+	builder.media = truncated.findBox("trak", "mdia")
 	t.builders[track.findBox("tkhd").getWordAfterTimes()] = builder
-	return abridged
+	return truncated
 }
 
 func (t *Tables) addFragment(fragment box, offset int64) {

@@ -26,7 +26,7 @@ func (b *trackBuilder) addTableSamples(table box) {
 	var chunk, chunkRun, remainingInChunk, keyframeEntry, offset int64
 	for number := int64(1); number <= sizes.getWord(2) && !b.isInvalid; number++ {
 		if remainingInChunk == 0 {
-			if number > abridgedSampleCount && b.limit.sampleCount == 0 {
+			if number > truncatedSampleCount && b.limit.sampleCount == 0 {
 				b.limit = tableLimit{sampleCount: number - 1, chunkCount: chunk, chunkRunCount: chunkRun + 1, decodeTime: b.decodeTime}
 			}
 			if chunk++; chunkRuns.getWord(2+3*(chunkRun+1)) == chunk {

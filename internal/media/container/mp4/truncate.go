@@ -5,17 +5,17 @@ import (
 	"slices"
 )
 
-// abridgedSampleCount is the number of samples of a track that ffprobe gets to see.
-const abridgedSampleCount = 4096
+// truncatedSampleCount is the number of samples of a track that ffprobe gets to see.
+const truncatedSampleCount = 4096
 
 // tableLimit is a chunk boundary at which the sample tables of a track can end.
 type tableLimit struct {
 	sampleCount, chunkCount, chunkRunCount, decodeTime int64
 }
 
-// abridgeBox returns a copy of a box within a trak box whose sample tables end at
+// truncateBox returns a copy of a box within a trak box whose sample tables end at
 // limit. The stts box stays whole, because ffmpeg derives durations and frame rates from it.
-func abridgeBox(boxType string, payload box, limit tableLimit) []byte {
+func truncateBox(boxType string, payload box, limit tableLimit) []byte {
 	truncateTable := func(countIndex, entryCount, wordsPerEntry int64) []byte {
 		start, end := (countIndex+1)*wordBytes, (countIndex+1+entryCount*wordsPerEntry)*wordBytes
 		if limit.sampleCount == 0 || entryCount >= payload.getWord(countIndex) || end > int64(len(payload)) {
@@ -27,7 +27,7 @@ func abridgeBox(boxType string, payload box, limit tableLimit) []byte {
 	case "trak", "mdia", "minf", "stbl":
 		var children [][]byte
 		for childType, child := range payload.listAllChildren() {
-			children = append(children, abridgeBox(childType, child, limit))
+			children = append(children, truncateBox(childType, child, limit))
 		}
 		return buildBox(boxType, children...)
 	case "stsz":
@@ -45,14 +45,14 @@ func abridgeBox(boxType string, payload box, limit tableLimit) []byte {
 	}
 }
 
-// AbridgeSource returns a view of source in which long tracks end early, but ffprobe finds the
+// TruncateTables returns a view of source in which long tracks end early, but ffprobe finds the
 // same streams and first packets. It spares ffprobe 200 ms of table parsing for a 3-hour title.
-func (t *Tables) AbridgeSource(source *io.SectionReader) *io.SectionReader {
-	freeBytes := t.movieSize - int64(len(t.abridgedMovie))
-	if t.isFragmented || freeBytes < abridgedSampleCount {
+func (t *Tables) TruncateTables(source *io.SectionReader) *io.SectionReader {
+	freeBytes := t.movieSize - int64(len(t.truncatedMovie))
+	if t.isFragmented || freeBytes < truncatedSampleCount {
 		return source
 	}
-	patch := slices.Concat(t.abridgedMovie, buildWords(freeBytes), []byte("free"))
+	patch := slices.Concat(t.truncatedMovie, buildWords(freeBytes), []byte("free"))
 	return io.NewSectionReader(patchedReader{source: source, offset: t.movieOffset, patch: patch}, 0, source.Size())
 }
 

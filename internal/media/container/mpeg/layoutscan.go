@@ -18,8 +18,8 @@ type LateStream struct {
 	ID, StartOffset int64
 }
 
-// SurveySource returns the layout of source, and the streams that description lacks.
-func SurveySource(source *io.SectionReader, description *probe.Description) (layout Layout, lateStreams []LateStream, err error) {
+// ScanLayout returns the layout of source, and the streams that description lacks.
+func ScanLayout(source *io.SectionReader, description *probe.Description) (layout Layout, lateStreams []LateStream, err error) {
 	s := &search{source: source, isTransport: description.Format == probe.FormatMPEGTS, firstOffsets: map[int64]int64{}}
 	bounds, err := s.findSpans()
 	if len(bounds) == 0 || err != nil {
@@ -37,8 +37,8 @@ func SurveySource(source *io.SectionReader, description *probe.Description) (lay
 	return layout, lateStreams, nil
 }
 
-// ListSurveyWarnings returns the elements of probe.Description.Warnings for what SurveySource can have missed.
-func ListSurveyWarnings(source *io.SectionReader) []string {
+// ListLayoutWarnings returns the elements of probe.Description.Warnings for what ScanLayout can have missed.
+func ListLayoutWarnings(source *io.SectionReader) []string {
 	if source.Size() <= maxFullScanBytes {
 		return nil
 	}

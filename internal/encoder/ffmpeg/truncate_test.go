@@ -12,7 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container/mp4"
 )
 
-func TestAbridgedMP4HasTheSameDescription(t *testing.T) {
+func TestTruncatedMP4HasTheSameDescription(t *testing.T) {
 	t.Parallel()
 	clip := writeTemporaryFile(t, "clip.mp4", generateFile(t, "mp4",
 		"-f lavfi -i testsrc2=s=32x32:r=30000/1001:d=4 -f lavfi -i sine=d=4 %s -b:a 16k", h264Options))
@@ -25,11 +25,11 @@ func TestAbridgedMP4HasTheSameDescription(t *testing.T) {
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 		tables, err := mp4.ReadTables(container.NewReader(source))
 		require.NoError(t, err)
-		abridged := tables.AbridgeSource(source)
-		require.Equal(t, options == negativeStartOptions+"-120", abridged == source, "only a late edit prevents it: %s", options)
+		truncated := tables.TruncateTables(source)
+		require.Equal(t, options == negativeStartOptions+"-120", truncated == source, "only a late edit prevents it: %s", options)
 		expected, err := probe.Describe(t.Context(), runner, source)
 		require.NoError(t, err)
-		actual, err := probe.Describe(t.Context(), runner, abridged)
+		actual, err := probe.Describe(t.Context(), runner, truncated)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, options)
 	}
