@@ -3,18 +3,24 @@ package ffmpeg
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// maxParameterChangeCount bounds the bisections of one search.
-const maxParameterChangeCount = 16
+const (
+	// maxParameterChangeCount bounds the bisections of one search.
+	maxParameterChangeCount = 16
+	// checkedPacketCount covers a keyframe and some P and B frames, whose headers depend on other fields of the PPS.
+	checkedPacketCount = 32
+)
 
 // parameterSearch finds inherited parameter sets of indexed H.264: an SPS or PPS
 // in a packet stays in effect for all later packets, so a seek must not skip it.
@@ -27,9 +33,21 @@ type parameterSearch struct {
 
 // keyframe is a packet at which decoding can start.
 type keyframe struct {
-	offset  int64
-	time    time.Duration
-	payload []byte
+	offset int64
+	time   time.Duration
+	// packets holds the keyframe, and some of the packets after it.
+	packets [][]byte
+}
+
+// fitsSets reports whether the packets parse with sets, which those in the packets replace only if usesOwnSets.
+func (k keyframe) fitsSets(sets *h264.ParameterSets, usesOwnSets bool) bool {
+	sets = h264.NewParameterSets(sets.ListUnits())
+	return !slices.ContainsFunc(k.packets, func(packet []byte) bool {
+		if usesOwnSets {
+			sets.AddPacket(packet)
+		}
+		return !sets.CanParsePacket(packet)
+	})
 }
 
 // newParameterSearch returns nil unless the video is indexed H.264.
@@ -51,22 +69,29 @@ func (s *parameterSearch) findExcerpt(start, end time.Duration) (*container.Exce
 }
 
 // readKeyframe returns the last keyframe at or before instant.
-func (s *parameterSearch) readKeyframe(instant time.Duration) (keyframe, error) {
-	excerpt, err := s.findExcerpt(instant, instant)
+func (s *parameterSearch) readKeyframe(instant time.Duration, packetCount int) (keyframe, error) {
+	excerpt, err := s.findExcerpt(instant, instant+time.Duration(packetCount-1)*s.data.Description.Video.SourceFrameDuration)
 	if err != nil {
 		return keyframe{}, err
 	}
-	return s.readFirstPacket(excerpt)
+	return s.readFirstPackets(excerpt, packetCount)
 }
 
-func (s *parameterSearch) readFirstPacket(excerpt *container.Excerpt) (keyframe, error) {
+func (s *parameterSearch) readFirstPackets(excerpt *container.Excerpt, packetCount int) (keyframe, error) {
 	if len(excerpt.Samples) == 0 {
 		return keyframe{}, container.ErrUnsupported
 	}
-	sample := excerpt.Samples[0]
-	payload, err := excerpt.ReadPayload(s.reader, sample)
+	first := keyframe{offset: excerpt.Samples[0].Offset}
 	// The microsecond keeps the conversion back to ticks from rounding down.
-	return keyframe{sample.Offset, excerpt.Timescale.ConvertToDuration(sample.PTS) + time.Microsecond, bytes.Clone(payload)}, err
+	first.time = excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS) + time.Microsecond
+	for _, sample := range excerpt.Samples[:min(len(excerpt.Samples), packetCount)] {
+		payload, err := excerpt.ReadPayload(s.reader, sample)
+		if err != nil {
+			return first, err
+		}
+		first.packets = append(first.packets, bytes.Clone(payload))
+	}
+	return first, nil
 }
 
 // applyPackets adds the parameter sets from first up to and including last to sets. It
@@ -93,18 +118,16 @@ func (s *parameterSearch) applyPackets(sets *h264.ParameterSets, first, last key
 // findInheritedSets returns the parameter sets in effect at the start of excerpt, or nil if they are the container's and its own.
 func (s *parameterSearch) findInheritedSets(excerpt *container.Excerpt) ([][]byte, error) {
 	video, sets := s.data.Description.Video, h264.NewParameterSets(s.configured)
-	target, err := s.readFirstPacket(excerpt)
-	canDecodeTarget := func() bool {
-		extended := h264.NewParameterSets(sets.ListUnits())
-		extended.AddPacket(target.payload)
-		return extended.CanParsePacket(target.payload)
-	}
-	if err != nil || !video.HasInheritedParameterSets && canDecodeTarget() {
+	target, err := s.readFirstPackets(excerpt, 1)
+	if err != nil || !video.HasInheritedParameterSets && target.fitsSets(sets, true) {
 		return nil, err
 	}
-	reached, err := s.readKeyframe(video.Start)
+	if target, err = s.readKeyframe(target.time, checkedPacketCount); err != nil {
+		return nil, err
+	}
+	reached, err := s.readKeyframe(video.Start, 1)
 	for count := 0; err == nil && reached.offset < target.offset && count < maxParameterChangeCount; count++ {
-		if reached, err = s.applyNextChange(sets, reached, target); canDecodeTarget() {
+		if reached, err = s.applyNextChange(sets, reached, target); target.fitsSets(sets, true) {
 			break
 		}
 	}
@@ -115,10 +138,10 @@ func (s *parameterSearch) findInheritedSets(excerpt *container.Excerpt) ([][]byt
 func (s *parameterSearch) applyNextChange(sets *h264.ParameterSets, low, high keyframe) (keyframe, error) {
 	for start := low.time; high.offset-low.offset > remux.MaxFullyInspectedBytes && high.time-start > time.Millisecond; {
 		instant := (start + high.time) / 2
-		switch middle, err := s.readKeyframe(instant); {
+		switch middle, err := s.readKeyframe(instant, checkedPacketCount); {
 		case err != nil:
 			return high, err
-		case middle.offset <= low.offset || middle.time >= high.time || sets.CanParsePacket(middle.payload):
+		case middle.offset <= low.offset || middle.time >= high.time || middle.fitsSets(sets, false):
 			low, start = middle, instant
 		default:
 			high = middle
@@ -135,8 +158,8 @@ func (p *titleProbe) detectInheritedSets() error {
 	if search == nil {
 		return nil
 	}
-	first, firstErr := search.readKeyframe(video.Start)
-	last, err := search.readKeyframe(video.End)
+	first, firstErr := search.readKeyframe(video.Start, 1)
+	last, err := search.readKeyframe(video.End, 1)
 	if err = cmp.Or(firstErr, err); err == nil && last.offset-first.offset <= remux.MaxFullyInspectedBytes {
 		video.HasInheritedParameterSets, err = search.applyPackets(h264.NewParameterSets(search.configured), first, last)
 	}
@@ -144,6 +167,16 @@ func (p *titleProbe) detectInheritedSets() error {
 		return nil // The encodes of the damaged segments report it.
 	}
 	return err
+}
+
+// retryWithInheritedSets repeats encode with a search for inherited parameter sets, if only the decoder has noticed a mismatch.
+func (r *titleReader) retryWithInheritedSets(encode func() error) error {
+	err, video := encode(), r.data.Description.Video
+	if !errors.Is(err, transcode.ErrDamagedFrame) || video.HasInheritedParameterSets || r.newParameterSearch(nil) == nil {
+		return err
+	}
+	video.HasInheritedParameterSets = true
+	return encode()
 }
 
 // newPacketRepair returns container.Excerpt.RepairPacket for a video excerpt.

@@ -29,10 +29,13 @@ func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attemp
 		return err
 	}
 	if buildInput := r.selectDemultiplexer(window); buildInput != nil {
-		var in input.Input
-		if in, err = buildInput(window); err == nil {
-			err = r.attemptInput(in, window, attempt)
-		}
+		err = r.retryWithInheritedSets(func() error {
+			in, err := buildInput(window)
+			if err != nil {
+				return err
+			}
+			return r.attemptInput(in, window, attempt)
+		})
 		if !isDecodingFailure(err) {
 			return err
 		}

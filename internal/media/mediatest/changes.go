@@ -2,6 +2,7 @@ package mediatest
 
 import (
 	"cmp"
+	"math/big"
 	"slices"
 	"strconv"
 	"testing"
@@ -17,6 +18,13 @@ type Change func(t testing.TB, clip *Clip, start, end int)
 // CopyableChanges need no encode.
 var CopyableChanges = map[string]Change{
 	"repeated_parameter_sets": func(_ testing.TB, clip *Clip, start, end int) { clip.insertParameterSets(clip, start, end) },
+	"second_pps": func(t testing.TB, clip *Clip, start, end int) {
+		pps := clip.spliceGOPs(t, Clip{X264Parameters: "crf=18:sps-id=1"}, start, end).getConfiguration().PPSnalus[0]
+		// The codes 010 and 010 of the PPS and SPS IDs become 010 and 1, for the clip's SPS.
+		value := new(big.Int).SetBytes(slices.Concat([]byte{pps[1]&0b11 | 0b0101_00}, pps[2:]))
+		configuration := clip.getConfiguration()
+		configuration.PPSnalus = append(configuration.PPSnalus, h264.TrimPadding(append(pps[:1], value.Lsh(value, 2).Bytes()...)))
+	},
 	"padded_slices": editPackets(func(packet []byte) []byte {
 		units := slices.Collect(h264.ListUnits(packet, h264.LengthSize))
 		units[len(units)-1] = slices.Concat(units[len(units)-1], make([]byte, 100))
@@ -32,7 +40,7 @@ var CopyableChanges = map[string]Change{
 // UncopyableChanges need encoded replacements.
 var UncopyableChanges = map[string]Change{
 	"open_gop": func(t testing.TB, clip *Clip, start, end int) {
-		clip.spliceGOPs(t, Clip{openGOPs: [2]int{start, end}}, 0, GOPCount)
+		*clip = *clip.spliceGOPs(t, Clip{X264Parameters: "bframes=3", openGOPs: [2]int{start, end}}, 0, 0)
 	},
 	"false_keyframe": func(t testing.TB, clip *Clip, start, _ int) {
 		first := start / 2 * 2
@@ -45,6 +53,7 @@ var UncopyableChanges = map[string]Change{
 	"inherited_quantization": changeParameterSets(Clip{X264Parameters: "crf=18"}, false),
 	"inherited_entropy":      changeParameterSets(Clip{X264Parameters: "cabac=0"}, false),
 	"inherited_size":         changeParameterSets(Clip{Size: "240x144"}, false),
+	"inherited_weights":      changeParameterSets(Clip{X264Parameters: "weightp=0"}, false),
 	"inherited_id":           changeParameterSets(Clip{X264Parameters: "sps-id=1"}, false),
 }
 
