@@ -49,7 +49,7 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 	defer s.update(func(now time.Duration) {
 		s.dispatcher.RemoveGateway(now, sender.id)
 		delete(s.gateways, sender.id)
-		s.gatewayRoster.removeStream(now, sender.name)
+		s.gatewayNodes.removeStream(now, sender.name)
 	})
 	return sender.outbox.Exchange(demands.Send, func() error {
 		batch, err := demands.Recv()
@@ -74,9 +74,9 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 		sender.silentTicks = 0
 		if batch.GetGatewayName() != "" && sender.name == "" && !sender.outbox.IsClosed() {
 			sender.name = batch.GetGatewayName()
-			s.gatewayRoster.addStream(sender.name)
+			s.gatewayNodes.addStream(sender.name)
 		}
-		s.gatewayRoster.setState(sender.name, batch.GetNode())
+		s.gatewayNodes.setState(sender.name, batch.GetNode())
 		if batch.GetState() != nil && !sender.outbox.IsClosed() {
 			s.dispatcher.SetGatewayState(sender.id, state)
 		}

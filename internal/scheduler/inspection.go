@@ -67,18 +67,18 @@ func (s *server) listNodesLocked(workers []client.Node) []client.Node {
 		nodes[0].IsHealthy, nodes[0].Detail = false, err.Error()
 	}
 	for _, listed := range s.gateways {
-		if state := s.gatewayRoster.getState(listed.name); listed.name != "" {
+		if state := s.gatewayNodes.getState(listed.name); listed.name != "" {
 			nodes = append(nodes,
 				client.Node{Name: listed.name, Role: "gateway", Version: state.GetVersion(), IsHealthy: true, Detail: state.GetFault()})
 		}
 	}
 	for offset, listed := range workers {
-		workers[offset].Version = s.workerRoster.getState(listed.Name).GetVersion()
+		workers[offset].Version = s.workerNodes.getState(listed.Name).GetVersion()
 	}
 	workers = slices.DeleteFunc(workers, func(listed client.Node) bool {
-		return s.workerRoster.getState(listed.Name).GetIsDraining()
+		return s.workerNodes.getState(listed.Name).GetIsDraining()
 	})
 	now := time.Since(s.startedAt)
 	return slices.Concat(nodes, workers,
-		s.gatewayRoster.listDepartures(now, "gateway"), s.workerRoster.listDepartures(now, "worker"))
+		s.gatewayNodes.listDepartures(now, "gateway"), s.workerNodes.listDepartures(now, "worker"))
 }

@@ -82,7 +82,7 @@ type server struct {
 	workers    map[dispatch.WorkerID]*workerStream
 	// workerAddresses holds the number of listed streams of each worker address.
 	workerAddresses             map[string]int
-	gatewayRoster, workerRoster roster
+	gatewayNodes, workerNodes nodeTable
 	// unflushedGateways lists the gateways that have unsent session states.
 	unflushedGateways []*gateway
 	// connectionCount numbers the streams of gateways and workers.
@@ -101,7 +101,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	shard := &server{
 		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),
 		node: self, store: config.Store, startedAt: time.Now(),
-		gatewayRoster: roster{}, workerRoster: roster{}, workerAddresses: map[string]int{},
+		gatewayNodes: nodeTable{}, workerNodes: nodeTable{}, workerAddresses: map[string]int{},
 		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*workerStream{},
 	}
 	shard.dispatcher = dispatch.New(

@@ -47,7 +47,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		s.dispatcher.RemoveWorker(now, id)
 		delete(s.workers, id)
 		s.setWorkerListedLocked(sender, false)
-		s.workerRoster.removeStream(now, name)
+		s.workerNodes.removeStream(now, name)
 	})
 	send := func(assignment queuedAssignment) error { return reports.Send(assignment.encode()) }
 	return outbox.Exchange(send, func() error {
@@ -63,9 +63,9 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 			s.update(func(time.Duration) {
 				if report.Registration != nil && name == "" && !outbox.IsClosed() {
 					name = report.Registration.Name
-					s.workerRoster.addStream(name)
+					s.workerNodes.addStream(name)
 				}
-				s.workerRoster.setState(name, message.GetNode())
+				s.workerNodes.setState(name, message.GetNode())
 				sender.isDraining = message.GetNode().GetIsDraining()
 			})
 		}

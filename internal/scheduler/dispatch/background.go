@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
+"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -44,12 +45,13 @@ type backgroundState struct {
 	byteCredit float64
 }
 
-// addViewer adds the viewer's title to the rotation if its background windows have a missing segment.
+// addViewer adds the viewer's title to the rotation if its background windows may have a claimable segment.
 func (b *backgroundState) addViewer(current *viewer, now time.Duration) {
 	for _, window := range current.Windows {
 		for _, candidate := range current.cursors {
 			if current.title.rotationNode.Owner == nil && window.Tier == demand.Background &&
-				candidate.track.ready.FindMissing(window.Start) < window.End {
+				!current.session.isWaiting() && candidate.track.unclaimable.FindMissing(candidate.track.ready.FindMissing(window.Start)) < window.End {
+current.title.backgroundOffset = current.titleOffset - 1
 				b.scheduleTurn(current.title, now)
 			}
 		}
@@ -138,7 +140,7 @@ func (q *workQueue) findBackgroundSegment(next *title) *cursor {
 				continue
 			}
 			for _, candidate := range current.cursors {
-				if index := q.findClaimable(candidate.track, window, nil); index < window.End && (first == nil || index < first.index) {
+				if index := q.findBackgroundIndex(candidate.track, window); index < window.End && (first == nil || index < first.index) {
 					first = &cursor{viewer: current, track: candidate.track, index: index}
 					first.entersAt = first.computeEntry(index)
 				}
@@ -146,4 +148,12 @@ func (q *workQueue) findBackgroundSegment(next *title) *cursor {
 		}
 	}
 	return first
+}
+
+// findBackgroundIndex is findClaimable, but searches each segment once for all viewers of the track.
+func (q *workQueue) findBackgroundIndex(searched *track, window demand.Window) uint32 {
+	window.Start = searched.unclaimable.FindMissing(window.Start)
+	index := q.findClaimable(searched, window, nil)
+	searched.unclaimable.AddRange(segment.Range{Start: window.Start, End: index})
+	return index
 }

@@ -65,6 +65,10 @@ type shardHarness struct {
 
 func newShardHarness(t *testing.T, config dispatch.Config) *shardHarness {
 	t.Parallel()
+	return newSerialHarness(config)
+}
+
+func newSerialHarness(config dispatch.Config) *shardHarness {
 	h := &shardHarness{holders: map[claim.ID]dispatch.WorkerID{}, pushCounts: map[dispatch.WorkerID]int{}}
 	h.Dispatcher, h.sessionStates = dispatch.New(config, h), map[demand.ID]demand.SessionState{}
 	return h

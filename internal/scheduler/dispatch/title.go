@@ -55,6 +55,8 @@ type track struct {
 	ready segment.IndexSet
 	// initiallyReady holds the segments of the first snapshot, and counted those that have been counted as must work.
 	initiallyReady, counted segment.IndexSet
+	// unclaimable holds the segments that a search for background work has passed since the last rescan.
+	unclaimable segment.IndexSet
 	// unitCost is the measured nanoseconds for one unit of work, on the workers that have encoded the track.
 	unitCost average.Moving
 	// pending holds the missing segments that are in a must window, claimed or failed.
@@ -169,6 +171,9 @@ func (t *titleTable) scheduleRescan(changed *title, dueAt time.Duration) {
 
 func (d *Dispatcher) rescanTitles() {
 	for changed, isDue := d.titles.rescans.PopDue(d.now); isDue; changed, isDue = d.titles.rescans.PopDue(d.now) {
+for _, current := range changed.tracks {
+current.unclaimable = nil
+}
 		for _, current := range changed.viewers {
 			d.enqueueViewer(current)
 		}
