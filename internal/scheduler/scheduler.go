@@ -81,7 +81,7 @@ type server struct {
 	gateways   map[dispatch.GatewayID]*gateway
 	workers    map[dispatch.WorkerID]*workerStream
 	// workerAddresses holds the number of listed streams of each worker address.
-	workerAddresses             map[string]int
+	workerAddresses           map[string]int
 	gatewayNodes, workerNodes nodeTable
 	// unflushedGateways lists the gateways that have unsent session states.
 	unflushedGateways []*gateway

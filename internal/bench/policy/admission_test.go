@@ -1,11 +1,20 @@
 package policy
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/bench/workload"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder/fake"
 )
 
@@ -22,4 +31,142 @@ func buildTrace(t *testing.T, lines []trace.Line) *trace.Trace {
 	built, err := trace.Build(lines)
 	require.NoError(t, err)
 	return built
+}
+
+// buildCheckedConfig returns a configuration with reordered demand, and a function that
+// returns the highest 30 s mean of the admitted load in its simulation, over the slots.
+func buildCheckedConfig(t *testing.T, workerCount, shardCount int, faults ...string) (simulator.Config, func() float64) {
+	const periodSeconds = 30
+	totals := []float64{0}
+	config := buildConfig(t, nil, Config{Name: Deadline, ShardCount: shardCount, OnCharged: func(slots float64) {
+		totals = append(totals, totals[len(totals)-1]+slots/float64(workerCount))
+	}}, workerCount)
+	config.GatewayCount, config.DemandDelay = 2, 20*time.Millisecond
+	for _, text := range faults {
+		fault, err := simulator.ParseFault(text)
+		require.NoError(t, err)
+		config.Faults = append(config.Faults, fault)
+	}
+	return config, func() (peakLoad float64) {
+		for index, total := range totals[periodSeconds:] {
+			peakLoad = max(peakLoad, (total-totals[index])/periodSeconds)
+		}
+		return peakLoad
+	}
+}
+
+func TestNobodyWaitsBelowCapacity(t *testing.T) {
+	sessions := map[string][][]trace.Line{}
+	for index := range 400 {
+		order := float64(index)
+		sessions["adjacent offsets"] = append(sessions["adjacent offsets"], createSession(index, 15+order/16, 120, 1, 8*(399-order)))
+	}
+	for index := range 160 {
+		order, endSeconds := float64(index), 120.0
+		sessions["fast arrivals"] = append(sessions["fast arrivals"], createSession(index, 15+order/32, 120, index, 0))
+		if index < 52 {
+			sessions["brief overlap"] = append(sessions["brief overlap"], createSession(160+index, 90+order/8, 120, 160+index, 0))
+			endSeconds = 99
+		}
+		sessions["brief overlap"] = append(sessions["brief overlap"], createSession(index, order/4, endSeconds, index, 0))
+	}
+	for name, lines := range sessions {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, shardCount := range []int{2, 4} {
+				config, _ := buildCheckedConfig(t, 100, shardCount)
+				config.Trace = buildTrace(t, slices.Concat(lines...))
+				result := simulate(t, config)
+				require.Less(t, result.PeakLoad, 0.9)
+				requireNoneLate(t, result)
+			}
+		})
+	}
+}
+
+func requireNoneLate(t *testing.T, result *report.Report) {
+	for _, interval := range result.Intervals {
+		require.Zero(t, interval.MustLateCount, "at %g s", interval.StartSeconds)
+	}
+}
+
+func TestShortEncodesOnABusyHostKeepNobodyWaiting(t *testing.T) {
+	t.Parallel()
+	config, _ := buildCheckedConfig(t, 16, 2, "pause:1:10s:300ms", "pause:1:20s:300ms", "pause:1:30s:300ms")
+	require.NoError(t, config.ApplyHardware("fake"))
+	config.Cluster.Encoder.FakeCost = 25 * time.Millisecond
+	fitWorkload(t, &config, workload.Config{Name: "scatter", Duration: 40 * time.Second}, 0.88)
+	requireNoneLate(t, simulate(t, config))
+}
+
+func TestASessionThatDoesNotFitDoesNotBlockASmallerOne(t *testing.T) {
+	config := buildConfig(t, parseTrace(t, `{"at_s": 0, "viewer": 1, "title": "synthetic-1", "rendition": "720p"}
+		{"at_s": 10, "viewer": 2, "title": "synthetic-2", "rendition": "1080p", "rate": 2}
+		{"at_s": 20, "viewer": 3, "title": "synthetic-3", "rendition": "360p"}
+		{"at_s": 60, "viewer": 1}`), Config{Name: Deadline, ShardCount: 1}, 2)
+	require.Positive(t, simulate(t, config).MustLateCount)
+	config.IsExcluded = func(title *trace.Title) bool { return title.Number == 2 }
+	result := simulate(t, config)
+	requireNoneLate(t, result)
+	require.Zero(t, result.RebufferRatio)
+}
+
+func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
+	// Until arrivalSeconds, only a sixth of the load is offered.
+	const seconds, arrivalSeconds = 240.0, 22.5
+	for _, cluster := range []struct {
+		workerCount, shardCount int
+		faults                  []string
+	}{
+		{100, 4, []string{"kill:0.01:60s:1s", "kill-scheduler:0.25:90s:2s", "kill-gateway:0.5:130s:1s"}},
+		{20, 1, []string{"kill-scheduler:1:90s:1s", "kill-gateway:1:130s:1s"}},
+		{3, 2, nil},
+	} {
+		for _, name := range []string{"arrivals", "linear-arrivals"} {
+			for _, peakLoad := range []float64{1.5, 3} {
+				t.Run(fmt.Sprintf("%s at %g on %d workers", name, peakLoad, cluster.workerCount), func(t *testing.T) {
+					t.Parallel()
+					config, findAdmittedPeak := buildCheckedConfig(t, cluster.workerCount, cluster.shardCount, cluster.faults...)
+					config.OnDemand = func(_ time.Duration, _ *viewer.Viewer, statuses simulator.WindowStatuses) {
+						require.NotEqual(t, client.StatusBusy, statuses[demand.Must])
+					}
+					fitWorkload(t, &config, workload.Config{Name: name, Duration: seconds * time.Second, Seed: 77}, peakLoad)
+					result := simulate(t, config)
+					require.Less(t, result.RebufferRatio, 0.01)
+					require.LessOrEqual(t, findAdmittedPeak(), 1.0)
+					if slotTime := result.SlotSeconds; cluster.workerCount == 100 {
+						playedSeconds := *result.PlayedEncodeRatio * (slotTime.Must + slotTime.Soon + slotTime.Background) / 100
+						require.Greater(t, playedSeconds/(seconds-arrivalSeconds*(1-peakLoad/6)), 0.85)
+						require.Less(t, result.AdmittedSeekWait.P99, 3.0)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAllViewersStallWithoutAdmission(t *testing.T) {
+	require.Greater(t, simulateAtLoad(t, "arrivals", 3, Config{Name: "edf"}, 20).RebufferRatio, 0.1)
+}
+
+func TestTheCapacityCheckFailsWhenAdmittedViewersDoubleTheirRate(t *testing.T) {
+	config, findAdmittedPeak := buildCheckedConfig(t, 4, 1)
+	var lines []trace.Line
+	for index := range 5 {
+		lines = append(lines, createSession(index, 5*float64(index), 90, index, 0)...)
+		lines = append(lines, trace.Line{AtSeconds: new(40.0), Viewer: new(float64(index)), Rate: new(2.0)})
+	}
+	config.Trace = buildTrace(t, lines)
+	simulate(t, config)
+	require.Greater(t, findAdmittedPeak(), 1.1)
+}
+
+func TestNewcomersWaitForASlowStore(t *testing.T) {
+	t.Parallel()
+	config, findAdmittedPeak := buildCheckedConfig(t, 50, 2)
+	// The store takes the segments of half of the workers.
+	config.StoreBytesPerSecond = 25 * float64(simulator.ComputeSegmentSize(trace.DefaultTrack))
+	fitWorkload(t, &config, workload.Config{Name: "linear-arrivals", Duration: 3 * time.Minute}, 0.89)
+	require.Less(t, simulate(t, config).RebufferRatio, 0.01)
+	require.InDelta(t, 0.45, findAdmittedPeak(), 0.05)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
-"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -49,9 +49,9 @@ type backgroundState struct {
 func (b *backgroundState) addViewer(current *viewer, now time.Duration) {
 	for _, window := range current.Windows {
 		for _, candidate := range current.cursors {
-			if current.title.rotationNode.Owner == nil && window.Tier == demand.Background &&
-				!current.session.isWaiting() && candidate.track.unclaimable.FindMissing(candidate.track.ready.FindMissing(window.Start)) < window.End {
-current.title.backgroundOffset = current.titleOffset - 1
+			if current.title.rotationNode.Owner == nil && window.Tier == demand.Background && !current.session.isWaiting() &&
+				candidate.track.unclaimable.FindMissing(candidate.track.ready.FindMissing(window.Start)) < window.End {
+				current.title.backgroundOffset = current.titleOffset - 1
 				b.scheduleTurn(current.title, now)
 			}
 		}

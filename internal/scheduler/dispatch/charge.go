@@ -25,6 +25,12 @@ type frontier struct {
 	end   uint32
 }
 
+// isJustAfter reports whether f is at index of demanded, or a little after it. The demands of one session
+// end at different indexes: a request can be ahead of the playhead's must window, which shrinks with the rate.
+func (f frontier) isJustAfter(demanded *track, index uint32) bool {
+	return f.track == demanded && f.end >= index && f.end-index <= segment.CountSegments(chargeHorizon)
+}
+
 // updateCharge tells the ledger what the session adds: the playback of each track in which no other session is just ahead of it.
 func (t *sessionTable) updateCharge(charged *session) {
 	if charged.id == 0 {
@@ -78,9 +84,7 @@ func (t *sessionTable) estimateAddedLoad(queued *cursor) ledger.Load {
 	if start == 0 || !member.title.isSchedulable() || member.session.isBulk() {
 		return ledger.Load{}
 	}
-	// A request, or a statement with a higher rate, can be ahead of this must window.
-	own := member.session.frontiers[demanded.getKindIndex()]
-	if own.track == demanded && own.end-start <= segment.CountSegments(chargeHorizon) {
+	if own := member.session.frontiers[demanded.getKindIndex()]; own.isJustAfter(demanded, start) {
 		start = own.end
 	} else if member.findUncharged(demanded, start-1) < start {
 		return ledger.Load{}
@@ -155,7 +159,9 @@ func (t *sessionTable) countMustWork(current *viewer) {
 			continue
 		}
 		demanded.counted.Add(index)
-		owner.frontiers[demanded.getKindIndex()] = frontier{track: demanded, end: index + 1}
+		if own := &owner.frontiers[demanded.getKindIndex()]; !own.isJustAfter(demanded, index+1) {
+			*own = frontier{track: demanded, end: index + 1}
+		}
 		work := t.estimateWork(current, demanded, index)
 		t.statistics.recordMustWork(time.Duration(work[ledger.Workers] * float64(time.Second)))
 		if current.needsEncodeNear(demanded, index) && t.isCalibrated() {

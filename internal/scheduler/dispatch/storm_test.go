@@ -14,7 +14,10 @@ import (
 func BenchmarkStorm(b *testing.B) {
 	for b.Loop() {
 		h := newSerialHarness(dispatch.Config{})
-		h.advanceTime(time.Second, func() []claim.Claim { return h.reportSlots(0, slices.Repeat(claim.Slots{claim.IdleSlack}, 100)...) })
+		h.advanceTime(time.Second, func() []claim.Claim {
+			return h.reportSlots(0,
+				slices.Repeat(claim.Slots{claim.IdleSlack}, 100)...)
+		})
 		stated := newDemand("storm", 0, demand.TierCount)
 		for id := range demand.ID(15_000) {
 			stated.Session = demand.Session{ID: 1 + id, Stage: demand.Newcomer}

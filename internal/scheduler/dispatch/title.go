@@ -171,9 +171,9 @@ func (t *titleTable) scheduleRescan(changed *title, dueAt time.Duration) {
 
 func (d *Dispatcher) rescanTitles() {
 	for changed, isDue := d.titles.rescans.PopDue(d.now); isDue; changed, isDue = d.titles.rescans.PopDue(d.now) {
-for _, current := range changed.tracks {
-current.unclaimable = nil
-}
+		for _, current := range changed.tracks {
+			current.unclaimable = nil
+		}
 		for _, current := range changed.viewers {
 			d.enqueueViewer(current)
 		}

@@ -64,7 +64,7 @@ func (l *Ledger) displaceFor(favoured *Account) bool {
 	}
 	displaced := largest[0].Value
 	displaced.isDisplaced = true
-	l.revokeAdmission(displaced)
+	l.enqueueAccount(displaced)
 	l.admitAccount(favoured)
 	return true
 }

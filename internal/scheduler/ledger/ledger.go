@@ -179,18 +179,13 @@ func (l *Ledger) admitAccount(account *Account) {
 	}
 }
 
-func (l *Ledger) revokeAdmission(account *Account) {
-	l.addToTotals(Totals{Admitted: account.charge.Load.Scale(-1)})
-	l.enqueueAccount(account)
-}
-
 // revokeProvisionalAdmissions corrects the start of an overload, which looks like a short peak.
 // A session that has no video yet loses nothing but time.
 func (l *Ledger) revokeProvisionalAdmissions() {
 	for len(l.provisional) > 0 && !l.sumUsed().isWithin(l.computeLimit()) {
 		latest := l.provisional[0].Value
 		if latest.node.Remove(); latest.charge.NeedsAdmission && !latest.holder.HasVideo() {
-			l.revokeAdmission(latest)
+			l.enqueueAccount(latest)
 		}
 	}
 }

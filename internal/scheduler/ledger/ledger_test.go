@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
+)
+
+type testSession struct {
+	*Account
+	hasVideo bool
+}
+
+func (s *testSession) HasVideo() bool { return s.hasVideo }
+
+func (*testSession) HandleStateChange() {}
+
+// testCluster relays the balances of its shards through gateway 0, every fourth tick.
+type testCluster struct {
+	shards   []*Ledger
+	sessions []*testSession
+	now      time.Duration
+	capacity Load
+}
+
+func newTestCluster(shardCount int, slotCount float64) *testCluster {
+	c := &testCluster{capacity: Load{Workers: slotCount, Store: math.Inf(1)}}
+	for shardID := range uint64(shardCount) {
+		c.shards = append(c.shards, New(shardID))
+	}
+	c.advanceTime(10 * time.Second)
+	return c
+}
+
+// advanceTime ends with video for every admitted session.
+func (c *testCluster) advanceTime(duration time.Duration) {
+	for range duration / claim.TickInterval {
+		c.now += claim.TickInterval
+		state := GatewayState{AdmissionRate: math.Inf(1)}
+		for _, shard := range c.shards {
+			shard.Tick(c.now, c.capacity)
+			state.Balances = append(state.Balances, shard.BuildBalance(0))
+		}
+		for _, shard := range c.shards {
+			if c.now%(4*claim.TickInterval) == 0 {
+				shard.SetGatewayState(0, state)
+			}
+		}
+	}
+	for _, listed := range c.sessions {
+		listed.hasVideo = listed.GetState() == demand.Admitted
+	}
+}
+
+// startSessions spreads count sessions over the shards. Each needs one slot and one byte per second.
+func (c *testCluster) startSessions(count int, clientHash uint64, gatewayID GatewayID) []*testSession {
+	for range count {
+		started := &testSession{}
+		started.Account = NewAccount(started, clientHash, c.now+time.Duration(len(c.sessions)))
+		charge := Charge{Load: Load{1, 1}, NeedsAdmission: true, Gateway: gatewayID}
+		c.shards[len(c.sessions)%len(c.shards)].SetCharge(started.Account, charge)
+		c.sessions = append(c.sessions, started)
+	}
+	return c.sessions[len(c.sessions)-count:]
+}
+
+func countAdmitted(sessions []*testSession) int {
+	return len(slices.DeleteFunc(slices.Clone(sessions),
+		func(listed *testSession) bool { return listed.GetState() != demand.Admitted }))
+}
+
+func TestShardsTogetherFillTheTargetUtilizationAndNoMore(t *testing.T) {
+	for shardCount := 1; shardCount <= 8; shardCount++ {
+		c := newTestCluster(shardCount, 101)
+		sessions := c.startSessions(1000, 0, 0)
+		c.advanceTime(20 * time.Second)
+		require.Equal(t, 95, countAdmitted(sessions), "after a burst on %d shards", shardCount)
+		c.capacity[Workers] = 201
+		c.advanceTime(20 * time.Second)
+		require.Equal(t, 190, countAdmitted(sessions), "after growth with %d shards", shardCount)
+		require.Equal(t, client.LimitWorkers, c.shards[0].FindLimit())
+	}
+}
+
+func TestNobodyIsAdmittedWithoutSlots(t *testing.T) {
+	c := newTestCluster(1, 0)
+	sessions := c.startSessions(3, 0, 0)
+	c.advanceTime(time.Second)
+	require.Zero(t, countAdmitted(sessions))
+	c.capacity[Workers] = 0.5
+	c.advanceTime(10 * time.Second)
+	require.Equal(t, 1, countAdmitted(sessions), "an idle cluster serves one session of any cost")
+}
+
+func TestTheLoadOfAShardCountsUntilNoGatewayReachesIt(t *testing.T) {
+	c := newTestCluster(1, 10)
+	c.shards[0].SetGatewayState(1, GatewayState{Balances: []Balance{{ShardID: 7, Sums: Sums{Charged: Load{Workers: 9.4}}}}})
+	sessions := c.startSessions(1, 0, 0)
+	c.advanceTime(time.Minute)
+	c.shards[0].SetGatewayState(1, GatewayState{})
+	c.advanceTime(2 * time.Second)
+	require.Zero(t, countAdmitted(sessions), "its sessions are about to move")
+	c.advanceTime(2 * time.Second)
+	require.Equal(t, 1, countAdmitted(sessions))
+}
+
+func TestARestartedShardAdmitsNoWaitingSessionBeforeItKnowsTheAdmittedOnes(t *testing.T) {
+	c := newTestCluster(1, 10)
+	c.shards[0] = New(1)
+	c.advanceTime(time.Second)
+	c.shards[0].AdoptState(NewAccount(&testSession{}, 0, 0), demand.Waiting)
+	sessions := c.startSessions(5, 0, 0)
+	c.advanceTime(2 * time.Second)
+	for range 12 {
+		moved := NewAccount(&testSession{}, 0, 0)
+		c.shards[0].AdoptState(moved, demand.Admitted)
+		c.shards[0].SetCharge(moved, Charge{Load: Load{Workers: 1}, NeedsAdmission: true})
+		require.Equal(t, demand.Admitted, moved.GetState())
+	}
+	c.advanceTime(time.Minute)
+	require.Zero(t, countAdmitted(sessions))
+}
+
+func TestAClientThatOpensPlayersSlowlyYieldsDownToItsQuota(t *testing.T) {
+	for shardCount := 1; shardCount <= 2; shardCount++ {
+		c := newTestCluster(shardCount, 13)
+		for range 30 {
+			c.startSessions(1, 0, 0)
+			c.advanceTime(10 * time.Second)
+		}
+		for clientHash := range uint64(12) {
+			c.startSessions(1, 1+clientHash, 0)
+		}
+		c.advanceTime(time.Second)
+		require.InDelta(t, ComputeClientQuota(13), countAdmitted(c.sessions[:30]), 1)
+		require.Equal(t, 13, countAdmitted(c.sessions))
+	}
+}
+
+func TestANewcomerOfASmallerClientIsAdmittedFirst(t *testing.T) {
+	c := newTestCluster(1, 3.5)
+	c.startSessions(8, 0, 0)
+	c.advanceTime(10 * time.Second)
+	sessions := c.startSessions(1, 1, 0)
+	c.advanceTime(10 * time.Second)
+	require.Zero(t, countAdmitted(sessions))
+	c.shards[0].CloseAccount(c.sessions[0].Account)
+	c.advanceTime(10 * time.Second)
+	require.Equal(t, 1, countAdmitted(sessions))
+}
+
+func TestTheStoreIsACapacity(t *testing.T) {
+	c := newTestCluster(2, 1000)
+	c.capacity[Store] = 21
+	c.advanceTime(10 * time.Second)
+	sessions := c.startSessions(100, 0, 0)
+	c.advanceTime(20 * time.Second)
+	require.Equal(t, 19, countAdmitted(sessions))
+	require.Equal(t, client.LimitStore, c.shards[0].FindLimit())
+	c.capacity[Store] = math.Inf(1)
+	c.advanceTime(time.Second)
+	require.Equal(t, 100, countAdmitted(sessions))
+}
+
+func TestOutputFollowsTheRateOfTheStore(t *testing.T) {
+	shard := New(0)
+	for _, storeRate := range []float64{1000, 100} {
+		var byteCount float64
+		for range time.Minute / claim.TickInterval {
+			for shard.AccrueOutputCredit(storeRate, true); shard.HasOutputCredit(); byteCount++ {
+				shard.RecordOutput(1)
+			}
+		}
+		require.InEpsilon(t, 60*storeRate, byteCount, 0.01)
+		require.False(t, shard.IsOutputBlocked())
+	}
+	shard.RecordOutput(200)
+	shard.AccrueOutputCredit(100, true)
+	require.True(t, shard.IsOutputBlocked())
+}
+
+func TestASaturatedGatewayDelaysOnlyItsOwnNewcomers(t *testing.T) {
+	c := newTestCluster(1, 1000)
+	c.shards[0].SetGatewayState(1, GatewayState{})
+	delayed, others := c.startSessions(50, 0, 1), c.startSessions(50, 0, 0)
+	c.advanceTime(time.Second)
+	require.Zero(t, countAdmitted(delayed))
+	require.Equal(t, 50, countAdmitted(others))
+	require.Equal(t, client.LimitGateways, c.shards[0].FindLimit())
+	require.True(t, c.shards[0].HasOutputCredit())
+	c.shards[0].RemoveGateway(0)
+	require.False(t, c.shards[0].HasOutputCredit(), "every gateway is saturated")
+	c.shards[0].SetGatewayState(1, GatewayState{AdmissionRate: 10})
+	c.advanceTime(2 * time.Second)
+	require.Equal(t, 20, countAdmitted(delayed))
+}
+
+func FuzzDecodeBalance(f *testing.F) {
+	f.Add(Balance{ShardID: 1, Sums: Sums{Charged: Load{1, 2}, WaitingCount: 3}, NextRank: -time.Second}.Encode())
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := DecodeBalance(encoded)
+		require.Equal(t, err == nil, slices.Equal(encoded, decoded.Encode()))
+	})
+}
