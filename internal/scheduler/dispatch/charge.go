@@ -23,12 +23,24 @@ const (
 type frontier struct {
 	track *track
 	end   uint32
+	// jumpedAt is the time of the last move that playback does not explain.
+	jumpedAt time.Duration
 }
 
 // isJustAfter reports whether f is at index of demanded, or a little after it. The demands of one session
 // end at different indexes: a request can be ahead of the playhead's must window, which shrinks with the rate.
 func (f frontier) isJustAfter(demanded *track, index uint32) bool {
 	return f.track == demanded && f.end >= index && f.end-index <= segment.CountSegments(chargeHorizon)
+}
+
+func (f *frontier) advanceTo(now time.Duration, demanded *track, end uint32) {
+	if f.isJustAfter(demanded, end) {
+		return
+	}
+	if f.track != demanded || f.end+1 != end {
+		f.jumpedAt = now
+	}
+	f.track, f.end = demanded, end
 }
 
 // updateCharge tells the ledger what the session adds: the playback of each track in which no other session is just ahead of it.
@@ -159,13 +171,12 @@ func (t *sessionTable) countMustWork(current *viewer) {
 			continue
 		}
 		demanded.counted.Add(index)
-		if own := &owner.frontiers[demanded.getKindIndex()]; !own.isJustAfter(demanded, index+1) {
-			*own = frontier{track: demanded, end: index + 1}
-		}
+		own := &owner.frontiers[demanded.getKindIndex()]
+		own.advanceTo(t.now, demanded, index+1)
 		work := t.estimateWork(current, demanded, index)
 		t.statistics.recordMustWork(time.Duration(work[ledger.Workers] * float64(time.Second)))
 		if current.needsEncodeNear(demanded, index) && t.isCalibrated() {
-			t.ledger.RecordMustWork(work, !current.hasStarted && !demanded.ready.Contains(index))
+			t.ledger.RecordMustWork(work, t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 && !demanded.ready.Contains(index))
 		}
 	}
 }

@@ -15,9 +15,7 @@ type queueClass int
 const (
 	// classBulk holds the requests of download tools. Its floor leaves them the capacity that viewers do not need.
 	classBulk queueClass = iota
-	// classNewcomer and classSeeking hold the first segment after a play and after a seek. Their floors
-	// let a viewer start only with the capacity that playing viewers do not use.
-	classNewcomer
+	// classSeeking holds the first segment after a play or seek. Its floor lets it be late before playback stalls.
 	classSeeking
 	// classPlaying holds work for viewers whose playback would stall without it. It has no floor.
 	classPlaying
@@ -29,8 +27,7 @@ const (
 // slackFloors holds the slack below which work of each class becomes more urgent only slowly.
 var slackFloors = [classCount]time.Duration{
 	classBulk:      2 * time.Second,
-	classNewcomer:  -1800 * time.Millisecond,
-	classSeeking:   -2200 * time.Millisecond,
+	classSeeking:   -2800 * time.Millisecond,
 	classPlaying:   minTime,
 	classLookAhead: 0,
 }
@@ -59,8 +56,6 @@ func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	// A viewer of a title that needs no encode waits only for its probe.
 	case owner.hasStarted || !current.isBlocking() || current.track.id == segment.TrackManifest:
 		return classPlaying
-	case owner.session.stage == demand.Newcomer:
-		return classNewcomer
 	default:
 		return classSeeking
 	}
@@ -102,7 +97,7 @@ func (q *workQueue) detectOverload() {
 }
 
 func (q *workQueue) hasQueuedLongerThan(mustWait time.Duration) bool {
-	for class := classNewcomer; class <= classPlaying; class++ {
+	for class := classSeeking; class <= classPlaying; class++ {
 		if first := q.findClassHead(class); first != nil && q.now-first.entersAt > mustWait {
 			return true
 		}

@@ -21,7 +21,7 @@ const (
 // measureSlack returns the slack of the most urgent queued work, up to spareSlack.
 func (q *workQueue) measureSlack() time.Duration {
 	slack := spareSlack
-	for class := classNewcomer; class < classCount; class++ {
+	for class := classSeeking; class < classCount; class++ {
 		// The segments after a seek have no slack either, and count only if they remain queued.
 		if first := q.findClassHead(class); first != nil && (class == classLookAhead || q.now-first.entersAt > 2*preemptionDelay) {
 			slack = min(slack, max(first.entersAt-q.computeLeadTime(first)-q.now, first.node.Key-q.now, -demand.MustDeadline))
