@@ -176,7 +176,8 @@ func (t *sessionTable) countMustWork(current *viewer) {
 		work := t.estimateWork(current, demanded, index)
 		t.statistics.recordMustWork(time.Duration(work[ledger.Workers] * float64(time.Second)))
 		if current.needsEncodeNear(demanded, index) && t.isCalibrated() {
-			t.ledger.RecordMustWork(work, t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 && !demanded.ready.Contains(index))
+			t.ledger.RecordMustWork(work, t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 &&
+				!demanded.ready.Contains(index))
 		}
 	}
 }

@@ -191,7 +191,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.queue.accrueBackgroundBudgets()
 	d.sessions.expireSessions()
 	d.calibrateCharges()
-	d.ledger.Tick(now, ledger.Load{ledger.Workers: float64(d.slotCount), ledger.Store: d.getStoreRate()})
+	d.ledger.Tick(ledger.Load{ledger.Workers: float64(d.slotCount), ledger.Store: d.getStoreRate()})
 	d.queue.detectOverload()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {

@@ -52,7 +52,7 @@ func TestClaimsFollowSlackAndMergeViewers(t *testing.T) {
 	for id := range demand.ID(1000) {
 		h.stateDemand(2+id, newDemand("b", 50, 2))
 	}
-	claims := requireClaims(t, "b:50 b:51 b:52 a:0 a:1 a:2", h.requestClaims(6))
+	claims := requireClaims(t, "a:0 a:1 a:2 b:50 b:51 b:52", h.requestClaims(6))
 	require.True(t, claims[0].IsBlocking)
 	require.False(t, claims[1].IsBlocking)
 	require.Equal(t, 2*28, countSegments(h.requestClaims(1000)), "each soon segment is claimed once")

@@ -73,7 +73,7 @@ func (q *workQueue) updateCursor(current *cursor) {
 	case class == classBulk:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
 		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)
-	case class == classSeeking && key-q.now < slackFloors[class]:
+	case class == classSeeking && q.now < q.overloadedUntil:
 		key -= computeViewerCredit(current.track.pending[current.index])
 	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:
 		// The rest of the must window follows the first claim at the same urgency.

@@ -76,6 +76,10 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 // isWorthRestart reports whether a new claim should encode the segment of needed, which a run would finish after remaining.
 func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bool {
 	timeLeft := max(needed.entersAt-p.now, 0)
+	// A restart costs little, so the wait target does not excuse a missed deadline.
+	if waited := p.now - needed.entersAt; waited < demand.MustDeadline && waited+remaining > demand.MustDeadline-overdueMargin {
+		return true
+	}
 	if remaining-timeLeft <= p.waitTarget {
 		return false
 	}

@@ -35,6 +35,10 @@ func (q *workQueue) measureSlack() time.Duration {
 func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
 	p.queueSlack += (slack - p.queueSlack) / (queueSlackPeriod / claim.TickInterval)
 	p.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-p.queueSlack))
+	// The queue lags only after the parts of a burst have filled all slots.
+	if p.ledger.ComputeBacklog() > minWaitTarget {
+		p.waitTarget = max(p.waitTarget, demand.MustDeadline)
+	}
 }
 
 // isWorthOverhead reports whether shortening a wait to newWait justifies overhead of extra CPU time.

@@ -15,8 +15,9 @@ type Balance struct {
 	Totals Totals
 	// UnitCost is the shard's estimate for a title that has not been encoded, or zero. It lets a new shard charge its sessions.
 	UnitCost float64
-	// NextRank is the waiting time, with its adjustments, of the session that the shard would admit next.
-	NextRank time.Duration
+	// Ticket and ClientDelay rank the session that the shard would admit next. Ticket is zero if there is none.
+	Ticket      uint64
+	ClientDelay time.Duration
 }
 
 // Sums adds up the current charges of accounts.

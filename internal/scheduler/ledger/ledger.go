@@ -10,7 +10,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -46,6 +45,8 @@ type Ledger struct {
 	capacity, peakUsedLessAdmitted Load
 	// drainedWork is the part of totals.MustWork that a queue which is served at promisedLoad would have finished.
 	drainedWork Load
+	// encodedWork is the same in slot seconds, for a queue that all slots serve.
+	encodedWork float64
 	// overloadTicks rises up to holdTicks while the offered load is too high, and falls otherwise.
 	overloadTicks int
 	isLoadUnknown bool
@@ -53,6 +54,9 @@ type Ledger struct {
 	outputCredit    float64
 	isOutputBlocked bool
 
+	// ticketHolder has had own.Ticket since tick number ticketTick.
+	ticketHolder *Account
+	ticketTick   int
 	// interrupted holds the waiting sessions that have played.
 	interrupted timeheap.Heap[*Account]
 	// provisional holds the sessions that were admitted while there was no overload, the latest first.
@@ -79,7 +83,7 @@ func (l *Ledger) RecordMustWork(work Load, isSeek bool) {
 }
 
 // Tick must be called every claim.TickInterval, with the capacity of the whole cluster.
-func (l *Ledger) Tick(now time.Duration, capacity Load) {
+func (l *Ledger) Tick(capacity Load) {
 	sums := l.sumShards()
 	if capacity[Workers] > 0 || l.history.sampleCount > 0 {
 		l.history.addSample(sample{
@@ -91,6 +95,7 @@ func (l *Ledger) Tick(now time.Duration, capacity Load) {
 	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
 	}
+	l.encodedWork = min(l.encodedWork+l.capacity[Workers]*claim.TickInterval.Seconds(), l.totals.MustWork[Workers])
 	for _, listed := range l.gateways {
 		listed.accrueCredit()
 	}
@@ -103,7 +108,7 @@ func (l *Ledger) Tick(now time.Duration, capacity Load) {
 	} else {
 		l.overloadTicks = max(l.overloadTicks-1, 0)
 	}
-	l.admitWaitingAccounts(now)
+	l.admitWaitingAccounts()
 }
 
 // canServeAll reports whether all sessions of sums can play: either their load fits,
@@ -188,70 +193,4 @@ func (l *Ledger) revokeProvisionalAdmissions() {
 			l.enqueueAccount(latest)
 		}
 	}
-}
-
-func (l *Ledger) admitWaitingAccounts(now time.Duration) {
-	for len(l.interrupted) > 0 && (l.overloadTicks == 0 || l.isWithinCapacity(l.sumShards().Charged)) {
-		l.admitAccount(l.interrupted[0].Value)
-	}
-	for {
-		free := l.ComputeFreeCapacity()
-		next, isEligible := l.findNextAccount(free)
-		if l.own.NextRank = math.MinInt64; isEligible {
-			l.own.NextRank = now - next.node.Key
-		}
-		switch {
-		case next == nil:
-			return
-		case l.overloadTicks == 0 || isEligible && l.isWithinShare(next, free):
-			l.admitAccount(next)
-		case next.charge.sumLoads().isWithin(free) || !l.displaceFor(next):
-			return
-		}
-	}
-}
-
-// findNextAccount returns the first waiting account that fits into free or may block the queue, or else the first of all.
-func (l *Ledger) findNextAccount(free Load) (next *Account, isEligible bool) {
-	limit := free.Max(l.capacity.Scale(maxBlockingShare))
-	canBeNext := func(candidate *Account) bool { return candidate.charge.sumLoads().isWithin(limit) }
-	first := l.findFirstAccount(1, func(*Account) bool { return true })
-	if first == nil || canBeNext(first) || l.isIdle() {
-		return first, first != nil
-	}
-	if next = l.findFirstAccount(math.MaxInt, canBeNext); next == nil {
-		return first, false
-	}
-	return next, true
-}
-
-// findFirstAccount searches the first nodeCount nodes of the queue of each gateway that has credit.
-func (l *Ledger) findFirstAccount(nodeCount int, isMatch func(*Account) bool) (first *Account) {
-	for _, listed := range l.gateways {
-		for _, node := range listed.waiting[:min(len(listed.waiting), nodeCount)] {
-			if listed.hasCredit() && (first == nil || node.Key < first.node.Key) && isMatch(node.Value) {
-				first = node.Value
-			}
-		}
-	}
-	return first
-}
-
-// isIdle reports whether a session is admitted even if it exceeds the whole capacity.
-func (l *Ledger) isIdle() bool {
-	return !l.isLoadUnknown && l.capacity[Workers] > 0 && l.findPeakUse().isWithin(l.capacity.Scale(1-targetUtilization))
-}
-
-// isWithinShare divides free among the shards in proportion to their waiting sessions. It assumes that the others
-// have used their shares as this one has within relayTicks. The shard with the highest rank may round its share up.
-func (l *Ledger) isWithinShare(next *Account, free Load) bool {
-	needed := next.charge.sumLoads()
-	unrelayed := l.own.Totals.Admitted.subtract(l.history.getSample(relayTicks).ownAdmitted).Max(Load{})
-	hasTurn := !slices.ContainsFunc(l.peers,
-		func(peer Balance) bool { return peer.WaitingCount > 0 && peer.NextRank > l.own.NextRank })
-	if !hasTurn {
-		unrelayed = unrelayed.Add(needed)
-	}
-	othersPerOwn := float64(l.sumShards().WaitingCount)/float64(l.own.WaitingCount) - 1
-	return needed.Add(unrelayed.Scale(othersPerOwn)).isWithin(free) || hasTurn && l.isIdle()
 }

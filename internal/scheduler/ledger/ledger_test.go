@@ -45,7 +45,7 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 		c.now += claim.TickInterval
 		state := GatewayState{AdmissionRate: math.Inf(1)}
 		for _, shard := range c.shards {
-			shard.Tick(c.now, c.capacity)
+			shard.Tick(c.capacity)
 			state.Balances = append(state.Balances, shard.BuildBalance(0))
 		}
 		for _, shard := range c.shards {
@@ -203,7 +203,7 @@ func TestASaturatedGatewayDelaysOnlyItsOwnNewcomers(t *testing.T) {
 }
 
 func FuzzDecodeBalance(f *testing.F) {
-	f.Add(Balance{ShardID: 1, Sums: Sums{Charged: Load{1, 2}, WaitingCount: 3}, NextRank: -time.Second}.Encode())
+	f.Add(Balance{ShardID: 1, Sums: Sums{Charged: Load{1, 2}, WaitingCount: 3}, Ticket: 4}.Encode())
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := DecodeBalance(encoded)

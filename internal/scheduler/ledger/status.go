@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/client"
 )
@@ -23,4 +24,9 @@ func (l *Ledger) FindLimit() string {
 	default:
 		return client.LimitWorkers
 	}
+}
+
+// ComputeBacklog returns the time in which all workers would encode the must work that has exceeded their capacity.
+func (l *Ledger) ComputeBacklog() time.Duration {
+	return time.Duration((l.totals.MustWork[Workers] - l.encodedWork) / max(l.capacity[Workers], 1) * float64(time.Second))
 }
