@@ -109,7 +109,9 @@ func TestANewcomerWhoAddsNoEncodeDoesNotWait(t *testing.T) {
 
 func TestAdmissionsSurviveTheLossOfTheGateway(t *testing.T) {
 	h := fillShard(t)
+	clear(h.sessionStates)
 	h.RemoveGateway(h.now, gatewayID)
+	require.Equal(t, map[demand.ID]demand.SessionState{1: admitted, 2: admitted, 3: admitted}, h.sessionStates, "sent to gateway 0")
 	clear(h.sessionStates)
 	for id := demand.ID(8); id >= 1; id-- {
 		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)

@@ -53,6 +53,9 @@ func (t *sessionTable) updateCharge(charged *session) {
 	var expected, possible [kindCount]ledger.Load
 	for _, member := range charged.viewers {
 		charge.Gateway = member.gateway
+		if member.startedAt < member.title.subscribedAt-segment.Duration && charged.account.GetState() == demand.Admitted {
+			charged.movedTitle = member.title
+		}
 		if !member.title.hasSnapshot {
 			charge.NeedsAdmission = charge.NeedsAdmission || charged.isWaiting()
 		}
@@ -151,7 +154,7 @@ func (m *costModel) recordSustainedCost(encoded *track, unitCost float64) {
 func (v *viewer) findUncharged(demanded *track, start uint32) uint32 {
 	end := min(demanded.counted.FindPresent(start), max(v.getTitleEnd(), start))
 	// After a failover, what is ready ahead of an admitted viewer is its own look-ahead.
-	if v.startedAt < v.title.subscribedAt-segment.Duration && v.session.account.GetState() == demand.Admitted {
+	if v.session.movedTitle == v.title {
 		return end
 	}
 	return min(end, demanded.initiallyReady.FindPresent(start))

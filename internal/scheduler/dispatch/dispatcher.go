@@ -101,9 +101,7 @@ func New(config Config, effects Effects) *Dispatcher {
 // SetDemand states or replaces a demand.
 func (d *Dispatcher) SetDemand(now time.Duration, gateway GatewayID, id demand.ID, stated demand.Demand) {
 	d.now = now
-	if d.viewers[gateway] == nil {
-		d.viewers[gateway] = map[demand.ID]*viewer{}
-	}
+	d.ensureGateway(gateway)
 	current := d.viewers[gateway][id]
 	if current == nil {
 		current = newViewer(gateway)
@@ -144,7 +142,15 @@ func (d *Dispatcher) removeDemand(now time.Duration, gateway GatewayID, id deman
 
 // SetGatewayState applies a heartbeat of gateway.
 func (d *Dispatcher) SetGatewayState(gateway GatewayID, state ledger.GatewayState) {
+	d.ensureGateway(gateway)
 	d.ledger.SetGatewayState(gateway, state)
+}
+
+func (d *Dispatcher) ensureGateway(gateway GatewayID) {
+	if d.viewers[gateway] == nil {
+		d.viewers[gateway] = map[demand.ID]*viewer{}
+		d.sessions.sendOrphanedAdmissions(gateway)
+	}
 }
 
 // RemoveGateway removes all demand of gateway, which is expected to return through another.
@@ -154,6 +160,9 @@ func (d *Dispatcher) RemoveGateway(now time.Duration, gateway GatewayID) {
 	}
 	delete(d.viewers, gateway)
 	d.ledger.RemoveGateway(gateway)
+	for _, other := range slices.Sorted(maps.Keys(d.viewers)) {
+		d.sessions.sendOrphanedAdmissions(other)
+	}
 }
 
 // BuildBalance returns what gateways relay to the other shards.

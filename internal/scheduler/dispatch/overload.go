@@ -91,6 +91,7 @@ func (q *workQueue) detectOverload() {
 	if q.ledger.GetSums().WaitingCount == 0 {
 		q.noneWaitingAt = q.now
 	}
+	q.hasLateWork = q.hasQueuedLongerThan(demand.MustDeadline)
 	if q.now-q.noneWaitingAt > overloadWait || q.hasQueuedLongerThan(overloadWait) {
 		q.overloadedUntil = q.now + overloadHold
 	}

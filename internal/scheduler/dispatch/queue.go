@@ -24,6 +24,8 @@ type workQueue struct {
 	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
 	queues     [classCount]timeheap.Heap[*cursor]
 	background backgroundState
+	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
+	hasLateWork bool
 	// noneWaitingAt is the last tick at which no session waited, and overloadedUntil the time until which far tiers are refused.
 	noneWaitingAt, overloadedUntil time.Duration
 }
@@ -73,7 +75,7 @@ func (q *workQueue) updateCursor(current *cursor) {
 	case class == classBulk:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
 		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)
-	case class == classSeeking && q.now < q.overloadedUntil:
+	case class == classSeeking && q.hasLateWork:
 		key -= computeViewerCredit(current.track.pending[current.index])
 	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:
 		// The rest of the must window follows the first claim at the same urgency.

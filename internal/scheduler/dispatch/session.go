@@ -31,6 +31,10 @@ type session struct {
 	stage   demand.Stage
 	viewers []*viewer
 	account *ledger.Account
+	// hasLostGateway is the reason for the last removal of a viewer.
+	hasLostGateway bool
+	// movedTitle is a title that the admitted session has played on another shard, or nil.
+	movedTitle *title
 	// frontiers holds, by segment.TrackKind, the latest segment that the session was the first to need.
 	frontiers [kindCount]frontier
 	// requesters is the set that holds requesterNode, or nil.
@@ -128,7 +132,7 @@ func (t *sessionTable) leaveSession(removed *viewer, isGatewayLost bool) {
 	left := removed.session
 	left.viewers = slices.DeleteFunc(left.viewers, func(member *viewer) bool { return member == removed })
 	t.updateRequesters(left)
-	if !isGatewayLost || left.isWaiting() {
+	if left.hasLostGateway = isGatewayLost; !isGatewayLost || left.isWaiting() {
 		t.updateCharge(left)
 	}
 	if len(left.viewers) == 0 && left.id != 0 {
@@ -148,5 +152,14 @@ func (t *sessionTable) sendSessionState(current *viewer) {
 	if state := current.session.account.GetState(); state != current.Session.State && current.session.id != 0 {
 		current.Session.State = state
 		t.effects.SendSessionState(current.gateway, current.session.id, state)
+	}
+}
+
+// sendOrphanedAdmissions tells gateway the admitted sessions that have lost theirs, and can return with another shard's title.
+func (t *sessionTable) sendOrphanedAdmissions(gateway GatewayID) {
+	for _, node := range t.unusedSessions {
+		if orphan := node.Value; orphan.hasLostGateway && orphan.account.GetState() == demand.Admitted {
+			t.effects.SendSessionState(gateway, orphan.id, demand.Admitted)
+		}
 	}
 }

@@ -38,10 +38,10 @@ func (h *history) getSample(age int) *sample {
 	return &h.samples[(h.sampleCount+len(h.samples)-age)%len(h.samples)]
 }
 
-// computeRates returns the mean rate of each of totals during loadPeriod.
-func (h *history) computeRates(totals Totals) (rates Totals) {
-	totals.add(h.getSample(len(h.samples)-1).totals, -1)
-	rates.add(totals, 1/loadPeriod.Seconds())
+// computeRates returns the mean rate of each of totals during the last period, which is at most loadPeriod.
+func (h *history) computeRates(totals Totals, period time.Duration) (rates Totals) {
+	totals.add(h.getSample(int(period/claim.TickInterval)-1).totals, -1)
+	rates.add(totals, 1/period.Seconds())
 	return rates
 }
 

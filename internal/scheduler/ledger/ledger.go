@@ -121,7 +121,7 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 	}
 	firstWindows := sums.Waiting.Scale((demand.MustHorizon + segment.Duration).Seconds())
 	backlog := l.totals.MustWork.subtract(l.drainedWork).Add(firstWindows)
-	mustLoad := l.history.computeRates(l.totals).MustWork.Add(firstWindows.Scale(1 / loadPeriod.Seconds()))
+	mustLoad := l.history.computeRates(l.totals, loadPeriod).MustWork.Add(firstWindows.Scale(1 / loadPeriod.Seconds()))
 	longestPart := time.Duration(max(l.own.UnitCost, l.FindUnitCost()) / 2)
 	return l.isWithinCapacity(Load{Store: offered[Store]}) &&
 		offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
@@ -133,8 +133,13 @@ func (l *Ledger) isWithinCapacity(sustained Load) bool {
 	return l.capacity[Workers] > 0 && sustained.Add(l.computeSeekLoad()).isWithin(l.capacity)
 }
 
+// computeSeekLoad takes the lower of two means, so that it counts a burst of arrivals neither in full nor after its end.
 func (l *Ledger) computeSeekLoad() Load {
-	return l.history.computeRates(l.totals).SeekWork.Scale(seekWeight)
+	load, recent := l.history.computeRates(l.totals, loadPeriod).SeekWork, l.history.computeRates(l.totals, loadPeriod/3).SeekWork
+	for resource := range load {
+		load[resource] = seekWeight * min(load[resource], recent[resource])
+	}
+	return load
 }
 
 // ComputeFreeCapacity returns what all shards together can give out under overload.

@@ -84,6 +84,11 @@ func (r *Router) Run(ctx context.Context) {
 	for _, shard := range r.shards {
 		group.Go(func() { shard.run(ctx) })
 	}
+	for wait.Sleep(ctx, SessionSweepInterval) == nil {
+		r.mutex.Lock()
+		r.sessions.RemoveUnused()
+		r.mutex.Unlock()
+	}
 	group.Wait()
 }
 

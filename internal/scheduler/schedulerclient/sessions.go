@@ -1,30 +1,49 @@
 package schedulerclient
 
-import "github.com/dimora/playhead/internal/demand"
+import (
+	"maps"
+	"time"
 
-// SessionStates holds the state that shards have reported for each session that has demand.
-// It has no lock, so the router and the simulator run the same code.
+	"github.com/dimora/playhead/internal/demand"
+)
+
+// SessionSweepInterval is the period of SessionStates.RemoveUnused.
+const SessionSweepInterval = 10 * time.Second
+
+// SessionStates holds the state that shards have reported for each session. An admission outlasts the
+// session's demand by one or two sweeps. It has no lock, so the router and the simulator run the same code.
 type SessionStates map[demand.ID]sessionRecord
 
 type sessionRecord struct {
 	state       demand.SessionState
 	demandCount int
+	// wasUnused means that the last sweep found no demand, and nothing has changed since.
+	wasUnused bool
 }
 
-// AddDemands changes the number of demands of a session by count. The state is dropped with the last one.
+// AddDemands changes the number of demands of a session by count.
 func (s SessionStates) AddDemands(sessionID demand.ID, count int) {
-	record := s[sessionID]
-	record.demandCount += count
-	if s[sessionID] = record; record.demandCount == 0 {
+	s.setRecord(sessionID, sessionRecord{state: s[sessionID].state, demandCount: s[sessionID].demandCount + count})
+}
+
+// SetState records the report of a shard.
+func (s SessionStates) SetState(sessionID demand.ID, state demand.SessionState) {
+	s.setRecord(sessionID, sessionRecord{state: state, demandCount: s[sessionID].demandCount})
+}
+
+func (s SessionStates) setRecord(sessionID demand.ID, record sessionRecord) {
+	if s[sessionID] = record; record.demandCount == 0 && record.state != demand.Admitted {
 		delete(s, sessionID)
 	}
 }
 
-// SetState ignores a session without demand.
-func (s SessionStates) SetState(sessionID demand.ID, state demand.SessionState) {
-	if record, hasDemand := s[sessionID]; hasDemand {
-		record.state = state
-		s[sessionID] = record
+// RemoveUnused removes the sessions that have had no demand since its previous call.
+func (s SessionStates) RemoveUnused() {
+	maps.DeleteFunc(s, func(_ demand.ID, record sessionRecord) bool { return record.wasUnused })
+	for sessionID, record := range s {
+		if record.demandCount == 0 {
+			s[sessionID] = sessionRecord{state: record.state, wasUnused: true}
+		}
 	}
 }
 

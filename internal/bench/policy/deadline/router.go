@@ -49,6 +49,10 @@ func newRouter(loop *simulator.Loop, id dispatch.GatewayID, shardCount int) *rou
 		r.sendStates()
 		return !r.isDead
 	})
+	loop.RunEvery(0, schedulerclient.SessionSweepInterval, func() bool {
+		r.sessionStates.RemoveUnused()
+		return !r.isDead
+	})
 	return r
 }
 
