@@ -72,18 +72,24 @@ func (t *sessionTable) updateCharge(charged *session) {
 			if member.Rate > 0 && t.isCalibrated() {
 				expected[kind] = expected[kind].Max(load)
 			}
-			if !queued.track.hasSettledCost() {
-				load[ledger.Workers] *= max(unknownCostRatio, queued.track.unitCost.Mean/t.estimateSustainedCost(queued.track))
-			}
-			if t.now-member.playedAt < chargeHorizon || member.Rate > 0 {
-				possible[kind] = possible[kind].Max(load)
-			}
+			possible[kind] = possible[kind].Max(t.estimatePossibleLoad(queued, load))
 		}
 	}
 	for kind, load := range expected {
 		charge.Load, charge.Reserve = charge.Load.Add(load), charge.Reserve.Add(possible[kind].Add(load.Scale(-1)))
 	}
 	t.ledger.SetCharge(charged.account, charge)
+}
+
+// estimatePossibleLoad allows for an expensive title, and for the end of a pause of up to chargeHorizon.
+func (t *sessionTable) estimatePossibleLoad(queued *cursor, load ledger.Load) ledger.Load {
+	if queued.viewer.Rate == 0 && t.now-queued.viewer.playedAt > chargeHorizon {
+		return ledger.Load{}
+	}
+	if !queued.track.hasSettledCost() {
+		load[ledger.Workers] *= max(unknownCostRatio, queued.track.unitCost.Mean/t.estimateSustainedCost(queued.track))
+	}
+	return load
 }
 
 // estimateAddedLoad returns the mean rate, within chargeHorizon, of the must work that
