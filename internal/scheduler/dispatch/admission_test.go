@@ -48,7 +48,7 @@ func (h *shardHarness) listServedTitles() (titleIDs []string) {
 // fillShard starts sessions 1 to 8 on 3 slots. Each needs half a slot and a reserve, so that 3 fit.
 func fillShard(t *testing.T) *shardHarness {
 	h := newShardHarness(t, dispatch.Config{})
-	otherShard := ledger.Balance{ShardID: 1, UnitCost: float64(1050 * time.Millisecond)}
+	otherShard := ledger.Balance{ShardID: 1, UnitCost: float64(1080 * time.Millisecond)}
 	h.SetGatewayState(0, ledger.GatewayState{AdmissionRate: math.Inf(1), Balances: []ledger.Balance{otherShard}})
 	h.runWithSlots(5*time.Second, 3)
 	for id := demand.ID(1); id <= 8; id++ {
@@ -74,7 +74,7 @@ func TestStatusCountsTheLoadOfWaitingSessions(t *testing.T) {
 	status, _ := fillShard(t).BuildStatus(func() {})
 	require.EqualValues(t, 5, status.WaitingSessionCount)
 	require.Equal(t, client.LimitWorkers, status.AdmissionLimit)
-	require.InDelta(t, (3*3.0/10+5*0.5)/3, status.MustLoad, 0.1)
+	require.InDelta(t, 1.08*(3*3.0/10+5*0.5)/3, status.MustLoad, 0.1)
 }
 
 func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
