@@ -37,6 +37,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [scheduling-design](scheduling-design.md) | Scheduling and leases: the design against the prior art |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy: what each idea gains |
 | [session-limits](session-limits.md) | One viewer's share for each session |
+| [shared-chunk-reads](shared-chunk-reads.md) | Reading each GCM chunk once, across workers |
 | [simulator](simulator.md) | The simulator and the rival policies |
 | [source-access-for-ffmpeg](source-access-for-ffmpeg.md) | How ffmpeg reads a source |
 | [source-changes](source-changes.md) | Changed, deleted and unreachable sources |

@@ -73,3 +73,14 @@ older ones are kept and reported.
 
 GCM fails in the same way for both. Trying a second chunk alone would call a title whose chunks are all damaged a wrong key. So the first 256 bytes are also
 decrypted without authentication, tested for a repeated value and discarded: the key is wrong only if they look random and a second chunk fails.
+
+## Onboarding from the listing
+
+Three GETs for each chunk would take 60 days for 3 million titles. The nonce and tag can be read at playback for free, but then nothing binds a chunk to its
+position, unless the associated data or the key happens to. Recording tags at the first play would accept any swap before it. The listing has one
+value that identifies the content: the ETag, which the first table rejected. It is now the default in S3, because its two costs are rare and visible: a copy
+that changes ETags fails with that cause, and a server that lies about ETags could also have swapped chunks before onboarding. `--portable` keeps the tags,
+at two GETs. The first chunk is always read, to tell age from GCM, and a HEAD checks that the listing's ETags are those of the objects. age chunks
+still cost two GETs each, since each has its own key.
+
+A partition must skip a directory without listing it, or N partitions would list everything N times. So it is chosen by leading path elements.

@@ -17,8 +17,8 @@ import (
 
 type onboardOptions struct {
 	sealOutputOptions
-	config                                                 onboard.Config
-	manifestLocation, aesKeyFile, keyTableFile, keyCommand string
+	config                                                            onboard.Config
+	manifestLocation, aesKeyFile, keyTableFile, keyCommand, partition string
 }
 
 func newOnboardCommand() *cobra.Command {
@@ -27,8 +27,9 @@ func newOnboardCommand() *cobra.Command {
 		Use:   "onboard ARCHIVE --chunks PATTERN",
 		Short: "Write the manifests of all chunked titles in an archive, without reading the titles",
 		Long: `Write NAME.playhead for each directory NAME below ARCHIVE that has files matching
---chunks. Only the two ends of each chunk are read. Titles that have a manifest
-are skipped, so an interrupted run resumes.`,
+--chunks. AES chunks in S3 are taken from the listing, and of others only the
+two ends are read. Titles that have a manifest are skipped, so an interrupted
+run resumes.`,
 		Example: "  playhead onboard s3://archive --chunks 'part-*' --identity archive.key --title-keys keys.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -51,6 +52,10 @@ are skipped, so an interrupted run resumes.`,
 	flags.BoolVar(&config.AssumesComplete, "assume-complete", false, "accept titles whose first or last chunk could be missing")
 	flags.BoolVar(&config.ChecksAllKeys, "check-keys", false,
 		"read one AES chunk of each title to check its key, and replace existing manifests with a wrong one")
+	flags.BoolVar(&config.IsPortable, "portable", false,
+		"read the tag of each AES chunk in S3, so that the manifests stay valid if ETags change")
+	flags.StringVar(&options.partition, "partition", "0/1", "INDEX/COUNT: onboard only one of COUNT disjoint sets of titles")
+	flags.IntVar(&config.Partition.Depth, "partition-depth", 1, "number of leading path elements that select the partition of a title")
 	flags.IntVar(&config.Parallelism, "parallel-titles", 16, "number of titles in progress")
 	command.MarkFlagsMutuallyExclusive("aes-keys", "title-keys", "key-command")
 	cobra.CheckErr(command.MarkFlagRequired("chunks"))
@@ -61,6 +66,13 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 	config := &o.config
 	if config.Parallelism < 1 {
 		return fmt.Errorf("--parallel-titles is %d, expected at least 1", config.Parallelism)
+	}
+	partition := &config.Partition
+	_, err = fmt.Sscanf(o.partition+"\n", "%d/%d\n", &partition.Index, &partition.Count)
+	if err != nil || partition.Index < 0 || partition.Index >= partition.Count {
+		return fmt.Errorf("--partition is %q, expected INDEX/COUNT with an INDEX from 0 to COUNT-1", o.partition)
+	} else if partition.Depth < 1 {
+		return fmt.Errorf("--partition-depth is %d, expected at least 1", partition.Depth)
 	}
 	if err := config.AssociatedData.Validate(); err != nil {
 		return fmt.Errorf("--associated-data: %w", err)
@@ -122,7 +134,7 @@ func (o *onboardOptions) onboardArchive(command *cobra.Command) error {
 		return err
 	case progress.failureCount > 0:
 		return fmt.Errorf("%d titles failed: run the command again to retry them", progress.failureCount)
-	case len(counts) == 0:
+	case len(counts) == 0 && o.config.Partition.Count == 1:
 		return fmt.Errorf("no directory below ARCHIVE has a file that matches --chunks %q", o.config.ChunkPattern)
 	}
 	return nil

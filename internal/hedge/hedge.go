@@ -1,4 +1,4 @@
-// Package hedge sends a second copy of a request that takes much longer than recent ones.
+// Package hedge sends further copies of a request that takes much longer than recent ones.
 package hedge
 
 import (
@@ -13,6 +13,8 @@ const (
 	// delayRatio is the hedge delay over the usual duration of a request.
 	delayRatio   = 2.5
 	slowdownSpan = 32
+	// maxHedgeCount is above 1 because a hedge is as likely to stall or fail as any request.
+	maxHedgeCount = 3
 	// Each request earns creditPerRequest hedges, up to maxCredit, so a slow server gets at most a tenth more requests.
 	creditPerRequest = 0.1
 	maxCredit        = 8
@@ -26,38 +28,43 @@ type Policy struct {
 	usedCredit float64
 }
 
-// Run calls attempt, and calls it again with isHedge if the first call is slow. The first success cancels the other call.
-// Run returns after both calls have, with the first call's error if neither succeeds. expected is positive.
+// Run calls attempt, and calls it again with isHedge while the first call is slow. Any success, or the failure of the
+// first call, cancels the others. Run returns after all calls have. expected is positive.
 func Run[Result any](
 	ctx context.Context, policy *Policy, expected time.Duration, attempt func(ctx context.Context, isHedge bool) (Result, error),
 ) (Result, error) {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var hedgeResult *Result
-	startTime, hedgeDone := time.Now(), make(chan struct{})
-	timer := time.AfterFunc(policy.computeDelay(expected), func() {
-		defer close(hedgeDone)
-		if !policy.takeCredit() {
-			return
-		}
-		if result, err := attempt(ctx, true); err == nil {
-			hedgeResult = &result
-			cancel()
-		}
-	})
-	result, err := attempt(ctx, false)
-	if err == nil {
-		cancel()
+	outcomes := make(chan outcome, 1+maxHedgeCount)
+	startAttempt := func(isHedge bool) {
+		attempts.Go(func() {
+			if result, err := attempt(ctx, isHedge); err == nil || !isHedge {
+				outcomes <- outcome{result, err}
+			}
+		})
 	}
-	if !timer.Stop() {
-		if <-hedgeDone; err != nil && hedgeResult != nil {
-			result, err = *hedgeResult, nil
+	startTime := time.Now()
+	startAttempt(false)
+	for hedgeCount := 0; ; {
+		select {
+		case first := <-outcomes:
+			if first.err == nil {
+				policy.recordSuccess(float64(time.Since(startTime)) / float64(expected))
+			}
+			return first.result, first.err
+		case <-time.After(policy.computeDelay(expected)):
+			if hedgeCount < maxHedgeCount && policy.takeCredit() {
+				hedgeCount++
+				startAttempt(true)
+			}
 		}
 	}
-	if err == nil {
-		policy.recordSuccess(float64(time.Since(startTime)) / float64(expected))
-	}
-	return result, err
 }
 
 func (p *Policy) computeDelay(expected time.Duration) time.Duration {

@@ -2,6 +2,7 @@ package hedge
 
 import (
 	"context"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,16 +41,35 @@ func TestFasterAttemptWins(t *testing.T) {
 	})
 }
 
+func TestStalledOrFailedHedgeIsHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var attemptCount atomic.Int32
+		startTime := time.Now()
+		_, err := Run(t.Context(), &Policy{}, expected, func(ctx context.Context, _ bool) (bool, error) {
+			switch attemptCount.Add(1) {
+			case 1, 2:
+				return false, wait.Sleep(ctx, time.Hour)
+			case 3:
+				return false, io.ErrUnexpectedEOF
+			}
+			return true, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 300*time.Millisecond, time.Since(startTime))
+	})
+}
+
 func TestSlowServerGetsFewHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const requestCount = 100
+		// No hedge timer fires at duration, when the responses earn new credit.
+		const requestCount, duration = 100, 1050 * time.Millisecond
 		var policy Policy
 		for _, expectedHedgeCount := range []int32{maxCredit, 0} {
 			var total atomic.Int32
 			var requests sync.WaitGroup
 			for range requestCount {
 				requests.Go(func() {
-					attemptCount, _ := runRequest(t, &policy, time.Second, time.Second)
+					attemptCount, _ := runRequest(t, &policy, duration, duration)
 					total.Add(attemptCount)
 				})
 			}

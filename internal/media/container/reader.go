@@ -35,7 +35,8 @@ func (r *Reader) Size() int64 { return r.source.Size() }
 // PlanReads announces that the next reads are those of samples, so that a remote source loads them all at once.
 func (r *Reader) PlanReads(samples ...Sample) {
 	r.plan = nil
-	for _, sample := range slices.SortedFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.Offset, b.Offset) }) {
+	compareOffsets := func(a, b Sample) int { return cmp.Compare(a.Offset, b.Offset) }
+	for _, sample := range slices.SortedFunc(slices.Values(samples), compareOffsets) {
 		if last, end := len(r.plan)-1, sample.Offset+sample.Size; last >= 0 && sample.Offset <= r.plan[last].End+maxPlanGapBytes {
 			r.plan[last].End = max(r.plan[last].End, end)
 		} else if end > sample.Offset {

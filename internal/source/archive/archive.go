@@ -150,9 +150,9 @@ func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File,
 	if err := checkTitleName(name); err != nil {
 		return nil, err
 	}
-	object := objectstore.Object{Name: name, Revision: revision}
-	if sealed.IsManifestName(name) {
-		if cached, isCached := c.files.GetIfPresent(object); isCached && !c.store.IsRemote() {
+	object, isManifest := objectstore.Object{Name: name, Revision: revision}, sealed.IsManifestName(name)
+	if isManifest || c.store.IsRemote() { // It has no stamp.
+		if cached, isCached := c.files.GetIfPresent(object); isCached && (!isManifest || !c.store.IsRemote()) {
 			return cached, sealed.CheckTitleRevision(ctx, c.store, object)
 		}
 		return c.loadFile(ctx, object)

@@ -38,7 +38,7 @@ func readSequentially(b *testing.B, reader io.ReaderAt, length int64) {
 // BenchmarkSharedSeek lets 20 of 40 workers open one cold title and read the same 3 MB of it, as the parts of a split segment
 // do. Each worker has its own model of S3: 30 ms, 80 MB/s for each request and 300 MB/s in all.
 func BenchmarkSharedSeek(b *testing.B) {
-	const workerCount, readerCount, length = 40, 20, 3e6
+	const workerCount, readerCount = 40, 20
 	for _, chunkBytes := range []int{16 << 20, 64 << 20} {
 		f := newFixture(b, b.TempDir())
 		f.writeGCMTitle(generateBytes(1, benchmarkTitleBytes), chunkBytes)
@@ -67,19 +67,7 @@ func BenchmarkSharedSeek(b *testing.B) {
 					name := fmt.Sprint(len(durations), "/film.playhead")
 					revision, err := workers[workerCount-1].GetRevision(b.Context(), name)
 					require.NoError(b, err)
-					startTime := time.Now()
-					var readers sync.WaitGroup
-					for _, worker := range workers[:readerCount] {
-						readers.Go(func() {
-							if opened, err := worker.Open(b.Context(), name, revision); assert.NoError(b, err) {
-								reader := source.NewReader(b.Context(), opened)
-								source.SetReadPlan(reader, source.ReadPlan{{Start: seekOffset, End: seekOffset + length}})
-								readSequentially(b, reader, length)
-							}
-						})
-					}
-					readers.Wait()
-					durations = append(durations, time.Since(startTime))
+					durations = append(durations, timeSeek(b, workers[:readerCount], name, revision))
 				}
 				slices.Sort(durations)
 				b.ReportMetric(float64(durations[b.N/2].Milliseconds()), "median-ms")
@@ -88,6 +76,24 @@ func BenchmarkSharedSeek(b *testing.B) {
 			})
 		}
 	}
+}
+
+// timeSeek returns the time until the last of workers has read 3 MB of a title.
+func timeSeek(b *testing.B, workers []*testWorker, name, revision string) time.Duration {
+	const length = 3e6
+	startTime := time.Now()
+	var readers sync.WaitGroup
+	for _, worker := range workers {
+		readers.Go(func() {
+			if opened, err := worker.Open(b.Context(), name, revision); assert.NoError(b, err) {
+				reader := source.NewReader(b.Context(), opened)
+				source.SetReadPlan(reader, source.ReadPlan{{Start: seekOffset, End: seekOffset + length}})
+				readSequentially(b, reader, length)
+			}
+		})
+	}
+	readers.Wait()
+	return time.Since(startTime)
 }
 
 // BenchmarkLocalSeek opens a title and reads 2 MB with empty caches, from the page cache.

@@ -12,7 +12,7 @@ import (
 )
 
 // fileOverheadBytes estimates the memory of a file without a manifest.
-const fileOverheadBytes = 4 << 10
+const fileOverheadBytes = 2 * sealed.HeadBytes
 
 // file implements source.File. It is immutable and holds no descriptor, so all openers share one.
 type file struct {
@@ -49,9 +49,12 @@ func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*fil
 	if sealed.IsManifestName(object.Name) {
 		return c.openChunkedTitle(ctx, object)
 	}
-	opened, store := c.newPlainFile(object), prefetchTail(ctx, c.store, object)
-	defer store.releaseTail()
-	ageFile, err := sealed.OpenAgeFile(ctx, store, object, c.identities)
+	current, head, err := c.store.ReadHead(ctx, object.Name, sealed.HeadBytes)
+	if err := objectstore.CheckRevision(object, current, err); err != nil {
+		return nil, err
+	}
+	opened := c.newPlainFile(current)
+	ageFile, err := sealed.OpenAgeFile(ctx, objectstore.HeadReader{Head: head, Rest: c.store}, current, c.identities)
 	if errors.Is(err, sealed.ErrNotEncrypted) {
 		return opened, nil
 	} else if err != nil {

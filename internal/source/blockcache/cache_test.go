@@ -85,7 +85,8 @@ func TestReadsAreRightUnderAnyPlan(t *testing.T) {
 	offsets := rapid.Map(rapid.Int64Range(0, 400), func(step int64) int64 { return step * 8191 })
 	rapid.Check(t, func(t *rapid.T) {
 		const cacheBytes = 2 << 20
-		file := &testFile{cache: New(cacheBytes, offsets.Draw(t, "read-ahead")), data: data, extentBytes: 999 + offsets.Draw(t, "extent")}
+		file := &testFile{cache: New(cacheBytes, offsets.Draw(t, "read-ahead")), data: data}
+		file.extentBytes = 999 + offsets.Draw(t, "extent")
 		reader := source.NewReader(t.Context(), file)
 		for range 8 {
 			var plan source.ReadPlan

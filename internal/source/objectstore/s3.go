@@ -135,7 +135,9 @@ func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Ent
 				return
 			}
 			for _, name := range page.suffixes {
-				if name > resume.Name && !yield(Entry{Name: name, Size: page.sizes[name], Position: resume.Position}, nil) {
+				object := page.objects[name]
+				entry := Entry{Name: name, Size: object.Size, Revision: object.Revision, Position: resume.Position}
+				if name > resume.Name && !yield(entry, nil) {
 					return
 				}
 			}
@@ -164,7 +166,7 @@ func (s *s3Store) FindSuffixes(ctx context.Context, stem string, _ []string) (su
 type listPage struct {
 	// suffixes holds the sorted keys and common prefixes, without the listed prefix.
 	suffixes  []string
-	sizes     map[string]int64
+	objects   map[string]Object
 	nextToken string
 }
 
@@ -184,10 +186,11 @@ func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (
 		case <-ctx.Done():
 			return page, ctx.Err()
 		}
-		page.sizes = map[string]int64{}
+		page.objects = map[string]Object{}
 		for _, object := range result.Contents {
 			suffix := strings.TrimPrefix(object.Key, prefix)
-			page.suffixes, page.sizes[suffix] = append(page.suffixes, suffix), object.Size
+			page.suffixes = append(page.suffixes, suffix)
+			page.objects[suffix] = Object{Size: object.Size, Revision: strings.Trim(object.ETag, `"`)}
 		}
 		for _, common := range result.CommonPrefixes {
 			page.suffixes = append(page.suffixes, strings.TrimPrefix(common.Prefix, prefix))

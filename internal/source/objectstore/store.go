@@ -48,6 +48,22 @@ type RangeReader interface {
 	ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error
 }
 
+// HeadReader is a RangeReader of one object, whose first bytes are in memory.
+type HeadReader struct {
+	Head []byte
+	// Rest is needed only for reads beyond Head.
+	Rest RangeReader
+}
+
+// ReadRange implements RangeReader.
+func (r HeadReader) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	if offset+int64(len(buffer)) > int64(len(r.Head)) {
+		return r.Rest.ReadRange(ctx, object, buffer, offset)
+	}
+	copy(buffer, r.Head[offset:])
+	return nil
+}
+
 // Object identifies one revision of an object.
 type Object struct {
 	Name     string
@@ -66,6 +82,8 @@ type Entry struct {
 	Name string
 	// Size is the length of an object.
 	Size int64
+	// Revision is that of Stat, if the listing states it.
+	Revision string
 	// Position lets the store read again the batch of entries that holds this one.
 	Position string
 }

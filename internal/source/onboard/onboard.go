@@ -52,7 +52,12 @@ type Config struct {
 	// manifests, which ManifestIdentities open, and replaces those with a wrong key.
 	ChecksAllKeys      bool
 	ManifestIdentities []sealed.Identity
-	ShouldReplace      bool
+	// IsPortable identifies GCM chunks in S3 by their tags instead of their ETags, so that the manifests survive any copy of
+	// the archive and do not trust the server. It is off because it costs two requests for each chunk. Turn it on for a small
+	// archive, or before a move: see journal/source-chunk-manifest.md.
+	IsPortable    bool
+	Partition     Partition
+	ShouldReplace bool
 	// Parallelism is the number of directories in progress, at least 1.
 	Parallelism int
 	// OnTitle is called concurrently. err is set if outcome is Failed.
@@ -74,7 +79,11 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (c *Config) onboardDirectory(ctx context.Context, directory string) (subdirectories []string, _ error) {
-	if directory != "" && !c.ShouldReplace {
+	isOwned, mayOwnDescendants := c.Partition.locate(directory)
+	if !mayOwnDescendants {
+		return nil, nil
+	}
+	if directory != "" && isOwned && !c.ShouldReplace {
 		if isKept, err := c.checkManifest(ctx, directory+sealed.ManifestExtension); err != nil {
 			return nil, err
 		} else if isKept {
@@ -82,11 +91,13 @@ func (c *Config) onboardDirectory(ctx context.Context, directory string) (subdir
 			return nil, nil
 		}
 	}
-	sizeByName, subdirectories, err := c.listDirectory(ctx, directory)
-	if len(sizeByName) > 0 && directory != "" {
-		return nil, c.writeManifest(ctx, directory, sizeByName)
+	objects, subdirectories, err := c.listDirectory(ctx, directory)
+	if len(objects) == 0 || directory == "" {
+		return subdirectories, err
+	} else if !isOwned {
+		return nil, nil
 	}
-	return subdirectories, err
+	return nil, c.writeManifest(ctx, directory, objects)
 }
 
 // checkManifest reports whether the manifest exists and needs no replacement.
@@ -110,8 +121,10 @@ func (c *Config) checkManifest(ctx context.Context, name string) (isKept bool, _
 	return false, nil
 }
 
-func (c *Config) listDirectory(ctx context.Context, directory string) (sizes map[string]int64, subdirectories []string, _ error) {
-	sizes = map[string]int64{}
+func (c *Config) listDirectory(
+	ctx context.Context, directory string,
+) (objectByName map[string]objectstore.Object, subdirectories []string, _ error) {
+	objectByName = map[string]objectstore.Object{}
 	for entry, err := range c.Archive.ListDirectory(ctx, directory, objectstore.Entry{}) {
 		switch isChunk, _ := path.Match(c.ChunkPattern, entry.Name); {
 		case err != nil:
@@ -120,14 +133,16 @@ func (c *Config) listDirectory(ctx context.Context, directory string) (sizes map
 		case entry.IsDirectory():
 			subdirectories = append(subdirectories, path.Join(directory, entry.Name))
 		case isChunk && !sealed.IsManifestName(entry.Name):
-			sizes[entry.Name] = entry.Size
+			objectByName[entry.Name] = objectstore.Object{
+				Name: path.Join(directory, entry.Name), Size: entry.Size, Revision: entry.Revision,
+			}
 		}
 	}
-	return sizes, subdirectories, nil
+	return objectByName, subdirectories, nil
 }
 
-func (c *Config) writeManifest(ctx context.Context, directory string, sizeByName map[string]int64) error {
-	names := slices.Collect(maps.Keys(sizeByName))
+func (c *Config) writeManifest(ctx context.Context, directory string, objectByName map[string]objectstore.Object) error {
+	names := slices.Collect(maps.Keys(objectByName))
 	if err := sealed.SortChunkNames(names); err != nil {
 		return err
 	}
@@ -136,21 +151,37 @@ func (c *Config) writeManifest(ctx context.Context, directory string, sizeByName
 		return err
 	}
 	chunks := make([]*sealed.Chunk, len(names))
+	usesETags := false
+	outlineChunk := func(ctx context.Context, index int) (err error) {
+		var chunk *sealed.Chunk
+		if object := objectByName[names[index]]; usesETags && object.Revision != "" {
+			chunk, err = sealed.OutlineListedChunk(object)
+		} else {
+			chunk, err = sealed.OutlineChunk(ctx, c.Archive, objectstore.Object{Name: object.Name, Size: object.Size}, keys.Identities)
+		}
+		if err != nil {
+			return err
+		}
+		if chunk.Name, chunks[index] = path.Join(path.Base(directory), names[index]), chunk; chunk.Cipher == sealed.CipherGCM {
+			chunk.AssociatedData = c.AssociatedData.expand(directory, names[index], index)
+			chunk.Key, err = keys.selectAESKey(index, len(names))
+		}
+		return err
+	}
+	if err := outlineChunk(ctx, 0); err != nil {
+		return err
+	}
+	if first := objectByName[names[0]]; !c.IsPortable && chunks[0].Cipher == sealed.CipherGCM && first.Revision != "" {
+		current, err := c.Archive.Stat(ctx, first.Name)
+		if err != nil {
+			return err
+		}
+		usesETags = current.Revision == first.Revision // Otherwise the server's listings have other ETags than its objects.
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChunks)
-	for index, name := range names {
-		group.Go(func() error {
-			object := objectstore.Object{Name: path.Join(directory, name), Size: sizeByName[name]}
-			chunk, err := sealed.OutlineChunk(groupContext, c.Archive, object, keys.Identities)
-			if err != nil {
-				return err
-			}
-			if chunk.Name, chunks[index] = path.Join(path.Base(directory), name), chunk; chunk.Cipher == sealed.CipherGCM {
-				chunk.AssociatedData = c.AssociatedData.expand(directory, name, index)
-				chunk.Key, err = keys.selectAESKey(index, len(names))
-			}
-			return err
-		})
+	for index := 1; index < len(names); index++ {
+		group.Go(func() error { return outlineChunk(groupContext, index) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -25,6 +25,7 @@ import (
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/s3test"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
@@ -39,9 +40,11 @@ type fixture struct {
 	plaintext     []byte
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newFixtureAt(t, t.TempDir()) }
+
+func newFixtureAt(t testing.TB, location string) *fixture {
 	f := &fixture{TB: t, plaintext: make([]byte, 3*chunkBytes+chunkBytes/2), catalogConfig: archive.Config{
-		Location: t.TempDir(), ManifestLocation: t.TempDir(), IdentityFiles: []string{filepath.Join(t.TempDir(), "key")},
+		Location: location, ManifestLocation: t.TempDir(), IdentityFiles: []string{filepath.Join(t.TempDir(), "key")},
 	}}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.plaintext)
 	clear(f.plaintext[:32]) // Media files do not start with random bytes.
@@ -63,14 +66,20 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func (f *fixture) writeGCMTitle(directory string) {
+func (f *fixture) writeGCMTitle(directory string) (objects [][]byte) {
 	key := sha256.Sum256([]byte(directory))
 	block, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	for index, part := range slices.Collect(slices.Chunk(f.plaintext, chunkBytes)) {
 		stored := aead.Seal(nil, nil, part, fmt.Appendf(nil, "%s#%d", directory, index))
-		require.NoError(f, f.archive.Put(f.Context(), fmt.Sprint(directory, "/part-", index), bytes.NewReader(stored), -1))
+		f.writeObject(fmt.Sprint(directory, "/part-", index), stored)
+		objects = append(objects, stored)
 	}
+	return objects
+}
+
+func (f *fixture) writeObject(name string, data []byte) {
+	require.NoError(f, f.archive.Put(f.Context(), name, bytes.NewReader(data), int64(len(data))))
 }
 
 func (f *fixture) runOnboarding() map[string]Outcome {
@@ -171,6 +180,64 @@ func TestDamageToEveryChunkIsNotAWrongKey(t *testing.T) {
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 	f.config.ChecksAllKeys = true
 	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+}
+
+func TestChunksInS3AreOnboardedFromTheListing(t *testing.T) {
+	s3test.Start(t)
+	f := newFixtureAt(t, s3test.Location)
+	objects := f.writeGCMTitle("film")
+	require.Equal(t, map[string]Outcome{"film": WrittenUnchecked}, f.runOnboarding())
+	require.EqualValues(t, 256+16, f.archive.ReadBytes.Load(), "both ends of the first chunk")
+	requireIntact := func() {
+		plaintext, err := f.readTitle("film.playhead")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(f.plaintext, plaintext))
+	}
+	flipped := slices.Clone(objects[2])
+	flipped[1000] ^= 1
+	for defect, stored := range map[string][]byte{
+		"is swapped: it holds chunk 0": objects[0], "is swapped: it holds chunk 1": objects[1],
+		"is truncated": objects[2][:1000], "is damaged": flipped,
+	} {
+		f.writeObject("film/part-2", stored)
+		_, err := f.readTitle("film.playhead")
+		require.ErrorContains(t, err, defect)
+		require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+	}
+	require.NoError(t, f.archive.Delete(t.Context(), "film/part-2"))
+	_, err := f.readTitle("film.playhead")
+	require.ErrorContains(t, err, "is missing")
+	f.writeObject("film/part-2", objects[2])
+	requireIntact()
+	f.config.ChecksAllKeys = true
+	require.Equal(t, map[string]Outcome{"film": Skipped}, f.runOnboarding())
+
+	f.config.IsPortable, f.config.ShouldReplace = true, true
+	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+	copied := newFixture(t)
+	for index, stored := range objects {
+		copied.writeObject(fmt.Sprint("film/part-", index), stored)
+	}
+	f.catalogConfig.Location = copied.catalogConfig.Location
+	requireIntact()
+}
+
+func TestPartitionsCoverEachTitleOnce(t *testing.T) {
+	f, expected := newFixture(t), []string{"a", "b", "c/1", "c/2", "c/3", "d/1", "d/2/x", "d/2/y", "e/1/x"}
+	for _, directory := range expected {
+		f.writeGCMTitle(directory)
+	}
+	f.config.ShouldReplace = true
+	for depth := 1; depth <= 4; depth++ {
+		var actual []string
+		for index := range 3 {
+			f.config.Partition = Partition{Index: index, Count: 3, Depth: depth}
+			outcomes := f.runOnboarding()
+			require.Less(t, len(outcomes), len(expected))
+			actual = slices.AppendSeq(actual, maps.Keys(outcomes))
+		}
+		require.ElementsMatch(t, expected, actual)
+	}
 }
 
 func TestMissingLastChunkIsRefused(t *testing.T) {

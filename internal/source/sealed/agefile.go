@@ -18,6 +18,9 @@ const (
 	// AgeExtension is the conventional suffix of an age file. Files are recognized by content.
 	AgeExtension = ".age"
 
+	// HeadBytes is the size of the first read of OpenAgeFile.
+	HeadBytes = 4 << 10
+
 	// maxHeaderBytes holds about 650 X25519 or 40 post-quantum recipients.
 	maxHeaderBytes = 64 << 10
 )
@@ -44,7 +47,7 @@ type AgeFile struct {
 func OpenAgeFile(
 	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, identities []Identity,
 ) (*AgeFile, error) {
-	file, err := openAgeHeader(ctx, store, object, identities, maxHeaderBytes)
+	file, err := openAgeHeader(ctx, store, object, identities, HeadBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -53,15 +53,19 @@ type Chunk struct {
 	StoredSize int64 `json:"stored_size"`
 	// Key is the age file key or the AES key, and Nonce is the age payload nonce or the GCM nonce.
 	Key   []byte `json:"key"`
-	Nonce []byte `json:"nonce"`
+	Nonce []byte `json:"nonce,omitempty"`
 	// AssociatedData is the additional authenticated data of a GCM chunk.
 	AssociatedData []byte `json:"associated_data,omitempty"`
 	// Tag is the last 16 bytes of the object.
-	Tag []byte `json:"tag"`
+	Tag []byte `json:"tag,omitempty"`
+	// ETag replaces Nonce and Tag of a GCM chunk, which are then read from the object with this revision.
+	ETag string `json:"etag,omitempty"`
 }
 
 // getObject requires a Name that is relative to the root of the store.
-func (c *Chunk) getObject() objectstore.Object { return objectstore.Object{Name: c.Name} }
+func (c *Chunk) getObject() objectstore.Object {
+	return objectstore.Object{Name: c.Name, Revision: c.ETag}
+}
 
 func countAgeUnits(plaintextBytes int64) int64 {
 	return max((plaintextBytes+AgeUnitBytes-1)/AgeUnitBytes, 1)
@@ -96,20 +100,16 @@ func (c *Chunk) newGCM() (cipher.AEAD, error) {
 	return cipher.NewGCMWithNonceSize(block, len(c.Nonce))
 }
 
-// decryptGCM decrypts in place. Chunks may share a key, so the tag is what binds the object to this position.
-func (c *Chunk) decryptGCM(ciphertext []byte) ([]byte, error) {
+// authenticateGCM overwrites ciphertext. Chunks may share a key, so the tag is what binds the object to this position.
+func (c *Chunk) authenticateGCM(ciphertext []byte) error {
 	aead, err := c.newGCM()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if !bytes.HasSuffix(ciphertext, c.Tag) {
-		return nil, errAuthentication
+	if _, err := aead.Open(ciphertext[:0], c.Nonce, ciphertext, c.AssociatedData); err != nil || !bytes.HasSuffix(ciphertext, c.Tag) {
+		return errAuthentication
 	}
-	plaintext, err := aead.Open(ciphertext[:0], c.Nonce, ciphertext, c.AssociatedData)
-	if err != nil {
-		return nil, errAuthentication
-	}
-	return plaintext, nil
+	return nil
 }
 
 // decryptAgeUnits decrypts consecutive units of an age v1 payload in place.

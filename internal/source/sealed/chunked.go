@@ -120,15 +120,19 @@ func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (
 	}
 	headerBytes := expected.computeHeaderBytes()
 	hasForeignHeader := headerBytes > 0 && object.Size >= headerBytes && !bytes.Contains(head, expected.Nonce)
-	hasExpectedTag := bytes.Equal(tag, expected.Tag)
-	actualIndex := slices.IndexFunc(t.chunks, func(chunk *Chunk) bool { return bytes.Equal(chunk.Tag, tag) })
+	describesObject := func(chunk *Chunk) bool {
+		return chunk.ETag == object.Revision || chunk.ETag == "" && bytes.Equal(chunk.Tag, tag)
+	}
+	isExpectedObject, actualIndex := describesObject(expected), slices.IndexFunc(t.chunks, describesObject)
 	switch {
-	case !hasExpectedTag && actualIndex >= 0:
+	case !isExpectedObject && actualIndex >= 0:
 		return fmt.Sprintf("is swapped: it holds chunk %d (%q)", actualIndex, t.getObjectName(actualIndex)), nil
-	case !hasExpectedTag && hasForeignHeader:
+	case !isExpectedObject && hasForeignHeader:
 		return "is foreign: it is not a chunk of this title", nil
 	case object.Size < expected.StoredSize:
 		return fmt.Sprintf("is truncated: it has %d bytes, expected %d", object.Size, expected.StoredSize), nil
+	case !isExpectedObject && expected.ETag != "":
+		return "is damaged or foreign: its ETag has changed. After a copy of the archive, run playhead onboard --force", nil
 	case errors.Is(cause, errAuthentication):
 		return "is damaged, or has other associated data: " + cause.Error(),
 			checkTitleKey(ctx, store, t.manifestObject.Name, t.chunks, index)

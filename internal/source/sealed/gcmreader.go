@@ -39,7 +39,7 @@ type GCMReader struct {
 
 // authenticChunk holds digests that match the tag of a chunk.
 type authenticChunk struct {
-	digests []byte
+	digests, nonce []byte
 	// addresses holds, for each slice, the other worker that has read it.
 	addresses []string
 }
@@ -89,7 +89,7 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 			return nil, cmp.Or(err, errAuthentication)
 		}
 	}
-	key.Decrypt(data, data, chunk.Nonce, blocks.Start)
+	key.Decrypt(data, data, authentic.nonce, blocks.Start)
 	return data, nil
 }
 
@@ -138,7 +138,11 @@ func combineDigests(
 		combined.digests = append(combined.digests, result.Digests...)
 	}
 	message := gcmrange.Message{Size: chunk.Size, Nonce: chunk.Nonce, AssociatedData: chunk.AssociatedData, Tag: chunk.Tag}
-	if !bytes.Equal(results[len(results)-1].StoredTag, message.Tag) || !key.MatchesTag(message, combined.digests) {
+	storedTag := results[len(results)-1].StoredTag
+	if chunk.ETag != "" {
+		message.Nonce, message.Tag = results[0].StoredNonce, storedTag
+	}
+	if combined.nonce = message.Nonce; !bytes.Equal(storedTag, message.Tag) || !key.MatchesTag(message, combined.digests) {
 		return authenticChunk{}, errAuthentication
 	}
 	return combined, nil

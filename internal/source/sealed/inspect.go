@@ -90,7 +90,7 @@ func (i Inspector) describeGCMChunk(ctx context.Context, object objectstore.Obje
 	chunk.Nonce, chunk.Tag = slices.Clone(stored[:gcmNonceBytes]), slices.Clone(stored[len(stored)-tagBytes:])
 	for attempt := range i.GCMKeys {
 		chunk.Key = i.GCMKeys[(index+attempt)%len(i.GCMKeys)]
-		if _, err := chunk.decryptGCM(slices.Clone(stored[gcmNonceBytes:])); err == nil {
+		if err := chunk.authenticateGCM(slices.Clone(stored[gcmNonceBytes:])); err == nil {
 			return chunk, nil
 		}
 	}

@@ -56,28 +56,41 @@ func checkTitleKey(ctx context.Context, store objectstore.Store, manifestName st
 		"wrong key: the AES key for %q does not decrypt its chunks: run playhead onboard --check-keys with the right key", manifestName)
 }
 
+// readPrefix returns the first length bytes after the header of a GCM chunk, and a copy of c that has a Nonce.
+func (c *Chunk) readPrefix(ctx context.Context, store objectstore.Store, manifestName string, length int64) (Chunk, []byte, error) {
+	chunk, headerBytes := *c, c.computeHeaderBytes()
+	chunk.Name = resolveChunkName(manifestName, c.Name)
+	offset := headerBytes
+	if c.ETag != "" {
+		offset = 0
+	}
+	data, err := objectstore.ReadBytes(ctx, store, chunk.getObject(), offset, headerBytes+length-offset)
+	if c.ETag != "" {
+		chunk.Nonce = data[:headerBytes]
+	}
+	return chunk, data[headerBytes-offset:], err
+}
+
 func (c *Chunk) authenticate(ctx context.Context, store objectstore.Store, manifestName string) error {
-	object := objectstore.Object{Name: resolveChunkName(manifestName, c.Name)}
-	ciphertext, err := objectstore.ReadBytes(ctx, store, object, c.computeHeaderBytes(), c.Size+tagBytes)
+	chunk, ciphertext, err := c.readPrefix(ctx, store, manifestName, c.Size+tagBytes)
 	if err == nil {
-		_, err = c.decryptGCM(ciphertext)
+		err = chunk.authenticateGCM(ciphertext)
 	}
 	return err
 }
 
 // startsWithRandomBytes decrypts the start of a GCM chunk without authentication, and discards it.
 func (c *Chunk) startsWithRandomBytes(ctx context.Context, store objectstore.Store, manifestName string) (bool, error) {
-	object, length := objectstore.Object{Name: resolveChunkName(manifestName, c.Name)}, min(c.Size, keySampleBytes)
-	sample, err := objectstore.ReadBytes(ctx, store, object, c.computeHeaderBytes(), length)
+	chunk, sample, err := c.readPrefix(ctx, store, manifestName, min(c.Size, keySampleBytes))
 	if err != nil {
 		return false, err
 	}
-	aead, err := c.newGCM()
+	aead, err := chunk.newGCM()
 	if err != nil {
 		return false, err
 	}
 	var counts [256]int
-	for _, value := range aead.Seal(nil, c.Nonce, sample, nil)[:length] { // Both directions apply the same key stream.
+	for _, value := range aead.Seal(nil, chunk.Nonce, sample, nil)[:len(sample)] { // Both directions apply the same key stream.
 		counts[value]++
 	}
 	return slices.Max(counts[:]) < minRepeatCount, nil

@@ -19,7 +19,8 @@ const (
 	// MaxManifestBytes bounds the JSON text of a manifest.
 	MaxManifestBytes = 16 << 20
 
-	manifestVersion = 1
+	// manifestVersionWithETags adds Chunk.ETag.
+	manifestVersion, manifestVersionWithETags = 1, 2
 	// maxChunkBytes is the S3 object size limit. It keeps the sum of all sizes from overflowing.
 	maxChunkBytes = 5 << 40
 )
@@ -52,8 +53,8 @@ func parseManifest(text []byte) (*manifest, error) {
 }
 
 func (m *manifest) validate() error {
-	if m.Version != manifestVersion {
-		return fmt.Errorf("version is %d, expected %d", m.Version, manifestVersion)
+	if m.Version != manifestVersion && m.Version != manifestVersionWithETags {
+		return fmt.Errorf("version is %d, expected %d or %d", m.Version, manifestVersion, manifestVersionWithETags)
 	}
 	if len(m.Chunks) == 0 || len(m.Chunks) > MaxChunkCount {
 		return fmt.Errorf("the title has %d chunks, expected 1 to %d", len(m.Chunks), MaxChunkCount)
@@ -61,6 +62,9 @@ func (m *manifest) validate() error {
 	for index, chunk := range m.Chunks {
 		if chunk == nil {
 			return fmt.Errorf("chunk %d is null", index)
+		}
+		if m.Version == manifestVersion {
+			chunk.ETag = "" // It is an unknown member there.
 		}
 		if err := chunk.validate(); err != nil {
 			return fmt.Errorf("chunk %d (%.200q): %w", index, chunk.Name, err)
@@ -85,6 +89,10 @@ func (c *Chunk) validate() error {
 		return fmt.Errorf("stored_size %d is too small for size %d", c.StoredSize, c.Size)
 	case len(c.Key) != keyBytes:
 		return fmt.Errorf("key has %d bytes, expected %d", len(c.Key), keyBytes)
+	case c.ETag != "":
+		if c.Cipher != CipherGCM || c.computeHeaderBytes() != gcmNonceBytes || len(c.Nonce)+len(c.Tag) > 0 {
+			return fmt.Errorf("etag needs cipher %q, a header of %d bytes, and neither nonce nor tag", CipherGCM, gcmNonceBytes)
+		}
 	case len(c.Nonce) < minNonceBytes || len(c.Nonce) > ageNonceBytes:
 		return fmt.Errorf("nonce has %d bytes, expected %d to %d", len(c.Nonce), minNonceBytes, ageNonceBytes)
 	case len(c.Tag) != tagBytes:

@@ -50,10 +50,11 @@ func TestManifestWrittenByAnotherProgram(t *testing.T) {
 
 func TestInvalidManifestNamesTheMember(t *testing.T) {
 	for _, test := range []struct{ from, to, expected string }{
-		{`"version": 1`, `"version": 2`, "version is 2"}, {`"chunks"`, `"parts"`, "0 chunks"}, {"[{", "[null, {", "null"},
+		{`"version": 1`, `"version": 3`, "version is 3"}, {`"chunks"`, `"parts"`, "0 chunks"}, {"[{", "[null, {", "null"},
 		{"film/0", "../0", "name"}, {"film/0", "/0", "name"}, {"aes-256-gcm", "des", "cipher"},
 		{`"size": 5`, `"size": -5`, "size is -5"}, {`"size": 5`, `"size": 67108865`, "size is"},
 		{`"stored_size": 21`, `"stored_size": 20`, "stored_size"},
+		{`1, "chunks": [{`, `2, "chunks": [{"etag": "a", `, "etag needs"},
 		{`"key"`, `"k"`, "key has 0"}, {`"nonce"`, `"n"`, "nonce has 0"}, {`"tag"`, `"t"`, "tag has 0"},
 	} {
 		_, err := parseManifest([]byte(strings.Replace(gcmManifest, test.from, test.to, 1)))

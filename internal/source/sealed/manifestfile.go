@@ -1,7 +1,6 @@
 package sealed
 
 import (
-	"bytes"
 	"context"
 	"net/url"
 	"regexp"
@@ -66,18 +65,10 @@ func (f ManifestFile) decrypt(ctx context.Context, identities []Identity) ([]byt
 		return nil, Identity{}, problem.Errorf(problem.SourceDamaged,
 			"manifest %q has %d bytes, expected at most %d", f.Object.Name, f.Object.Size, maxStoredManifestBytes)
 	}
-	file, err := OpenAgeFile(ctx, memoryObject(f.stored), f.Object, identities)
+	file, err := OpenAgeFile(ctx, objectstore.HeadReader{Head: f.stored}, f.Object, identities)
 	if err != nil {
 		return nil, Identity{}, err
 	}
 	text, err := file.LoadBlocks(ctx, source.Range{End: file.Size()})
 	return text, file.Identity, err
-}
-
-// memoryObject is an objectstore.RangeReader of one object.
-type memoryObject []byte
-
-func (m memoryObject) ReadRange(_ context.Context, _ objectstore.Object, buffer []byte, offset int64) error {
-	_, err := bytes.NewReader(m).ReadAt(buffer, offset)
-	return err
 }

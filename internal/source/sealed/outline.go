@@ -16,11 +16,15 @@ const firstHeaderReadBytes = 256
 func OutlineChunk(
 	ctx context.Context, store objectstore.Store, object objectstore.Object, identities []Identity,
 ) (*Chunk, error) {
-	file, err := openAgeHeader(ctx, store, object, identities, firstHeaderReadBytes)
+	head, err := objectstore.ReadBytes(ctx, store, object, 0, min(object.Size, firstHeaderReadBytes))
+	if err != nil {
+		return nil, err
+	}
+	file, err := openAgeHeader(ctx, objectstore.HeadReader{Head: head, Rest: store}, object, identities, firstHeaderReadBytes)
 	var chunk *Chunk
 	if errors.Is(err, ErrNotEncrypted) {
 		if chunk, err = newGCMChunk(object); err == nil {
-			chunk.Nonce, err = objectstore.ReadBytes(ctx, store, object, 0, gcmNonceBytes)
+			chunk.Nonce = head[:gcmNonceBytes]
 		}
 	} else if err == nil {
 		chunk = &file.chunk
@@ -29,6 +33,15 @@ func OutlineChunk(
 		return nil, err
 	}
 	chunk.Tag, err = readTag(ctx, store, object)
+	return chunk, err
+}
+
+// OutlineListedChunk is OutlineChunk for a GCM chunk, without a read. The revision of object must be an ETag.
+func OutlineListedChunk(object objectstore.Object) (*Chunk, error) {
+	chunk, err := newGCMChunk(object)
+	if err == nil {
+		chunk.ETag = object.Revision
+	}
 	return chunk, err
 }
 

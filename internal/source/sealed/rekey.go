@@ -111,7 +111,8 @@ func (r Rekeyer) checkAgeFile(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	file, err := openAgeHeader(ctx, memoryObject(head), object, append([]Identity{r.Current}, r.Retired...), maxHeaderBytes)
+	identities := append([]Identity{r.Current}, r.Retired...)
+	file, err := openAgeHeader(ctx, objectstore.HeadReader{Head: head}, object, identities, maxHeaderBytes)
 	if err == nil && file.Identity.GetID() != r.Current.GetID() {
 		return ErrNeedsReseal
 	}

@@ -37,6 +37,8 @@ type sliceDigests struct {
 	Digests []byte
 	// StoredTag is the end of the object, and is set for the last slice.
 	StoredTag []byte
+	// StoredNonce is the start of the object, and is set for the first slice of a chunk with an ETag.
+	StoredNonce []byte
 }
 
 func (c *Chunk) computeSliceBytes() int64 {

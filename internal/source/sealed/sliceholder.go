@@ -105,13 +105,21 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	if slice.End == chunk.Size {
 		stored.End = chunk.StoredSize
 	}
+	var nonceBytes int64
+	if slice.Start == 0 && chunk.ETag != "" {
+		nonceBytes, stored.Start = stored.Start, 0
+	}
 	data, err := objectstore.ReadBytes(ctx, h.store, chunk.getObject(), stored.Start, stored.Length())
 	if err != nil {
 		return sliceDigests{}, err
 	}
-	digests := sliceDigests{Digests: key.ComputeDigests(data[:length]), StoredTag: bytes.Clone(data[length:])}
+	ciphertext := data[nonceBytes:][:length]
+	digests := sliceDigests{
+		Digests: key.ComputeDigests(ciphertext), StoredNonce: bytes.Clone(data[:nonceBytes]),
+		StoredTag: bytes.Clone(data[nonceBytes+length:]),
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.ciphertexts.Add(id, data[:length])
+	h.ciphertexts.Add(id, ciphertext)
 	return digests, nil
 }

@@ -90,6 +90,9 @@ func (w Writer) writeChunk(ctx context.Context, manifestName string, chunk *Chun
 // WriteManifest stores the manifest of chunks that are already stored.
 func (w Writer) WriteManifest(ctx context.Context, name string, chunks []*Chunk) error {
 	document := manifest{Version: manifestVersion, Chunks: chunks}
+	if slices.ContainsFunc(chunks, func(chunk *Chunk) bool { return chunk.ETag != "" }) {
+		document.Version = manifestVersionWithETags
+	}
 	if err := document.validate(); err != nil {
 		return err
 	}

@@ -51,5 +51,6 @@ func (s Server) GetDigests(request *workerpb.SealedMessage, stream grpc.ServerSt
 func (s Server) GetCiphertext(_ context.Context, request *workerpb.CiphertextRequest) (*workerpb.Ciphertext, error) {
 	var id sealed.SliceID
 	copy(id[:], request.GetSliceId())
-	return &workerpb.Ciphertext{Data: s.Holder.FindCiphertext(id, source.Range{Start: request.GetStart(), End: request.GetEnd()})}, nil
+	within := source.Range{Start: request.GetStart(), End: request.GetEnd()}
+	return &workerpb.Ciphertext{Data: s.Holder.FindCiphertext(id, within)}, nil
 }

@@ -1,0 +1,67 @@
+# Reading each GCM chunk once, across workers
+
+## Problem
+
+A GCM tag covers a whole chunk, so every part, audio claim and probe downloaded whole chunks, in one request each. On 100 machines that gave a
+read ratio of 27 to 32 with chunks of 16 MiB and 110 with 64 MiB, and a cold p99 of 15 s or more at a load of 0.89.
+
+The roofline for a cold seek in the model (30 ms, 80 MB/s a request, 300 MB/s a machine) is one round trip for the chunk manifest, and one with a
+transfer of 13 ms: 73 ms. One machine needs 56 ms more for a chunk of 16 MiB, and 224 ms for 64 MiB.
+
+## Digests that prove the tag
+
+The digest of a 64 KiB block is its GMAC under the chunk's key, which the standard library computes at 6.9 GB/s. GHASH is linear, so 256 digests give the tag
+in 0.11 ms, in whichever order and on whichever machines they were computed. The same digests then authenticate range reads, also after the object has
+changed. SHA-256 would be a second pass, and would need one machine to see the whole chunk and the others to trust its verdict.
+
+The digests reveal GHASH's key, so they travel encrypted, under a key derived from the source identity and bound to their request. The request holds the
+chunk's manifest entry under the same key. An owner thus needs no manifest, which would be another round trip, and only a holder of the identity can make it read.
+
+## Designs
+
+`BenchmarkSharedSeek`: 20 of 40 workers open a cold title and read the same 3 MB, over loopback on an idle 32-core VM. Times are until the last has
+its bytes: the range of the medians of three runs, of 11 seeks each (3 in the first two rows). "Paused" lists 4 silent workers that are never removed.
+
+| Design | 16 MiB | 64 MiB | MB read | Paused, 16 MiB: median; maximum |
+|---|---|---|---|---|
+| Each worker, one request (the previous design) | 309-333 ms | 952-966 | 336; 1,342 | |
+| Each worker, parallel ranges | 149-157 | 319-337 | 336; 1,342 | |
+| One owner shares digests | 135-140 | 315-322 | 77; 127 | 131-134; 337 |
+| **Four owners** | **106-109** | **144-147** | 77; 127 | 99-114; 292 |
+| Sixteen owners | 107-117 | 115-121 | 77; 127 | 286-289; 492 |
+
+The rows are commit 280bbb4 with other values of `maxSliceCount` and `maxParallelRanges`. Parallel ranges give most of the time, sharing gives the bytes, and
+dividing gives the rest. Sixteen owners nearly always include a paused one, and cost each claim four times the calls.
+
+Not built: owners that feed a seek would send 60 MB at about 100 MB/s each. Claims that follow the holder of a chunk would put the parts of a seek on one core.
+
+## Digests alone miss the read ratio
+
+Wrong guess: once chunks are read once, the ratio is near 3. Counting the ranges of the simulator's claims (100 workers, GOPs of 4 and 7 s, a trace for load 0.89,
+at that encode cost and at 75% of it):
+
+| Source bytes for each byte fetched | `scatter` | `browse` |
+|---|---|---|
+| Authentication, chunks of 16 MiB (64 MiB) | 2.0-2.3 (3.7-3.9) | 2.4-2.7 (4.9-5.0) |
+| Look-ahead video | 1.3-1.8 | 1.3-1.8 |
+| Must video, mostly parts | 0.8-1.1 | 1.1-1.5 |
+
+Interleaved audio reads the same bytes again, and probes read chunks that nobody plays: an estimated 6.5 to 8 in all. So owners keep their ciphertext, and
+look-ahead work reads it from them. That costs CPU on both workers, and `--share-only-digests` turns it off.
+
+## Failures
+
+- A timeout on the owner's answer would make all 20 readers fetch the chunk exactly when S3 is slow. So the owner sends heartbeats, and only 200 ms of
+  silence moves a slice to its second owner, and then to the reader. The owner hedges S3.
+- With 1% of the requests failed or delayed by 2 s, one hedge left 2 of 198 seeks at 1.6 s, the time of a timeout and retry. A request now has up to three hedges,
+  within a budget of 10%.
+- Cached digests can be those of a chunk that has since been repaired, or of another machine's copy. A reader reports damage only after reading the chunk by itself.
+
+## Round trips
+
+- Opening a title took a HEAD and then GETs, and reopening it a HEAD. It now takes one GET, and reopening a chunked title takes none: only the chunks that
+  the cached manifest describes can pass authentication. A single age file needs a second GET, for its last unit.
+- Blocks of 1 MiB with read-ahead took several round trips for one GOP, and read past its end. Blocks now have 64 KiB, adjacent ones load together, and the
+  demuxer announces its ranges: exact ones in MP4, and an interpolation between cues in Matroska.
+- Not built: authenticating the next chunk early. Look-ahead work already does so, and for a play it would save the 10 to 50 ms by which authentication
+  outlasts the range read, at the price of a chunk for each viewer who leaves.
