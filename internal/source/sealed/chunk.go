@@ -106,7 +106,8 @@ func (c *Chunk) authenticateGCM(ciphertext []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := aead.Open(ciphertext[:0], c.Nonce, ciphertext, c.AssociatedData); err != nil || !bytes.HasSuffix(ciphertext, c.Tag) {
+	_, err = aead.Open(ciphertext[:0], c.Nonce, ciphertext, c.AssociatedData)
+	if err != nil || !bytes.HasSuffix(ciphertext, c.Tag) {
 		return errAuthentication
 	}
 	return nil

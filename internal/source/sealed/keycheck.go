@@ -57,7 +57,9 @@ func checkTitleKey(ctx context.Context, store objectstore.Store, manifestName st
 }
 
 // readPrefix returns the first length bytes after the header of a GCM chunk, and a copy of c that has a Nonce.
-func (c *Chunk) readPrefix(ctx context.Context, store objectstore.Store, manifestName string, length int64) (Chunk, []byte, error) {
+func (c *Chunk) readPrefix(
+	ctx context.Context, store objectstore.Store, manifestName string, length int64,
+) (Chunk, []byte, error) {
 	chunk, headerBytes := *c, c.computeHeaderBytes()
 	chunk.Name = resolveChunkName(manifestName, c.Name)
 	offset := headerBytes
