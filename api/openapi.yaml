@@ -247,6 +247,7 @@ components:
         status: {type: integer}
         detail: {type: string}
         isolated: {type: boolean, description: This gateway reaches no other node. Another gateway can succeed at once.}
+        waiting: {type: boolean, description: The session waits for capacity. The response to its demand tells when that ends.}
         code:
           type: string
           enum: [
@@ -356,6 +357,7 @@ components:
           type: object
           description: Present while the session waits for admission. Restating the demand keeps its turn.
           properties:
+            retry_after_s: {type: number, description: "When to restate the demand. While it is present, request no segments."}
             offer:
               type: object
               description: A rendition that would play sooner. Stating demand for it takes the offer.

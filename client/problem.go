@@ -20,6 +20,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// IsIsolated reports that this gateway is busy because it reaches no other node. Another gateway can succeed at once.
 	IsIsolated bool `json:"isolated,omitempty"`
+	// IsWaiting reports that the request's session waits for capacity: see Client.WaitForAdmission.
+	IsWaiting bool `json:"waiting,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or zero.
 	RetryAfter time.Duration `json:"-"`
 }

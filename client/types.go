@@ -144,6 +144,9 @@ type DemandResult struct {
 
 // Waiting describes a wait for admission.
 type Waiting struct {
+	// RetryAfterSeconds, if set, is the time after which to restate the demand. Until a result lacks
+	// it, the client should request no segment, and the gateway closes its connections.
+	RetryAfterSeconds float64 `json:"retry_after_s,omitempty"`
 	// Offer is nil if no other rendition would play sooner.
 	Offer *Offer `json:"offer,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/health"
@@ -89,16 +90,13 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { memory.PaceCollector(componentContext, view.CountCacheBytes) })
 	workers := workerclient.NewPool(n.Transport, config.Unsealer, n.Logger)
 	components.Go(func() { workers.Run(componentContext) })
-	router, err := schedulerclient.NewRouter(schedulerclient.Config{
+	router, table, err := startSessions(componentContext, &components, view, schedulerclient.Config{
 		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,
 		OnWorkers: workers.SetWorkers,
 	})
 	if err != nil {
 		return err
 	}
-	components.Go(func() { router.Run(componentContext) })
-	table := sessions.NewTable(router)
-	components.Go(func() { table.Run(componentContext) })
 	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
 	components.Go(func() {
@@ -130,6 +128,27 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.SetReadinessCheck(newReadinessCheck(ctx, cluster, router, config.Store))
 	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
+}
+
+// startSessions runs the session table and its router until ctx is done. Both follow the gateway's queueing delay.
+func startSessions(
+	ctx context.Context, components *sync.WaitGroup, view *storeview.View, config schedulerclient.Config,
+) (router *schedulerclient.Router, table *sessions.Table, _ error) {
+	probe, err := newPollerProbe()
+	if err != nil {
+		return nil, nil, err
+	}
+	config.GetOwnDelay, config.GetAdmissionRate = probe.getDelay, func() float64 { return table.GetStartRate() }
+	if router, err = schedulerclient.NewRouter(config); err != nil {
+		return nil, nil, err
+	}
+	table = sessions.NewTable(router)
+	components.Go(func() { router.Run(ctx) })
+	components.Go(func() { table.Run(ctx) })
+	components.Go(func() {
+		probe.sampleDelays(ctx, func(delay time.Duration) { table.AddDelaySample(max(delay, view.GetReadDelay())) })
+	})
+	return router, table, nil
 }
 
 // fitIntoMemory gives the cache at most half of limit, and the segments being sent at most a quarter.

@@ -2,12 +2,13 @@
 export class ProblemError extends Error {
   /**
    * @param {number} status
-   * @param {{code?: string, detail?: string}} problem
+   * @param {{code?: string, detail?: string, waiting?: boolean}} problem
    */
   constructor(status, problem) {
     super(problem.detail ?? `the server answered with HTTP status ${status}`);
     this.status = status;
     this.code = problem.code ?? "";
+    this.isWaiting = Boolean(problem.waiting);
   }
 }
 

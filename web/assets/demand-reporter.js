@@ -95,6 +95,7 @@ export class DemandReporter {
   sessionId = crypto.getRandomValues(new BigUint64Array(2)).join("-");
   #video;
   #options;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #seekHold;
   #sequence = 0;
@@ -115,7 +116,13 @@ export class DemandReporter {
     }
     video.addEventListener("ratechange", () => video.playbackRate && this.reportDemand(), { signal });
     addEventListener("pagehide", () => this.#withdrawDemand(), { signal });
-    this.#timer = setInterval(() => this.reportDemand(), RESTATE_INTERVAL_MS);
+    this.#scheduleReport(RESTATE_INTERVAL_MS);
+  }
+
+  /** @param {number} delayMs */
+  #scheduleReport(delayMs) {
+    clearTimeout(this.#timer);
+    if (!this.#lifetime.signal.aborted) this.#timer = setTimeout(() => this.reportDemand(), delayMs);
   }
 
   /**
@@ -133,6 +140,7 @@ export class DemandReporter {
   async reportDemand() {
     const { titleId, token, getTracks, onResult, onError } = this.#options;
     const { currentTime, paused, ended } = this.#video;
+    this.#scheduleReport(RESTATE_INTERVAL_MS);
     const tracks = !this.#lifetime.signal.aborted && !ended && getTracks();
     if (!tracks) return;
     // Superseded statements would occupy the few connections that the browser opens to one host.
@@ -143,6 +151,7 @@ export class DemandReporter {
     try {
       const url = this.#resolveUrl(`/v1/sessions/${this.sessionId}/demand`);
       const result = await (await sendRequest(url, { method: "PUT", body, token, signal })).json();
+      if (result.waiting?.retry_after_s) this.#scheduleReport(1000 * result.waiting.retry_after_s);
       onResult?.(result);
     } catch (error) {
       if (!signal.aborted) onError?.(/** @type {Error} */ (error));
@@ -151,7 +160,7 @@ export class DemandReporter {
 
   /** Stops reporting and withdraws the demand. */
   close() {
-    clearInterval(this.#timer);
+    clearTimeout(this.#timer);
     this.#lifetime.abort();
     this.#withdrawDemand();
   }

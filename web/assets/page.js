@@ -45,12 +45,13 @@ export function isAuthorizationError(error) {
  * Fetches path repeatedly while the page is visible, until signal aborts or the token is refused.
  * @template Result
  * @param {string} path
- * @param {{intervalMs: number, signal?: AbortSignal, token?: string, onResult(result: Result): void, onError(error: unknown): void}} options
+ * @param {{intervalMs: number, signal?: AbortSignal, token?: string, isPaused?(): boolean,
+ *   onResult(result: Result): void, onError(error: unknown): void}} options
  */
-export async function pollDocument(path, { intervalMs, signal = new AbortController().signal, token, onResult, onError }) {
+export async function pollDocument(path, { intervalMs, signal = new AbortController().signal, token, isPaused, onResult, onError }) {
   while (!signal.aborted) {
     try {
-      if (!document.hidden) onResult(await fetchDocument(path, { signal, token }));
+      if (!document.hidden && !isPaused?.()) onResult(await fetchDocument(path, { signal, token }));
     } catch (error) {
       if (!signal.aborted) onError(error);
       if (isAuthorizationError(error)) return;

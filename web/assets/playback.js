@@ -32,6 +32,9 @@ const canPlay = () => video.readyState >= video.HAVE_FUTURE_DATA && !video.error
 /** A replaced title plays on in its new version. @param {unknown} error */
 const canRecover = (error) => isTransientError(error) || (error instanceof ProblemError && error.code === "version_gone");
 
+/** The response to a demand statement, not a retry, ends such an error. @param {unknown} error */
+const isWaitingError = (error) => error instanceof ProblemError && error.isWaiting;
+
 /** Plays one title until signal aborts, and recovers from failures at the same position. */
 export class Playback {
   #titleId;
@@ -65,6 +68,7 @@ export class Playback {
     this.#reporter = new DemandReporter(video, {
       titleId, token, getTracks: () => this.#engine?.getTracks(),
       onResult: (result) => this.#applyDemandResult(result),
+      onError: () => this.#resumeAfterWait(),
       onHoldChange: (isHeld) => video.classList.toggle("held", isHeld),
     });
     const saveTimer = setInterval(() => this.#engine && saveBookmark(titleId, this.#bookmark), SAVE_INTERVAL_MS);
@@ -117,7 +121,7 @@ export class Playback {
   #pollTimeline() {
     const { classList } = getElement("segments");
     pollDocument(`${this.#path}/timeline`, {
-      ...this.#requestOptions, intervalMs: TIMELINE_INTERVAL_MS,
+      ...this.#requestOptions, intervalMs: TIMELINE_INTERVAL_MS, isPaused: () => Boolean(this.#waiting?.retry_after_s),
       onResult: (/** @type {Timeline} */ timeline) => {
         classList.remove("stale");
         drawTimeline(video, timeline, Object.values(this.#engine?.getTracks() ?? {}), /** @type {Title} */ (this.#title));
@@ -187,8 +191,14 @@ export class Playback {
     } else if (this.#offer && !isOverloaded && performance.now() - this.#offer.takenAtMs > MIN_OFFER_DURATION_MS) {
       this.#offer = undefined;
       this.#engine?.endOffer?.();
+    } else if (!result.waiting?.retry_after_s) {
+      this.#resumeAfterWait();
     }
     this.#updateNotice();
+  }
+
+  #resumeAfterWait() {
+    if (this.#failure && !this.#failure.isLoading && isWaitingError(this.#failure.error)) this.loadTitle();
   }
 
   /** @param {unknown} error */
@@ -197,7 +207,8 @@ export class Playback {
     this.#failure = { error };
     if (!(error instanceof ProblemError && error.code === "busy")) this.#waiting = undefined;
     clearTimeout(this.#retryTimer);
-    if (canRecover(error)) this.#retryTimer = setTimeout(() => this.loadTitle(), MIN_RETRY_DELAY_MS * (1 + Math.random()));
+    if (isWaitingError(error)) this.#waiting ??= {};
+    else if (canRecover(error)) this.#retryTimer = setTimeout(() => this.loadTitle(), MIN_RETRY_DELAY_MS * (1 + Math.random()));
     this.#updateNotice();
   }
 

@@ -48,8 +48,8 @@ export interface DemandResult {
   ttl_s: number;
   ready_until_s: number;
   windows: { tier: Tier; start_s: number; end_s: number; status: "accepted" | "busy"; retry_after_s?: number }[];
-  /** Present while the session waits for admission. */
-  waiting?: { offer?: { rendition: string; reason: "original" | "ready" | "cheaper" } };
+  /** Present while the session waits for admission. Request no segments while it has `retry_after_s`. */
+  waiting?: { retry_after_s?: number; offer?: { rendition: string; reason: "original" | "ready" | "cheaper" } };
 }
 
 /** The half-open interval of segment indexes [start, end). */

@@ -89,6 +89,24 @@ describe("the player of a full cluster", { concurrency: 2 }, () => {
     assert.deepEqual([sessionRequests.size, await page.locator("#notice").isHidden()], [1, true]);
   });
 
+  test("sends nothing but its demand, at the named interval, until the wait ends", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.route(/\.m4s/, (route) => route.fulfill({ status: 503, json: { code: "busy", waiting: true } }));
+    await page.route(/\/demand$/, (route) => route.fulfill({ json: { ready_until_s: 0, windows: [], waiting: { retry_after_s: 3 } } }));
+    await Promise.all([page.waitForResponse(/\.m4s/), page.goto("/?title=film.mkv&t=60")]);
+    await waitForText(page, "#notice", "Waiting for an encoder");
+    await page.waitForTimeout(1000);
+    await page.waitForResponse(/\/demand$/);
+    /** @type {string[]} */
+    const methods = [];
+    page.on("request", (request) => methods.push(request.method()));
+    await page.waitForTimeout(4500);
+    assert.deepEqual(methods, ["PUT"]);
+    await page.unrouteAll();
+    assert.equal(Math.round(await getStartPosition(page)), 60);
+    await page.locator("#notice").waitFor({ state: "hidden" });
+  });
+
   test("leaves an offer to a viewer who chose the quality", async (testContext) => {
     const page = await createPage(testContext);
     await simulateAdmissionQueue(page, () => true);

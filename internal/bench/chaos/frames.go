@@ -46,8 +46,8 @@ func newFrameChecker() *frameChecker {
 
 // recordingTransport passes whole segments of generated titles to a frameChecker.
 type recordingTransport struct {
-	*http.Transport
-	frames *frameChecker
+	Transport http.RoundTripper
+	frames    *frameChecker
 }
 
 func (t recordingTransport) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -83,7 +82,7 @@ func (r *run) setUpCluster(ctx context.Context, frames *frameChecker) (err error
 		return err
 	}
 	for _, gateway := range r.gateways.ListClients() {
-		gateway.HTTPClient.Transport = recordingTransport{Transport: gateway.HTTPClient.Transport.(*http.Transport), frames: frames}
+		gateway.HTTPClient.Transport = recordingTransport{Transport: gateway.HTTPClient.Transport, frames: frames}
 	}
 	return r.fetchInitSegments(ctx)
 }

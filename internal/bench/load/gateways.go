@@ -50,7 +50,8 @@ func newClient(baseURL, token string, localAddress net.Addr) *client.Client {
 		DialContext:         (&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress}).DialContext,
 		MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true,
 	}
-	return &client.Client{BaseURL: baseURL, Token: token, HTTPClient: &http.Client{Transport: transport}}
+	pools := connectionPools{playing: transport, waiting: transport.Clone()}
+	return &client.Client{BaseURL: baseURL, Token: token, HTTPClient: &http.Client{Transport: pools}}
 }
 
 // newClientFrom returns a client of the first gateway that connects from localIP, or from any address if that is empty.

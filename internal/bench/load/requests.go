@@ -34,12 +34,15 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 			return
 		}
 		stated.Rendition = r.selectTrack(title, track).String()
+		if session.isDeferred(stated) {
+			return
+		}
 		exchange := Exchange{Method: http.MethodPut, Demand: stated}
 		r.sendWithFailover(r.ctx, session, r.DemandTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
 			exchange.DemandResult, err = gateway.PutDemand(ctx, session.id, *stated)
 			return err
 		})
-		if exchange.Err != nil {
+		if session.updateWait(&exchange); exchange.Err != nil {
 			return
 		}
 		for _, window := range exchange.DemandResult.Windows {
@@ -68,11 +71,19 @@ func (r *replay) sendUntilSuccess(
 	ctx context.Context, session *session, exchange *Exchange, send func(context.Context, *client.Client) error,
 ) (wasRefused bool) {
 	for exchange.Err = ctx.Err(); exchange.Err == nil; exchange.Err = ctx.Err() {
+		// A title lookup must not wait: the statement that ends the wait needs its result.
+		if exchange.Title != nil && session.waitForAdmission(ctx) {
+			wasRefused = wasRefused || session.wasRefused.Load()
+		}
 		if r.sendWithFailover(ctx, session, HeldRequestTimeout, exchange, send); exchange.Err == nil {
 			break
 		}
 		wasRefused = wasRefused || isBusy(exchange.Err)
-		_ = wait.Sleep(ctx, computeRetryDelay(exchange.Err))
+		if response, _ := errors.AsType[*client.Problem](exchange.Err); response != nil && response.IsWaiting && !r.Player.IsStock {
+			session.startWait()
+		} else {
+			_ = wait.Sleep(ctx, computeRetryDelay(exchange.Err))
+		}
 	}
 	return wasRefused
 }
@@ -88,6 +99,9 @@ func (r *replay) sendWithFailover(
 		route := session.getRoute()
 		gateway := r.Gateways.getClient(route.gatewayIndex)
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		if session.getWaitEnd() != nil {
+			attemptCtx = context.WithValue(attemptCtx, waitingKey{}, true)
+		}
 		stopWatchingRoute := context.AfterFunc(route.ctx, cancel)
 		exchange.GatewayURL, exchange.SessionID, exchange.Start = gateway.BaseURL, session.id, time.Now()
 		exchange.Err = send(attemptCtx, gateway)

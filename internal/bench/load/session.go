@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 )
@@ -23,6 +26,14 @@ type session struct {
 	mutex     sync.Mutex
 	route     *route
 	originals []*heldOriginal
+	// waitEnd is closed when the session may request segments again. It is nil while the session does not wait.
+	waitEnd chan struct{}
+	// wasRefused means that the latest wait was longer than that for the answer to the first statement.
+	wasRefused atomic.Bool
+	// deferredDemand is not restated before restateAt.
+	deferredDemand client.Demand
+	restateAt      time.Time
+	timeoutBackoff time.Duration
 }
 
 // route is a session's choice of gateway.
@@ -50,6 +61,10 @@ func (r *replay) getSession(owner *viewer.Viewer) *session {
 			id:     fmt.Sprintf("%s%s-%d-%d", prefix, r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
 			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
 			route: newRoute(owner.Index/max(r.Shard.Count, 1) + r.Shard.Index),
+		}
+		if !r.Player.IsStock {
+			// The first statement starts the encodes. A refusal of it costs a quarter of that of all first requests.
+			r.sessions[owner.Index].waitEnd = make(chan struct{})
 		}
 	}
 	return r.sessions[owner.Index]

@@ -35,15 +35,15 @@ type call struct {
 	titleID string
 	version segment.TitleVersion
 	session sessions.ID
-	// hasPlayed is viewer.Viewer.HasPlayed of the session.
-	hasPlayed bool
+	// hasPlayed and isStockPlayer describe the viewer of the session.
+	hasPlayed, isStockPlayer bool
 
 	// recorder is the value of writer.
 	recorder responseRecorder
 
 	cluster context.Context
 	ctx     context.Context
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	// timer ends ctx after timeout, or after viewer.RequestTimeout if that is longer.
 	timer   *time.Timer
 	timeout time.Duration

@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -51,6 +52,26 @@ func (s *server) putDemand(c *call) error {
 		}
 	}
 	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: title.Version.String()}
+	if retryDelay, isStarted := s.Sessions.StartSession(c.session); isStarted {
+		s.applyStatement(c, statement, manifest.Manifest, tracks, &result)
+	} else {
+		s.counters.deferredStarts.Add(1)
+		result.Waiting = &client.Waiting{RetryAfterSeconds: retryDelay.Seconds()}
+		result.Windows = s.reportWindows(&statement, viewer.CapStatement(statement))
+	}
+	if result.Waiting.GetRetryDelay() > 0 {
+		closeAfterResponse(c.writer, c.request)
+	}
+	result.ReadyUntilSeconds = max(document.PositionSeconds, result.ReadyUntilSeconds)
+	s.counters.demandStatements.Add(1)
+	return c.writeJSON(&result)
+}
+
+// applyStatement states the demand of a started session, and describes it in result. tracks includes the copied ones.
+func (s *server) applyStatement(
+	c *call, statement viewer.Statement, manifest *segment.Manifest, tracks []segment.Track, result *client.DemandResult,
+) {
+	title := statement.Title.TitleRef
 	var intervals []viewer.Interval
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		intervals, result.IsStale = v.StateDemand(now, statement)
@@ -58,19 +79,20 @@ func (s *server) putDemand(c *call) error {
 	readyEnd := manifest.Duration
 	for _, name := range tracks {
 		track := manifest.FindTrack(name)
-		if readyEnd = min(readyEnd, s.findReadyEnd(title, manifest.Manifest, track, statement.Position)); name.IsCopied() {
+		if readyEnd = min(readyEnd, s.findReadyEnd(title, manifest, track, statement.Position)); name.IsCopied() {
 			s.prefetchCopiedSegments(title, name, manifest.GetTimeline(track), intervals)
 		}
 	}
 	// The scheduler's report predates this statement, which may have taken an offer.
-	needsEncode := !tracks[0].IsCopied() && readyEnd < computeOfferEnd(manifest.Manifest, statement.Position)
-	if needsEncode && s.Schedulers.IsSessionWaiting(title.TitleHash, c.session.ComputeHash()) {
-		result.Waiting = &client.Waiting{Offer: s.findOffer(title, manifest.Manifest, tracks[0], statement.Position)}
+	needsEncode := !tracks[0].IsCopied() && readyEnd < computeOfferEnd(manifest, statement.Position)
+	if sessionWait, isWaiting := s.Schedulers.GetSessionWait(c.session.ComputeHash()); isWaiting && needsEncode {
+		result.Waiting = &client.Waiting{Offer: s.findOffer(title, manifest, tracks[0], statement.Position)}
+		// The client plays what is ready before it stops its requests.
+		if sessionWait >= maxHeldWait && readyEnd <= statement.Position+segment.Duration {
+			result.Waiting.RetryAfterSeconds = sessions.ComputeRetryDelay(sessionWait, maxAdmissionRetryDelay).Seconds()
+		}
 	}
-	result.Windows = s.reportWindows(&statement, intervals)
-	result.ReadyUntilSeconds = max(document.PositionSeconds, convertToSeconds(readyEnd))
-	s.counters.demandStatements.Add(1)
-	return c.writeJSON(&result)
+	result.Windows, result.ReadyUntilSeconds = s.reportWindows(&statement, intervals), convertToSeconds(readyEnd)
 }
 
 func (s *server) deleteSession(c *call) error {

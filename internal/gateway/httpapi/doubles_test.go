@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
@@ -108,6 +109,7 @@ type fakeSchedulers struct {
 	demands        map[demand.ID]demand.Demand
 	statementCount int
 	admission      demand.Admission
+	waitStart      time.Time
 	waitingID      demand.ID
 	reportErr      error
 }
@@ -131,7 +133,21 @@ func (s *fakeSchedulers) listDemands() []demand.Demand {
 	return slices.Collect(maps.Values(s.demands))
 }
 
-func (s *fakeSchedulers) IsSessionWaiting(_ uint64, id demand.ID) bool { return id == s.waitingID }
+// setWaiting makes the session with id the only one that waits.
+func (s *fakeSchedulers) setWaiting(id demand.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waitingID, s.waitStart = id, time.Now()
+}
+
+func (s *fakeSchedulers) GetSessionWait(id demand.ID) (time.Duration, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if id != s.waitingID {
+		return 0, false
+	}
+	return time.Since(s.waitStart), true
+}
 
 func (s *fakeSchedulers) GetAdmission(uint64) demand.Admission { return s.admission }
 

@@ -24,10 +24,10 @@ func (c *call) getContext() context.Context {
 			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(startedAt).Round(time.Second)))
 		})
 		stopWatching := context.AfterFunc(c.cluster, func() { cancel(ErrIsolated) })
-		c.ctx, c.cancel = ctx, func() {
+		c.ctx, c.cancel = ctx, func(cause error) {
 			c.timer.Stop()
 			stopWatching()
-			cancel(nil)
+			cancel(cause)
 		}
 	}
 	return c.ctx
@@ -38,7 +38,7 @@ func (c *call) getContext() context.Context {
 func (c *call) selectFlow() storeview.Flow {
 	acceptedAt, hasSentBody := coalesce.DescribeConnection(c.request)
 	if c.hasPlayed || hasSentBody {
-		return storeview.Flow{ID: c.session.Client + 1}
+		return storeview.Flow{ID: c.session.Client + 1, IsPlayback: c.hasPlayed}
 	}
 	return storeview.Flow{ID: c.session.Client, ArrivedAt: acceptedAt}
 }
@@ -50,7 +50,7 @@ func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer
 	}
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		use(now, v)
-		c.hasPlayed = v.HasPlayed()
+		c.hasPlayed, c.isStockPlayer = v.HasPlayed(), v.IsStockPlayer()
 		if timeout := v.GetRequestTimeout(); timeout > max(c.timeout, viewer.RequestTimeout) {
 			if c.timeout = timeout; c.timer != nil {
 				c.timer.Reset(timeout)
@@ -85,6 +85,6 @@ func (c *call) releaseHold() {
 func (c *call) releaseResources() {
 	if c.ctx != nil {
 		c.releaseHold()
-		c.cancel()
+		c.cancel(nil)
 	}
 }

@@ -17,7 +17,7 @@ func TestAWaitingSessionIsOfferedTheBestAlternative(t *testing.T) {
 			return result.Waiting
 		}
 		require.Nil(h, getWaiting("720p"))
-		h.schedulers.waitingID = h.requireOneDemand().Session.ID
+		h.schedulers.setWaiting(h.requireOneDemand().Session.ID)
 		require.Equal(h, &client.Waiting{}, getWaiting("720p"))
 
 		h.schedulers.admission.FittingRenditionCount = 2
@@ -31,7 +31,7 @@ func TestAWaitingSessionIsOfferedTheBestAlternative(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.addOriginal()
 		h.putDemand(`"position_s": 0`)
-		h.schedulers.waitingID = h.requireOneDemand().Session.ID
+		h.schedulers.setWaiting(h.requireOneDemand().Session.ID)
 		result := decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 0, "rendition": "360p-aligned"`))
 		require.Equal(h, &client.Offer{Rendition: "original", Reason: client.OfferOriginal}, result.Waiting.Offer)
 		require.Nil(h, decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 0, "rendition": "original"`)).Waiting)

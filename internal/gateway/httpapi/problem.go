@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -75,8 +76,13 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	if status >= http.StatusInternalServerError && code != problem.Busy {
 		s.Monitor.RecordServerError(err)
 	}
+	waiting, isWaiting := errors.AsType[waitingError](err)
 	switch {
+	case isWaiting:
+		closeAfterResponse(writer, request)
+		header.Set("Retry-After", strconv.Itoa(int(math.Ceil(waiting.retryDelay.Seconds()))))
 	case errors.Is(err, sessions.ErrTooManyNewcomers):
+		closeAfterResponse(writer, request)
 		// Retries then come no more often than if the request had been held.
 		header.Set("Retry-After", strconv.Itoa(int(viewer.RequestTimeout.Seconds())))
 	case status >= http.StatusInternalServerError:
@@ -87,5 +93,6 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(client.Problem{
 		Title: http.StatusText(status), Status: status, Code: string(code), Detail: detail, IsIsolated: errors.Is(err, ErrIsolated),
+		IsWaiting: isWaiting,
 	})
 }

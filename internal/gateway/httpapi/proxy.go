@@ -54,7 +54,10 @@ func (s *server) observeCachedRequest(c *call) error {
 	}
 	// The gateway does not see the response to a cache hit.
 	title, start := segment.TitleRef{ID: c.titleID, TitleVersion: key.Title}, manifest.GetTimeline(track).GetStart(key.Index)
-	if mayStartPlayback && (key.Track.IsCopied() || s.findReadyEnd(title, manifest.Manifest, track, start) > start) {
+	if !mayStartPlayback || !key.Track.IsCopied() && s.findReadyEnd(title, manifest.Manifest, track, start) <= start {
+		return nil
+	}
+	if _, isStarted := s.Sessions.StartSession(c.session); isStarted {
 		s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { v.ObserveDelivery(key) })
 	}
 	return nil

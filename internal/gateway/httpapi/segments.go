@@ -37,6 +37,9 @@ func (s *server) getSegment(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.requireStartedSession(c); err != nil {
+		return err
+	}
 	title := s.View.AcquireTitle(c.titleID, key.Title)
 	defer title.Release()
 	object, err := s.fetchSegment(c, title, key)
@@ -133,7 +136,11 @@ func (s *server) demandSegments(c *call, readiness *storeview.Title, key segment
 	if err := s.holdRequest(c, viewer.NewTitle(title, manifest.Manifest), key, extraCount); err != nil {
 		return err
 	}
-	if c.heldAt = time.Now(); c.session.Name != "" && readiness.HasFailures() {
+	if c.heldAt = time.Now(); c.session.Name == "" {
+		return nil
+	}
+	s.refuseWhileWaiting(c.getContext(), c.cancel, c.session)
+	if readiness.HasFailures() {
 		// If the session's windows already covered key, its failure may have come before this request.
 		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) { v.RestateDemand(now) })
 	}

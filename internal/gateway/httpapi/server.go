@@ -33,7 +33,7 @@ import (
 // Schedulers reports the state of the scheduler shards, as schedulerclient.Router does.
 type Schedulers interface {
 	GetAdmission(titleHash uint64) demand.Admission
-	IsSessionWaiting(titleHash uint64, sessionID demand.ID) bool
+	GetSessionWait(sessionID demand.ID) (wait time.Duration, isWaiting bool)
 	GetStatus(ctx context.Context) (client.Status, error)
 	GetTimeline(ctx context.Context, title segment.TitleVersion) (map[segment.Track]client.TrackTimeline, error)
 	Explain(ctx context.Context, key segment.Key) (client.SegmentExplanation, error)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -117,14 +118,20 @@ func (b *Budget) reclaimCapacity(byteCount int64) (isFree bool) {
 
 // measureStall returns the time since the transfer's last progress. It asks the kernel, so that writes need no accounting.
 func (t *Transfer) measureStall() time.Duration {
-	info := &unix.TCPInfo{}
-	if socket, err := t.connection.SyscallConn(); err == nil {
-		_ = socket.Control(func(descriptor uintptr) {
-			info, _ = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		})
-	}
+	info := ReadTCPInfo(t.connection)
 	if t.progressedAt.IsZero() || info.Bytes_acked >= t.ackedBytes+minProgressBytes {
 		t.ackedBytes, t.progressedAt = info.Bytes_acked, time.Now().Add(-time.Duration(info.Last_data_sent)*time.Millisecond)
 	}
 	return time.Since(t.progressedAt)
+}
+
+// ReadTCPInfo returns the kernel's state of connection, or the zero value if it is closed.
+func ReadTCPInfo(connection syscall.Conn) *unix.TCPInfo {
+	info := &unix.TCPInfo{}
+	if socket, err := connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			info, _ = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		})
+	}
+	return info
 }

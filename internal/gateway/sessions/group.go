@@ -44,13 +44,16 @@ type Group struct {
 	sessionsByID map[ID]*session
 	loneHolds    map[loneKey]*loneHold
 	// retentions holds the references to loneHolds that outlive their requests.
-	retentions []retention
+	retentions   []retention
+	startedCount int
 }
 
 type session struct {
 	*viewer.Viewer
-	id     ID
-	usedAt time.Duration
+	id                ID
+	createdAt, usedAt time.Duration
+	// isStarted is the result of Table.StartSession.
+	isStarted bool
 }
 
 // NewGroup returns an empty group whose viewers send their demand to sink.
@@ -62,10 +65,14 @@ func NewGroup(sink viewer.Sink, allocateDemandIDs func() demand.ID) *Group {
 
 // GetViewer returns the viewer of session id, which it creates if necessary.
 func (g *Group) GetViewer(now time.Duration, id ID) *viewer.Viewer {
+	return g.getSession(now, id).Viewer
+}
+
+func (g *Group) getSession(now time.Duration, id ID) *session {
 	current := g.sessionsByID[ID{Scope: id.Scope, Name: id.Name}]
 	if current == nil {
 		// The name is usually a substring of a request's URL, which must not be retained.
-		current = &session{id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}}
+		current = &session{id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}, createdAt: now}
 		current.Viewer = viewer.New(g.sink, g.allocateDemandIDs(), id.ComputeHash(), id.Client)
 		if strings.HasPrefix(id.Name, MintedPrefix) {
 			current.ObservePlaylist()
@@ -73,7 +80,7 @@ func (g *Group) GetViewer(now time.Duration, id ID) *viewer.Viewer {
 		g.sessionsByID[current.id], g.sessions = current, append(g.sessions, current)
 	}
 	current.usedAt = now
-	return current.Viewer
+	return current
 }
 
 // UpdateSessions updates all demand and removes idle sessions. The owner calls it every viewer.UpdateInterval.
@@ -108,5 +115,8 @@ func (g *Group) endUnlessHolding(now time.Duration, ended *session) bool {
 	}
 	ended.WithdrawDemand(now)
 	delete(g.sessionsByID, ended.id)
+	if ended.isStarted {
+		g.startedCount--
+	}
 	return true
 }

@@ -4,6 +4,7 @@ package sessions
 import (
 	"context"
 	"hash/maphash"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,55 +17,59 @@ import (
 )
 
 const (
-	shardCount = 256
-	// maxSessionsPerShard is exceeded only by sessions with held requests.
-	maxSessionsPerShard = 1024
-	// shardsPerTick spreads the periodic updates evenly over viewer.UpdateInterval.
-	shardsPerTick   = 32
-	maxHeldRequests = 200_000
+	stripeCount = 256
+	// maxSessionsPerStripe is exceeded only by sessions with held requests.
+	maxSessionsPerStripe = 1024
+	// stripesPerTick spreads the periodic updates evenly over viewer.UpdateInterval.
+	stripesPerTick = 32
+	// maxNewcomerHolds bounds the memory of waiting stock players, which cannot be told to retry.
+	maxNewcomerHolds = 200_000
 )
 
 // ErrTooManyNewcomers refuses a request so that a connection remains for a viewer who is playing.
-var ErrTooManyNewcomers = problem.Errorf(problem.Busy, "held requests use half of the gateway's limit on open files")
+var ErrTooManyNewcomers = problem.Errorf(problem.Busy, "the gateway holds its limit of requests for new sessions")
 
 // Table is safe for concurrent use.
 type Table struct {
 	sink      viewer.Sink
-	startedAt time.Time
+	createdAt time.Time
 	seed      maphash.Seed
-	shards    [shardCount]shard
+	stripes   [stripeCount]stripe
 	// newcomerHoldLimit is the heldCount from which only sessions that have played can add to it.
 	newcomerHoldLimit int64
+	starts            startLimiter
 
 	lastDemandID atomic.Uint64
 	sessionCount atomic.Int64
+	startedCount atomic.Int64
 	heldCount    atomic.Int64
 	// playingUpdateCount counts the periodic updates that found a session playing.
 	playingUpdateCount atomic.Int64
 }
 
-type shard struct {
+// stripe is the part of a table that one lock guards.
+type stripe struct {
 	mutex sync.Mutex
 	group *Group
 }
 
 // NewTable returns an empty table whose viewers send their demand to sink. The caller must call Run.
 func NewTable(sink viewer.Sink) *Table {
-	table := &Table{sink: sink, startedAt: time.Now(), seed: maphash.MakeSeed()}
+	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed(), starts: startLimiter{credit: math.Inf(1)}}
 	var fileLimit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
-	table.newcomerHoldLimit = int64(fileLimit.Cur / 2)
-	for offset := range table.shards {
-		table.shards[offset].group = NewGroup(sink, table.allocateDemandIDs)
+	table.newcomerHoldLimit = int64(min(fileLimit.Cur/2, maxNewcomerHolds))
+	for offset := range table.stripes {
+		table.stripes[offset].group = NewGroup(sink, table.allocateDemandIDs)
 	}
 	return table
 }
 
 // Run updates the demand of every session and removes idle ones, until ctx is done.
 func (t *Table) Run(ctx context.Context) {
-	ticks := time.Tick(viewer.UpdateInterval * shardsPerTick / shardCount)
-	for offset := 0; ; offset = (offset + 1) % shardCount {
-		if offset%shardsPerTick == 0 {
+	ticks := time.Tick(viewer.UpdateInterval * stripesPerTick / stripeCount)
+	for offset := 0; ; offset = (offset + 1) % stripeCount {
+		if offset%stripesPerTick == 0 {
 			select {
 			case <-ticks:
 			case <-ctx.Done():
@@ -82,9 +87,6 @@ func (t *Table) UseViewer(id ID, use func(now time.Duration, v *viewer.Viewer)) 
 
 // HoldRequest is Group.HoldRequest. The caller must call release once.
 func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCount uint32) (release func(Outcome), err error) {
-	if t.heldCount.Load() >= maxHeldRequests {
-		return nil, problem.Errorf(problem.Busy, "the gateway already holds its limit of %d requests", maxHeldRequests)
-	}
 	hash := maphash.String(t.seed, id.Name)
 	if id.Name == "" {
 		hash = maphash.Comparable(t.seed, key)
@@ -107,6 +109,15 @@ func (t *Table) HoldRequest(id ID, title viewer.Title, key segment.Key, extraCou
 	}, nil
 }
 
+// HoldWithoutDemand counts a request of a session that is not started as held, while wait runs.
+func (t *Table) HoldWithoutDemand(wait func() error) error {
+	defer t.heldCount.Add(-1)
+	if t.heldCount.Add(1) > t.newcomerHoldLimit {
+		return ErrTooManyNewcomers
+	}
+	return wait()
+}
+
 // StateDemand states demand that belongs to no session, until withdraw is called.
 func (t *Table) StateDemand(stated demand.Demand) (withdraw func()) {
 	demandID := t.allocateDemandIDs()
@@ -117,7 +128,7 @@ func (t *Table) StateDemand(stated demand.Demand) (withdraw func()) {
 // CountSessions returns the number of sessions in the table.
 func (t *Table) CountSessions() int64 { return t.sessionCount.Load() }
 
-// CountHeldRequests returns the number of HoldRequest calls that were not released.
+// CountHeldRequests returns the number of requests that wait for a segment or for the start of their session.
 func (t *Table) CountHeldRequests() int64 { return t.heldCount.Load() }
 
 // CountWatchSeconds returns the total time for which sessions were playing.
@@ -128,14 +139,17 @@ func (t *Table) CountWatchSeconds() int64 {
 // allocateDemandIDs returns the first of viewer.IDCount unused IDs.
 func (t *Table) allocateDemandIDs() demand.ID { return demand.ID(t.lastDemandID.Add(viewer.IDCount)) }
 
-// useGroup calls use with exclusive access to the shard of hash, and then applies the shard's limit.
+// useGroup calls use with exclusive access to the stripe of hash, and then applies the stripe's limit.
 func (t *Table) useGroup(hash uint64, use func(now time.Duration, g *Group)) {
-	owner := &t.shards[hash%shardCount]
+	owner := &t.stripes[hash%stripeCount]
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
-	now, previousCount := time.Since(t.startedAt), len(owner.group.sessions)
+	now, previousCount, previousStartedCount := time.Since(t.createdAt), len(owner.group.sessions), owner.group.startedCount
 	use(now, owner.group)
-	if owner.group.evictSessions(now, maxSessionsPerShard); len(owner.group.sessions) != previousCount {
+	if owner.group.evictSessions(now, maxSessionsPerStripe); len(owner.group.sessions) != previousCount {
 		t.sessionCount.Add(int64(len(owner.group.sessions) - previousCount))
+	}
+	if owner.group.startedCount != previousStartedCount {
+		t.startedCount.Add(int64(owner.group.startedCount - previousStartedCount))
 	}
 }

@@ -22,13 +22,13 @@ func TestEvictionBoundsSessionsAndTheirDemand(t *testing.T) {
 	table, title := NewTable(demands), viewer.Title{TitleRef: segment.NewTitleRef("film", "", "", 0), Duration: time.Second}
 	release, err := table.HoldRequest(ID{Name: "held"}, title, title.Key(segment.Track360p, 0), 0)
 	require.NoError(t, err)
-	for number := range shardCount * maxSessionsPerShard * 5 / 4 {
+	for number := range stripeCount * maxSessionsPerStripe * 5 / 4 {
 		table.UseViewer(ID{Name: strconv.Itoa(number)}, func(now time.Duration, v *viewer.Viewer) {
 			v.StateDemand(now, viewer.Statement{Title: title, Tracks: []segment.Track{segment.Track720p}})
 		})
 	}
 	release(Answered)
-	require.EqualValues(t, shardCount*maxSessionsPerShard, table.CountSessions())
+	require.EqualValues(t, stripeCount*maxSessionsPerStripe, table.CountSessions())
 	require.EqualValues(t, table.CountSessions()-1, len(demands))
 }
 

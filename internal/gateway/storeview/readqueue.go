@@ -6,10 +6,14 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/dimora/playhead/internal/average"
 )
 
 // backlogAge is the wait of a flow's oldest read from which every second turn goes to its newest.
 const backlogAge = 250 * time.Millisecond
+
+const delaySampleSpan = 16
 
 type flowKey struct{}
 
@@ -18,6 +22,8 @@ type Flow struct {
 	ID uint64
 	// ArrivedAt replaces the time at which a read is queued, unless it is zero.
 	ArrivedAt time.Time
+	// IsPlayback means that the read is for a playing viewer.
+	IsPlayback bool
 }
 
 // WithFlow returns a context whose reads from the store belong to flow.
@@ -38,6 +44,8 @@ type readQueue struct {
 	// turns holds the values of flows, the next first.
 	turns list.List
 	flows map[uint64]*flowQueue
+	// playbackDelay is the average time for which reads with Flow.IsPlayback were queued, in seconds.
+	playbackDelay average.Moving
 }
 
 type flowQueue struct {
@@ -62,7 +70,7 @@ func (q *readQueue) acquireSlot(ctx context.Context) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCount > 0 {
-		q.freeCount--
+		q.freeCount, q.playbackDelay = q.freeCount-1, average.Moving{}
 		return nil
 	}
 	flow := getFlow(ctx)
@@ -84,6 +92,9 @@ func (q *readQueue) acquireSlot(ctx context.Context) error {
 	q.mutex.Lock()
 	select {
 	case <-waiter.granted:
+		if flow.IsPlayback {
+			q.playbackDelay.AddSample(time.Since(waiter.queuedAt).Seconds(), delaySampleSpan)
+		}
 		return nil
 	default:
 		q.removeWaiterLocked(owner, element)
@@ -116,12 +127,12 @@ func (q *readQueue) removeWaiterLocked(owner *flowQueue, element *list.Element) 
 	}
 }
 
-// GetReadDelay returns the age of the oldest queued read of the next flow, or zero if no read is queued.
+// GetReadDelay returns the time for which the reads of playing viewers are queued. The backlog of a download tool does not count.
 func (v *View) GetReadDelay() time.Duration {
 	v.readQueue.mutex.Lock()
 	defer v.readQueue.mutex.Unlock()
-	if next := v.readQueue.turns.Front(); next != nil {
-		return time.Since(next.Value.(*flowQueue).waiters.Front().Value.(*readWaiter).queuedAt)
+	if v.readQueue.turns.Len() == 0 {
+		return 0
 	}
-	return 0
+	return time.Duration(v.readQueue.playbackDelay.Mean * float64(time.Second))
 }

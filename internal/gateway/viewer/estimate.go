@@ -116,7 +116,7 @@ func (v *Viewer) estimatePosition(now time.Duration, e *estimate) time.Duration 
 
 // findBlockingRequest returns the held request that playback reaches first, or nil. Shaka has two requests open in each track.
 func (v *Viewer) findBlockingRequest(e *estimate) *heldRequest {
-	if key := e.latestKey; v.isStockPlayer() && key.Index > e.runStart {
+	if key := e.latestKey; v.IsStockPlayer() && key.Index > e.runStart {
 		if held := v.findHeldRequest(key.Title.Key(key.Track, key.Index-1)); held != nil {
 			return held
 		}
@@ -139,7 +139,7 @@ func (v *Viewer) computeDemandPosition(now time.Duration, e *estimate, blocking 
 	}
 	maxLead := min(cmp.Or(v.bufferLimit, demand.SoonHorizon), v.computeMaxLead(wait))
 	position := max(v.estimatePosition(now, e), segment.GetStart(index)-scaleDuration(maxLead, e.getWindowRate()))
-	if v.isStockPlayer() && wait >= maxPrefetchWait && index > e.runStart && !e.isThrottled(now) {
+	if v.IsStockPlayer() && wait >= maxPrefetchWait && index > e.runStart && !e.isThrottled(now) {
 		// A scheduler that first sees a playhead in a missing segment ranks it as a seek, behind all playing viewers.
 		return min(position, segment.GetStart(index)-time.Millisecond)
 	}

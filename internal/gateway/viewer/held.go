@@ -46,7 +46,7 @@ func (h *heldRequest) isDemand() bool { return h.requestCount > 0 || h.retainedU
 
 // GetRequestTimeout returns the time for which the viewer's next request may be held.
 func (v *Viewer) GetRequestTimeout() time.Duration {
-	if v.isStockPlayer() && v.timedOutKey == (segment.Key{}) {
+	if v.IsStockPlayer() && v.timedOutKey == (segment.Key{}) {
 		return StockRequestTimeout
 	}
 	return RequestTimeout
@@ -76,7 +76,7 @@ func (v *Viewer) HoldJoinedRequest(now time.Duration, title Title, key segment.K
 	held.extraCount, held.attemptedAt, held.retainedUntil = max(held.extraCount, extraCount), now, 0
 	if e := v.findEstimateAt(key); e != nil {
 		held.requestedAt = e.requestedAt
-		if !v.hasStatement(now) {
+		if !v.HasStatement(now) {
 			e.demandTitle, e.expiresAt = title, now+TTL
 		}
 	}
@@ -176,12 +176,12 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 // isRankedByEstimate reports whether held is in the soon window of an estimate, which promotes it in time.
 // To the scheduler's admission, a demand of its own would look like a seek.
 func (v *Viewer) isRankedByEstimate(now time.Duration, held *heldRequest) bool {
-	return !v.hasStatement(now) && v.findEstimateAt(held.key) != nil && v.isCovered(held, demand.Soon)
+	return !v.HasStatement(now) && v.findEstimateAt(held.key) != nil && v.isCovered(held, demand.Soon)
 }
 
 // computeMaxLead limits the lead of a request after wait. Players stop after a few timeouts, however full their buffer is.
 func (v *Viewer) computeMaxLead(wait time.Duration) time.Duration {
-	if v.isStockPlayer() && wait >= maxPrefetchWait {
+	if v.IsStockPlayer() && wait >= maxPrefetchWait {
 		return max(demand.MustHorizon+maxPrefetchWait-wait, 0)
 	}
 	return max(demand.SoonHorizon-wait, 0)
@@ -193,7 +193,7 @@ func (v *Viewer) computeLead(now time.Duration, key segment.Key, extraCount uint
 	if key.Track == segment.TrackManifest {
 		return 0, false
 	}
-	if v.hasStatement(now) {
+	if v.HasStatement(now) {
 		// After a seek to just past a boundary, hls.js waits for the previous segment first.
 		if v.stated.isThrottled(now) || key.Title != v.stated.title || key.Index+extraCount+1 < segment.ToIndex(v.stated.position) {
 			return demand.SoonHorizon, false

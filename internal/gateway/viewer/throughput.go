@@ -62,7 +62,7 @@ func (v *Viewer) ObserveResponse(now, wait time.Duration, key segment.Key, byteC
 	}
 	if !v.videoMeter.hasGap {
 		// Audio gives a less precise sample, but often before Shaka's first choice, which then holds for 8 s.
-		return v.audioMeter.bitsPerSecond, v.isStockPlayer()
+		return v.audioMeter.bitsPerSecond, v.IsStockPlayer()
 	}
-	return v.videoMeter.bitsPerSecond, v.isStockPlayer()
+	return v.videoMeter.bitsPerSecond, v.IsStockPlayer()
 }

@@ -89,7 +89,8 @@ func (v *Viewer) ObservePlaylist() {
 	v.advanceStage(demand.Newcomer)
 }
 
-func (v *Viewer) isStockPlayer() bool {
+// IsStockPlayer reports whether the session has fetched a playlist and has never stated demand.
+func (v *Viewer) IsStockPlayer() bool {
 	return v.hasFetchedPlaylist && v.stated.title == segment.TitleVersion{}
 }
 
@@ -107,7 +108,7 @@ func (v *Viewer) advanceStage(stage demand.Stage) { v.session.Stage = min(v.sess
 
 // UpdateDemand expires demand and promotes held requests as time passes.
 func (v *Viewer) UpdateDemand(now time.Duration) {
-	if !v.hasStatement(now) {
+	if !v.HasStatement(now) {
 		v.sendDemand(statementSlot, demand.Demand{})
 	} else if v.wasThrottled {
 		v.sendIfChanged(statementSlot, v.buildStatedDemand(now))
@@ -120,7 +121,7 @@ func (v *Viewer) UpdateDemand(now time.Duration) {
 
 // RestateDemand sends the playhead's demand again, so that the scheduler repeats the failures within it.
 func (v *Viewer) RestateDemand(now time.Duration) {
-	if v.hasStatement(now) {
+	if v.HasStatement(now) {
 		v.sendDemand(statementSlot, v.buildStatedDemand(now))
 	}
 	for offset := range v.estimates {

@@ -36,6 +36,8 @@ type Config struct {
 	// GetAdmissionRate, if set, returns the sessions per second that all shards together may admit
 	// through this gateway, or +Inf. It must not block or call the Router.
 	GetAdmissionRate func() float64
+	// GetOwnDelay, if set, returns the time for which a message waits for the gateway's CPU. It must not block.
+	GetOwnDelay func() time.Duration
 }
 
 // Router keeps each demand stated on the live shard that owns its title, and
@@ -44,10 +46,13 @@ type Router struct {
 	nodeState atomic.Pointer[schedulerpb.NodeState]
 	config    Config
 	shards    []*shard
+	createdAt time.Time
 
 	mutex    sync.Mutex
 	demands  map[demand.ID]*routedDemand
 	sessions SessionStates
+	// waitStarts has an entry for each session whose state is demand.Waiting.
+	waitStarts map[demand.ID]time.Time
 }
 
 type routedDemand struct {
@@ -64,7 +69,10 @@ func NewRouter(config Config) (*Router, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("--schedulers lists no address")
 	}
-	router := &Router{config: config, demands: map[demand.ID]*routedDemand{}, sessions: SessionStates{}}
+	router := &Router{
+		config: config, createdAt: time.Now(),
+		demands: map[demand.ID]*routedDemand{}, sessions: SessionStates{}, waitStarts: map[demand.ID]time.Time{},
+	}
 	for _, address := range config.Addresses {
 		connection, err := config.Transport.Dial(address)
 		if err != nil {
@@ -125,6 +133,7 @@ func (r *Router) WithdrawDemand(id demand.ID) {
 		routed.owner.markChangedLocked(id)
 		delete(r.demands, id)
 		r.sessions.AddDemands(routed.Session.ID, -1)
+		r.updateWaitStartLocked(routed.Session.ID)
 	}
 }
 
@@ -139,11 +148,14 @@ func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
 	return demand.Admission{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
 }
 
-// IsSessionWaiting reports whether a shard makes the session wait for admission.
-func (r *Router) IsSessionWaiting(_ uint64, sessionID demand.ID) bool {
+// GetSessionWait returns the time for which the session has waited for admission.
+func (r *Router) GetSessionWait(sessionID demand.ID) (wait time.Duration, isWaiting bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.sessions.GetState(sessionID) == demand.Waiting
+	if start, isWaiting := r.waitStarts[sessionID]; isWaiting {
+		return time.Since(start), true
+	}
+	return 0, false
 }
 
 func (r *Router) applySessionStates(states map[uint64]uint32) {
@@ -151,6 +163,15 @@ func (r *Router) applySessionStates(states map[uint64]uint32) {
 	defer r.mutex.Unlock()
 	for sessionID, state := range states {
 		r.sessions.SetState(demand.ID(sessionID), demand.SessionState(state))
+		r.updateWaitStartLocked(demand.ID(sessionID))
+	}
+}
+
+func (r *Router) updateWaitStartLocked(sessionID demand.ID) {
+	if r.sessions.GetState(sessionID) != demand.Waiting {
+		delete(r.waitStarts, sessionID)
+	} else if _, wasWaiting := r.waitStarts[sessionID]; !wasWaiting {
+		r.waitStarts[sessionID] = time.Now()
 	}
 }
 

@@ -3,6 +3,7 @@ package schedulerclient_test
 import (
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"strconv"
 	"sync"
@@ -30,6 +31,9 @@ type scriptedShard struct {
 	mutex sync.Mutex
 	state *schedulerpb.ShardState
 	ages  map[uint64]time.Duration
+	// backlog is added to the round trip that the router sees.
+	backlog       time.Duration
+	admissionRate float64
 }
 
 func (s *scriptedShard) StreamDemand(stream schedulerpb.DemandService_StreamDemandServer) error {
@@ -47,6 +51,12 @@ func (s *scriptedShard) StreamDemand(stream schedulerpb.DemandService_StreamDema
 			delete(ages, id)
 		}
 		s.ages = ages
+		if batch.GetState() != nil {
+			s.admissionRate = batch.GetState().GetAdmissionRate()
+		}
+		if s.state != nil {
+			s.state.EchoedUptimeUs = batch.GetUptimeUs() - s.backlog.Microseconds()
+		}
 		_ = stream.Send(&schedulerpb.DemandReply{State: s.state})
 		s.mutex.Unlock()
 	}
@@ -120,4 +130,24 @@ func TestDemandStaysQueuedAndIsBusyWhileEveryShardRefuses(t *testing.T) {
 	require.True(t, router.GetAdmission(0).IsBusy[demand.Must])
 	router.WithdrawDemand(1)
 	require.Eventually(t, func() bool { return len(shard.getAges()) == 0 }, waitTimeout, pollInterval)
+}
+
+func TestShardWithABacklogMayAdmitNoSession(t *testing.T) {
+	shard := &scriptedShard{state: &schedulerpb.ShardState{Name: "a"}}
+	router := startRouter(t, shard)
+	for id := range demand.ID(demandCount) {
+		router.SetDemand(id, demand.Demand{Session: demand.Session{ID: id}})
+	}
+	require.Eventually(t, router.HasAcceptingShard, waitTimeout, pollInterval)
+	for _, step := range []struct {
+		backlog      time.Duration
+		expectedRate float64
+	}{{0, math.Inf(1)}, {time.Second, 0}, {0, math.Inf(1)}} {
+		require.Eventually(t, func() bool {
+			shard.mutex.Lock()
+			defer shard.mutex.Unlock()
+			shard.backlog = step.backlog
+			return shard.admissionRate == step.expectedRate
+		}, waitTimeout, pollInterval)
+	}
 }

@@ -1,6 +1,7 @@
 package schedulerclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/ramp"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -22,8 +24,10 @@ const (
 	// maxMissedHeartbeats is counted in ticks, not in elapsed time, so that a
 	// gateway that was itself paused does not mark every shard unreachable.
 	maxMissedHeartbeats = 6
-	reconnectDelay      = 50 * time.Millisecond
-	maxBatchChanges     = 256
+	// A heartbeat and its answer wait for the CPU in queuesPerRoundTrip goroutines of the gateway.
+	queuesPerRoundTrip = 4
+	reconnectDelay     = 50 * time.Millisecond
+	maxBatchChanges    = 256
 )
 
 // availability ranks shards for routing. A refusing shard still owns titles when no
@@ -57,6 +61,9 @@ type shard struct {
 	admission       demand.Admission
 	workerAddresses map[string]bool
 	balance         []byte
+	// ramp follows the excess of the latest round trip over the shortest, which is the shard's backlog.
+	ramp                    ramp.Ramp
+	roundTrip, minRoundTrip time.Duration
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
@@ -80,7 +87,7 @@ func (s *shard) run(ctx context.Context) {
 		// The end of the stream has withdrawn everything that was stated on it.
 		clear(s.changedIDs)
 		clear(s.workerAddresses)
-		s.changeQueue = nil
+		s.changeQueue, s.roundTrip = nil, 0
 		s.router.mutex.Unlock()
 		_ = wait.Sleep(ctx, reconnectDelay)
 	}
@@ -102,7 +109,10 @@ func (s *shard) runStream(ctx context.Context) error {
 }
 
 func (s *shard) monitorHeartbeats(ctx context.Context) error {
-	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= maxMissedHeartbeats; {
+	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= s.computeHeartbeatLimit(); {
+		s.router.mutex.Lock()
+		s.ramp.AddSample(s.roundTrip - s.minRoundTrip)
+		s.router.mutex.Unlock()
 		s.isStateDue.Store(true)
 		s.hasChanges.Notify()
 		select {
@@ -114,9 +124,17 @@ func (s *shard) monitorHeartbeats(ctx context.Context) error {
 	return fmt.Errorf("scheduler missed %d heartbeats", maxMissedHeartbeats)
 }
 
+// computeHeartbeatLimit allows for the gateway's own backlog. A false failover would add a restatement of all demand to it.
+func (s *shard) computeHeartbeatLimit() int32 {
+	if getDelay := s.router.config.GetOwnDelay; getDelay != nil {
+		return maxMissedHeartbeats + int32(queuesPerRoundTrip*getDelay()/heartbeatInterval)
+	}
+	return maxMissedHeartbeats
+}
+
 func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
 	for batch := (&schedulerpb.DemandBatch{GatewayName: s.router.config.GatewayName}); ; batch = s.takeBatch() {
-		batch.Node = s.router.nodeState.Load()
+		batch.Node, batch.UptimeUs = s.router.nodeState.Load(), time.Since(s.router.createdAt).Microseconds()
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
@@ -161,9 +179,11 @@ func (s *shard) buildStateLocked() *schedulerpb.GatewayState {
 			state.Balances = append(state.Balances, other.balance)
 		}
 	}
+	rate := s.ramp.ComputeRate(len(s.router.sessions) - len(s.router.waitStarts))
 	if getRate := s.router.config.GetAdmissionRate; getRate != nil {
-		state.AdmissionRate = new(getRate() / float64(len(state.Balances)+1))
+		rate = min(rate, getRate())
 	}
+	state.AdmissionRate = new(rate / float64(len(state.Balances)+1))
 	return state
 }
 
@@ -201,6 +221,10 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	defer s.router.mutex.Unlock()
 	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
 	s.slotCount, s.balance = state.GetSlotCount(), state.GetBalance()
+	if echoed := state.GetEchoedUptimeUs(); echoed > 0 {
+		s.roundTrip = time.Since(s.router.createdAt) - schedulerpb.DecodeDuration(echoed)
+		s.minRoundTrip = min(cmp.Or(s.minRoundTrip, s.roundTrip), s.roundTrip)
+	}
 	// A partition that leaves a shard only a few workers must not confine its titles to them.
 	hasFewSlots := slices.ContainsFunc(s.router.shards, func(other *shard) bool {
 		return other.availability == accepting && other.slotCount > 2*s.slotCount
