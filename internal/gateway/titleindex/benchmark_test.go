@@ -1,7 +1,6 @@
 package titleindex
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"syscall"
@@ -44,7 +43,7 @@ func BenchmarkSearch(b *testing.B) {
 			startTime := readCPUTime()
 			for b.Loop() {
 				matchCount := 0
-				for range list.iterateMatches(bytes.Fields([]byte(query[1])), "") {
+				for range list.iterateMatches(parseTerms(query[1]), "") {
 					if matchCount++; matchCount == 100 {
 						break
 					}

@@ -53,41 +53,42 @@ func (b *block) countBytes() int {
 	return len(b.names) + len(b.foldedNames) + len(b.lastSortKey) + filterBytes
 }
 
-func (b *block) lacksTrigramOf(word []byte) bool {
-	for ; len(word) >= 3; word = word[1:] {
-		if offset, mask := hashTrigram(word); b.filter[offset]&mask == 0 {
+func (b *block) lacksTrigramOf(searched term) bool {
+	for text := searched.text; len(text) >= 3; text = text[1:] {
+		if offset, mask := hashTrigram(text); b.filter[offset]&mask == 0 {
 			return true
 		}
 	}
 	return false
 }
 
-// matcher selects the names that contain all of its words, which are folded. It needs at least one.
+// matcher selects the names that contain all of its terms. It needs at least one.
 type matcher struct {
-	words  [][]byte
+	terms  []term
 	buffer []byte
 }
 
-// findIndexes returns the indexes of the matching names. It skips to the next occurrence of whichever word a name lacks.
+// findIndexes returns the indexes of the matching names. It skips to the next occurrence of whichever term a name lacks.
 func (m *matcher) findIndexes(searched *block) (indexes []int) {
-	if slices.ContainsFunc(m.words, searched.lacksTrigramOf) {
+	if slices.ContainsFunc(m.terms, searched.lacksTrigramOf) {
 		return nil
 	}
 	m.buffer = decompressText(m.buffer, searched.foldedNames)
 	text := m.buffer
-	for index, missing := 0, 0; ; index++ {
-		offset := bytes.Index(text, m.words[missing])
+	for index, missing := 0, 0; len(text) > 0; index++ {
+		offset := bytes.Index(text, m.terms[missing].text)
 		if offset < 0 {
-			return indexes
+			break
 		}
 		start := bytes.LastIndexByte(text[:offset], separator[0]) + 1
 		index += bytes.Count(text[:start], []byte(separator))
 		var name []byte
 		name, text, _ = bytes.Cut(text[start:], []byte(separator))
-		if missing = slices.IndexFunc(m.words, func(word []byte) bool { return !bytes.Contains(name, word) }); missing < 0 {
+		if missing = slices.IndexFunc(m.terms, func(required term) bool { return !required.matchesName(name) }); missing < 0 {
 			indexes, missing = append(indexes, index), 0
 		}
 	}
+	return indexes
 }
 
 func (b *block) decodeNames() []string {

@@ -3,7 +3,6 @@
 package titleindex
 
 import (
-	"bytes"
 	"context"
 	"encoding/base64"
 	"iter"
@@ -41,7 +40,7 @@ type Catalog interface {
 type Query struct {
 	// Directory is empty for the root. Without words, the page has what is directly in it, and with words, titles at any depth.
 	Directory string
-	// Text holds the words that a title's path must contain.
+	// Text holds the words and quoted phrases that a title's path must contain.
 	Text   string
 	Cursor string
 	// Limit is the positive maximum number of titles and directories together.
@@ -91,14 +90,14 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 		return page, problem.Errorf(problem.TitleNotFound, "cursor %.80q is malformed", query.Cursor)
 	}
 	i.startRefresh()
-	words, directory := bytes.Fields([]byte(foldText(query.Text))), strings.TrimPrefix(strings.Trim(query.Directory, "/")+"/", "/")
+	terms, directory := parseTerms(query.Text), strings.TrimPrefix(strings.Trim(query.Directory, "/")+"/", "/")
 	scope := i.allTitles
-	if len(words) == 0 {
+	if len(terms) == 0 {
 		scope = i.getDirectory(directory)
 	}
 	list, err := scope.loadList(ctx)
 	var names []string
-	for name := range list.iterateMatches(append(words, bytes.Fields([]byte(foldText(directory)))...), string(after)) {
+	for name := range list.iterateMatches(append(terms, term{text: []byte(foldText(directory))}), string(after)) {
 		if !strings.HasPrefix(name, directory) {
 			continue
 		} else if len(names) == query.Limit {

@@ -1,7 +1,6 @@
 package titleindex
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"maps"
@@ -76,23 +75,35 @@ func TestSearchIgnoresCaseAccentsAndWordOrder(t *testing.T) {
 	}
 	index := New(t.Context(), &memoryCatalog{names: names}, 1<<20)
 	for text, expected := range map[string][]string{
-		"CAFÉ strasse": names[:1], "\ufeff2\u00a0ＰＨＹＳ": names[1:3], "lodz soren's": names[3:4], "οδος 講": names[4:],
+		"CAFÉ strasse": names[:1], "\ufeff2\u00a0ＰＨＹＳ": names[1:2], "lodz soren's": names[3:4], "οδος 講": names[4:],
 		"Physics/Lecture 12.mp4": names[2:3], "physics cafe": nil, "mp4\x00physics": nil,
 	} {
 		require.Equal(t, expected, findAll(t, index, Query{Text: text}), "%q", text)
 	}
-	require.Equal(t, names[2:3], findAll(t, index, Query{Text: "1", Directory: "Physics"}))
+	require.Equal(t, names[2:3], findAll(t, index, Query{Text: "12", Directory: "Physics"}))
+}
+
+func TestSearchMatchesWholeNumbersAndQuotedPhrases(t *testing.T) {
+	names := []string{"2023/Lecture 2.mp4", "2023/Lecture 4.mp4.age", "2023/Lecture 23.m4v.age", "Part 102 lecture.mp4", "S01E02.mp4"}
+	index := New(t.Context(), &memoryCatalog{names: names}, 1<<20)
+	for text, expected := range map[string][]string{
+		"2": {names[0], names[4]}, "002": {names[0], names[4]}, "4": names[1:2], "2023": names[:3], "0": nil, "e0": names[4:],
+		`"lecture 2"`: names[:1], "“Lecture 2”": names[:1], `2023 "lecture 23`: names[2:3], `"2 lecture"`: nil,
+		`"102 lecture" part`: names[3:4], `"part" ""`: names[3:4],
+	} {
+		require.Equal(t, expected, findAll(t, index, Query{Text: text}), "%q", text)
+	}
 }
 
 func checkListAgainstLinearSearch(t *rapid.T) {
 	text := rapid.StringOfN(rapid.SampledFrom([]rune("aAbé019 ./")), 1, 8, -1)
 	names := rapid.SliceOfNDistinct(text, rapid.IntRange(1, 2*namesPerBlock).Draw(t, "count"), -1, rapid.ID).Draw(t, "names")
-	words, after := bytes.Fields([]byte(foldText(text.Draw(t, "words")))), text.Draw(t, "after")
+	words, after := parseTerms(text.Draw(t, "words")), text.Draw(t, "after")
 	builder := listBuilder{runLength: rapid.IntRange(20, 300).Draw(t, "run_length")}
 	var expected []string
 	for _, name := range names {
 		builder.addName(name)
-		isMissing := func(word []byte) bool { return !strings.Contains(foldText(name), string(word)) }
+		isMissing := func(word term) bool { return !word.matchesName([]byte(foldText(name))) }
 		if buildSortKey(name) > buildSortKey(after) && !slices.ContainsFunc(words, isMissing) {
 			expected = append(expected, name)
 		}
@@ -109,7 +120,7 @@ func FuzzSearchFindsANameByItself(f *testing.F) {
 		name = strings.ReplaceAll(name, separator, "")
 		builder := listBuilder{}
 		builder.addName(name)
-		require.Equal(t, []string{name}, slices.Collect(builder.buildList().iterateMatches(bytes.Fields([]byte(foldText(name))), "")))
+		require.Equal(t, []string{name}, slices.Collect(builder.buildList().iterateMatches(parseTerms(name), "")))
 	})
 }
 

@@ -16,8 +16,8 @@ const blocksPerBatch, searchConcurrency = 256, 6
 // nameList is an immutable list of names in natural order.
 type nameList []*block
 
-// iterateMatches yields the names that follow after, which can be empty, and contain all folded words.
-func (l nameList) iterateMatches(words [][]byte, after string) iter.Seq[string] {
+// iterateMatches yields the names that follow after, which can be empty, and contain all terms.
+func (l nameList) iterateMatches(terms []term, after string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		afterKey := ""
 		if after != "" {
@@ -25,8 +25,8 @@ func (l nameList) iterateMatches(words [][]byte, after string) iter.Seq[string] 
 		}
 		rest := l[sort.Search(len(l), func(index int) bool { return l[index].lastSortKey > afterKey }):]
 		names, isPastCursor := rest.iterateNames, false
-		if len(words) > 0 {
-			names = rest.searchNames(words)
+		if len(terms) > 0 {
+			names = rest.searchNames(terms)
 		}
 		for name := range names {
 			if isPastCursor = isPastCursor || buildSortKey(name) > afterKey; isPastCursor && !yield(name) {
@@ -44,9 +44,9 @@ func (l nameList) iterateNames(yield func(string) bool) {
 	}
 }
 
-func (l nameList) searchNames(words [][]byte) iter.Seq[string] {
+func (l nameList) searchNames(terms []term) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		matchers := slices.Repeat([]matcher{{words: words}}, searchConcurrency)
+		matchers := slices.Repeat([]matcher{{terms: terms}}, searchConcurrency)
 		for batch := range slices.Chunk(l, blocksPerBatch) {
 			for offset, indexes := range batch.findIndexes(matchers) {
 				if len(indexes) == 0 {

@@ -38,9 +38,9 @@ func buildSortKey(name string) string {
 		length := 1
 		switch character := rest[0]; {
 		case '0' <= character && character <= '9':
-			length = len(rest) - len(strings.TrimLeft(rest, "0123456789"))
-			digits := strings.TrimLeft(rest[:length], "0")
-			key = append(append(key, '0', byte(len(digits)>>8), byte(len(digits))), digits...)
+			length = len(rest) - len(strings.TrimLeft(rest, digits))
+			number := strings.TrimLeft(rest[:length], "0")
+			key = append(append(key, '0', byte(len(number)>>8), byte(len(number))), number...)
 		case character == '/': // "a/z" precedes "a b/a".
 			key = append(key, 1)
 		case character == '.': // "a.mp4" precedes "a 2.mp4".
