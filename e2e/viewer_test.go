@@ -42,3 +42,12 @@ func TestBrowserFindsResumesAndRecovers(t *testing.T) {
 		})
 	}
 }
+
+func TestBrowserSwitchesEncodedTracks(t *testing.T) {
+	t.Parallel()
+	requireBrowser(t)
+	cluster := startCluster(t, createLectureSource(t), "--workers", "1", "--worker-slots", "4", "--original-max-bitrate", "0")
+	worker, err := cluster.FindNode("worker-0")
+	require.NoError(t, err)
+	require.NoError(t, newBrowserTest(t, "switch", cluster.Gateways[0], fmt.Sprint("WORKER_PID=", worker.PID)).Run())
+}

@@ -1,5 +1,6 @@
 // The position and track choices of a title, kept in the URL and in localStorage.
 /** @import {Bookmark} from "./types.js" */
+import { readStoredValue, storeValue } from "./storage.js";
 
 const STORAGE_KEY = "playhead-bookmarks";
 const MAX_STORED_COUNT = 200;
@@ -14,7 +15,7 @@ export function parseTime(text) {
 
 /** Returns pairs of a title ID and a URL query, latest first. @returns {[string, string][]} */
 function readStoredQueries() {
-  return JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "[]");
+  return JSON.parse(readStoredValue("localStorage", STORAGE_KEY) ?? "[]");
 }
 
 /**
@@ -50,5 +51,5 @@ export function saveBookmark(titleId, bookmark) {
   if (url.href === location.href) return;
   history.replaceState(history.state, "", url);
   const others = readStoredQueries().filter(([id]) => id !== titleId);
-  localStorage.setItem(STORAGE_KEY, JSON.stringify([[titleId, url.search], ...others].slice(0, MAX_STORED_COUNT)));
+  storeValue("localStorage", STORAGE_KEY, JSON.stringify([[titleId, url.search], ...others].slice(0, MAX_STORED_COUNT)));
 }

@@ -2,12 +2,11 @@
 /** @import {PlaybackEngine, PlaybackOptions, Track} from "./types.js" */
 import { ProblemError } from "./api.js";
 import { createHlsConfig } from "./hls-config.js";
-import { findLevel, getHlsTracks, parseTrackName } from "./hls-tracks.js";
+import { findLevel, parseTrackName } from "./hls-tracks.js";
 import { NO_SUBTITLES } from "./menus.js";
+import { TrackSwitcher } from "./track-switcher.js";
 
 const HLS_MODULE_URL = "./vendor/hls.js";
-const SWITCH_LEAD_SECONDS = 4;
-const BOUNDARY_TOLERANCE_SECONDS = 0.1;
 const STATUS_UNPROCESSABLE = 422;
 
 /** @type {typeof Hls | undefined} Undefined if the binary was built without npm. */
@@ -63,8 +62,7 @@ function createHlsEngine(HlsPlayer, video, options) {
     audioPreference: findPreference(title.audio_tracks, start.audio),
     subtitlePreference: findPreference(title.subtitle_tracks, start.subtitles),
   });
-  /** @type {string | undefined} An encoded rendition that is demanded, while the current one plays on until it is ready. */
-  let pendingRendition;
+  const switcher = new TrackSwitcher(hls, video, title.duration_s);
   let hasOffer = Boolean(options.offeredRendition);
   hls.on(Events.MANIFEST_PARSED, () => {
     const level = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
@@ -79,34 +77,16 @@ function createHlsEngine(HlsPlayer, video, options) {
   hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", "/all.m3u8?") : playlistUrl);
   hls.attachMedia(video);
   return {
-    getTracks() {
-      const tracks = getHlsTracks(hls);
-      return tracks && { ...tracks, rendition: pendingRendition ?? tracks.rendition };
-    },
+    getTracks: () => switcher.getDemandedTracks(),
     getRenditions() {
       const available = hls.levels.map(({ uri }) => parseTrackName(uri));
-      const selected = pendingRendition ?? (hasOffer ? "" : (available[hls.manualLevel] ?? ""));
+      const selected = switcher.pendingRendition ?? (hasOffer ? "" : (available[hls.manualLevel] ?? ""));
       return { available, selected, playing: available[hls.currentLevel] };
     },
-    reportReadiness(readyUntil) {
-      // nextLevel discards the buffer from about this fragment on, which would stall playback while that is being encoded.
-      const fragment = hls.latestLevelDetails?.fragments.find((next) => next.start > video.currentTime + SWITCH_LEAD_SECONDS);
-      const neededUntil = Math.min((fragment?.end ?? Infinity) + SWITCH_LEAD_SECONDS, title.duration_s);
-      if (!pendingRendition || (!video.paused && !video.seeking && readyUntil < neededUntil - BOUNDARY_TOLERANCE_SECONDS)) return;
-      const level = findLevel(hls, pendingRendition);
-      pendingRendition = undefined;
-      hls.nextLevel = level;
-    },
+    reportReadiness: (readyUntil) => switcher.reportReadiness(readyUntil),
     selectTrack(kind, name) {
-      if (kind === "rendition") {
-        hasOffer = false;
-        pendingRendition = video.paused || name === "" || name === "original" ? undefined : name;
-        if (!pendingRendition) hls.nextLevel = findLevel(hls, name);
-        // Only the original can go on loading meanwhile without a second encode.
-        else if (getHlsTracks(hls)?.rendition !== "original") hls.loadLevel = findLevel(hls, name);
-      }
-      if (kind === "audio") hls.audioTrack = hls.audioTracks.findIndex(({ url }) => parseTrackName(url)?.endsWith(name));
-      if (kind === "subtitles") hls.subtitleTrack = hls.subtitleTracks.findIndex(({ url }) => parseTrackName(url) === name);
+      if (kind === "rendition") hasOffer = false;
+      switcher.selectTrack(kind, name);
       onTrackChange(kind);
     },
     endOffer() {
@@ -121,6 +101,7 @@ function createHlsEngine(HlsPlayer, video, options) {
     close() {
       // Detaching turns the subtitles off, which is not the viewer's choice.
       hls.removeAllListeners(Events.SUBTITLE_TRACK_SWITCH);
+      switcher.close();
       hls.destroy();
     },
   };

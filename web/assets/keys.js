@@ -22,6 +22,8 @@ function togglePlayback(video) {
  * @param {AbortSignal} signal
  */
 export function bindPlaybackKeys(video, signal) {
+  // A button that kept the focus after a click would take Space. A press by keyboard has detail 0.
+  addEventListener("click", ({ detail, target }) => detail > 0 && target instanceof HTMLButtonElement && target.blur(), { signal });
   addEventListener("keydown", (event) => {
     const action = ACTION_BY_KEY[event.key?.toLowerCase()];
     const isUsedByControl = document.activeElement?.matches(event.key === " " ? "input, select, button" : "input, select");

@@ -1,7 +1,7 @@
 // What both pages share: requests that carry a token, and the display of errors.
 import { ProblemError, sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
-import { getToken, saveToken } from "./tokens.js";
+import { getToken, reloadWithToken, replaceRefusedToken } from "./tokens.js";
 
 // A gateway answers or refuses within 8 s.
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -25,7 +25,12 @@ const HEADING_BY_CODE = {
  * @param {{signal: AbortSignal, token?: string}} options The token defaults to the operator's.
  */
 export async function fetchDocument(path, { signal, token = getToken(null) }) {
-  return (await sendRequest(path, { token, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) })).json();
+  try {
+    return (await sendRequest(path, { token, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) })).json();
+  } catch (error) {
+    if (token && isAuthorizationError(error)) replaceRefusedToken(token);
+    throw error;
+  }
 }
 
 /** fetch rejects with a TypeError on a network failure, and with a DOMException on a timeout. @param {unknown} error */
@@ -85,8 +90,7 @@ function createTokenForm() {
   const form = createElement("form", "", input, createElement("button", "", "Use token"));
   form.onsubmit = (event) => {
     event.preventDefault();
-    saveToken(input.value);
-    location.reload();
+    reloadWithToken(input.value);
   };
   return form;
 }

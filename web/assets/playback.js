@@ -233,7 +233,7 @@ export class Playback {
     } else if (this.#failure) {
       const { error } = this.#failure;
       const note = canRecover(error) ? [createElement("p", "", "Playback resumes by itself.")] : [];
-      showNotice([...describeError(error), ...note], [createButton("Retry", () => this.loadTitle())]);
+      showNotice([...describeError(error), ...note], [], () => this.loadTitle());
     } else {
       showNotice([]);
     }

@@ -1,20 +1,47 @@
-// A tab keeps one operator token, and one playback token for each title.
+// A tab keeps its latest operator tokens, and the latest playback tokens of each title.
+import { readStoredValue, storeValue } from "./storage.js";
+
+const MAX_TOKEN_COUNT = 2;
 const OPERATOR_KEY = "playhead-token";
 
 /** @param {string | null} titleId */
 const formatStorageKey = (titleId) => (titleId ? `${OPERATOR_KEY}:${titleId}` : OPERATOR_KEY);
 
+/** Returns the stored tokens, latest first. @param {string} key */
+const listTokens = (key) => readStoredValue("sessionStorage", key)?.match(/\S+/g) ?? [];
+
+/** @param {string | null} titleId */
+const listCandidates = (titleId) => [formatStorageKey(titleId), OPERATOR_KEY].flatMap(listTokens);
+
+const getPageTitleId = () => new URLSearchParams(location.search).get("title");
+
 /** Returns the token for a title, or for the operator's requests if titleId is null. @param {string | null} titleId */
 export function getToken(titleId) {
-  return sessionStorage.getItem(formatStorageKey(titleId)) ?? sessionStorage.getItem(OPERATOR_KEY) ?? undefined;
+  return listCandidates(titleId).at(0);
+}
+
+/** Reloads the page with an earlier token, if the tab has one. @param {string} refusedToken */
+export function replaceRefusedToken(refusedToken) {
+  const [current, ...earlier] = listCandidates(getPageTitleId());
+  if (current !== refusedToken || earlier.every((token) => token === refusedToken)) return;
+  for (const key of [formatStorageKey(getPageTitleId()), OPERATOR_KEY]) {
+    storeValue("sessionStorage", key, listTokens(key).filter((token) => token !== refusedToken).join(" "));
+  }
+  location.reload();
+}
+
+/** Reloads the page with token. The fragment carries it, because storage can be blocked. @param {string} token */
+export function reloadWithToken(token) {
+  history.replaceState(history.state, "", `#${new URLSearchParams({ token })}`);
+  location.reload();
 }
 
 /** Makes token that of the current page. @param {string} token */
-export function saveToken(token) {
-  const pageKey = formatStorageKey(new URLSearchParams(location.search).get("title"));
-  sessionStorage.removeItem(pageKey);
+function saveToken(token) {
+  const key = hasOperatorScope(token) ? OPERATOR_KEY : formatStorageKey(getPageTitleId());
   // A JWT is unchanged by the encoding. Other text becomes a valid header value, which the gateway refuses.
-  sessionStorage.setItem(hasOperatorScope(token) ? OPERATOR_KEY : pageKey, encodeURIComponent(token.trim()));
+  const tokens = new Set([encodeURIComponent(token.trim()), ...listTokens(key)]);
+  storeValue("sessionStorage", key, [...tokens].slice(0, MAX_TOKEN_COUNT).join(" "));
 }
 
 /** @param {string} token */
@@ -26,17 +53,18 @@ function hasOperatorScope(token) {
   }
 }
 
-/** Moves a token out of the URL fragment, which browsers do not send to servers. Returns whether there was one. */
+const parseFragment = () => new URLSearchParams(location.hash.slice(1));
+
+/** Moves a token out of the URL fragment, which browsers do not send to servers. */
 function takeFragmentToken() {
-  const fragment = new URLSearchParams(location.hash.slice(1));
+  const fragment = parseFragment();
   const token = fragment.get("token");
-  if (!token) return false;
+  if (!token) return;
   saveToken(token);
   fragment.delete("token");
   history.replaceState(null, "", Object.assign(new URL(location.href), { hash: String(fragment) }));
-  return true;
 }
 
 takeFragmentToken();
 // A link that differs from the current URL only in its fragment loads no page.
-addEventListener("popstate", () => takeFragmentToken() && location.reload());
+addEventListener("popstate", () => parseFragment().get("token") && location.reload());

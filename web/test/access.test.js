@@ -56,3 +56,44 @@ test("playback runs up to a damaged segment, shows its problem document, and res
   await waitForPosition(page, 9);
   assert.equal(await page.textContent("#notice"), "");
 });
+
+for (const [scope, validToken] of Object.entries({ playback: playbackToken, operator: operatorToken })) {
+  test(`a refused link does not override a valid ${scope} token`, async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto(`/?title=film.mp4#token=${validToken}`);
+    await waitForPosition(page, 0);
+    await page.goto("/healthz");
+    await page.goto(`/?title=film.mp4&t=4#token=${playbackToken?.slice(0, -4)}`, { waitUntil: "commit" });
+    await waitForPosition(page, 4);
+    assert.doesNotMatch(page.url(), /token/);
+  });
+}
+
+test("links and the token form work while site storage is blocked", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.addInitScript(() => {
+    for (const name of ["localStorage", "sessionStorage"]) {
+      Object.defineProperty(window, name, { get() { throw new DOMException("Access is denied", "SecurityError"); } });
+    }
+  });
+  await page.goto(`/?title=film.mp4#token=${playbackToken}`);
+  await waitForPosition(page, 1);
+  await page.reload();
+  await page.getByLabel("Token").first().fill(operatorToken);
+  await page.keyboard.press("Enter");
+  await waitForPosition(page, 1);
+  assert.doesNotMatch(page.url(), /token/);
+});
+
+test("Retry remains after an error is dismissed", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.route("/v1/titles/film.mp4", (route) => route.fulfill({ status: 422, json: { code: "source_archived" } }));
+  await page.goto(`/?title=film.mp4#token=${playbackToken}`);
+  await page.getByRole("button", { name: "Dismiss" }).click();
+  await page.getByRole("button", { name: "Retry" }).click();
+  await page.getByRole("button", { name: "Dismiss" }).click();
+  await page.unrouteAll();
+  await page.getByRole("button", { name: "Retry" }).click();
+  await waitForPosition(page, 0);
+  await page.getByRole("button", { name: "Retry" }).waitFor({ state: "hidden" });
+});

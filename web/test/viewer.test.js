@@ -100,6 +100,29 @@ describe("a viewer at the controls", { concurrency: 2 }, () => {
     await page.getByRole("searchbox").pressSequentially("k l");
     assert.deepEqual(await page.$eval("video", (video) => [video.currentTime, video.paused]), [position + 5, true]);
   });
+
+  test("pauses with Space after a click on Copy link, and can still press the button by keyboard", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.context().grantPermissions(["clipboard-write"]);
+    await page.goto("/?title=film.mkv");
+    await waitForPosition(page, 0);
+    await page.getByRole("button", { name: "Copy link" }).click();
+    await page.keyboard.press("Space");
+    assert.ok(await page.$eval("video", (video) => video.paused));
+    await page.getByRole("button", { name: "Copy link" }).press("Space");
+    await waitForText(page, "#copy-link", "Copied");
+    assert.ok(await page.$eval("video", (video) => video.paused));
+  });
+
+  test("sees the controls in a short viewport without scrolling", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto("/?title=film.mkv");
+    for (const [width, height] of [[844, 390], [932, 430], [568, 260], [1280, 500]]) {
+      await page.setViewportSize({ width, height });
+      const { top, bottom } = await page.$eval("video", (video) => video.getBoundingClientRect());
+      assert.ok(bottom <= height && bottom - top > 0.6 * height, `the video spans ${top} to ${bottom} at ${width}x${height}`);
+    }
+  });
 });
 
 test("parseTime reads the usual forms of a time", () => {

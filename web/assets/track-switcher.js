@@ -1,0 +1,97 @@
+/** @import Hls from "hls.js" */
+/** @import {TrackSelection} from "./types.js" */
+import { findLevel, getHlsTracks, parseTrackName } from "./hls-tracks.js";
+
+const SWITCH_LEAD_SECONDS = 4;
+const BOUNDARY_TOLERANCE_SECONDS = 0.1;
+
+/** Applies a viewer's choices to hls.js. An encoded track is demanded first, and the current one plays on until it is ready. */
+export class TrackSwitcher {
+  /** @type {string | undefined} */
+  pendingRendition;
+  /** @type {string | undefined} */
+  #pendingAudio;
+  /** Whether the buffer can hold video from before the last choice of a rendition. */
+  #hasOutdatedBuffer = false;
+  #lifetime = new AbortController();
+  #hls;
+  #video;
+  #durationSeconds;
+
+  /**
+   * @param {Hls} hls
+   * @param {HTMLVideoElement} video
+   * @param {number} durationSeconds
+   */
+  constructor(hls, video, durationSeconds) {
+    this.#hls = hls;
+    this.#video = video;
+    this.#durationSeconds = durationSeconds;
+    video.addEventListener("seeking", () => this.#discardOutdatedBuffer(), { signal: this.#lifetime.signal });
+  }
+
+  getDemandedTracks() {
+    const tracks = getHlsTracks(this.#hls);
+    return tracks && { ...tracks, rendition: this.pendingRendition ?? tracks.rendition, audio: this.#pendingAudio ?? tracks.audio };
+  }
+
+  /**
+   * @param {keyof TrackSelection} kind
+   * @param {string} name
+   */
+  selectTrack(kind, name) {
+    const [hls, { paused }] = [this.#hls, this.#video];
+    if (kind === "rendition") {
+      this.#hasOutdatedBuffer = name !== "";
+      this.pendingRendition = paused || name === "" || name === "original" ? undefined : name;
+      if (!this.pendingRendition) hls.nextLevel = findLevel(hls, name);
+      // Only the original can go on loading meanwhile without a second encode.
+      else if (getHlsTracks(hls)?.rendition !== "original") hls.loadLevel = findLevel(hls, name);
+    } else if (kind === "audio") {
+      const index = this.#findAudioTrack(name);
+      const isEncoded = parseTrackName(hls.audioTracks[index]?.url) === name;
+      this.#pendingAudio = isEncoded && !paused ? name : undefined;
+      if (!this.#pendingAudio) hls.audioTrack = index;
+    } else {
+      hls.subtitleTrack = hls.subtitleTracks.findIndex(({ url }) => parseTrackName(url) === name);
+    }
+  }
+
+  /** @param {number} readyUntil `ready_until_s` of the demanded tracks. */
+  reportReadiness(readyUntil) {
+    const [hls, { currentTime, paused, seeking }] = [this.#hls, this.#video];
+    const [audio, rendition] = [this.#pendingAudio, this.pendingRendition];
+    const isReadyAfter = (/** @type {number} */ position) =>
+      paused || seeking || readyUntil >= Math.min(position + SWITCH_LEAD_SECONDS, this.#durationSeconds) - BOUNDARY_TOLERANCE_SECONDS;
+    if (audio && isReadyAfter(currentTime)) {
+      this.#pendingAudio = undefined;
+      hls.nextAudioTrack = this.#findAudioTrack(audio);
+    }
+    // nextLevel discards the buffer from about this fragment on, which would stall playback while that is being encoded.
+    const fragment = hls.latestLevelDetails?.fragments.find((next) => next.start > currentTime + SWITCH_LEAD_SECONDS);
+    if (rendition && isReadyAfter(fragment?.end ?? Infinity)) {
+      this.pendingRendition = undefined;
+      hls.nextLevel = findLevel(hls, rendition);
+    }
+  }
+
+  close() {
+    this.#lifetime.abort();
+  }
+
+  /** @param {string} name */
+  #findAudioTrack(name) {
+    return this.#hls.audioTracks.findIndex(({ url }) => parseTrackName(url)?.endsWith(name));
+  }
+
+  /** nextLevel replaces only the buffered range at the playhead, so playback would later run into the others. */
+  #discardOutdatedBuffer() {
+    const { buffered, currentTime } = this.#video;
+    const holdsPlayhead = (/** @type {number} */ index) => buffered.start(index) <= currentTime && currentTime < buffered.end(index);
+    if (!this.#hasOutdatedBuffer || [...Array(buffered.length).keys()].some(holdsPlayhead)) return;
+    const level = this.pendingRendition ? findLevel(this.#hls, this.pendingRendition) : this.#hls.manualLevel;
+    this.pendingRendition = undefined;
+    this.#hasOutdatedBuffer = false;
+    this.#hls.currentLevel = level;
+  }
+}
