@@ -84,7 +84,7 @@ func TestSearchIgnoresCaseAccentsAndWordOrder(t *testing.T) {
 }
 
 func TestSearchMatchesWholeNumbersAndQuotedPhrases(t *testing.T) {
-	names := []string{"2023/Lecture 2.mp4", "2023/Lecture 4.mp4.age", "2023/Lecture 23.m4v.age", "Part 102 lecture.mp4", "S01E02.mp4"}
+	names := []string{"2023/Lecture 2.mp4", "2023/Lecture 4.mp4.age", "2023/Lecture 23.m4v.age", "Part 102 lecture.mp4", "S1E02.mp4"}
 	index := New(t.Context(), &memoryCatalog{names: names}, 1<<20)
 	for text, expected := range map[string][]string{
 		"2": {names[0], names[4]}, "002": {names[0], names[4]}, "4": names[1:2], "2023": names[:3], "0": nil, "e0": names[4:],
