@@ -338,8 +338,10 @@ func (Blocker) EnumDescriptor() ([]byte, []int) {
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	// The node answers a heartbeat at once with its state.
-	IsHeartbeat   bool `protobuf:"varint,2,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
+	// The node answers a heartbeat at once.
+	IsHeartbeat bool `protobuf:"varint,2,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
+	// The node also sends its state unasked, when a change of it redirects publishes.
+	NeedsState    bool `protobuf:"varint,3,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 func (x *RequestBatch) GetIsHeartbeat() bool {
 	if x != nil {
 		return x.IsHeartbeat
+	}
+	return false
+}
+
+func (x *RequestBatch) GetNeedsState() bool {
+	if x != nil {
+		return x.NeedsState
 	}
 	return false
 }
@@ -1067,7 +1076,7 @@ type NodeLoad struct {
 	CommittedBytesPerSecond float32 `protobuf:"fixed32,1,opt,name=committed_bytes_per_second,json=committedBytesPerSecond,proto3" json:"committed_bytes_per_second,omitempty"`
 	// The bytes that this node receives and stores.
 	IngestBytesPerSecond float32 `protobuf:"fixed32,2,opt,name=ingest_bytes_per_second,json=ingestBytesPerSecond,proto3" json:"ingest_bytes_per_second,omitempty"`
-	// The ingest when publishes last queued at this node. Zero if none have for a minute.
+	// The ingest when publishes last queued at this node. Zero if no limit is known.
 	MaxIngestBytesPerSecond float32 `protobuf:"fixed32,3,opt,name=max_ingest_bytes_per_second,json=maxIngestBytesPerSecond,proto3" json:"max_ingest_bytes_per_second,omitempty"`
 	// The speed of one shard write, from the request for its grant to its receipt.
 	WriteBytesPerSecond float32 `protobuf:"fixed32,4,opt,name=write_bytes_per_second,json=writeBytesPerSecond,proto3" json:"write_bytes_per_second,omitempty"`
@@ -1528,10 +1537,12 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\x11playhead.store.v1\"i\n" +
+	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\x8a\x01\n" +
 	"\fRequestBatch\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.playhead.store.v1.RequestR\brequests\x12!\n" +
-	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"\xd1\x01\n" +
+	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\x12\x1f\n" +
+	"\vneeds_state\x18\x03 \x01(\bR\n" +
+	"needsState\"\xd1\x01\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\x12'\n" +

@@ -19,9 +19,11 @@ import (
 const (
 	// maxConcurrentReads bounds the threads that a slow disk can block.
 	maxConcurrentReads = 256
-	maxRelayBytes      = 128 << 20
-	relayTimeout       = time.Second
-	barrierTimeout     = 2 * time.Second
+	// minCheckedShardBytes is the size from which storing a duplicate costs more than an index lookup.
+	minCheckedShardBytes = 64 << 10
+	maxRelayBytes        = 128 << 20
+	relayTimeout         = time.Second
+	barrierTimeout       = 2 * time.Second
 )
 
 // Exchange implements storepb.StoreServiceServer.
@@ -44,17 +46,17 @@ func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.R
 		respond(storepb.NewFailure(storepb.Code_INVALID, "%v", err))
 		return
 	}
-	if !s.requestGate.TryRLock() {
+	if !s.requestGate.TryAcquire(1) {
 		respond(s.newUnavailableFailure(shutdownReason))
 		return
 	}
 	complete := func(response *storepb.Response) {
 		respond(response)
-		s.requestGate.RUnlock()
+		s.requestGate.Release(1)
 	}
 	switch request.Operation {
 	case storepb.Operation_WRITE_SHARD:
-		if len(request.Data) > storepb.MaxUngrantedBytes && request.Priority != storepb.Priority_REPAIR {
+		if len(request.Data) >= minCheckedShardBytes && request.Priority != storepb.Priority_REPAIR {
 			go s.writeShardIfAbsent(key, request, complete)
 		} else {
 			s.writeShard(key, request, complete)
@@ -109,7 +111,6 @@ func getShardID(key segment.Key, request *storepb.Request) shardlog.ShardID {
 	return shardlog.ShardID{Key: key, Upload: request.Upload, Index: uint8(request.Shard)}
 }
 
-// writeShardIfAbsent is for shards so large that storing a duplicate costs more than an index lookup.
 func (s *server) writeShardIfAbsent(key segment.Key, request *storepb.Request, respond func(*storepb.Response)) {
 	if s.consensus.GetStatus().CanWrite {
 		if _, err := s.index.Lookup(key); err == nil || errors.Is(err, model.ErrRetired) {

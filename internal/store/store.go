@@ -9,11 +9,11 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -115,8 +115,8 @@ type server struct {
 
 	// requestContext ends drainTimeout after the shutdown begins.
 	requestContext context.Context
-	// requestGate is read-locked by each request in progress, and locked for good by the shutdown.
-	requestGate     sync.RWMutex
+	// Each request in progress holds one unit of requestGate. The shutdown takes all units for good.
+	requestGate     *semaphore.Weighted
 	relayBytes      *semaphore.Weighted
 	concurrentReads *semaphore.Weighted
 }
@@ -138,7 +138,8 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	defer listener.Close()
 	s := &server{
 		config: config, name: environment.Name, logger: environment.Logger, startTime: time.Now(), processID: rand.Uint64(),
-		relayBytes: semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
+		requestGate: semaphore.NewWeighted(math.MaxInt64),
+		relayBytes:  semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
 	}
 	s.exchange = transport.NewServer(s)
 	// The index is opened first, because its lock keeps a second process out of the data directory.
@@ -177,7 +178,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	defer s.writer.Pool.Close()
 	s.writer.Pool.EnableFrequentHeartbeats()
 	s.repairer = repair.New(repair.Config{
-		ID: config.ID, Consensus: s.consensus, Log: s.shards, Writer: &s.writer,
+		ID: config.ID, Consensus: s.consensus, Log: s.shards, Writer: &s.writer, Exchange: s.exchange,
 		BytesPerSecond: config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
 	})
 	s.startIndex = s.index.GetState().AppliedIndex
@@ -207,14 +208,14 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 		return s.consensus.Run(s.requestContext)
 	})
 	for _, task := range []func(context.Context){
-		s.runStateRefresh, s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run,
+		s.runStateRefresh, s.runLeadershipCheck, s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run,
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}
 	<-ctx.Done()
 	defer time.AfterFunc(drainTimeout, cancelRequests).Stop()
-	s.requestGate.Lock()
+	_ = s.requestGate.Acquire(context.Background(), math.MaxInt64)
 	cancelRequests()
 	return group.Wait()
 }

@@ -59,7 +59,7 @@ func startCluster(b *testing.B, arguments ...string) *cluster {
 		})
 		c.processes = append(c.processes, c.startProcess(c.nodes[offset]))
 	}
-	require.NoError(b, c.newClient().CreateStore(b.Context(), func(error) {}))
+	require.NoError(b, c.openClient().CreateStore(b.Context(), func(error) {}))
 	require.NoError(b, c.newClient().WaitHealthy(b.Context(), func(storeclient.Status) {}))
 	return c
 }
@@ -94,10 +94,16 @@ func findFreeAddresses(b *testing.B, count int) (addresses []string) {
 	return addresses
 }
 
-func (c *cluster) newClient() *admin.Client {
+func (c *cluster) openClient() *admin.Client {
 	client, err := admin.New(storeclient.Config{Addresses: c.addresses, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(c.b, err)
 	c.b.Cleanup(client.Close)
+	return client
+}
+
+// newClient returns a client that is ready to publish.
+func (c *cluster) newClient() *admin.Client {
+	client := c.openClient()
 	require.Eventually(c.b, func() bool { return client.CheckReadiness() == nil }, time.Minute, time.Millisecond)
 	return client
 }

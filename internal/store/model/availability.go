@@ -4,7 +4,7 @@ package model
 type Availability struct {
 	// Live nodes answer heartbeats and accept shards.
 	Live NodeSet
-	// Slow nodes are live, but the store commits more bytes without them.
+	// Slow nodes are those without which the store commits more bytes.
 	Slow NodeSet
 }
 
@@ -14,16 +14,16 @@ func (a Availability) GetAvailable() NodeSet { return a.Live &^ a.Slow }
 // CombineVotes leaves a node out only if more than half of votes do.
 func CombineVotes(votes []Availability) (combined Availability) {
 	for id := NodeID(1); id <= MaxNodeCount; id++ {
-		liveCount, availableCount := 0, 0
+		liveCount, slowCount := 0, 0
 		for _, vote := range votes {
 			liveCount += (vote.Live & NewNodeSet(id)).Len()
-			availableCount += (vote.GetAvailable() & NewNodeSet(id)).Len()
+			slowCount += (vote.Slow & NewNodeSet(id)).Len()
 		}
 		if 2*liveCount >= len(votes) {
 			combined.Live |= NewNodeSet(id)
 		}
-		if 2*availableCount < len(votes) {
-			combined.Slow |= combined.Live & NewNodeSet(id)
+		if 2*slowCount > len(votes) {
+			combined.Slow |= NewNodeSet(id)
 		}
 	}
 	return combined

@@ -5,7 +5,7 @@ import "time"
 // PublishCapacity describes the publish path of the whole store. Rates are in bytes of objects, before coding.
 type PublishCapacity struct {
 	// BytesPerSecond is what the store can grant with the nodes that are available now. Nodes measure
-	// it only while publishes queue, so it is zero, for no known limit, if none have queued for a minute.
+	// it only while publishes queue, so it is zero, for no known limit, unless they have recently.
 	BytesPerSecond float64
 	// UsedBytesPerSecond is what the store committed in about the last second.
 	UsedBytesPerSecond float64

@@ -12,6 +12,7 @@ type stateSummary struct {
 	isReachable, canCommit, acceptsShards bool
 	availability                          model.Availability
 	diskLevel                             storepb.DiskLevel
+	blocker                               storepb.Blocker
 	leaderID                              uint32
 	clusterID, membershipIndex            uint64
 }
@@ -21,7 +22,7 @@ func summarizeState(state *storepb.NodeState) stateSummary {
 		return stateSummary{}
 	}
 	return stateSummary{
-		isReachable: true, canCommit: state.WaitingFor == "", acceptsShards: state.AcceptsShards,
+		isReachable: true, canCommit: state.WaitingFor == "", acceptsShards: state.AcceptsShards, blocker: state.Blocker,
 		availability: model.Availability{Live: model.NodeSet(state.LiveNodes), Slow: model.NodeSet(state.SlowNodes)},
 		diskLevel:    state.DiskLevel, leaderID: state.LeaderId, membershipIndex: state.MembershipIndex, clusterID: state.ClusterId,
 	}
@@ -29,8 +30,8 @@ func summarizeState(state *storepb.NodeState) stateSummary {
 
 // View is an immutable summary of the states of all members.
 type View struct {
-	// Availability is a store node's own. For a client it is that of most of the nodes that
-	// can commit, so that neither the client's links nor those of one node can lower k.
+	// Availability is the majority vote of the nodes that can commit, so that the links of one
+	// client or node cannot lower k. A store node has no other path to its peers, and keeps its own Live.
 	model.Availability
 	// Reachable holds the members that answer this process, since ReachableSince.
 	Reachable      model.NodeSet
@@ -69,10 +70,11 @@ func (p *Pool) updateViewLocked(members []Member) {
 			votes = append(votes, summaries[member.ID].availability)
 		}
 	}
-	if p.config.Local != nil {
-		view.Availability = summarizeState(p.config.Local.GetState()).availability
-	} else if len(votes) > 0 {
+	if len(votes) > 0 {
 		view.Availability = model.CombineVotes(votes)
+	}
+	if p.config.Local != nil {
+		view.Live = model.NodeSet(p.config.Local.GetState().GetLiveNodes())
 	}
 	if view.Reachable != previous.Reachable {
 		view.ReachableSince = time.Now()

@@ -15,8 +15,13 @@ const (
 	StateInterval = 40 * time.Millisecond
 	// loadSpan is the span of the moving averages, in samples.
 	loadSpan = float64(500*time.Millisecond) / float64(StateInterval)
-	// maxIngestLifetime bounds the time for which a passing stall limits the schedulers.
-	maxIngestLifetime = time.Minute
+	// A queue that lasts fewer than minSaturatedSamples comes from a stall or a burst, and shows no capacity.
+	minSaturatedSamples = int(time.Second / StateInterval)
+	// After maxIngestLifetime without a queue, the estimate grows by 2% a second, so that the schedulers
+	// find a higher capacity without a sudden overload. It ends at maxIngestHeadroom times the ingest.
+	maxIngestLifetime = 30 * time.Second
+	maxIngestGrowth   = 1 + 0.02*float64(StateInterval)/float64(time.Second)
+	maxIngestHeadroom = 3
 	// minWriteRate and minWriteConcurrency make the quotients of an idle node decay to zero.
 	minWriteRate        = 1
 	minWriteConcurrency = 1e-3
@@ -36,8 +41,9 @@ type loadMeter struct {
 
 	commitByteRate, ingestByteRate, writeRate, writeByteRate, writeConcurrency average.Moving
 
-	maxIngestByteRate float64
-	saturationTime    time.Time
+	maxIngestByteRate    float64
+	saturationTime       time.Time
+	saturatedSampleCount int
 }
 
 func (m *loadMeter) addUnfinishedLocked(count int) {
@@ -61,6 +67,22 @@ func (m *loadMeter) finishWrite(storedBytes int) {
 	m.writeBytes += storedBytes
 }
 
+func (m *loadMeter) updateMaxIngestLocked(queueDelay time.Duration) {
+	if m.saturatedSampleCount++; queueDelay <= model.SaturationDelay {
+		m.saturatedSampleCount = 0
+	}
+	switch ingest := m.ingestByteRate.Mean; {
+	case m.saturatedSampleCount >= minSaturatedSamples:
+		m.maxIngestByteRate, m.saturationTime = ingest, time.Now()
+	case time.Since(m.saturationTime) < maxIngestLifetime:
+		m.maxIngestByteRate = max(m.maxIngestByteRate, ingest)
+	case m.maxIngestByteRate > 0 && m.maxIngestByteRate < maxIngestHeadroom*ingest:
+		m.maxIngestByteRate = max(m.maxIngestByteRate*maxIngestGrowth, ingest)
+	default:
+		m.maxIngestByteRate = 0
+	}
+}
+
 func (m *loadMeter) takeSample(queueDelay time.Duration) *storepb.NodeLoad {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -72,20 +94,15 @@ func (m *loadMeter) takeSample(queueDelay time.Duration) *storepb.NodeLoad {
 	m.writeByteRate.AddSample(float64(m.writeBytes)/seconds, loadSpan)
 	m.writeConcurrency.AddSample(m.writeDuration.Seconds()/seconds, loadSpan)
 	m.sampleTime, m.writeDuration, m.writeCount, m.writeBytes = time.Now(), 0, 0, 0
-	switch {
-	case queueDelay > model.SaturationDelay:
-		m.maxIngestByteRate, m.saturationTime = m.ingestByteRate.Mean, time.Now()
-	case time.Since(m.saturationTime) < maxIngestLifetime:
-		m.maxIngestByteRate = max(m.maxIngestByteRate, m.ingestByteRate.Mean)
-	default:
-		m.maxIngestByteRate = 0
-	}
+	m.updateMaxIngestLocked(queueDelay)
+	// The current count ends the effect of a stall as soon as the node has caught up.
+	writeConcurrency := min(m.writeConcurrency.Mean, float64(m.unfinishedCount))
 	return &storepb.NodeLoad{
 		CommittedBytesPerSecond: float32(m.commitByteRate.Mean),
 		IngestBytesPerSecond:    float32(m.ingestByteRate.Mean),
 		MaxIngestBytesPerSecond: float32(m.maxIngestByteRate),
 		WriteBytesPerSecond:     float32(m.writeByteRate.Mean / max(m.writeConcurrency.Mean, minWriteConcurrency)),
-		WriteSeconds:            float32(m.writeConcurrency.Mean / max(m.writeRate.Mean, minWriteRate)),
+		WriteSeconds:            float32(writeConcurrency / max(m.writeRate.Mean, minWriteRate)),
 		QueueSeconds:            float32(queueDelay.Seconds()),
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ type Member struct {
 type Pool struct {
 	config                Config
 	creationTime          time.Time
+	heartbeatPhase        int
 	ctx                   context.Context
 	cancel                context.CancelFunc
 	goroutines            sync.WaitGroup
@@ -67,6 +69,7 @@ const (
 func NewPool(config Config) *Pool {
 	pool := &Pool{config: config, creationTime: time.Now(), connections: map[string]*Connection{}}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	pool.heartbeatPhase = rand.IntN(infrequentHeartbeatTicks)
 	pool.members.Store(new([]Member))
 	pool.view.Store(&View{Outdated: make(chan struct{})})
 	pool.mutex.Lock()
@@ -87,7 +90,7 @@ func (p *Pool) Close() {
 }
 
 // EnableFrequentHeartbeats refreshes node states every 100 ms instead of every
-// second. Workers do without, because hundreds of them would load the nodes.
+// 5 s. Workers do without, because hundreds of them would load the nodes.
 func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) }
 
 // GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.

@@ -21,11 +21,11 @@ const (
 
 type serverStream struct {
 	*Server
-	stream           storepb.StoreService_ExchangeServer
-	responses        *sendQueue[*storepb.Response]
-	pendingRequests  *semaphore.Weighted
-	isHeartbeatDue   atomic.Bool
-	sender, receiver *grant.Peer
+	stream                     storepb.StoreService_ExchangeServer
+	responses                  *sendQueue[*storepb.Response]
+	pendingRequests            *semaphore.Weighted
+	isHeartbeatDue, isStateDue atomic.Bool
+	sender, receiver           *grant.Peer
 
 	mutex sync.Mutex
 	// transfers is keyed by request ID. It is nil once the stream has ended.
@@ -57,7 +57,7 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 			return err
 		case <-stateChanged:
 			stateChanged = s.stateChanges.GetChannel()
-			served.isHeartbeatDue.Store(true)
+			served.isStateDue.Store(true)
 		case <-served.responses.nonEmpty:
 		}
 		if err := served.sendBatch(); err != nil {
@@ -68,9 +68,10 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 
 func (s *serverStream) sendBatch() error {
 	batch := &storepb.ResponseBatch{Responses: s.responses.popBatch()}
-	if s.isHeartbeatDue.Swap(false) {
+	isHeartbeat := s.isHeartbeatDue.Swap(false)
+	if s.isStateDue.Swap(false) {
 		batch.State = s.handler.GetState()
-	} else if len(batch.Responses) == 0 {
+	} else if len(batch.Responses) == 0 && !isHeartbeat {
 		return nil
 	}
 	batch.RequiresGrants, batch.HasQueuedReads = s.requiresGrants.Load(), s.receiver.IsWaiting()
@@ -91,6 +92,7 @@ func (s *serverStream) receiveRequests() error {
 		s.sender.RecordContact()
 		s.receiver.RecordContact()
 		if batch.IsHeartbeat {
+			s.isStateDue.CompareAndSwap(false, batch.NeedsState)
 			s.isHeartbeatDue.Store(true)
 			s.responses.nonEmpty.Notify()
 		}

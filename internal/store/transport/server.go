@@ -40,6 +40,9 @@ func NewServer(handler Handler) *Server {
 	return &Server{handler: handler, inbound: grant.NewQueue(), outbound: grant.NewQueue()}
 }
 
+// GetQueues returns the queues of the two directions of the node's link.
+func (s *Server) GetQueues() (inbound, outbound *grant.Queue) { return s.inbound, s.outbound }
+
 // RecordCommit adds an object that the index has committed to the load.
 func (s *Server) RecordCommit(byteCount int) { s.meter.committedBytes.Add(int64(byteCount)) }
 

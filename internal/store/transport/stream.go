@@ -20,9 +20,12 @@ const (
 	infrequentHeartbeatTicks = 10
 	probeTicks               = 3
 	silentTicks              = 4
-	disconnectTicks          = 20
-	minReconnectDelay        = 25 * time.Millisecond
-	maxReconnectDelay        = 200 * time.Millisecond
+	// A majority of store nodes must agree that a peer is silent, so each can decide sooner than a client.
+	nodeSilentTicks         = 2
+	disconnectTicks         = 20
+	infrequentStateInterval = 5 * time.Second
+	minReconnectDelay       = 25 * time.Millisecond
+	maxReconnectDelay       = 200 * time.Millisecond
 )
 
 // clientStream is one Exchange stream of a Connection.
@@ -86,6 +89,7 @@ func (s *clientStream) requestHeartbeat() {
 }
 
 func (s *clientStream) sendRequests(ctx context.Context) error {
+	var stateTime time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -95,6 +99,9 @@ func (s *clientStream) sendRequests(ctx context.Context) error {
 		batch := &storepb.RequestBatch{Requests: s.requests.popBatch(), IsHeartbeat: s.isHeartbeatDue.Swap(false)}
 		if len(batch.Requests) == 0 && !batch.IsHeartbeat {
 			continue
+		}
+		if batch.IsHeartbeat && (s.pool.hasFrequentHeartbeats.Load() || time.Since(stateTime) >= infrequentStateInterval) {
+			batch.NeedsState, stateTime = true, time.Now()
 		}
 		if err := s.stream.Send(batch); err != nil {
 			return err
@@ -145,7 +152,8 @@ func (s *clientStream) setSilent(isSilent bool) {
 }
 
 func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
-	for tick := 1; ; tick++ {
+	// The random phase spreads the heartbeats of workers that started together.
+	for tick := s.pool.heartbeatPhase; ; tick++ {
 		if err := waitForTick(ctx); err != nil {
 			return err
 		}
@@ -153,7 +161,7 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 		if ticks >= disconnectTicks {
 			return fmt.Errorf("no heartbeat response for %v", disconnectTicks*TickInterval)
 		}
-		s.setSilent(ticks >= silentTicks)
+		s.setSilent(ticks >= silentTicks || (s.pool.config.Local != nil && ticks >= nodeSilentTicks))
 		if ticks > 0 {
 			s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
 		}

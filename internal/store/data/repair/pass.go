@@ -24,6 +24,8 @@ import (
 
 const (
 	maxConcurrentRepairs = 64
+	// codedBytesPerByte bounds w/k while at most one node is out.
+	codedBytesPerByte = 2
 	// maxCapacityRatioPerSecond keeps repairs from overfilling a small node between two reports of its disk use.
 	maxCapacityRatioPerSecond = 0.125
 	repairTimeout             = 10 * time.Second
@@ -158,10 +160,27 @@ func (r *Repairer) isOutdated(entry model.Entry) bool {
 	return errors.Is(err, model.ErrRetired) || current.Revision > entry.Revision
 }
 
+func (r *Repairer) recodeObject(ctx context.Context, object upload.Object) (model.Upload, error) {
+	_, outbound := r.Exchange.GetQueues()
+	releaseGrant, err := outbound.AcquireForRepair(ctx, codedBytesPerByte*len(object.Data))
+	if err != nil {
+		return model.Upload{}, err
+	}
+	defer releaseGrant()
+	return r.Writer.NewUpload(object).WriteShards(ctx)
+}
+
 func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found defect) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
+	inbound, _ := r.Exchange.GetQueues()
+	releaseGrant, err := inbound.AcquireForRepair(ctx, entry.Size)
+	if err != nil {
+		r.deferRepair(entry.Key, found) // Publishes have used the whole link.
+		return nil
+	}
 	data, err := r.Writer.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
+	releaseGrant()
 	if err != nil && r.isOutdated(entry) {
 		r.deferRepair(entry.Key, found) // A recode or a purge freed the shards, so they are not destroyed.
 		return nil
@@ -183,7 +202,7 @@ func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found def
 		command.Upload, err = r.Writer.RewriteShard(ctx, object, int(entry.Placement.DataShardCount), record.Index, r.ID)
 	} else {
 		object.Upload, successCount = model.UploadID(rand.Uint64()), r.recodedCount
-		command.Upload, err = r.Writer.NewUpload(object).WriteShards(ctx)
+		command.Upload, err = r.recodeObject(ctx, object)
 	}
 	if err != nil {
 		return fmt.Errorf("repair %s: %w", entry.Key, err)

@@ -24,6 +24,7 @@ import (
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
+	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 	Consensus *consensus.Node
 	Log       *shardlog.Log
 	Writer    *upload.Writer
+	Exchange  *transport.Server
 	// BytesPerSecond limits the object bytes that this node repairs.
 	BytesPerSecond int
 	Logger         *slog.Logger

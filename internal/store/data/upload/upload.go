@@ -13,8 +13,12 @@ import (
 	"github.com/dimora/playhead/internal/store/transport"
 )
 
-// unreachableTimeout exceeds the time in which a client reconnects, and that in which the nodes agree that one has failed.
-const unreachableTimeout = 500 * time.Millisecond
+const (
+	// unreachableTimeout exceeds the time in which a client reconnects, and that in which the nodes agree that one has failed.
+	unreachableTimeout = 500 * time.Millisecond
+	// optionalWriteTimeout lets a node that was left out as slow show its speed, even if its latency is higher than the others'.
+	optionalWriteTimeout = 250 * time.Millisecond
+)
 
 var (
 	// ErrUnreachable means that this process cannot reach a node that the store considers available.
@@ -116,10 +120,12 @@ func (u *Upload) startCalls(nodes model.NodeSet) {
 
 func (u *Upload) cancelCalls() {
 	for node := range u.targets {
-		if target := &u.targets[node]; target.call != nil {
-			target.call.Cancel()
-			target.call = nil
+		if call := u.targets[node].call; call != nil && u.required.Contains(model.NodeID(node)) {
+			call.Cancel()
+		} else if call != nil {
+			time.AfterFunc(optionalWriteTimeout, call.Cancel)
 		}
+		u.targets[node].call = nil
 	}
 	u.completed = nil
 }

@@ -111,6 +111,12 @@ func (n *Node) ListUnappliedCommands(ctx context.Context) ([]index.Command, erro
 	return response.commands, errors.Join(response.err, err)
 }
 
+// TransferLeadership calls replica.Replica.TransferLeadership. It does not wait for the result.
+func (n *Node) TransferLeadership(ctx context.Context, successors model.NodeSet) {
+	current := n.driver.Load()
+	current.postEvent(ctx, func() { current.replica.TransferLeadership(successors) })
+}
+
 // ListAddresses returns the address of each node that this node knows, member or not.
 func (n *Node) ListAddresses(ctx context.Context) (map[model.NodeID]string, error) {
 	return callReplica(ctx, n, func(r *replica.Replica, respond func(map[model.NodeID]string)) { respond(r.ListAddresses()) })

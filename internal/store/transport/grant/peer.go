@@ -18,9 +18,10 @@ type Peer struct {
 	isWaiting  atomic.Bool
 
 	// The queue's mutex guards the remaining fields. waiting is sorted by compareTransfers.
-	waiting      []*Transfer
-	grantedBytes int
-	isEligible   bool
+	waiting []*Transfer
+	// grantedBytes also counts expired grants.
+	grantedBytes, transitBytes int
+	isEligible                 bool
 }
 
 // NewPeer returns a peer without transfers. It needs no cleanup once all its transfers are finished or cancelled.

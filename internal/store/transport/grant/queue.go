@@ -6,10 +6,12 @@ package grant
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -24,7 +26,8 @@ const (
 	limitGain = 0.5
 	// A grant stops counting as in transit after expiryFactor target durations, since its peer may be paused.
 	expiryFactor = 8
-	// repairShare of the limit is too little to build a queue in the network.
+	// Repairs have a limit of their own, with repairShare of the target duration and of the other
+	// bounds. So they use an idle link, but build little queue in front of the next publish.
 	repairShare = 0.25
 	// maxHeldBytes bounds the data that has arrived and waits for the disk or the index.
 	maxHeldBytes = 64 << 20
@@ -67,12 +70,13 @@ func (t *Transfer) getTargetDuration() time.Duration {
 
 // Queue grants transfers, most urgent first, while the bytes in transit are below a limit. It is safe for concurrent use.
 type Queue struct {
-	mutex                   sync.Mutex
-	limitBytes              float64
-	transitBytes, heldBytes int
-	grantedBytes            int64
-	lastSequenceNumber      uint64
-	transfersInTransit      map[*Transfer]struct{}
+	mutex                        sync.Mutex
+	repairTransitBytes           int
+	limitBytes, repairLimitBytes float64
+	transitBytes, heldBytes      int
+	grantedBytes                 int64
+	lastSequenceNumber           uint64
+	transfersInTransit           map[*Transfer]struct{}
 	// waitingPeers have a waiting transfer. eligiblePeers are those that may get a grant, ordered by that transfer.
 	waitingPeers  map[*Peer]struct{}
 	eligiblePeers []*Peer
@@ -80,11 +84,29 @@ type Queue struct {
 	activePeerCount int
 	// waitingCount leaves repairs out.
 	waitingCount int
+	localPeer    *Peer
 }
 
 // NewQueue returns an empty Queue. The caller calls Tick several times a second.
 func NewQueue() *Queue {
-	return &Queue{limitBytes: initialLimitBytes, transfersInTransit: map[*Transfer]struct{}{}, waitingPeers: map[*Peer]struct{}{}}
+	q := &Queue{limitBytes: initialLimitBytes, transfersInTransit: map[*Transfer]struct{}{}, waitingPeers: map[*Peer]struct{}{}}
+	q.localPeer, q.repairLimitBytes = q.NewPeer(), minLimitBytes
+	return q
+}
+
+// AcquireForRepair waits until the link has room for byteCount bytes that this node's own repair requests from others or
+// sends to them. The other nodes' grants cover only their links.
+func (q *Queue) AcquireForRepair(ctx context.Context, byteCount int) (release func(), err error) {
+	granted := wait.NewSignal()
+	transfer := &Transfer{ByteCount: byteCount, Priority: storepb.Priority_REPAIR, StartTime: time.Now(), OnGranted: granted.Notify}
+	q.localPeer.AddTransfer(transfer)
+	select {
+	case <-granted:
+		return func() { transfer.Finish(true) }, nil
+	case <-ctx.Done():
+		transfer.Finish(false)
+		return nil, ctx.Err()
+	}
 }
 
 // AddHeldBytes accounts for received data that is in memory. A negative byteCount releases it.
@@ -95,21 +117,29 @@ func (q *Queue) AddHeldBytes(byteCount int) {
 	q.grantTransfersLocked()
 }
 
-func (q *Queue) hasRoomLocked(priority storepb.Priority) bool {
-	limitBytes := q.limitBytes
-	if priority == storepb.Priority_REPAIR {
-		limitBytes *= repairShare
+func (q *Queue) hasRoomLocked(peer *Peer, priority storepb.Priority) bool {
+	ignoredBytes := 0
+	if peer != q.localPeer {
+		// A local grant is held during a wait for remote ones, so the reverse wait would be a deadlock.
+		ignoredBytes = q.localPeer.transitBytes
+	}
+	if priority == storepb.Priority_REPAIR &&
+		(float64(q.repairTransitBytes-ignoredBytes) >= q.repairLimitBytes || q.heldBytes >= repairShare*maxHeldBytes) {
+		return false
 	}
 	// Coordinators release held bytes only after their started transfers, so those must not wait for held bytes.
-	return float64(q.transitBytes) < limitBytes &&
+	return float64(q.transitBytes-ignoredBytes) < q.limitBytes &&
 		(priority == storepb.Priority_STARTED || q.transitBytes+q.heldBytes < maxHeldBytes)
 }
 
 func (q *Queue) grantTransfersLocked() {
-	for len(q.eligiblePeers) > 0 {
-		peer := q.eligiblePeers[0]
+	for index := 0; index < len(q.eligiblePeers); {
+		peer := q.eligiblePeers[index]
 		transfer := peer.waiting[0]
-		if !q.hasRoomLocked(transfer.Priority) {
+		if hasRoom := q.hasRoomLocked(peer, transfer.Priority); !hasRoom && peer == q.localPeer {
+			index++
+			continue
+		} else if !hasRoom {
 			return
 		}
 		peer.clearEligibilityLocked()
@@ -119,7 +149,7 @@ func (q *Queue) grantTransfersLocked() {
 		peer.removeWaitingLocked(transfer)
 		transfer.state, transfer.grantTime = inTransit, time.Now()
 		q.transfersInTransit[transfer] = struct{}{}
-		q.transitBytes += transfer.ByteCount
+		q.addTransitBytesLocked(transfer, transfer.ByteCount)
 		q.grantedBytes += int64(transfer.ByteCount)
 		peer.addGrantedBytesLocked(transfer.ByteCount)
 		peer.restoreEligibilityLocked()
@@ -129,15 +159,31 @@ func (q *Queue) grantTransfersLocked() {
 
 // adjustLimitLocked is the controller of LEDBAT (RFC 6817). The clamp keeps a minority of slow peers from lowering the limit.
 func (q *Queue) adjustLimitLocked(delivered *Transfer) {
-	offTarget := max(1-float64(time.Since(delivered.grantTime))/float64(delivered.getTargetDuration()), -1)
-	if offTarget < 0 || q.waitingCount > 0 || q.limitBytes < initialLimitBytes {
-		q.limitBytes = min(max(q.limitBytes+limitGain*offTarget*float64(delivered.ByteCount), minLimitBytes), maxLimitBytes)
+	limitBytes, scale, hasDemand := &q.limitBytes, 1.0, q.waitingCount > 0 || q.limitBytes < initialLimitBytes
+	if delivered.Priority == storepb.Priority_REPAIR {
+		limitBytes, scale, hasDemand = &q.repairLimitBytes, repairShare, len(q.waitingPeers) > 0
+	}
+	offTarget := max(1-float64(time.Since(delivered.grantTime))/(scale*float64(delivered.getTargetDuration())), -1)
+	if offTarget < 0 {
+		// An unused limit says nothing about the link (RFC 7661), and would take many rounds to shrink.
+		*limitBytes = min(*limitBytes, 2*float64(q.transitBytes+delivered.ByteCount))
+	}
+	if offTarget < 0 || hasDemand {
+		*limitBytes = min(max(*limitBytes+limitGain*offTarget*float64(delivered.ByteCount), scale*minLimitBytes), scale*maxLimitBytes)
+	}
+}
+
+func (q *Queue) addTransitBytesLocked(transfer *Transfer, byteCount int) {
+	q.transitBytes += byteCount
+	transfer.peer.transitBytes += byteCount
+	if transfer.Priority == storepb.Priority_REPAIR {
+		q.repairTransitBytes += byteCount
 	}
 }
 
 func (q *Queue) endTransitLocked(transfer *Transfer) {
 	delete(q.transfersInTransit, transfer)
-	q.transitBytes -= transfer.ByteCount
+	q.addTransitBytesLocked(transfer, -transfer.ByteCount)
 	transfer.state = expired
 }
 
@@ -153,6 +199,7 @@ type Statistics struct {
 
 // Tick expires overdue grants, and returns the current statistics.
 func (q *Queue) Tick() Statistics {
+	q.localPeer.RecordContact()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
@@ -163,7 +210,7 @@ func (q *Queue) Tick() Statistics {
 	}
 	q.grantTransfersLocked()
 	statistics := Statistics{GrantedBytes: q.grantedBytes, LimitBytes: int(q.limitBytes), HeldBytes: q.heldBytes}
-	if q.hasRoomLocked(storepb.Priority_URGENT) && (len(q.waitingPeers) < 2 || float64(q.transitBytes) < q.limitBytes/2) {
+	if q.hasRoomLocked(nil, storepb.Priority_URGENT) && (len(q.waitingPeers) < 2 || float64(q.transitBytes) < q.limitBytes/2) {
 		return statistics
 	}
 	for peer := range q.waitingPeers {

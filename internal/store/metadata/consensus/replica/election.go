@@ -111,14 +111,29 @@ func (v *voter) transferLeadershipIfNeeded() {
 	isStalled := v.writer.isBusy && v.tick-v.writer.startTick >= slowWriteTicks &&
 		status.GetCommit() > v.Storage.Log.GetMetadata().Last.Index
 	isLeaving := v.isDraining || v.state.DrainingNodes.Contains(v.ID)
-	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || (!isLeaving && !isStalled) {
+	if !isLeaving && !isStalled {
+		return
+	}
+	v.transferLeadership(func(id model.NodeID) bool {
+		peer := v.peers[id]
+		return v.tick-peer.lastMessageTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks
+	})
+}
+
+// TransferLeadership makes a leader hand over to the most current of successors.
+func (r *Replica) TransferLeadership(successors model.NodeSet) {
+	if r.voter != nil {
+		r.voter.transferLeadership((successors &^ model.NewNodeSet(r.ID)).Contains)
+	}
+}
+
+func (v *voter) transferLeadership(canSucceed func(model.NodeID) bool) {
+	if status := v.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
 		return
 	}
 	var successor, successorMatch uint64
 	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		peer := v.peers[id]
-		isVoting := v.tick-peer.lastMessageTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks
-		if isVoting && !v.state.DrainingNodes.Contains(model.NodeID(id)) && progress.Match > successorMatch {
+		if node := model.NodeID(id); canSucceed(node) && !v.state.DrainingNodes.Contains(node) && progress.Match > successorMatch {
 			successor, successorMatch = id, progress.Match
 		}
 	})
