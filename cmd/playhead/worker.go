@@ -42,9 +42,10 @@ type workerOptions struct {
 	usesBFrames        bool
 	trustsSourceCopies bool
 
-	listen                   string
-	originalMaxBitsPerSecond uint32
-	storesOnlyDigests        bool
+	listen                    string
+	originalMaxBitsPerSecond  uint32
+	audioCopyMaxBitsPerSecond uint32
+	storesOnlyDigests         bool
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -80,6 +81,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
 	flags.StringVar(&options.listen, "listen", "",
 		"address for gateways and other workers (default: a free port, on loopback if the schedulers are)")
+	flags.Uint32Var(&options.audioCopyMaxBitsPerSecond, "audio-copy-max-bitrate", remux.DefaultMaxAudioBitsPerSecond,
+		"highest bit/s of AAC that new titles copy beside encoded video (0: encode all audio)")
 	flags.Uint32Var(&options.originalMaxBitsPerSecond, "original-max-bitrate", remux.DefaultMaxBitsPerSecond,
 		"highest peak bit/s at which a new title's video is offered without an encode (0: never)")
 	flags.BoolVar(&options.storesOnlyDigests, "original-digest-only", false,
@@ -163,6 +166,8 @@ func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
 	}
 	return ffmpeg.New(ffmpeg.Config{
 		Logger: self.Logger, UsesBFrames: o.usesBFrames, UrgentThreadCount: o.cores,
-		OriginalMaxBitsPerSecond: int(o.originalMaxBitsPerSecond),
+		CopyLimits: remux.Limits{
+			VideoBitsPerSecond: int(o.originalMaxBitsPerSecond), AudioBitsPerSecond: int(o.audioCopyMaxBitsPerSecond),
+		},
 	})
 }

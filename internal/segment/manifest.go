@@ -51,13 +51,23 @@ type TrackInfo struct {
 	Label     string `json:"label,omitempty"`
 	IsDefault bool   `json:"is_default,omitempty"`
 	Roles     Roles  `json:"roles,omitzero"`
-	// PeakBitsPerSecond and IsMono are set only for copied tracks.
+	// CopiesPackets marks a scheduled audio track whose segments hold the source's packets, unless those would not play.
+	CopiesPackets bool `json:"copies_packets,omitempty"`
+	// Phase is the media time of its packet 0, in samples.
+	Phase int64 `json:"phase,omitempty"`
+	// PeakBitsPerSecond and IsMono are set only for tracks that hold the source's packets.
 	PeakBitsPerSecond int  `json:"peak_bits_per_second,omitempty"`
 	IsMono            bool `json:"is_mono,omitempty"`
 	// Starts is nil for a track on the grid.
 	Starts StartTimes `json:"start_intervals_us,omitempty"`
 	// InitSegment is the fMP4 initialization segment, if the track has one.
 	InitSegment []byte `json:"init_segment,omitempty"`
+}
+
+// FindFirstFrame is FrameRate.FirstFrame for frames that start Phase later.
+func (t *TrackInfo) FindFirstFrame(index uint32) int64 {
+	rate := t.FrameRate
+	return (int64(GetStart(index)/time.Second)*rate.Frames - t.Phase + rate.Seconds - 1) / rate.Seconds
 }
 
 // FrameRate is the rational rate Frames/Seconds.
@@ -69,7 +79,7 @@ type FrameRate struct {
 // FirstFrame returns the number of the first frame of the segment at index:
 // the first frame that starts at or after GetStart(index).
 func (r FrameRate) FirstFrame(index uint32) int64 {
-	return (int64(GetStart(index)/time.Second)*r.Frames + r.Seconds - 1) / r.Seconds
+	return (&TrackInfo{FrameRate: r}).FindFirstFrame(index)
 }
 
 // FindFrameFrom returns the number of the first frame that starts at or after

@@ -2,13 +2,41 @@ package ffmpeg
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 )
 
-// encodeAudio emits the segments of job. For a copied track, they replace those that cannot be copied.
+// produceAudio emits the segments of job.
+func (r *titleReader) produceAudio(ctx context.Context, job *transcode.Job) error {
+	track := job.Manifest.FindTrack(job.Track)
+	if !track.CopiesPackets {
+		return r.encodeAudio(ctx, job)
+	}
+	for end := job.Segments.End; job.Segments.Start < end; {
+		job.Segments.End = job.Segments.Start + 1
+		data, err := r.data.Remux.BuildSegment(r.newRemuxSource(), job.Manifest, track, job.Segments.Start)
+		if err == nil {
+			// A player stops at a damaged frame, which an encode conceals.
+			err = transcode.CheckAudioDecodes(ctx, job, slices.Concat(track.InitSegment, data))
+		}
+		if errors.Is(err, encoder.ErrNeedsEncode) || isDecodingFailure(err) {
+			err = r.encodeAudio(ctx, job)
+		} else if err == nil {
+			err = job.EmitNextSegment(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// encodeAudio emits the segments of job. In a track that holds the source's packets, they replace those that cannot be copied.
 func (r *titleReader) encodeAudio(ctx context.Context, job *transcode.Job) error {
-	ordinal, phase := job.Track.ToEncoded().Ordinal(), int64(0)
+	ordinal, phase := job.Track.ToEncoded().Ordinal(), job.Manifest.FindTrack(job.Track).Phase
 	if job.Track.IsCopied() {
 		phase = r.data.Remux.Audio[ordinal].Phase
 	}

@@ -119,8 +119,7 @@ func TestMatroskaCodecDelayIsApplied(t *testing.T) {
 		title := probeWithOriginal(t, data)
 		copied, _ := title.copyAudio(t)
 		for _, track := range [][]byte{title.encodeTrack(t, firstAudioTrack, 1), copied} {
-			aligned := runFFmpeg(t, track, "-copyts -i - -af aresample=async=1:min_comp=0:first_pts=0 -f au -")
-			require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, aligned)))
+			require.NoError(t, sweepExpectation{}.checkSamples(decodeFromTimeZero(t, track)))
 		}
 	}
 }

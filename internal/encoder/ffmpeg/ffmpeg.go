@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -33,8 +34,8 @@ type Config struct {
 	// CPU and make hls.js fetch one more segment after some seeks. Turn them on
 	// where storage or egress costs more than encoding: see journal/b-frames-and-stream-copy.md.
 	UsesBFrames bool
-	// OriginalMaxBitsPerSecond is the highest peak bit rate of video that is copied. 0 gives no title an original.
-	OriginalMaxBitsPerSecond int
+	// CopyLimits applies to the titles that this encoder probes. Its zero value copies nothing.
+	CopyLimits remux.Limits
 	// ResidentEncoderPath names the playhead-encoder program. If it is empty, each encode launches ffmpeg.
 	ResidentEncoderPath string
 	// IdleProcessCount is the number of resident processes that New starts.
@@ -49,8 +50,8 @@ type Encoder struct {
 	runner      *process.Runner
 	usesBFrames bool
 
-	originalMaxBitsPerSecond int
-	headers                  *transcode.HeaderCache
+	copyLimits remux.Limits
+	headers    *transcode.HeaderCache
 	// localProbes holds probes of titles whose stored data has another titleDataFormat.
 	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
 }
@@ -70,8 +71,8 @@ func New(config Config) (*Encoder, error) {
 	}
 	return &Encoder{
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
-		originalMaxBitsPerSecond: config.OriginalMaxBitsPerSecond,
-		headers:                  transcode.NewHeaderCache(), localProbes: newProbeCache(),
+		copyLimits: config.CopyLimits,
+		headers:    transcode.NewHeaderCache(), localProbes: newProbeCache(),
 	}, nil
 }
 
@@ -97,6 +98,9 @@ func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source
 }
 
 func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {
+	if job.Manifest.FindTrack(job.Track).CopiesPackets {
+		ctx = source.MarkDeferrable(ctx) // The video reads the same bytes, and takes longer.
+	}
 	reader, err := openTitle(ctx, job, e.logger)
 	if errors.Is(err, errTitleDataFormat) {
 		reader, err = e.openByProbing(ctx, job)
@@ -136,7 +140,7 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 		}
 		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
 	case segment.KindAudio:
-		return r.encodeAudio(ctx, job)
+		return r.produceAudio(ctx, job)
 	default:
 		return r.encodeSubtitles(ctx, job)
 	}

@@ -10,12 +10,12 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// planOriginal adds the copied tracks to manifest, or the reasons that there are none.
-func (p *titleProbe) planOriginal(content *io.SectionReader, manifest *segment.Manifest, maxBitsPerSecond int) (err error) {
+// planCopies adds the copied tracks to manifest, or the reasons that there are none.
+func (p *titleProbe) planCopies(content *io.SectionReader, manifest *segment.Manifest, limits remux.Limits) (err error) {
 	source := &remux.Source{
 		Content: content, Description: p.data.Description, Index: p.data.getIndex(), LoadPage: p.pages.LoadPage, Pages: p.pages,
 	}
-	p.data.Remux, err = remux.NewPlan(source, manifest, maxBitsPerSecond)
+	p.data.Remux, err = remux.NewPlan(source, manifest, limits)
 	return err
 }
 

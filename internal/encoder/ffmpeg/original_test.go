@@ -26,8 +26,12 @@ import (
 const irregularGOPOptions = mainOptions + " -g 999 -force_key_frames 0.2,1.1,1.9,4.9,6.3 -forced-idr 1 "
 
 func probeWithOriginal(t testing.TB, data []byte) *testTitle {
+	return probeWithLimits(t, data, remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond})
+}
+
+func probeWithLimits(t testing.TB, data []byte, limits remux.Limits) *testTitle {
 	title := newTestTitle(t, data)
-	title.encoder.originalMaxBitsPerSecond = remux.DefaultMaxBitsPerSecond
+	title.encoder.copyLimits = limits
 	var err error
 	title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
 	require.NoError(t, err)
@@ -148,7 +152,6 @@ func TestOriginalHasTheFramesAndTimesOfItsSource(t *testing.T) {
 func TestUnsuitableStreamsAreNotCopied(t *testing.T) {
 	t.Parallel()
 	withOptions := func(options string) originalCase { return originalCase{signal: signal{options: mainOptions + options}} }
-	const dropAudio = "aselect='not(between(t,3,3.1))'"
 	for track, cases := range map[segment.Track]map[string]originalCase{
 		segment.TrackOriginal: {
 			"codec is mpeg4":                 {signal: signal{options: "-c:v mpeg4"}},
@@ -176,12 +179,10 @@ func TestUnsuitableStreamsAreNotCopied(t *testing.T) {
 			"parameter sets change": {signal: signal{extension: "h264", options: "-bf 0"}, rewriteSource: appendOtherParameters},
 		},
 		firstAudioTrack.ToCopied(): {
-			"codec is ac3":    withOptions("-c:a ac3"),
-			"mono or stereo":  withOptions("-ac 6"),
-			"not AAC-LC":      withOptions("-profile:a aac_main"),
-			"covers only":     {signal: signal{audioFilter: "atrim=end=6"}},
-			"a gap of":        {signal: signal{audioFilter: dropAudio}},
-			"audio has a gap": {signal: signal{extension: "mkv", audioFilter: dropAudio}},
+			"codec is ac3":   withOptions("-c:a ac3"),
+			"mono or stereo": withOptions("-ac 6"),
+			"not AAC-LC":     withOptions("-profile:a aac_main"),
+			"covers only":    {signal: signal{audioFilter: "atrim=end=6"}},
 		},
 	} {
 		for reason, testCase := range cases {

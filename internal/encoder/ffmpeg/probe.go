@@ -46,7 +46,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	}
 	manifest, err := p.buildManifest(ctx, file)
 	if err == nil {
-		err = p.planOriginal(source.NewReader(source.LimitReadAhead(ctx, 0), file), manifest, e.originalMaxBitsPerSecond)
+		err = p.planCopies(source.NewReader(source.LimitReadAhead(ctx, 0), file), manifest, e.copyLimits)
 	}
 	if err == nil {
 		manifest.EncoderData, err = json.Marshal(p.data)

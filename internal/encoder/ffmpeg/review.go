@@ -51,9 +51,13 @@ func newDefect(format string, arguments ...any) error {
 
 // Review implements encoder.Reviewer.
 func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
+	// The limits apply only to tracks that the title does not have yet.
 	prober := *e
-	if len(job.Manifest.Original.Tracks) > 0 {
-		prober.originalMaxBitsPerSecond = math.MaxInt32 // The limit applies only to titles that have no original yet.
+	if prober.copyLimits.AudioBitsPerSecond = 0; len(job.Manifest.Original.Tracks) > 0 {
+		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
+	}
+	if slices.ContainsFunc(job.Manifest.Tracks, func(track segment.TrackInfo) bool { return track.CopiesPackets }) {
+		prober.copyLimits.AudioBitsPerSecond = math.MaxInt32
 	}
 	result, err := prober.Probe(ctx, job.Title, job.File)
 	if problem.GetCode(err) == problem.UnsupportedMedia {
@@ -108,7 +112,7 @@ func (r *review) compareTracks(context.Context) error {
 	}
 	for _, storedTrack := range stored.Tracks {
 		track := current.FindTrack(storedTrack.Track)
-		if storedTrack.Track.Kind() != segment.KindSubtitles && (track == nil ||
+		if storedTrack.Track.Kind() != segment.KindSubtitles && (track == nil || track.CopiesPackets != storedTrack.CopiesPackets ||
 			track.Width != storedTrack.Width || track.Height != storedTrack.Height || track.FrameRate != storedTrack.FrameRate) {
 			return newDefect("track %s has another size or frame rate now, or no longer exists", storedTrack.Track)
 		}

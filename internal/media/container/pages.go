@@ -34,12 +34,10 @@ func (e *SampleEncoder) AddSample(sample Sample) {
 	if sample.IsKeyframe {
 		sizeAndFlag++
 	}
-	for _, value := range [...]int64{
-		sample.Offset - e.previous.Offset - e.previous.Size, sizeAndFlag,
-		sample.PTS - e.previous.PTS - e.previous.Duration, sample.Duration - e.previous.Duration,
-	} {
-		e.Page = binary.AppendVarint(e.Page, value)
-	}
+	page := binary.AppendVarint(e.Page, sample.Offset-e.previous.Offset-e.previous.Size)
+	page = binary.AppendVarint(page, sizeAndFlag)
+	page = binary.AppendVarint(page, sample.PTS-e.previous.PTS-e.previous.Duration)
+	e.Page = binary.AppendVarint(page, sample.Duration-e.previous.Duration)
 	e.previous = sample
 	e.SampleCount++
 }

@@ -76,6 +76,13 @@ func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
 	return r.buffer[offset-r.bufferOffset:][:size], nil
 }
 
+// TakeRange is ReadRange for bytes that stay valid.
+func (r *Reader) TakeRange(offset, size int64) ([]byte, error) {
+	data, err := r.ReadRange(offset, size)
+	r.buffer = nil
+	return data, err
+}
+
 func (r *Reader) fillBuffer(offset, size int64) error {
 	r.buffer, r.bufferOffset = slices.Grow(r.buffer[:0], int(size)), offset
 	if count, err := r.source.ReadAt(r.buffer[:size], offset); int64(count) < size {

@@ -15,14 +15,13 @@ import (
 )
 
 const (
-	samplesPerFrame = 1024
-	maxSampleRate   = 48_000
+	samplesPerFrame         = 1024
+	maxSampleRate           = 48_000
+	usualAudioBitsPerSecond = 128_000
 	// maxAudioShortfall is the longest time at either end of a title that is filled with silence.
 	maxAudioShortfall = 250 * time.Millisecond
-	// maxJitterSamples is the largest distance of a frame's timestamp from its position in gapless audio.
-	maxJitterSamples = samplesPerFrame/2 - 1
-	// maxSampledJitter applies instead where only some frames are seen, because a shift can reveal a gap before them.
-	maxSampledJitter = 4 * time.Millisecond
+	// maxPhaseError is the number of samples by which rounded timestamps can change the phase that a probe finds.
+	maxPhaseError = 192
 	// maxDiscontinuityCount is the number of gaps and overlaps in a copied segment. More indicate another sample rate.
 	maxDiscontinuityCount = 4
 )
@@ -68,12 +67,13 @@ func (p audioPlan) readFrames(source *Source, audio *probe.Audio, first, end int
 	return frames, err
 }
 
-// readSegment returns the samples of the segment at index. A gap that the probe did not see becomes silence.
+// readSegment returns the samples of the segment at index. A gap becomes silence, and an overlap drops the earlier frame.
 func (p audioPlan) readSegment(
-	source *Source, audio *probe.Audio, titleDuration time.Duration, index uint32,
+	source *Source, track *segment.TrackInfo, titleDuration time.Duration, index uint32,
 ) ([]mp4.FullSample, error) {
-	rate, timescale := getAudioFrameRate(audio), container.Timescale(audio.SampleRate)
-	first, end := rate.FirstFrame(index), rate.FirstFrame(index+1)
+	audio := source.Description.ListAudioTracks()[track.Track.ToEncoded().Ordinal()][0]
+	rate, timescale := track.FrameRate, container.Timescale(audio.SampleRate)
+	first, end := track.FindFirstFrame(index), track.FindFirstFrame(index+1)
 	end = max(min(end, rate.FindFrameFrom(titleDuration-timescale.ConvertToDuration(p.Phase))), first+1)
 	frames, err := p.readFrames(source, audio, first, end)
 	if err != nil {

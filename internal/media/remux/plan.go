@@ -15,6 +15,10 @@ import (
 const (
 	// DefaultMaxBitsPerSecond is the usual limit on the peak bit rate of copied video.
 	DefaultMaxBitsPerSecond = 8_000_000
+	// DefaultMaxAudioBitsPerSecond is the usual Limits.AudioBitsPerSecond. It admits AAC at 192 kbit/s.
+	DefaultMaxAudioBitsPerSecond = 256_000
+	// minSampleRate keeps the frames of an audio track beside encoded video, and so its segment boundaries, within 32 ms.
+	minSampleRate = 32_000
 	// maxSegmentBytes leaves room for headers within the store's limit on an object.
 	maxSegmentBytes = 30 << 20
 	// sampleOverheadBytes is the size of a sample's entry in a segment, and fragmentOverheadBytes that of the other headers.
@@ -28,26 +32,43 @@ const (
 	inspectedWindowLength  = 250 * time.Millisecond
 )
 
-// NewPlan decides which tracks of a title are copied, and sets manifest.Original. The plan is
-// nil if the video must be encoded. It fails only if the source cannot be read.
-func NewPlan(source *Source, manifest *segment.Manifest, maxBitsPerSecond int) (*Plan, error) {
+// Limits selects the tracks that may be copied.
+type Limits struct {
+	// VideoBitsPerSecond is the highest peak bit rate of an original. 0 allows none.
+	VideoBitsPerSecond int
+	// AudioBitsPerSecond is the highest bit rate of audio that is copied beside encoded video.
+	AudioBitsPerSecond int
+}
+
+// NewPlan decides which tracks of a title are copied. It sets manifest.Original, and
+// segment.TrackInfo.CopiesPackets in manifest.Tracks. It fails only if the source cannot be read.
+func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, error) {
 	original := &manifest.Original
 	original.Refusals = map[segment.Track]string{}
 	plan := &Plan{Audio: map[int]audioPlan{}}
-	video, err := plan.Video.planTrack(source, manifest.Duration, maxBitsPerSecond)
-	if err != nil {
-		return nil, recordRefusal(original, segment.TrackOriginal, err)
+	if video, err := plan.Video.planTrack(source, manifest.Duration, limits.VideoBitsPerSecond); err == nil {
+		original.Tracks = []segment.TrackInfo{video}
+		original.HasAlignedRenditions = needsAlignment(manifest.GetTimeline(&video), source.Description.Video.FrameRate)
+	} else if err := recordRefusal(original, segment.TrackOriginal, err); err != nil {
+		return nil, err
 	}
-	original.Tracks = []segment.TrackInfo{video}
-	original.HasAlignedRenditions = needsAlignment(manifest.GetTimeline(&video), source.Description.Video.FrameRate)
-	for _, encoded := range manifest.Tracks {
-		if encoded.Track.Kind() != segment.KindAudio {
+	for offset, encoded := range manifest.Tracks {
+		if encoded.Track.Kind() != segment.KindAudio || source.Description.Video == nil {
 			continue
 		}
-		if track, audio, err := planAudio(source, encoded, manifest.Duration); err == nil {
-			original.Tracks, plan.Audio[encoded.Track.Ordinal()] = append(original.Tracks, track), audio
-		} else if err := recordRefusal(original, encoded.Track.ToCopied(), err); err != nil {
-			return nil, err
+		track, audio, err := planAudio(source, encoded, manifest.Duration)
+		if err != nil {
+			if err := recordRefusal(original, encoded.Track.ToCopied(), err); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if plan.Audio[encoded.Track.Ordinal()] = audio; original.Tracks != nil {
+			original.Tracks = append(original.Tracks, track)
+		}
+		if track.BitsPerSecond <= limits.AudioBitsPerSecond && track.FrameRate.Frames >= minSampleRate {
+			track.Track, track.CopiesPackets, track.Phase = encoded.Track, true, audio.Phase
+			manifest.Tracks[offset] = track
 		}
 	}
 	return plan, nil

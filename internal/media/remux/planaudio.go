@@ -2,16 +2,14 @@ package remux
 
 import (
 	"bytes"
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/aac"
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
-	"github.com/dimora/playhead/internal/media/container"
+	mp4index "github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -55,7 +53,7 @@ func (p *Plan) AdoptAudioPlan(stored *Plan, ordinal int) bool {
 	p.Audio[ordinal] = stored.Audio[ordinal]
 	distance := math.Abs(math.Remainder(float64(current.Phase-p.Audio[ordinal].Phase), samplesPerFrame))
 	current.Phase = p.Audio[ordinal].Phase
-	return current == p.Audio[ordinal] && distance <= maxSampledJitter.Seconds()*maxSampleRate
+	return current == p.Audio[ordinal] && distance <= maxPhaseError
 }
 
 func readAudioConfiguration(source *Source, audio *probe.Audio) (*aac.AudioSpecificConfig, error) {
@@ -79,66 +77,28 @@ func readAudioConfiguration(source *Source, audio *probe.Audio) (*aac.AudioSpeci
 	return configuration, nil
 }
 
-// inspectFrames returns the peak bit rate, and fails if it finds a gap. It examines
-// all frames if the index lists them, and otherwise those in the inspected windows.
-func (p audioPlan) inspectFrames(source *Source, audio *probe.Audio, titleDuration time.Duration) (bitsPerSecond int, err error) {
-	if source.Description.Format == probe.FormatMP4 {
-		scanner := audioScanner{sampleRate: audio.SampleRate, maxJitter: maxJitterSamples}
-		origin := p.getGridOrigin(source, audio)
-		for packet := range source.Index.ListExtents(source.Pages, &audio.Stream, source.Content.Size()) {
-			scanner.addFrame(convertToTicks(packet.Start-origin, audio.SampleRate), int(packet.Bytes))
-		}
-		if source.Content.Size() <= MaxFullyInspectedBytes {
-			_, err = p.readFrames(source, audio, 0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
-		}
-		return scanner.getPeakBitRate(), cmp.Or(scanner.refusal, err)
+// inspectFrames returns the highest bit rate of the inspected windows, or the reason that their frames cannot be copied.
+// An MP4 index states the sizes of frames, so only the start of that source is read.
+func (p audioPlan) inspectFrames(source *Source, audio *probe.Audio, titleDuration time.Duration) (bitsPerSecond int, _ error) {
+	windows, rate := source.listInspectedWindows(titleDuration-maxAudioShortfall), getAudioFrameRate(audio)
+	computeBitRate := func(byteCount, frameCount int64) int {
+		return int(8 * (byteCount/max(frameCount, 1) + sampleOverheadBytes) * audio.SampleRate / samplesPerFrame)
 	}
-	windows := source.listInspectedWindows(titleDuration - maxAudioShortfall)
-	bitRates := make([]int, len(windows))
-	err = inspectConcurrently(len(windows), func(index int) error {
-		rate := getAudioFrameRate(audio)
-		frames, err := p.readFrames(source, audio, rate.FindFrameFrom(windows[index].start), rate.FindFrameFrom(windows[index].end))
-		scanner := audioScanner{sampleRate: audio.SampleRate, maxJitter: convertToTicks(maxSampledJitter, audio.SampleRate)}
+	if index, isMP4 := source.Index.(mp4index.Index); isMP4 {
+		windows, bitsPerSecond = windows[:1], computeBitRate(index[audio.Index].PeakSampleBytes, 1)
+	} else if len(windows) > 1 {
+		bitsPerSecond = usualAudioBitsPerSecond // A title can start and end with silence.
+	}
+	for _, inspected := range windows {
+		frames, err := p.readFrames(source, audio, rate.FindFrameFrom(inspected.start), rate.FindFrameFrom(inspected.end)+1)
+		if err != nil {
+			return 0, err
+		}
+		var byteCount int64
 		for _, frame := range frames {
-			scanner.addFrame(frame.Start, len(frame.Data))
+			byteCount += int64(len(frame.Data))
 		}
-		if err == nil && p.Phase+scanner.nextStart < convertToTicks(windows[index].end-maxSampledJitter, audio.SampleRate) {
-			err = newRefusal("the audio has a gap at %s", windows[index].end)
-		}
-		bitRates[index] = scanner.getPeakBitRate()
-		return cmp.Or(err, scanner.refusal)
-	})
-	return slices.Max(bitRates), err
-}
-
-// audioScanner follows consecutive frames.
-type audioScanner struct {
-	sampleRate, frameCount int64
-	// maxJitter and nextStart count samples.
-	maxJitter, nextStart int64
-	// The bytes are counted in windows of one second.
-	windowBytes, peakBytes int
-	refusal                error
-}
-
-func (s *audioScanner) getWindowFrameCount() int64 { return max(s.sampleRate/samplesPerFrame, 1) }
-
-func (s *audioScanner) addFrame(start int64, size int) {
-	if s.frameCount == 0 {
-		s.nextStart = divideRounding(start, samplesPerFrame) * samplesPerFrame
+		bitsPerSecond = max(bitsPerSecond, computeBitRate(byteCount, int64(len(frames))))
 	}
-	timescale := container.Timescale(s.sampleRate)
-	if gap := start - s.nextStart; max(gap, -gap) > s.maxJitter && s.refusal == nil {
-		s.refusal = newRefusal("the audio has a gap of %s before %s",
-			timescale.ConvertToDuration(gap), timescale.ConvertToDuration(start))
-	}
-	if s.frameCount%s.getWindowFrameCount() == 0 {
-		s.windowBytes = 0
-	}
-	s.frameCount, s.nextStart, s.windowBytes = s.frameCount+1, s.nextStart+samplesPerFrame, s.windowBytes+size+sampleOverheadBytes
-	s.peakBytes = max(s.peakBytes, s.windowBytes)
-}
-
-func (s *audioScanner) getPeakBitRate() int {
-	return int(8 * int64(s.peakBytes) * s.sampleRate / (samplesPerFrame * min(max(s.frameCount, 1), s.getWindowFrameCount())))
+	return bitsPerSecond, nil
 }

@@ -56,7 +56,7 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 	if ordinal := track.Track.ToEncoded().Ordinal(); track.Track == segment.TrackOriginal {
 		samples, err = p.Video.readSegment(source, track.Starts, int(index))
 	} else {
-		samples, err = p.Audio[ordinal].readSegment(source, source.Description.ListAudioTracks()[ordinal][0], manifest.Duration, index)
+		samples, err = p.Audio[ordinal].readSegment(source, track, manifest.Duration, index)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("copy segment %d of track %s: %w", index, track.Track, err)

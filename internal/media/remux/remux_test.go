@@ -61,7 +61,9 @@ func TestSegmentBytesNeverChange(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "dd39ccc0382edb0cd8e6cf13a32d518712bf94ae4cb9d467bea94b317bdbda7d", segment.ComputeDigest(video).String())
 
-	track := &segment.TrackInfo{Track: segment.NewTrack(segment.KindAudio, 0).ToCopied()}
+	track := &segment.TrackInfo{
+		Track: segment.NewTrack(segment.KindAudio, 0).ToCopied(), FrameRate: segment.FrameRate{Frames: 44100, Seconds: samplesPerFrame},
+	}
 	audio, err := fixedPlan.BuildSegment(newFixedSource([]byte{0x21}, 1997, 2020, 2044, 2113), fixedManifest, track, 1)
 	require.NoError(t, err)
 	require.Equal(t, "c8fb0a2eefc3fac63f94d3651c74f60cb17fede9fc6cedb3b97abf7d2e3720ef", segment.ComputeDigest(audio).String())

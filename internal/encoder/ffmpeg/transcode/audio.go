@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -58,6 +59,25 @@ func EncodeAudio(ctx context.Context, job *Job, streams []*probe.Audio, phase in
 		}
 		return err
 	})
+}
+
+// CheckAudioDecodes fails with ErrWrongFrames if the decoder rejects a frame of file, an MP4 file with one audio track.
+func CheckAudioDecodes(ctx context.Context, job *Job, file []byte) error {
+	var isDamaged atomic.Bool
+	command := input.NewPipedCommand(func(stdin io.Writer) error {
+		_, err := stdin.Write(file)
+		return err
+	})
+	command.VisitLogLine = func(line string) { isDamaged.CompareAndSwap(false, damageMessage.MatchString(line)) }
+	// All frames are decoded, and only the first is encoded.
+	err := job.Runner.Run(ctx, job.buildEncodeCommand(command, "aselect=not(n),volume=0", nil), func(output io.Reader) error {
+		_, err := io.Copy(io.Discard, output)
+		return err
+	})
+	if err == nil && isDamaged.Load() {
+		return fmt.Errorf("%w: an audio frame does not decode", ErrWrongFrames)
+	}
+	return err
 }
 
 func (j *Job) tryAudioInputs(ctx context.Context, span audioSpan, attempt func(input.Input) error) error {

@@ -53,7 +53,7 @@ func (j *Job) computeFirstFrame(index uint32) int64 {
 	case timeline.Starts != nil:
 		return nearest
 	default:
-		return rate.FirstFrame(index)
+		return j.getTrackInfo().FindFirstFrame(index)
 	}
 }
 

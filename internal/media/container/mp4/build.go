@@ -13,6 +13,8 @@ const (
 	// samplesPerPage is the count after which a page ends at the next keyframe.
 	samplesPerPage = 8192
 	usualPageBytes = 64 << 10
+	// peakSampleCount AAC frames are shorter than a segment.
+	peakSampleCount = 64
 	// maxSampleCount bounds the samples of all tracks, and with them the index at about 70 MB.
 	maxSampleCount = 8 << 20
 )
@@ -25,8 +27,10 @@ type trackBuilder struct {
 	tables          *Tables
 	decodeTime      int64
 	endPTS          int64
-	encoders        []*container.SampleEncoder
-	pageStarts      []int64
+	// runBytes counts the current run of peakSampleCount samples.
+	sampleCount, runBytes, peakRunBytes int64
+	encoders                            []*container.SampleEncoder
+	pageStarts                          []int64
 	// limit is zero if the track is too short to truncate.
 	limit tableLimit
 }
@@ -39,6 +43,9 @@ func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int6
 	// The last fragment of an interrupted recording is incomplete.
 	if sample.Size == 0 || b.tables.isFragmented && sample.Offset+sample.Size > b.tables.fileSize {
 		return
+	}
+	if b.sampleCount, b.runBytes = b.sampleCount+1, b.runBytes+sample.Size; b.sampleCount%peakSampleCount == 0 {
+		b.peakRunBytes, b.runBytes = max(b.peakRunBytes, b.runBytes), 0
 	}
 	b.endPTS = max(b.endPTS, sample.PTS+sample.Duration)
 	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
@@ -54,8 +61,8 @@ type Tables struct {
 	sampleCount  int
 	isFragmented bool
 	fileSize     int64
-	// truncatedMovie can replace the moov box, which has movieSize bytes at movieOffset.
-	truncatedMovie         []byte
+	// movie is the moov box, which has movieSize bytes at movieOffset.
+	movie                  box
 	movieOffset, movieSize int64
 }
 
@@ -71,17 +78,17 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 		if boxType == "" || offset == 0 && !slices.Contains([]string{"ftyp", "moov", "mdat", "wide", "free"}, boxType) {
 			break
 		}
-		if boxType == "moov" && tables.builders == nil || boxType == "moof" {
-			payload, err := reader.ReadRange(offset+headerSize, size-headerSize)
-			if err != nil {
-				return nil, err
-			}
-			if boxType == "moov" {
-				tables.movieOffset, tables.movieSize = offset, size
-				tables.addMovie(payload)
-			} else {
-				tables.addFragment(payload, offset)
-			}
+		var payload box
+		if boxType == "moov" && tables.builders == nil {
+			payload, err = reader.TakeRange(offset+headerSize, size-headerSize)
+			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
+			tables.addMovie(payload)
+		} else if boxType == "moof" {
+			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
+			tables.addFragment(payload, offset)
+		}
+		if err != nil {
+			return nil, err
 		}
 		offset += size
 	}
@@ -93,15 +100,9 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 
 func (t *Tables) addMovie(movie box) {
 	t.builders = map[int64]*trackBuilder{}
-	var children [][]byte
-	for boxType, child := range movie.listAllChildren() {
-		if boxType == "trak" {
-			children = append(children, t.addTrack(child))
-		} else {
-			children = append(children, buildBox(boxType, child))
-		}
+	for track := range movie.listChildren("trak") {
+		t.addTrack(track)
 	}
-	t.truncatedMovie = buildBox("moov", children...)
 	for defaults := range movie.findBox("mvex").listChildren("trex") {
 		if builder := t.builders[defaults.getWord(1)]; builder != nil {
 			builder.defaults = bytes.Clone(defaults)
@@ -109,8 +110,8 @@ func (t *Tables) addMovie(movie box) {
 	}
 }
 
-// addTrack adds the samples of a trak box, and returns a truncated copy of it.
-func (t *Tables) addTrack(track box) box {
+// addTrack adds the samples of a trak box.
+func (t *Tables) addTrack(track box) {
 	builder, table := &trackBuilder{tables: t}, track.findBox("mdia", "minf", "stbl")
 	// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
 	isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
@@ -120,10 +121,8 @@ func (t *Tables) addTrack(track box) box {
 	if len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
 		builder.limit = tableLimit{}
 	}
-	truncated := box(truncateBox("trak", track, builder.limit))
-	builder.media = truncated.findBox("trak", "mdia")
+	builder.media = track.findBox("mdia")
 	t.builders[track.findBox("tkhd").getWordAfterTimes()] = builder
-	return truncated
 }
 
 func (t *Tables) addFragment(fragment box, offset int64) {
@@ -153,7 +152,7 @@ func (t *Tables) BuildIndex(description *probe.Description, pages *container.Pag
 		if !isFound || track.Timescale == 0 {
 			continue
 		}
-		track.Shift = stream.FirstPacketPTS - first.PTS
+		track.Shift, track.PeakSampleBytes = stream.FirstPacketPTS-first.PTS, builder.peakRunBytes/peakSampleCount
 		track.HeaderPage = pages.AddPages(buildHeader(builder.media))
 		for _, encoder := range builder.encoders {
 			pages.AddPages(encoder.Page)

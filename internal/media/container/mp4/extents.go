@@ -2,6 +2,7 @@ package mp4
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -12,8 +13,9 @@ import (
 func (i Index) ListExtents(pages container.Pages, stream *probe.Stream, _ int64) iter.Seq[container.Extent] {
 	return func(yield func(container.Extent) bool) {
 		track := i[stream.Index]
+		nanosecondsPerTick := float64(time.Second) / float64(track.Timescale)
 		for sample := range track.ListSamples(pages) {
-			start := track.Timescale.ConvertToDuration(sample.PTS + track.Shift)
+			start := time.Duration(math.RoundToEven(float64(sample.PTS+track.Shift) * nanosecondsPerTick))
 			if !yield(container.Extent{Start: start, End: start, Bytes: sample.Size, StartsWithKeyframe: sample.IsKeyframe}) {
 				return
 			}

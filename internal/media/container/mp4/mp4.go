@@ -21,6 +21,8 @@ type Track struct {
 	HeaderPage uint32
 	// PageStarts holds the PTS of the keyframe with which each sample page starts.
 	PageStarts []int64
+	// PeakSampleBytes is the highest mean size of peakSampleCount samples. It is known only during the probe.
+	PeakSampleBytes int64 `json:"-"`
 }
 
 // HasStream implements container.Index.

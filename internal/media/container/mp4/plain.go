@@ -28,20 +28,20 @@ const plainPacketCount = probe.HeadPacketCount / 2
 // DescribePlainFile returns nil unless the file has one plain video track, followed only by plain audio tracks.
 func (t *Tables) DescribePlainFile(reader *container.Reader) *probe.PlainFile {
 	file := &probe.PlainFile{Format: probe.FormatMP4}
-	movie := box(t.truncatedMovie).findBox("moov")
+	movie := t.movie
 	if !movie.hasOnlyChildren("mvhd", "iods", "trak", "udta") || bytes.Contains(movie.findBox("udta"), []byte("covr")) ||
 		!bytes.Contains(movie.findBox("mvhd"), identityMatrix) {
 		return nil
 	}
 	for track := range movie.listChildren("trak") {
-		plain, isPlain := t.describePlainTiming(track, movie.findBox("mvhd").getWordAfterTimes())
+		plain, isPlain := t.describePlainTiming(track, movie.findBox("mvhd").getWordAfterTimes(), len(file.Tracks) > 0)
 		if !isPlain {
 			return nil
 		}
 		if len(file.Tracks) == 0 {
 			plain.SPS = findPlainSPS(track, reader, plain.Packets[0].Offset)
 		} else {
-			plain.AAC = findPlainAAC(track, &plain)
+			plain.AAC = findPlainAAC(track, plain.Timescale)
 		}
 		file.Tracks = append(file.Tracks, plain)
 	}
@@ -49,7 +49,7 @@ func (t *Tables) DescribePlainFile(reader *container.Reader) *probe.PlainFile {
 }
 
 // describePlainTiming requires a track without labels, whose edit list only shifts or shortens it.
-func (t *Tables) describePlainTiming(track box, movieTimescale int64) (plain probe.PlainTrack, isPlain bool) {
+func (t *Tables) describePlainTiming(track box, movieTimescale int64, isAudio bool) (plain probe.PlainTrack, isPlain bool) {
 	// Lower language codes are Macintosh ones.
 	const enabledFlag, minISOLanguage, maxISOLanguage, normalRate = 1, 0x421, 0x6b5a, 1 << 16
 	header, media, edits := track.findBox("tkhd"), track.findBox("mdia", "mdhd"), track.findBox("edts", "elst")
@@ -73,9 +73,13 @@ func (t *Tables) describePlainTiming(track box, movieTimescale int64) (plain pro
 		}
 		plain.PresentedTicks = min(plain.PresentedTicks, (edits.getWord(2)*plain.Timescale+movieTimescale/2)/movieTimescale)
 	}
-	var packetTicks int64
+	var packetTicks, tolerance int64
+	if isAudio {
+		packetTicks, tolerance = probe.AACFrameSamples, probe.AACFrameSamples/8 // Its timestamps can have been rounded.
+	}
 	for sample := range container.DecodeSamples(builder.encoders[0].Page) {
-		if packetTicks = cmp.Or(packetTicks, sample.Duration); sample.Duration != packetTicks ||
+		packetTicks = cmp.Or(packetTicks, sample.Duration)
+		if max(sample.Duration-packetTicks, packetTicks-sample.Duration) > tolerance ||
 			sample.Duration <= 0 || len(plain.Packets) == plainPacketCount {
 			break
 		}
@@ -107,14 +111,13 @@ func findPlainSPS(track box, reader *container.Reader, firstPacketOffset int64) 
 	return sps
 }
 
-// findPlainAAC returns nil unless the sample entry holds only a valid AAC configuration that fits the timing of plain.
-func findPlainAAC(track box, plain *probe.PlainTrack) *aac.AudioSpecificConfig {
+// findPlainAAC returns nil unless the sample entry holds only a valid AAC configuration whose sample rate is timescale.
+func findPlainAAC(track box, timescale int64) *aac.AudioSpecificConfig {
 	entries := track.findBox("mdia", "minf", "stbl", "stsd").skipBytes(2 * wordBytes)
 	entry := entries.findBox("mp4a")
 	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(findAudioConfiguration(entries)))
 	if err != nil || entry.getWord(2) != 0 || !entry.skipBytes(audioEntryBytes[0]).hasOnlyChildren("esds", "btrt") ||
-		int64(configuration.SamplingFrequency) != plain.Timescale ||
-		plain.Packets[1].PTS-plain.Packets[0].PTS != probe.AACFrameSamples {
+		int64(configuration.SamplingFrequency) != timescale {
 		return nil
 	}
 	return configuration

@@ -24,7 +24,8 @@ func (b *trackBuilder) addTableSamples(table box) {
 	offsets32, offsets64 := table.findBox("stco"), table.findBox("co64")
 	durations, compositionOffsets := runTable{table: table.findBox("stts")}, runTable{table: table.findBox("ctts")}
 	var chunk, chunkRun, remainingInChunk, keyframeEntry, offset int64
-	for number := int64(1); number <= sizes.getWord(2) && !b.isInvalid; number++ {
+	constantSize, sampleCount := sizes.getWord(1), sizes.getWord(2)
+	for number := int64(1); number <= sampleCount && !b.isInvalid; number++ {
 		if remainingInChunk == 0 {
 			if number > truncatedSampleCount && b.limit.sampleCount == 0 {
 				b.limit = tableLimit{sampleCount: number - 1, chunkCount: chunk, chunkRunCount: chunkRun + 1, decodeTime: b.decodeTime}
@@ -35,7 +36,7 @@ func (b *trackBuilder) addTableSamples(table box) {
 			remainingInChunk, offset = chunkRuns.getWord(3+3*chunkRun), offsets32.getWord(1+chunk)+offsets64.getDoubleWord(2*chunk)
 			b.isInvalid = remainingInChunk == 0 || offset <= 0
 		}
-		size := sizes.getWord(1)
+		size := constantSize
 		if size == 0 {
 			size = sizes.getWord(2 + number)
 		}

@@ -48,11 +48,20 @@ func truncateBox(boxType string, payload box, limit tableLimit) []byte {
 // TruncateTables returns a view of source in which long tracks end early, but ffprobe finds the
 // same streams and first packets. It spares ffprobe 200 ms of table parsing for a 3-hour title.
 func (t *Tables) TruncateTables(source *io.SectionReader) *io.SectionReader {
-	freeBytes := t.movieSize - int64(len(t.truncatedMovie))
+	var children [][]byte
+	for boxType, child := range t.movie.listAllChildren() {
+		var limit tableLimit
+		if boxType == "trak" {
+			limit = t.builders[child.findBox("tkhd").getWordAfterTimes()].limit
+		}
+		children = append(children, truncateBox(boxType, child, limit))
+	}
+	truncatedMovie := buildBox("moov", children...)
+	freeBytes := t.movieSize - int64(len(truncatedMovie))
 	if t.isFragmented || freeBytes < truncatedSampleCount {
 		return source
 	}
-	patch := slices.Concat(t.truncatedMovie, buildWords(freeBytes), []byte("free"))
+	patch := slices.Concat(truncatedMovie, buildWords(freeBytes), []byte("free"))
 	return io.NewSectionReader(patchedReader{source: source, offset: t.movieOffset, patch: patch}, 0, source.Size())
 }
 
