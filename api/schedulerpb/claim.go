@@ -81,7 +81,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		Start: encoded.Segments.Start, End: encoded.Segments.End, Tier: uint32(encoded.Tier),
 		PartStart: uint32(encoded.Part.Start), PartEnd: uint32(encoded.Part.End),
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
-		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(),
+		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(), IsInputBound: encoded.IsInputBound,
 	}
 	for _, next := range encoded.Continuations {
 		message.ContinuationsUs = append(message.ContinuationsUs, next.Cost.Microseconds(), next.Interval.Microseconds())
@@ -106,7 +106,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 		Segments: segment.Range{Start: x.GetStart(), End: x.GetEnd()}, Tier: demand.Tier(x.GetTier()),
 		Part: segment.Part{Start: uint8(x.GetPartStart()), End: uint8(x.GetPartEnd())}, IsBlocking: x.GetIsBlocking(),
 		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()), OtherParts: decodeLocations(x.GetOtherParts()),
-		Age: DecodeDuration(x.GetAgeUs()),
+		Age: DecodeDuration(x.GetAgeUs()), IsInputBound: x.GetIsInputBound(),
 	}
 	switch segments := decoded.Segments; {
 	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:

@@ -38,6 +38,7 @@ type Claim struct {
 	ContinuationsUs []int64         `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
 	OtherParts      []*PartLocation `protobuf:"bytes,13,rep,name=other_parts,json=otherParts,proto3" json:"other_parts,omitempty"`
 	AgeUs           int64           `protobuf:"zigzag64,14,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	IsInputBound    bool            `protobuf:"varint,15,opt,name=is_input_bound,json=isInputBound,proto3" json:"is_input_bound,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -168,6 +169,13 @@ func (x *Claim) GetAgeUs() int64 {
 		return x.AgeUs
 	}
 	return 0
+}
+
+func (x *Claim) GetIsInputBound() bool {
+	if x != nil {
+		return x.IsInputBound
+	}
+	return false
 }
 
 type PartLocation struct {
@@ -796,7 +804,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xb7\x03\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xdd\x03\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -815,7 +823,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x10continuations_us\x18\f \x03(\x03R\x0fcontinuationsUs\x12D\n" +
 	"\vother_parts\x18\r \x03(\v2#.playhead.scheduler.v1.PartLocationR\n" +
 	"otherParts\x12\x15\n" +
-	"\x06age_us\x18\x0e \x01(\x12R\x05ageUs\"8\n" +
+	"\x06age_us\x18\x0e \x01(\x12R\x05ageUs\x12$\n" +
+	"\x0eis_input_bound\x18\x0f \x01(\bR\fisInputBound\"8\n" +
 	"\fPartLocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +

@@ -44,6 +44,8 @@ type Claim struct {
 	Continuations []Continuation
 	// IsBlocking means that a playhead is stopped at the first segment.
 	IsBlocking bool
+	// IsInputBound means that the claim mostly waits for its source, so it runs without a slot.
+	IsInputBound bool
 	// OtherParts is set for the last part that is claimed. Its worker prefetches them, and gets the Join.
 	OtherParts []PartLocation
 }

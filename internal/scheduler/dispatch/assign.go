@@ -35,7 +35,7 @@ func (q *workQueue) pushCursor(target *worker, head *cursor, slack time.Duration
 	planned := q.planner.planClaim(target, head, q.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.
 	isPremature := target.slots.GetMaxSlack() < planned.Cost && q.now-head.entersAt < min(preemptionDelay, planned.Cost/2)
-	if isPremature || q.leases.pushClaim(target, head, planned) == nil {
+	if isPremature && !planned.IsInputBound || q.leases.pushClaim(target, head, planned) == nil {
 		return false
 	}
 	q.startViewer(head, slack)

@@ -45,8 +45,8 @@ type step struct {
 // factors for the rendition or track kind, the title and the worker. Those are learned from workers' reports.
 type costModel struct {
 	costs, sizes [profileCount]average.Moving
-	// readTimes holds the time for which a claim waits for input before its first segment ends.
-	readTimes [profileCount]average.Moving
+	// readTimes holds the time for which the first step of a claim waits for input, and continuedReadTimes that of the others.
+	readTimes, continuedReadTimes [profileCount]average.Moving
 	// sustainedCosts has, by segment.TrackKind, one sample for each track whose unitCost has settled.
 	sustainedCosts [kindCount]average.Moving
 	// workerSamples keeps the mean of the workers' factors at 1.
@@ -134,7 +134,7 @@ func (m *costModel) estimateStepCost(held *lease, holder *worker) time.Duration 
 
 func (m *costModel) getReadTime(id segment.Track, isContinuation bool) time.Duration {
 	if isContinuation {
-		return 0
+		return time.Duration(m.continuedReadTimes[findProfile(id)].Mean)
 	}
 	return time.Duration(m.readTimes[findProfile(id)].Mean)
 }
@@ -157,7 +157,7 @@ func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
 	if held.nextIndex == held.Segments.Start {
 		m.readTimes[findProfile(held.Track)].AddSample(float64(readTime), profileSpan)
 	} else {
-		cost += readTime
+		m.continuedReadTimes[findProfile(held.Track)].AddSample(float64(readTime), profileSpan)
 	}
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
 	average.AddSample(sample, profileSpan)

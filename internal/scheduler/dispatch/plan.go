@@ -23,6 +23,7 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
 		Slack: slack, Age: p.now - first.entersAt, IsBlocking: first.isBlocking() && !first.viewer.session.isBulk(),
 	}
+	planned.IsInputBound = p.isInputBound(first, holder)
 	planned.Part, _ = p.choosePart(first, holder)
 	planned.Cost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
 	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
@@ -30,4 +31,11 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 	}
 	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}
 	return planned
+}
+
+// isInputBound returns claim.Claim.IsInputBound. It holds for probes and for copied audio, if the source is remote.
+func (p *claimPlanner) isInputBound(first *cursor, holder *worker) bool {
+	id := first.track.id
+	return id.Kind() != segment.KindVideo && len(holder.leases) < checkedLeasesPerSlot*holder.SlotCount &&
+		p.costs.scaleWork(computeWork(first.viewer, id, step{}), first.track, nil) < p.costs.getReadTime(id, false)
 }

@@ -4,11 +4,11 @@ import "github.com/dimora/playhead/internal/claim"
 
 // pushClaim returns nil, and sends nothing, unless planned can take a slot of target.
 func (t *leaseTable) pushClaim(target *worker, first *cursor, planned claim.Claim) *lease {
-	if !claim.CanPreempt(planned.Slack, planned.Cost, target.slots.GetMaxSlack()) {
+	if !planned.IsInputBound && !claim.CanPreempt(planned.Slack, planned.Cost, target.slots.GetMaxSlack()) {
 		return nil
 	}
 	pushed := t.sendClaim(target, first, planned)
-	if pushed.isEncoding() {
+	if pushed.isEncoding() && !planned.IsInputBound {
 		t.pool.recordPush(target, planned.Slack)
 	}
 	return pushed

@@ -79,10 +79,10 @@ func deleteJob(jobs []*job, deleted *job) []*job {
 	return slices.DeleteFunc(jobs, func(held *job) bool { return held == deleted })
 }
 
-func (m *Manager) listJobs() []*job { return slices.Concat(m.running, m.waiting) }
+func (m *Manager) listJobs() []*job { return slices.Concat(m.running, m.waiting, m.inputBound) }
 
 func (m *Manager) findJob(id claim.ID) *job {
-	for _, jobs := range [...][]*job{m.running, m.waiting} {
+	for _, jobs := range [...][]*job{m.running, m.waiting, m.inputBound} {
 		for _, held := range jobs {
 			if held.ID == id {
 				return held
@@ -187,4 +187,5 @@ func (m *Manager) removeJob(held *job) {
 		m.pollShards()
 	}
 	m.running, m.waiting = deleteJob(m.running, held), deleteJob(m.waiting, held)
+	m.inputBound = deleteJob(m.inputBound, held)
 }

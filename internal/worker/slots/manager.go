@@ -62,6 +62,8 @@ type Manager struct {
 	links   []*link
 	// running holds the jobs that have a slot, and waiting those that are queued or preempted.
 	running, waiting []*job
+	// inputBound holds the jobs that run without a slot.
+	inputBound []*job
 	// publishes lists the unfinished publishes, oldest first.
 	publishes []publish
 	// meanCost is a moving average of the estimated cost of a whole claim.
@@ -136,10 +138,16 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 	sender := m.links[shard]
 	sender.recordAssignment(now, assignment)
 	for _, received := range assignment.Claims {
-		m.recordCost(received)
-		m.waiting = append(m.waiting, &job{
+		added := &job{
 			Claim: received, link: sender, nextIndex: received.Segments.Start, receivedAt: now, isRequested: assignment.IsAnswer,
-		})
+		}
+		if received.IsInputBound && m.isTakingClaims() {
+			m.inputBound = append(m.inputBound, added)
+			m.setSuspended(added, false)
+			continue
+		}
+		m.recordCost(received)
+		m.waiting = append(m.waiting, added)
 	}
 	for _, join := range assignment.Joins {
 		m.addPublish(&job{Claim: join.Claim, link: sender, nextIndex: join.Segments.End}, join.Segments.Start)
@@ -242,7 +250,7 @@ func (m *Manager) Tick(now time.Duration) {
 	for _, shardLink := range m.links {
 		shardLink.tick(m.hasClaimsOf(shardLink))
 	}
-	for _, held := range slices.Backward(m.running) {
+	for _, held := range slices.Concat(m.running, m.inputBound) {
 		if held.busyTime+held.readTime > encodeTimeout {
 			m.failJob(held, problem.Errorf(problem.Internal, "encode of segment %d exceeded %s", held.nextIndex, encodeTimeout))
 		}
@@ -257,7 +265,7 @@ func (m *Manager) Drain(now time.Duration) {
 	for _, shardLink := range m.links {
 		shardLink.isReportDue = true
 	}
-	for _, held := range m.running {
+	for _, held := range slices.Concat(m.running, m.inputBound) {
 		if end := held.nextIndex + 1; end < held.Segments.End {
 			held.Segments.End = end
 			held.link.addOutcome(claim.Outcome{ID: held.ID, Kind: claim.Released, Key: held.getKey(end)})
@@ -268,7 +276,7 @@ func (m *Manager) Drain(now time.Duration) {
 
 // IsIdle reports whether the worker has no job, no unfinished publish and no part in transfer.
 func (m *Manager) IsIdle() bool {
-	return len(m.running)+len(m.waiting)+len(m.publishes) == 0 && m.now >= m.sendsPartUntil
+	return len(m.running)+len(m.waiting)+len(m.inputBound)+len(m.publishes) == 0 && m.now >= m.sendsPartUntil
 }
 
 // CountBusySlots returns the number of slots that hold a job.
@@ -283,7 +291,7 @@ func (m *Manager) IsRegistered() bool {
 func (m *Manager) advanceTime(now time.Duration) {
 	elapsed := now - m.now
 	m.now = now
-	for _, jobs := range [...][]*job{m.running, m.waiting} {
+	for _, jobs := range [...][]*job{m.running, m.waiting, m.inputBound} {
 		for _, held := range jobs {
 			held.chargeTime(elapsed)
 		}
@@ -312,5 +320,6 @@ func (m *Manager) isPublishBacklogged() bool {
 func (m *Manager) hasClaimsOf(shardLink *link) bool {
 	isOwned := func(held *job) bool { return held.link == shardLink }
 	return slices.ContainsFunc(m.running, isOwned) || slices.ContainsFunc(m.waiting, isOwned) ||
+		slices.ContainsFunc(m.inputBound, isOwned) ||
 		slices.ContainsFunc(m.publishes, func(pending publish) bool { return isOwned(pending.job) })
 }

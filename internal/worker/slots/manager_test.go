@@ -1,6 +1,7 @@
 package slots_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -246,4 +247,16 @@ func TestAQueuedMustJobStartsOnTheCoreOfABlockedJob(t *testing.T) {
 	h.log = nil
 	h.HandleBlocked(h.now, 1, true)
 	h.requireLog("start 2 x4")
+}
+
+func TestAnInputBoundClaimRunsBesideMustWork(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	audio := newClaim(2, time.Minute, 1)
+	audio.IsInputBound = true
+	h.pushClaims(0, newClaim(1, -time.Second, 1))
+	h.pushClaims(0, audio)
+	h.requireLog("start 1 x1, start 2 x1")
+	h.HandleFailed(h.now, 1, errors.ErrUnsupported)
+	require.Zero(t, h.CountBusySlots())
+	require.False(t, h.IsIdle())
 }
