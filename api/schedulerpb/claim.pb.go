@@ -710,6 +710,7 @@ type Report struct {
 	BackgroundShardCount uint32                 `protobuf:"varint,7,opt,name=background_shard_count,json=backgroundShardCount,proto3" json:"background_shard_count,omitempty"`
 	// Set with the registration, and while the worker drains.
 	Node          *NodeState `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
+	RemuxShare    float32    `protobuf:"fixed32,14,opt,name=remux_share,json=remuxShare,proto3" json:"remux_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +801,13 @@ func (x *Report) GetNode() *NodeState {
 	return nil
 }
 
+func (x *Report) GetRemuxShare() float32 {
+	if x != nil {
+		return x.RemuxShare
+	}
+	return 0
+}
+
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
@@ -880,7 +888,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\x92\x03\n" +
+	"\x10\v\"\xb3\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -890,7 +898,9 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\rrequest_count\x18\x05 \x01(\rR\frequestCount\x12!\n" +
 	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat\x124\n" +
 	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x124\n" +
-	"\x04node\x18\r \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04nodeJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
+	"\x04node\x18\r \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x12\x1f\n" +
+	"\vremux_share\x18\x0e \x01(\x02R\n" +
+	"remuxShareJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 

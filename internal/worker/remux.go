@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,12 +32,14 @@ type Remuxer interface {
 type remuxServer struct {
 	workerpb.UnimplementedRemuxServiceServer
 
-	lifetime               context.Context
-	node                   *node.Node
-	remuxer                Remuxer
-	probeSlot              *semaphore.Weighted
-	replacementSlot        *semaphore.Weighted
-	replacements           singleflight.Group
+	lifetime        context.Context
+	node            *node.Node
+	remuxer         Remuxer
+	probeSlot       *semaphore.Weighted
+	replacementSlot *semaphore.Weighted
+	replacements    singleflight.Group
+	// hasRemuxed is set by each request, and reset by measureRemuxShare.
+	hasRemuxed             atomic.Bool
 	remuxCount, remuxBytes prometheus.Counter
 }
 
@@ -52,6 +55,7 @@ func newRemuxServer(ctx context.Context, self *node.Node, remuxer Remuxer) *remu
 
 // Remux implements workerpb.RemuxServiceServer.
 func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	s.hasRemuxed.Store(true)
 	buildSegment := s.remuxer.Remux
 	if request.GetShouldEncode() {
 		buildSegment = s.encodeReplacement

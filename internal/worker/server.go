@@ -2,13 +2,18 @@ package worker
 
 import (
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc"
 )
 
 // serveNodes answers gateways and other workers on config.Listener for the worker's lifetime.
 func (w *worker) serveNodes(config Config) {
 	server := w.node.Transport.NewServer()
-	workerpb.RegisterRemuxServiceServer(server, newRemuxServer(w.lifetime, w.node, config.Remuxer))
+	remuxes := newRemuxServer(w.lifetime, w.node, config.Remuxer)
+	if config.Settings.Name != profile.NameFake { // The fake encoder runs in this process.
+		w.goroutines.Go(func() { w.measureRemuxShare(remuxes, config) })
+	}
+	workerpb.RegisterRemuxServiceServer(server, remuxes)
 	if config.Slices != nil {
 		workerpb.RegisterSliceServiceServer(server, config.Slices)
 	}

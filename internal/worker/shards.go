@@ -69,5 +69,6 @@ func (w *worker) SendReport(shard int, report claim.Report) {
 	if report.Registration != nil {
 		report.Registration.Address = w.address
 	}
+	report.RemuxShare = w.remuxShare
 	w.outboxes[shard].Enqueue(report)
 }

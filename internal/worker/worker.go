@@ -75,8 +75,9 @@ type worker struct {
 	isDraining atomic.Bool
 	peers      peerList
 
-	mutex   sync.Mutex
-	manager *slots.Manager
+	mutex      sync.Mutex
+	manager    *slots.Manager
+	remuxShare float64
 	// outboxes holds the outbox of the current stream to each shard.
 	outboxes []*stream.Outbox[claim.Report]
 	jobs     map[claim.ID]*job

@@ -176,3 +176,15 @@ func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
 	require.Equal(t, 64+28, countSegments(h.requestClaims(1000)))
 	require.Zero(t, h.GetAdmission().IsBusy)
 }
+
+func TestRemuxesReduceTheCapacityForSessions(t *testing.T) {
+	h := fillShard(t)
+	runWithSixSlots := func(remuxShare float64) []string {
+		h.advanceTime(5*time.Second, func() []claim.Claim {
+			return h.sendReport(0, claim.Report{Slots: slices.Repeat(claim.Slots{claim.ReservedSlack}, 6), RemuxShare: remuxShare})
+		})
+		return h.listServedTitles()
+	}
+	require.NotContains(t, runWithSixSlots(0.5), "4")
+	require.Contains(t, runWithSixSlots(0), "4")
+}

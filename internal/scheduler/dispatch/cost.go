@@ -162,7 +162,8 @@ func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
 	average.AddSample(sample, profileSpan)
 	if held.Part.IsWhole() {
-		m.recordSustainedCost(held.track, sample)
+		// The ledger deducts remuxes from the capacity, so their share of the encode's duration must not count again.
+		m.recordSustainedCost(held.track, sample*(1-held.holder.remuxShare))
 	}
 	if held.Track.Kind() == segment.KindVideo {
 		m.costs[segment.KindVideo].AddSample(sample, profileSpan)

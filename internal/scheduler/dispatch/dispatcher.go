@@ -56,7 +56,9 @@ type environment struct {
 	effects Effects
 	now     time.Duration
 	// slotCount is the number of slots that took claims at the last tick.
-	slotCount      int
+	slotCount int
+	// remuxSlots is the part of slotCount that remuxes use.
+	remuxSlots     float64
 	storeAdmission demand.Admission
 	costs          costModel
 	statistics     statistics
@@ -200,7 +202,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.queue.accrueBackgroundBudgets()
 	d.sessions.expireSessions()
 	d.calibrateCharges()
-	d.ledger.Tick(ledger.Load{ledger.Workers: float64(d.slotCount), ledger.Store: d.getStoreRate()})
+	d.ledger.Tick(ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()})
 	d.queue.detectOverload()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {

@@ -25,7 +25,7 @@ const (
 func (t *leaseTable) checkWorkers() {
 	var silentWorkers []*worker
 	var overdueLeases []*lease
-	t.slotCount = 0
+	t.slotCount, t.remuxSlots = 0, 0
 	for _, node := range t.pool.targets {
 		checked := node.Value
 		if checked.silentTicks++; checked.isSilent() {
@@ -33,6 +33,7 @@ func (t *leaseTable) checkWorkers() {
 			continue
 		}
 		t.slotCount += len(checked.slots)
+		t.remuxSlots += checked.remuxShare * float64(len(checked.slots))
 		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {
 			checked.checkedOffset = (checked.checkedOffset + 1) % len(checked.leases)
 			if held := checked.leases[checked.checkedOffset]; t.isOverdue(held) {

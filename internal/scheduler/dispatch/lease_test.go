@@ -138,3 +138,15 @@ func TestAPurgeStopsClaimsUntilARestore(t *testing.T) {
 	h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventSnapshot, Title: first.Title.TitleVersion})
 	require.NotEmpty(t, h.requestClaims(1))
 }
+
+func TestAudioThatCostsLessThanItsReadsTakesNoSlot(t *testing.T) {
+	for busyTime, isInputBound := range map[time.Duration]bool{time.Millisecond: true, 200 * time.Millisecond: false} {
+		h := newSerialHarness(dispatch.Config{})
+		stated := newDemand("a", 0, 2)
+		stated.Tracks = []segment.Track{segment.NewTrack(segment.KindAudio, 0)}
+		h.stateDemand(1, stated)
+		h.reportSlots(0, claim.ReservedSlack)
+		h.reportOutcome(h.requestClaims(1)[0], claim.Outcome{BusyTime: busyTime, ReadTime: 60 * time.Millisecond, IsCostSample: true})
+		require.Equal(t, isInputBound, h.requestClaims(1)[0].IsInputBound)
+	}
+}

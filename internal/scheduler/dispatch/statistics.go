@@ -127,7 +127,7 @@ func (d *Dispatcher) ComputeMustLoad() float64 {
 	}
 	period := time.Duration(min(d.statistics.rotationCount, bucketCount-1))*bucketDuration + d.now - d.statistics.rotatedAt
 	slots := float64(work)/float64(max(period, bucketDuration)) + d.ledger.GetSums().Waiting[ledger.Workers]
-	return slots / float64(max(d.slotCount, 1))
+	return slots / (float64(max(d.slotCount, 1)) - d.remuxSlots)
 }
 
 // MergeMustWaits returns the distribution of recent cold must waits.

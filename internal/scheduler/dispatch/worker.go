@@ -43,6 +43,7 @@ type worker struct {
 	// costFactor is the worker's encode time relative to the average worker.
 	costFactor average.Moving
 	faults     workerFaults
+	remuxShare float64
 	// silentTicks counts from the last report. In the first idleSilentTicks of them
 	// the worker had no claim, so few heartbeats were due.
 	silentTicks, idleSilentTicks int
@@ -72,6 +73,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 		sender.slots.Occupy(slack)
 	}
 	d.pool.rankWorker(sender)
+	sender.remuxShare = report.RemuxShare
 	d.queue.background.shardCount = max(report.BackgroundShardCount, 1)
 	for _, outcome := range report.Outcomes {
 		d.leases.applyOutcome(sender, outcome)

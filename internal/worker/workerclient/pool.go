@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
+	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
@@ -38,8 +39,9 @@ type Pool struct {
 	logger    *slog.Logger
 
 	// meanLatency is a moving average over the calls to all workers, in nanoseconds.
-	meanLatency atomic.Int64
-	probes      singleflight.Group
+	meanLatency                      atomic.Int64
+	remuxHedging, replacementHedging hedge.Policy
+	probes                           singleflight.Group
 	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others, while there are any.
 	failedWorkers *otter.Cache[segment.Key, []*worker]
 
@@ -74,7 +76,7 @@ func (p *Pool) Run(ctx context.Context) {
 	}
 }
 
-// SetWorkers replaces the list of workers.
+// SetWorkers replaces the list of workers that the schedulers consider healthy. Calls to any other move to the next worker.
 func (p *Pool) SetWorkers(addresses []string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -3,6 +3,7 @@ package workerclient
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -19,6 +20,9 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// noAnswer makes a call last until it is cancelled.
+const noAnswer problem.Code = ""
+
 // failingWorkers fails the first calls, on whichever worker they arrive, with codes.
 type failingWorkers struct {
 	workerpb.UnimplementedRemuxServiceServer
@@ -26,8 +30,11 @@ type failingWorkers struct {
 	callCount atomic.Int32
 }
 
-func (w *failingWorkers) Remux(context.Context, *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+func (w *failingWorkers) Remux(ctx context.Context, _ *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
 	if index := int(w.callCount.Add(1)) - 1; index < len(w.codes) {
+		if w.codes[index] == noAnswer {
+			<-ctx.Done()
+		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(w.codes[index])}}, nil
 	}
 	return &workerpb.RemuxResponse{Data: []byte("segment")}, nil
@@ -96,5 +103,21 @@ func TestRequestsLeaveOnlyAWorkerThatIsSlowerThanItsAlternative(t *testing.T) {
 	require.Same(t, second, pool.selectWorker(7, nil))
 	pool.recordLatency(second, 40*time.Second)
 	require.Same(t, first, pool.selectWorker(7, nil))
-	require.Equal(t, maxHedgeDelay, pool.computeHedgeDelay())
+}
+
+func TestARequestPassesTwoSilentWorkers(t *testing.T) {
+	_, _, err := startPool(t, 3, noAnswer, noAnswer).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	require.NoError(t, err)
+}
+
+func TestACallLeavesAWorkerThatIsNoLongerHealthy(t *testing.T) {
+	pool := startPool(t, 2, noAnswer)
+	addresses := slices.Collect(maps.Keys(pool.workers))
+	pool.SetWorkers(addresses[:1])
+	time.AfterFunc(300*time.Millisecond, func() { pool.SetWorkers(addresses[1:]) })
+	// The timeout precedes the hedge of a replacement.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*expectedReplacementTime)
+	defer cancel()
+	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{ShouldEncode: true}, 0)
+	require.NoError(t, err)
 }

@@ -8,16 +8,12 @@ import (
 )
 
 // All thresholds are relative to other workers. Fixed ones make a loaded cluster
-// duplicate its requests and concentrate them on a few workers: see journal/originals.md.
+// concentrate its requests on a few workers: see journal/originals.md.
 const (
 	// A request goes to its second worker if the first takes over spillLatencyRatio times as long, plus spillMargin.
 	spillLatencyRatio = 2
 	spillMargin       = 100 * time.Millisecond
 	sampleLifetime    = 500 * time.Millisecond
-	// A request is hedged after hedgeLatencyRatio times the mean latency, within these limits.
-	hedgeLatencyRatio = 5
-	minHedgeDelay     = 300 * time.Millisecond
-	maxHedgeDelay     = 2 * time.Second
 	meanSampleCount   = 64
 )
 
@@ -59,8 +55,4 @@ func (p *Pool) recordLatency(member *worker, latency time.Duration) {
 	member.latestCall.Store(&latencySample{latency: latency, measuredAt: time.Now()})
 	mean := p.meanLatency.Load()
 	p.meanLatency.Store(mean + (int64(latency)-mean)/meanSampleCount)
-}
-
-func (p *Pool) computeHedgeDelay() time.Duration {
-	return min(max(hedgeLatencyRatio*time.Duration(p.meanLatency.Load()), minHedgeDelay), maxHedgeDelay)
 }

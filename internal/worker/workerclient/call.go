@@ -1,0 +1,131 @@
+package workerclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/hedge"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// maxFailureCount is the number of workers that must report a failure before the caller gets it. Every
+	// failure can be that of one worker, with an outdated or damaged copy of the source or without a key.
+	maxFailureCount = 3
+	// maxFailedSegments bounds Pool.failedWorkers.
+	maxFailedSegments = 10_000
+	// These are the expected durations for hedge.Run.
+	expectedRemuxTime, expectedReplacementTime = 120 * time.Millisecond, 2 * time.Second
+	// A request that found no hedge credit moves to the next worker after timeoutLatencyRatio times the mean latency.
+	timeoutLatencyRatio, minRequestTimeout = 10, 1500 * time.Millisecond
+)
+
+var errNoWorkerLeft = errors.New("no further worker is reachable")
+
+// remuxCall asks each worker at most once for one segment. It is safe for concurrent use.
+type remuxCall struct {
+	pool        *Pool
+	request     *workerpb.RemuxRequest
+	key         segment.Key
+	routingHash uint64
+
+	mutex sync.Mutex
+	// asked and failed include the workers that failed in earlier calls.
+	asked, failed []*worker
+	failureCount  int
+	lastFailure   error
+}
+
+// sendHedged returns neither a response nor an error if no worker answers.
+func (p *Pool) sendHedged(
+	ctx context.Context, request *workerpb.RemuxRequest, key segment.Key, routingHash uint64,
+) (*workerpb.RemuxResponse, error) {
+	call := &remuxCall{pool: p, request: request, key: key, routingHash: routingHash}
+	if failed, _ := p.failedWorkers.GetIfPresent(key); p.selectWorker(routingHash, failed) != nil {
+		call.asked, call.failed = slices.Clone(failed), failed
+	}
+	response, err := call.runHedged(ctx)
+	switch {
+	case err == nil:
+		return response, nil
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	default:
+		return nil, call.lastFailure
+	}
+}
+
+// runHedged hedges a slow hedge too.
+func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, error) {
+	policy, expected := &c.pool.remuxHedging, expectedRemuxTime
+	if c.request.GetShouldEncode() {
+		policy, expected = &c.pool.replacementHedging, expectedReplacementTime
+	}
+	return hedge.Run(ctx, policy, expected, func(ctx context.Context, isHedge bool) (*workerpb.RemuxResponse, error) {
+		if isHedge {
+			return c.runHedged(ctx)
+		}
+		for member := c.takeNextWorker(); member != nil && ctx.Err() == nil; member = c.takeNextWorker() {
+			if response, err := c.sendRequest(ctx, member); response.GetFailure() != nil {
+				failure := response.GetFailure()
+				c.recordFailure(member, problem.Errorf(problem.Code(failure.GetCode()), "%s", failure.GetMessage()))
+			} else if err == nil {
+				return response, nil
+			}
+		}
+		return nil, errNoWorkerLeft
+	})
+}
+
+func (c *remuxCall) takeNextWorker() (next *worker) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failureCount < maxFailureCount {
+		next = c.pool.selectWorker(c.routingHash, c.asked)
+		c.asked = append(c.asked, next)
+	}
+	return next
+}
+
+// isUnhedged reports whether only one worker was asked, although another is reachable.
+func (c *remuxCall) isUnhedged() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.asked) == len(c.failed)+1 && c.pool.selectWorker(c.routingHash, c.asked) != nil
+}
+
+func (c *remuxCall) recordFailure(member *worker, failure error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failed, c.failureCount = append(slices.Clip(c.failed), member), c.failureCount+1
+	c.pool.failedWorkers.Set(c.key, c.failed)
+	// A transient failure takes precedence, because a retry on that worker may succeed.
+	if c.lastFailure == nil || problem.GetCode(c.lastFailure).IsPermanent() {
+		c.lastFailure = failure
+	}
+}
+
+func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (*workerpb.RemuxResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// An encode must neither delay copies nor count as their latency.
+	if startTime := time.Now(); !c.request.GetShouldEncode() {
+		defer func() { c.pool.recordLatency(member, time.Since(startTime)) }()
+		timeout := max(timeoutLatencyRatio*time.Duration(c.pool.meanLatency.Load()), minRequestTimeout)
+		defer time.AfterFunc(timeout, func() {
+			if c.isUnhedged() {
+				cancel()
+			}
+		}).Stop()
+		if err := member.callSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer member.callSlots.Release(1)
+	}
+	return workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.request)
+}
