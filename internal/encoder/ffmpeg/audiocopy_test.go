@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -71,12 +72,12 @@ func TestDamagedAudioIsEncodedBetweenCopiedSegments(t *testing.T) {
 
 func TestUnsuitableAudioIsEncoded(t *testing.T) {
 	t.Parallel()
-	for _, source := range []signal{
-		{sampleRate: 22050}, {options: mainOptions + "-ac 6"},
-		{options: mainOptions + "-b:a 400k", audioFilter: "aeval=random(0)-0.5|random(1)*random(1):c=stereo"},
+	for source, bitsPerSecond := range map[signal]int{
+		{sampleRate: 22050}: math.MaxInt32, {options: mainOptions + "-ac 6"}: math.MaxInt32, {}: 32_000,
 	} {
 		source.extension = "mp4"
-		require.False(t, probeWithAudioCopy(t, source.generateSource(t)).Manifest.FindTrack(firstAudioTrack).CopiesPackets, source)
+		title := probeWithLimits(t, source.generateSource(t), remux.Limits{AudioBitsPerSecond: bitsPerSecond})
+		require.False(t, title.Manifest.FindTrack(firstAudioTrack).CopiesPackets, source)
 	}
 }
 
