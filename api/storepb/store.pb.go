@@ -859,9 +859,10 @@ type NodeState struct {
 	SlowNodes    uint32 `protobuf:"varint,23,opt,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	MaxCopyBytes uint64 `protobuf:"varint,24,opt,name=max_copy_bytes,json=maxCopyBytes,proto3" json:"max_copy_bytes,omitempty"`
 	// A random number for each start of the node.
-	ProcessId     uint64 `protobuf:"fixed64,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId        uint64 `protobuf:"fixed64,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	IsDrainSuspended bool   `protobuf:"varint,26,opt,name=is_drain_suspended,json=isDrainSuspended,proto3" json:"is_drain_suspended,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -1067,6 +1068,13 @@ func (x *NodeState) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *NodeState) GetIsDrainSuspended() bool {
+	if x != nil {
+		return x.IsDrainSuspended
+	}
+	return false
 }
 
 // NodeLoad holds moving averages over about a second. They leave repairs out.
@@ -1588,7 +1596,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDraining\"\xa7\a\n" +
+	"isDraining\"\xd5\a\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1624,7 +1632,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"slow_nodes\x18\x17 \x01(\rR\tslowNodes\x12$\n" +
 	"\x0emax_copy_bytes\x18\x18 \x01(\x04R\fmaxCopyBytes\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x19 \x01(\x06R\tprocessId\"\xbb\x02\n" +
+	"process_id\x18\x19 \x01(\x06R\tprocessId\x12,\n" +
+	"\x12is_drain_suspended\x18\x1a \x01(\bR\x10isDrainSuspended\"\xbb\x02\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"path/filepath"
+	"time"
 
 	"github.com/dimora/playhead/internal/store/data/reclaim"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -31,6 +32,26 @@ func (s *server) runScrubs(ctx context.Context) {
 		// This finds the unreferenced shards that were written just before a restart.
 		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 		delay = s.config.ScrubInterval
+	}
+}
+
+// runDrainSuspension makes the leader suspend a drain while fewer than f+1 of the remaining nodes
+// are live, and resume it when all are. So any minority of the members may fail during a drain.
+func (s *server) runDrainSuspension(ctx context.Context) {
+	// Each change restarts the audits of all nodes, so a brief silence causes none.
+	const minChangeDelay = 500 * time.Millisecond
+	for consistentTime := time.Now(); wait.Sleep(ctx, stateRefreshInterval) == nil; {
+		replicated, own := s.index.GetState(), s.GetState()
+		remaining := replicated.GetRemainingNodes()
+		live := remaining & model.NodeSet(own.LiveNodes)
+		isSuspended := replicated.DrainingNodes != 0 && live != remaining &&
+			(replicated.IsDrainSuspended || live.Len() <= replicated.GetFaultTolerance())
+		if isSuspended == replicated.IsDrainSuspended {
+			consistentTime = time.Now()
+		} else if own.LeaderId == own.Id && time.Since(consistentTime) > minChangeDelay {
+			s.logger.Warn("suspending or resuming the drain", "is_suspended", isSuspended)
+			_, _ = s.consensus.Propose(ctx, index.SuspendDrain{IsSuspended: isSuspended}) // It fails only at shutdown.
+		}
 	}
 }
 

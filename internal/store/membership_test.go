@@ -92,6 +92,29 @@ func TestAdvisedDeclarationEndsAnInterruptedGrowth(t *testing.T) {
 	}
 }
 
+func TestAnyMinorityMayFailDuringADrain(t *testing.T) {
+	for _, deadIndexes := range [][]int{{0}, {0, 1}, {2, 4}} {
+		t.Run(fmt.Sprint(deadIndexes), func(t *testing.T) {
+			c := startCluster(t, 5)
+			entries := c.publishTitle("before", 5)
+			var dead []*testNode
+			for _, index := range deadIndexes {
+				dead = append(dead, c.nodes[index])
+			}
+			stopNodes(dead...)
+			c.waitUntil(func() bool { return c.client.SetDraining(c.ctx, []model.NodeID{4, 5}, true) == nil }, "the drain begins")
+			entries = append(entries, c.publishTitle("during", 5)...)
+			c.requireReadable(entries)
+
+			startNodes(dead...)
+			c.waitHealthy()
+			require.Len(t, c.getStatus().Members, 3)
+			destroyNodes(c.nodes[3:]...)
+			c.requireDurable(len(entries))
+		})
+	}
+}
+
 func TestRemovedNodesLeaveASmallerDurableStore(t *testing.T) {
 	c := startCluster(t, 5)
 	entries, nodes := c.publishTitle("a", 15), c.listLeaderFirst()

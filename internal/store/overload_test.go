@@ -79,12 +79,12 @@ func measureOverload(t *testing.T, clientCount, publishCount, objectBytes int, l
 
 // The clients offer 1,700 publishes a second to links that carry about 1,100.
 func TestOverloadWithSmallObjectsCausesFewDuplicates(t *testing.T) {
-	require.Less(t, measureOverload(t, 40, 250, smallObjectBytes, 3e6), 10.0, "the minimum is 3: the publish and two copies")
+	require.Less(t, measureOverload(t, 40, 250, smallObjectBytes, 3e6), 6.0, "the minimum is 3: the publish and two copies")
 }
 
 // The clients offer at once what the links carry in about 5 s.
 func TestOverloadWithLargeObjectsCausesBoundedDuplicates(t *testing.T) {
-	require.Less(t, measureOverload(t, 20, 5, 750_000, 10e6), 25.0, "the minimum is 2.33: the publish and four shards")
+	require.Less(t, measureOverload(t, 20, 5, 750_000, 10e6), 5.0, "the minimum is 1.67: five shards")
 }
 
 func TestStoreWithoutLeaderReceivesFewPayloads(t *testing.T) {

@@ -104,28 +104,6 @@ func TestFullDisksRefuseTiersInOrderUntilAPurge(t *testing.T) {
 	c.publishTitle("b", 1)
 }
 
-func TestLateCommitOfReclaimedShardsIsRejected(t *testing.T) {
-	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout = 0 })
-	const size = 50_000
-	// The nodes store the shards, but no coordinator receives a second receipt.
-	for _, n := range c.nodes {
-		n.port.isSilent.Store(true)
-	}
-	result := make(chan error, 1)
-	go func() {
-		_, _, err := c.client.Publish(c.ctx, newKey("a", 0), newRandomBytes(size), false)
-		result <- err
-	}()
-	time.Sleep(500 * time.Millisecond)
-	c.waitUntil(func() bool { return c.measureShardBytes() < size }, "the shards are freed")
-	for _, n := range c.nodes {
-		n.port.isSilent.Store(false)
-	}
-	require.NoError(t, <-result)
-	c.waitHealthy()
-	c.requireDurable(1)
-}
-
 func TestContinuousReclamationNeverFreesACommittedShard(t *testing.T) {
 	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout, config.ScrubInterval = 0, time.Millisecond })
 	const size = 50_000

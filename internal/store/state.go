@@ -87,7 +87,7 @@ func (s *server) collectState() *storepb.NodeState {
 		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
 		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(replicated),
 		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker),
-		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(),
+		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(), IsDrainSuspended: replicated.IsDrainSuspended,
 		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
 		Load: s.exchange.MeasureLoad(), MaxCopyBytes: uint64(s.config.MaxCopyBytes), ProcessId: s.processID,
 	}

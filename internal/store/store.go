@@ -208,7 +208,8 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 		return s.consensus.Run(s.requestContext)
 	})
 	for _, task := range []func(context.Context){
-		s.runStateRefresh, s.runLeadershipCheck, s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run,
+		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
+		s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run,
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {
 		group.Go(func() error { task(ctx); return nil })

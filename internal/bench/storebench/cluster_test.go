@@ -37,6 +37,8 @@ type cluster struct {
 	nodes     []launcher.Node
 	addresses []string
 	processes []*os.Process
+	// usesCoordinator configures new clients.
+	usesCoordinator bool
 }
 
 // startCluster returns a healthy store whose nodes have the extra arguments.
@@ -95,7 +97,9 @@ func findFreeAddresses(b *testing.B, count int) (addresses []string) {
 }
 
 func (c *cluster) openClient() *admin.Client {
-	client, err := admin.New(storeclient.Config{Addresses: c.addresses, Logger: slog.New(slog.DiscardHandler)})
+	client, err := admin.New(storeclient.Config{
+		Addresses: c.addresses, Logger: slog.New(slog.DiscardHandler), UsesCoordinator: c.usesCoordinator,
+	})
 	require.NoError(c.b, err)
 	c.b.Cleanup(client.Close)
 	return client

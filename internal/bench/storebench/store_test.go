@@ -98,6 +98,31 @@ func BenchmarkWorkerFleet(b *testing.B) {
 	b.ReportMetric(c.sumMetric("process_resident_memory_bytes")/1e6/float64(len(c.nodes)), "MB/node")
 }
 
+// BenchmarkPublishPath compares shards that the worker writes with those that a coordinator writes, below capacity.
+func BenchmarkPublishPath(b *testing.B) {
+	const perSecond, count = 200, 1000
+	getOwnSeconds := func() float64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	for _, size := range []int{audioSize, videoSize} {
+		for _, writer := range []string{"worker", "coordinator"} {
+			b.Run(fmt.Sprint(size, "/", writer), func(b *testing.B) {
+				c, content := startCluster(b), newPayload(size)
+				c.usesCoordinator = writer == "coordinator"
+				worker := c.newClient()
+				storeSeconds, ownSeconds := c.sumMetric("process_cpu_seconds_total"), getOwnSeconds()
+				reportLatencies(b, runAtRate(b, count, perSecond, func(number int) error {
+					return content.publishObject(b.Context(), worker, number)
+				}))
+				b.ReportMetric(1e6*(getOwnSeconds()-ownSeconds)/count, "worker-cpu-us")
+				b.ReportMetric(1e6*(c.sumMetric("process_cpu_seconds_total")-storeSeconds)/count, "store-cpu-us")
+			})
+		}
+	}
+}
+
 // BenchmarkFailure kills, pauses or drains nodes during steady publishes of video
 // segments, and then reads every object back. max-ms is the outage.
 func BenchmarkFailure(b *testing.B) {

@@ -38,6 +38,8 @@ type State struct {
 	LostNodes NodeSet
 	// DrainingNodes are members that are removed once the others hold their share.
 	DrainingNodes NodeSet
+	// IsDrainSuspended makes DrainingNodes active, because too few of the others are running to store an object.
+	IsDrainSuspended bool
 	// RemovedNodes are former members. Their IDs are never used again, so even an old disk's record of them is true.
 	RemovedNodes NodeSet
 	// RemovedAddresses holds the last address of each of RemovedNodes, by ID. Format 3 did not record them.
@@ -75,8 +77,18 @@ func (s *State) GetMemberSet() (members NodeSet) {
 	return members
 }
 
-// GetActiveNodes returns the members that placements rely on: those that are neither lost nor draining.
-func (s *State) GetActiveNodes() NodeSet { return s.GetMemberSet() &^ s.LostNodes &^ s.DrainingNodes }
+// GetRemainingNodes returns the members that are neither lost nor draining.
+func (s *State) GetRemainingNodes() NodeSet {
+	return s.GetMemberSet() &^ s.LostNodes &^ s.DrainingNodes
+}
+
+// GetActiveNodes returns the members that placements rely on.
+func (s *State) GetActiveNodes() NodeSet {
+	if s.IsDrainSuspended {
+		return s.GetMemberSet() &^ s.LostNodes
+	}
+	return s.GetRemainingNodes()
+}
 
 // IsRepaired reports whether the placements have been repaired since the latest change of the membership.
 func (s *State) IsRepaired() bool { return s.RepairedIndex == s.MembershipIndex }
@@ -85,7 +97,7 @@ func (s *State) IsRepaired() bool { return s.RepairedIndex == s.MembershipIndex 
 // to be either on its disk or found missing by that node's next repair scan.
 func (s *State) IsCurrent(receipt Receipt) bool {
 	member, _ := s.FindMember(receipt.Node)
-	isActive := member.Incarnation > 0 && !(s.LostNodes | s.DrainingNodes).Contains(receipt.Node)
+	isActive := member.Incarnation > 0 && s.GetActiveNodes().Contains(receipt.Node)
 	return isActive &&
 		(receipt.WriteIndex >= member.Incarnation || failpoint.IsActive(failpoint.ReceiptOfOldIncarnation)) &&
 		(receipt.WriteIndex >= s.AbortIndex || failpoint.IsActive(failpoint.CommitAfterAbort))
@@ -126,6 +138,9 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	for _, id := range s.RemovedNodes.ListIDs() {
 		buffer = codec.AppendString(buffer, s.RemovedAddresses[id])
 	}
+	if s.IsDrainSuspended {
+		buffer = append(buffer, 1)
+	}
 	return buffer
 }
 
@@ -149,6 +164,7 @@ func DecodeState(encoded []byte) (*State, error) {
 					state.RemovedAddresses[id] = input.ReadString()
 				}
 			}
+			state.IsDrainSuspended = input.Len() > 0 && input.ReadAtMost(1) == 1 // Since format 5.
 			break
 		}
 		state.Members = append(state.Members, Member{

@@ -101,7 +101,7 @@ func (p *Pool) GetNewestState() *storepb.NodeState { return p.newestState.Load()
 
 // GetMembership returns GetNewestState as a model.State that holds only the members and their states.
 func (p *Pool) GetMembership() *model.State {
-	state := &model.State{}
+	state := &model.State{IsDrainSuspended: p.GetNewestState().GetIsDrainSuspended()}
 	for _, member := range p.GetMembers() {
 		state.Members = append(state.Members, model.Member{ID: member.ID})
 		if member.IsLost {

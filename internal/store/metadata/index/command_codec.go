@@ -23,6 +23,7 @@ const (
 	tagCompleteRepair
 	tagRemoveMember
 	tagSetRetention
+	tagSuspendDrain
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -75,6 +76,8 @@ func readCommand(input *codec.Decoder) Command {
 		return RemoveMember{Node: model.NodeID(input.ReadUint8())}
 	case tagSetRetention:
 		return readRetention(input)
+	case tagSuspendDrain:
+		return SuspendDrain{IsSuspended: input.ReadAtMost(1) == 1}
 	default:
 		input.Fail()
 		return nil
@@ -123,8 +126,15 @@ func (c DeclareLost) appendTo(buffer []byte) []byte {
 }
 
 func (c SetDraining) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(buffer, tagSetDraining), uint64(c.Nodes))
-	if c.IsDraining {
+	return appendBool(binary.AppendUvarint(append(buffer, tagSetDraining), uint64(c.Nodes)), c.IsDraining)
+}
+
+func (c SuspendDrain) appendTo(buffer []byte) []byte {
+	return appendBool(append(buffer, tagSuspendDrain), c.IsSuspended)
+}
+
+func appendBool(buffer []byte, value bool) []byte {
+	if value {
 		return append(buffer, 1)
 	}
 	return append(buffer, 0)

@@ -76,7 +76,7 @@ func (c DeclareLost) apply(tx *transaction) Result {
 	if !state.LostNodes.Contains(c.Node) {
 		state.LostNodes |= model.NewNodeSet(c.Node)
 		state.RepairedTolerance = max(state.RepairedTolerance-1, 0)
-		if state.GetActiveNodes().Len() <= state.GetFaultTolerance() {
+		if state.GetRemainingNodes().Len() <= state.GetFaultTolerance() {
 			state.DrainingNodes = 0
 		}
 		tx.recordMembershipChange()
@@ -97,13 +97,27 @@ func (c SetDraining) apply(tx *transaction) Result {
 	switch {
 	case c.Nodes&^state.GetMemberSet()&^state.RemovedNodes != 0:
 		return Result{Outcome: NotFound}
-	case c.IsDraining && (state.GetActiveNodes()&^c.Nodes).Len() <= state.GetFaultTolerance():
+	case c.IsDraining && (state.GetRemainingNodes()&^c.Nodes).Len() <= state.GetFaultTolerance():
 		return Result{Outcome: NotDurable}
 	case c.IsDraining:
 		draining |= c.Nodes &^ state.RemovedNodes
 	}
 	if draining != state.DrainingNodes {
 		state.DrainingNodes = draining
+		tx.recordMembershipChange()
+	}
+	return Result{Outcome: Applied}
+}
+
+// SuspendDrain sets State.IsDrainSuspended. Its end is a change of the
+// membership, so the repair that precedes a removal covers what was committed meanwhile.
+type SuspendDrain struct {
+	IsSuspended bool
+}
+
+func (c SuspendDrain) apply(tx *transaction) Result {
+	if tx.state.DrainingNodes != 0 && tx.state.IsDrainSuspended != c.IsSuspended {
+		tx.state.IsDrainSuspended = c.IsSuspended
 		tx.recordMembershipChange()
 	}
 	return Result{Outcome: Applied}
@@ -131,7 +145,7 @@ type RemoveMember struct {
 
 func (c RemoveMember) apply(tx *transaction) Result {
 	state := &tx.state
-	if !state.DrainingNodes.Contains(c.Node) || !state.IsRepaired() {
+	if !state.DrainingNodes.Contains(c.Node) || state.IsDrainSuspended || !state.IsRepaired() {
 		return Result{Outcome: Conflict}
 	}
 	removed, _ := state.FindMember(c.Node)
@@ -147,6 +161,7 @@ func (c RemoveMember) apply(tx *transaction) Result {
 func (tx *transaction) recordMembershipChange() {
 	state := &tx.state
 	state.MembershipIndex = state.AppliedIndex
+	state.IsDrainSuspended = state.IsDrainSuspended && state.DrainingNodes != 0
 	if faultTolerance := state.GetFaultTolerance(); state.EntryCount == 0 || state.RepairedTolerance > faultTolerance {
 		state.RepairedTolerance = faultTolerance
 	}

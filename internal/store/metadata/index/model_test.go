@@ -106,7 +106,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(index.AppendCommands(nil, index.Commit{Upload: upload}, index.ReplacePlacement{Upload: upload}, index.AbortUploads{},
 		index.RetireTitle{}, index.TouchTitle{TitleID: "film"}, index.StartIncarnation{}, index.AddMember{},
 		index.DeclareLost{}, index.SetDraining{IsDraining: true}, index.CompleteRepair{}, index.RemoveMember{},
-		index.SetRetention{Policy: "policy"}, index.Commit{Provenance: []byte("ranges")}))
+		index.SuspendDrain{IsSuspended: true}, index.SetRetention{Policy: "policy"}, index.Commit{Provenance: []byte("ranges")}))
 	f.Add(model.Entry{Placement: model.Placement{Holders: []model.Holder{{Address: 1 << 40}}}}.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if commands, err := index.DecodeCommands(encoded); err == nil {

@@ -68,7 +68,7 @@ func (v *voter) proposeMemberStates() {
 			_ = v.raft.Propose(encodePayload(batchID{}, index.DeclareLost{Node: member.ID, Incarnation: member.Incarnation}))
 		}
 	}
-	if !v.isLeader() || !v.state.IsRepaired() {
+	if !v.isLeader() || !v.state.IsRepaired() || v.state.IsDrainSuspended {
 		return
 	}
 	// Lost nodes go first, because the quorum may need the others until then.

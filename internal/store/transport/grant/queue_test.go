@@ -1,0 +1,104 @@
+package grant
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/dimora/playhead/api/storepb"
+)
+
+func addTransfer(peer *Peer, byteCount int, priority storepb.Priority, age time.Duration) *Transfer {
+	transfer := &Transfer{ByteCount: byteCount, Priority: priority, StartTime: time.Now().Add(-age), OnGranted: func() {}}
+	peer.AddTransfer(transfer)
+	return transfer
+}
+
+func TestGrantsFollowPriorityAndThenAge(t *testing.T) {
+	q := NewQueue()
+	add := func(priority storepb.Priority, age time.Duration) *Transfer {
+		return addTransfer(q.NewPeer(), initialLimitBytes, priority, age)
+	}
+	first := add(storepb.Priority_URGENT, 0)
+	repair, deferrable := add(storepb.Priority_REPAIR, time.Hour), add(storepb.Priority_DEFERRABLE, time.Minute)
+	newer, older := add(storepb.Priority_URGENT, 0), add(storepb.Priority_URGENT, time.Minute)
+	for _, expected := range []*Transfer{first, older, newer, deferrable, repair} {
+		require.Equal(t, inTransit, expected.state)
+		require.Len(t, q.transfersInTransit, 1)
+		expected.Finish(false)
+	}
+}
+
+func TestSilentPeersDelayOthersOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, startTime := NewQueue(), time.Now()
+		for range 800 {
+			addTransfer(q.NewPeer(), 120_000, storepb.Priority_URGENT, time.Second)
+		}
+		livePeer := q.NewPeer()
+		for transfer := addTransfer(livePeer, 120_000, storepb.Priority_URGENT, 0); transfer.state == waiting; q.Tick() {
+			time.Sleep(40 * time.Millisecond)
+			livePeer.RecordContact()
+		}
+		require.Less(t, time.Since(startTime), maxPeerSilence+time.Second)
+		require.Zero(t, q.Tick().Delay)
+	})
+}
+
+func TestSlowPeerNeitherBlocksOthersNorCountsAsDelay(t *testing.T) {
+	q := NewQueue()
+	slowPeer := q.NewPeer()
+	for range 256 {
+		addTransfer(slowPeer, 120_000, storepb.Priority_URGENT, time.Second)
+	}
+	require.Equal(t, inTransit, addTransfer(q.NewPeer(), 120_000, storepb.Priority_URGENT, 0).state)
+	require.Zero(t, q.Tick().Delay)
+}
+
+func TestHeldBytesStopAllButStartedTransfers(t *testing.T) {
+	q := NewQueue()
+	q.AddHeldBytes(maxHeldBytes)
+	urgent := addTransfer(q.NewPeer(), 1, storepb.Priority_URGENT, 0)
+	require.Equal(t, inTransit, addTransfer(q.NewPeer(), 1, storepb.Priority_STARTED, 0).state)
+	require.Equal(t, waiting, urgent.state)
+	q.AddHeldBytes(-maxHeldBytes)
+	require.Equal(t, inTransit, urgent.state)
+}
+
+func TestEveryTransferIsGrantedAndNothingLeaks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		q := NewQueue()
+		peers := []*Peer{q.localPeer, q.NewPeer(), q.NewPeer(), q.NewPeer()}
+		transfers := []*Transfer{addTransfer(peers[1], 1, storepb.Priority_URGENT, 0)}
+		drawTransfer := func(t *rapid.T) *Transfer { return transfers[rapid.IntRange(0, len(transfers)-1).Draw(t, "transfer")] }
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				peer, priority := peers[rapid.IntRange(0, 3).Draw(t, "peer")], storepb.Priority_REPAIR
+				if peer != q.localPeer {
+					priority = storepb.Priority(rapid.IntRange(0, 3).Draw(t, "priority"))
+				}
+				age := time.Duration(rapid.IntRange(0, 3).Draw(t, "age")) * time.Second
+				transfers = append(transfers, addTransfer(peer, 100_000*rapid.IntRange(1, 30).Draw(t, "size"), priority, age))
+			},
+			"finish":   func(t *rapid.T) { drawTransfer(t).Finish(rapid.Bool().Draw(t, "isDelivered")) },
+			"withdraw": func(t *rapid.T) { drawTransfer(t).Withdraw() },
+		})
+		for _, peer := range peers {
+			peer.RecordContact()
+		}
+		for len(q.transfersInTransit) > 0 {
+			for transfer := range q.transfersInTransit {
+				transfer.Finish(true)
+			}
+		}
+		for _, transfer := range transfers {
+			require.Equal(t, finished, transfer.state)
+		}
+		require.Zero(t, [...]int{
+			q.transitBytes, q.repairTransitBytes, q.waitingCount, q.activePeerCount, len(q.waitingPeers), len(q.eligiblePeers),
+		})
+	})
+}
