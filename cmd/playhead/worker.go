@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/memory"
@@ -38,9 +39,10 @@ const bytesPerSlot = 400 << 20
 
 type workerOptions struct {
 	contentFlags
-	slots, cores       int
-	usesBFrames        bool
-	trustsSourceCopies bool
+	slots, cores        int
+	usesX264RateControl bool
+	usesBFrames         bool
+	trustsSourceCopies  bool
 
 	listen                    string
 	originalMaxBitsPerSecond  uint32
@@ -79,6 +81,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&options.slots, "slots", computeDefaultSlots(), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", countCores(), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
+	flags.BoolVar(&options.usesX264RateControl, "x264-rate-control", false,
+		"always let x264 analyse frames in advance: better animation, 15% more CPU")
 	flags.StringVar(&options.listen, "listen", "",
 		"address for gateways and other workers (default: a free port, on loopback if the schedulers are)")
 	flags.Uint32Var(&options.audioCopyMaxBitsPerSecond, "audio-copy-max-bitrate", remux.DefaultMaxAudioBitsPerSecond,
@@ -165,7 +169,8 @@ func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
 		return fake.Encoder{Settings: o.encoder}, nil
 	}
 	return ffmpeg.New(ffmpeg.Config{
-		Logger: self.Logger, UsesBFrames: o.usesBFrames, UrgentThreadCount: o.cores,
+		Logger: self.Logger, UsesBFrames: o.usesBFrames, UsesX264RateControl: o.usesX264RateControl,
+		ResidentEncoderPath: resident.FindProgram(), IdleProcessCount: ffmpeg.DefaultIdleProcessCount,
 		CopyLimits: remux.Limits{
 			VideoBitsPerSecond: int(o.originalMaxBitsPerSecond), AudioBitsPerSecond: int(o.audioCopyMaxBitsPerSecond),
 		},

@@ -14,7 +14,6 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
@@ -36,12 +35,14 @@ type Config struct {
 	UsesBFrames bool
 	// CopyLimits applies to the titles that this encoder probes. Its zero value copies nothing.
 	CopyLimits remux.Limits
+	// UsesX264RateControl keeps the look-ahead and adaptive quantization of x264 in single-threaded encodes, which gives animation
+	// up to 2 VMAF more. It is off because it costs 15% more CPU for the same mean quality. Turn it
+	// on for an archive of animation if the workers have spare capacity: see journal/cheaper-encodes.md.
+	UsesX264RateControl bool
 	// ResidentEncoderPath names the playhead-encoder program. If it is empty, each encode launches ffmpeg.
 	ResidentEncoderPath string
 	// IdleProcessCount is the number of resident processes that New starts.
 	IdleProcessCount int
-	// UrgentThreadCount, if positive, selects the installed playhead-encoder.
-	UrgentThreadCount int
 }
 
 // Encoder implements encoder.Encoder with playhead-encoder, and the ffmpeg and ffprobe programs on PATH.
@@ -50,8 +51,9 @@ type Encoder struct {
 	runner      *process.Runner
 	usesBFrames bool
 
-	copyLimits remux.Limits
-	headers    *transcode.HeaderCache
+	copyLimits          remux.Limits
+	usesX264RateControl bool
+	headers             *transcode.HeaderCache
 	// localProbes holds probes of titles whose stored data has another titleDataFormat.
 	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
 }
@@ -63,16 +65,14 @@ func New(config Config) (*Encoder, error) {
 		return nil, err
 	}
 	logger := cmp.Or(config.Logger, slog.Default())
-	if config.UrgentThreadCount > 0 {
-		config.ResidentEncoderPath, config.IdleProcessCount = resident.FindProgram(), DefaultIdleProcessCount
-	}
 	if config.ResidentEncoderPath != "" {
 		runner.UseResidentEncoder(config.ResidentEncoderPath, config.IdleProcessCount, logger)
 	}
 	return &Encoder{
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
-		copyLimits: config.CopyLimits,
-		headers:    transcode.NewHeaderCache(), localProbes: newProbeCache(),
+		copyLimits:          config.CopyLimits,
+		usesX264RateControl: config.UsesX264RateControl,
+		headers:             transcode.NewHeaderCache(), localProbes: newProbeCache(),
 	}, nil
 }
 
@@ -111,7 +111,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	reader.adaptToRunner(e.runner)
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs, Emit: emit,
-		Headers: e.headers,
+		Headers: e.headers, UsesX264RateControl: e.usesX264RateControl,
 	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
 	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {

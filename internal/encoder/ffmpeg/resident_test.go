@@ -3,10 +3,13 @@ package ffmpeg
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -27,7 +30,7 @@ func TestResidentEncoderWritesTheBytesOfFFmpeg(t *testing.T) {
 			for _, track := range title.Manifest.Tracks {
 				title.openEncoder(t, Config{})
 				expected := title.encodeTrack(t, track.Track, 3)
-				title.openEncoder(t, Config{ResidentEncoderPath: residentEncoderPath})
+				title.openEncoder(t, Config{ResidentEncoderPath: residentEncoderPath, UsesX264RateControl: true})
 				require.True(t, bytes.Equal(expected, title.encodeTrack(t, track.Track, 3)), "track %s differs", track.Track)
 			}
 			require.Empty(t, title.warnings.String())
@@ -42,4 +45,48 @@ func TestFFmpegEncodesIfTheResidentEncoderDoesNotStart(t *testing.T) {
 	title.openEncoder(t, Config{ResidentEncoderPath: path, IdleProcessCount: 1})
 	require.Contains(t, title.warnings.String(), "libavcodec.so is missing")
 	require.Len(t, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)), 163)
+}
+
+func TestSuddenNoiseKeepsItsFramesAndThePeakBitRate(t *testing.T) {
+	t.Parallel()
+	const frameCount = 100
+	for _, firstNoisyFrame := range []int{0, 1, 30, 49, frameCount - 1} {
+		title := probeTitle(t, generateFile(t, "mp4",
+			"-f lavfi -i color=gray:s=480x270:d=4,noise=alls=90:allf=t:enable='gte(n,%d)' -preset ultrafast", firstNoisyFrame))
+		title.threadCount = 1
+		segments, err := title.encodeRun(t, segment.Track360p, 0, 2)
+		require.NoError(t, err)
+		joined, err := title.joinParts(0, title.encodeParts(t, 0, 4))
+		require.NoError(t, err)
+		for _, data := range append(segments, joined) {
+			require.Less(t, 8*len(data), 4*segment.Renditions[0].BitsPerSecond, "noise from frame %d", firstNoisyFrame)
+		}
+		track := slices.Concat(title.Manifest.FindTrack(segment.Track360p).InitSegment, segments[0], segments[1])
+		frames := slices.Collect(slices.Chunk(runFFmpeg(t, track, "-xerror -i - -pix_fmt gray -f rawvideo -"), 480*270))
+		require.Len(t, frames, frameCount)
+		require.Equal(t, firstNoisyFrame, slices.IndexFunc(frames, func(frame []byte) bool {
+			return slices.Max(frame)-slices.Min(frame) > 10
+		}))
+		require.Empty(t, title.warnings.String())
+	}
+}
+
+// Segments without an SPS and PPS of their own have passed the comparison with those of the stored init segment.
+func TestBothRateControlsUseTheHeadersOfTheInitSegment(t *testing.T) {
+	t.Parallel()
+	requireResidentEncoder(t)
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=1920x1080:d=0.5:r=30000/1001 -preset ultrafast"))
+	for _, track := range title.Manifest.Tracks {
+		var keyframes [][]byte
+		for _, usesX264 := range []bool{false, true} {
+			title.encoder.usesX264RateControl = usesX264
+			segments, err := title.encodeRun(t, track.Track, 0, 1)
+			require.NoError(t, err)
+			samples, err := fmp4.ParseSegment(fmp4.NewVideoClock(track.FrameRate, false), segments[0])
+			require.NoError(t, err)
+			require.Equal(t, []avc.NaluType{avc.NALU_IDR}, avc.FindNaluTypes(samples[0].Data))
+			keyframes = append(keyframes, samples[0].Data)
+		}
+		require.False(t, bytes.Equal(keyframes[0], keyframes[1]), "the switch has no effect")
+	}
 }

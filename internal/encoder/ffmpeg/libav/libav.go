@@ -57,7 +57,7 @@ func Transcode(request *resident.Request, input, output *os.File) error {
 	writer := flv.NewWriter(output, request.Video != nil)
 	var encoder frameEncoder = &aacEncoder{bitsPerSecond: request.AudioBitsPerSecond, output: writer}
 	if request.Video != nil {
-		encoder = &videoEncoder{settings: request.Video, output: writer}
+		encoder = &videoEncoder{settings: *request.Video, output: writer}
 	}
 	defer encoder.close()
 	graph := &filterGraph{request: request, consumeFrame: encoder.encodeFrame}

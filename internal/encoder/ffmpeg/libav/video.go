@@ -7,21 +7,32 @@ import "C"
 
 import (
 	"errors"
-	"slices"
+	"fmt"
+	"io"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/media/flv"
 )
 
+// quantizerParameters turn off the rate control and look-ahead of x264. The ratios only widen the range of quantizers.
+const quantizerParameters = "qp=26:ipratio=10:pbratio=10:vbv-maxrate=0:vbv-bufsize=0:rc-lookahead=0:me=dia"
+
 // videoEncoder implements frameEncoder.
 type videoEncoder struct {
-	settings *resident.Video
+	// settings.RateControl is nil while x264 controls the rate.
+	settings resident.Video
 	output   *flv.Writer
 	x264     *x264Encoder
+	// pendingFrames holds the frames whose packets settings.RateControl has yet to accept.
+	pendingFrames []*C.AVFrame
 }
 
-func (e *videoEncoder) open(frame *C.AVFrame) (err error) {
-	if e.x264, err = openX264(frame, e.settings.Preset, e.settings.Parameters); err != nil {
+// open starts an instance of x264. parameterSuffix is empty or starts with a colon.
+func (e *videoEncoder) open(frame *C.AVFrame, parameterSuffix string) (err error) {
+	if e.settings.RateControl != nil {
+		parameterSuffix += ":" + quantizerParameters
+	}
+	if e.x264, err = openX264(frame, e.settings.Preset, e.settings.Parameters+parameterSuffix); err != nil {
 		return err
 	}
 	configuration, err := e.x264.buildConfiguration()
@@ -33,19 +44,50 @@ func (e *videoEncoder) open(frame *C.AVFrame) (err error) {
 
 func (e *videoEncoder) encodeFrame(frame *C.AVFrame) error {
 	if e.x264 == nil {
-		if err := e.open(frame); err != nil {
+		if err := e.open(frame, ""); err != nil {
 			return err
 		}
 	}
-	_, isKeyframe := slices.BinarySearch(e.settings.Keyframes, int64(frame.pts))
-	return e.writePacket(e.x264.encodeFrame(frame, isKeyframe, automaticQuantizer))
+	number := int64(frame.pts)
+	gopStart, gopEnd := e.settings.FindGOP(number)
+	quantizer := automaticQuantizer
+	if control := e.settings.RateControl; control != nil {
+		if number >= e.settings.FrameCount {
+			return io.EOF
+		}
+		quantizer = control.ChooseQuantizer(number-gopStart, gopEnd-gopStart)
+		e.pendingFrames = append(e.pendingFrames, C.av_frame_clone(frame))
+	}
+	return e.writePacket(e.x264.encodeFrame(frame, number == gopStart, quantizer))
 }
 
 func (e *videoEncoder) writePacket(packet flv.Packet, err error) error {
 	if err != nil || len(packet.Data) == 0 {
 		return err
 	}
+	if control := e.settings.RateControl; control != nil {
+		if !control.AddFrame(len(packet.Data)) {
+			return e.restartWithX264RateControl()
+		}
+		freeFrames(e.pendingFrames[:1])
+		e.pendingFrames = e.pendingFrames[1:]
+	}
 	return errors.Join(e.output.WritePacket(packet), e.output.Flush())
+}
+
+// restartWithX264RateControl encodes the pending frames again, from a keyframe. x264 can change the quantizer
+// within a frame, and so keeps even noise within what is left of the buffer.
+func (e *videoEncoder) restartWithX264RateControl() error {
+	frames, freeShare := e.pendingFrames, 1-e.settings.RateControl.GetFullness()
+	defer freeFrames(frames)
+	e.pendingFrames, e.settings.RateControl = nil, nil
+	e.x264.close()
+	const defaultFreeShare = 0.9
+	err := e.open(frames[0], fmt.Sprintf(":vbv-init=%f", min(freeShare, defaultFreeShare)))
+	for index := 0; index < len(frames) && err == nil; index++ {
+		err = e.encodeFrame(frames[index])
+	}
+	return err
 }
 
 func (e *videoEncoder) flush() (err error) {
@@ -56,7 +98,13 @@ func (e *videoEncoder) flush() (err error) {
 }
 
 func (e *videoEncoder) close() {
-	if e.x264 != nil {
+	if freeFrames(e.pendingFrames); e.x264 != nil {
 		e.x264.close()
+	}
+}
+
+func freeFrames(frames []*C.AVFrame) {
+	for _, frame := range frames {
+		C.av_frame_free(&frame)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -169,6 +170,27 @@ func TestSuspendedCommandIsFedWithoutAProcess(t *testing.T) {
 	_, err := runner.ReadOutput(t.Context(), command, maxOutputBytes)
 	require.NoError(t, err)
 	require.Equal(t, pid, getIdlePID(t, runner))
+}
+
+func TestEachEncodeHasItsOwnPriority(t *testing.T) {
+	runner, pid := newRunner(t)
+	for _, priority := range []resident.Priority{19, 18} {
+		command := newFilterCommand(t, endlessFilter, nil)
+		command.Request.Priority = priority
+		require.NoError(t, runner.Run(t.Context(), command, func(output io.Reader) error {
+			_, err := flv.NewReader(output).ReadPacket()
+			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+			var priorities []string
+			for _, path := range paths {
+				const nicenessField = 18
+				if status, err := os.ReadFile(path); err == nil {
+					priorities = append(priorities, strings.Fields(string(status))[nicenessField])
+				}
+			}
+			require.Contains(t, priorities, fmt.Sprint(priority))
+			return err
+		}))
+	}
 }
 
 func TestStoppedChildDiesWithItsParent(t *testing.T) {

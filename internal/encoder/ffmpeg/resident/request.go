@@ -15,13 +15,16 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/ratecontrol"
 )
 
 const (
 	// ProgramName is the file name of the child.
 	ProgramName = "playhead-encoder"
 	// ProtocolArgument is the only argument of the child. It changes with the protocol.
-	ProtocolArgument = "--protocol=1"
+	ProtocolArgument = "--protocol=2"
 	// SocketDescriptor is the child's end of the socket.
 	SocketDescriptor = 3
 )
@@ -73,6 +76,25 @@ type Video struct {
 	Preset, Parameters string
 	// Keyframes holds the numbers of the filtered frames, other than 0, that are IDR pictures, in ascending order.
 	Keyframes []int64
+
+	// The other fields save CPU time in playhead-encoder. The ffmpeg program has no equivalent.
+
+	// RateControl, if set, replaces that of Parameters until a frame overflows its buffer. FrameCount frames are then enough.
+	RateControl *ratecontrol.Controller
+	FrameCount  int64
+	// PrerollEnd, if positive, is the input timestamp before which frames are decoded without deblocking.
+	PrerollEnd time.Duration
+}
+
+// FindGOP returns the frames from the last keyframe at or before frameNumber up to the next one.
+func (v *Video) FindGOP(frameNumber int64) (start, end int64) {
+	for _, keyframe := range v.Keyframes {
+		if keyframe > frameNumber {
+			return start, keyframe
+		}
+		start = keyframe
+	}
+	return start, v.FrameCount
 }
 
 // Streams holds the standard input, output and error of an encode.

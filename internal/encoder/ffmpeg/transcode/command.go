@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,6 +73,8 @@ func (j *Job) buildCommand(command process.Command, filter string, outputArgumen
 // become urgent while it runs and an unprivileged process cannot lower niceness.
 func (j *Job) computePriority() resident.Priority {
 	switch {
+	case runtime.NumCPU() == 1:
+		return 19 // The reads, heartbeats and uploads of the worker have no other core.
 	case j.IsBlocking:
 		return 0
 	case j.Tier == demand.Must:

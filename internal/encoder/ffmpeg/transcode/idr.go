@@ -12,12 +12,18 @@ import (
 	"github.com/dimora/playhead/internal/media/fmp4"
 )
 
-// renumberFinalIDR changes the idr_pic_id of the last sample of a part or segment, if that is a keyframe. Consecutive IDR
-// pictures must differ in it (ITU-T H.264, section 7.4.3), and the next one can come from another encode, with 0 or 1.
-func renumberFinalIDR(configuration []byte, sample *fmp4.Sample) error {
-	if !sample.IsKeyframe {
-		return nil
+// renumberIDRPictures changes the idr_pic_id of each keyframe that another one can directly follow. They must
+// differ in it (ITU-T H.264, section 7.4.3), and the next one can come from another instance of x264, with 0 or 1.
+func renumberIDRPictures(configuration []byte, samples []fmp4.Sample) (err error) {
+	for index, sample := range samples {
+		if sample.IsKeyframe && (index == len(samples)-1 || samples[index+1].IsKeyframe) {
+			err = errors.Join(err, renumberIDRPicture(configuration, &samples[index]))
+		}
 	}
+	return err
+}
+
+func renumberIDRPicture(configuration []byte, sample *fmp4.Sample) error {
 	record, err := avc.DecodeAVCDecConfRec(configuration)
 	if err != nil {
 		return fmt.Errorf("parse the AVC configuration record: %w", err)

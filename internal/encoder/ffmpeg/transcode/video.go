@@ -36,7 +36,11 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
 		}
-		command := job.buildEncodeCommand(in.Command, filter, job.buildVideoSettings(hasBFrames))
+		settings := job.buildVideoSettings(hasBFrames)
+		if video.Codec == "h264" {
+			settings.PrerollEnd = job.Origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
+		}
+		command := job.buildEncodeCommand(in.Command, filter, settings)
 		monitor := newDamageMonitor(in, video.End-job.Origin)
 		command.VisitLogLine = monitor.visitLine
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
@@ -91,7 +95,7 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, monitor *damageMonitor, fir
 		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {
 			return err
 		}
-		if err := renumberFinalIDR(packets.Configuration, &samples[len(samples)-1]); err != nil {
+		if err := renumberIDRPictures(packets.Configuration, samples); err != nil {
 			return err
 		}
 		if err := j.emitSamples(clock, samples); err != nil {

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/ratecontrol"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 )
 
@@ -15,6 +17,9 @@ const (
 	// speedParameters take a third off the time of the preset, at its size and quality and with
 	// its SPS and PPS. Weaker adaptive quantization regains what the cheaper analysis loses: see journal/encode-cost.md.
 	speedParameters = "partitions=i8x8:subme=1:aq-strength=0.9"
+	// minControlledDuration is the shortest job for a ratecontrol.Controller.
+	// The keyframe of a shorter part often overflows its buffer.
+	minControlledDuration = 400 * time.Millisecond
 )
 
 // buildVideoSettings configures x264 for the segments that the job still has.
@@ -31,7 +36,19 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	parameters := fmt.Sprintf("%s:%s:scenecut=0:keyint=infinite:threads=%d:bframes=%d:level=%d:crf=23:vbv-maxrate=%d:vbv-bufsize=%d",
 		headerParameters+j.formatHeaderParameters(), speedParameters, j.countEncoderThreads(), bFrameCount, level,
 		track.BitsPerSecond/1000, (bufferEnd-bufferStart)/1000)
-	return &resident.Video{Preset: x264Preset, Parameters: parameters, Keyframes: j.listKeyframes()}
+	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
+	settings := &resident.Video{
+		Preset: x264Preset, Parameters: parameters, Keyframes: j.listKeyframes(), FrameCount: endFrame - firstFrame,
+	}
+	// Frame threads and B-frames would delay the sizes that the controller reacts to.
+	if !j.UsesX264RateControl && j.countEncoderThreads() == 1 && !hasBFrames &&
+		ComputeFrameTime(track.FrameRate, settings.FrameCount) >= minControlledDuration {
+		settings.RateControl = &ratecontrol.Controller{
+			BytesPerFrame: float64(track.BitsPerSecond) / 8 * ComputeFrameTime(track.FrameRate, 1).Seconds(),
+			BufferBytes:   float64(bufferEnd-bufferStart) / 8,
+		}
+	}
+	return settings
 }
 
 // listKeyframes returns the first frame of each later segment, on the grid or aligned, counted from the job's first frame.
