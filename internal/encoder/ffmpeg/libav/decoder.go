@@ -18,8 +18,6 @@ import (
 
 const noTimestamp = math.MinInt64
 
-var nanosecond = C.AVRational{num: 1, den: 1e9}
-
 // decoder turns the packets of a file's first track into frames that have a timestamp and a time base.
 type decoder struct {
 	file    *C.AVFormatContext
@@ -33,9 +31,7 @@ type decoder struct {
 	timeBase      C.AVRational
 	// frameDuration is that of the last video packet, and rescaleState belongs to av_rescale_delta.
 	frameDuration, rescaleState C.int64_t
-	// prerollEnd is resident.Video.PrerollEnd in the time base of stream.
-	prerollEnd             C.int64_t
-	frameCount, errorCount int
+	frameCount, errorCount      int
 }
 
 func (d *decoder) open(request *resident.Request, input *os.File) error {
@@ -53,7 +49,6 @@ func (d *decoder) open(request *resident.Request, input *os.File) error {
 	var expectedType int32 = C.AVMEDIA_TYPE_AUDIO
 	if request.Video != nil {
 		expectedType = C.AVMEDIA_TYPE_VIDEO
-		d.prerollEnd = C.av_rescale_q(C.int64_t(request.Video.PrerollEnd), nanosecond, d.stream.time_base)
 	}
 	if codec == nil || codec._type != expectedType {
 		return fmt.Errorf("no decoder for codec %s", C.GoString(C.avcodec_get_name(d.stream.codecpar.codec_id)))
@@ -80,10 +75,7 @@ func (d *decoder) decodePacket(consumeFrame func(*C.AVFrame) error) error {
 	} else if err != nil {
 		return fmt.Errorf("read a packet: %w", err)
 	} else {
-		d.frameDuration, d.context.skip_loop_filter = packet.duration, C.AVDISCARD_DEFAULT
-		if 0 <= packet.pts && packet.pts < d.prerollEnd {
-			d.context.skip_loop_filter = C.AVDISCARD_ALL
-		}
+		d.frameDuration = packet.duration
 	}
 	d.reportError(convertError(C.avcodec_send_packet(d.context, packet)))
 	for {

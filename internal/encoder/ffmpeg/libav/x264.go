@@ -120,7 +120,7 @@ func (e *x264Encoder) encodePicture(picture *C.x264_picture_t) (packet flv.Packe
 		}
 	}
 	packet.IsKeyframe = encoded.b_keyframe != 0
-	packet.PresentationTime = time.Duration(C.av_rescale_q(encoded.i_pts, e.frameDuration, nanosecond))
+	packet.PresentationTime = time.Duration(C.av_rescale_q(encoded.i_pts, e.frameDuration, C.AVRational{num: 1, den: 1e9}))
 	return packet, nil
 }
 

@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/ratecontrol"
 )
@@ -76,14 +75,10 @@ type Video struct {
 	Preset, Parameters string
 	// Keyframes holds the numbers of the filtered frames, other than 0, that are IDR pictures, in ascending order.
 	Keyframes []int64
-
-	// The other fields save CPU time in playhead-encoder. The ffmpeg program has no equivalent.
-
-	// RateControl, if set, replaces that of Parameters until a frame overflows its buffer. FrameCount frames are then enough.
+	// RateControl, if set, replaces that of Parameters until a frame overflows its buffer.
+	// Only FrameCount frames are then encoded. The ffmpeg program ignores both.
 	RateControl *ratecontrol.Controller
 	FrameCount  int64
-	// PrerollEnd, if positive, is the input timestamp before which frames are decoded without deblocking.
-	PrerollEnd time.Duration
 }
 
 // FindGOP returns the frames from the last keyframe at or before frameNumber up to the next one.

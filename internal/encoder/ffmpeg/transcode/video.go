@@ -36,11 +36,7 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
 		}
-		settings := job.buildVideoSettings(hasBFrames)
-		if video.Codec == "h264" {
-			settings.PrerollEnd = job.Origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
-		}
-		command := job.buildEncodeCommand(in.Command, filter, settings)
+		command := job.buildEncodeCommand(in.Command, filter, job.buildVideoSettings(hasBFrames))
 		monitor := newDamageMonitor(in, video.End-job.Origin)
 		command.VisitLogLine = monitor.visitLine
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
