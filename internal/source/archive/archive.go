@@ -124,6 +124,9 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 	metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "playhead_source_read_bytes_total", Help: "Bytes read from the source, read-ahead included.",
 	}, func() float64 { return float64(counted.ReadBytes.Load()) })
+	metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "playhead_source_authentication_bytes_total", Help: "Bytes read from the source to authenticate AES-256-GCM chunks.",
+	}, func() float64 { return float64(holder.ReadBytes.Load()) })
 	return catalog, nil
 }
 

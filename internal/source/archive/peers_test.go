@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -108,6 +109,9 @@ func readFilm(ctx context.Context, t *testing.T, catalog *Catalog, plaintext []b
 func testSharedChunkReads(t *testing.T, f *fixture) {
 	plaintext, workers := generateBytes(2, 2*sharedChunkBytes), f.startWorkers(8)
 	f.writeGCMTitle(plaintext, sharedChunkBytes)
+	for _, worker := range workers {
+		worker.client.SilenceTimeout = time.Minute // The byte counts must not depend on the load of the machine.
+	}
 	var readers sync.WaitGroup
 	for index, worker := range workers {
 		readers.Go(func() { assert.NoError(t, readFilm(t.Context(), t, worker.Catalog, plaintext, int64(index)*400_000)) })

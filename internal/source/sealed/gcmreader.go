@@ -67,7 +67,7 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 		return objectstore.ReadBytes(ctx, r.holder.store, chunk.getObject(), chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
 	})
 	prefersPeer := r.readsFromPeers && source.IsDeferrable(ctx)
-	if !prefersPeer && r.isShared(chunk) && r.peers.HasOtherOwner(id) && r.holder.FindCiphertext(id, within) == nil {
+	if !prefersPeer && r.isShared(chunk) && r.peers.HasOtherOwner(id) {
 		go func() { _, _ = readArchive() }()
 	}
 	authentic, err := r.chunks.Get(ctx, chunkSlices[0].computeID(), otter.LoaderFunc[SliceID, authenticChunk](
@@ -80,7 +80,7 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 	isAuthentic := func(ciphertext []byte) bool {
 		return int64(len(ciphertext)) == blocks.Length() && key.MatchesDigests(authentic.digests, ciphertext, blocks.Start)
 	}
-	data := bytes.Clone(r.holder.FindCiphertext(id, within))
+	data := r.holder.FindCiphertext(id, within)
 	if address := authentic.addresses[sliceIndex]; data == nil && prefersPeer && address != "" {
 		data = r.peers.RequestCiphertext(ctx, address, id, within)
 	}

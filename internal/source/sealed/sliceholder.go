@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -27,23 +28,33 @@ const (
 
 // SliceHolder reads slices of GCM chunks, for this worker and others, and keeps their ciphertext and digests.
 type SliceHolder struct {
+	// ReadBytes is the size of all slices that were read.
+	ReadBytes atomic.Int64
+
 	store      objectstore.Store
 	identities []Identity
 	digests    *otter.Cache[SliceID, sliceDigests]
 	// loadingBytes bounds the memory of reads in progress.
 	loadingBytes *semaphore.Weighted
+	// buffers holds the *cachedSlice values that were evicted. Fresh memory would cost more CPU time than reading into it.
+	buffers sync.Pool
 
 	mutex       sync.Mutex
-	ciphertexts *blockcache.LRU[SliceID, []byte]
+	ciphertexts *blockcache.LRU[SliceID, *cachedSlice]
 }
+
+// cachedSlice holds the ciphertext of a slice, which lies within buffer.
+type cachedSlice struct{ buffer, ciphertext []byte }
 
 // NewSliceHolder returns a holder that keeps up to cacheBytes of ciphertext.
 func NewSliceHolder(store objectstore.Store, identities []Identity, cacheBytes int64) *SliceHolder {
-	return &SliceHolder{
+	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
-		loadingBytes: semaphore.NewWeighted(max(cacheBytes/2, MaxGCMChunkBytes/maxSliceCount)),
-		ciphertexts:  blockcache.NewLRU(cacheBytes, func(data []byte) int64 { return int64(len(data)) }, func(SliceID, []byte) {}),
+		loadingBytes: semaphore.NewWeighted(max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
+	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(len(cached.buffer)) },
+		func(_ SliceID, evicted *cachedSlice) { holder.buffers.Put(evicted) })
+	return holder
 }
 
 func newDigestCache[Value any](getDigests func(Value) []byte) *otter.Cache[SliceID, Value] {
@@ -60,15 +71,15 @@ func (h *SliceHolder) GetUsedBytes() int64 {
 	return h.ciphertexts.GetUsedBytes()
 }
 
-// FindCiphertext returns a read-only range of a slice, relative to the slice's start, or nil if it is not cached.
+// FindCiphertext returns a copy of a range of a slice, relative to the slice's start, or nil if it is not cached.
 func (h *SliceHolder) FindCiphertext(id SliceID, within source.Range) []byte {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	ciphertext, _ := h.ciphertexts.Get(id)
-	if within.Start < 0 || within.Start > within.End || within.End > int64(len(ciphertext)) {
+	cached, isCached := h.ciphertexts.Get(id)
+	if !isCached || within.Start < 0 || within.Start > within.End || within.End > int64(len(cached.ciphertext)) {
 		return nil
 	}
-	return ciphertext[within.Start:within.End]
+	return bytes.Clone(cached.ciphertext[within.Start:within.End])
 }
 
 // AnswerDigestRequest returns the response to a request of Peers.RequestDigests.
@@ -109,17 +120,22 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	if slice.Start == 0 && chunk.ETag != "" {
 		nonceBytes, stored.Start = stored.Start, 0
 	}
-	data, err := objectstore.ReadBytes(ctx, h.store, chunk.getObject(), stored.Start, stored.Length())
-	if err != nil {
+	cached, _ := h.buffers.Get().(*cachedSlice)
+	if bufferBytes := gcmNonceBytes + length + tagBytes; cached == nil || int64(len(cached.buffer)) != bufferBytes {
+		cached = &cachedSlice{buffer: make([]byte, bufferBytes)}
+	}
+	data := cached.buffer[:stored.Length()]
+	if err := h.store.ReadRange(ctx, chunk.getObject(), data, stored.Start); err != nil {
 		return sliceDigests{}, err
 	}
-	ciphertext := data[nonceBytes:][:length]
+	h.ReadBytes.Add(length)
+	cached.ciphertext = data[nonceBytes:][:length]
 	digests := sliceDigests{
-		Digests: key.ComputeDigests(ciphertext), StoredNonce: bytes.Clone(data[:nonceBytes]),
+		Digests: key.ComputeDigests(cached.ciphertext), StoredNonce: bytes.Clone(data[:nonceBytes]),
 		StoredTag: bytes.Clone(data[nonceBytes+length:]),
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.ciphertexts.Add(id, ciphertext)
+	h.ciphertexts.Add(id, cached)
 	return digests, nil
 }

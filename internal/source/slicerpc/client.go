@@ -24,16 +24,19 @@ import (
 )
 
 const (
-	// silenceTimeout is the time without a heartbeat after which the next owner is asked. It does not
-	// depend on the speed of the archive, so a slow archive gets no further requests.
-	silenceTimeout = 200 * time.Millisecond
+	defaultSilenceTimeout = 200 * time.Millisecond
 	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
-	maxOwnerCount     = 2
-	ciphertextTimeout = 500 * time.Millisecond
+	maxOwnerCount = 2
+	// transferTimeout is the further time that a response with ciphertext may take.
+	transferTimeout = 300 * time.Millisecond
 )
 
 // Client implements sealed.Peers.
 type Client struct {
+	// SilenceTimeout is the time without a heartbeat after which the next owner is asked. It does not
+	// depend on the speed of the archive, so a slow archive gets no further requests.
+	SilenceTimeout time.Duration
+
 	connections             *rpc.ConnectionPool
 	members                 atomic.Pointer[memberList]
 	failureCount, readBytes prometheus.Counter
@@ -47,7 +50,7 @@ type memberList struct {
 // NewClient returns a client without peers. metrics may be nil.
 func NewClient(connections *rpc.ConnectionPool, metrics prometheus.Registerer) *Client {
 	client := &Client{
-		connections: connections,
+		SilenceTimeout: defaultSilenceTimeout, connections: connections,
 		failureCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "playhead_source_peer_failures_total", Help: "Requests for chunk digests that another worker did not answer.",
 		}),
@@ -110,7 +113,7 @@ func (c *Client) callGetDigests(ctx context.Context, address string, request []b
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(silenceTimeout, cancel)
+	silence := time.AfterFunc(c.SilenceTimeout, cancel)
 	defer silence.Stop()
 	var response []byte
 	stream, err := workerpb.NewSliceServiceClient(connection).GetDigests(ctx, &workerpb.SealedMessage{Data: request})
@@ -120,7 +123,7 @@ func (c *Client) callGetDigests(ctx context.Context, address string, request []b
 			return response, nil
 		}
 		response = message.GetData()
-		silence.Reset(silenceTimeout)
+		silence.Reset(c.SilenceTimeout)
 	}
 	return nil, err
 }
@@ -134,7 +137,7 @@ func (c *Client) RequestCiphertext(ctx context.Context, address string, id seale
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, ciphertextTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.SilenceTimeout+transferTimeout)
 	defer cancel()
 	response, _ := workerpb.NewSliceServiceClient(connection).GetCiphertext(ctx,
 		&workerpb.CiphertextRequest{SliceId: id[:], Start: within.Start, End: within.End})
