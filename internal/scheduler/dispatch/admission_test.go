@@ -48,8 +48,10 @@ func (h *shardHarness) listServedTitles() (titleIDs []string) {
 // fillShard starts sessions 1 to 8 on 3 slots. Each needs half a slot and a reserve, so that 3 fit.
 func fillShard(t *testing.T) *shardHarness {
 	h := newShardHarness(t, dispatch.Config{})
-	otherShard := ledger.Balance{ShardID: 1, UnitCost: float64(1080 * time.Millisecond)}
-	h.SetGatewayState(0, ledger.GatewayState{AdmissionRate: math.Inf(1), Balances: []ledger.Balance{otherShard}})
+	h.stateDemand(1, newDemand("timed", 0, 1))
+	h.completeClaim(h.requestClaims(1)[0], 1100*time.Millisecond)
+	h.WithdrawDemand(h.now, gatewayID, 1)
+	h.SetGatewayState(0, ledger.GatewayState{AdmissionRate: math.Inf(1)})
 	h.runWithSlots(5*time.Second, 3)
 	for id := demand.ID(1); id <= 8; id++ {
 		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
@@ -62,6 +64,7 @@ func fillShard(t *testing.T) *shardHarness {
 func TestNewcomersWaitInOrderUntilTheirCostFits(t *testing.T) {
 	h := fillShard(t)
 	require.Equal(t, [...]bool{false, true, true}, h.GetAdmission().IsBusy, "the must window stays accepted")
+	h.runWithSlots(7*time.Second, 3)
 	require.Equal(t, 1, h.GetAdmission().FittingRenditionCount)
 	h.WithdrawDemand(h.now, gatewayID, 2)
 	h.runWithSlots(4*time.Second, 3)
@@ -74,7 +77,7 @@ func TestStatusCountsTheLoadOfWaitingSessions(t *testing.T) {
 	status, _ := fillShard(t).BuildStatus(func() {})
 	require.EqualValues(t, 5, status.WaitingSessionCount)
 	require.Equal(t, client.LimitWorkers, status.AdmissionLimit)
-	require.InDelta(t, 1.08*(3*3.0/10+5*0.5)/3, status.MustLoad, 0.1)
+	require.InDelta(t, 1.08*(4*3.0/10+5*0.5)/3, status.MustLoad, 0.1)
 }
 
 func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {

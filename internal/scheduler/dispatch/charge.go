@@ -13,8 +13,8 @@ import (
 const (
 	// chargeHorizon is the playback time over which the work that a session adds is averaged.
 	chargeHorizon = 30 * time.Second
-	// settledSampleCount is the number of timed segments from which a track is charged its own cost.
-	settledSampleCount = 5
+	// Until settledSegmentCount segments of a track are published, it may cost reserveRatio times its estimate.
+	settledSegmentCount, reserveRatio = 5, 1.4
 	// readyHorizon is the ready media time ahead from which a viewer needs no encode.
 	readyHorizon = 10 * time.Minute
 )
@@ -86,8 +86,9 @@ func (t *sessionTable) estimatePossibleLoad(queued *cursor, load ledger.Load) le
 	if queued.viewer.Rate == 0 && t.now-queued.viewer.playedAt > chargeHorizon {
 		return ledger.Load{}
 	}
-	if !queued.track.hasSettledCost() {
-		load[ledger.Workers] *= max(unknownCostRatio, queued.track.unitCost.Mean/t.estimateSustainedCost(queued.track))
+	// Cheap encodes end first, so the estimates are too low during a burst of arrivals.
+	if queued.track.publishedCount < settledSegmentCount {
+		load[ledger.Workers] *= reserveRatio
 	}
 	return load
 }
@@ -118,43 +119,16 @@ func (t *sessionTable) estimateAddedLoad(queued *cursor) ledger.Load {
 	return t.estimateWork(member, demanded, start).Scale(segmentsPerSecond)
 }
 
+// estimateWork excludes the slowdown by remuxes, which are deducted from the capacity instead.
 func (t *sessionTable) estimateWork(owner *viewer, demanded *track, index uint32) ledger.Load {
-	cost := time.Duration(t.estimateSustainedCost(demanded) *
-		computeWork(owner, demanded.id, step{index: index, isContinuation: true}))
-	return ledger.Load{ledger.Workers: cost.Seconds(), ledger.Store: t.costs.estimateSize(demanded.id)}
-}
-
-func (t *track) hasSettledCost() bool { return t.unitCost.SampleCount >= settledSampleCount }
-
-// estimateSustainedCost returns the nanoseconds for one unit of work. Unlike scaleWork it ignores a track's
-// first samples: cheap encodes end first, so after a burst of arrivals the sum of the estimates would be too low.
-func (t *sessionTable) estimateSustainedCost(estimated *track) float64 {
-	kind := estimated.getKindIndex()
-	switch {
-	case estimated.hasSettledCost():
-		return estimated.unitCost.Mean
-	case kind == int(segment.KindVideo):
-		return cmp.Or(t.costs.sustainedCosts[kind].Mean, t.ledger.FindUnitCost(), t.costs.getUnitCost())
-	default:
-		return t.costs.getTypicalCost(kind)
+	return ledger.Load{
+		ledger.Workers: t.costs.estimateContinuation(owner, demanded, index, nil).Seconds() * (1 - t.costs.remuxShare.Mean),
+		ledger.Store:   t.costs.estimateSize(demanded.id),
 	}
 }
 
-// getTypicalCost returns the nanoseconds for one unit of work in an unknown track of a kind, or zero before the first sample.
-func (m *costModel) getTypicalCost(kind int) float64 {
-	return cmp.Or(m.sustainedCosts[kind].Mean, m.costs[kind].Mean*min(m.costs[kind].SampleCount, 1))
-}
-
-// isCalibrated reports whether any shard has timed a video encode.
-func (t *sessionTable) isCalibrated() bool {
-	return t.costs.getTypicalCost(int(segment.KindVideo)) > 0 || t.ledger.FindUnitCost() > 0
-}
-
-func (m *costModel) recordSustainedCost(encoded *track, unitCost float64) {
-	if encoded.unitCost.AddSample(unitCost, workerSpan); encoded.unitCost.SampleCount == settledSampleCount {
-		m.sustainedCosts[encoded.getKindIndex()].AddSample(encoded.unitCost.Mean, profileSpan)
-	}
-}
+// isCalibrated reports whether the shard has timed a video encode.
+func (t *sessionTable) isCalibrated() bool { return t.costs.costs[segment.KindVideo].SampleCount > 0 }
 
 // findUncharged returns the first index from start on that would be no new must work.
 func (v *viewer) findUncharged(demanded *track, start uint32) uint32 {
@@ -194,7 +168,7 @@ func (t *sessionTable) countMustWork(current *viewer) {
 // countFittingRenditions returns demand.Admission.FittingRenditionCount.
 func (t *sessionTable) countFittingRenditions() (count int) {
 	freeWork := t.ledger.ComputeFreeCapacity()[ledger.Workers] * float64(segment.Duration) / t.costs.getUnitCost()
-	for count < len(renditionWork) && unknownCostRatio*renditionWork[count] <= freeWork {
+	for count < len(renditionWork) && reserveRatio*renditionWork[count] <= freeWork {
 		count++
 	}
 	return count

@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/worker/slots"
@@ -81,6 +82,10 @@ func FuzzCluster(f *testing.F) {
 		for range 300 {
 			c.advanceTick()
 		}
+		for _, checked := range c.shards {
+			sums := checked.GetSums()
+			require.InDelta(t, 0, sums.Charged[ledger.Workers]+sums.Reserved[ledger.Workers], 1e-6, "a charge is retained")
+		}
 		require.False(t, slices.ContainsFunc(c.shards, func(s *clusterShard) bool { return s.isSubscribed }), "a title is retained")
 		require.False(t, slices.ContainsFunc(c.workers, func(w *clusterWorker) bool { return !w.IsIdle() }), "a job is retained")
 	})
@@ -145,6 +150,7 @@ func (c *cluster) injectEvent() {
 		stated := newDemand(fmt.Sprint(shardIndex), c.random.Uint32N(segmentCount), 1+c.random.IntN(demand.TierCount))
 		stated.Tracks = []segment.Track{segment.Renditions[c.random.IntN(3)].Track, segment.NewTrack(segment.KindAudio, 0)}
 		stated.Tracks, stated.Rate = stated.Tracks[:1+c.random.IntN(2)], float64(c.random.IntN(3))
+		stated.Session = demand.Session{ID: demand.ID(id), State: demand.Admitted}
 		c.setDemand(id, stated)
 	}
 }

@@ -47,8 +47,8 @@ type costModel struct {
 	costs, sizes [profileCount]average.Moving
 	// readTimes holds the time for which the first step of a claim waits for input, and continuedReadTimes that of the others.
 	readTimes, continuedReadTimes [profileCount]average.Moving
-	// sustainedCosts has, by segment.TrackKind, one sample for each track whose unitCost has settled.
-	sustainedCosts [kindCount]average.Moving
+	// remuxShare is the part of the samples' time that remuxes have taken.
+	remuxShare average.Moving
 	// workerSamples keeps the mean of the workers' factors at 1.
 	workerSamples average.Moving
 }
@@ -161,10 +161,7 @@ func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
 	}
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
 	average.AddSample(sample, profileSpan)
-	if held.Part.IsWhole() {
-		// The ledger deducts remuxes from the capacity, so their share of the encode's duration must not count again.
-		m.recordSustainedCost(held.track, sample*(1-held.holder.remuxShare))
-	}
+	m.remuxShare.AddSample(held.holder.remuxShare, profileSpan)
 	if held.Track.Kind() == segment.KindVideo {
 		m.costs[segment.KindVideo].AddSample(sample, profileSpan)
 		for profile := kindCount; profile < profileCount; profile++ {

@@ -169,7 +169,7 @@ func (d *Dispatcher) RemoveGateway(now time.Duration, gateway GatewayID) {
 
 // BuildBalance returns what gateways relay to the other shards.
 func (d *Dispatcher) BuildBalance() ledger.Balance {
-	return d.ledger.BuildBalance(d.costs.getTypicalCost(int(segment.KindVideo)))
+	return d.ledger.BuildBalance()
 }
 
 // GetSums returns the charges of the shard's sessions.
@@ -202,7 +202,10 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.queue.accrueBackgroundBudgets()
 	d.sessions.expireSessions()
 	d.calibrateCharges()
-	d.ledger.Tick(ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()})
+	d.ledger.Tick(ledger.Conditions{
+		Capacity:    ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
+		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: d.queue.isLagging(),
+	})
 	d.queue.detectOverload()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {

@@ -92,10 +92,15 @@ func (q *workQueue) detectOverload() {
 		q.noneWaitingAt = q.now
 	}
 	q.hasLateWork = q.hasQueuedLongerThan(demand.MustDeadline)
+	if q.hasQueuedLongerThan(2 * preemptionDelay) {
+		q.laggingUntil = q.now + overloadHold
+	}
 	if q.now-q.noneWaitingAt > overloadWait || q.hasQueuedLongerThan(overloadWait) {
 		q.overloadedUntil = q.now + overloadHold
 	}
 }
+
+func (q *workQueue) isLagging() bool { return q.now < q.laggingUntil }
 
 func (q *workQueue) hasQueuedLongerThan(mustWait time.Duration) bool {
 	for class := classSeeking; class <= classPlaying; class++ {

@@ -24,6 +24,8 @@ type workQueue struct {
 	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
 	queues     [classCount]timeheap.Heap[*cursor]
 	background backgroundState
+	// laggingUntil is the end of ledger.Conditions.IsLagging.
+	laggingUntil time.Duration
 	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
 	hasLateWork bool
 	// noneWaitingAt is the last tick at which no session waited, and overloadedUntil the time until which far tiers are refused.

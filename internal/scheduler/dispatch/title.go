@@ -57,8 +57,8 @@ type track struct {
 	initiallyReady, counted segment.IndexSet
 	// unclaimable holds the segments that a search for background work has passed since the last rescan.
 	unclaimable segment.IndexSet
-	// unitCost is the measured nanoseconds for one unit of work, on the workers that have encoded the track.
-	unitCost average.Moving
+	// publishedCount counts the store's events since the subscription.
+	publishedCount int
 	// pending holds the missing segments that are in a must window, claimed or failed.
 	pending map[uint32]*pendingSegment
 	// failureCount counts consecutive failures, which suspend work outside must windows until resumesAt.
@@ -193,7 +193,9 @@ func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event model.Event) {
 	case model.EventReady:
 		key := event.Entry.Key
 		d.costs.recordSize(key.Track, event.Entry.Size)
-		d.leases.markReady(changed.ensureTrack(key.Track), key.Index)
+		published := changed.ensureTrack(key.Track)
+		published.publishedCount++
+		d.leases.markReady(published, key.Index)
 	case model.EventRetired:
 		changed.isRetired = true
 		d.leases.cancelTitleLeases(changed)

@@ -13,8 +13,6 @@ type Balance struct {
 	ShardID, Sequence uint64
 	Sums
 	Totals Totals
-	// UnitCost is the shard's estimate for a title that has not been encoded, or zero. It lets a new shard charge its sessions.
-	UnitCost float64
 	// Ticket and ClientDelay rank the session that the shard would admit next. Ticket is zero if there is none.
 	Ticket      uint64
 	ClientDelay time.Duration
@@ -61,18 +59,9 @@ func DecodeBalance(encoded []byte) (decoded Balance, err error) {
 }
 
 // BuildBalance returns the shard's current balance.
-func (l *Ledger) BuildBalance(unitCost float64) Balance {
-	l.own.UnitCost = unitCost
+func (l *Ledger) BuildBalance() Balance {
 	l.own.Sequence++
 	return l.own
-}
-
-// FindUnitCost returns the highest Balance.UnitCost of the other shards.
-func (l *Ledger) FindUnitCost() (unitCost float64) {
-	for index := range l.peers {
-		unitCost = max(unitCost, l.peers[index].UnitCost)
-	}
-	return unitCost
 }
 
 // updatePeers applies the balances that are newer than the known ones. A shard counts until no

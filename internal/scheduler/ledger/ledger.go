@@ -27,8 +27,8 @@ const (
 	seekWeight = 0.5
 	// maxPeakLoad bounds a short peak, which cannot be told from the start of an overload.
 	maxPeakLoad = 1.06
-	// errorSlots bounds the allowance for wrong estimates, which cancel out among many sessions.
-	errorSlots = 1.5
+	// errorSessionCount bounds the allowance for wrong estimates, which cancel out among many sessions.
+	errorSessionCount = 3
 	// maxBlockingShare is the share of the capacity that stays free for the first waiting session. Others overtake a larger one.
 	maxBlockingShare = 0.05
 )
@@ -39,8 +39,9 @@ type Ledger struct {
 	peers    []Balance
 	gateways []*gateway
 	// totals covers all shards, also those that have failed.
-	totals  Totals
-	history history
+	totals     Totals
+	history    history
+	conditions Conditions
 	// capacity and peakUsedLessAdmitted are the results of history.findPeaks.
 	capacity, peakUsedLessAdmitted Load
 	// drainedWork is the part of totals.MustWork that a queue which is served at promisedLoad would have finished.
@@ -82,9 +83,19 @@ func (l *Ledger) RecordMustWork(work Load, isSeek bool) {
 	l.addToTotals(added)
 }
 
-// Tick must be called every claim.TickInterval, with the capacity of the whole cluster.
-func (l *Ledger) Tick(capacity Load) {
-	sums := l.sumShards()
+// Conditions is what a shard measures of the cluster.
+type Conditions struct {
+	Capacity Load
+	// SegmentCost is the encode time of a typical video segment. Its longest part takes about half of that.
+	SegmentCost time.Duration
+	// IsLagging means that urgent work finds no slot. Short claims and parts then cost more than the charges say.
+	IsLagging bool
+}
+
+// Tick must be called every claim.TickInterval.
+func (l *Ledger) Tick(conditions Conditions) {
+	l.conditions = conditions
+	sums, capacity := l.sumShards(), conditions.Capacity
 	if capacity[Workers] > 0 || l.history.sampleCount > 0 {
 		l.history.addSample(sample{
 			totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
@@ -115,17 +126,16 @@ func (l *Ledger) Tick(capacity Load) {
 // or the must work so far is within the conditions of P4, and so may be a short peak.
 func (l *Ledger) canServeAll(sums Sums) bool {
 	offered := sums.Charged.Add(sums.Waiting)
-	maxError := min(errorSlots, offered[Workers]/2)
+	maxError := min(errorSessionCount*float64(l.conditions.SegmentCost)/float64(segment.Duration), offered[Workers]/2)
 	if l.isWithinCapacity(offered.Add(Load{Workers: min(sums.Reserved[Workers]+sums.WaitingReserve[Workers], maxError)})) {
 		return true
 	}
 	firstWindows := sums.Waiting.Scale((demand.MustHorizon + segment.Duration).Seconds())
 	backlog := l.totals.MustWork.subtract(l.drainedWork).Add(firstWindows)
 	mustLoad := l.history.computeRates(l.totals, loadPeriod).MustWork.Add(firstWindows.Scale(1 / loadPeriod.Seconds()))
-	longestPart := time.Duration(max(l.own.UnitCost, l.FindUnitCost()) / 2)
 	return l.isWithinCapacity(Load{Store: offered[Store]}) &&
 		offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
-		backlog.isWithin(l.capacity.Scale((demand.MustDeadline - longestPart).Seconds())) &&
+		backlog.isWithin(l.capacity.Scale((demand.MustDeadline - l.conditions.SegmentCost/2).Seconds())) &&
 		mustLoad.isWithin(l.capacity.Scale(promisedLoad))
 }
 
@@ -144,7 +154,7 @@ func (l *Ledger) computeSeekLoad() Load {
 
 // ComputeFreeCapacity returns what all shards together can give out under overload.
 func (l *Ledger) ComputeFreeCapacity() Load {
-	if l.isLoadUnknown {
+	if l.isLoadUnknown || l.conditions.IsLagging {
 		return Load{}
 	}
 	return l.computeLimit().subtract(l.findPeakUse())

@@ -45,8 +45,8 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 		c.now += claim.TickInterval
 		state := GatewayState{AdmissionRate: math.Inf(1)}
 		for _, shard := range c.shards {
-			shard.Tick(c.capacity)
-			state.Balances = append(state.Balances, shard.BuildBalance(0))
+			shard.Tick(Conditions{Capacity: c.capacity, SegmentCost: time.Second})
+			state.Balances = append(state.Balances, shard.BuildBalance())
 		}
 		for _, shard := range c.shards {
 			if c.now%(4*claim.TickInterval) == 0 {

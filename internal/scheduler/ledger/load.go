@@ -1,7 +1,6 @@
 package ledger
 
-// Resource is a capacity that all shards share. A further one, such as the CPU time of
-// remuxes, needs only a constant here, a capacity in Ledger.Tick and an element in each Charge.
+// Resource is a capacity that all shards share. Remuxes are deducted from Workers.
 type Resource int
 
 // The resources.
