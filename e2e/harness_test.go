@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,10 +118,14 @@ type httpResult struct {
 	Body   []byte
 }
 
-func sendRequest(t testing.TB, method, url string, body io.Reader) httpResult {
+// sendRequest takes headers as alternating names and values.
+func sendRequest(t testing.TB, method, url string, body io.Reader, headers ...string) httpResult {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, body)
 	require.NoError(t, err)
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()

@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"encoding/json"
+	"net/http"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -59,6 +60,18 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 		{Name: "full-range.mkv", clip: mediatest.Clip{Filter: fullRange}, muxerOptions: "-color_range pc", change: openGOP},
 		{Name: "full-range-sps.mp4", clip: mediatest.Clip{Filter: "format=yuvj420p,setparams=colorspace=smpte170m"}},
 		{Name: "matrix-only.mp4", clip: mediatest.Clip{Filter: "setparams=colorspace=smpte170m"}},
+		{Name: "level-5.2.mp4", clip: mediatest.Clip{
+			Size: "2560x1536", Filter: "setparams=colorspace=smpte170m", X264Parameters: "level=5.2:crf=36", GOPFrames: 4,
+		}},
+		{Name: "anamorphic.mkv", clip: mediatest.Clip{Filter: "setsar=4/3"}, AspectRatio: 160.0 / 72, change: openGOP},
+		{Name: "container-aspect.mp4", muxerOptions: "-aspect 1", AspectRatio: 1},
+		{Name: "container-square.mkv", clip: mediatest.Clip{Filter: "setsar=2"}, muxerOptions: "-aspect 160:96"},
+		{Name: "rotated-90.mp4", clip: mediatest.Clip{Filter: "transpose=clock"}, muxerOptions: "-metadata:s:v rotate=90",
+			change: mediatest.UncopyableChanges["temporary_entropy"]},
+		{Name: "rotated-270.mp4", clip: mediatest.Clip{Filter: "transpose=cclock,setsar=3/4"}, muxerOptions: "-metadata:s:v rotate=270",
+			AspectRatio: 160.0 / 72},
+		{Name: "rotated-180.mp4", clip: mediatest.Clip{Filter: "hflip,vflip"}, muxerOptions: "-metadata:s:v rotate=180"},
+		{Name: "slides.mp4", FrameRate: 2, clip: mediatest.Clip{GOPFrames: 80, X264Parameters: "bframes=0"}},
 		{Name: "container-709.mkv", clip: mediatest.Clip{Filter: "colormatrix=bt601:bt709,setparams=colorspace=unknown"},
 			muxerOptions: "-colorspace bt709"},
 	}, t.TempDir()
@@ -67,7 +80,16 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 	}
 	encoded, err := json.Marshal(titles)
 	require.NoError(t, err)
-	require.NoError(t, newBrowserTest(t, "formats", startCluster(t, source).Gateways[0], "TITLES="+string(encoded)).Run())
+	gatewayURL := startCluster(t, source).Gateways[0]
+	require.NoError(t, newBrowserTest(t, "formats", gatewayURL, "TITLES="+string(encoded)).Run())
+
+	for userAgent, expectedTrack := range map[string]string{
+		"AppleWebKit/537.36 Chrome/156.0 Safari/537.36": "original",
+		"AppleWebKit/605.1.15 Safari/604.1":             "360p", "AppleCoreMedia/1.0": "360p",
+	} {
+		response := sendRequest(t, http.MethodGet, gatewayURL+"/v1/titles/rotated-180.mp4/playlist.m3u8", nil, "User-Agent", userAgent)
+		require.Contains(t, string(response.Body), "/"+expectedTrack+"/", userAgent)
+	}
 }
 
 func TestReplacementsAreStoredInDigestOnlyMode(t *testing.T) {

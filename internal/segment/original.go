@@ -7,6 +7,10 @@ type Original struct {
 	// HasAlignedRenditions means that encoded video has a keyframe at each segment start of TrackOriginal.
 	// It is set if those segments are too long for a player to switch between them and the grid.
 	HasAlignedRenditions bool `json:"has_aligned_renditions,omitempty"`
+	// IsStandalone means that players cannot switch between TrackOriginal and a rendition, so no playlist lists both.
+	IsStandalone bool `json:"is_standalone,omitempty"`
+	// IsRotated means that players must apply the matrix in the init segment of TrackOriginal.
+	IsRotated bool `json:"is_rotated,omitempty"`
 	// Refusals holds the reason for each copied track that the title lacks.
 	Refusals map[Track]string `json:"refusals,omitempty"`
 }

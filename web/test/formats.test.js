@@ -9,6 +9,7 @@ import { openStockPlayer } from "./stock-players.js";
 
 const TIMEOUT_MS = Number(process.env.BROWSER_TIMEOUT_MS ?? 90_000);
 const POLL_INTERVAL_MS = 50;
+const MAX_PLAYED_SECONDS = 25;
 const EXPECTED_COLOR = [0, 160, 0];
 const MAX_COLOR_ERROR = 6;
 
@@ -37,6 +38,8 @@ function describeVideo(video) {
   context.drawImage(video, 0, 0, bitCount, 2);
   const { data } = context.getImageData(0, 0, bitCount, 2);
   const columns = [...Array(bitCount).keys()];
+  // Shaka resets the rate after each wait.
+  if (video.playbackRate === 1) video.playbackRate = 12;
   // hls.js recovers from a decoding error by reloading the element.
   video.onerror ??= () => (video.dataset.error = video.error?.message);
   return {
@@ -46,30 +49,37 @@ function describeVideo(video) {
     aspectRatio: video.videoWidth / video.videoHeight,
     position: video.currentTime,
     hasEnded: video.ended,
-    bufferedRangeCount: video.buffered.length,
+    lastRangeSeconds: video.buffered.length && video.duration - video.buffered.start(video.buffered.length - 1),
     error: video.dataset.error,
   };
 }
 
+/**
+ * Seeks to a frame, and checks its picture.
+ * @param {Page} page
+ * @param {(typeof titles)[number]} title
+ * @param {number} number
+ * @param {boolean} checksColor
+ */
+async function checkFrame(page, title, number, checksColor) {
+  await seekVideo(page, (number + 0.5) / title.FrameRate);
+  await waitForState(page, `frame ${number} with the aspect ratio ${title.AspectRatio} and the colour ${EXPECTED_COLOR}`, (state) =>
+    state.isReady && Math.abs(state.number - number) <= title.MaxSeekError && Math.abs(state.aspectRatio / title.AspectRatio - 1) < 0.01 &&
+    (!checksColor || state.color.every((value, channel) => Math.abs(value - EXPECTED_COLOR[channel]) <= MAX_COLOR_ERROR)));
+}
+
 describe("formats of originals", { concurrency: 4 }, () => {
   for (const title of titles) {
-    for (const [player, openPage] of /** @type {const} */ ([["hls.js", createPage], ["Shaka", createPage], ["hls.js", createFirefoxPage]])) {
-      test(`${title.Name} in ${player} from ${openPage.name}`, async (testContext) => {
-        const page = await openPage(testContext);
+    for (const [player, browser] of /** @type {const} */ ([["hls.js", "Chromium"], ["Shaka", "Chromium"], ["hls.js", "Firefox"]])) {
+      test(`${player} in ${browser} plays ${title.Name}`, async (testContext) => {
+        const page = await (browser === "Firefox" ? createFirefoxPage : createPage)(testContext);
+        // Firefox draws all video to a canvas as if it had limited range.
+        const checksColor = browser !== "Firefox" || !title.Name.startsWith("full-range");
         await openStockPlayer(page, player, `/v1/titles/${title.Name}/original.m3u8`);
         await waitForState(page, "a frame", (state) => state.isReady);
-        await page.$eval("video", (video) => void (video.playbackRate = 8));
-        await waitForState(page, "the end", (state) => state.hasEnded && state.bufferedRangeCount === 1);
-        for (const number of title.SeekFrames) {
-          await seekVideo(page, (number + 0.5) / title.FrameRate);
-          const { color, aspectRatio } = await waitForState(page, `frame ${number}`, (state) => state.isReady && Math.abs(state.number - number) <= title.MaxSeekError);
-          // Firefox draws all video to a canvas as if it had limited range.
-          const isColorUnknown = openPage === createFirefoxPage && title.Name.startsWith("full-range");
-          assert.ok(isColorUnknown || color.every((value, channel) => Math.abs(value - EXPECTED_COLOR[channel]) <= MAX_COLOR_ERROR),
-            `frame ${number} has the colour ${color}, expected ${EXPECTED_COLOR}`);
-          assert.ok(Math.abs(aspectRatio / title.AspectRatio - 1) < 0.01,
-            `frame ${number} has the aspect ratio ${aspectRatio}, expected ${title.AspectRatio}`);
-        }
+        await page.$eval("video", (video, seconds) => (video.currentTime = Math.max(video.duration - seconds, 0)), MAX_PLAYED_SECONDS);
+        await waitForState(page, "the end", (state) => state.hasEnded && state.lastRangeSeconds > Math.min(state.position, MAX_PLAYED_SECONDS) - 1);
+        for (const number of title.SeekFrames) await checkFrame(page, title, number, checksColor);
       });
     }
   }

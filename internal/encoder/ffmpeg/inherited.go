@@ -118,7 +118,7 @@ func (s *parameterSearch) applyPackets(sets *h264.ParameterSets, first, last key
 // findInheritedSets returns the parameter sets in effect at the start of excerpt, or nil if they are the container's and its own.
 func (s *parameterSearch) findInheritedSets(excerpt *container.Excerpt) ([][]byte, error) {
 	video, sets := s.data.Description.Video, h264.NewParameterSets(s.configured)
-	target, err := s.readFirstPackets(excerpt, 1)
+	target, err := s.readFirstPackets(excerpt, checkedPacketCount/4)
 	if err != nil || !video.HasInheritedParameterSets && target.fitsSets(sets, true) {
 		return nil, err
 	}

@@ -160,22 +160,25 @@ func TestUnsuitableStreamsAreNotCopied(t *testing.T) {
 			"compressed":                     {rewriteSource: remuxWithMkvmerge("--compression", "0:zlib")},
 			"8-bit 4:2:0":                    withOptions("-pix_fmt yuv420p10le"),
 			"profile is 244":                 withOptions("-qp 0"),
-			"level is 5.1":                   withOptions("-level 5.1"),
+			"level is 6":                     withOptions("-level 6"),
 			"interlaced":                     withOptions("-flags +ildct"),
 			"HDR":                            {signal: signal{videoFilter: "setparams=color_trc=smpte2084"}},
-			"not square":                     withOptions("-aspect 4:3"),
+			"pixel aspect ratio is 6":        withOptions("-aspect 10"),
 			"is open":                        withOptions("-g 35 -x264-params open-gop=1:b-adapt=0:scenecut=0"),
 			"refer to frames outside":        {signal: signal{extension: "mkv", options: mainOptions + "-g 35 -x264opts open-gop=1"}},
 			"not an IDR frame":               withOptions("-bf 0 -x264-params intra-refresh=1"),
 			"first keyframe is at 480ms":     {rewriteSource: copyWithOptions("-ss 1")},
 			"video ends":                     {signal: signal{videoFilter: "trim=end=3"}},
 			"above --original-max-bitrate 8": {signal: signal{videoFilter: "scale=320:192,noise=alls=99:allf=t", options: "-qp 1"}},
-			"rotated": {rewriteSource: func(_ *testing.T, data []byte) []byte {
+			"mirrored": {rewriteSource: func(_ *testing.T, data []byte) []byte {
 				const matrixOffset, minusOne = 44, 0xffff0000
 				binary.BigEndian.PutUint32(data[bytes.Index(data, []byte("tkhd"))+matrixOffset:], minusOne)
 				return data
 			}},
-			"expected at most 12s":  {signal: signal{videoFilter: "setpts=2*PTS", options: h264Options + "-g 999 -an"}},
+			"expected at most 1m20s": {signal: signal{videoFilter: "tpad=stop=1900", options: h264Options + "-g 9999 -an"}},
+			"expected at most 4194304": {signal: signal{
+				videoFilter: "tpad=stop=200,noise=alls=99:allf=t", options: h264Options + "-g 999 -qp 9 -an",
+			}},
 			"parameter sets change": {signal: signal{extension: "h264", options: "-bf 0"}, rewriteSource: appendOtherParameters},
 		},
 		firstAudioTrack.ToCopied(): {

@@ -30,11 +30,17 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 	if selection == playlist.SelectOriginal && manifest.FindTrack(segment.TrackOriginal) == nil {
 		return problem.Errorf(codeTrackNotFound,
 			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
-	} else if selection != playlist.SelectOriginal && !s.canOfferOriginal(title, manifest) {
+	} else if selection != playlist.SelectOriginal &&
+		(!s.canOfferOriginal(title, manifest) || manifest.Original.IsRotated && ignoresRotation(c.request.UserAgent())) {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)
 	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, heights, title.Version, formatChildQuery(c))
+}
+
+// ignoresRotation reports whether userAgent is AVPlayer or WebKit, whose HLS is reported to ignore the matrix of a track.
+func ignoresRotation(userAgent string) bool {
+	return strings.Contains(userAgent, "Apple") && !strings.Contains(userAgent, "Chrome/")
 }
 
 func parseHeights(query url.Values) (heights playlist.Heights, _ error) {

@@ -35,13 +35,14 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	switch {
 	case original == nil || selection == SelectEncoded:
 		return renditions
-	case selection == SelectOriginal:
+	case selection == SelectOriginal,
+		manifest.Original.IsStandalone && original.PeakBitsPerSecond <= renditions[0].PeakBitsPerSecond:
 		return []segment.TrackInfo{*original}
 	case manifest.Original.HasAlignedRenditions:
 		for offset := range renditions {
 			renditions[offset].Track = renditions[offset].Track.ToAligned()
 		}
-	case manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
+	case manifest.Original.IsStandalone, manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
 		return renditions
 	}
 	// A much smaller picture needs less bandwidth than its source, even where the rate cap would allow more.

@@ -45,6 +45,17 @@ func TestVariantsLeadToTheOriginalAndNeverMixLongSegmentsWithTheGrid(t *testing.
 	}
 }
 
+func TestStandaloneOriginalIsTheDefaultOnlyIfItFitsASlowLink(t *testing.T) {
+	manifest := newLadderManifest()
+	original := manifest.FindTrack(segment.TrackOriginal)
+	for _, selection := range []Selection{SelectDefault, SelectAll} {
+		manifest.Original.IsStandalone, original.PeakBitsPerSecond = true, 1_700_000
+		require.Equal(t, []segment.TrackInfo{*original}, listVariants(manifest, selection))
+		original.PeakBitsPerSecond = 1_800_000
+		require.Equal(t, listVariants(manifest, SelectEncoded), listVariants(manifest, selection))
+	}
+}
+
 func TestDefaultPlaylistOmitsARenditionThatSavesNoBandwidth(t *testing.T) {
 	manifest := newLadderManifest()
 	require.Len(t, listVariants(manifest, SelectDefault), 2)

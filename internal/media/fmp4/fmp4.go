@@ -3,6 +3,7 @@ package fmp4
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -55,6 +56,15 @@ type Sample struct {
 	IsKeyframe  bool
 }
 
+// Display tells players how to show the decoded pictures. The zero value shows them as they are.
+type Display struct {
+	// Width counts square pixels before Matrix, that of the tkhd box, is applied.
+	Width  int
+	Matrix [9]int32
+	// EntryBoxes are added to the sample entry.
+	EntryBoxes []mp4.Box
+}
+
 // BuildVideoInit returns the initialization segment and the RFC 6381 codec
 // string for an AVC decoder configuration record.
 func BuildVideoInit(clock Clock, configuration []byte) (data []byte, codec string, err error) {
@@ -62,11 +72,11 @@ func BuildVideoInit(clock Clock, configuration []byte) (data []byte, codec strin
 	if err != nil || len(record.SPSnalus) == 0 || len(record.PPSnalus) == 0 {
 		return nil, "", errors.Join(errors.New("the AVC configuration record has no SPS or no PPS"), err)
 	}
-	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus)
+	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus, Display{})
 }
 
-// BuildAVCInit is BuildVideoInit for the NAL units of one SPS and its PPSs. entryBoxes are added to the sample entry.
-func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte, entryBoxes ...mp4.Box) (data []byte, codec string, err error) {
+// BuildAVCInit is BuildVideoInit for the NAL units of one SPS and its PPSs.
+func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte, display Display) (data []byte, codec string, err error) {
 	sps, err := avc.ParseSPSNALUnit(spsUnit, false)
 	if err != nil {
 		return nil, "", fmt.Errorf("parse the SPS: %w", err)
@@ -76,7 +86,8 @@ func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte, entryBoxes ...
 	if err := track.SetAVCDescriptor("avc1", [][]byte{spsUnit}, ppsUnits, true); err != nil {
 		return nil, "", fmt.Errorf("describe the video track: %w", err)
 	}
-	for _, box := range entryBoxes {
+	track.Tkhd.Width, track.Tkhd.Matrix = cmp.Or(mp4.Fixed32(display.Width<<16), track.Tkhd.Width), display.Matrix
+	for _, box := range display.EntryBoxes {
 		track.Mdia.Minf.Stbl.Stsd.AvcX.AddChild(box)
 	}
 	if clock.ReorderDelay > 0 {

@@ -48,7 +48,7 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 	plan := &Plan{Audio: map[int]audioPlan{}}
 	if video, err := plan.Video.planTrack(source, manifest.Duration, limits.VideoBitsPerSecond); err == nil {
 		original.Tracks = []segment.TrackInfo{video}
-		original.HasAlignedRenditions = needsAlignment(manifest.GetTimeline(&video), source.Description.Video.FrameRate)
+		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video)
 	} else if err := recordRefusal(original, segment.TrackOriginal, err); err != nil {
 		return nil, err
 	}
@@ -87,6 +87,15 @@ func recordRefusal(original *segment.Original, track segment.Track, cause error)
 	}
 	original.Refusals[track] = cause.Error()
 	return nil
+}
+
+// planSwitching sets the fields of original that say how players can switch between it and the renditions.
+func planSwitching(original *segment.Original, timeline segment.Timeline, video *probe.Video) {
+	// Firefox applies the rotation of the first init segment to all, and a longer aligned segment would wait for too many encodes.
+	original.IsRotated = video.IsFlippedHorizontally || video.IsFlippedVertically
+	original.IsStandalone = original.IsRotated ||
+		timeline.FindLongestDuration() > convertFromVideoTicks(maxAlignedTicks)+maxVideoShortfall
+	original.HasAlignedRenditions = !original.IsStandalone && needsAlignment(timeline, video.FrameRate)
 }
 
 // needsAlignment reports whether timeline has long segments, and each of them has a frame at the encoded rate.

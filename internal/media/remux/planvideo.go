@@ -3,7 +3,6 @@ package remux
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -14,8 +13,8 @@ import (
 )
 
 const (
-	// maxLevel is H.264 level 4.2: 1080p at 60 frames per second.
-	maxLevel = 42
+	// maxLevel is H.264 level 5.2: 2160p at 60 frames per second.
+	maxLevel = 52
 	// minFrameDuration allows 60 frames per second.
 	minFrameDuration = 16 * time.Millisecond
 	// maxVideoShortfall is the longest time from the end of the video to the end of the title.
@@ -63,7 +62,9 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 	if mayReorderFrames(sps) && reorderDelay*p.FrameTicks <= maxDelayTicks {
 		p.DelayTicks = reorderDelay * p.FrameTicks
 	}
-	track.Width, track.Height = video.Width, video.Height
+	if track.Width, track.Height = computeDisplayWidth(video), video.Height; video.IsTransposed {
+		track.Width, track.Height = track.Height, track.Width
+	}
 	track.FrameRate = segment.FrameRate{Frames: videoTimescale, Seconds: p.FrameTicks}
 	if track.InitSegment, track.Codec, err = p.buildInit(video, sps); err != nil {
 		return track, newRefusal("%w", err)
@@ -124,10 +125,10 @@ func checkPicture(video *probe.Video, sps *avc.SPS) error {
 		return newRefusal("the video decodes only with a workaround for x264 build %d", video.X264Build)
 	case video.HasUnorderedTimestamps:
 		return newRefusal("the container stamps frames in decoding order")
-	case video.IsTransposed || video.IsFlippedHorizontally || video.IsFlippedVertically:
-		return newRefusal("the video is rotated or flipped")
-	case math.Abs(video.PixelAspectRatio-1) > maxAspectError || math.Abs(computePixelAspectRatio(sps)-1) > maxAspectError:
-		return newRefusal("the pixels are not square")
+	case video.IsTransposed != (video.IsFlippedHorizontally != video.IsFlippedVertically):
+		return newRefusal("the video is mirrored")
+	case max(video.PixelAspectRatio, 1/video.PixelAspectRatio) > maxPixelAspectRatio:
+		return newRefusal("the pixel aspect ratio is %.3g, expected 1/%d to %[2]d", video.PixelAspectRatio, maxPixelAspectRatio)
 	case int(sps.Width) != video.Width || int(sps.Height) != video.Height:
 		return newRefusal("the container changes the picture size of %dx%d", sps.Width, sps.Height)
 	case !slices.Contains(playableTransfers, video.ColorTransfer) || !slices.Contains(playablePrimaries, video.ColorPrimaries) ||
@@ -136,16 +137,6 @@ func checkPicture(video *probe.Video, sps *avc.SPS) error {
 			video.ColorTransfer, video.ColorPrimaries, video.ColorSpace)
 	}
 	return nil
-}
-
-// maxAspectError allows for a size such as 854x480, whose pixels are declared slightly narrow.
-const maxAspectError = 0.005
-
-func computePixelAspectRatio(sps *avc.SPS) float64 {
-	if sps.VUI == nil || sps.VUI.SampleAspectRatioHeight == 0 {
-		return 1
-	}
-	return float64(sps.VUI.SampleAspectRatioWidth) / float64(sps.VUI.SampleAspectRatioHeight)
 }
 
 func mayReorderFrames(sps *avc.SPS) bool {

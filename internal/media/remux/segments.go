@@ -10,8 +10,15 @@ const (
 	// targetSegmentTicks holds 60 frames at 29.97 per second. A segment takes as many GOPs as fit.
 	targetSegmentTicks = videoTimescale * 201 / 100
 	minSegmentTicks    = videoTimescale / 2
-	// maxSegmentTicks holds x264's default GOP of 250 frames at 23.976 per second.
-	maxSegmentTicks = 12 * videoTimescale
+	// maxAlignedTicks holds x264's default GOP of 250 frames at 23.976 per second, and maxSegmentTicks at 1 per second.
+	maxAlignedTicks = 12 * videoTimescale
+	maxSegmentTicks = 300 * videoTimescale
+)
+
+// Limits of a segment beyond maxAlignedTicks, which bound the download and the decoding after a seek.
+const (
+	maxLongSegmentBytes  = 4 << 20
+	maxLongSegmentFrames = 2000
 )
 
 // span is a GOP or a segment, from tick start to tick end.
@@ -67,10 +74,14 @@ func (p *videoPlan) divideIntoSegments(source *Source) ([]span, error) {
 	}
 	for _, checked := range segments {
 		start, end := convertFromVideoTicks(checked.start), convertFromVideoTicks(checked.end)
-		if checked.end-checked.start > maxSegmentTicks {
-			return nil, newRefusal("the GOP at %s lasts %s, expected at most %s", start, end-start, convertFromVideoTicks(maxSegmentTicks))
-		} else if checked.bytes > maxSegmentBytes {
-			return nil, newRefusal("the GOP at %s has %d bytes, expected at most %d", start, checked.bytes, maxSegmentBytes)
+		maxTicks, maxBytes := min(maxSegmentTicks, maxLongSegmentFrames*p.FrameTicks), int64(maxSegmentBytes)
+		if checked.end-checked.start > maxAlignedTicks {
+			maxBytes = maxLongSegmentBytes
+		}
+		if checked.end-checked.start > maxTicks {
+			return nil, newRefusal("the GOP at %s lasts %s, expected at most %s", start, end-start, convertFromVideoTicks(maxTicks))
+		} else if checked.bytes > maxBytes {
+			return nil, newRefusal("the GOP at %s lasts %s and has %d bytes, expected at most %d", start, end-start, checked.bytes, maxBytes)
 		}
 	}
 	return segments, nil
