@@ -25,6 +25,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [load-generator](load-generator.md) | The load generator |
 | [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
 | [originals](originals.md) | Originals |
+| [original-replacements](original-replacements.md) | Originals that cannot all be copied |
 | [playlist-attributes](playlist-attributes.md) | Target duration, declared bandwidth and IDR identifiers |
 | [policy-comparison](policy-comparison.md) | The policy against the baselines, in full |
 | [probe-cost](probe-cost.md) | A probe in 0.25 s on one core |

@@ -67,3 +67,8 @@ frames. Among H.264 files the usual reasons were the level (28) and non-square p
 
 Not done: Matroska still needs ffprobe. Workers decrypt 2.3 bytes for each that they send, because the blocks of a long GOP leave
 the default cache before its audio is requested; loading blocks is a third of their CPU.
+
+## Cost
+In digest-only mode the store grew by 2.7% of the bytes served, mostly for the indexes of new titles. A gigabit served cost workers
+1.6 core-seconds with their probes, gateways and schedulers 1.0, and the store 0.7. A worker's roofline is 0.22, without I/O: 0.07 to
+decrypt, 0.10 to hash and 0.05 to seal. The tunnel added 0.6, so these workers were 55% busy and cannot carry 200 viewers.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// checkedSliceBytes finds nearly all wrong parameter sets, in under 1 ms: see journal/original-replacements.md.
+	// checkedSliceBytes finds nearly all wrong parameter sets, in about 1 ms: see journal/original-replacements.md.
 	checkedSliceBytes = 4096
 	// maxMacroblockBytes is twice the limit of section A.3.1 of ITU-T H.264, which some encoders exceed.
 	maxMacroblockBytes = 800

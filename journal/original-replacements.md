@@ -1,0 +1,74 @@
+# Originals that cannot all be copied
+
+## Problem
+The probe samples. At f3079a9, a GOP that it had not seen could answer 422, which stops native HLS, or play as corrupt frames.
+Some originals also had wrong colours or did not reach their end. The rule is that the default playlist never plays worse than
+`encoded.m3u8`. Timings here are single runs on a machine with twice as many runnable threads as cores.
+
+## Replacements
+| Option | Result |
+|---|---|
+| Copy the GOP with its in-band parameter sets | Not built: it does not cover open GOPs, and it redefines IDs that a player needs again after a seek |
+| Cut it from a scheduled rendition, like an aligned segment | Not built: renditions have keyframes at an original's boundaries only if its GOPs are long, and differ in size, matrix and rotation |
+| A worker encodes that segment on a second request | Chosen. The SPS and PPS are in-band with an unused ID, and size, colours and profile are the track's |
+
+Two consecutive 2 s segments of 4 Mbit/s 1080p, on two workers with two threads: 3.1 s for the first and 0.4 s more for the second,
+which the gateway had prefetched. Luma PSNR was 42.4 dB. A replacement is not split across workers, so that of a long GOP can stall a player.
+
+## Parameter sets that a keyframe inherits
+A PPS in one packet stays in effect for all later ones, so a seek skips it. The encoded renditions failed on that too. Only a read
+of the whole source finds every case, and the probe does that up to 8 MiB. Beyond that, the slice itself must reveal the mismatch.
+A decoder in every remux would cost several times the remux. The one H.264 decoder in Go that I examined, hi264, does not validate
+its input. So package h264 parses slice headers, and the first bytes of each CABAC I frame: with wrong contexts the macroblocks soon
+predict from outside the picture. Encodes then bisect the keyframes for the change.
+
+Detected among 30 real 1080p keyframes of 107 kB on average, with no false alarm:
+
+| Bytes parsed | Time | QP 1 or 5 off, no 8x8 transform | CAVLC | Other size |
+|---|---|---|---|---|
+| 256 | 0.2 ms | 30 | 21 | 5 |
+| 1,024 | 0.4 ms | 30 | 30 | 21 |
+| 4,096 (chosen) | 1.2 ms | 30 | 30 | 29 |
+| All | 28 ms | 30 | 30 | 30 |
+
+- My first parser accepted a slice at its first I_PCM macroblock, and missed 9 of the 30 CAVLC frames at any length.
+- Not detected in a large source: another scaling matrix, chroma offset or implicit weighting, and another initial QP with CAVLC.
+  Those frames are wrong in every track, as after a seek in ffmpeg. Another default reference count can give 422. A job that sees
+  such a change could supersede the version and pass its position to the next probe. That was not built: it ends the playback of
+  stock players once for each change.
+
+## Colours
+Green 160 in BT.601, as drawn to a canvas:
+
+| Description | Chromium | Firefox |
+|---|---|---|
+| Only in a `colr` box, my first fix | 160 | **136** |
+| Only the matrix in the SPS | **135** | 160 |
+| Complete in a rewritten SPS, and `colr` (chosen) | 160 | 160 |
+
+Firefox draws full-range video to a canvas as limited range, whatever describes it. I did not check its screen.
+
+## B-frames at low frame rates
+hls.js ignores the edit list, so it expects each segment two frames late. Its tolerances are 0.2 to 0.25 s. Of 54 titles at 1 to 8 fps:
+
+| Timing | Result |
+|---|---|
+| Edit list (f3079a9) | 7 had a gap or did not end, and 23 more loaded segments twice |
+| Edit list, short segments merged (one title) | No gap, but no end. Wrong guess: that only segments shorter than the delay fail |
+| No edit list, decode times moved earlier | All ended, and 9 loaded segments twice |
+| The same, and the last picture keeps its duration (chosen) | All 54 without an error. A seek in Chromium can show a neighbouring frame until the next is due |
+| The same, and no duration exceeds the time on screen | All 54, but Firefox stalled at the first segment boundary, and Chromium's seeks were still inexact |
+
+Negative composition offsets would keep every duration, but ffmpeg then plays the video two frames late.
+
+## More formats
+`TestBrowsersPlayEveryFormatOfOriginal` checks frames, colours and shape after seeks, in hls.js and Shaka on Chromium and hls.js on
+Firefox. In one extra run, native HLS in Chromium passed all 18 titles and video.js 17: it played on after a seek in the slides.
+
+- **Rotation.** Firefox showed a wrong picture after a switch between a rotated original and a rendition, so no playlist has both.
+  [An Immich issue](https://github.com/immich-app/immich/issues/30010) reports that WebKit's HLS ignores the matrix, so it gets renditions.
+- **Long GOPs.** An aligned segment of 50 s would wait for 25 encodes, so these originals are also listed alone.
+- **HEVC, VP9 and AV1** were not built. In a static playlist with such a variant first and H.264 after it, all 21 combinations of player and
+  codec played. hls.js took the variant wherever the browser decodes it, Shaka moved to it, and video.js and native HLS never did.
+  The obstacle is the replacement: it must be in the track's codec, and workers are required to have only x264. Without one, an unseen
+  open GOP, which x265 writes by default, stops the player.
