@@ -81,7 +81,8 @@ func (p *videoPlan) divideIntoSegments(source *Source) ([]span, error) {
 		if checked.end-checked.start > maxTicks {
 			return nil, newRefusal("the GOP at %s lasts %s, expected at most %s", start, end-start, convertFromVideoTicks(maxTicks))
 		} else if checked.bytes > maxBytes {
-			return nil, newRefusal("the GOP at %s lasts %s and has %d bytes, expected at most %d", start, end-start, checked.bytes, maxBytes)
+			return nil, newRefusal("the GOP at %s lasts %s and has %d bytes, expected at most %d",
+				start, end-start, checked.bytes, maxBytes)
 		}
 	}
 	return segments, nil
