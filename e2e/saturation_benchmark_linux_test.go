@@ -98,7 +98,7 @@ func buildSurgeTrace(b *testing.B) (_ *trace.Trace, finalViewerCount int) {
 func BenchmarkSaturation(b *testing.B) {
 	for _, role := range []string{"gateway", "scheduler"} {
 		b.Run(role, func(b *testing.B) {
-			b.Setenv("GOMAXPROCS", "2")
+			b.Setenv("GOMAXPROCS", "4")
 			cluster := startCluster(b, "--restart=false", "--schedulers", "1", "--encoder", "fake", "--fake-cost", "200us",
 				"--workers", "4", "--worker-slots", "4", "--background-bytes-per-second", "100000",
 				"--fake-segment-bytes", strconv.Itoa(*saturationSegmentBytes))

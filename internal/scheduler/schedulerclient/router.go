@@ -64,6 +64,11 @@ type routedDemand struct {
 	isRerouted bool
 }
 
+func (d *routedDemand) isRepeatedBy(next *demand.Demand) bool {
+	return d.Position == next.Position && d.Rate == next.Rate && d.Title == next.Title && d.Session.Stage == next.Session.Stage &&
+		slices.Equal(d.Tracks, next.Tracks) && slices.Equal(d.Windows, next.Windows)
+}
+
 // NewRouter returns a router that sends nothing until Run is called.
 func NewRouter(config Config) (*Router, error) {
 	if len(config.Addresses) == 0 {
@@ -119,6 +124,8 @@ func (r *Router) SetDemand(id demand.ID, stated demand.Demand) {
 		routed = &routedDemand{}
 		r.demands[id] = routed
 		r.sessions.AddDemands(stated.Session.ID, 1)
+	} else if routed.isRepeatedBy(&stated) && r.sessions.GetState(stated.Session.ID) == demand.Waiting {
+		return // Demand does not expire on a shard, so a long queue need not cost it anything.
 	}
 	routed.Demand, routed.statedAt, routed.isRerouted = stated, now.Add(-stated.Age), false
 	routed.owner.markChangedLocked(id)

@@ -34,6 +34,7 @@ type scriptedShard struct {
 	// backlog is added to the round trip that the router sees.
 	backlog       time.Duration
 	admissionRate float64
+	sessionStates map[uint64]uint32
 }
 
 func (s *scriptedShard) StreamDemand(stream schedulerpb.DemandService_StreamDemandServer) error {
@@ -57,7 +58,7 @@ func (s *scriptedShard) StreamDemand(stream schedulerpb.DemandService_StreamDema
 		if s.state != nil {
 			s.state.EchoedUptimeUs = batch.GetUptimeUs() - s.backlog.Microseconds()
 		}
-		_ = stream.Send(&schedulerpb.DemandReply{State: s.state})
+		_ = stream.Send(&schedulerpb.DemandReply{State: s.state, SessionStates: s.sessionStates})
 		s.mutex.Unlock()
 	}
 }
@@ -150,4 +151,25 @@ func TestShardWithABacklogMayAdmitNoSession(t *testing.T) {
 			return shard.admissionRate == step.expectedRate
 		}, waitTimeout, pollInterval)
 	}
+}
+
+func TestUnchangedDemandOfAWaitingSessionIsNotSentAgain(t *testing.T) {
+	shard := &scriptedShard{state: &schedulerpb.ShardState{Name: "a"}, sessionStates: map[uint64]uint32{7: uint32(demand.Waiting)}}
+	router, stated := startRouter(t, shard), demand.Demand{Session: demand.Session{ID: 7}}
+	isWaiting := func() bool {
+		_, isWaiting := router.GetSessionWait(7)
+		return isWaiting
+	}
+	router.SetDemand(1, stated)
+	router.SetDemand(2, stated)
+	require.Eventually(t, isWaiting, waitTimeout, pollInterval)
+	stated.Age = time.Hour
+	router.SetDemand(1, stated)
+	stated.Position = time.Minute
+	router.SetDemand(2, stated)
+	require.Eventually(t, func() bool { return shard.getAges()[2] >= time.Hour }, waitTimeout, pollInterval)
+	require.Less(t, shard.getAges()[1], time.Hour)
+	router.WithdrawDemand(1)
+	router.WithdrawDemand(2)
+	require.False(t, isWaiting())
 }
