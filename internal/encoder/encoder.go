@@ -29,10 +29,16 @@ type Encoder interface {
 	Close() error
 }
 
+// PageLister is an Encoder that knows without the source which index pages a job needs.
+type PageLister interface {
+	// ListIndexPages returns the numbers of the pages that job loads first. It uses only Manifest, Track and Segments.
+	ListIndexPages(job Job) []uint32
+}
+
 // Probe is the result of Encoder.Probe.
 type Probe struct {
 	Manifest *segment.Manifest
-	// IndexPages are published under segment.TrackSourceIndex before the manifest.
+	// IndexPages are published under segment.TrackSourceIndex.
 	IndexPages [][]byte
 	// HasStaleSidecars means that a review has kept stored subtitle tracks, which differ from those of the current sidecars.
 	HasStaleSidecars bool

@@ -27,6 +27,8 @@ type Manifest struct {
 	Origin Origin `json:"origin,omitzero"`
 	// ReviewIndex is the manifest's index in TrackManifest. It is set by the worker.
 	ReviewIndex uint32 `json:"review_index,omitempty"`
+	// PagesHash is set if the index pages were published concurrently with the manifest, and so can be missing.
+	PagesHash uint64 `json:"pages_hash,omitempty"`
 	// RevisionLag is ProbeRevision less the revision with which the manifest was stored.
 	RevisionLag int `json:"-"`
 	// EncoderData is private to the encoder that probed the title.

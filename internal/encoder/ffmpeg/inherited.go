@@ -158,6 +158,12 @@ func (p *titleProbe) detectInheritedSets() error {
 	if search == nil {
 		return nil
 	}
+	var indexedBytes int64
+	for extent := range p.data.getIndex().ListExtents(p.pages, &video.Stream, p.source.Size()) {
+		if indexedBytes += extent.Bytes; indexedBytes > 2*remux.MaxFullyInspectedBytes {
+			return nil // A read of the last keyframe can cost the download of a chunk.
+		}
+	}
 	first, firstErr := search.readKeyframe(video.Start, 1)
 	last, err := search.readKeyframe(video.End, 1)
 	if err = cmp.Or(firstErr, err); err == nil && last.offset-first.offset <= remux.MaxFullyInspectedBytes {

@@ -15,7 +15,7 @@ import (
 // compareWithFFprobe reports whether data is a plain file, and then requires that both ways of describing it agree.
 func compareWithFFprobe(t *testing.T, data []byte) (isPlain bool) {
 	source, runner := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), newTestTitle(t, nil).encoder.runner
-	_, file, err := (&titleProbe{source: source}).readContainer()
+	file, err := (&titleProbe{source: source}).readContainer()
 	require.NoError(t, err)
 	actual, err := probe.DescribePlainFile(t.Context(), nil, source, file)
 	if require.NoError(t, err); actual == nil {

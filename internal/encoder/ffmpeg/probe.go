@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"regexp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
+
+var matroskaName = regexp.MustCompile(`(?i)\.(mkv|webm)\b`)
 
 // titleProbe is the state of one call of Encoder.Probe.
 type titleProbe struct {
@@ -39,6 +42,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
 	}
+	p.preloadEnds(title.ID)
 	if err := p.describeSource(ctx); isDecodingFailure(err) {
 		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
 	} else if err != nil {
@@ -54,27 +58,44 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
 }
 
-// readContainer sets p.tables or p.metadata, if either applies. head is the view of the source for ffprobe.
-func (p *titleProbe) readContainer() (head *io.SectionReader, plain *probe.PlainFile, err error) {
+// preloadEnds starts the first reads, which would otherwise follow one another. Only
+// Matroska always needs the end of the source, whose chunk costs a download.
+func (p *titleProbe) preloadEnds(titleID string) {
+	const headBytes, matroskaEndBytes = 1 << 20, 2 << 20
+	if reader := container.NewReader(p.source); matroskaName.MatchString(titleID) {
+		reader.PreloadRange(max(reader.Size()-matroskaEndBytes, 0), matroskaEndBytes)
+		reader.PreloadRange(0, matroskaEndBytes)
+	} else {
+		reader.PreloadRange(0, headBytes)
+	}
+}
+
+// readContainer sets p.tables or p.metadata, if either applies.
+func (p *titleProbe) readContainer() (plain *probe.PlainFile, err error) {
 	reader := container.NewReader(p.source)
 	if p.tables, err = mp4.ReadTables(reader); err == nil {
-		return p.tables.TruncateTables(p.source), p.tables.DescribePlainFile(reader), nil
+		return p.tables.DescribePlainFile(reader), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
-		return nil, nil, err
+		return nil, err
 	}
 	if p.metadata, err = matroska.ReadMetadata(reader); err == nil {
 		plain = p.metadata.DescribePlainFile(reader)
 	}
-	return p.source, plain, ignoreUnsupported(err)
+	return plain, ignoreUnsupported(err)
 }
 
 func (p *titleProbe) describeSource(ctx context.Context) error {
-	head, plain, err := p.readContainer()
+	plain, err := p.readContainer()
 	if err != nil {
 		return err
 	}
-	if p.data.Description, err = probe.DescribePlainFile(ctx, p.runner, head, plain); p.data.Description != nil || err != nil {
+	if p.data.Description, err = probe.DescribePlainFile(ctx, p.runner, p.source, plain); p.data.Description != nil || err != nil {
 		return err
+	}
+	source.SetReadPlan(p.source, nil)
+	head := p.source
+	if p.tables != nil {
+		head = p.tables.TruncateTables(p.source)
 	}
 	description, err := probe.Describe(ctx, p.runner, head)
 	if p.data.Description = description; err != nil || !description.IsMPEG() {

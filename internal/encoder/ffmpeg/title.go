@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/remux"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -45,6 +46,30 @@ func (d *titleData) getIndex() container.Index {
 	return d.MP4
 }
 
+func decodeTitleData(manifest *segment.Manifest) (data titleData, _ error) {
+	if err := json.Unmarshal(manifest.EncoderData, &data); err != nil || data.Format != titleDataFormat {
+		return data, errTitleDataFormat
+	}
+	return data, nil
+}
+
+// ListIndexPages implements encoder.PageLister.
+func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
+	data, err := decodeTitleData(job.Manifest)
+	if err != nil || job.Manifest.FindTrack(job.Track) == nil || job.Track.Kind() == segment.KindSubtitles {
+		return nil
+	}
+	stream := data.Description.ListMediaStreams()[0]
+	if job.Track.Kind() == segment.KindAudio {
+		stream = &data.Description.ListAudioTracks()[job.Track.ToEncoded().Ordinal()][0].Stream
+	}
+	if !data.getIndex().HasStream(stream.Index) {
+		return nil
+	}
+	start := job.Manifest.GetTimeline(job.Manifest.FindTrack(job.Track)).GetStart(job.Segments.Start)
+	return data.getIndex().ListPages(stream.Index, data.Description.Origin+start)
+}
+
 // titleReader reads the source of one job.
 type titleReader struct {
 	data     titleData
@@ -58,9 +83,9 @@ type titleReader struct {
 }
 
 func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titleReader, error) {
-	var data titleData
-	if err := json.Unmarshal(job.Manifest.EncoderData, &data); err != nil || data.Format != titleDataFormat {
-		return nil, errTitleDataFormat
+	data, err := decodeTitleData(job.Manifest)
+	if err != nil {
+		return nil, err
 	}
 	if len(data.MP4) > 0 {
 		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, job.Segments.Len()/2, 1)))

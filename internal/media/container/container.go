@@ -29,6 +29,8 @@ type Index interface {
 	HasStream(streamIndex int) bool
 	// FindExcerpt returns the packets needed to decode window.
 	FindExcerpt(reader *Reader, loadPage PageLoader, window input.Window) (*Excerpt, error)
+	// ListPages returns the pages that FindExcerpt loads first for a window of a stream that starts at the timestamp start.
+	ListPages(streamIndex int, start time.Duration) []uint32
 	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
 	ListExtents(pages Pages, stream *probe.Stream, sourceSize int64) iter.Seq[Extent]
 	// ReadCodecConfiguration returns the AVC or HEVC decoder configuration record, or the AudioSpecificConfig

@@ -25,6 +25,10 @@ func ComputeSourceCosts(extents iter.Seq[Extent], origin time.Duration, firstFra
 			keyframeTimes = append(keyframeTimes, extent.Start)
 		}
 		start, end := extent.Start-origin, max(extent.End, extent.Start+1)-origin
+		if index := segment.ToIndex(start); end == start+1 && start >= 0 && int(index) < len(byteCounts) {
+			byteCounts[index] += float64(extent.Bytes)
+			continue
+		}
 		for index := segment.ToIndex(start); int(index) < len(byteCounts) && segment.GetStart(index) < end; index++ {
 			overlap := min(end, segment.GetStart(index+1)) - max(start, segment.GetStart(index))
 			byteCounts[index] += float64(extent.Bytes) * float64(overlap) / float64(end-start)

@@ -46,6 +46,15 @@ func (r *Reader) PlanReads(samples ...Sample) {
 	source.SetReadPlan(r.source, r.plan)
 }
 
+// PreloadRange is PlanReads for one range, and starts to load all of it instead of only the read-ahead.
+func (r *Reader) PreloadRange(offset, size int64) {
+	const stepBytes = 1 << 20
+	r.PlanReads(Sample{Offset: offset, Size: size})
+	for position := offset + stepBytes; position < offset+size; position += stepBytes {
+		_, _ = r.source.ReadAt(nil, position)
+	}
+}
+
 // ReadAtMost is ReadRange for a range that may extend past the end of the source.
 func (r *Reader) ReadAtMost(offset, size int64) ([]byte, error) {
 	return r.ReadRange(offset, min(size, r.Size()-offset))

@@ -82,7 +82,7 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 		track.Starts, byteCount = append(track.Starts, convertFromVideoTicks(planned.start)), byteCount+planned.bytes
 	}
 	track.BitsPerSecond = min(int(8*byteCount*videoTimescale/p.findEnd(source)), track.PeakBitsPerSecond)
-	return track, p.inspectPackets(source, segments)
+	return track, p.inspectPackets(source, segments, byteCount)
 }
 
 // parseConfiguration sets ParameterSets from an AVC decoder configuration record, and returns its SPS.
@@ -146,14 +146,9 @@ func mayReorderFrames(sps *avc.SPS) bool {
 }
 
 // inspectPackets checks what the index cannot tell: that keyframes are IDR frames and that the parameters stay the same.
-func (p *videoPlan) inspectPackets(source *Source, segments []span) error {
+func (p *videoPlan) inspectPackets(source *Source, segments []span, byteCount int64) error {
 	last := segments[len(segments)-1]
-	head, headErr := p.selectSamples(source, 0, 1)
-	tail, err := p.selectSamples(source, last.start, last.end)
-	if err := cmp.Or(headErr, err); err != nil {
-		return err
-	}
-	if tail[len(tail)-1].Offset-head[0].Offset <= MaxFullyInspectedBytes {
+	if byteCount <= MaxFullyInspectedBytes {
 		for _, inspected := range segments {
 			if _, err := p.readPictures(source, inspected.start, inspected.end); err != nil {
 				return err

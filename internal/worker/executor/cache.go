@@ -56,22 +56,6 @@ func (e *Executor) loadManifestAt(ctx context.Context, key segment.Key, isSealed
 	return e.manifests.Get(ctx, key, otter.LoaderFunc[segment.Key, *segment.Manifest](load))
 }
 
-// newPageLoader returns encoder.Job.LoadIndexPage for a manifest of the task's title.
-func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(context.Context, uint32) ([]byte, error) {
-	return func(ctx context.Context, page uint32) ([]byte, error) {
-		return monitorRead(task.monitor, func() ([]byte, error) {
-			return e.loadIndexPage(ctx, manifest.GetIndexPageKey(task.Title.TitleVersion, page), task.file.IsEncrypted())
-		})
-	}
-}
-
-func (e *Executor) loadIndexPage(ctx context.Context, key segment.Key, isSealed bool) ([]byte, error) {
-	load := func(ctx context.Context, key segment.Key) ([]byte, error) {
-		return e.readSharedObject(ctx, key, isSealed)
-	}
-	return e.indexPages.Get(ctx, key, otter.LoaderFunc[segment.Key, []byte](load))
-}
-
 // readSharedObject reads for all tasks that wait on one cache entry, so the
 // cancellation of the first task must not end it.
 func (e *Executor) readSharedObject(ctx context.Context, key segment.Key, isSealed bool) ([]byte, error) {

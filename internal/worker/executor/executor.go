@@ -3,14 +3,12 @@
 package executor
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -23,11 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-const (
-	publishTimeout = time.Minute
-	// pagePublishLimit is the number of index pages of one probe published at a time.
-	pagePublishLimit = 128
-)
+const publishTimeout = time.Minute
 
 // Config holds the executor's collaborators.
 type Config struct {
@@ -143,6 +137,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 		return problem.Errorf(problem.TitleNotFound, "%w", err)
 	}
 	task.monitor = newInputMonitor(task.OnBlocked)
+	e.startIndexPrefetch(ctx, task, name)
 	file, err := monitorRead(task.monitor, func() (source.File, error) {
 		return e.config.Catalog.Open(ctx, name, title.GetSourceRevision())
 	})
@@ -203,51 +198,6 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 			return err
 		})
 	}
-}
-
-func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
-	examineSource, index := e.probeSource, task.Segments.Start
-	if index == segment.ProbeRevision {
-		examineSource = e.reviewSource
-	} else if index > 0 {
-		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
-			index, segment.ProbeRevision)
-	}
-	task.reportOpened()
-	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
-	go func() { _, _ = waitForEndChunks() }()
-	probe, probeErr := examineSource(ctx, task, name)
-	endChunks, err := waitForEndChunks()
-	if err := cmp.Or(err, probeErr); err != nil {
-		return err
-	}
-	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
-	getPageKey := func(page int) segment.Key {
-		return probe.Manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(page))
-	}
-	encodedManifest, err := segment.EncodeManifest(probe.Manifest)
-	if err != nil {
-		return err
-	}
-	size := len(encodedManifest)
-	for page, data := range probe.IndexPages {
-		e.indexPages.Set(getPageKey(page), data)
-		size += len(data)
-	}
-	return e.enqueuePublish(ctx, task, index, size, func(ctx context.Context) error {
-		// The pages go first, so that a ready manifest implies that all of them are ready.
-		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(pagePublishLimit)
-		for page, data := range probe.IndexPages {
-			group.Go(func() error {
-				return e.publishObject(groupContext, task, segment.TrackSourceIndex, getPageKey(page).Index, data)
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		return e.publishObject(ctx, task, segment.TrackManifest, index, encodedManifest)
-	})
 }
 
 // enqueuePublish waits for capacity in the queue, then runs publish in the background.

@@ -46,19 +46,11 @@ func (s *blockingStore) PublishContent(ctx context.Context, key segment.Key, _ s
 	return model.Entry{}, true, ctx.Err()
 }
 
-type indexingEncoder struct{ fake.Encoder }
-
-func (e indexingEncoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	probe, err := e.Encoder.Probe(ctx, title, file)
-	probe.IndexPages = make([][]byte, 100)
-	return probe, err
-}
-
 func newTestExecutor(t *testing.T) (*Executor, *blockingStore) {
 	store := &blockingStore{unblocked: make(chan struct{})}
 	executor := New(Config{
 		Catalog: fake.Catalog{}, Profile: testProfile, Store: store,
-		Encoder: indexingEncoder{fake.Encoder{Settings: profile.Settings{FakeSegmentBytes: 256}}},
+		Encoder: fake.Encoder{Settings: profile.Settings{FakeSegmentBytes: 256}},
 	})
 	t.Cleanup(executor.Close)
 	return executor, store
@@ -89,16 +81,6 @@ func TestQueueIsBoundedAndSurvivesCancellation(t *testing.T) {
 	for range queueLength {
 		require.NoError(t, <-published)
 	}
-}
-
-func TestProbePublishesTheManifestLast(t *testing.T) {
-	executor, store := newTestExecutor(t)
-	task, _, published := newTestTask(segment.TrackManifest, 1)
-	require.NoError(t, executor.Execute(t.Context(), task))
-	close(store.unblocked)
-	require.NoError(t, <-published)
-	require.Len(t, store.keys, 101)
-	require.Equal(t, testTitle.Key(segment.TrackManifest, 0), store.keys[100])
 }
 
 func TestTaskOfAnotherProfileIsRefused(t *testing.T) {

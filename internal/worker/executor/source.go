@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -26,6 +27,26 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 	return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, []byte("encoder")), failure)
 }
 
+func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
+	examineSource, index := e.probeSource, task.Segments.Start
+	if index == segment.ProbeRevision {
+		examineSource = e.reviewSource
+	} else if index > 0 {
+		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
+			index, segment.ProbeRevision)
+	}
+	task.reportOpened()
+	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
+	go func() { _, _ = waitForEndChunks() }()
+	probe, probeErr := examineSource(ctx, task, name)
+	endChunks, err := waitForEndChunks()
+	if err := cmp.Or(err, probeErr); err != nil {
+		return err
+	}
+	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
+	return e.publishProbe(ctx, task, probe)
+}
+
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
 	return e.probeWithOrigin(ctx, task, name, func(file source.File) (encoder.Probe, error) {
 		return e.config.Encoder.Probe(ctx, task.Title, file)
@@ -43,7 +64,7 @@ func (e *Executor) probeWithOrigin(
 	getSidecarRevision := sync.OnceValues(func() (string, error) { return inspector.GetSidecarRevision(ctx, name) })
 	// The sidecars are read after their revision, so that a change between the two is detected later.
 	file := probedFile{task.getEncoderFile(), sync.OnceValues(func() ([]source.Sidecar, error) {
-		if _, err := getSidecarRevision(); err != nil {
+		if revision, err := getSidecarRevision(); err != nil || revision == "" {
 			return nil, err
 		}
 		return task.file.ReadSidecars(ctx)

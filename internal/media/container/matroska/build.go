@@ -193,6 +193,7 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 	if err != nil {
 		return err
 	}
+	reader.PlanReads(container.Sample{Offset: offset, Size: reader.Size() - offset})
 	lastSamples := map[int64]container.Sample{}
 	err = scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
 		if last, exists := lastSamples[trackNumber]; !exists || sample.PTS >= last.PTS {

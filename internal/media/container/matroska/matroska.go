@@ -2,6 +2,7 @@
 package matroska
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -36,6 +37,12 @@ type Track struct {
 
 // HasStream implements container.Index.
 func (i *Index) HasStream(streamIndex int) bool { return i.Tracks[streamIndex].Number != 0 }
+
+// ListPages implements container.Index.
+func (i *Index) ListPages(streamIndex int, _ time.Duration) []uint32 {
+	header := i.Tracks[streamIndex].HeaderPage
+	return slices.Compact([]uint32{header, *cmp.Or(i.CuePage, &header)})
+}
 
 // FindExcerpt implements container.Index.
 func (i *Index) FindExcerpt(

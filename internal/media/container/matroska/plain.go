@@ -71,6 +71,10 @@ func (m *Metadata) DescribePlainFile(reader *container.Reader) *probe.PlainFile 
 		}
 		file.Tracks = append(file.Tracks, m.describePlainTrack(entry))
 	}
+	// The first packets last up to 2 s, and can exceed the mean bit rate.
+	const plannedMilliseconds = 3000
+	plannedBytes := float64(m.fileSize) * plannedMilliseconds / max(milliseconds, plannedMilliseconds)
+	reader.PlanReads(container.Sample{Offset: m.firstCluster, Size: int64(plannedBytes)})
 	video := &file.Tracks[0]
 	if !m.addFirstPackets(reader, entries, file.Tracks) || len(video.Packets) == 0 {
 		return nil

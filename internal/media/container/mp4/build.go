@@ -15,6 +15,10 @@ const (
 	usualPageBytes = 64 << 10
 	// peakSampleCount AAC frames are shorter than a segment.
 	peakSampleCount = 64
+	// firstPacketsBytes holds the packets that a probe inspects, if they follow the moov box.
+	firstPacketsBytes = 1 << 20
+	// maxPreloadedMovieBytes bounds what is taken to be a moov box before its header is read.
+	maxPreloadedMovieBytes = 24 << 20
 	// maxSampleCount bounds the samples of all tracks, and with them the index at about 70 MB.
 	maxSampleCount = 8 << 20
 )
@@ -80,17 +84,21 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 		}
 		var payload box
 		if boxType == "moov" && tables.builders == nil {
+			reader.PlanReads(container.Sample{Offset: offset, Size: size + firstPacketsBytes})
 			payload, err = reader.TakeRange(offset+headerSize, size-headerSize)
 			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
 			tables.addMovie(payload)
 		} else if boxType == "moof" {
+			reader.PlanReads()
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
 			tables.addFragment(payload, offset)
 		}
 		if err != nil {
 			return nil, err
 		}
-		offset += size
+		if offset += size; boxType == "mdat" && tables.builders == nil {
+			reader.PreloadRange(offset, min(reader.Size()-offset, maxPreloadedMovieBytes))
+		}
 	}
 	if len(tables.builders) == 0 {
 		return nil, fmt.Errorf("%w: no moov box with a track", container.ErrUnsupported)

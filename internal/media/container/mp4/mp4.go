@@ -4,6 +4,7 @@ package mp4
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/media/container"
@@ -46,10 +47,21 @@ func (i Index) FindExcerpt(
 	return &container.Excerpt{Samples: samples, Timescale: track.Timescale, Muxer: muxer, TickOffset: muxer.tickOffset}, nil
 }
 
+// ListPages implements container.Index.
+func (i Index) ListPages(streamIndex int, start time.Duration) []uint32 {
+	track := i[streamIndex]
+	return []uint32{track.HeaderPage, track.HeaderPage + 1 + uint32(track.findPage(start))}
+}
+
+// findPage returns the index in PageStarts of the page that holds the timestamp instant.
+func (t Track) findPage(instant time.Duration) int {
+	laterPage, _ := slices.BinarySearch(t.PageStarts, t.Timescale.ConvertToTicks(instant)-t.Shift+1)
+	return max(laterPage-1, 0)
+}
+
 func (t Track) selectSamples(loadPage container.PageLoader, window input.Window) ([]container.Sample, error) {
 	selection := container.Selection{Start: t.Timescale.ConvertToTicks(window.Start), End: t.Timescale.ConvertToTicks(window.End)}
-	laterPage, _ := slices.BinarySearch(t.PageStarts, selection.Start-t.Shift+1)
-	for number := max(laterPage-1, 0); number < len(t.PageStarts); number++ {
+	for number := t.findPage(window.Start); number < len(t.PageStarts); number++ {
 		page, err := loadPage(t.HeaderPage + 1 + uint32(number))
 		if err != nil {
 			return nil, err

@@ -1,0 +1,145 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// pagePublishLimit is the number of index pages of one probe published at a time.
+	pagePublishLimit = 128
+	// A page that is not ready within pageTimeout of its first read is rebuilt, because its publisher may have failed.
+	pageTimeout                          = 700 * time.Millisecond
+	minPageRetryDelay, maxPageRetryDelay = 5 * time.Millisecond, 40 * time.Millisecond
+)
+
+func hashPages(pages [][]byte) uint64 {
+	hash := xxhash.New()
+	for _, page := range pages {
+		_, _ = fmt.Fprintln(hash, len(page))
+		_, _ = hash.Write(page)
+	}
+	return hash.Sum64()
+}
+
+// publishProbe publishes the manifest of a first probe together with its pages, so that a viewer waits
+// for one commit. That of a review follows its pages, because they cannot be rebuilt from the source alone.
+func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Probe) error {
+	manifest := probe.Manifest
+	if manifest.ReviewIndex == 0 {
+		manifest.PagesHash = hashPages(probe.IndexPages)
+	}
+	encodedManifest, err := segment.EncodeManifest(manifest)
+	if err != nil {
+		return err
+	}
+	size := len(encodedManifest) + e.cachePages(task, manifest, probe.IndexPages)
+	return e.enqueuePublish(ctx, task, manifest.ReviewIndex, size, func(ctx context.Context) error {
+		var pages errgroup.Group
+		pages.Go(func() error { return e.publishPages(ctx, task, manifest, probe.IndexPages) })
+		if manifest.ReviewIndex > 0 && pages.Wait() != nil {
+			return pages.Wait()
+		}
+		return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, manifest.ReviewIndex, encodedManifest), pages.Wait())
+	})
+}
+
+func (e *Executor) cachePages(task Task, manifest *segment.Manifest, pages [][]byte) (totalBytes int) {
+	for number, page := range pages {
+		e.indexPages.Set(manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(number)), page)
+		totalBytes += len(page)
+	}
+	return totalBytes
+}
+
+func (e *Executor) publishPages(ctx context.Context, task Task, manifest *segment.Manifest, pages [][]byte) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pagePublishLimit)
+	for number, page := range pages {
+		group.Go(func() error {
+			_, err := e.commitObject(ctx, task, manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(number)), page)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// newPageLoader returns encoder.Job.LoadIndexPage for a manifest of the task's title.
+func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(context.Context, uint32) ([]byte, error) {
+	return func(ctx context.Context, number uint32) ([]byte, error) {
+		page, err := monitorRead(task.monitor, func() ([]byte, error) {
+			return e.loadPage(ctx, task.Title.TitleVersion, manifest, number, task.file.IsEncrypted())
+		})
+		if manifest.PagesHash != 0 && errors.Is(err, model.ErrNotFound) {
+			return e.rebuildPage(ctx, task, manifest, number)
+		}
+		return page, err
+	}
+}
+
+// loadPage waits up to pageTimeout for a page that can still be in transit.
+func (e *Executor) loadPage(
+	ctx context.Context, title segment.TitleVersion, manifest *segment.Manifest, number uint32, isSealed bool,
+) ([]byte, error) {
+	load := func(ctx context.Context, key segment.Key) ([]byte, error) {
+		deadline, backoff := time.Now().Add(pageTimeout), wait.NewBackoff(minPageRetryDelay, maxPageRetryDelay)
+		for ; ; _ = backoff.Sleep(context.WithoutCancel(ctx)) {
+			page, err := e.readSharedObject(ctx, key, isSealed)
+			if manifest.PagesHash == 0 || !errors.Is(err, model.ErrNotFound) || time.Now().After(deadline) {
+				return page, err
+			}
+		}
+	}
+	return e.indexPages.Get(ctx, manifest.GetIndexPageKey(title, number), otter.LoaderFunc[segment.Key, []byte](load))
+}
+
+// rebuildPage repeats the probe of manifest, and publishes all of its pages in the background.
+func (e *Executor) rebuildPage(ctx context.Context, task Task, manifest *segment.Manifest, number uint32) ([]byte, error) {
+	probe, err := e.config.Encoder.Probe(ctx, task.Title, task.getEncoderFile())
+	if err != nil {
+		return nil, err
+	} else if hashPages(probe.IndexPages) != manifest.PagesHash {
+		return nil, fmt.Errorf("%w: index page %d is missing, and a new probe yields other pages", segment.ErrSuperseded, number)
+	}
+	e.cachePages(task, manifest, probe.IndexPages)
+	task.Tier, task.IsDue, task.OnEncoded = demand.Background, false, func(uint32, []byte) {}
+	task.OnPublished = func(uint32, error) {} // After a failure, the next worker that lacks the page rebuilds it.
+	err = e.enqueuePublish(ctx, task, 0, 0, func(ctx context.Context) error {
+		return e.publishPages(ctx, task, manifest, probe.IndexPages)
+	})
+	return probe.IndexPages[number], err
+}
+
+// startIndexPrefetch reads the manifest and the pages of task from the store while its source is being opened. That
+// is limited to names that imply encryption, because the caches must hold no unsealed object of an encrypted title.
+func (e *Executor) startIndexPrefetch(ctx context.Context, task Task, name string) {
+	title := task.Title.TitleVersion
+	lister, isLister := e.config.Encoder.(encoder.PageLister)
+	if _, isCached := e.manifests.GetIfPresent(title.Key(segment.TrackManifest, 0)); isCached || !isLister ||
+		task.Track == segment.TrackManifest || !sealed.IsEncryptedName(name) {
+		return
+	}
+	go func() {
+		manifest, err := e.loadManifest(ctx, title, name, true)
+		if err != nil {
+			return // The task repeats the read.
+		}
+		for _, number := range lister.ListIndexPages(encoder.Job{Manifest: manifest, Track: task.Track, Segments: task.Segments}) {
+			go func() { _, _ = e.loadPage(ctx, title, manifest, number, true) }()
+		}
+	}()
+}

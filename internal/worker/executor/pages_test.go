@@ -1,0 +1,98 @@
+package executor
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/provenance"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+// slowPageStore commits index pages after pageDelay, and other objects at once.
+type slowPageStore struct {
+	provenance.Store
+	objects   *sync.Map
+	pageDelay time.Duration
+}
+
+func (s slowPageStore) PublishContent(
+	ctx context.Context, key segment.Key, content storeclient.Content,
+) (model.Entry, bool, error) {
+	if key.Track == segment.TrackSourceIndex {
+		if err := wait.Sleep(ctx, s.pageDelay); err != nil {
+			return model.Entry{}, false, err
+		}
+	}
+	_, wasTaken := s.objects.LoadOrStore(key, content.Data)
+	return model.Entry{}, !wasTaken, nil
+}
+
+func (s slowPageStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
+	if data, exists := s.objects.Load(key); exists {
+		return storeclient.Object{Data: data.([]byte)}, nil
+	}
+	return storeclient.Object{}, model.ErrNotFound
+}
+
+// pageEncoder has one index page, and emits it as each segment.
+type pageEncoder struct {
+	fake.Encoder
+	page string
+}
+
+func (e pageEncoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+	probe, err := e.Encoder.Probe(ctx, title, file)
+	probe.IndexPages = [][]byte{[]byte(e.page)}
+	return probe, err
+}
+
+func (pageEncoder) Encode(ctx context.Context, job encoder.Job, emit func(uint32, []byte) error) error {
+	page, err := job.LoadIndexPage(ctx, 0)
+	if err != nil {
+		return err
+	}
+	return emit(0, page)
+}
+
+func TestIndexPagesCanFollowTheirManifest(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		pageDelay   time.Duration
+		rebuiltPage string
+		expectedErr error
+	}{
+		"a page in transit is awaited":   {pageTimeout / 2, "other", nil},
+		"a lost page is rebuilt":         {time.Hour, "page", nil},
+		"another page is never accepted": {time.Hour, "other", segment.ErrSuperseded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			objects := &sync.Map{}
+			executeTask := func(track segment.Track, page string, pageDelay time.Duration) error {
+				executor := New(Config{
+					Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile,
+					Store: slowPageStore{objects: objects, pageDelay: pageDelay}, Encoder: pageEncoder{page: page},
+				})
+				t.Cleanup(executor.Close)
+				defer synctest.Wait()
+				task, _, _ := newTestTask(track, 1)
+				return executor.Execute(t.Context(), task)
+			}
+			require.NoError(t, executeTask(segment.TrackManifest, "page", testCase.pageDelay), name)
+			require.ErrorIs(t, executeTask(segment.Track720p, testCase.rebuiltPage, 0), testCase.expectedErr, name)
+			for _, track := range []segment.Track{segment.TrackSourceIndex, segment.Track720p} {
+				object, _ := slowPageStore{objects: objects}.Get(t.Context(), testTitle.Key(track, 0))
+				require.Equal(t, testCase.expectedErr == nil, string(object.Data) == "page", name)
+			}
+		})
+	}
+}
