@@ -19,7 +19,7 @@ import (
 )
 
 // idleTimeout is how long the process keeps the memory of its last encode for the next one.
-const idleTimeout = 10 * time.Second
+const idleTimeout = time.Minute
 
 // No encode may run on the main thread, which cannot be replaced to restore its priority.
 func init() { runtime.LockOSThread() }

@@ -39,10 +39,10 @@ const bytesPerSlot = 400 << 20
 
 type workerOptions struct {
 	contentFlags
-	slots, cores        int
-	usesX264RateControl bool
-	usesBFrames         bool
-	trustsSourceCopies  bool
+	slots, cores       int
+	prefersQuality     bool
+	usesBFrames        bool
+	trustsSourceCopies bool
 
 	listen                    string
 	originalMaxBitsPerSecond  uint32
@@ -81,8 +81,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&options.slots, "slots", computeDefaultSlots(), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", countCores(), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
-	flags.BoolVar(&options.usesX264RateControl, "x264-rate-control", false,
-		"always let x264 analyse frames in advance: better animation, 15% more CPU")
+	flags.BoolVar(&options.prefersQuality, "prefer-quality", false,
+		"decode exactly and use x264's look-ahead: better animation, up to 20% more CPU")
 	flags.StringVar(&options.listen, "listen", "",
 		"address for gateways and other workers (default: a free port, on loopback if the schedulers are)")
 	flags.Uint32Var(&options.audioCopyMaxBitsPerSecond, "audio-copy-max-bitrate", remux.DefaultMaxAudioBitsPerSecond,
@@ -169,7 +169,7 @@ func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
 		return fake.Encoder{Settings: o.encoder}, nil
 	}
 	return ffmpeg.New(ffmpeg.Config{
-		Logger: self.Logger, UsesBFrames: o.usesBFrames, UsesX264RateControl: o.usesX264RateControl,
+		Logger: self.Logger, UsesBFrames: o.usesBFrames, PrefersQuality: o.prefersQuality,
 		ResidentEncoderPath: resident.FindProgram(), IdleProcessCount: ffmpeg.DefaultIdleProcessCount,
 		CopyLimits: remux.Limits{
 			VideoBitsPerSecond: int(o.originalMaxBitsPerSecond), AudioBitsPerSecond: int(o.audioCopyMaxBitsPerSecond),

@@ -16,6 +16,7 @@ import (
 )
 
 var (
+	prefersQuality  = flag.Bool("prefer-quality", false, "Config.PrefersQuality in BenchmarkClips")
 	clipPattern     = flag.String("clips", "", "glob pattern of the 1080p sources of BenchmarkClips")
 	outputDirectory = flag.String("output-dir", "", "directory to which BenchmarkClips writes its tracks, for quality metrics")
 )
@@ -35,7 +36,7 @@ func BenchmarkClips(b *testing.B) {
 					data, err := os.ReadFile(path)
 					require.NoError(b, err)
 					title := probeTitle(b, data)
-					title.threadCount = 1
+					title.threadCount, title.encoder.prefersQuality = 1, *prefersQuality
 					var output []byte
 					startCPUTime := readCPUTime(b)
 					for b.Loop() {

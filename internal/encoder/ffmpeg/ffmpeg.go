@@ -35,10 +35,10 @@ type Config struct {
 	UsesBFrames bool
 	// CopyLimits applies to the titles that this encoder probes. Its zero value copies nothing.
 	CopyLimits remux.Limits
-	// UsesX264RateControl keeps the look-ahead and adaptive quantization of x264 in single-threaded encodes, which gives animation
-	// up to 2 VMAF more. It is off because it costs 15% more CPU for the same mean quality. Turn it
+	// PrefersQuality deblocks every source frame, and keeps the look-ahead and adaptive quantization of x264, which gives
+	// animation 2 VMAF more. It is off because it costs up to 20% more CPU for the same mean quality. Turn it
 	// on for an archive of animation if the workers have spare capacity: see journal/cheaper-encodes.md.
-	UsesX264RateControl bool
+	PrefersQuality bool
 	// ResidentEncoderPath names the playhead-encoder program. If it is empty, each encode launches ffmpeg.
 	ResidentEncoderPath string
 	// IdleProcessCount is the number of resident processes that New starts.
@@ -51,9 +51,9 @@ type Encoder struct {
 	runner      *process.Runner
 	usesBFrames bool
 
-	copyLimits          remux.Limits
-	usesX264RateControl bool
-	headers             *transcode.HeaderCache
+	copyLimits     remux.Limits
+	prefersQuality bool
+	headers        *transcode.HeaderCache
 	// localProbes holds probes of titles whose stored data has another titleDataFormat.
 	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
 }
@@ -70,9 +70,9 @@ func New(config Config) (*Encoder, error) {
 	}
 	return &Encoder{
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
-		copyLimits:          config.CopyLimits,
-		usesX264RateControl: config.UsesX264RateControl,
-		headers:             transcode.NewHeaderCache(), localProbes: newProbeCache(),
+		copyLimits:     config.CopyLimits,
+		prefersQuality: config.PrefersQuality,
+		headers:        transcode.NewHeaderCache(), localProbes: newProbeCache(),
 	}, nil
 }
 
@@ -111,7 +111,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	reader.adaptToRunner(e.runner)
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs, Emit: emit,
-		Headers: e.headers, UsesX264RateControl: e.usesX264RateControl,
+		Headers: e.headers, PrefersQuality: e.prefersQuality,
 	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
 	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {

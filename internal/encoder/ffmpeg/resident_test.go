@@ -30,7 +30,7 @@ func TestResidentEncoderWritesTheBytesOfFFmpeg(t *testing.T) {
 			for _, track := range title.Manifest.Tracks {
 				title.openEncoder(t, Config{})
 				expected := title.encodeTrack(t, track.Track, 3)
-				title.openEncoder(t, Config{ResidentEncoderPath: residentEncoderPath, UsesX264RateControl: true})
+				title.openEncoder(t, Config{ResidentEncoderPath: residentEncoderPath, PrefersQuality: true})
 				require.True(t, bytes.Equal(expected, title.encodeTrack(t, track.Track, 3)), "track %s differs", track.Track)
 			}
 			require.Empty(t, title.warnings.String())
@@ -78,8 +78,8 @@ func TestBothRateControlsUseTheHeadersOfTheInitSegment(t *testing.T) {
 	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=1920x1080:d=0.5:r=30000/1001 -preset ultrafast"))
 	for _, track := range title.Manifest.Tracks {
 		var keyframes [][]byte
-		for _, usesX264 := range []bool{false, true} {
-			title.encoder.usesX264RateControl = usesX264
+		for _, prefersQuality := range []bool{false, true} {
+			title.encoder.prefersQuality = prefersQuality
 			segments, err := title.encodeRun(t, track.Track, 0, 1)
 			require.NoError(t, err)
 			samples, err := fmp4.ParseSegment(fmp4.NewVideoClock(track.FrameRate, false), segments[0])

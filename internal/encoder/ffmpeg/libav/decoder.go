@@ -59,6 +59,9 @@ func (d *decoder) open(request *resident.Request, input *os.File) error {
 		return fmt.Errorf("configure the decoder: %w", err)
 	}
 	options := fmt.Sprintf("strict=%s:threads=%d", resident.DecoderStrictness, request.DecoderThreadCount)
+	if request.Video != nil && request.Video.SkipsDeblocking {
+		options += ":skip_loop_filter=noref"
+	}
 	err = callWithOptions(options, func(options **C.AVDictionary) C.int { return C.avcodec_open2(d.context, codec, options) })
 	if err != nil {
 		return fmt.Errorf("open the decoder: %w", err)

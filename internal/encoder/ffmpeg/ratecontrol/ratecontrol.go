@@ -7,11 +7,11 @@ import "math"
 
 const (
 	baseQuantizer = 27.8
-	// An error in a keyframe or an anchor frame propagates, so their quantizer falls by referenceGain
-	// for each doubling of the frames that follow in the GOP, and for an anchor by at most maxAnchorGain.
-	referenceGain  = 1.0
-	anchorInterval = 4
-	maxAnchorGain  = 4
+	// An error in a keyframe or an anchor frame propagates, so their quantizer falls by 1 for each doubling
+	// of the frames left in the GOP plus extraFrameCount, and for an anchor by at most maxAnchorGain.
+	extraFrameCount = 5
+	anchorInterval  = 4
+	maxAnchorGain   = 4
 	// The quantizer rises by fullnessSlope times the share of the buffer that is used beyond freeFullness.
 	fullnessSlope = 7
 	freeFullness  = 0.15
@@ -28,7 +28,7 @@ type Controller struct {
 // ChooseQuantizer returns the QP of the frame at offset in a GOP of gopLength frames.
 func (c *Controller) ChooseQuantizer(offset, gopLength int64) int {
 	quantizer := baseQuantizer + fullnessSlope*max(c.GetFullness()-freeFullness, 0)
-	if gain := referenceGain * math.Log2(float64(gopLength-offset)); offset == 0 {
+	if gain := math.Log2(float64(gopLength - offset + extraFrameCount)); offset == 0 {
 		quantizer -= gain
 	} else if offset%anchorInterval == 0 {
 		quantizer -= min(gain, maxAnchorGain)

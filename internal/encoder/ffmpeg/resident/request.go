@@ -79,6 +79,8 @@ type Video struct {
 	// Only FrameCount frames are then encoded. The ffmpeg program ignores both.
 	RateControl *ratecontrol.Controller
 	FrameCount  int64
+	// SkipsDeblocking applies to source frames that no other frame refers to. The ffmpeg program ignores it.
+	SkipsDeblocking bool
 }
 
 // FindGOP returns the frames from the last keyframe at or before frameNumber up to the next one.

@@ -22,7 +22,7 @@ func EncodeReplacement(ctx context.Context, job *Job, video probe.Video, paramet
 		track.BitsPerSecond = max(track.BitsPerSecond, rendition.BitsPerSecond)
 	}
 	manifest.Original.Tracks, video.FrameRate = []segment.TrackInfo{track}, track.FrameRate
-	job.Manifest = &manifest
+	job.Manifest, job.PrefersQuality = &manifest, true
 	job.replacementParameters = formatInBandParameters(parameterID) + replacementProfiles[track.Codec[:len("avc1.42")]]
 	return EncodeVideo(ctx, job, &video)
 }

@@ -30,8 +30,8 @@ type Job struct {
 	TryInputs func(ctx context.Context, window input.Window, attempt func(input.Input) error) error
 	Emit      func(index uint32, data []byte) error
 	Headers   *HeaderCache
-	// UsesX264RateControl rules out a ratecontrol.Controller.
-	UsesX264RateControl bool
+	// PrefersQuality rules out resident.Video.RateControl and SkipsDeblocking.
+	PrefersQuality bool
 
 	// hasInBandHeaders puts the SPS and PPS before each keyframe.
 	hasInBandHeaders bool

@@ -36,7 +36,9 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
 		}
-		command := job.buildEncodeCommand(in.Command, filter, job.buildVideoSettings(hasBFrames))
+		settings := job.buildVideoSettings(hasBFrames)
+		settings.SkipsDeblocking = video.Codec == "h264" && !job.PrefersQuality
+		command := job.buildEncodeCommand(in.Command, filter, settings)
 		monitor := newDamageMonitor(in, video.End-job.Origin)
 		command.VisitLogLine = monitor.visitLine
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {

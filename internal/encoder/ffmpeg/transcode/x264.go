@@ -41,7 +41,7 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 		Preset: x264Preset, Parameters: parameters, Keyframes: j.listKeyframes(), FrameCount: endFrame - firstFrame,
 	}
 	// Frame threads and B-frames would delay the sizes that the controller reacts to.
-	if !j.UsesX264RateControl && j.countEncoderThreads() == 1 && !hasBFrames &&
+	if !j.PrefersQuality && j.countEncoderThreads() == 1 && !hasBFrames &&
 		ComputeFrameTime(track.FrameRate, settings.FrameCount) >= minControlledDuration {
 		settings.RateControl = &ratecontrol.Controller{
 			BytesPerFrame: float64(track.BitsPerSecond) / 8 * ComputeFrameTime(track.FrameRate, 1).Seconds(),
