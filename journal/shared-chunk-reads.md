@@ -62,6 +62,7 @@ look-ahead work reads it from them. That costs CPU on both workers, and `--share
 - Opening a title took a HEAD and then GETs, and reopening it a HEAD. It now takes one GET, and reopening a chunked title takes none: only the chunks that
   the cached manifest describes can pass authentication. A single age file needs a second GET, for its last unit.
 - Blocks of 1 MiB with read-ahead took several round trips for one GOP, and read past its end. Blocks now have 64 KiB, adjacent ones load together, and the
-  demuxer announces its ranges: exact ones in MP4, and an interpolation between cues in Matroska.
+  demuxer announces its ranges: exact ones in MP4, and an interpolation between cues in Matroska. A linear one was too short for 16 to 65% of the
+  windows of six clips, since keyframes are large. Counting a quarter of a GOP's bytes at its start leaves 2 to 29%, for 13% more bytes.
 - Not built: authenticating the next chunk early. Look-ahead work already does so, and for a play it would save the 10 to 50 ms by which authentication
   outlasts the range read, at the price of a chunk for each viewer who leaves.

@@ -123,9 +123,14 @@ func (v contentView) startLoads(ctx context.Context, read source.Range) (first *
 	plan := source.GetReadPlan(ctx)
 	ranges, aheadBytes := plan.FindRemaining(read.Start), v.readAheadBytes
 	if ranges == nil {
-		ranges, aheadBytes = source.ReadPlan{{End: v.content.Size()}}, v.selectReadAheadLocked(ctx, read.Start, plan)
-		if v.findEntryLocked(read.Start) == nil {
-			read.End = max(read.End, read.Start+minLoadBytes-BlockBytes+1)
+		ranges, aheadBytes = source.ReadPlan{{End: v.content.Size()}}, v.selectReadAheadLocked(ctx, read.Start)
+		missBytes := int64(minLoadBytes)
+		if len(plan) > 0 { // The plan was too short, probably by little, so the loads start small and grow.
+			overrunBytes := max(read.Start-plan[len(plan)-1].End, 0)
+			aheadBytes, missBytes = 0, missBytes+min(minLoadBytes+overrunBytes, v.readAheadBytes/2)
+		}
+		if v.findEntryLocked(max(min(read.End, v.content.Size())-1, read.Start)) == nil {
+			read.End = max(read.End, read.Start+missBytes-BlockBytes+1)
 		}
 	}
 	// The window advances in whole loads.
@@ -140,12 +145,10 @@ func (v contentView) startLoads(ctx context.Context, read source.Range) (first *
 	return first
 }
 
-// selectReadAheadLocked returns the read-ahead in bytes for a read at offset, which is outside plan.
-func (v contentView) selectReadAheadLocked(ctx context.Context, offset int64, plan source.ReadPlan) int64 {
+// selectReadAheadLocked returns the read-ahead in bytes for a read at offset without a plan.
+func (v contentView) selectReadAheadLocked(ctx context.Context, offset int64) int64 {
 	aheadBytes := v.readAheadBytes
-	if len(plan) > 0 { // The plan was a little too short.
-		aheadBytes = min(aheadBytes, minLoadBytes)
-	} else if offset < maxLoadBytes || v.findEntryLocked(offset-maxLoadBytes) == nil { // It follows a seek.
+	if offset < maxLoadBytes || v.findEntryLocked(offset-maxLoadBytes) == nil { // It follows a seek.
 		aheadBytes /= 2
 	}
 	return min(aheadBytes, source.GetReadAheadLimit(ctx))

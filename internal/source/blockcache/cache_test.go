@@ -79,6 +79,21 @@ func TestPlanLoadsOnlyItsRangesInOneRoundTrip(t *testing.T) {
 	})
 }
 
+func TestLoadsGrowAfterAPlanThatWasTooShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for overrunBytes, roundTripCount := range map[int64]time.Duration{400_000: 2, 3_000_000: 4} {
+			file := newRemoteFile()
+			reader, startTime := source.NewReader(source.LimitReadAhead(t.Context(), 0), file), time.Now()
+			source.SetReadPlan(reader, source.ReadPlan{{End: 1_000_000}})
+			for offset := int64(0); offset < 1_000_000+overrunBytes; offset += 100_000 {
+				_, err := reader.ReadAt(make([]byte, 100_000), offset)
+				require.NoError(t, err)
+			}
+			require.Equal(t, roundTripCount*file.latency, time.Since(startTime))
+		}
+	})
+}
+
 func TestReadsAreRightUnderAnyPlan(t *testing.T) {
 	data := make([]byte, 3<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)

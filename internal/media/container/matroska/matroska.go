@@ -122,8 +122,8 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 
 // estimateScanEnd interpolates between the cues the offset at which selectSamples stops. It returns 0 if no cue follows window.
 func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Window) int64 {
-	// It covers container.MaxReorderDistance frames, and the share of a GOP's bytes that its keyframe takes.
-	const scanMargin = 800 * time.Millisecond
+	// scanMargin covers container.MaxReorderDistance frames, and keyframeShare is a keyframe's share of the bytes of a GOP.
+	const scanMargin, keyframeShare = 800 * time.Millisecond, 0.25
 	if i.CuePage == nil {
 		return 0
 	}
@@ -131,7 +131,8 @@ func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Wind
 	ticks, previous := i.Timescale.ConvertToTicks(window.End+scanMargin), container.Sample{Offset: i.FirstCluster}
 	for cue := range container.DecodeSamples(page) {
 		if cue.PTS > max(ticks, previous.PTS) {
-			return previous.Offset + int64(float64(cue.Offset-previous.Offset)*float64(ticks-previous.PTS)/float64(cue.PTS-previous.PTS))
+			progress := float64(ticks-previous.PTS) / float64(cue.PTS-previous.PTS)
+			return previous.Offset + int64(float64(cue.Offset-previous.Offset)*(keyframeShare+(1-keyframeShare)*progress))
 		}
 		previous = cue
 	}
