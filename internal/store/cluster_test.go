@@ -28,25 +28,34 @@ const (
 // clusterSlots limits the clusters that run at once, and so the memory of the test process.
 var clusterSlots = make(chan struct{}, 6)
 
-// testCluster runs store nodes in this process, with real sockets and files.
+// testCluster runs store nodes in this process, with real files.
 type testCluster struct {
-	t      *testing.T
-	ctx    context.Context
-	logger *slog.Logger
-	config store.Config
-	nodes  []*testNode
-	client *admin.Client
+	t       *testing.T
+	ctx     context.Context
+	logger  *slog.Logger
+	config  store.Config
+	network *simulatedNetwork
+	nodes   []*testNode
+	client  *admin.Client
 }
 
 // startCluster returns a healthy cluster. The configure functions adjust the configuration of all nodes.
 func startCluster(t *testing.T, nodeCount int, configure ...func(*store.Config)) *testCluster {
+	acquireClusterSlot(t)
+	return newCluster(t, nil, nodeCount, configure...)
+}
+
+func acquireClusterSlot(t *testing.T) {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
+}
+
+func newCluster(t *testing.T, network *simulatedNetwork, nodeCount int, configure ...func(*store.Config)) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, logger: slog.New(slog.NewTextHandler(t.Output(), nil)), config: store.DefaultConfig}
-	c.config.UploadTimeout = 500 * time.Millisecond
+	c.network, c.config.UploadTimeout = network, 500*time.Millisecond
 	for _, adjust := range configure {
 		adjust(&c.config)
 	}
@@ -59,7 +68,7 @@ func startCluster(t *testing.T, nodeCount int, configure ...func(*store.Config))
 
 func (c *testCluster) startNewNodes(count int) []*testNode {
 	for range count {
-		n := &testNode{cluster: c, config: c.config, port: openPort(c.t)}
+		n := &testNode{cluster: c, config: c.config, port: openPort(c.t, c.network.addHost())}
 		n.config.ID, n.config.DataDirectory = model.NodeID(len(c.nodes)+1), c.t.TempDir()
 		c.nodes = append(c.nodes, n)
 	}
@@ -70,7 +79,11 @@ func (c *testCluster) startNewNodes(count int) []*testNode {
 }
 
 func (c *testCluster) newClient(sealer storeclient.Sealer) *admin.Client {
-	config := storeclient.Config{Sealer: sealer, Logger: c.logger}
+	return c.newConfiguredClient(storeclient.Config{Sealer: sealer, Transport: c.network.addHost().getTransport()})
+}
+
+func (c *testCluster) newConfiguredClient(config storeclient.Config) *admin.Client {
+	config.Logger = c.logger
 	for _, n := range c.nodes {
 		config.Addresses = append(config.Addresses, n.getAddress())
 	}
@@ -116,14 +129,14 @@ type testNode struct {
 	environment *node.Node
 }
 
-// getCounter returns the sum of a counter over its labels.
+// getCounter returns the sum of a counter or a gauge over its labels.
 func (n *testNode) getCounter(name string) (sum float64) {
 	families, err := n.environment.Metrics.Gather()
 	require.NoError(n.cluster.t, err)
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			if family.GetName() == name {
-				sum += metric.GetCounter().GetValue()
+				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 			}
 		}
 	}
@@ -141,6 +154,7 @@ func startNodes(nodes ...*testNode) {
 		ctx, cancel := context.WithCancel(context.Background())
 		n.cancel = cancel
 		n.environment = node.New(fmt.Sprint("store-", n.config.ID), n.cluster.logger)
+		n.environment.Transport = n.port.host.getTransport()
 		listener := n.port.newListener()
 		n.running.Go(func() { assert.NoError(n.cluster.t, store.Serve(ctx, n.environment, n.config, listener)) })
 	}

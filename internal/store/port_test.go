@@ -15,7 +15,9 @@ import (
 // testPort keeps a node's address reserved while the node is stopped, and can make the node silent.
 type testPort struct {
 	listener net.Listener
-	current  atomic.Pointer[portListener]
+	// host is nil for a loopback socket.
+	host    *simulatedHost
+	current atomic.Pointer[portListener]
 	// isSilent delays everything that the node sends on accepted connections.
 	isSilent atomic.Bool
 	// inboundLimiter, if set, limits the bytes per second of all accepted connections together.
@@ -23,11 +25,15 @@ type testPort struct {
 	inboundBytes   atomic.Int64
 }
 
-func openPort(t *testing.T) *testPort {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+func openPort(t *testing.T, host *simulatedHost) *testPort {
+	var listener net.Listener = host
+	if host == nil {
+		var err error
+		listener, err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+	}
 	t.Cleanup(func() { _ = listener.Close() })
-	port := &testPort{listener: listener}
+	port := &testPort{listener: listener, host: host}
 	port.newListener().cancel()
 	go func() {
 		for {
@@ -99,6 +105,9 @@ func (c portConnection) Read(buffer []byte) (int, error) {
 		var delay time.Duration
 		for chunk := range slices.Chunk(buffer[:byteCount], limiter.Burst()) {
 			delay = limiter.ReserveN(time.Now(), len(chunk)).Delay()
+		}
+		if c.port.host != nil {
+			delay = time.Until(time.Now().Add(delay + deliveryInterval - 1).Truncate(deliveryInterval))
 		}
 		time.Sleep(delay)
 	}

@@ -1,0 +1,188 @@
+package store_test
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	fullRoofline     = fullDataShardCount * fleetLinkBytesPerSecond
+	overloadRatio    = 3
+	normalLoadRatio  = 0.3
+	minRooflineRatio = 0.85
+	maxNormalLatency = 250 * time.Millisecond
+	// maxBufferedBytes bounds the data that a node holds or that is queued on its link. Workers hold over 100 MB.
+	maxBufferedBytes = 4e6
+)
+
+// checkOverload requires minRooflineRatio of roofline, with no object below dataShardCount.
+func (f *fleet) checkOverload(roofline float64, dataShardCount int) fleetPhase {
+	phase := f.measurePhase("overload", measurementInterval)
+	assert.GreaterOrEqual(f.t, phase.goodput, minRooflineRatio*roofline)
+	assert.Equal(f.t, make([]int, dataShardCount), phase.commitCounts[:dataShardCount], "commits with a lower k")
+	assert.Less(f.t, phase.maxHeldBytes, maxBufferedBytes)
+	capacity := f.client.GetPublishCapacity()
+	assert.True(f.t, capacity.IsLimit(), "%+v", capacity)
+	assert.InEpsilon(f.t, phase.goodput, capacity.BytesPerSecond, 0.25)
+	return phase
+}
+
+func (f *fleet) startOverload(roofline float64) {
+	f.startWorkers()
+	f.offerLoad(overloadRatio * roofline)
+	f.measurePhase("onset", 2*time.Second)
+}
+
+// checkRecovery ends the excess, and requires normal service after recoveryTimeout.
+func (f *fleet) checkRecovery(roofline float64) {
+	f.offerLoad(normalLoadRatio * roofline)
+	f.measurePhase("recovery", recoveryTimeout)
+	phase := f.measurePhase("normal", 2*time.Second)
+	assert.Less(f.t, phase.getLatency(100), maxNormalLatency)
+	assert.False(f.t, f.client.GetPublishCapacity().IsLimit())
+	for index, worker := range f.workers {
+		require.True(f.t, worker.isTakingClaims(), "worker %d", index)
+	}
+}
+
+func TestSaturatedLinksKeepTheirGoodputAcrossARestartOfAllWorkers(t *testing.T) {
+	runFleet(t, func(_ *testing.T, f *fleet) {
+		f.startOverload(fullRoofline)
+		f.stopWorkers()
+		f.startOverload(fullRoofline)
+		f.checkOverload(fullRoofline, fullDataShardCount)
+		f.checkRecovery(fullRoofline)
+	})
+}
+
+func TestSaturatedLinksServeUrgentPublishesFirst(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.deferrableRatio = 0.8
+		f.startOverload(fullRoofline)
+		assert.Less(t, f.checkOverload(fullRoofline, fullDataShardCount).getLatency(100), time.Second)
+	})
+}
+
+func TestSaturatedLinksWithOneBadNode(t *testing.T) {
+	const roofline = (fullDataShardCount - 1) * fleetLinkBytesPerSecond
+	for name, injectFault := range map[string]func(*simulatedHost){
+		"paused": (*simulatedHost).pauseLinks,
+		"slow":   func(host *simulatedHost) { host.setRate(fleetLinkBytesPerSecond / 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFleet(t, func(_ *testing.T, f *fleet) {
+				f.startOverload(fullRoofline)
+				injectFault(f.listLeaderFirst()[0].port.host)
+				f.measurePhase("fault", warmupDuration)
+				f.checkOverload(roofline, fullDataShardCount-1)
+				f.checkRecovery(roofline)
+			})
+		})
+	}
+}
+
+func TestSaturatedLinksWithFourDeadNodes(t *testing.T) {
+	runFleet(t, func(_ *testing.T, f *fleet) {
+		f.startOverload(fullRoofline)
+		dead := f.listLeaderFirst()[:4]
+		stopNodes(dead...)
+		f.measurePhase("fault", 2*time.Second)
+		f.checkOverload(fleetLinkBytesPerSecond, 1)
+		startNodes(dead...)
+		f.checkRecovery(fullRoofline)
+	})
+}
+
+// One queue for both directions stands for a node's cores, which pay for each packet and each byte.
+func TestSaturatedProcessors(t *testing.T) {
+	// Larger segments keep the share of heartbeats and Raft messages near that of real nodes.
+	const scaleFactor, secondsPerPacket = 3, 15e-6
+	runFleet(t, func(_ *testing.T, f *fleet) {
+		f.data = newRandomBytes(scaleFactor * fleetSegmentBytes)
+		for _, n := range f.nodes {
+			processor := &simulatedLink{secondsPerByte: 1 / (scaleFactor * fleetLinkBytesPerSecond), secondsPerPacket: secondsPerPacket}
+			n.port.host.setLinks(processor, processor)
+		}
+		f.startOverload(scaleFactor * fullRoofline)
+		f.checkOverload(scaleFactor*fullRoofline, fullDataShardCount)
+		f.checkRecovery(scaleFactor * fullRoofline)
+	})
+}
+
+func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount = 100
+		f.startWorkers()
+		f.offerLoad(normalLoadRatio * fullRoofline)
+		f.measurePhase("healthy", 2*time.Second)
+		host := f.listLeaderFirst()[1].port.host
+		host.setRate(fleetLinkBytesPerSecond / 10)
+		assert.Less(t, f.measurePhase("slow", 2*time.Second).getLatency(100), 1500*time.Millisecond)
+		assert.Less(t, f.measurePhase("left out", 4*time.Second).getLatency(100), maxNormalLatency)
+		host.setRate(fleetLinkBytesPerSecond)
+		f.measurePhase("restored", 3*time.Second)
+		assert.Zero(t, f.measurePhase("included", time.Second).commitCounts[fullDataShardCount-1])
+		host.pauseLinks()
+		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), time.Second)
+	})
+}
+
+// Each gateway keeps the 256 reads of package storeview in flight. One has a slow link, and one is paused.
+func TestSaturatedLinksKeepTheirReadGoodput(t *testing.T) {
+	const gatewayCount, readConcurrency, roofline = 20, 256, collapseNodeCount * fleetLinkBytesPerSecond
+	runFleet(t, func(t *testing.T, f *fleet) {
+		entries := make([]model.Entry, 5*collapseNodeCount)
+		for index := range entries {
+			var err error
+			entries[index], _, err = f.client.Publish(f.ctx, newKey("popular", index), f.data, false)
+			require.NoError(t, err)
+		}
+		var readBytes atomic.Int64
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		hosts := make([]*simulatedHost, gatewayCount)
+		for index := range hosts {
+			hosts[index] = f.network.addHost()
+			client := f.newConfiguredClient(storeclient.Config{Transport: hosts[index].getTransport()})
+			client.GetPool().EnableFrequentHeartbeats()
+			for range readConcurrency {
+				readers.Go(func() {
+					for {
+						object, err := client.Read(ctx, entries[rand.IntN(len(entries))])
+						if ctx.Err() != nil || (err != nil && index < 2) || !assert.True(t, bytes.Equal(f.data, object.Data), "%v", err) {
+							return
+						}
+						readBytes.Add(int64(len(object.Data)))
+					}
+				})
+			}
+		}
+		f.workerCount = 20
+		f.startWorkers()
+		f.offerLoad(0.1 * fullRoofline)
+		f.measurePhase("onset", time.Second)
+		hosts[0].setRate(fleetLinkBytesPerSecond / 10)
+		hosts[1].pauseLinks()
+		f.measurePhase("fault", recoveryTimeout)
+		for range 2 {
+			readBytes.Store(0)
+			assert.Less(t, f.measurePhase("overload", measurementInterval).getLatency(100), time.Second)
+			goodput := float64(readBytes.Load()) / measurementInterval.Seconds()
+			t.Logf("reads: %.2f MB/s", goodput/1e6)
+			assert.GreaterOrEqual(t, goodput, minRooflineRatio*roofline)
+		}
+	})
+}
