@@ -43,7 +43,7 @@ const (
 	Operation_COMMIT Operation = 8
 	// Withdraw the request with this id if it waits for a grant. That request then fails.
 	Operation_CANCEL Operation = 9
-	// The response with this id has arrived.
+	// The response with this id has arrived. For GRANTED, the data follows in a later batch.
 	Operation_ACKNOWLEDGE Operation = 10
 )
 
@@ -341,9 +341,11 @@ type RequestBatch struct {
 	// The node answers a heartbeat at once.
 	IsHeartbeat bool `protobuf:"varint,2,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	// The node also sends its state unasked, when a change of it redirects publishes.
-	NeedsState    bool `protobuf:"varint,3,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsState bool `protobuf:"varint,3,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
+	// The shortest round trip of a heartbeat on this stream.
+	MinRoundTripMicroseconds uint32 `protobuf:"varint,4,opt,name=min_round_trip_microseconds,json=minRoundTripMicroseconds,proto3" json:"min_round_trip_microseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -397,6 +399,13 @@ func (x *RequestBatch) GetNeedsState() bool {
 	return false
 }
 
+func (x *RequestBatch) GetMinRoundTripMicroseconds() uint32 {
+	if x != nil {
+		return x.MinRoundTripMicroseconds
+	}
+	return 0
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -405,8 +414,11 @@ type ResponseBatch struct {
 	RequiresGrants bool `protobuf:"varint,3,opt,name=requires_grants,json=requiresGrants,proto3" json:"requires_grants,omitempty"`
 	// Reads of this stream wait for grants.
 	HasQueuedReads bool `protobuf:"varint,4,opt,name=has_queued_reads,json=hasQueuedReads,proto3" json:"has_queued_reads,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Raises the data of small writes that the stream may have in flight without grants.
+	ExtraAllowanceBytes uint32 `protobuf:"varint,5,opt,name=extra_allowance_bytes,json=extraAllowanceBytes,proto3" json:"extra_allowance_bytes,omitempty"`
+	AnswersHeartbeat    bool   `protobuf:"varint,6,opt,name=answers_heartbeat,json=answersHeartbeat,proto3" json:"answers_heartbeat,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -463,6 +475,20 @@ func (x *ResponseBatch) GetRequiresGrants() bool {
 func (x *ResponseBatch) GetHasQueuedReads() bool {
 	if x != nil {
 		return x.HasQueuedReads
+	}
+	return false
+}
+
+func (x *ResponseBatch) GetExtraAllowanceBytes() uint32 {
+	if x != nil {
+		return x.ExtraAllowanceBytes
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetAnswersHeartbeat() bool {
+	if x != nil {
+		return x.AnswersHeartbeat
 	}
 	return false
 }
@@ -1545,17 +1571,20 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\x8a\x01\n" +
+	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\xc9\x01\n" +
 	"\fRequestBatch\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.playhead.store.v1.RequestR\brequests\x12!\n" +
 	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\x12\x1f\n" +
 	"\vneeds_state\x18\x03 \x01(\bR\n" +
-	"needsState\"\xd1\x01\n" +
+	"needsState\x12=\n" +
+	"\x1bmin_round_trip_microseconds\x18\x04 \x01(\rR\x18minRoundTripMicroseconds\"\xb2\x02\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\x12'\n" +
 	"\x0frequires_grants\x18\x03 \x01(\bR\x0erequiresGrants\x12(\n" +
-	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\"\xfe\x03\n" +
+	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
+	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x12+\n" +
+	"\x11answers_heartbeat\x18\x06 \x01(\bR\x10answersHeartbeat\"\xfe\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +

@@ -16,8 +16,11 @@ const (
 	reconnectGracePeriod = time.Second
 	// maxPromptWriteSeconds is the duration of shard writes up to which no node counts as slow.
 	maxPromptWriteSeconds = 0.15
-	// minSlowDuration exceeds the age of a peer's state, so a burst that reaches all nodes makes none of them slow.
-	minSlowDuration = 300 * time.Millisecond
+	// A node is left out once that has promised minGain times the goodput for minGainDuration, or largeGain times
+	// for largeGainDuration. It is included again after inclusionDuration without such a promise.
+	minGain, minGainDuration     = 1.5, 3 * time.Second
+	largeGain, largeGainDuration = 3, 400 * time.Millisecond
+	inclusionDuration            = time.Second
 	// idleBytesPerSecond is added to each speed, so that all nodes of an idle store are equally fast.
 	idleBytesPerSecond = 100e3
 )
@@ -27,16 +30,15 @@ type availabilityTracker struct {
 	current model.Availability
 	// isolationTime is the latest time at which this node reached no majority.
 	isolationTime time.Time
-	suspected     model.NodeSet
-	// promptTimes holds for each node ID the latest time at which the node was not suspected.
-	promptTimes [model.MaxNodeCount + 1]time.Time
+	// suspicions holds for each node ID the progress from included (0) to left out (1).
+	suspicions [model.MaxNodeCount + 1]float64
 }
 
 // updateVote takes own in place of the state that members hold for this node, which is older.
 func (t *availabilityTracker) updateVote(
 	own *storepb.NodeState, members []transport.Member, replicated *model.State,
 ) model.Availability {
-	var reachable, live, silent model.NodeSet
+	var reachable, live, unmeasured model.NodeSet
 	var speeds []placement.NodeSpeed
 	for _, member := range members {
 		state := member.GetReachableState()
@@ -45,8 +47,6 @@ func (t *availabilityTracker) updateVote(
 		}
 		if state != nil {
 			reachable |= model.NewNodeSet(member.ID)
-		} else if member.GetState() != nil {
-			silent |= model.NewNodeSet(member.ID)
 		}
 		// The receipts of a node that lags behind an abort are stale. The abort itself may be newer than state.
 		if !state.GetAcceptsShards() || state.AppliedIndex+1 < replicated.AbortIndex {
@@ -55,10 +55,10 @@ func (t *availabilityTracker) updateVote(
 		live |= model.NewNodeSet(member.ID)
 		if replicated.GetActiveNodes().Contains(member.ID) && state.DiskLevel != storepb.DiskLevel_DISK_FULL {
 			speeds = append(speeds, t.estimateSpeed(member.ID, state.Load))
+		} else {
+			unmeasured |= model.NewNodeSet(member.ID)
 		}
 	}
-	// The queue of a slow link makes its node silent at times. Such a node must show its speed before it is included again.
-	slow := t.confirmSlowNodes(placement.FindSlowNodes(speeds, replicated.GetFaultTolerance()) | silent | t.suspected&^live)
 	if !reachable.HasMajorityOf(replicated.GetMemberSet()) {
 		t.isolationTime = time.Now()
 	}
@@ -66,19 +66,29 @@ func (t *availabilityTracker) updateVote(
 		// The silence of most peers is no evidence against any one of them.
 		t.current.Live = live | t.current.Live&^reachable
 	} else {
-		t.current = model.Availability{Live: live, Slow: slow}
+		t.current = model.Availability{Live: live, Slow: t.updateSuspicions(speeds, replicated.GetFaultTolerance())}
+		t.current.Slow &^= unmeasured
 	}
 	return t.current
 }
 
-// confirmSlowNodes returns the nodes that have been suspected for minSlowDuration.
-func (t *availabilityTracker) confirmSlowNodes(suspected model.NodeSet) (slow model.NodeSet) {
-	t.suspected = suspected
-	for id := model.NodeID(1); id <= model.MaxNodeCount; id++ {
-		if !suspected.Contains(id) {
-			t.promptTimes[id] = time.Now()
-		} else if time.Since(t.promptTimes[id]) > minSlowDuration {
-			slow |= model.NewNodeSet(id)
+// updateSuspicions returns the slow nodes. A node that is missing from speeds keeps its suspicion.
+func (t *availabilityTracker) updateSuspicions(speeds []placement.NodeSpeed, faultTolerance int) model.NodeSet {
+	slow := t.current.Slow
+	slower := placement.FindSlowNodes(speeds, faultTolerance, minGain)
+	farSlower := placement.FindSlowNodes(speeds, faultTolerance, largeGain)
+	for _, speed := range speeds {
+		duration, suspicion := -inclusionDuration, &t.suspicions[speed.Node]
+		if farSlower.Contains(speed.Node) {
+			duration = largeGainDuration
+		} else if slower.Contains(speed.Node) {
+			duration = minGainDuration
+		}
+		switch *suspicion = min(max(*suspicion+float64(stateRefreshInterval)/float64(duration), 0), 1); *suspicion {
+		case 0:
+			slow &^= model.NewNodeSet(speed.Node)
+		case 1:
+			slow |= model.NewNodeSet(speed.Node)
 		}
 	}
 	return slow
@@ -98,6 +108,6 @@ func (t *availabilityTracker) estimateSpeed(node model.NodeID, load *storepb.Nod
 	return placement.NodeSpeed{
 		Node: node, BytesPerSecond: float64(load.GetIngestBytesPerSecond()+load.GetWriteBytesPerSecond()) + idleBytesPerSecond,
 		// Uploads cancel their writes to a slow node, so those look short.
-		IsDelaying: load.GetWriteSeconds() > maxPromptWriteSeconds || t.suspected.Contains(node),
+		IsDelaying: load.GetWriteSeconds() > maxPromptWriteSeconds || t.suspicions[node] > 0,
 	}
 }

@@ -45,6 +45,8 @@ func newMetrics(registry prometheus.Registerer, getState func() *storepb.NodeSta
 		func() float64 { return float64(getState().Load.WriteSeconds) })
 	registerGauge("playhead_store_held_bytes", "Received data that waits for the disk or the index.",
 		func() float64 { return float64(exchange.GetStatistics().Inbound.HeldBytes) })
+	registerGauge("playhead_store_streams", "Open request streams: one for each connected process.",
+		func() float64 { return float64(exchange.GetStreamCount()) })
 	registerGrantMetrics(factory, "in", func() grant.Statistics { return exchange.GetStatistics().Inbound })
 	registerGrantMetrics(factory, "out", func() grant.Statistics { return exchange.GetStatistics().Outbound })
 	publishSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{

@@ -41,7 +41,7 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 	acquireClusterSlot(t)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=15m", "-test.run="+pattern)
-	command.Env = append(os.Environ(), subprocessVariable+"=1", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))
+	command.Env = append(os.Environ(), subprocessVariable+"=1", "GOGC=300", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	require.NoError(t, command.Run())
 }
@@ -102,6 +102,15 @@ func (h *simulatedHost) setRate(bytesPerSecond float64) {
 func (h *simulatedHost) pauseLinks() {
 	paused := &simulatedLink{idleTime: time.Now().Add(testTimeout)}
 	h.setLinks(paused, paused)
+}
+
+// stallLinks delays all traffic of the host once.
+func (h *simulatedHost) stallLinks(duration time.Duration) {
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	for _, link := range []*simulatedLink{h.inbound, h.outbound} {
+		link.idleTime = link.transmitPacket(0).Add(duration)
+	}
 }
 
 // getQueuedBytes returns the backlog of the inbound link, or zero if that has no rate.

@@ -128,10 +128,10 @@ func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
 		f.measurePhase("healthy", 2*time.Second)
 		host := f.listLeaderFirst()[1].port.host
 		host.setRate(fleetLinkBytesPerSecond / 10)
-		assert.Less(t, f.measurePhase("slow", 2*time.Second).getLatency(100), 1500*time.Millisecond)
+		assert.Less(t, f.measurePhase("slow", 3*time.Second).getLatency(100), 1500*time.Millisecond)
 		assert.Less(t, f.measurePhase("left out", 4*time.Second).getLatency(100), maxNormalLatency)
 		host.setRate(fleetLinkBytesPerSecond)
-		f.measurePhase("restored", 3*time.Second)
+		f.measurePhase("restored", 4*time.Second)
 		assert.Zero(t, f.measurePhase("included", time.Second).commitCounts[fullDataShardCount-1])
 		host.pauseLinks()
 		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), time.Second)
@@ -184,5 +184,29 @@ func TestSaturatedLinksKeepTheirReadGoodput(t *testing.T) {
 			t.Logf("reads: %.2f MB/s", goodput/1e6)
 			assert.GreaterOrEqual(t, goodput, minRooflineRatio*roofline)
 		}
+	})
+}
+
+// One 1080p shard takes 20 ms on these links, and one whole copy 100 ms.
+func TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection(t *testing.T) {
+	const linkBytesPerSecond = 12.5e6
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount, f.data = 100, newRandomBytes(1_250_000)
+		for _, n := range f.nodes {
+			n.port.host.setRate(linkBytesPerSecond)
+		}
+		nodes := f.listLeaderFirst()
+		term := nodes[0].getCounter("playhead_consensus_term")
+		for second := range time.Duration(6) { // A virtual machine whose host is busy stalls like this.
+			time.AfterFunc((second+1)*time.Second, func() { nodes[1].port.host.stallLinks(200 * time.Millisecond) })
+		}
+		f.startWorkers()
+		f.offerLoad(0.7 * fullDataShardCount * linkBytesPerSecond)
+		phase := f.measurePhase("busy", 8*time.Second)
+		assert.Equal(t, make([]int, fullDataShardCount), phase.commitCounts[:fullDataShardCount])
+		stopNodes(nodes[1:5]...)
+		f.measurePhase("fault", 2*time.Second)
+		assert.GreaterOrEqual(t, f.measurePhase("overload", measurementInterval).goodput, minRooflineRatio*linkBytesPerSecond)
+		assert.Equal(t, term, nodes[0].getCounter("playhead_consensus_term"))
 	})
 }

@@ -7,10 +7,6 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// minExclusionGain is the factor by which leaving nodes out must raise the goodput. It covers the
-// error of the estimates, and the recodes that a smaller k causes later.
-const minExclusionGain = 1.25
-
 // NodeSpeed is an estimate of the shard bytes per second that a node can store.
 type NodeSpeed struct {
 	Node           model.NodeID
@@ -19,9 +15,9 @@ type NodeSpeed struct {
 	IsDelaying bool
 }
 
-// FindSlowNodes returns the nodes without which the store commits more bytes. Each of w nodes takes 1/k
+// FindSlowNodes returns the nodes without which the store commits minGain times the bytes. Each of w nodes takes 1/k
 // of an object, so the goodput is k = w-f times the speed of the slowest. It reorders speeds.
-func FindSlowNodes(speeds []NodeSpeed, faultTolerance int) (slow model.NodeSet) {
+func FindSlowNodes(speeds []NodeSpeed, faultTolerance int, minGain float64) (slow model.NodeSet) {
 	if len(speeds) <= faultTolerance {
 		return 0
 	}
@@ -31,7 +27,7 @@ func FindSlowNodes(speeds []NodeSpeed, faultTolerance int) (slow model.NodeSet) 
 	var excluded model.NodeSet
 	for count := 1; count < dataShardCount && speeds[count-1].IsDelaying; count++ {
 		excluded |= model.NewNodeSet(speeds[count-1].Node)
-		if goodput := float64(dataShardCount-count) * speeds[count].BytesPerSecond; goodput > minExclusionGain*bestGoodput {
+		if goodput := float64(dataShardCount-count) * speeds[count].BytesPerSecond; goodput > minGain*bestGoodput {
 			slow, bestGoodput = excluded, goodput
 		}
 	}

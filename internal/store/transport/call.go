@@ -59,7 +59,8 @@ func (c *Connection) selectFirstMessageLocked(started *Call, request *storepb.Re
 		started.isCancellable = request.IsLargeRead()
 		return request
 	}
-	if byteCount <= storepb.MaxUngrantedBytes && c.ungrantedBytes+byteCount <= c.allowanceBytes && !c.requiresGrants.Load() {
+	allowanceBytes := c.allowanceBytes + int(c.extraAllowanceBytes.Load())
+	if byteCount <= storepb.MaxUngrantedBytes && c.ungrantedBytes+byteCount <= allowanceBytes && !c.requiresGrants.Load() {
 		started.ungrantedBytes = byteCount
 		c.ungrantedBytes += byteCount
 		return request
@@ -85,6 +86,9 @@ func (c *Connection) sendGrantedWrite(id uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if granted := c.calls[id]; granted != nil && granted.withheld != nil {
+		if len(granted.withheld.Data) >= minUnbatchedBytes {
+			c.requests.push(&storepb.Request{Id: id, Operation: storepb.Operation_ACKNOWLEDGE})
+		}
 		c.requests.push(granted.withheld)
 		granted.isCancellable, granted.withheld = false, nil
 	}

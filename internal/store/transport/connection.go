@@ -36,9 +36,10 @@ type Connection struct {
 	lastState atomic.Pointer[storepb.NodeState]
 	// isSilent is set while a heartbeat is overdue.
 	isSilent atomic.Bool
-	// requiresGrants and hasQueuedReads are those of the latest storepb.ResponseBatch.
+	// These three fields are those of the latest storepb.ResponseBatch.
 	requiresGrants, hasQueuedReads atomic.Bool
-	// allowanceBytes limits ungrantedBytes.
+	extraAllowanceBytes            atomic.Uint32
+	// allowanceBytes plus extraAllowanceBytes limits ungrantedBytes.
 	allowanceBytes int
 	// stop ends the goroutine that maintains the stream.
 	stop func()

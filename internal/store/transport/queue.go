@@ -11,6 +11,8 @@ import (
 const (
 	// maxBatchBytes bounds the time for which one batch delays a heartbeat.
 	maxBatchBytes = 512 << 10
+	// Messages without data do not share a batch with one of minUnbatchedBytes, since a batch is decoded only as a whole.
+	minUnbatchedBytes = 32 << 10
 	// messageOverheadBytes estimates the encoded size of a message without its data.
 	messageOverheadBytes = 128
 )
@@ -49,7 +51,11 @@ func (q *sendQueue[Message]) popBatch() []Message {
 	defer q.mutex.Unlock()
 	count := 0
 	for byteCount := 0; count < len(q.messages) && byteCount < maxBatchBytes; count++ {
-		byteCount += len(q.messages[count].GetData()) + messageOverheadBytes
+		size := len(q.messages[count].GetData())
+		if size >= minUnbatchedBytes && count > 0 && len(q.messages[count-1].GetData()) == 0 {
+			break
+		}
+		byteCount += size + messageOverheadBytes
 	}
 	batch := slices.Clone(q.messages[:count])
 	q.messages = slices.Delete(q.messages, 0, count)

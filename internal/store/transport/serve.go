@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// maxIdleRoundTrip bounds the error of a client that has seen only a congested network.
+	maxIdleRoundTrip = 100 * time.Millisecond
 	// maxPendingRequests bounds the requests of one stream whose responses
 	// are not sent yet. At the limit, flow control blocks the client.
 	maxPendingRequests = 16 << 10
@@ -42,6 +44,8 @@ type pendingTransfer struct {
 
 // Serve passes the requests of stream to the handler until the stream ends.
 func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
+	s.streamCount.Add(1)
+	defer s.streamCount.Add(-1)
 	served := &serverStream{
 		Server: s, stream: stream, responses: newSendQueue[*storepb.Response](), transfers: map[uint64]*pendingTransfer{},
 		pendingRequests: semaphore.NewWeighted(maxPendingRequests), sender: s.inbound.NewPeer(), receiver: s.outbound.NewPeer(),
@@ -68,13 +72,14 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 
 func (s *serverStream) sendBatch() error {
 	batch := &storepb.ResponseBatch{Responses: s.responses.popBatch()}
-	isHeartbeat := s.isHeartbeatDue.Swap(false)
+	batch.AnswersHeartbeat = s.isHeartbeatDue.Swap(false)
 	if s.isStateDue.Swap(false) {
 		batch.State = s.handler.GetState()
-	} else if len(batch.Responses) == 0 && !isHeartbeat {
+	} else if len(batch.Responses) == 0 && !batch.AnswersHeartbeat {
 		return nil
 	}
 	batch.RequiresGrants, batch.HasQueuedReads = s.requiresGrants.Load(), s.receiver.IsWaiting()
+	batch.ExtraAllowanceBytes = s.extraAllowanceBytes.Load()
 	for _, response := range batch.Responses {
 		if response.Code != storepb.Code_GRANTED {
 			s.pendingRequests.Release(1)
@@ -89,8 +94,9 @@ func (s *serverStream) receiveRequests() error {
 		if err != nil {
 			return err
 		}
-		s.sender.RecordContact()
-		s.receiver.RecordContact()
+		minRoundTrip := min(time.Duration(batch.MinRoundTripMicroseconds)*time.Microsecond, maxIdleRoundTrip)
+		s.sender.RecordContact(minRoundTrip)
+		s.receiver.RecordContact(minRoundTrip)
 		if batch.IsHeartbeat {
 			s.isStateDue.CompareAndSwap(false, batch.NeedsState)
 			s.isHeartbeatDue.Store(true)
@@ -209,6 +215,9 @@ func (s *serverStream) continueTransfer(transfer *pendingTransfer, request *stor
 		return // The response is in transit, and its acknowledgement follows.
 	case isCancelled:
 		transfer.respond(newCancellation())
+	case transfer.isWrite && request.Operation == storepb.Operation_ACKNOWLEDGE:
+		transfer.RecordFirstByte()
+		return
 	case transfer.isWrite:
 		s.handleWrite(request, transfer.respond)
 	}

@@ -9,8 +9,15 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// congestionDelay is the wait for a grant from which small writes need grants too.
-const congestionDelay = 50 * time.Millisecond
+const (
+	// A worker divides the link of a small machine among all store nodes. Gateways are larger.
+	senderTimePerByte   = 300 * time.Nanosecond
+	receiverTimePerByte = 100 * time.Nanosecond
+	// congestionDelay is the wait for a grant from which small writes need grants too.
+	congestionDelay = 50 * time.Millisecond
+	// The streams share an extra allowance of what the node currently stores in extraAllowanceSeconds.
+	extraAllowanceSeconds = 0.1
+)
 
 // Handler is the serving side of a store node.
 type Handler interface {
@@ -22,12 +29,14 @@ type Handler interface {
 
 // Server serves the Exchange streams of one node, and grants the bytes that they move in each direction.
 type Server struct {
-	handler           Handler
-	inbound, outbound *grant.Queue
-	meter             loadMeter
-	requiresGrants    atomic.Bool
-	statistics        atomic.Pointer[LinkStatistics]
-	stateChanges      wait.Broadcast
+	handler             Handler
+	inbound, outbound   *grant.Queue
+	meter               loadMeter
+	requiresGrants      atomic.Bool
+	streamCount         atomic.Int32
+	extraAllowanceBytes atomic.Uint32
+	statistics          atomic.Pointer[LinkStatistics]
+	stateChanges        wait.Broadcast
 	// lastSummary belongs to the caller of AnnounceState.
 	lastSummary stateSummary
 }
@@ -37,7 +46,7 @@ type LinkStatistics struct{ Inbound, Outbound grant.Statistics }
 
 // NewServer returns a Server. One goroutine calls MeasureLoad and AnnounceState in each StateInterval.
 func NewServer(handler Handler) *Server {
-	return &Server{handler: handler, inbound: grant.NewQueue(), outbound: grant.NewQueue()}
+	return &Server{handler: handler, inbound: grant.NewQueue(senderTimePerByte), outbound: grant.NewQueue(receiverTimePerByte)}
 }
 
 // GetQueues returns the queues of the two directions of the node's link.
@@ -51,8 +60,13 @@ func (s *Server) MeasureLoad() *storepb.NodeLoad {
 	statistics := &LinkStatistics{Inbound: s.inbound.Tick(), Outbound: s.outbound.Tick()}
 	s.statistics.Store(statistics)
 	s.requiresGrants.Store(statistics.Inbound.Delay > congestionDelay)
-	return s.meter.takeSample(statistics.Inbound.Delay)
+	load := s.meter.takeSample(statistics.Inbound.Delay)
+	s.extraAllowanceBytes.Store(uint32(extraAllowanceSeconds * load.IngestBytesPerSecond / float32(max(s.streamCount.Load(), 1))))
+	return load
 }
+
+// GetStreamCount returns the number of open streams, each of which has its own connection.
+func (s *Server) GetStreamCount() int { return int(s.streamCount.Load()) }
 
 // GetStatistics returns the statistics as of the latest MeasureLoad.
 func (s *Server) GetStatistics() *LinkStatistics { return s.statistics.Load() }

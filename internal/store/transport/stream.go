@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -20,12 +21,11 @@ const (
 	infrequentHeartbeatTicks = 10
 	probeTicks               = 3
 	silentTicks              = 4
-	// A majority of store nodes must agree that a peer is silent, so each can decide sooner than a client.
-	nodeSilentTicks         = 2
-	disconnectTicks         = 20
-	infrequentStateInterval = 5 * time.Second
-	minReconnectDelay       = 25 * time.Millisecond
-	maxReconnectDelay       = 200 * time.Millisecond
+	idleNodeSilentTicks      = 2
+	disconnectTicks          = 20
+	infrequentStateInterval  = 5 * time.Second
+	minReconnectDelay        = 25 * time.Millisecond
+	maxReconnectDelay        = 200 * time.Millisecond
 )
 
 // clientStream is one Exchange stream of a Connection.
@@ -39,6 +39,9 @@ type clientStream struct {
 	unansweredTicks atomic.Int32
 	// idleTicks counts the ticks since the latest batch.
 	idleTicks atomic.Int32
+	// heartbeatTime is the time at which the oldest unanswered heartbeat was sent.
+	heartbeatTime            atomic.Pointer[time.Time]
+	minRoundTripMicroseconds atomic.Uint32
 }
 
 // maintainStream keeps a stream open for connection until ctx is done.
@@ -103,6 +106,10 @@ func (s *clientStream) sendRequests(ctx context.Context) error {
 		if batch.IsHeartbeat && (s.pool.hasFrequentHeartbeats.Load() || time.Since(stateTime) >= infrequentStateInterval) {
 			batch.NeedsState, stateTime = true, time.Now()
 		}
+		if batch.IsHeartbeat {
+			s.heartbeatTime.CompareAndSwap(nil, new(time.Now()))
+		}
+		batch.MinRoundTripMicroseconds = s.minRoundTripMicroseconds.Load()
 		if err := s.stream.Send(batch); err != nil {
 			return err
 		}
@@ -117,7 +124,12 @@ func (s *clientStream) receiveResponses() error {
 		}
 		s.unansweredTicks.Store(0)
 		s.idleTicks.Store(0)
+		if batch.AnswersHeartbeat {
+			// The first exchange may compete with those of all other workers.
+			s.recordRoundTrip(!batch.RequiresGrants && !batch.HasQueuedReads && s.connection.GetState() != nil)
+		}
 		s.connection.requiresGrants.Store(batch.RequiresGrants)
+		s.connection.extraAllowanceBytes.Store(batch.ExtraAllowanceBytes)
 		s.connection.hasQueuedReads.Store(batch.HasQueuedReads)
 		if batch.State != nil {
 			if err := s.pool.admitState(batch.State); err != nil {
@@ -145,6 +157,24 @@ func (s *clientStream) receiveResponses() error {
 	}
 }
 
+func (s *clientStream) recordRoundTrip(isUncongested bool) {
+	if sendTime := s.heartbeatTime.Swap(nil); sendTime != nil && isUncongested {
+		microseconds := uint32(time.Since(*sendTime).Microseconds())
+		s.minRoundTripMicroseconds.Store(min(cmp.Or(s.minRoundTripMicroseconds.Load(), microseconds), microseconds))
+	}
+}
+
+// getSilentTicks is lowest on a store node with less than one write in progress on average.
+// Leaving a peer out repeats the uploads in progress, which then costs less than waiting.
+func (s *clientStream) getSilentTicks() int32 {
+	if local := s.pool.config.Local; local != nil {
+		if load := local.GetState().GetLoad(); load.GetIngestBytesPerSecond() <= load.GetWriteBytesPerSecond() {
+			return idleNodeSilentTicks
+		}
+	}
+	return silentTicks
+}
+
 func (s *clientStream) setSilent(isSilent bool) {
 	if s.connection.isSilent.Swap(isSilent) != isSilent {
 		s.pool.UpdateMembers()
@@ -161,7 +191,7 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 		if ticks >= disconnectTicks {
 			return fmt.Errorf("no heartbeat response for %v", disconnectTicks*TickInterval)
 		}
-		s.setSilent(ticks >= silentTicks || (s.pool.config.Local != nil && ticks >= nodeSilentTicks))
+		s.setSilent(ticks >= s.getSilentTicks() || (ticks > 0 && s.connection.isSilent.Load()))
 		if ticks > 0 {
 			s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
 		}

@@ -14,8 +14,9 @@ type Peer struct {
 	queue        *Queue
 	creationTime time.Time
 	// contactAge is the age of the peer at its latest message.
-	contactAge atomic.Int64
-	isWaiting  atomic.Bool
+	contactAge   atomic.Int64
+	minRoundTrip atomic.Int64
+	isWaiting    atomic.Bool
 
 	// The queue's mutex guards the remaining fields. waiting is sorted by compareTransfers.
 	waiting []*Transfer
@@ -35,7 +36,8 @@ func (p *Peer) isSilent() bool {
 }
 
 // RecordContact notes a message from the peer. A silent peer gets no grants.
-func (p *Peer) RecordContact() {
+func (p *Peer) RecordContact(minRoundTrip time.Duration) {
+	p.minRoundTrip.Store(int64(minRoundTrip))
 	p.contactAge.Store(int64(time.Since(p.creationTime)))
 	if p.IsWaiting() {
 		p.applyChange(func() {})

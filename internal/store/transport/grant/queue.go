@@ -15,17 +15,16 @@ import (
 )
 
 const (
-	// The limit on the bytes in transit settles where a transfer takes its target duration. The
-	// part for each byte allows for a peer that divides a slow link among all store nodes.
-	baseTargetDuration    = 50 * time.Millisecond
-	targetDurationPerByte = 200 * time.Nanosecond
-	minLimitBytes         = 256 << 10
-	initialLimitBytes     = 2 << 20
-	maxLimitBytes         = 32 << 20
+	// The limit on the bytes in transit settles where the network queues a message for targetDelay,
+	// or where a whole transfer takes its target duration, which also shows packet loss.
+	targetDelay       = 30 * time.Millisecond
+	minLimitBytes     = 256 << 10
+	initialLimitBytes = 1 << 20
+	maxLimitBytes     = 32 << 20
 	// limitGain is the largest relative change of the limit in one round of transfers.
 	limitGain = 0.5
 	// A grant stops counting as in transit after expiryFactor target durations, since its peer may be paused.
-	expiryFactor = 8
+	expiryFactor = 10
 	// Repairs have a limit of their own, with repairShare of the target duration and of the other
 	// bounds. So they use an idle link, but build little queue in front of the next publish.
 	repairShare = 0.25
@@ -53,10 +52,10 @@ type Transfer struct {
 	// OnGranted must not block or call the Queue.
 	OnGranted func()
 
-	peer                 *Peer
-	state                transferState
-	sequenceNumber       uint64
-	queueTime, grantTime time.Time
+	peer                                *Peer
+	state                               transferState
+	sequenceNumber                      uint64
+	queueTime, grantTime, firstByteTime time.Time
 }
 
 func compareTransfers(left, right *Transfer) int {
@@ -65,11 +64,21 @@ func compareTransfers(left, right *Transfer) int {
 }
 
 func (t *Transfer) getTargetDuration() time.Duration {
-	return baseTargetDuration + time.Duration(t.ByteCount)*targetDurationPerByte
+	return targetDelay + time.Duration(t.ByteCount)*t.peer.queue.targetDurationPerByte
 }
+
+// getElapsedTime leaves out the round trip of an idle network.
+func (t *Transfer) getElapsedTime() time.Duration {
+	return max(time.Since(t.grantTime)-time.Duration(t.peer.minRoundTrip.Load()), 0)
+}
+
+// RecordFirstByte notes the arrival of the small message that precedes the data. The same goroutine calls Finish.
+func (t *Transfer) RecordFirstByte() { t.firstByteTime = time.Now() }
 
 // Queue grants transfers, most urgent first, while the bytes in transit are below a limit. It is safe for concurrent use.
 type Queue struct {
+	targetDurationPerByte time.Duration
+
 	mutex                        sync.Mutex
 	repairTransitBytes           int
 	limitBytes, repairLimitBytes float64
@@ -88,9 +97,13 @@ type Queue struct {
 }
 
 // NewQueue returns an empty Queue. The caller calls Tick several times a second.
-func NewQueue() *Queue {
-	q := &Queue{limitBytes: initialLimitBytes, transfersInTransit: map[*Transfer]struct{}{}, waitingPeers: map[*Peer]struct{}{}}
-	q.localPeer, q.repairLimitBytes = q.NewPeer(), minLimitBytes
+// targetDurationPerByte is the inverse of the lowest speed that is expected of a peer.
+func NewQueue(targetDurationPerByte time.Duration) *Queue {
+	q := &Queue{
+		targetDurationPerByte: targetDurationPerByte, limitBytes: initialLimitBytes, repairLimitBytes: minLimitBytes,
+		transfersInTransit: map[*Transfer]struct{}{}, waitingPeers: map[*Peer]struct{}{},
+	}
+	q.localPeer = q.NewPeer()
 	return q
 }
 
@@ -159,11 +172,16 @@ func (q *Queue) grantTransfersLocked() {
 
 // adjustLimitLocked is the controller of LEDBAT (RFC 6817). The clamp keeps a minority of slow peers from lowering the limit.
 func (q *Queue) adjustLimitLocked(delivered *Transfer) {
-	limitBytes, scale, hasDemand := &q.limitBytes, 1.0, q.waitingCount > 0 || q.limitBytes < initialLimitBytes
+	limitBytes, scale, hasDemand := &q.limitBytes, 1.0, q.waitingCount > 0
 	if delivered.Priority == storepb.Priority_REPAIR {
 		limitBytes, scale, hasDemand = &q.repairLimitBytes, repairShare, len(q.waitingPeers) > 0
 	}
-	offTarget := max(1-float64(time.Since(delivered.grantTime))/(scale*float64(delivered.getTargetDuration())), -1)
+	elapsed := delivered.getElapsedTime()
+	targetRatio := float64(elapsed) / float64(delivered.getTargetDuration())
+	if !delivered.firstByteTime.IsZero() {
+		targetRatio = max(targetRatio, float64(elapsed-time.Since(delivered.firstByteTime))/float64(targetDelay))
+	}
+	offTarget := max(1-targetRatio/scale, -1)
 	if offTarget < 0 {
 		// An unused limit says nothing about the link (RFC 7661), and would take many rounds to shrink.
 		*limitBytes = min(*limitBytes, 2*float64(q.transitBytes+delivered.ByteCount))
@@ -199,12 +217,12 @@ type Statistics struct {
 
 // Tick expires overdue grants, and returns the current statistics.
 func (q *Queue) Tick() Statistics {
-	q.localPeer.RecordContact()
+	q.localPeer.RecordContact(0)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
 	for transfer := range q.transfersInTransit {
-		if now.Sub(transfer.grantTime) > expiryFactor*transfer.getTargetDuration() {
+		if transfer.getElapsedTime() > expiryFactor*transfer.getTargetDuration() {
 			q.endTransitLocked(transfer)
 		}
 	}

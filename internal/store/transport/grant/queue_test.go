@@ -18,7 +18,7 @@ func addTransfer(peer *Peer, byteCount int, priority storepb.Priority, age time.
 }
 
 func TestGrantsFollowPriorityAndThenAge(t *testing.T) {
-	q := NewQueue()
+	q := NewQueue(200 * time.Nanosecond)
 	add := func(priority storepb.Priority, age time.Duration) *Transfer {
 		return addTransfer(q.NewPeer(), initialLimitBytes, priority, age)
 	}
@@ -34,14 +34,14 @@ func TestGrantsFollowPriorityAndThenAge(t *testing.T) {
 
 func TestSilentPeersDelayOthersOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, startTime := NewQueue(), time.Now()
+		q, startTime := NewQueue(200*time.Nanosecond), time.Now()
 		for range 800 {
 			addTransfer(q.NewPeer(), 120_000, storepb.Priority_URGENT, time.Second)
 		}
 		livePeer := q.NewPeer()
 		for transfer := addTransfer(livePeer, 120_000, storepb.Priority_URGENT, 0); transfer.state == waiting; q.Tick() {
 			time.Sleep(40 * time.Millisecond)
-			livePeer.RecordContact()
+			livePeer.RecordContact(0)
 		}
 		require.Less(t, time.Since(startTime), maxPeerSilence+time.Second)
 		require.Zero(t, q.Tick().Delay)
@@ -49,7 +49,7 @@ func TestSilentPeersDelayOthersOnlyBriefly(t *testing.T) {
 }
 
 func TestSlowPeerNeitherBlocksOthersNorCountsAsDelay(t *testing.T) {
-	q := NewQueue()
+	q := NewQueue(200 * time.Nanosecond)
 	slowPeer := q.NewPeer()
 	for range 256 {
 		addTransfer(slowPeer, 120_000, storepb.Priority_URGENT, time.Second)
@@ -59,7 +59,7 @@ func TestSlowPeerNeitherBlocksOthersNorCountsAsDelay(t *testing.T) {
 }
 
 func TestHeldBytesStopAllButStartedTransfers(t *testing.T) {
-	q := NewQueue()
+	q := NewQueue(200 * time.Nanosecond)
 	q.AddHeldBytes(maxHeldBytes)
 	urgent := addTransfer(q.NewPeer(), 1, storepb.Priority_URGENT, 0)
 	require.Equal(t, inTransit, addTransfer(q.NewPeer(), 1, storepb.Priority_STARTED, 0).state)
@@ -70,7 +70,7 @@ func TestHeldBytesStopAllButStartedTransfers(t *testing.T) {
 
 func TestEveryTransferIsGrantedAndNothingLeaks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		q := NewQueue()
+		q := NewQueue(200 * time.Nanosecond)
 		peers := []*Peer{q.localPeer, q.NewPeer(), q.NewPeer(), q.NewPeer()}
 		transfers := []*Transfer{addTransfer(peers[1], 1, storepb.Priority_URGENT, 0)}
 		drawTransfer := func(t *rapid.T) *Transfer { return transfers[rapid.IntRange(0, len(transfers)-1).Draw(t, "transfer")] }
@@ -87,7 +87,7 @@ func TestEveryTransferIsGrantedAndNothingLeaks(t *testing.T) {
 			"withdraw": func(t *rapid.T) { drawTransfer(t).Withdraw() },
 		})
 		for _, peer := range peers {
-			peer.RecordContact()
+			peer.RecordContact(0)
 		}
 		for len(q.transfersInTransit) > 0 {
 			for transfer := range q.transfersInTransit {
