@@ -204,7 +204,8 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.calibrateCharges()
 	d.ledger.Tick(ledger.Conditions{
 		Capacity:    ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
-		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: d.queue.isLagging(),
+		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: now < d.queue.laggingUntil,
+		IdleSlotCount: d.pool.countIdleSlots(),
 	})
 	d.queue.detectOverload()
 	d.expireTitles()

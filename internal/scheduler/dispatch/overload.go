@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -100,8 +101,6 @@ func (q *workQueue) detectOverload() {
 	}
 }
 
-func (q *workQueue) isLagging() bool { return q.now < q.laggingUntil }
-
 func (q *workQueue) hasQueuedLongerThan(mustWait time.Duration) bool {
 	for class := classSeeking; class <= classPlaying; class++ {
 		if first := q.findClassHead(class); first != nil && q.now-first.entersAt > mustWait {
@@ -121,4 +120,11 @@ func (d *Dispatcher) GetAdmission() demand.Admission {
 	admission.WaitingTitles = d.queue.background.waitingTitles
 	admission.RetryAfter = max(admission.RetryAfter, busyRetryAfter)
 	return admission
+}
+
+func (p *workerPool) countIdleSlots() (count int) {
+	for _, node := range p.targets {
+		count += node.Value.slots.CountAtLeast(claim.IdleSlack)
+	}
+	return count
 }

@@ -44,7 +44,7 @@ type Account struct {
 	arrivedAt  time.Duration
 	state      demand.SessionState
 	charge     Charge
-	// isDisplaced means that the session has lost its admission to another client.
+	// isDisplaced means that the session has lost its admission while it played, and queues like a newcomer.
 	isDisplaced bool
 	// node is in a queue while the session waits, and in Ledger.provisional after an admission without a test.
 	node timeheap.Node[*Account]

@@ -12,7 +12,8 @@ type Balance struct {
 	// ShardID is unique for each start of a shard, and Sequence rises with each of its balances.
 	ShardID, Sequence uint64
 	Sums
-	Totals Totals
+	Totals    Totals
+	IsLagging bool
 	// Ticket and ClientDelay rank the session that the shard would admit next. Ticket is zero if there is none.
 	Ticket      uint64
 	ClientDelay time.Duration
@@ -84,6 +85,10 @@ func (l *Ledger) updatePeers(balances []Balance) {
 }
 
 func (b Balance) isSameShard(other Balance) bool { return b.ShardID == other.ShardID }
+
+func (l *Ledger) isAnyShardLagging() bool {
+	return l.own.IsLagging || slices.ContainsFunc(l.peers, func(peer Balance) bool { return peer.IsLagging })
+}
 
 // sumShards returns the sums of all shards.
 func (l *Ledger) sumShards() Sums {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -9,6 +10,8 @@ import (
 const (
 	// loadPeriod is the period over which promise P4 averages the load.
 	loadPeriod = 30 * time.Second
+	// recentPeriod covers the failover of a gateway.
+	recentPeriod = 10 * time.Second
 	// holdTicks is the time in which a session that changes its shard or title is charged again.
 	holdTicks = int(3 * time.Second / claim.TickInterval)
 	// relayTicks is the time in which the other shards learn of an admission.
@@ -20,6 +23,8 @@ type sample struct {
 	// totals and used cover all shards.
 	totals                      Totals
 	used, capacity, ownAdmitted Load
+	// measuredSlots is the number of busy slots.
+	measuredSlots float64
 }
 
 // history holds the samples of the last loadPeriod.
@@ -53,4 +58,14 @@ func (h *history) findPeaks() (capacity, usedLessAdmitted Load) {
 		capacity, usedLessAdmitted = capacity.Max(past.capacity), usedLessAdmitted.Max(past.used.subtract(past.totals.Admitted))
 	}
 	return capacity, usedLessAdmitted
+}
+
+// findMeasuredPeak returns the highest sample.measuredSlots within recentPeriod, less Totals.Admitted.
+func (h *history) findMeasuredPeak() float64 {
+	peak := math.Inf(-1)
+	for age := range int(recentPeriod / claim.TickInterval) {
+		past := h.getSample(age)
+		peak = max(peak, past.measuredSlots-past.totals.Admitted[Workers])
+	}
+	return peak
 }

@@ -44,6 +44,7 @@ type Ledger struct {
 	conditions Conditions
 	// capacity and peakUsedLessAdmitted are the results of history.findPeaks.
 	capacity, peakUsedLessAdmitted Load
+	peakSlotsLessAdmitted          float64
 	// drainedWork is the part of totals.MustWork that a queue which is served at promisedLoad would have finished.
 	drainedWork Load
 	// encodedWork is the same in slot seconds, for a queue that all slots serve.
@@ -51,9 +52,14 @@ type Ledger struct {
 	// overloadTicks rises up to holdTicks while the offered load is too high, and falls otherwise.
 	overloadTicks int
 	isLoadUnknown bool
+	// excessTicks counts the consecutive ticks at which the admitted sessions alone were an overload.
+	excessTicks int
+	keptShare   float64
 	// outputCredit is the number of bytes that the shard may still claim for work that is not urgent.
 	outputCredit    float64
 	isOutputBlocked bool
+	// storeQueueTicks counts down from holdTicks after publishes have queued.
+	storeQueueTicks int
 
 	// ticketHolder has had own.Ticket since tick number ticketTick.
 	ticketHolder *Account
@@ -90,17 +96,21 @@ type Conditions struct {
 	SegmentCost time.Duration
 	// IsLagging means that urgent work finds no slot. Short claims and parts then cost more than the charges say.
 	IsLagging bool
+	// IdleSlotCount excludes background work, which also serves the admitted sessions.
+	IdleSlotCount int
 }
 
 // Tick must be called every claim.TickInterval.
 func (l *Ledger) Tick(conditions Conditions) {
-	l.conditions = conditions
+	l.conditions, l.own.IsLagging = conditions, conditions.IsLagging
 	sums, capacity := l.sumShards(), conditions.Capacity
 	if capacity[Workers] > 0 || l.history.sampleCount > 0 {
 		l.history.addSample(sample{
 			totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
+			measuredSlots: capacity[Workers] - float64(conditions.IdleSlotCount),
 		})
 		l.capacity, l.peakUsedLessAdmitted = l.history.findPeaks()
+		l.peakSlotsLessAdmitted = l.history.findMeasuredPeak()
 	}
 	l.isLoadUnknown = l.isLoadUnknown && l.history.sampleCount < 2*holdTicks
 	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
@@ -119,6 +129,7 @@ func (l *Ledger) Tick(conditions Conditions) {
 	} else {
 		l.overloadTicks = max(l.overloadTicks-1, 0)
 	}
+	l.suspendExcess(sums.Charged)
 	l.admitWaitingAccounts()
 }
 
@@ -145,7 +156,7 @@ func (l *Ledger) isWithinCapacity(sustained Load) bool {
 
 // computeSeekLoad takes the lower of two means, so that it counts a burst of arrivals neither in full nor after its end.
 func (l *Ledger) computeSeekLoad() Load {
-	load, recent := l.history.computeRates(l.totals, loadPeriod).SeekWork, l.history.computeRates(l.totals, loadPeriod/3).SeekWork
+	load, recent := l.history.computeRates(l.totals, loadPeriod).SeekWork, l.history.computeRates(l.totals, recentPeriod).SeekWork
 	for resource := range load {
 		load[resource] = seekWeight * min(load[resource], recent[resource])
 	}
@@ -160,9 +171,11 @@ func (l *Ledger) ComputeFreeCapacity() Load {
 	return l.computeLimit().subtract(l.findPeakUse())
 }
 
-// findPeakUse returns the highest use within holdTicks, with the admissions since then.
+// findPeakUse returns the highest recent use, with the admissions since then. Measured slot use overrules a higher estimate.
 func (l *Ledger) findPeakUse() Load {
-	return l.sumUsed().Max(l.peakUsedLessAdmitted.Add(l.totals.Admitted))
+	used := l.sumUsed().Max(l.peakUsedLessAdmitted.Add(l.totals.Admitted))
+	used[Workers] = min(used[Workers], l.peakSlotsLessAdmitted+l.totals.Admitted[Workers])
+	return used
 }
 
 func (l *Ledger) sumUsed() Load {
@@ -196,16 +209,5 @@ func (l *Ledger) admitAccount(account *Account) {
 	}
 	if l.overloadTicks == 0 {
 		l.provisional.Set(&account.node, -account.arrivedAt)
-	}
-}
-
-// revokeProvisionalAdmissions corrects the start of an overload, which looks like a short peak.
-// A session that has no video yet loses nothing but time.
-func (l *Ledger) revokeProvisionalAdmissions() {
-	for len(l.provisional) > 0 && !l.sumUsed().isWithin(l.computeLimit()) {
-		latest := l.provisional[0].Value
-		if latest.node.Remove(); latest.charge.NeedsAdmission && !latest.holder.HasVideo() {
-			l.enqueueAccount(latest)
-		}
 	}
 }

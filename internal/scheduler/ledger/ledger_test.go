@@ -24,10 +24,12 @@ func (*testSession) HandleStateChange() {}
 
 // testCluster relays the balances of its shards through gateway 0, every fourth tick.
 type testCluster struct {
-	shards   []*Ledger
-	sessions []*testSession
-	now      time.Duration
-	capacity Load
+	shards        []*Ledger
+	sessions      []*testSession
+	now           time.Duration
+	capacity      Load
+	isLagging     bool
+	idleSlotCount int
 }
 
 func newTestCluster(shardCount int, slotCount float64) *testCluster {
@@ -45,7 +47,8 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 		c.now += claim.TickInterval
 		state := GatewayState{AdmissionRate: math.Inf(1)}
 		for _, shard := range c.shards {
-			shard.Tick(Conditions{Capacity: c.capacity, SegmentCost: time.Second})
+			shard.Tick(Conditions{Capacity: c.capacity, SegmentCost: time.Second, IsLagging: c.isLagging,
+				IdleSlotCount: c.idleSlotCount})
 			state.Balances = append(state.Balances, shard.BuildBalance())
 		}
 		for _, shard := range c.shards {
@@ -154,6 +157,40 @@ func TestANewcomerOfASmallerClientIsAdmittedFirst(t *testing.T) {
 	c.shards[0].CloseAccount(c.sessions[0].Account)
 	c.advanceTime(10 * time.Second)
 	require.Equal(t, 1, countAdmitted(sessions))
+}
+
+func TestSlotsThatStayIdleOverruleTheCharges(t *testing.T) {
+	c := newTestCluster(2, 101)
+	sessions := c.startSessions(1000, 0, 0)
+	c.advanceTime(20 * time.Second)
+	c.idleSlotCount = 50
+	c.advanceTime(9 * time.Second)
+	require.Equal(t, 95, countAdmitted(sessions), "as during a failover")
+	c.advanceTime(6 * time.Second)
+	require.Equal(t, 95+44, countAdmitted(sessions))
+}
+
+func TestTheLatestSessionsWaitDuringALossOfCapacity(t *testing.T) {
+	c := newTestCluster(4, 1000)
+	sessions := c.startSessions(400, 0, 0)
+	c.advanceTime(time.Second)
+	c.capacity[Store] = 160
+	c.advanceTime(20 * time.Second)
+	require.Equal(t, 400, countAdmitted(sessions), "nothing is late yet")
+	c.isLagging = true
+	c.advanceTime(20 * time.Second)
+	require.Equal(t, 152, countAdmitted(sessions[:152]))
+	require.LessOrEqual(t, countAdmitted(sessions[152:]), len(c.shards))
+	c.capacity[Store] = math.Inf(1)
+	c.advanceTime(4*time.Second)
+	require.Equal(t, 400, countAdmitted(sessions))
+}
+
+func TestTheStoreIsTheLimitWhileWorkersCannotPublish(t *testing.T) {
+	c := newTestCluster(1, 10)
+	c.startSessions(100, 0, 0)
+	c.shards[0].AccrueOutputCredit(math.Inf(1), true)
+	require.Equal(t, client.LimitStore, c.shards[0].FindLimit())
 }
 
 func TestTheStoreIsACapacity(t *testing.T) {

@@ -15,6 +15,9 @@ const probeGain = 1.25
 // AccrueOutputCredit must be called once a tick. It gives the shard the bytes that its
 // sessions are charged, and an equal part of the rest of storeRate, which can be +Inf.
 func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
+	if l.storeQueueTicks = max(l.storeQueueTicks-1, 0); isStoreQueueing {
+		l.storeQueueTicks = holdTicks
+	}
 	if math.IsInf(storeRate, 1) {
 		l.outputCredit, l.isOutputBlocked = storeRate, false
 		return
@@ -45,3 +48,6 @@ func (l *Ledger) HasOutputCredit() bool {
 
 // IsOutputBlocked reports whether urgent work waits too. It then stays in order, and can be cancelled.
 func (l *Ledger) IsOutputBlocked() bool { return l.isOutputBlocked }
+
+// IsStoreSaturated reports whether publishes have queued within holdTicks.
+func (l *Ledger) IsStoreSaturated() bool { return l.storeQueueTicks > 0 }

@@ -19,7 +19,7 @@ func (l *Ledger) FindLimit() string {
 	case len(l.interrupted) == 0 &&
 		!slices.ContainsFunc(l.gateways, func(listed *gateway) bool { return len(listed.waiting) > 0 && listed.hasCredit() }):
 		return client.LimitGateways
-	case used[Store]/l.capacity[Store] > used[Workers]/l.capacity[Workers]:
+	case l.IsStoreSaturated() || used[Store]/l.capacity[Store] > used[Workers]/l.capacity[Workers]:
 		return client.LimitStore
 	default:
 		return client.LimitWorkers

@@ -1,0 +1,47 @@
+package ledger
+
+// maxAdmittedLoad is the load from which sessions are suspended. Departures end a smaller excess with fewer stalls.
+const maxAdmittedLoad = 1.5
+
+// revokeProvisionalAdmissions corrects the start of an overload, which looks like a short peak.
+// A session that has no video yet loses nothing but time.
+func (l *Ledger) revokeProvisionalAdmissions() {
+	for len(l.provisional) > 0 && !l.sumUsed().isWithin(l.computeLimit()) {
+		latest := l.provisional[0].Value
+		if latest.node.Remove(); latest.charge.NeedsAdmission && !latest.holder.HasVideo() {
+			l.enqueueAccount(latest)
+		}
+	}
+}
+
+// suspendExcess makes the latest sessions wait after a lasting loss of capacity, so that the others can play.
+// Each shard removes the same share of its load, relayTicks after it has decided to, so that all decide on the same sums.
+func (l *Ledger) suspendExcess(charged Load) {
+	switch l.excessTicks++; {
+	case l.excessTicks < holdTicks:
+		if !l.isAnyShardLagging() || l.capacity[Workers] == 0 || charged.isWithin(l.capacity.Scale(maxAdmittedLoad)) {
+			l.excessTicks = 0
+		}
+	case l.excessTicks == holdTicks:
+		l.keptShare = 1
+		for resource, limit := range l.computeLimit() {
+			if charged[resource] > limit && limit > 0 {
+				l.keptShare = min(l.keptShare, limit/charged[resource])
+			}
+		}
+	case l.excessTicks == holdTicks+relayTicks:
+		l.excessTicks, l.overloadTicks = 0, holdTicks
+		l.suspendAbove(l.own.Charged.Scale(l.keptShare))
+	}
+}
+
+func (l *Ledger) suspendAbove(limit Load) {
+	for len(l.largestClients) > 0 {
+		latest := l.largestClients[0].Value.admitted[0].Value
+		if l.own.Charged.subtract(latest.charge.Load).isWithin(limit) {
+			return
+		}
+		latest.isDisplaced = true
+		l.enqueueAccount(latest)
+	}
+}
