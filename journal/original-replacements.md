@@ -31,7 +31,9 @@ Detected among 30 real 1080p keyframes of 107 kB on average, with no false alarm
 | 4,096 (chosen) | 1.2 ms | 30 | 30 | 29 |
 | All | 28 ms | 30 | 30 | 30 |
 
+- Of 71 files with 8,316 slices, mostly test data of mp4ff and hi264, it rejected slices only in 3 encrypted ones.
 - My first parser accepted a slice at its first I_PCM macroblock, and missed 9 of the 30 CAVLC frames at any length.
+- With another weighted prediction flag, all headers of a GOP could still parse. The alignment bits after them reveal that.
 - Not detected in a large source: another scaling matrix, chroma offset or implicit weighting, and another initial QP with CAVLC.
   Those frames are wrong in every track, as after a seek in ffmpeg. Another default reference count can give 422. A job that sees
   such a change could supersede the version and pass its position to the next probe. That was not built: it ends the playback of

@@ -115,6 +115,17 @@ func (s *ParameterSets) CanParsePacket(packet []byte) bool {
 	return true
 }
 
+// hasMixedAlignmentBits reports whether the bits that fill the last byte of a CABAC slice header differ, which they never do at
+// its true end. The library does not count those bits, so this inverts the last bit that differs, and parses the header again.
+func (s *ParameterSets) hasMixedAlignmentBits(unit []byte, header *avc.SliceHeader) bool {
+	changedUnit, lastByte := bytes.Clone(unit[:header.Size]), unit[header.Size-1]
+	differingBits := lastByte ^ -(lastByte & 1)
+	changedUnit[header.Size-1] ^= differingBits & -differingBits
+	var changed avc.SliceHeader
+	return differingBits != 0 &&
+		avc.ParseSliceHeaderInto(&changed, changedUnit, s.sequences, s.pictures) == nil && changed == *header
+}
+
 func (s *ParameterSets) canParseSlice(unit []byte, maxBytes int) bool {
 	var header avc.SliceHeader
 	if !s.parseUnits() {
@@ -123,6 +134,9 @@ func (s *ParameterSets) canParseSlice(unit []byte, maxBytes int) bool {
 		return false
 	}
 	sps, pps := s.sequences[header.SeqParamID], s.pictures[header.PicParamID]
+	if pps.EntropyCodingModeFlag && s.hasMixedAlignmentBits(unit, &header) {
+		return false
+	}
 	if header.SliceType%5 != avc.SLICE_I || header.FirstMBInSlice != 0 || !pps.EntropyCodingModeFlag ||
 		!sps.FrameMbsOnlyFlag || sps.ChromaFormatIDC != 1 || sps.BitDepthLumaMinus8 != 0 {
 		return true
