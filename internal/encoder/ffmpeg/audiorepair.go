@@ -24,9 +24,9 @@ import (
 // fixedFrameCodecs maps the codecs whose frames have a constant duration to their Matroska codec IDs.
 var fixedFrameCodecs = map[string]string{"aac": "A_AAC", "ac3": "A_AC3", "eac3": "A_EAC3", "mp2": "A_MPEG/L2", "mp3": "A_MPEG/L3"}
 
-// repairAudio returns the input for a window of audio whose timestamps jitter, or whose AAC frames have other
+// repairAudio returns the frames of a window of audio whose timestamps jitter, or whose AAC frames have other
 // channels than its configuration. ffmpeg would drop those frames. The result is nil for any other window.
-func (r *titleReader) repairAudio(ctx context.Context, window input.Window) (*input.Input, error) {
+func (r *titleReader) repairAudio(ctx context.Context, window input.Window) (*audioRepair, error) {
 	index, streams := r.data.getIndex(), r.data.Description.Audio
 	ordinal := slices.IndexFunc(streams, func(audio *probe.Audio) bool { return &audio.Stream == window.Stream })
 	if ordinal < 0 || fixedFrameCodecs[window.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 ||
@@ -53,8 +53,7 @@ func (r *titleReader) repairAudio(ctx context.Context, window input.Window) (*in
 	if err != nil || repair.channels == nil && !slices.ContainsFunc(repair.frames, isMoved) {
 		return nil, ignoreUnsupported(err)
 	}
-	in, _ := repair.buildInput()
-	return &in, nil
+	return &repair, nil
 }
 
 func ignoreUnsupported(err error) error {

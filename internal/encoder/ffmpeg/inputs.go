@@ -23,7 +23,8 @@ import (
 func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attempt func(input.Input) error) (err error) {
 	repaired, err := r.repairAudio(ctx, window)
 	if repaired != nil {
-		err = attempt(*repaired)
+		in, _ := repaired.buildInput()
+		err = attempt(in)
 	}
 	if (repaired != nil || err != nil) && !isDecodingFailure(err) {
 		return err

@@ -42,7 +42,13 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkZeroRuns,
 		(*review).checkKeyframes,
 	},
-	1: {(*review).compareStreams, (*review).compareTracks, (*review).checkDecoderSettings, (*review).compareCopiedTracks},
+	1: {
+		(*review).compareStreams,
+		(*review).compareTracks,
+		(*review).checkDecoderSettings,
+		(*review).checkAudioFrames,
+		(*review).compareCopiedTracks,
+	},
 }
 
 func newDefect(format string, arguments ...any) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -37,6 +38,27 @@ func (r *review) checkAudio(context.Context) error {
 		return newDefect("laced PCM had clicks at segment boundaries")
 	}
 	return err
+}
+
+// checkAudioFrames finds frames that ffmpeg has dropped. It coped with mono beside stereo, and with one displaced timestamp.
+func (r *review) checkAudioFrames(ctx context.Context) error {
+	if r.current.source.Size() > maxFullReviewBytes {
+		return nil
+	}
+	r.current.runner = r.runner
+	for _, audio := range r.current.data.Description.Audio {
+		repair, err := r.current.repairAudio(ctx, input.Window{Stream: &audio.Stream, Start: audio.Start, End: audio.End})
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		for index := 1; repair != nil && index < len(repair.frames); index++ {
+			if repair.frames[index-1].IsMoved && repair.frames[index].IsMoved ||
+				repair.channels != nil && repair.channels[index] > audioframes.Stereo {
+				return newDefect("frames of audio stream %d with irregular timestamps or channels were dropped", audio.Index)
+			}
+		}
+	}
+	return nil
 }
 
 func (r *review) checkMatroskaSubtitles(context.Context) error {

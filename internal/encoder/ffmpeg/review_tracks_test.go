@@ -19,6 +19,7 @@ func TestReviewFindsWrongAudioAndSubtitles(t *testing.T) {
 		"":                  embedCue("00:01.000 --> 00:09.000"),
 		"settings as text":  embedCue("00:01.000 --> 00:09.000 line:0"),
 		"lasts 18s":         embedCue("00:01.000 --> 00:19.000"),
+		"were dropped":      generateChannelChange(t, "anull", "pan=5.1|FL=c0"),
 		"laced PCM":         buildLacedPCM(),
 		"mixed differently": generateFile(t, "mkv", "%s -c:a pcm_s16le", formatToneInput(0, 3, "3.0")),
 	} {

@@ -29,7 +29,7 @@ const (
 	MaxFullyInspectedBytes = 8 << 20
 	// inspectedKeyframeCount includes the first keyframe, which is an IDR frame even if the GOPs are open.
 	inspectedKeyframeCount = 3
-	inspectedWindowLength  = 250 * time.Millisecond
+	inspectedAudioDuration = 500 * time.Millisecond
 )
 
 // Limits selects the tracks that may be copied.
@@ -117,17 +117,6 @@ func (s *Source) readCodecConfiguration(stream *probe.Stream, expectedCodec stri
 		return nil, newRefusal("the stream is not one continuous track of an MP4 or Matroska file")
 	}
 	return s.Index.ReadCodecConfiguration(s.LoadPage, stream.Index)
-}
-
-// window is the media time from start to end.
-type window struct{ start, end time.Duration }
-
-// listInspectedWindows returns the parts of media time 0 to end whose packets the probe reads.
-func (s *Source) listInspectedWindows(end time.Duration) []window {
-	if s.Content.Size() <= MaxFullyInspectedBytes || end < inspectedWindowLength {
-		return []window{{0, end}}
-	}
-	return []window{{0, inspectedWindowLength}, {end - inspectedWindowLength, end}}
 }
 
 // inspectConcurrently overlaps the latency of reads. It returns the error with the lowest index, so that probes agree.

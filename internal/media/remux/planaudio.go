@@ -36,6 +36,9 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 		return track, plan, err
 	}
 	track.BitsPerSecond, track.IsMono = track.PeakBitsPerSecond, plan.ChannelCount == 1
+	if source.Description.Format != probe.FormatMP4 {
+		track.PeakBitsPerSecond = 0 // Only an MP4 index states the size of every frame.
+	}
 	init := mp4.CreateEmptyInit()
 	if err := init.AddEmptyTrack(uint32(audio.SampleRate), "audio", "und").SetAACDescriptorFromConfig(configuration); err != nil {
 		return track, plan, newRefusal("the AAC configuration is invalid: %w", err)
@@ -77,28 +80,20 @@ func readAudioConfiguration(source *Source, audio *probe.Audio) (*aac.AudioSpeci
 	return configuration, nil
 }
 
-// inspectFrames returns the highest bit rate of the inspected windows, or the reason that their frames cannot be copied.
-// An MP4 index states the sizes of frames, so only the start of that source is read.
+// inspectFrames estimates the bit rate, or returns the reason that the first frames cannot be copied.
 func (p audioPlan) inspectFrames(source *Source, audio *probe.Audio, titleDuration time.Duration) (bitsPerSecond int, _ error) {
-	windows, rate := source.listInspectedWindows(titleDuration-maxAudioShortfall), getAudioFrameRate(audio)
-	computeBitRate := func(byteCount, frameCount int64) int {
-		return int(8 * (byteCount/max(frameCount, 1) + sampleOverheadBytes) * audio.SampleRate / samplesPerFrame)
+	end, minBitsPerSecond := titleDuration, 0
+	if source.Content.Size() > MaxFullyInspectedBytes {
+		end, minBitsPerSecond = inspectedAudioDuration, usualAudioBitsPerSecond // A title can start with silence.
 	}
+	frames, err := p.readFrames(source, audio, 0, getAudioFrameRate(audio).FindFrameFrom(end)+1)
+	var frameBytes int64
+	for _, frame := range frames {
+		frameBytes += int64(len(frame.Data))
+	}
+	frameBytes /= int64(max(len(frames), 1))
 	if index, isMP4 := source.Index.(mp4index.Index); isMP4 {
-		windows, bitsPerSecond = windows[:1], computeBitRate(index[audio.Index].PeakSampleBytes, 1)
-	} else if len(windows) > 1 {
-		bitsPerSecond = usualAudioBitsPerSecond // A title can start and end with silence.
+		frameBytes, minBitsPerSecond = max(frameBytes, index[audio.Index].PeakSampleBytes), 0
 	}
-	for _, inspected := range windows {
-		frames, err := p.readFrames(source, audio, rate.FindFrameFrom(inspected.start), rate.FindFrameFrom(inspected.end)+1)
-		if err != nil {
-			return 0, err
-		}
-		var byteCount int64
-		for _, frame := range frames {
-			byteCount += int64(len(frame.Data))
-		}
-		bitsPerSecond = max(bitsPerSecond, computeBitRate(byteCount, int64(len(frames))))
-	}
-	return bitsPerSecond, nil
+	return max(int(8*(frameBytes+sampleOverheadBytes)*audio.SampleRate/samplesPerFrame), minBitsPerSecond), err
 }

@@ -90,7 +90,7 @@ func (i *Index) findSamples(
 		if err != nil {
 			return nil, err
 		}
-		reader.PlanReads(container.Sample{Offset: offset, Size: i.estimateScanEnd(loadPage, window) - offset})
+		reader.PlanReads(container.Sample{Offset: offset, Size: i.estimateScanEnd(loadPage, window, reader.Size()) - offset})
 		samples, err := i.selectSamples(reader, offset, window)
 		if err != nil {
 			return nil, err
@@ -120,8 +120,8 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 	return offset, err
 }
 
-// estimateScanEnd interpolates between the cues the offset at which selectSamples stops. It returns 0 if no cue follows window.
-func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Window) int64 {
+// estimateScanEnd interpolates between the cues the offset at which selectSamples stops. It returns 0 without cues.
+func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Window, fileSize int64) int64 {
 	// scanMargin covers container.MaxReorderDistance frames, and keyframeShare is a keyframe's share of the bytes of a GOP.
 	const scanMargin, keyframeShare = 800 * time.Millisecond, 0.25
 	if i.CuePage == nil {
@@ -136,7 +136,7 @@ func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Wind
 		}
 		previous = cue
 	}
-	return 0
+	return fileSize
 }
 
 func (i *Index) selectSamples(reader *container.Reader, offset int64, window input.Window) ([]container.Sample, error) {
