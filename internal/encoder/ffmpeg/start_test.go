@@ -34,3 +34,10 @@ func TestVideoStartsAtItsFirstFrameWithoutEarlyAudio(t *testing.T) {
 		}
 	}
 }
+
+func TestFrameThatStartsJustBeforeTheLastBoundaryIsKept(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, signal{extension: "mp4", frameRate: 12.125, options: h264Options + "-an -frames:v 25"}.generateSource(t))
+	require.Equal(t, segment.Duration, title.Manifest.Duration)
+	require.Len(t, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)), 25)
+}

@@ -50,7 +50,8 @@ func (j *Job) computeFirstFrame(index uint32) int64 {
 	timeline := j.Manifest.GetTimeline(j.getTrackInfo())
 	nearest := int64(math.Round(timeline.GetStart(index).Seconds() * float64(rate.Frames) / float64(rate.Seconds)))
 	switch {
-	case index >= timeline.CountSegments():
+	// A duration that ends with a whole segment can have been cut within the last frame.
+	case index >= timeline.CountSegments() && (timeline.Starts != nil || timeline.End != segment.GetStart(index)):
 		return max(nearest, j.computeFirstFrame(index-1)+1)
 	case timeline.Starts != nil:
 		return nearest
