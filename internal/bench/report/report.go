@@ -23,6 +23,8 @@ type Report struct {
 	// EncodedCostSeconds is the reference cost of the segments that became ready, and SlotTimeRatio is SlotSeconds over it.
 	EncodedCostSeconds float64 `json:"encoded_cost_s,omitempty"`
 	SlotTimeRatio      float64 `json:"slot_time_ratio,omitempty"`
+	// PlayedCostSeconds is the reference cost of the segments that were played.
+	PlayedCostSeconds float64 `json:"played_cost_s,omitempty"`
 	// ReadRatio is Cluster.SourceReadBytes over the source bytes of the segments that viewers fetched.
 	ReadRatio float64 `json:"read_ratio,omitempty"`
 
@@ -105,8 +107,9 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		report.Work = work.Summarize()
 		encodedCost := measured.Cluster.sumCosts(replayed, measured.Cluster.ReadyAtEnd)
 		report.EncodedCostSeconds, report.SlotTimeRatio = encodedCost.Seconds(), computeRatio(encodeTime.Sum(), encodedCost)
-		if encodeTime.Sum() > 0 {
-			report.PlayedEncodeRatio = new(computeRatio(measured.ComputePlayedCost(replayed), encodeTime.Sum()))
+		playedCost := measured.ComputePlayedCost(replayed)
+		if report.PlayedCostSeconds = playedCost.Seconds(); encodeTime.Sum() > 0 {
+			report.PlayedEncodeRatio = new(computeRatio(playedCost, encodeTime.Sum()))
 		}
 	}
 	for index, counters := range measured.Intervals {
