@@ -49,6 +49,18 @@ at that encode cost and at 75% of it):
 Interleaved audio reads the same bytes again, and probes read chunks that nobody plays: an estimated 6.5 to 8 in all. So owners keep their ciphertext, and
 look-ahead work reads it from them. That costs CPU on both workers, and `--share-only-digests` turns it off.
 
+On 100 single-core machines, `scatter` at 0.89, one run each. Other changes came between the commits, and the two runs of 5d3ece9 had different machines:
+
+| Commit | Share of encodes that are look-ahead | Read ratio | GB between workers | Cold p99 |
+|---|---|---|---|---|
+| Before | | 31.6 | 0 | 35 s |
+| a8bc1de | 4% | 7.8 | 2.4 | 4.7 s |
+| 5d3ece9, `--share-only-digests` | 36% | 6.6 | 0 | 3.9 s |
+| 5d3ece9 | 14% | 5.0 | 12.5 | 4.2 s |
+| c0eb230 | 77% | 4.1, of which authentication is 3.0 | 24 | 2.8 s |
+
+From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threads rose from 9.1% to 10.6% of the CPU samples.
+
 ## Failures
 
 - A timeout on the owner's answer would make all 20 readers fetch the chunk exactly when S3 is slow. So the owner sends heartbeats, and only 200 ms of
@@ -61,6 +73,9 @@ look-ahead work reads it from them. That costs CPU on both workers, and `--share
 
 - Opening a title took a HEAD and then GETs, and reopening it a HEAD. It now takes one GET, and reopening a chunked title takes none: only the chunks that
   the cached manifest describes can pass authentication. A single age file needs a second GET, for its last unit.
+- With 100 workers, nearly every claim is the first of its title on its worker, so that GET still cost a claim 33 ms on average. The manifest now has an
+  owner too, which keeps the age file and answers under the same encryption.
+- A probe starts to authenticate the last chunk together with the first, since most indexes are there.
 - Blocks of 1 MiB with read-ahead took several round trips for one GOP, and read past its end. Blocks now have 64 KiB, adjacent ones load together, and the
   demuxer announces its ranges: exact ones in MP4, and an interpolation between cues in Matroska. A linear one was too short for 16 to 65% of the
   windows of six clips, since keyframes are large. Counting a quarter of a GOP's bytes at its start leaves 2 to 29%, for 13% more bytes.

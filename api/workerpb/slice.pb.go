@@ -184,10 +184,9 @@ const file_workerpb_slice_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\" \n" +
 	"\n" +
 	"Ciphertext\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xbc\x01\n" +
-	"\fSliceService\x12T\n" +
-	"\n" +
-	"GetDigests\x12!.playhead.worker.v1.SealedMessage\x1a!.playhead.worker.v1.SealedMessage0\x01\x12V\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xb6\x01\n" +
+	"\fSliceService\x12N\n" +
+	"\x04Load\x12!.playhead.worker.v1.SealedMessage\x1a!.playhead.worker.v1.SealedMessage0\x01\x12V\n" +
 	"\rGetCiphertext\x12%.playhead.worker.v1.CiphertextRequest\x1a\x1e.playhead.worker.v1.CiphertextB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
 
 var (
@@ -209,9 +208,9 @@ var file_workerpb_slice_proto_goTypes = []any{
 	(*Ciphertext)(nil),        // 2: playhead.worker.v1.Ciphertext
 }
 var file_workerpb_slice_proto_depIdxs = []int32{
-	0, // 0: playhead.worker.v1.SliceService.GetDigests:input_type -> playhead.worker.v1.SealedMessage
+	0, // 0: playhead.worker.v1.SliceService.Load:input_type -> playhead.worker.v1.SealedMessage
 	1, // 1: playhead.worker.v1.SliceService.GetCiphertext:input_type -> playhead.worker.v1.CiphertextRequest
-	0, // 2: playhead.worker.v1.SliceService.GetDigests:output_type -> playhead.worker.v1.SealedMessage
+	0, // 2: playhead.worker.v1.SliceService.Load:output_type -> playhead.worker.v1.SealedMessage
 	2, // 3: playhead.worker.v1.SliceService.GetCiphertext:output_type -> playhead.worker.v1.Ciphertext
 	2, // [2:4] is the sub-list for method output_type
 	0, // [0:2] is the sub-list for method input_type

@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	SliceService_GetDigests_FullMethodName    = "/playhead.worker.v1.SliceService/GetDigests"
+	SliceService_Load_FullMethodName          = "/playhead.worker.v1.SliceService/Load"
 	SliceService_GetCiphertext_FullMethodName = "/playhead.worker.v1.SliceService/GetCiphertext"
 )
 
@@ -29,8 +29,8 @@ const (
 //
 // SliceService lets workers share the reads of AES-256-GCM chunks. A slice is a part of a chunk that one worker reads.
 type SliceServiceClient interface {
-	// GetDigests reads a slice, unless its digests are cached. Empty responses precede the result, as heartbeats.
-	GetDigests(ctx context.Context, in *SealedMessage, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error)
+	// Load returns the digests of a slice, or a chunk manifest. Empty responses precede the result, as heartbeats.
+	Load(ctx context.Context, in *SealedMessage, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error)
 	// GetCiphertext returns a range of a slice, or no bytes if that is not in memory.
 	GetCiphertext(ctx context.Context, in *CiphertextRequest, opts ...grpc.CallOption) (*Ciphertext, error)
 }
@@ -43,9 +43,9 @@ func NewSliceServiceClient(cc grpc.ClientConnInterface) SliceServiceClient {
 	return &sliceServiceClient{cc}
 }
 
-func (c *sliceServiceClient) GetDigests(ctx context.Context, in *SealedMessage, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error) {
+func (c *sliceServiceClient) Load(ctx context.Context, in *SealedMessage, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &SliceService_ServiceDesc.Streams[0], SliceService_GetDigests_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &SliceService_ServiceDesc.Streams[0], SliceService_Load_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (c *sliceServiceClient) GetDigests(ctx context.Context, in *SealedMessage, 
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type SliceService_GetDigestsClient = grpc.ServerStreamingClient[SealedMessage]
+type SliceService_LoadClient = grpc.ServerStreamingClient[SealedMessage]
 
 func (c *sliceServiceClient) GetCiphertext(ctx context.Context, in *CiphertextRequest, opts ...grpc.CallOption) (*Ciphertext, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -78,8 +78,8 @@ func (c *sliceServiceClient) GetCiphertext(ctx context.Context, in *CiphertextRe
 //
 // SliceService lets workers share the reads of AES-256-GCM chunks. A slice is a part of a chunk that one worker reads.
 type SliceServiceServer interface {
-	// GetDigests reads a slice, unless its digests are cached. Empty responses precede the result, as heartbeats.
-	GetDigests(*SealedMessage, grpc.ServerStreamingServer[SealedMessage]) error
+	// Load returns the digests of a slice, or a chunk manifest. Empty responses precede the result, as heartbeats.
+	Load(*SealedMessage, grpc.ServerStreamingServer[SealedMessage]) error
 	// GetCiphertext returns a range of a slice, or no bytes if that is not in memory.
 	GetCiphertext(context.Context, *CiphertextRequest) (*Ciphertext, error)
 	mustEmbedUnimplementedSliceServiceServer()
@@ -92,8 +92,8 @@ type SliceServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedSliceServiceServer struct{}
 
-func (UnimplementedSliceServiceServer) GetDigests(*SealedMessage, grpc.ServerStreamingServer[SealedMessage]) error {
-	return status.Error(codes.Unimplemented, "method GetDigests not implemented")
+func (UnimplementedSliceServiceServer) Load(*SealedMessage, grpc.ServerStreamingServer[SealedMessage]) error {
+	return status.Error(codes.Unimplemented, "method Load not implemented")
 }
 func (UnimplementedSliceServiceServer) GetCiphertext(context.Context, *CiphertextRequest) (*Ciphertext, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCiphertext not implemented")
@@ -119,16 +119,16 @@ func RegisterSliceServiceServer(s grpc.ServiceRegistrar, srv SliceServiceServer)
 	s.RegisterService(&SliceService_ServiceDesc, srv)
 }
 
-func _SliceService_GetDigests_Handler(srv interface{}, stream grpc.ServerStream) error {
+func _SliceService_Load_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(SealedMessage)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(SliceServiceServer).GetDigests(m, &grpc.GenericServerStream[SealedMessage, SealedMessage]{ServerStream: stream})
+	return srv.(SliceServiceServer).Load(m, &grpc.GenericServerStream[SealedMessage, SealedMessage]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type SliceService_GetDigestsServer = grpc.ServerStreamingServer[SealedMessage]
+type SliceService_LoadServer = grpc.ServerStreamingServer[SealedMessage]
 
 func _SliceService_GetCiphertext_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CiphertextRequest)
@@ -162,8 +162,8 @@ var SliceService_ServiceDesc = grpc.ServiceDesc{
 	},
 	Streams: []grpc.StreamDesc{
 		{
-			StreamName:    "GetDigests",
-			Handler:       _SliceService_GetDigests_Handler,
+			StreamName:    "Load",
+			Handler:       _SliceService_Load_Handler,
 			ServerStreams: true,
 		},
 	},

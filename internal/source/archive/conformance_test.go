@@ -21,8 +21,8 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"Replacement": testReplacement, "DamagedAgeFile": testDamagedAgeFile, "ChunkDefects": testChunkDefects,
 	"ExistingChunks": testExistingChunks, "IdentityRotation": testIdentityRotation, "Listing": testListing,
 	"Sidecars": testSidecars, "Rekey": testRekey, "SharedChunkReads": testSharedChunkReads,
-	"ChangeAfterAuthentication": testChangeAfterAuthentication,
-	"SidecarRevision":           testSidecarRevision, "IsEncrypted": testIsEncrypted,
+	"ChangeAfterAuthentication": testChangeAfterAuthentication, "SharedManifest": testSharedManifest,
+	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted,
 }
 
 func TestDirectoryConformance(t *testing.T) {

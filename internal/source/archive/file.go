@@ -65,17 +65,13 @@ func (c *Catalog) openFile(ctx context.Context, object objectstore.Object) (*fil
 }
 
 func (c *Catalog) openChunkedTitle(ctx context.Context, object objectstore.Object) (*file, error) {
-	manifest, err := sealed.ReadManifestFile(ctx, c.store, object.Name)
-	if err := objectstore.CheckRevision(object, manifest.Object, err); err != nil {
-		return nil, err
-	}
-	title, err := manifest.OpenTitle(ctx, c.store, c.identities, c.gcm)
+	title, err := c.gcm.OpenTitle(ctx, objectstore.Object{Name: object.Name, Revision: object.Revision})
 	if err != nil {
 		return nil, err
 	}
 	opened := c.newPlainFile(object)
 	opened.Content, opened.identityID = title, title.Identity.GetID()
-	opened.memoryBytes += uint32(manifest.Object.Size)
+	opened.memoryBytes += uint32(title.GetManifestBytes())
 	return opened, nil
 }
 

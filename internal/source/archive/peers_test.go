@@ -127,6 +127,30 @@ func testSharedChunkReads(t *testing.T, f *fixture) {
 	}
 }
 
+func testSharedManifest(t *testing.T, f *fixture) {
+	const name = "film.playhead"
+	workers := f.startWorkers(4)
+	for _, size := range []int{1000, 2000} {
+		f.writeTitle(name, generateBytes(1, size))
+		revision, err := f.openCatalog().GetRevision(t.Context(), name)
+		require.NoError(t, err)
+		previousBytes := countReadBytes(workers)
+		for _, worker := range workers {
+			worker.client.SilenceTimeout = time.Minute
+			opened, err := worker.Open(t.Context(), name, revision)
+			require.NoError(t, err)
+			require.EqualValues(t, size, opened.Size())
+		}
+		if f.writer.Store.IsRemote() {
+			require.Len(t, f.readObject(name), countReadBytes(workers)-previousBytes)
+		}
+	}
+	for _, worker := range workers {
+		_, err := worker.Open(t.Context(), name, "other")
+		requireProblem(t, err, problem.VersionGone, name)
+	}
+}
+
 func testChangeAfterAuthentication(t *testing.T, f *fixture) {
 	const offset = 3_000_000
 	plaintext := generateBytes(2, 2*sharedChunkBytes)
@@ -180,10 +204,10 @@ type corruptingPeers struct {
 
 func (*corruptingPeers) HasOtherOwner(sealed.SliceID) bool { return true }
 
-func (p *corruptingPeers) RequestDigests(ctx context.Context, _ sealed.SliceID, request []byte) ([]byte, string) {
+func (p *corruptingPeers) AskOwner(ctx context.Context, _ sealed.SliceID, request []byte) ([]byte, string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	response, _ := p.owner.AnswerDigestRequest(ctx, request)
+	response, _ := p.owner.AnswerRequest(ctx, request)
 	p.messages = slices.Concat(p.messages, request, response)
 	return p.corrupt(response, false), "owner"
 }

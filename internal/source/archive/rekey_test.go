@@ -29,6 +29,12 @@ func testRekey(t *testing.T, f *fixture) {
 		identityFiles, f.writer.Recipients = append([]string{identityFile}, identityFiles...), []age.Recipient{recipient}
 		identities, err := sealed.LoadIdentities(identityFiles)
 		require.NoError(t, err)
+		ownerConfig, readerConfig := f.config, f.config
+		ownerConfig.IdentityFiles, readerConfig.IdentityFiles = identityFiles, identityFiles[:1]
+		owner, reader := startWorker(t, ownerConfig), startWorker(t, readerConfig)
+		reader.client.SetPeers(reader.address, []string{owner.address})
+		_, err = owner.Open(t.Context(), name, revision)
+		require.NoError(t, err)
 		for _, expectsRewrite := range []bool{true, false} {
 			results := make(chan string, 10)
 			require.NoError(t, sealed.Rekeyer{
@@ -39,6 +45,8 @@ func testRekey(t *testing.T, f *fixture) {
 			require.ElementsMatch(t, []string{<-results, <-results},
 				[]string{fmt.Sprint(name, expectsRewrite, nil), fmt.Sprint("single.mp4.age", false, sealed.ErrNeedsReseal)})
 		}
+		_, err = reader.Open(t.Context(), name, revision)
+		require.NoError(t, err, "the owner has cached the manifest under the old key")
 		f.requireReadError(name, problem.WrongKey, name)
 		f.config.IdentityFiles = []string{identityFile}
 		f.requireContent(name, plaintext)

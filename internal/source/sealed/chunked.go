@@ -51,6 +51,9 @@ func (f ManifestFile) OpenTitle(
 	return title, nil
 }
 
+// GetManifestBytes returns the size of the stored manifest.
+func (t *ChunkedTitle) GetManifestBytes() int64 { return t.manifestObject.Size }
+
 // Size implements blockcache.Content.
 func (t *ChunkedTitle) Size() int64 { return t.endOffsets[len(t.endOffsets)-1] }
 

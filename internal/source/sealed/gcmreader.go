@@ -20,9 +20,9 @@ import (
 type Peers interface {
 	// HasOtherOwner reports whether a slice belongs to another worker.
 	HasOtherOwner(id SliceID) bool
-	// RequestDigests returns the result of SliceHolder.AnswerDigestRequest on the owner of a slice, and that
+	// AskOwner returns the result of SliceHolder.AnswerRequest on the owner of a slice, and that
 	// worker's address. Both are empty if this worker must read the slice.
-	RequestDigests(ctx context.Context, id SliceID, request []byte) (response []byte, address string)
+	AskOwner(ctx context.Context, id SliceID, request []byte) (response []byte, address string)
 	// RequestCiphertext returns the result of SliceHolder.FindCiphertext on the worker at address, or nil.
 	RequestCiphertext(ctx context.Context, address string, id SliceID, within source.Range) []byte
 }
@@ -99,8 +99,8 @@ func (r *GCMReader) authenticateChunk(
 ) (authenticChunk, error) {
 	authentic, err := combineDigests(key, chunk, func(slice chunkSlice) (digests sliceDigests, _ string, err error) {
 		if r.isShared(chunk) {
-			request := identity.sealMessage(slice, nil)
-			response, address := r.peers.RequestDigests(ctx, slice.computeID(), request)
+			request := identity.sealMessage(ownerRequest{Slice: slice}, nil)
+			response, address := r.peers.AskOwner(ctx, slice.computeID(), request)
 			if identity.openMessage(&digests, response, request) {
 				return digests, address, nil
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/gcmrange"
+	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
 // A GCM chunk has up to maxSliceCount slices, each of which one worker reads. journal/shared-chunk-reads.md has the alternatives.
@@ -23,13 +24,19 @@ const (
 	minSliceBytes = 1 << 20
 )
 
-// SliceID identifies a slice, and the key that its digests are computed with.
+// SliceID identifies a slice and the key that its digests are computed with, or a revision of a manifest.
 type SliceID [sha256.Size]byte
 
 // chunkSlice is a range of the ciphertext of a GCM chunk, whose Name is relative to the root of the store.
 type chunkSlice struct {
 	Chunk *Chunk
 	source.Range
+}
+
+// ownerRequest asks for the sliceDigests of Slice, or for the ManifestFile of Manifest.
+type ownerRequest struct {
+	Slice    chunkSlice
+	Manifest *objectstore.Object
 }
 
 // sliceDigests is what a slice adds to the authentication of its chunk.
@@ -73,7 +80,7 @@ func (i Identity) newMessageCipher() cipher.AEAD {
 	return aead
 }
 
-// sealMessage encrypts a chunkSlice, or the sliceDigests that answer request.
+// sealMessage encrypts an ownerRequest, or the answer to request.
 func (i Identity) sealMessage(message any, request []byte) []byte {
 	text, _ := json.Marshal(message) // No field can fail.
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)

@@ -27,12 +27,14 @@ const (
 )
 
 // SliceHolder reads slices of GCM chunks, for this worker and others, and keeps their ciphertext and digests.
+// It also keeps the chunk manifests that this worker owns.
 type SliceHolder struct {
 	// ReadBytes is the size of all slices that were read.
 	ReadBytes atomic.Int64
 
 	store      objectstore.Store
 	identities []Identity
+	manifests  *otter.Cache[objectstore.Object, []byte]
 	digests    *otter.Cache[SliceID, sliceDigests]
 	// loadingBytes bounds the memory of reads in progress.
 	loadingBytes *semaphore.Weighted
@@ -50,6 +52,7 @@ type cachedSlice struct{ buffer, ciphertext []byte }
 func NewSliceHolder(store objectstore.Store, identities []Identity, cacheBytes int64) *SliceHolder {
 	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
+		manifests:    newManifestCache(),
 		loadingBytes: semaphore.NewWeighted(max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
 	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(len(cached.buffer)) },
@@ -82,20 +85,24 @@ func (h *SliceHolder) FindCiphertext(id SliceID, within source.Range) []byte {
 	return bytes.Clone(cached.ciphertext[within.Start:within.End])
 }
 
-// AnswerDigestRequest returns the response to a request of Peers.RequestDigests.
-func (h *SliceHolder) AnswerDigestRequest(ctx context.Context, request []byte) ([]byte, error) {
-	var slice chunkSlice
-	index := slices.IndexFunc(h.identities, func(identity Identity) bool { return identity.openMessage(&slice, request, nil) })
+// AnswerRequest returns the response to a request of Peers.AskOwner.
+func (h *SliceHolder) AnswerRequest(ctx context.Context, request []byte) ([]byte, error) {
+	var opened ownerRequest
+	index := slices.IndexFunc(h.identities, func(identity Identity) bool { return identity.openMessage(&opened, request, nil) })
 	if index < 0 {
 		return nil, errors.New("no key of --identity opens the request")
-	} else if err := slice.validate(); err != nil {
-		return nil, err
 	}
-	digests, err := h.getDigests(ctx, slice)
+	var answer any
+	var err error
+	if opened.Manifest != nil {
+		answer, err = h.getManifest(ctx, *opened.Manifest)
+	} else if err = opened.Slice.validate(); err == nil {
+		answer, err = h.getDigests(ctx, opened.Slice)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return h.identities[index].sealMessage(digests, request), nil
+	return h.identities[index].sealMessage(answer, request), nil
 }
 
 // getDigests shares one read among its callers, so it ignores the cancellation of ctx.

@@ -52,7 +52,7 @@ func NewClient(connections *rpc.ConnectionPool, metrics prometheus.Registerer) *
 	client := &Client{
 		SilenceTimeout: defaultSilenceTimeout, connections: connections,
 		failureCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
-			Name: "playhead_source_peer_failures_total", Help: "Requests for chunk digests that another worker did not answer.",
+			Name: "playhead_source_peer_failures_total", Help: "Requests for digests or manifests that their owner did not answer.",
 		}),
 		readBytes: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "playhead_source_peer_bytes_total", Help: "Source ciphertext read from other workers.",
@@ -89,13 +89,13 @@ func (c *Client) findOwner(id sealed.SliceID, excluded []string) (owner string) 
 // HasOtherOwner implements sealed.Peers.
 func (c *Client) HasOtherOwner(id sealed.SliceID) bool { return c.findOwner(id, nil) != "" }
 
-// RequestDigests implements sealed.Peers.
-func (c *Client) RequestDigests(ctx context.Context, id sealed.SliceID, request []byte) (response []byte, address string) {
+// AskOwner implements sealed.Peers.
+func (c *Client) AskOwner(ctx context.Context, id sealed.SliceID, request []byte) (response []byte, address string) {
 	for failed := []string(nil); len(failed) < maxOwnerCount; failed = append(failed, address) {
 		if address = c.findOwner(id, failed); address == "" {
 			break
 		}
-		response, err := c.callGetDigests(ctx, address, request)
+		response, err := c.callLoad(ctx, address, request)
 		if err == nil {
 			return response, address
 		}
@@ -106,7 +106,7 @@ func (c *Client) RequestDigests(ctx context.Context, id sealed.SliceID, request 
 	return nil, ""
 }
 
-func (c *Client) callGetDigests(ctx context.Context, address string, request []byte) ([]byte, error) {
+func (c *Client) callLoad(ctx context.Context, address string, request []byte) ([]byte, error) {
 	connection, err := c.connections.GetConnection(address)
 	if err != nil {
 		return nil, err
@@ -116,7 +116,7 @@ func (c *Client) callGetDigests(ctx context.Context, address string, request []b
 	silence := time.AfterFunc(c.SilenceTimeout, cancel)
 	defer silence.Stop()
 	var response []byte
-	stream, err := workerpb.NewSliceServiceClient(connection).GetDigests(ctx, &workerpb.SealedMessage{Data: request})
+	stream, err := workerpb.NewSliceServiceClient(connection).Load(ctx, &workerpb.SealedMessage{Data: request})
 	for err == nil {
 		var message *workerpb.SealedMessage
 		if message, err = stream.Recv(); errors.Is(err, io.EOF) {

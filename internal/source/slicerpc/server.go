@@ -23,13 +23,13 @@ type Server struct {
 	Holder *sealed.SliceHolder
 }
 
-// GetDigests implements workerpb.SliceServiceServer.
-func (s Server) GetDigests(request *workerpb.SealedMessage, stream grpc.ServerStreamingServer[workerpb.SealedMessage]) error {
+// Load implements workerpb.SliceServiceServer.
+func (s Server) Load(request *workerpb.SealedMessage, stream grpc.ServerStreamingServer[workerpb.SealedMessage]) error {
 	var response []byte
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		response, err = s.Holder.AnswerDigestRequest(stream.Context(), request.GetData())
+		response, err = s.Holder.AnswerRequest(stream.Context(), request.GetData())
 		done <- err
 	}()
 	for {
