@@ -59,7 +59,7 @@ type slot struct {
 	random   *rand.Rand
 	lines    []trace.Line
 
-	isPopular                     bool
+	isPopular, playsOriginals     bool
 	usualRendition                int
 	usualRate                     float64
 	seekInterval, medianWatchTime float64
@@ -93,6 +93,7 @@ func newSlot(config Config, behavior behavior, catalog catalog, index int) *slot
 		usualRate:       rateMix[int(computeQuantile(3)*float64(len(rateMix)))],
 		isPopular:       computeQuantile(5) < behavior.popularShare,
 		seekInterval:    behavior.seekIntervalSeconds / seekRateMix[int(computeQuantile(11)*float64(len(seekRateMix)))],
+		playsOriginals:  computeQuantile(13) < config.OriginalShare,
 		medianWatchTime: medianWatchSeconds,
 		stormAt:         math.Inf(1), endAt: duration, viewerID: int64(index),
 	}
@@ -101,6 +102,9 @@ func newSlot(config Config, behavior behavior, catalog catalog, index int) *slot
 	}
 	s.timeToSeek = min(s.drawSeekInterval(), s.drawSeekInterval())
 	s.now = math.Mod(s.drawExponential(arrivalSeconds), duration/2)
+	if config.ArrivalDuration > 0 {
+		s.now = s.drawUniform(0, config.ArrivalDuration.Seconds())
+	}
 	if behavior.hasSurge && index%2 == 1 {
 		s.now = duration * s.drawUniform(surgeArrivalStart, surgeArrivalEnd)
 		s.endAt = duration * s.drawUniform(surgeDepartureStart, surgeDepartureEnd)
@@ -257,6 +261,9 @@ func (s *slot) setRendition(ordinal int) {
 }
 
 func (s *slot) getRenditionName(ordinal int) string {
+	if s.playsOriginals {
+		return segment.TrackOriginal.String()
+	}
 	return segment.Renditions[min(ordinal, s.maxRendition)].Name
 }
 

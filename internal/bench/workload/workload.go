@@ -35,6 +35,10 @@ type Config struct {
 	// StormAt adds a seek storm to any workload. If it is zero, only the storm
 	// workload has one, at half of Duration.
 	StormAt time.Duration
+	// ArrivalDuration, if positive, spreads the arrivals evenly over that first part of the trace.
+	ArrivalDuration time.Duration
+	// OriginalShare is the share of viewers who play only originals.
+	OriginalShare float64
 	// Titles is nil for synthetic titles.
 	Titles *calibration.Catalog
 }
@@ -123,6 +127,10 @@ func (c Config) validate() error {
 		return fmt.Errorf("--viewers times --seconds is %.0f, expected at most %d", seconds*float64(c.ViewerCount), maxViewerSeconds)
 	case c.Titles != nil && !slices.ContainsFunc(c.Titles.Titles, isLongEnough):
 		return fmt.Errorf("--calibration has no title of at least %s", minTitleDuration)
+	case c.ArrivalDuration < 0 || c.ArrivalDuration >= c.Duration:
+		return fmt.Errorf("--arrive-within is %s, expected a time within the trace of %s", c.ArrivalDuration, c.Duration)
+	case !(c.OriginalShare >= 0 && c.OriginalShare <= 1):
+		return fmt.Errorf("--original-share is %g, expected 0 to 1", c.OriginalShare)
 	case c.StormAt < 0 || c.StormAt >= c.Duration:
 		return fmt.Errorf("--storm-at is %s, expected a time within the trace of %s", c.StormAt, c.Duration)
 	}

@@ -129,3 +129,26 @@ func TestWorkloadsFitRealTitles(t *testing.T) {
 	_, err = Generate(config)
 	require.ErrorContains(t, err, "no title of at least 20s")
 }
+
+func TestViewersOfOriginalsArriveEvenly(t *testing.T) {
+	const viewerCount = 2000
+	lines, err := Generate(Config{
+		Name: "scatter", ViewerCount: viewerCount, Duration: 61 * time.Second, ArrivalDuration: time.Minute, OriginalShare: 0.99,
+	})
+	require.NoError(t, err)
+	var earlyCount, encodedCount int
+	hasArrived := map[float64]bool{}
+	for _, line := range lines {
+		if *line.Viewer >= viewerCount || hasArrived[*line.Viewer] {
+			continue
+		}
+		if hasArrived[*line.Viewer] = true; *line.AtSeconds < 15 {
+			earlyCount++
+		}
+		if line.Rendition != "original" {
+			encodedCount++
+		}
+	}
+	require.InDelta(t, viewerCount/4, earlyCount, 60)
+	require.InDelta(t, 20, encodedCount, 2)
+}
