@@ -31,7 +31,7 @@ func newSimulateCommand() *cobra.Command {
 	cluster, viewers := addClusterFlags(command), addViewerFlags(command)
 	cluster.addWarmFlag(command)
 	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
-	download := addDownloadFlags(command)
+	download, calibrationPaths := addDownloadFlags(command), addCalibrationFlag(command)
 	var config simulator.Config
 	var selected policy.Config
 	flags := command.Flags()
@@ -45,7 +45,7 @@ func newSimulateCommand() *cobra.Command {
 	faults := flags.StringSlice("fault", nil,
 		strings.Join(simulator.FaultKinds, "|")+":SHARE:AT:DURATION, such as kill:0.3:100s:30s")
 	hardware := flags.String("hardware", "ideal",
-		"fake or ffmpeg replaces the delays and costs by those measured on single-core machines")
+		"fake, ffmpeg or resident replaces the delays and costs by those measured on single-core machines")
 	flags.IntVar(&config.GatewayCount, "gateways", 1, "number of gateways")
 	flags.DurationVar(&config.DemandDelay, "demand-delay", 0,
 		"time by which the requests of every second viewer overtake its demand")
@@ -65,7 +65,7 @@ func newSimulateCommand() *cobra.Command {
 				return err
 			}
 		}
-		if config.Trace, err = cluster.readTrace(command, *tracePath); err != nil {
+		if config.Trace, err = cluster.readTrace(command, *tracePath, *calibrationPaths...); err != nil {
 			return err
 		}
 		config.Download, err = download.addToTrace(config.Trace)

@@ -18,6 +18,8 @@ type Hardware struct {
 	StealRatio float64
 	// LostCPURatio is the share of each core that encodes do not get.
 	LostCPURatio float64
+	// ReadDelay plus an exponential time with the mean ReadJitter is the wait of a job for its source.
+	ReadDelay, ReadJitter time.Duration
 	// TitleFactors, if set, selects the costs of ffmpeg. Title n has the factor at index n modulo their count.
 	TitleFactors []float64
 }
@@ -32,7 +34,7 @@ const (
 var x264Shares = [len(segment.Renditions)]float64{0.11, 0.37, 0.85}
 
 // ApplyHardware sets the delays and costs that were measured on single-core machines
-// with the encoder "fake" or "ffmpeg". "ideal" changes nothing.
+// with the encoder "fake", "ffmpeg" or, for calibrated titles in S3, "resident". "ideal" changes nothing.
 func (c *Config) ApplyHardware(name string) error {
 	switch name {
 	case "ideal":
@@ -43,8 +45,13 @@ func (c *Config) ApplyHardware(name string) error {
 		c.LostCPURatio, c.SpeedSpread, c.TitleFactors = 0.14, 0.2, []float64{1.3, 1.12, 1.12, 0.97, 0.49}
 		c.Cluster.Encoder.FakeCost, c.Cluster.Encoder.FakeGOPs = 1560*time.Millisecond,
 			[]time.Duration{2 * time.Second, 4 * time.Second}
+	case "resident":
+		c.SpeedSpread, c.StealRatio, c.RoundTrip = 0.3, 0.1, 3*time.Millisecond
+		c.ReadDelay, c.ReadJitter = 50*time.Millisecond, 50*time.Millisecond
+		c.PublishDelay, c.PublishJitter = 30*time.Millisecond, 25*time.Millisecond
+		return nil
 	default:
-		return fmt.Errorf("--hardware is %q, expected ideal, fake or ffmpeg", name)
+		return fmt.Errorf("--hardware is %q, expected ideal, fake, ffmpeg or resident", name)
 	}
 	c.RoundTrip, c.PublishDelay, c.PublishJitter, c.StealRatio = 3*time.Millisecond, 40*time.Millisecond, 45*time.Millisecond, 0.055
 	return nil
@@ -53,8 +60,8 @@ func (c *Config) ApplyHardware(name string) error {
 // DescribeTitleCosts makes the load of c.Trace follow TitleFactors. Run calls it.
 func (c *Config) DescribeTitleCosts() {
 	for _, title := range c.Trace.Titles {
-		if len(c.TitleFactors) == 0 {
-			return
+		if len(c.TitleFactors) == 0 || !title.IsSynthetic {
+			continue
 		}
 		unitCost := c.computeUnitCost(title).Seconds()
 		title.Cost = &trace.Cost{DecodeRatio: prerollSharePerSecond * unitCost, LongestGOP: c.getKeyframeInterval(title)}
@@ -76,19 +83,24 @@ func (c *Config) getKeyframeInterval(title *trace.Title) time.Duration {
 // drawCost returns the slot time that the machine needs for work.
 func (m *Machine) drawCost(work Work) time.Duration {
 	s, title := m.simulation, m.simulation.Trace.Titles[work.Segment.TitleIndex]
-	cost := fake.ComputeStepCost(s.Cluster.Encoder, title.Number,
-		fake.Step{Track: work.Segment.Track, Index: work.Segment.Index, Part: work.Part, IsContinuation: work.IsContinuation})
-	if len(s.TitleFactors) > 0 {
+	var cost time.Duration
+	switch {
+	case !title.IsSynthetic:
+		cost = s.computeCalibratedCost(title, work)
+	case len(s.TitleFactors) > 0:
 		cost = m.computeFFmpegCost(title, work)
+	default:
+		cost = fake.ComputeStepCost(s.Cluster.Encoder, title.Number,
+			fake.Step{Track: work.Segment.Track, Index: work.Segment.Index, Part: work.Part, IsContinuation: work.IsContinuation})
 	}
 	return time.Duration(float64(cost) * m.costFactor * (1 + s.StealRatio*m.random.ExpFloat64()) / (1 - s.LostCPURatio))
 }
 
 func (m *Machine) computeFFmpegCost(title *trace.Title, work Work) (cost time.Duration) {
-	start, end := work.Part.Select(int64(segment.GetStart(work.Segment.Index)), int64(segment.GetStart(work.Segment.Index+1)))
+	start, end := work.selectMediaTime()
 	share := (decodeShare + scaleShare + x264Shares[work.Segment.Track.Ordinal()]) * float64(end-start) / float64(segment.Duration)
 	if !work.IsContinuation {
-		share += setupShare + prerollSharePerSecond*(time.Duration(start)%m.simulation.getKeyframeInterval(title)).Seconds()
+		share += setupShare + prerollSharePerSecond*(start%m.simulation.getKeyframeInterval(title)).Seconds()
 		if m.usedProcessCount++; work.Tier != demand.Must {
 			cost, m.usedProcessCount = time.Duration(m.usedProcessCount)*launchTime, 0
 		} else if m.usedProcessCount > spareProcessCount {
@@ -96,4 +108,12 @@ func (m *Machine) computeFFmpegCost(title *trace.Title, work Work) (cost time.Du
 		}
 	}
 	return cost + time.Duration(share*float64(m.simulation.computeUnitCost(title)))
+}
+
+// DrawReadTime returns the time for which a new job waits for its source.
+func (m *Machine) DrawReadTime() time.Duration {
+	if m.simulation.ReadJitter == 0 {
+		return m.simulation.ReadDelay
+	}
+	return m.simulation.ReadDelay + time.Duration(m.random.ExpFloat64()*float64(m.simulation.ReadJitter))
 }

@@ -78,6 +78,11 @@ type Work struct {
 	Tier           demand.Tier
 }
 
+func (w Work) selectMediaTime() (start, end time.Duration) {
+	first, last := w.Part.Select(int64(segment.GetStart(w.Segment.Index)), int64(segment.GetStart(w.Segment.Index+1)))
+	return time.Duration(first), time.Duration(last)
+}
+
 // StartEncode calls onEncoded when work is done. The caller keeps the number of running encodes within the slots.
 func (m *Machine) StartEncode(work Work, onEncoded func()) *Encode {
 	encode := &Encode{Work: work, machine: m, cost: m.drawCost(work), onEncoded: onEncoded}

@@ -32,7 +32,7 @@ const concurrentGatewayCount, concurrentWorkerLoopCount = 4, 2
 
 // Config configures a simulation.
 type Config struct {
-	// Trace has only synthetic titles.
+	// Trace has only synthetic and calibrated titles.
 	Trace *trace.Trace
 	// Cluster.WorkerSlots is a multiple of SlotsPerWorker.
 	Cluster        report.Cluster
@@ -108,6 +108,8 @@ type Simulation struct {
 	workerLoops     []*Loop
 	policy          Policy
 	gateways        []*gateway
+	// gops is indexed by title index.
+	gops [][]gop
 	// ready is indexed by title index and rendition ordinal.
 	ready [][len(segment.Renditions)]segment.IndexSet
 	// machines is indexed by Machine.ID, and latestMachines by worker index.
@@ -153,6 +155,9 @@ func newSimulation(config Config) *Simulation {
 	}
 	for stream, indexes := range config.Cluster.ReadyAtStart {
 		s.ready[stream.TitleIndex][stream.Track.Ordinal()] = slices.Clone(indexes)
+	}
+	for _, title := range config.Trace.Titles {
+		s.gops = append(s.gops, drawGOPs(title))
 	}
 	s.policy = config.NewPolicy(s)
 	gatewayCount, workerLoopCount := max(config.GatewayCount, 1), 1

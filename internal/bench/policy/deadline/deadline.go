@@ -50,9 +50,7 @@ func New(simulation *simulator.Simulation, config Config) simulator.Policy {
 	}
 	for _, played := range simulation.Trace.Titles {
 		ref := segment.NewTitleRef(played.ID, fake.Revision, simulation.Cluster.Encoder.Profile(), 0)
-		// The trace has only synthetic titles.
-		manifest, _ := fake.Catalog{GOPs: simulation.Cluster.Encoder.FakeGOPs}.Describe(played.ID)
-		added := &title{Title: gatewayviewer.NewTitle(ref, manifest), index: played.Index}
+		added := &title{Title: gatewayviewer.NewTitle(ref, simulation.DescribeTitle(played)), index: played.Index}
 		c.titles, c.titlesByVersion[ref.TitleVersion] = append(c.titles, added), added
 	}
 	simulation.RunEvery(0, time.Second, c.reportCharges)

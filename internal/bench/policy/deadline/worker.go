@@ -20,7 +20,7 @@ type worker struct {
 }
 
 type job struct {
-	// encode is nil between two segments of a claim.
+	// encode is nil during the read, and between two segments of a claim.
 	encode      *simulator.Encode
 	isSuspended bool
 }
@@ -63,7 +63,21 @@ func (w *worker) getFirstSegment(started claim.Claim) trace.SegmentID {
 
 func (w *worker) StartJob(started claim.Claim, _ int) {
 	w.jobs[started.ID] = &job{}
-	w.startEncode(started.ID, simulator.Work{Segment: w.getFirstSegment(started), Part: started.Part, Tier: started.Tier})
+	work := simulator.Work{Segment: w.getFirstSegment(started), Part: started.Part, Tier: started.Tier}
+	readTime := w.machine.DrawReadTime()
+	if readTime == 0 {
+		w.startEncode(started.ID, work)
+		return
+	}
+	for _, delay := range []time.Duration{0, readTime} {
+		w.machine.RunAfter(delay, func() {
+			w.machine.Execute(func() {
+				if w.core.HandleBlocked(w.machine.Now(), started.ID, delay == 0); delay > 0 && w.jobs[started.ID] != nil {
+					w.startEncode(started.ID, work)
+				}
+			})
+		})
+	}
 }
 
 func (w *worker) StartJoin(started claim.Join) {
