@@ -59,3 +59,6 @@ func (s Slots) CountAtLeast(slack time.Duration) int {
 	}
 	return count
 }
+
+// CountUnpreemptible returns the number of slots that hold must work.
+func (s Slots) CountUnpreemptible() int { return len(s) - s.CountAtLeast(minVictimSlack) }

@@ -49,7 +49,7 @@ func (h *shardHarness) listServedTitles() (titleIDs []string) {
 func fillShard(t *testing.T) *shardHarness {
 	h := newShardHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("timed", 0, 1))
-	h.completeClaim(h.requestClaims(1)[0], 1100*time.Millisecond)
+	h.completeClaim(h.requestClaims(1)[0], 1126*time.Millisecond)
 	h.WithdrawDemand(h.now, gatewayID, 1)
 	h.SetGatewayState(0, ledger.GatewayState{AdmissionRate: math.Inf(1)})
 	h.runWithSlots(5*time.Second, 3)

@@ -13,13 +13,14 @@ const preemptionDelay = 150 * time.Millisecond
 
 // pushClaims hands out work, most urgent first, while a slot is free or can be preempted.
 func (q *workQueue) pushClaims() {
+	q.pushInputBoundClaims()
 	for len(q.pool.targets) > 0 {
 		target := q.pool.targets[0].Value
 		victimSlack := target.slots.GetMaxSlack()
 		head, slack := q.findHead()
 		switch {
 		case head != nil && claim.CanPreempt(slack, 0, victimSlack):
-			if !q.pushCursor(q.planner.preferMultiCoreWorker(head, preferCachingWorker(head, target)), head, slack) {
+			if !q.pushCursor(preferCachingWorker(head, target), head, slack) {
 				return
 			}
 		case head == nil && victimSlack == claim.IdleSlack && q.claimBackground(target, claim.BackgroundSlack):
@@ -32,10 +33,14 @@ func (q *workQueue) pushClaims() {
 
 // pushCursor gives target the work at head, and reports whether target has a slot for it.
 func (q *workQueue) pushCursor(target *worker, head *cursor, slack time.Duration) bool {
+	hasLongPreroll := slack < 0 && q.planner.hasLongPreroll(head)
+	if hasLongPreroll {
+		target = q.planner.findFastestWorker(head, target)
+	}
 	planned := q.planner.planClaim(target, head, q.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.
 	isPremature := target.slots.GetMaxSlack() < planned.Cost && q.now-head.entersAt < min(preemptionDelay, planned.Cost/2)
-	if isPremature && !planned.IsInputBound || q.leases.pushClaim(target, head, planned) == nil {
+	if isPremature && !hasLongPreroll && !planned.IsInputBound || q.leases.pushClaim(target, head, planned) == nil {
 		return false
 	}
 	q.startViewer(head, slack)

@@ -238,7 +238,8 @@ func (w *clusterWorker) advanceTick() {
 	c.deliverMessages(&w.publishes)
 	w.Tick(c.now)
 	runningIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(w.jobs)), func(id claim.ID) bool { return w.jobs[id].isSuspended })
-	if len(runningIDs) > w.slotCount || len(w.jobs) > 2*w.slotCount+1 {
+	inputBoundCount := len(slices.DeleteFunc(slices.Clone(runningIDs), func(id claim.ID) bool { return !w.jobs[id].IsInputBound }))
+	if len(runningIDs)-inputBoundCount > w.slotCount || len(w.jobs)-inputBoundCount > 2*w.slotCount+1 {
 		c.t.Fatalf("%d of %d jobs run in %d slots", len(runningIDs), len(w.jobs), w.slotCount)
 	}
 	for _, id := range runningIDs {
@@ -307,6 +308,7 @@ func (w *clusterWorker) SendReport(shard int, report claim.Report) {
 }
 
 func (w *clusterWorker) StartJob(started claim.Claim, _ int) {
+	require.False(w.cluster.t, started.IsInputBound && started.Track.Kind() == segment.KindVideo)
 	w.jobs[started.ID] = &clusterJob{Claim: started}
 }
 

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
@@ -21,25 +20,6 @@ const (
 	// maxWorkerSample keeps one expensive title from marking its worker as slow.
 	maxWorkerSample = 2
 )
-
-// These constants are fitted to ffmpeg. Their unit is the work of one 720p segment within a run.
-const (
-	videoStartupWork, otherStartupWork = 0.06, 1
-	prerollWorkPerSecond               = 0.12
-	// typicalSourceBytes is the size of a segment at 5 Mbit/s. Work grows with about the cube root of the size.
-	typicalSourceBytes = 1_250_000
-)
-
-// renditionWork is indexed by segment.Track.Ordinal.
-var renditionWork = [len(segment.Renditions)]float64{0.6, 1, 1.7}
-
-// step is the share of a claim that ends with one segment or part.
-type step struct {
-	index uint32
-	part  segment.Part
-	// isContinuation means that the claim includes the previous segment, so the step needs no start-up or pre-roll.
-	isContinuation bool
-}
 
 // costModel estimates the time of a step as its work, which follows from the source, multiplied by
 // factors for the rendition or track kind, the title and the worker. Those are learned from workers' reports.
@@ -90,35 +70,14 @@ func (w *worker) getCostFactor() float64 {
 	return w.costFactor.EstimateFactor(workerPriorWeight)
 }
 
-// findSourceCost returns what the viewer's gateway has stated about a segment, or else typical values. v may be nil.
-func (v *viewer) findSourceCost(index uint32) (cost segment.SourceCost, isKnown bool) {
-	if v != nil {
-		if offset := index - segment.ToIndex(v.Position); offset < v.SourceCosts.Len() {
-			return v.SourceCosts.Get(offset), true
-		}
+func (m *costModel) estimatePartCosts(first *cursor, holder *worker) (costs partCosts) {
+	source, id := describeSource(first.viewer, first.index), first.track.id
+	workCost, readTime := float64(m.scaleWork(1, first.track, holder)), m.getReadTime(id, false)
+	for unit := range costs.startCosts {
+		costs.startCosts[unit] = readTime + time.Duration(workCost*source.computeStartWork(unit))
 	}
-	return segment.SourceCost{Preroll: segment.Duration, Bytes: typicalSourceBytes}, false
-}
-
-func computeWork(owner *viewer, id segment.Track, planned step) float64 {
-	if id.Kind() != segment.KindVideo {
-		if planned.isContinuation {
-			return 1
-		}
-		return 1 + otherStartupWork
-	}
-	source, _ := owner.findSourceCost(planned.index)
-	start, end := planned.part.Select(0, int64(segment.Duration))
-	work := renditionWork[findProfile(id)-kindCount] * float64(end-start) / float64(segment.Duration)
-	if !planned.isContinuation {
-		preroll := source.Preroll + time.Duration(start)
-		next, _ := owner.findSourceCost(planned.index + 1)
-		if sinceInnerKeyframe := next.Preroll - segment.Duration + time.Duration(start); sinceInnerKeyframe > 0 {
-			preroll = min(preroll, sinceInnerKeyframe)
-		}
-		work += videoStartupWork + prerollWorkPerSecond*preroll.Seconds()
-	}
-	return work * math.Cbrt(float64(source.Bytes)/typicalSourceBytes+0.05)
+	costs.unitCost = time.Duration(workCost * source.computeUnitWork(id))
+	return costs
 }
 
 // estimateCost returns the time that holder, which may be nil, needs for a step that owner demands.

@@ -33,19 +33,6 @@ func (w *worker) countThreads() int {
 	return 1
 }
 
-// preferMultiCoreWorker returns the worker with the most available cores if the cursor's segment is costly, or else fallback.
-func (p *claimPlanner) preferMultiCoreWorker(head *cursor, fallback *worker) *worker {
-	best := fallback
-	if head.track.isUntried(head.index) && !head.viewer.session.isBulk() && p.isCostly(head) {
-		for _, node := range p.pool.targets {
-			if node.Value.countThreads() > best.countThreads() {
-				best = node.Value
-			}
-		}
-	}
-	return best
-}
-
 // adviseWorkerSize names the worker size that a segment needs, if no worker can encode it within the deadline.
 func (p *claimPlanner) adviseWorkerSize(owner *viewer, advised *track, index uint32) string {
 	shortest := p.estimateShortestSplit(owner, advised, index, nil)

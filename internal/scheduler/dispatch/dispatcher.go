@@ -57,6 +57,8 @@ type environment struct {
 	now     time.Duration
 	// slotCount is the number of slots that took claims at the last tick.
 	slotCount int
+	// mustSlotCount is the number of those slots whose work cannot be preempted, and probeCount that of the shard's probes.
+	mustSlotCount, probeCount int
 	// remuxSlots is the part of slotCount that remuxes use.
 	remuxSlots     float64
 	storeAdmission demand.Admission
@@ -90,7 +92,7 @@ func New(config Config, effects Effects) *Dispatcher {
 	d.sessions = &sessionTable{environment: shared, byID: map[demand.ID]*session{}, requesters: map[uint64]*requesterSet{}}
 	d.titles = &titleTable{environment: shared, byVersion: map[segment.TitleVersion]*title{}}
 	d.pool = &workerPool{environment: shared, workers: map[WorkerID]*worker{}}
-	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: minWaitTarget, queueSlack: spareSlack}
+	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: minWaitTarget, queueSlack: spareSlack, spareRatio: 1}
 	d.leases = &leaseTable{environment: shared, titles: d.titles, pool: d.pool, planner: d.planner,
 		nextClaimID: config.FirstClaimID}
 	d.queue = &workQueue{

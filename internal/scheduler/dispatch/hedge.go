@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
 	// An encode is overdue after overdueCostRatio times its estimate plus overdueMargin, and a publish after overdueMargin.
 	overdueCostRatio = 1.5
 	overdueMargin    = 400 * time.Millisecond
-	// maxEarlyHedgeTarget is the wait target from which no capacity is spare for hedging an encode that is not yet overdue.
-	maxEarlyHedgeTarget = 1200 * time.Millisecond
 	// unknownCostTimeout applies before the first sample of a title, when an expensive source is likelier than a slow worker.
 	unknownCostTimeout = 5 * time.Second
 	// checkedLeasesPerSlot bounds the work of a tick while a slow store makes leases accumulate.
@@ -25,7 +24,7 @@ const (
 func (t *leaseTable) checkWorkers() {
 	var silentWorkers []*worker
 	var overdueLeases []*lease
-	t.slotCount, t.remuxSlots = 0, 0
+	t.slotCount, t.mustSlotCount, t.probeCount, t.remuxSlots = 0, 0, 0, 0
 	for _, node := range t.pool.targets {
 		checked := node.Value
 		if checked.silentTicks++; checked.isSilent() {
@@ -33,10 +32,15 @@ func (t *leaseTable) checkWorkers() {
 			continue
 		}
 		t.slotCount += len(checked.slots)
+		t.mustSlotCount += checked.slots.CountUnpreemptible()
 		t.remuxSlots += checked.remuxShare * float64(len(checked.slots))
 		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {
 			checked.checkedOffset = (checked.checkedOffset + 1) % len(checked.leases)
-			if held := checked.leases[checked.checkedOffset]; t.isOverdue(held) {
+			held := checked.leases[checked.checkedOffset]
+			if held.Track == segment.TrackManifest && held.Tier == demand.Must {
+				t.probeCount++
+			}
+			if t.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
 			}
 		}
@@ -65,10 +69,7 @@ func (t *leaseTable) isOverdue(held *lease) bool {
 	elapsed, cost := t.now-held.progressedAt, t.costs.estimateStepCost(held, held.holder)
 	switch {
 	case index < held.nextIndex:
-		return elapsed > overdueMargin
-	case held.Part.IsWhole() && elapsed > max(cost, minWaitTarget) && t.now-pending.enteredAt > demand.MustDeadline/2 &&
-		!pending.isOverdue(t.now) && t.planner.waitTarget < maxEarlyHedgeTarget:
-		return true // Parts can still meet the deadline.
+		return elapsed > overdueMargin && !t.ledger.IsStoreSaturated()
 	case !held.track.hasCostSample():
 		return elapsed > unknownCostTimeout
 	default:

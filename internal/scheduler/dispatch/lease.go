@@ -229,9 +229,8 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 	if remaining-timeLeft <= t.planner.waitTarget || held.IsBlocking && held.holder.CoreCount > 1 {
 		return false
 	}
-	partCost, isSplit := t.planner.planSplit(&needed,
-		t.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil))
-	return isSplit && partCost+overdueMargin < remaining
+	planned := t.planner.planPartition(&needed, nil, 1)
+	return planned.count > 1 && planned.longestCost+overdueMargin < remaining
 }
 
 // cancelAbandonedLeases finds a new owner for each claim that previous no longer needs, or cancels it.

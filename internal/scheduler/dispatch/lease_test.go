@@ -147,6 +147,16 @@ func TestAudioThatCostsLessThanItsReadsTakesNoSlot(t *testing.T) {
 		h.stateDemand(1, stated)
 		h.reportSlots(0, claim.ReservedSlack)
 		h.reportOutcome(h.requestClaims(1)[0], claim.Outcome{BusyTime: busyTime, ReadTime: 60 * time.Millisecond, IsCostSample: true})
-		require.Equal(t, isInputBound, h.requestClaims(1)[0].IsInputBound)
+		next := h.sendReport(0, claim.Report{Slots: claim.Slots{claim.ReservedSlack}, RequestCount: 1})
+		require.Equal(t, isInputBound, next[0].IsInputBound)
 	}
+}
+
+func TestAProbeDoesNotWaitBehindQueuedVideo(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.reportSlots(1, -time.Second)
+	require.Empty(t, h.stateDemand(1, newDemand("a", 0, 1)))
+	probe := newDemand("b", 0, 1)
+	probe.Tracks, probe.Windows[0].End = []segment.Track{segment.TrackManifest}, 1
+	require.True(t, requireClaims(t, "b:0", h.stateDemand(2, probe))[0].IsInputBound)
 }

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"sort"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -10,12 +9,13 @@ import (
 )
 
 const (
-	maxPartCount = 8
+	// minPartUnits bounds the keyframes of a joined segment.
 	minPartUnits = 6
-	// unknownCostRatio is the margin for a title of which no encode has been timed.
-	unknownCostRatio = 1.4
-	// maxPartCostRatio is the excess over the planned time up to which a worker takes all remaining units.
-	maxPartCostRatio = 1.15
+	maxPartCount = segment.PartUnits / minPartUnits
+	// unknownCostMargin is added to the cost of a title of which no encode has been timed, while capacity is spare.
+	unknownCostMargin = 0.3
+	// partCostStep lowers the bound on the time of a part once the shortest parts exceed it.
+	partCostStep = 0.96
 )
 
 func (p *claimPlanner) canSplit(first *cursor) bool {
@@ -26,67 +26,113 @@ func (p *claimPlanner) canSplit(first *cursor) bool {
 		!isThrottled && !owner.session.isBulk() && owner.findTier(first.index) != demand.Background
 }
 
-// planSplit returns the time that each part takes on an average worker, with the fewest parts that meet
-// the wait target, or else as many as are worth their cost. isFaster compares that with wholeCost.
-func (p *claimPlanner) planSplit(first *cursor, wholeCost time.Duration) (partCost time.Duration, isFaster bool) {
-	if !p.canSplit(first) {
-		return wholeCost, false
+// findUnclaimedUnits returns the last unclaimed range of the cursor's segment if that is split, and otherwise all units.
+func (c *cursor) findUnclaimedUnits() (units segment.Part, isSplit bool) {
+	if units, isSplit = c.track.pending[c.index].findUnclaimedPart(); !isSplit {
+		units.End = segment.PartUnits
 	}
-	timeLeft, margin := max(first.entersAt-p.now, 0), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
+	return units, isSplit
+}
+
+// partition is a division of some units of a segment into parts.
+type partition struct {
+	// last is the part with the highest units.
+	last  segment.Part
+	count int
+	// longestCost and totalCost are the maximum and the sum of the parts' encode times.
+	longestCost, totalCost time.Duration
+}
+
+// partCosts gives the time that one worker needs for any part of one segment.
+type partCosts struct {
+	// startCosts holds the read, start-up and pre-roll of a part that starts at each unit.
+	startCosts [segment.PartUnits]time.Duration
+	unitCost   time.Duration
+}
+
+func (c *partCosts) getCost(start, end uint8) time.Duration {
+	return c.startCosts[start] + time.Duration(end-start)*c.unitCost
+}
+
+// divideUnits returns the fewest parts of units that each take at most maxCost, or are as short as is allowed.
+// It cuts from the end, so a part that follows a keyframe of the source extends back to it.
+func (c *partCosts) divideUnits(units segment.Part, maxCost time.Duration) (divided partition) {
+	for end := units.End; end > units.Start; {
+		start := units.Start
+		if end-start >= 2*minPartUnits && c.getCost(start, end) > maxCost {
+			for start = end - minPartUnits; start > units.Start+minPartUnits && c.getCost(start-1, end) <= maxCost; {
+				start--
+			}
+		}
+		if divided.count++; divided.count == 1 {
+			divided.last = segment.Part{Start: start, End: end}
+		}
+		cost := c.getCost(start, end)
+		divided.longestCost, divided.totalCost, end = max(divided.longestCost, cost), divided.totalCost+cost, start
+	}
+	return divided
+}
+
+// planPartition returns the division of the cursor's unclaimed units with the lowest sum of CPU time and
+// wait penalty, on workers like holder. The alternative of a single claim has threadCount threads.
+func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount int) partition {
+	units, isSplit := first.findUnclaimedUnits()
+	// The segments of a must window must all find workers, and the first of them has priority.
+	maxCount, minCost := len(p.pool.targets)/4, time.Duration(0)
+	if first.isBlocking() {
+		maxCount = len(p.pool.targets) / 2
+	}
+	if pending := first.track.pending[first.index]; isSplit {
+		maxCount, minCost = maxCount-len(pending.leases), pending.split.endsAt-p.now
+	}
+	timeLeft, margin := p.computeTimeLeft(first), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
 	if !first.track.hasCostSample() {
-		margin *= unknownCostRatio
+		margin += unknownCostMargin * p.spareRatio
 	}
 	if first.isHedge {
 		timeLeft = minWaitTarget - p.waitTarget
 	}
-	computeWait := func(cost time.Duration) time.Duration { return time.Duration(margin*float64(cost)) - timeLeft }
-	// The segments of a must window must all find workers, and the first of them has priority.
-	maxCount := len(p.pool.targets) / 4
-	if first.isBlocking() {
-		maxCount = len(p.pool.targets) / 2
+	computePenalty := func(cost time.Duration) float64 {
+		return p.computeWaitPenalty(first, time.Duration(margin*float64(max(cost, minCost)))-timeLeft)
 	}
-	partCost = wholeCost
-	for count, total := 2, wholeCost; count <= min(maxPartCount, maxCount) && computeWait(partCost) > p.waitTarget; count++ {
-		var nextTotal time.Duration
-		for index := range count {
-			planned := step{index: first.index, part: segment.NewEvenPart(index, count)}
-			nextTotal += p.costs.estimateCost(first.viewer, first.track, planned, nil)
+	best := partition{last: units, count: 1}
+	best.totalCost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: units}, holder)
+	best.longestCost = best.totalCost / time.Duration(threadCount)
+	if computePenalty(best.longestCost) == 0 || !p.canSplit(first) {
+		return best
+	}
+	costs, lowest := p.costs.estimatePartCosts(first, holder), float64(best.totalCost)+computePenalty(best.longestCost)
+	for maxCost := best.longestCost; maxCost > minPartUnits*costs.unitCost; {
+		candidate := costs.divideUnits(units, maxCost-1)
+		if candidate.longestCost < maxCost {
+			maxCost = candidate.longestCost
+		} else {
+			maxCost = time.Duration(partCostStep * float64(maxCost))
 		}
-		next := nextTotal / time.Duration(count)
-		if !p.isWorthOverhead(computeWait(partCost), computeWait(next), max(nextTotal-total, 0)) {
+		if candidate.count > maxCount || candidate.count > best.count && float64(candidate.totalCost) > lowest {
 			break
 		}
-		partCost, total = next, nextTotal
+		// More even parts win even within the wait target.
+		sum := float64(candidate.totalCost) + computePenalty(candidate.longestCost)
+		isMoreEven := candidate.count == best.count && candidate.longestCost+candidate.totalCost < best.longestCost+best.totalCost
+		if sum < lowest || isMoreEven {
+			best, lowest = candidate, sum
+		}
 	}
-	return partCost, partCost < wholeCost
+	return best
 }
 
-// choosePart returns what holder should encode of the cursor's segment, a part or the whole, and split.partCost.
-// Parts are cut from the end, where the pre-roll is longest, so that each takes its holder the same time.
-func (p *claimPlanner) choosePart(first *cursor, holder *worker) (part segment.Part, partCost time.Duration) {
-	estimateCost := func(part segment.Part) time.Duration {
-		return p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: part}, holder)
+// choosePart returns what holder should encode of the cursor's segment: a part, or the whole.
+// The unclaimed units are divided anew for each holder, so a faster one gets a longer part.
+func (p *claimPlanner) choosePart(first *cursor, holder *worker) segment.Part {
+	_, isSplit := first.findUnclaimedUnits()
+	// Threads are as fast as parts, and need no extra keyframes.
+	threadCount := 1
+	if !isSplit && (first.isBlocking() || holder.CoreCount > 1 && p.isCostly(first)) {
+		threadCount = holder.countThreads()
 	}
-	pending := first.track.pending[first.index]
-	part, isSplit := pending.findUnclaimedPart()
-	if isSplit {
-		partCost = pending.split.partCost
-	} else {
-		// Threads are as fast as parts, and need no extra keyframes.
-		threadCount := 1
-		if first.isBlocking() || holder.CoreCount > 1 && p.isCostly(first) {
-			threadCount = holder.countThreads()
-		}
-		if partCost, isSplit = p.planSplit(first, estimateCost(segment.Part{})/time.Duration(threadCount)); !isSplit {
-			return segment.Part{}, 0
-		}
-		part.End = segment.PartUnits
+	if planned := p.planPartition(first, holder, threadCount); isSplit || planned.count > 1 {
+		return planned.last
 	}
-	if unitCount := int(part.End - part.Start); unitCount >= 2*minPartUnits &&
-		(unitCount == segment.PartUnits || float64(estimateCost(part)) > maxPartCostRatio*float64(partCost)) {
-		part.Start += minPartUnits + uint8(sort.Search(unitCount-2*minPartUnits, func(offset int) bool {
-			return estimateCost(segment.Part{Start: part.Start + minPartUnits + uint8(offset), End: part.End}) <= partCost
-		}))
-	}
-	return part, partCost
+	return segment.Part{}
 }

@@ -13,6 +13,8 @@ type claimPlanner struct {
 	pool *workerPool
 	// waitTarget is the time after its entry into a must window by which a segment should be encoded.
 	waitTarget time.Duration
+	// spareRatio is the price of CPU time in an idle cluster over the current one.
+	spareRatio float64
 	// queueSlack is the moving average of the slack of the most urgent queued work, up to spareSlack.
 	queueSlack time.Duration
 }
@@ -23,19 +25,12 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
 		Slack: slack, Age: p.now - first.entersAt, IsBlocking: first.isBlocking() && !first.viewer.session.isBulk(),
 	}
-	planned.IsInputBound = p.isInputBound(first, holder)
-	planned.Part, _ = p.choosePart(first, holder)
+	planned.IsInputBound = p.isInputBound(first.track) && holder.takesInputBoundClaim()
+	planned.Part = p.choosePart(first, holder)
 	planned.Cost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
 	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
 		planned.Continuations = p.planContinuations(first, holder, slack, planned.Cost)
 	}
 	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}
 	return planned
-}
-
-// isInputBound returns claim.Claim.IsInputBound. It holds for probes and for copied audio, if the source is remote.
-func (p *claimPlanner) isInputBound(first *cursor, holder *worker) bool {
-	id := first.track.id
-	return id.Kind() != segment.KindVideo && len(holder.leases) < checkedLeasesPerSlot*holder.SlotCount &&
-		p.costs.scaleWork(computeWork(first.viewer, id, step{}), first.track, nil) < p.costs.getReadTime(id, false)
 }

@@ -24,6 +24,8 @@ type workQueue struct {
 	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
 	queues     [classCount]timeheap.Heap[*cursor]
 	background backgroundState
+	// inputBound lists the cursors for pushInputBoundClaims.
+	inputBound []*cursor
 	// laggingUntil is the end of ledger.Conditions.IsLagging.
 	laggingUntil time.Duration
 	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
@@ -67,7 +69,11 @@ func (q *workQueue) updateCursor(current *cursor) {
 			current.index, current.entersAt, isFound = index, entersAt, true
 		}
 	}
-	if !isFound || q.planner.isAccumulatingRun(current) {
+	if isFound && q.planner.isAccumulatingRun(current) {
+		q.titles.scheduleRescan(current.track.title, current.entersAt-minAccumulationSlack/2) // The viewer may state nothing more.
+		isFound = false
+	}
+	if !isFound {
 		current.node.Remove()
 		return
 	}

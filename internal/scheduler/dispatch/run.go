@@ -29,11 +29,18 @@ func (p *claimPlanner) isAccumulatingRun(current *cursor) bool {
 }
 
 // isRunBoundary reports whether a run that starts at index decodes little of what the previous run has decoded.
+// It is false if a boundary with much less pre-roll follows soon.
 func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
-	if source, isKnown := v.findSourceCost(index); isKnown && id.Kind() == segment.KindVideo {
-		return source.Preroll < segment.Duration
+	preroll, isKnown := v.findPreroll(index)
+	if !isKnown || id.Kind() != segment.KindVideo {
+		return index%assumedKeyframeInterval == 0
 	}
-	return index%assumedKeyframeInterval == 0
+	for later := index + 1; later <= index+amortizedRunLength && preroll > segment.Duration/4; later++ {
+		if laterPreroll, _ := v.findPreroll(later); preroll >= segment.Duration || laterPreroll < preroll-segment.Duration/4 {
+			return false
+		}
+	}
+	return true
 }
 
 // planContinuations returns the further segments of a run that starts at the segment of first, which takes firstCost.
@@ -75,18 +82,17 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 
 // isWorthRestart reports whether a new claim should encode the segment of needed, which a run would finish after remaining.
 func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bool {
-	timeLeft := max(needed.entersAt-p.now, 0)
-	// A restart costs little, so the wait target does not excuse a missed deadline.
-	if waited := p.now - needed.entersAt; waited < demand.MustDeadline && waited+remaining > demand.MustDeadline-overdueMargin {
-		return true
-	}
-	if remaining-timeLeft <= p.waitTarget {
+	timeLeft, waited := p.computeTimeLeft(&needed), p.now-needed.entersAt
+	isLate := waited < demand.MustDeadline && waited+remaining > demand.MustDeadline-overdueMargin
+	wait := remaining - timeLeft
+	if wait <= p.waitTarget && !isLate {
 		return false
 	}
-	cost := p.costs.estimateCost(needed.viewer, needed.track, step{index: needed.index}, nil)
-	overhead := cost - p.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
-	cost, _ = p.planSplit(&needed, cost)
-	return p.isWorthOverhead(remaining-timeLeft, max(cost-timeLeft, 0), overhead)
+	planned := p.planPartition(&needed, nil, 1)
+	// While the queue lags, a new claim starts no earlier than its segment enters the must window.
+	newWait := max(planned.longestCost-timeLeft, min(planned.longestCost, -p.queueSlack))
+	overhead := planned.totalCost - p.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
+	return isLate && newWait < wait || p.computeWaitPenalty(&needed, wait)-p.computeWaitPenalty(&needed, newWait) > float64(overhead)
 }
 
 // computeRunLead returns the time by which a run from index to the next keyframe

@@ -21,11 +21,11 @@ func (t *leaseTable) sendClaim(holder *worker, first *cursor, planned claim.Clai
 	case pending.split.isEncoded():
 		return t.sendJoin(holder, first.track, first.viewer, planned)
 	case pending.split == nil && !planned.Part.IsWhole():
-		_, partCost := t.planner.choosePart(first, holder)
-		pending.split = &split{partCost: partCost}
+		pending.split = &split{}
 		t.statistics.SplitCount++
 	}
 	if !planned.Part.IsWhole() {
+		pending.split.endsAt = max(pending.split.endsAt, t.now+planned.Cost)
 		planned.OtherParts = pending.locateOtherParts(planned.Part)
 	}
 	planned.ID = t.allocateClaimID()

@@ -12,8 +12,8 @@ import (
 
 // split is the state of a segment that is encoded in parts. Each part stays on its worker, so a lost worker costs only its own.
 type split struct {
-	// partCost is the planned encode time of each part.
-	partCost time.Duration
+	// endsAt is the time at which the claimed parts are expected to be encoded.
+	endsAt time.Duration
 	// encoded holds the ended leases of the encoded parts.
 	encoded []*lease
 	// lostCount counts the parts whose worker has disconnected. hasMissedPart means that a join could not get a part.

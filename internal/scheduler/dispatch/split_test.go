@@ -163,3 +163,37 @@ func TestACostlySegmentGoesToAMultiCoreWorkerOrNamesOne(t *testing.T) {
 	require.EqualValues(t, poolSize, h.holders[routed.ID])
 	require.Empty(t, h.ExplainSegment(h.now, getFirstKey(routed)).Advice)
 }
+
+func TestNoPartStartsJustBeforeAKeyframeOfTheSource(t *testing.T) {
+	const unit = segment.Duration / segment.PartUnits
+	for keyframeUnit := uint8(12); keyframeUnit < 48; keyframeUnit++ {
+		h := newSerialHarness(dispatch.Config{})
+		h.reportPool(claim.IdleSlack)
+		stated := newDemand("a", 4, 1)
+		stated.SourceCosts, stated.Windows[0].End = buildSourceCosts(4, 8*time.Second+time.Duration(keyframeUnit)*unit), 5
+		parts := h.stateDemand(1, stated)
+		require.Greater(t, len(parts), 1)
+		for _, granted := range parts {
+			if granted.Part.Start < keyframeUnit {
+				require.LessOrEqual(t, granted.Part.End, keyframeUnit+5, "the frames after unit %d need no pre-roll", keyframeUnit)
+			}
+		}
+	}
+}
+
+func TestALongPrerollGoesToTheFastestWorker(t *testing.T) {
+	for keyframeInterval, expectedHolder := range map[time.Duration]dispatch.WorkerID{2 * time.Second: 2, 10 * time.Second: 1} {
+		h := newSerialHarness(dispatch.Config{})
+		h.stateDemand(1, newDemand("a", 0, 3))
+		for round := range 30 {
+			worker := dispatch.WorkerID(1 + round%2)
+			h.completeClaim(h.sendReport(worker, claim.Report{RequestCount: 1})[0], time.Duration(8+worker)*100*time.Millisecond)
+		}
+		h.WithdrawDemand(h.now, gatewayID, 1)
+		h.reportSlots(1, time.Second)
+		h.reportSlots(2, claim.IdleSlack)
+		stated := newDemand("b", 4, 1)
+		stated.SourceCosts, stated.Windows[0].End = buildSourceCosts(4, keyframeInterval), 5
+		require.Equal(t, expectedHolder, h.holders[h.stateDemand(2, stated)[0].ID])
+	}
+}

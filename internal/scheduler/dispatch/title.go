@@ -37,6 +37,8 @@ type title struct {
 	hasFailure  bool
 	// costFactors holds, by segment.TrackKind, the title's encode time relative to the average title.
 	costFactors [kindCount]average.Moving
+	// probeWait is the time for which viewers have waited for the probe, which ended at probedAt.
+	probeWait, probedAt time.Duration
 	// lastWorker received the latest claim, so it has the source and its index cached.
 	lastWorker *worker
 
@@ -234,6 +236,9 @@ func (t *leaseTable) markReady(current *track, index uint32) {
 			t.planner.recordLateSegment(pending.leases[0], index)
 		}
 		t.statistics.recordMustWait(t.now - pending.enteredAt)
+		if current.id == segment.TrackManifest {
+			current.title.probeWait, current.title.probedAt = t.now-pending.enteredAt, t.now
+		}
 	}
 	for _, held := range pending.leases {
 		if (len(pending.leases) > 1 || !held.Part.IsWhole()) && held.nextIndex <= index {

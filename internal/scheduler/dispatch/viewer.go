@@ -205,6 +205,7 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 	current.hasStarted = current.hasStarted || !slices.ContainsFunc(current.cursors, isMissing)
 	for _, queued := range current.cursors {
 		d.queue.updateCursor(queued)
+		d.queue.expediteIfInputBound(queued)
 	}
 	d.queue.background.addViewer(current, d.now)
 }

@@ -1,13 +1,14 @@
 package dispatch
 
 import (
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 )
 
-// journal/split-encodes.md has the measurements behind these values.
+// journal/split-encodes.md and journal/long-preroll.md have the measurements behind these values.
 const (
 	// minWaitTarget is the wait for a cold must segment that splitting aims at while the queue has at least spareSlack.
 	minWaitTarget = 700 * time.Millisecond
@@ -16,6 +17,13 @@ const (
 	waitTargetSlope = 1.5
 	// queueSlackPeriod is the time constant of Dispatcher.queueSlack.
 	queueSlackPeriod = time.Second
+	// waitValue is the CPU time that an idle cluster spends to save as much of a wait of minWaitTarget.
+	waitValue = 2
+	// The price of CPU time rises exponentially with the share of the slots that must work needs, above usualMustShare.
+	usualMustShare, mustSharePriceSlope = 0.35, 6
+	slotsPerProbe                       = 4
+	// minPricedSlotCount keeps the parts of one seek from raising the price in a small cluster.
+	minPricedSlotCount = 32
 )
 
 // measureSlack returns the slack of the most urgent queued work, up to spareSlack.
@@ -39,13 +47,34 @@ func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
 	if p.ledger.ComputeBacklog() > minWaitTarget {
 		p.waitTarget = max(p.waitTarget, demand.MustDeadline)
 	}
+	// Each probe announces the must window of a play.
+	mustSlots := float64(p.mustSlotCount) + slotsPerProbe*float64(p.probeCount*p.ledger.CountShards())
+	excess := min(mustSlots/float64(max(p.slotCount, minPricedSlotCount)), 1) - usualMustShare
+	p.spareRatio = min(math.Pow(float64(minWaitTarget)/float64(p.waitTarget), 3), math.Exp(-mustSharePriceSlope*excess))
 }
 
-// isWorthOverhead reports whether shortening a wait to newWait justifies overhead of extra CPU time.
-// Nothing is spent on a wait within the target. Beyond it, the value of a second saved rises with the cube of the wait.
-func (p *claimPlanner) isWorthOverhead(wait, newWait, overhead time.Duration) bool {
-	ratio := float64(wait) / float64(p.waitTarget)
-	return ratio > 1 && float64(wait-newWait)*ratio*ratio*ratio > float64(overhead)
+// computeWaitPenalty returns the nanoseconds of CPU time that it is worth to avoid a wait for the cursor's segment.
+// A wait within the target is free. Beyond it, the value of a second saved rises with the cube of the wait.
+func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) float64 {
+	integrateValue := func(end time.Duration) float64 {
+		ratio := float64(end) / float64(minWaitTarget)
+		return waitValue * ratio * ratio * ratio * float64(end) / 4
+	}
+	penalty := p.spareRatio * (integrateValue(max(wait, p.waitTarget)) - integrateValue(p.waitTarget))
+	if penalty > 0 && waiting.isBlocking() {
+		return 2 * penalty
+	}
+	return penalty
+}
+
+// computeTimeLeft returns the time until the wait for the cursor's segment starts. It is negative
+// if the viewer has just waited for the title's probe. Time in the queue does not count: splitting would lengthen it.
+func (p *claimPlanner) computeTimeLeft(waiting *cursor) time.Duration {
+	timeLeft, probed := max(waiting.entersAt-p.now, 0), waiting.track.title
+	if timeLeft == 0 && waiting.entersAt-probed.probedAt < overdueMargin {
+		return -time.Duration(p.spareRatio * float64(min(probed.probeWait, demand.MustDeadline/2)))
+	}
+	return timeLeft
 }
 
 // GetWaitTarget returns the estimated wait for a cold must segment above which the segment is split.

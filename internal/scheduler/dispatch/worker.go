@@ -25,6 +25,8 @@ type workerPool struct {
 	targets timeheap.Heap[*worker]
 	// quarantined lists the workers that get no claims because of their faults.
 	quarantined []*worker
+	// inputBoundOffset is the index in targets of the last worker that was considered for an input-bound claim.
+	inputBoundOffset int
 	// unflushed lists the workers that have an unsent assignment.
 	unflushed []*worker
 }

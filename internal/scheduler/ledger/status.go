@@ -30,3 +30,6 @@ func (l *Ledger) FindLimit() string {
 func (l *Ledger) ComputeBacklog() time.Duration {
 	return time.Duration((l.totals.MustWork[Workers] - l.encodedWork) / max(l.capacity[Workers], 1) * float64(time.Second))
 }
+
+// CountShards returns the number of known shards, this one included.
+func (l *Ledger) CountShards() int { return len(l.peers) + 1 }

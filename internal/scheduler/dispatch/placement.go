@@ -1,0 +1,96 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// longPrerollWait is the shortest possible wait from which a part goes to the fastest worker.
+	longPrerollWait = 900 * time.Millisecond
+	// inputBoundChoiceCount is the number of workers among which an input-bound claim is placed.
+	inputBoundChoiceCount = 8
+)
+
+// hasLongPreroll reports whether only a faster worker can shorten the wait for the next part of the cursor's segment.
+func (p *claimPlanner) hasLongPreroll(head *cursor) bool {
+	if head.track.id.Kind() != segment.KindVideo || head.viewer.session.isBulk() {
+		return false
+	}
+	shortest, _ := head.findUnclaimedUnits()
+	shortest.Start = max(shortest.End, minPartUnits) - minPartUnits
+	cost := p.costs.estimateCost(head.viewer, head.track, step{index: head.index, part: shortest}, nil)
+	return cost-p.computeTimeLeft(head) > longPrerollWait
+}
+
+// findFastestWorker returns the worker that decodes fastest, among fallback and those whose work has slack.
+func (p *claimPlanner) findFastestWorker(head *cursor, fallback *worker) *worker {
+	usesThreads := head.track.isUntried(head.index) && p.isCostly(head)
+	computeFactor := func(candidate *worker) float64 {
+		if usesThreads {
+			return candidate.getCostFactor() / float64(candidate.countThreads())
+		}
+		return candidate.getCostFactor()
+	}
+	best, lowest := fallback, computeFactor(fallback)
+	for _, node := range p.pool.targets {
+		if factor := computeFactor(node.Value); factor < lowest && node.Value.slots.GetMaxSlack() >= 0 {
+			best, lowest = node.Value, factor
+		}
+	}
+	return best
+}
+
+// isInputBound reports whether the claims of a track mostly wait for the source. Probes
+// and copied audio do if the source is remote, which is assumed until one has been timed.
+func (p *claimPlanner) isInputBound(claimed *track) bool {
+	id := claimed.id
+	return id.Kind() != segment.KindVideo && (p.costs.readTimes[findProfile(id)].SampleCount == 0 ||
+		p.costs.scaleWork(computeWork(nil, id, step{}), claimed, nil) < p.costs.getReadTime(id, false))
+}
+
+func (w *worker) takesInputBoundClaim() bool {
+	return len(w.slots) > 0 && len(w.leases) < checkedLeasesPerSlot*w.SlotCount
+}
+
+// findInputBoundTarget takes the workers in turn, and prefers one without must work. It can return nil.
+func (p *workerPool) findInputBoundTarget() (target *worker) {
+	for range min(len(p.targets), inputBoundChoiceCount) {
+		p.inputBoundOffset = (p.inputBoundOffset + 1) % len(p.targets)
+		if candidate := p.targets[p.inputBoundOffset].Value; candidate.takesInputBoundClaim() {
+			if target = candidate; target.slots.GetMaxSlack() >= 0 {
+				break
+			}
+		}
+	}
+	return target
+}
+
+// expediteIfInputBound lets the next pushClaims send the must work of a queued cursor ahead of all work that needs a slot.
+func (q *workQueue) expediteIfInputBound(queued *cursor) {
+	if q.isInputBoundMustWork(queued) {
+		q.inputBound = append(q.inputBound, queued)
+	}
+}
+
+func (q *workQueue) isInputBoundMustWork(queued *cursor) bool {
+	return queued.node.Owner != nil && q.planner.isInputBound(queued.track) && queued.track.isUntried(queued.index) &&
+		queued.viewer.findTier(queued.index) == demand.Must && !queued.viewer.session.isBulk()
+}
+
+// pushInputBoundClaims leaves the cursors for which it finds no worker in their queues.
+func (q *workQueue) pushInputBoundClaims() {
+	for _, queued := range q.inputBound {
+		if !q.isInputBoundMustWork(queued) || !queued.track.title.isSchedulable() {
+			continue
+		}
+		if target := q.pool.findInputBoundTarget(); target != nil {
+			q.leases.sendClaim(target, queued, q.planner.planClaim(target, queued, queued.node.Key-q.now))
+			q.updateCursor(queued)
+		}
+	}
+	q.inputBound = slices.Delete(q.inputBound, 0, len(q.inputBound))
+}
