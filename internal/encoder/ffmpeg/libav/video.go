@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unsafe"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/ratecontrol"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/media/flv"
 )
@@ -55,7 +57,13 @@ func (e *videoEncoder) encodeFrame(frame *C.AVFrame) error {
 		if number >= e.settings.FrameCount {
 			return io.EOF
 		}
-		quantizer = control.ChooseQuantizer(number-gopStart, gopEnd-gopStart)
+		luma := ratecontrol.Luma{Width: int(frame.width), Height: int(frame.height), Stride: int(frame.linesize[0])}
+		firstRow := unsafe.Pointer(frame.data[0])
+		if luma.Stride < 0 { // The vflip filter reverses the rows in this way.
+			firstRow, luma.Stride = unsafe.Add(firstRow, luma.Stride*(luma.Height-1)), -luma.Stride
+		}
+		luma.Samples = unsafe.Slice((*byte)(firstRow), luma.Stride*luma.Height)
+		quantizer = control.ChooseQuantizer(luma, number-gopStart, gopEnd-gopStart)
 		e.pendingFrames = append(e.pendingFrames, C.av_frame_clone(frame))
 	}
 	return e.writePacket(e.x264.encodeFrame(frame, number == gopStart, quantizer))
