@@ -10,16 +10,12 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/libav"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 )
-
-// idleTimeout is how long the process keeps the memory of its last encode for the next one.
-const idleTimeout = time.Minute
 
 // No encode may run on the main thread, which cannot be replaced to restore its priority.
 func init() { runtime.LockOSThread() }
@@ -50,9 +46,8 @@ func serveRequests() error {
 		if _, err := socket.Write([]byte{reply}); err != nil {
 			return err
 		}
-		idleTimer := time.AfterFunc(idleTimeout, libav.ReleaseMemory)
 		request, streams, err := resident.ReceiveRequest(socket)
-		if idleTimer.Stop(); err != nil {
+		if err != nil {
 			return err
 		}
 		if reply, err = runRequest(&request, streams); err != nil {

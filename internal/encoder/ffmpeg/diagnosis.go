@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 )
 
-const selfTestInput = "color=size=1280x720:duration=0.2"
+const selfTestInput = "color=size=1920x1080:duration=0.2"
 
 // runDiagnosed keeps a fault of this worker from being reported as one of the
 // source. It repeats operation if ffmpeg was upgraded since the last check.
@@ -44,14 +47,24 @@ func (e *Encoder) runSelfTest(ctx context.Context) error {
 	if err := transcode.CheckEncoder(ctx, e.runner, process.Command{Arguments: arguments}); err != nil {
 		return err
 	}
+	return e.checkPipedEncodes(ctx, 1)
+}
+
+// checkPipedEncodes runs encodeCount concurrent encodes of a test picture, in the way of an indexed source.
+func (e *Encoder) checkPipedEncodes(ctx context.Context, encodeCount int) error {
 	const maxFileBytes = 1 << 20
-	arguments = append(arguments, "-c:v", "libx264", "-preset", "ultrafast", "-threads", "1", "-f", "matroska", "pipe:1")
+	arguments := strings.Fields("-f lavfi -i " + selfTestInput + " -c:v libx264 -preset ultrafast -threads 1 -f matroska pipe:1")
 	file, err := e.runner.ReadOutput(ctx, process.Command{Arguments: arguments}, maxFileBytes)
 	if err != nil {
 		return err
 	}
-	return transcode.CheckEncoder(ctx, e.runner, input.NewPipedCommand(func(stdin io.Writer) error {
+	command := input.NewPipedCommand(func(stdin io.Writer) error {
 		_, err := stdin.Write(file)
 		return err
-	}))
+	})
+	var group errgroup.Group
+	for range encodeCount {
+		group.Go(func() error { return transcode.CheckEncoder(ctx, e.runner, command) })
+	}
+	return group.Wait()
 }

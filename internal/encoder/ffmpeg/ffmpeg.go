@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -23,6 +24,12 @@ import (
 
 // DefaultIdleProcessCount resident processes serve the video and audio of a first viewer, and a suspended encode.
 const DefaultIdleProcessCount = 3
+
+// New runs a short encode in up to warmProcessCount of the resident processes.
+const (
+	warmProcessCount = 2
+	warmUpTimeout    = 10 * time.Second
+)
 
 // Config configures an Encoder.
 type Config struct {
@@ -68,12 +75,21 @@ func New(config Config) (*Encoder, error) {
 	if config.ResidentEncoderPath != "" {
 		runner.UseResidentEncoder(config.ResidentEncoderPath, config.IdleProcessCount, logger)
 	}
-	return &Encoder{
+	e := &Encoder{
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
 		copyLimits:     config.CopyLimits,
 		prefersQuality: config.PrefersQuality,
 		headers:        transcode.NewHeaderCache(), localProbes: newProbeCache(),
-	}, nil
+	}
+	// On a new virtual machine, the page faults of the first encode triple its time.
+	if count := min(config.IdleProcessCount, warmProcessCount); count > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), warmUpTimeout)
+		defer cancel()
+		if err := e.checkPipedEncodes(ctx, count); err != nil {
+			logger.Warn("the warm-up encode has failed", "error", err)
+		}
+	}
+	return e, nil
 }
 
 // Encode implements encoder.Encoder.

@@ -34,9 +34,6 @@ func init() {
 // HasFilter reports whether libavfilter has the filter.
 func HasFilter(name string) bool { return C.avfilter_get_by_name(convertString(name)) != nil }
 
-// ReleaseMemory returns the free pages of the C heap to the kernel.
-func ReleaseMemory() { C.malloc_trim(0) }
-
 // frameEncoder writes the packets of filtered frames.
 type frameEncoder interface {
 	// encodeFrame does not keep frame.

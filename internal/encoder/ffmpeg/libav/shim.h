@@ -1,6 +1,5 @@
 // Macros, which cgo cannot use, and what differs between the supported versions of the libraries.
 #include <errno.h>
-#include <malloc.h>
 #include <stdint.h>
 #include <stdlib.h>
 

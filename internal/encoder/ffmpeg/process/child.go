@@ -56,7 +56,7 @@ func (p program) stop(<-chan struct{}) {
 // allocatorSettings make glibc keep freed frames in one heap of huge pages. Otherwise each
 // encode faults in its memory again: see journal/resident-encoder.md.
 const allocatorSettings = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.mmap_max=0:" +
-	"glibc.malloc.trim_threshold=0x20000000:glibc.malloc.top_pad=0x400000"
+	"glibc.malloc.trim_threshold=0x10000000:glibc.malloc.top_pad=0x400000"
 
 // newExecCommand passes on only the variables needed to load the program. The
 // others can hold credentials, select a proxy or make ffmpeg write report files.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,12 +21,15 @@ const (
 	startTimeout = 30 * time.Second
 	// cancelTimeout is the time in which a resident process must finish its frame and end a cancelled encode.
 	cancelTimeout = time.Second
+	// idleTimeout ends an idle process beyond pool.minIdleCount, which holds the memory of its largest encode.
+	idleTimeout = time.Minute
 )
 
 // residentProcess is a running playhead-encoder.
 type residentProcess struct {
-	command *exec.Cmd
-	socket  *net.UnixConn
+	command   *exec.Cmd
+	socket    *net.UnixConn
+	idleTimer *time.Timer
 }
 
 // startResidentProcess returns once the process has loaded its libraries, which takes about 80 ms of CPU.
@@ -77,9 +81,10 @@ func (p *residentProcess) kill() error {
 	return p.command.Wait()
 }
 
-// pool holds the idle resident processes. It grows to the highest number of concurrent encodes.
+// pool holds the idle resident processes.
 type pool struct {
-	path string
+	path         string
+	minIdleCount int
 
 	mutex sync.Mutex
 	// idle ends with the process that was used last, whose memory is still mapped.
@@ -93,6 +98,7 @@ func (p *pool) takeIdle() (taken *residentProcess) {
 	defer p.mutex.Unlock()
 	if last := len(p.idle) - 1; last >= 0 {
 		taken, p.idle = p.idle[last], p.idle[:last]
+		taken.idleTimer.Stop()
 	}
 	return taken
 }
@@ -103,7 +109,16 @@ func (p *pool) addIdle(process *residentProcess) {
 	if p.isClosed {
 		_ = process.kill()
 	} else {
-		p.idle = append(p.idle, process)
+		p.idle, process.idleTimer = append(p.idle, process), time.AfterFunc(idleTimeout, func() { p.evictIdle(process) })
+	}
+}
+
+func (p *pool) evictIdle(process *residentProcess) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.Index(p.idle, process); index >= 0 && len(p.idle) > p.minIdleCount {
+		p.idle = slices.Delete(p.idle, index, index+1)
+		go func() { _ = process.kill() }()
 	}
 }
 

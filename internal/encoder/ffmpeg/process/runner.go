@@ -59,7 +59,7 @@ func NewRunner() (*Runner, error) {
 
 // UseResidentEncoder names the playhead-encoder program, and starts processCount idle processes. It must precede Run.
 func (r *Runner) UseResidentEncoder(path string, processCount int, logger *slog.Logger) {
-	r.pool.path, r.logger = path, logger
+	r.pool.path, r.pool.minIdleCount, r.logger = path, processCount, logger
 	for range processCount {
 		process, err := startResidentProcess(path, r.HasZscale())
 		if err != nil {

@@ -117,6 +117,15 @@ func TestResidentProcessIsReusedAndReplaced(t *testing.T) {
 	waitForState(t, pid, "X")
 }
 
+func TestIdleTimeoutKeepsTheMinimumCount(t *testing.T) {
+	runner, pid := newRunner(t)
+	runner.pool.evictIdle(runner.pool.idle[0])
+	require.Equal(t, pid, getIdlePID(t, runner))
+	runner.pool.minIdleCount = 0
+	runner.pool.evictIdle(runner.pool.idle[0])
+	waitForState(t, pid, "X")
+}
+
 func TestErrorsNameTheirCause(t *testing.T) {
 	runner, _ := newRunner(t)
 	for _, runner.pool.path = range []string{residentEncoderPath, ""} {

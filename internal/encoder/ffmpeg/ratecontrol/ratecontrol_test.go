@@ -29,7 +29,7 @@ func TestRateIsFreeBelowTheCapAndHeldAboveIt(t *testing.T) {
 }
 
 func newStripes(contrast byte) Luma {
-	return Luma{Samples: bytes.Repeat([]byte{0, contrast}, 160*180), Width: 320, Height: 180, Stride: 320}
+	return Luma{Samples: bytes.Repeat([]byte{0, contrast}, 640), Width: 1280, Height: 720}
 }
 
 func TestSmoothPicturesGetALowerQuantizer(t *testing.T) {
