@@ -47,6 +47,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [split-encodes](split-encodes.md) | Splitting urgent segments across workers |
 | [stock-players](stock-players.md) | Estimating the playhead of a stock player |
 | [store-copies](store-copies.md) | Whole copies or erasure coding |
+| [store-grants](store-grants.md) | Store nodes grant bytes, and workers write the shards |
 | [store-life-cycle](store-life-cycle.md) | The life cycles of the store, its members and its titles |
 | [store-overload](store-overload.md) | Congestion collapse of the store |
 | [store-stragglers](store-stragglers.md) | Slow, silent and failing store nodes |

@@ -1,5 +1,7 @@
 # Congestion collapse of the store
 
+[store-grants.md](store-grants.md) replaced the window and the hedges of publishes.
+
 ## The problem
 
 On real machines, 1,000 workers with a 23.5 ms encode and 4 KB segments offered about 42,000 publishes a second to 5 store

@@ -1,5 +1,7 @@
 # Slow, silent and failing store nodes
 
+[store-grants.md](store-grants.md) replaced these rules for writes. Reads keep them.
+
 ## The problem
 
 A coded publish involves every node, so one bad node would delay them all. A heartbeat timeout does not help with a slow

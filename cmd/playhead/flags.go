@@ -25,6 +25,7 @@ type contentFlags struct {
 	segmentKeysFile string
 	schedulers      []string
 	stores          []string
+	usesCoordinator bool
 	// segmentKeys is set by openStore if segmentKeysFile is given.
 	segmentKeys *keyring.Keyring
 }
@@ -79,7 +80,9 @@ func (f *contentFlags) openCatalog(self *node.Node) (source.Catalog, error) {
 }
 
 func (f *contentFlags) openStore(self *node.Node) (*storeclient.Client, error) {
-	config := storeclient.Config{Addresses: f.stores, Transport: self.Transport, Logger: self.Logger}
+	config := storeclient.Config{
+		Addresses: f.stores, Transport: self.Transport, Logger: self.Logger, UsesCoordinator: f.usesCoordinator,
+	}
 	if f.segmentKeysFile != "" {
 		keys, err := keyring.Load(f.segmentKeysFile)
 		if err != nil {

@@ -83,6 +83,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
 	flags.BoolVar(&options.prefersQuality, "prefer-quality", false,
 		"decode exactly and use x264's look-ahead: better animation, up to 20% more CPU")
+	flags.BoolVar(&options.usesCoordinator, "publish-via-coordinator", false,
+		"send each segment to one store node: 0.6 times the bytes from this worker, 2.3 times the store's traffic")
 	flags.StringVar(&options.listen, "listen", "",
 		"address for gateways and other workers (default: a free port, on loopback if the schedulers are)")
 	flags.Uint32Var(&options.audioCopyMaxBitsPerSecond, "audio-copy-max-bitrate", remux.DefaultMaxAudioBitsPerSecond,

@@ -17,7 +17,7 @@ import (
 const (
 	// The limit on the bytes in transit settles where the network queues a message for targetDelay,
 	// or where a whole transfer takes its target duration, which also shows packet loss.
-	targetDelay       = 30 * time.Millisecond
+	targetDelay       = 40 * time.Millisecond
 	minLimitBytes     = 256 << 10
 	initialLimitBytes = 1 << 20
 	maxLimitBytes     = 32 << 20
