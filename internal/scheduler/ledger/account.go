@@ -83,8 +83,12 @@ func (l *Ledger) SetCharge(account *Account, charge Charge) {
 	case account.state == demand.Admitted:
 	case !charge.NeedsAdmission:
 		l.setState(account, demand.Free)
-	case account.state == demand.Waiting || !l.admitOnArrival(account):
+	case account.state == demand.Waiting:
 		l.enqueueAccount(account)
+	case !l.admitOnArrival(account):
+		if l.enqueueAccount(account); l.overloadTicks == holdTicks && l.ensureGateway(charge.Gateway).hasCredit() {
+			l.displaceFor(account)
+		}
 	}
 }
 
@@ -99,10 +103,11 @@ func (l *Ledger) setState(account *Account, state demand.SessionState) {
 		return
 	}
 	l.own.add(account.charge.getSums(account.state), -1)
+	wasWaiting := account.state == demand.Waiting
 	account.state = state
 	l.own.add(account.charge.getSums(account.state), 1)
 	account.node.Remove()
-	l.updateClient(account)
+	l.updateClient(account, wasWaiting)
 	account.holder.HandleStateChange()
 }
 

@@ -17,52 +17,66 @@ const (
 // ComputeClientQuota returns the number of sessions or requests beyond which a client yields to other clients.
 func ComputeClientQuota(slotCount int) int { return minClientQuota + slotCount/slotsPerQuota }
 
-// clientEntry holds the admitted sessions of one token subject or network address.
+// clientEntry holds the sessions of one token subject or network address.
 type clientEntry struct {
 	// admitted has the latest arrival first.
-	admitted timeheap.Heap[*Account]
+	admitted     timeheap.Heap[*Account]
+	waitingCount int
 	// node is in Ledger.largestClients.
 	node timeheap.Node[*clientEntry]
 }
 
-func (l *Ledger) countAdmitted(clientHash uint64) int {
-	if found := l.clients[clientHash]; found != nil {
-		return len(found.admitted)
-	}
-	return 0
-}
+func (c *clientEntry) countSessions() int { return len(c.admitted) + c.waitingCount }
 
-func (l *Ledger) updateClient(changed *Account) {
+func (l *Ledger) updateClient(changed *Account, wasWaiting bool) {
 	owner := l.clients[changed.clientHash]
 	if owner == nil {
 		owner = &clientEntry{}
 		owner.node.Value, l.clients[changed.clientHash] = owner, owner
 	}
+	if wasWaiting {
+		owner.waitingCount--
+	} else if changed.state == demand.Waiting {
+		owner.waitingCount++
+	}
 	if changed.clientNode.Remove(); changed.state == demand.Admitted {
 		owner.admitted.Set(&changed.clientNode, -changed.arrivedAt)
 	}
-	if l.largestClients.Set(&owner.node, -time.Duration(len(owner.admitted))); len(owner.admitted) == 0 {
+	if l.largestClients.Set(&owner.node, -time.Duration(len(owner.admitted))); owner.countSessions() == 0 {
 		owner.node.Remove()
 		delete(l.clients, changed.clientHash)
 	}
 }
 
 func (l *Ledger) computeClientDelay(waiting *Account) time.Duration {
-	return time.Duration(min(l.countAdmitted(waiting.clientHash)*(len(l.peers)+1), minClientQuota)) * delayPerSession
+	return time.Duration(min(len(l.clients[waiting.clientHash].admitted)*(len(l.peers)+1), minClientQuota)) * delayPerSession
 }
 
-// displaceFor gives favoured the admission of the latest session of the largest client, if that
-// client exceeds this shard's part of its quota and remains larger. It reports whether it did.
+// yieldsTo reports whether a client beyond its quota gives up a session: to a small client, or to
+// one with a much shorter queue. Without the second condition, a tool could displace the viewers behind a proxy.
+func (c *clientEntry) yieldsTo(other *clientEntry) bool {
+	isLarger := len(c.admitted) > len(other.admitted)+1
+	return isLarger && other.countSessions() <= minClientQuota ||
+		c.waitingCount > minClientQuota+2*other.waitingCount && (isLarger || other.waitingCount <= minClientQuota)
+}
+
+// displaceFor gives a waiting account the admission of the latest session of a client that yields, and reports whether it did.
 func (l *Ledger) displaceFor(favoured *Account) bool {
-	if len(l.largestClients) == 0 {
+	// The three largest clients are within the first three levels of the heap.
+	const searchedNodeCount = 7
+	own, shardCount := l.clients[favoured.clientHash], len(l.peers)+1
+	var victim *clientEntry
+	for _, node := range l.largestClients[:min(len(l.largestClients), searchedNodeCount)] {
+		candidate := node.Value
+		if candidate != own && len(candidate.admitted)*shardCount > ComputeClientQuota(int(l.capacity[Workers])) &&
+			(victim == nil || candidate.waitingCount > victim.waitingCount) {
+			victim = candidate
+		}
+	}
+	if victim == nil || l.capacity[Workers] == 0 || !victim.yieldsTo(own) {
 		return false
 	}
-	largest := l.largestClients[0].Value.admitted
-	if len(largest)*(len(l.peers)+1) <= ComputeClientQuota(int(l.capacity[Workers])) ||
-		len(largest) <= l.countAdmitted(favoured.clientHash)+1 {
-		return false
-	}
-	displaced := largest[0].Value
+	displaced := victim.admitted[0].Value
 	displaced.isDisplaced = true
 	l.enqueueAccount(displaced)
 	l.admitAccount(favoured)

@@ -22,6 +22,8 @@ type GatewayState struct {
 type gateway struct {
 	GatewayState
 	id GatewayID
+	// isConnected is false for an entry that only a Charge has created, as when its gateway has been removed.
+	isConnected bool
 	// credit is the number of admissions that AdmissionRate allows now.
 	credit float64
 	// waiting is separate for each gateway, so that a saturated one delays only its own newcomers.
@@ -38,6 +40,14 @@ func (g *gateway) accrueCredit() {
 	}
 }
 
+func (l *Ledger) tickGateways() {
+	l.gateways = slices.DeleteFunc(l.gateways,
+		func(listed *gateway) bool { return !listed.isConnected && len(listed.waiting) == 0 })
+	for _, listed := range l.gateways {
+		listed.accrueCredit()
+	}
+}
+
 func (l *Ledger) ensureGateway(id GatewayID) *gateway {
 	for _, candidate := range l.gateways {
 		if candidate.id == id {
@@ -51,7 +61,8 @@ func (l *Ledger) ensureGateway(id GatewayID) *gateway {
 
 // SetGatewayState replaces the state of a gateway. The ledger keeps state.Balances.
 func (l *Ledger) SetGatewayState(id GatewayID, state GatewayState) {
-	l.ensureGateway(id).GatewayState = state
+	reporter := l.ensureGateway(id)
+	reporter.GatewayState, reporter.isConnected = state, true
 	l.updatePeers(state.Balances)
 }
 

@@ -117,9 +117,7 @@ func (l *Ledger) Tick(conditions Conditions) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
 	}
 	l.encodedWork = min(l.encodedWork+l.capacity[Workers]*claim.TickInterval.Seconds(), l.totals.MustWork[Workers])
-	for _, listed := range l.gateways {
-		listed.accrueCredit()
-	}
+	l.tickGateways()
 	isOverloaded := l.isLoadUnknown || !l.canServeAll(sums)
 	if isOverloaded {
 		l.revokeProvisionalAdmissions()

@@ -147,6 +147,17 @@ func TestAClientThatOpensPlayersSlowlyYieldsDownToItsQuota(t *testing.T) {
 	}
 }
 
+func TestOfTwoLargeClientsTheOneWithAQueueYields(t *testing.T) {
+	c := newTestCluster(1, 101)
+	campus := c.startSessions(60, 0, 0)
+	c.advanceTime(time.Second)
+	tool := c.startSessions(200, 1, 0)
+	c.advanceTime(20 * time.Second)
+	require.Equal(t, 60, countAdmitted(campus))
+	require.Equal(t, 3, countAdmitted(c.startSessions(3, 0, 0)))
+	require.Equal(t, 95-63, countAdmitted(tool))
+}
+
 func TestANewcomerOfASmallerClientIsAdmittedFirst(t *testing.T) {
 	c := newTestCluster(1, 3.5)
 	c.startSessions(8, 0, 0)
@@ -182,7 +193,7 @@ func TestTheLatestSessionsWaitDuringALossOfCapacity(t *testing.T) {
 	require.Equal(t, 152, countAdmitted(sessions[:152]))
 	require.LessOrEqual(t, countAdmitted(sessions[152:]), len(c.shards))
 	c.capacity[Store] = math.Inf(1)
-	c.advanceTime(4*time.Second)
+	c.advanceTime(4 * time.Second)
 	require.Equal(t, 400, countAdmitted(sessions))
 }
 
