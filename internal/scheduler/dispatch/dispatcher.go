@@ -206,7 +206,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.calibrateCharges()
 	d.ledger.Tick(ledger.Conditions{
 		Capacity:    ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
-		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: now < d.queue.laggingUntil,
+		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: d.planner.queueSlack < 2*spareSlack,
 		IdleSlotCount: d.pool.countIdleSlots(),
 	})
 	d.queue.detectOverload()

@@ -93,9 +93,6 @@ func (q *workQueue) detectOverload() {
 		q.noneWaitingAt = q.now
 	}
 	q.hasLateWork = q.hasQueuedLongerThan(demand.MustDeadline)
-	if q.hasQueuedLongerThan(2 * preemptionDelay) {
-		q.laggingUntil = q.now + overloadHold
-	}
 	if q.now-q.noneWaitingAt > overloadWait || q.hasQueuedLongerThan(overloadWait) {
 		q.overloadedUntil = q.now + overloadHold
 	}

@@ -26,8 +26,6 @@ type workQueue struct {
 	background backgroundState
 	// inputBound lists the cursors for pushInputBoundClaims.
 	inputBound []*cursor
-	// laggingUntil is the end of ledger.Conditions.IsLagging.
-	laggingUntil time.Duration
 	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
 	hasLateWork bool
 	// noneWaitingAt is the last tick at which no session waited, and overloadedUntil the time until which far tiers are refused.

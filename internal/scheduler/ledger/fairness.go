@@ -22,6 +22,8 @@ type clientEntry struct {
 	// admitted has the latest arrival first.
 	admitted     timeheap.Heap[*Account]
 	waitingCount int
+	// queuedAt is the arrival of the session since which waitingCount has been nonzero.
+	queuedAt time.Duration
 	// node is in Ledger.largestClients.
 	node timeheap.Node[*clientEntry]
 }
@@ -37,7 +39,9 @@ func (l *Ledger) updateClient(changed *Account, wasWaiting bool) {
 	if wasWaiting {
 		owner.waitingCount--
 	} else if changed.state == demand.Waiting {
-		owner.waitingCount++
+		if owner.waitingCount++; owner.waitingCount == 1 {
+			owner.queuedAt = changed.arrivedAt
+		}
 	}
 	if changed.clientNode.Remove(); changed.state == demand.Admitted {
 		owner.admitted.Set(&changed.clientNode, -changed.arrivedAt)
@@ -52,12 +56,11 @@ func (l *Ledger) computeClientDelay(waiting *Account) time.Duration {
 	return time.Duration(min(len(l.clients[waiting.clientHash].admitted)*(len(l.peers)+1), minClientQuota)) * delayPerSession
 }
 
-// yieldsTo reports whether a client beyond its quota gives up a session: to a small client, or to
-// one with a much shorter queue. Without the second condition, a tool could displace the viewers behind a proxy.
+// yieldsTo reports whether a client beyond its quota gives up its latest session. A small client can have any. One with
+// a much shorter queue can have those that arrived with the queue, so a tool cannot displace the viewers behind a proxy.
 func (c *clientEntry) yieldsTo(other *clientEntry) bool {
-	isLarger := len(c.admitted) > len(other.admitted)+1
-	return isLarger && other.countSessions() <= minClientQuota ||
-		c.waitingCount > minClientQuota+2*other.waitingCount && (isLarger || other.waitingCount <= minClientQuota)
+	return other.countSessions() <= minClientQuota && len(c.admitted) > len(other.admitted)+1 ||
+		c.waitingCount > minClientQuota+2*other.waitingCount && c.admitted[0].Value.arrivedAt > c.queuedAt-recentPeriod
 }
 
 // displaceFor gives a waiting account the admission of the latest session of a client that yields, and reports whether it did.

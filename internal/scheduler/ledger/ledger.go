@@ -94,7 +94,7 @@ type Conditions struct {
 	Capacity Load
 	// SegmentCost is the encode time of a typical video segment. Its longest part takes about half of that.
 	SegmentCost time.Duration
-	// IsLagging means that urgent work finds no slot. Short claims and parts then cost more than the charges say.
+	// IsLagging means that the queue has no slack left. Short claims and parts then cost more than the charges say.
 	IsLagging bool
 	// IdleSlotCount excludes background work, which also serves the admitted sessions.
 	IdleSlotCount int
@@ -163,7 +163,8 @@ func (l *Ledger) computeSeekLoad() Load {
 
 // ComputeFreeCapacity returns what all shards together can give out under overload.
 func (l *Ledger) ComputeFreeCapacity() Load {
-	if l.isLoadUnknown || l.conditions.IsLagging {
+	hasIdleSlots := float64(l.conditions.IdleSlotCount) > (1-targetUtilization)*l.capacity[Workers]
+	if l.isLoadUnknown || l.isAnyShardLagging() && !hasIdleSlots {
 		return Load{}
 	}
 	return l.computeLimit().subtract(l.findPeakUse())
