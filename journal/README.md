@@ -5,7 +5,8 @@ One file for each key decision, with the options tried, their figures and the wr
 | File | Decision |
 |---|---|
 | [access](access.md) | Tokens and mutual TLS |
-| [admission](admission.md) | Admission by sustained cost |
+| [admission](admission.md) | Admission by sustained cost, before the ledger |
+| [admission-ledger](admission-ledger.md) | Admission as one ledger, and the gain of each rule |
 | [b-frames-and-stream-copy](b-frames-and-stream-copy.md) | B-frames and stream copy |
 | [baseline](baseline.md) | The baseline |
 | [cold-seek](cold-seek.md) | A cold seek faster than a bare ffmpeg process |

@@ -1,5 +1,7 @@
 # Admission by sustained cost
 
+The [ledger](admission-ledger.md) has replaced this design.
+
 Commit 3212737 let a newcomer start whenever the queue had a moment of slack. With twelve viewers' capacity and eighteen viewers, all were let in and
 all stalled. Figures are simulated, over 400 s and 3 to 5 seeds. `linear-arrivals` has no seeks and no departures, and `arrivals` behaves like `scatter`.
 Commits 23d3e88 to 6eeec88 read the limits from `X_` environment variables.

@@ -3,7 +3,7 @@
 //
 // While the offered load is one that the cluster must or can serve, every session is admitted on
 // arrival. Otherwise the ledger is overloaded: newcomers wait until their charge fits into the
-// shard's share of the free capacity. journal/admission.md has the measurement behind each rule.
+// shard's share of the free capacity. journal/admission-ledger.md has the measurement behind each rule.
 //
 // A Ledger is deterministic, has no I/O or clock, and is not safe for concurrent use.
 package ledger
