@@ -69,6 +69,13 @@ From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threa
   within a budget of 10%.
 - Cached digests can be those of a chunk that has since been repaired, or of another machine's copy. A reader reports damage only after reading the chunk by itself.
 
+## Connections at 800 workers
+
+Any worker can claim any title, so random owners connect every pair, and most calls would start with a handshake. Compared on paper: owners within
+fixed groups read a chunk once for each group, which is the old read ratio. A small set of owners has too little cache and bandwidth. So above 128 workers, a
+call goes to a relay in the owner's group, one of about the square root of the worker count. That doubles the traffic between workers, and leaves about 56
+outgoing connections, which empty calls keep open.
+
 ## Round trips
 
 - Opening a title took a HEAD and then GETs, and reopening it a HEAD. It now takes one GET, and reopening a chunked title takes none: only the chunks that

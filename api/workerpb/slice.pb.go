@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LoadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It opens only with a source key.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// If it is set, the receiver relays the call to that worker.
+	OwnerAddress  string `protobuf:"bytes,2,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRequest) Reset() {
+	*x = LoadRequest{}
+	mi := &file_workerpb_slice_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRequest) ProtoMessage() {}
+
+func (x *LoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_workerpb_slice_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
+func (*LoadRequest) Descriptor() ([]byte, []int) {
+	return file_workerpb_slice_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LoadRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetOwnerAddress() string {
+	if x != nil {
+		return x.OwnerAddress
+	}
+	return ""
+}
+
 // SealedMessage opens only with a source key.
 type SealedMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -31,7 +85,7 @@ type SealedMessage struct {
 
 func (x *SealedMessage) Reset() {
 	*x = SealedMessage{}
-	mi := &file_workerpb_slice_proto_msgTypes[0]
+	mi := &file_workerpb_slice_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +97,7 @@ func (x *SealedMessage) String() string {
 func (*SealedMessage) ProtoMessage() {}
 
 func (x *SealedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_slice_proto_msgTypes[0]
+	mi := &file_workerpb_slice_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +110,7 @@ func (x *SealedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedMessage.ProtoReflect.Descriptor instead.
 func (*SealedMessage) Descriptor() ([]byte, []int) {
-	return file_workerpb_slice_proto_rawDescGZIP(), []int{0}
+	return file_workerpb_slice_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SealedMessage) GetData() []byte {
@@ -70,15 +124,17 @@ type CiphertextRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	SliceId []byte                 `protobuf:"bytes,1,opt,name=slice_id,json=sliceId,proto3" json:"slice_id,omitempty"`
 	// Offsets within the slice.
-	Start         int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   int64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// As in LoadRequest.
+	OwnerAddress  string `protobuf:"bytes,4,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CiphertextRequest) Reset() {
 	*x = CiphertextRequest{}
-	mi := &file_workerpb_slice_proto_msgTypes[1]
+	mi := &file_workerpb_slice_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -90,7 +146,7 @@ func (x *CiphertextRequest) String() string {
 func (*CiphertextRequest) ProtoMessage() {}
 
 func (x *CiphertextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_slice_proto_msgTypes[1]
+	mi := &file_workerpb_slice_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -103,7 +159,7 @@ func (x *CiphertextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CiphertextRequest.ProtoReflect.Descriptor instead.
 func (*CiphertextRequest) Descriptor() ([]byte, []int) {
-	return file_workerpb_slice_proto_rawDescGZIP(), []int{1}
+	return file_workerpb_slice_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CiphertextRequest) GetSliceId() []byte {
@@ -127,6 +183,13 @@ func (x *CiphertextRequest) GetEnd() int64 {
 	return 0
 }
 
+func (x *CiphertextRequest) GetOwnerAddress() string {
+	if x != nil {
+		return x.OwnerAddress
+	}
+	return ""
+}
+
 type Ciphertext struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -136,7 +199,7 @@ type Ciphertext struct {
 
 func (x *Ciphertext) Reset() {
 	*x = Ciphertext{}
-	mi := &file_workerpb_slice_proto_msgTypes[2]
+	mi := &file_workerpb_slice_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +211,7 @@ func (x *Ciphertext) String() string {
 func (*Ciphertext) ProtoMessage() {}
 
 func (x *Ciphertext) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_slice_proto_msgTypes[2]
+	mi := &file_workerpb_slice_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +224,7 @@ func (x *Ciphertext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ciphertext.ProtoReflect.Descriptor instead.
 func (*Ciphertext) Descriptor() ([]byte, []int) {
-	return file_workerpb_slice_proto_rawDescGZIP(), []int{2}
+	return file_workerpb_slice_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ciphertext) GetData() []byte {
@@ -175,18 +238,22 @@ var File_workerpb_slice_proto protoreflect.FileDescriptor
 
 const file_workerpb_slice_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/slice.proto\x12\x12playhead.worker.v1\"#\n" +
+	"\x14workerpb/slice.proto\x12\x12playhead.worker.v1\"F\n" +
+	"\vLoadRequest\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
+	"\rowner_address\x18\x02 \x01(\tR\fownerAddress\"#\n" +
 	"\rSealedMessage\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"V\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"{\n" +
 	"\x11CiphertextRequest\x12\x19\n" +
 	"\bslice_id\x18\x01 \x01(\fR\asliceId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\" \n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\x12#\n" +
+	"\rowner_address\x18\x04 \x01(\tR\fownerAddress\" \n" +
 	"\n" +
 	"Ciphertext\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xb6\x01\n" +
-	"\fSliceService\x12N\n" +
-	"\x04Load\x12!.playhead.worker.v1.SealedMessage\x1a!.playhead.worker.v1.SealedMessage0\x01\x12V\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xb4\x01\n" +
+	"\fSliceService\x12L\n" +
+	"\x04Load\x12\x1f.playhead.worker.v1.LoadRequest\x1a!.playhead.worker.v1.SealedMessage0\x01\x12V\n" +
 	"\rGetCiphertext\x12%.playhead.worker.v1.CiphertextRequest\x1a\x1e.playhead.worker.v1.CiphertextB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
 
 var (
@@ -201,17 +268,18 @@ func file_workerpb_slice_proto_rawDescGZIP() []byte {
 	return file_workerpb_slice_proto_rawDescData
 }
 
-var file_workerpb_slice_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_workerpb_slice_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_workerpb_slice_proto_goTypes = []any{
-	(*SealedMessage)(nil),     // 0: playhead.worker.v1.SealedMessage
-	(*CiphertextRequest)(nil), // 1: playhead.worker.v1.CiphertextRequest
-	(*Ciphertext)(nil),        // 2: playhead.worker.v1.Ciphertext
+	(*LoadRequest)(nil),       // 0: playhead.worker.v1.LoadRequest
+	(*SealedMessage)(nil),     // 1: playhead.worker.v1.SealedMessage
+	(*CiphertextRequest)(nil), // 2: playhead.worker.v1.CiphertextRequest
+	(*Ciphertext)(nil),        // 3: playhead.worker.v1.Ciphertext
 }
 var file_workerpb_slice_proto_depIdxs = []int32{
-	0, // 0: playhead.worker.v1.SliceService.Load:input_type -> playhead.worker.v1.SealedMessage
-	1, // 1: playhead.worker.v1.SliceService.GetCiphertext:input_type -> playhead.worker.v1.CiphertextRequest
-	0, // 2: playhead.worker.v1.SliceService.Load:output_type -> playhead.worker.v1.SealedMessage
-	2, // 3: playhead.worker.v1.SliceService.GetCiphertext:output_type -> playhead.worker.v1.Ciphertext
+	0, // 0: playhead.worker.v1.SliceService.Load:input_type -> playhead.worker.v1.LoadRequest
+	2, // 1: playhead.worker.v1.SliceService.GetCiphertext:input_type -> playhead.worker.v1.CiphertextRequest
+	1, // 2: playhead.worker.v1.SliceService.Load:output_type -> playhead.worker.v1.SealedMessage
+	3, // 3: playhead.worker.v1.SliceService.GetCiphertext:output_type -> playhead.worker.v1.Ciphertext
 	2, // [2:4] is the sub-list for method output_type
 	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -230,7 +298,7 @@ func file_workerpb_slice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_workerpb_slice_proto_rawDesc), len(file_workerpb_slice_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

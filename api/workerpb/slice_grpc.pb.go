@@ -30,7 +30,7 @@ const (
 // SliceService lets workers share the reads of AES-256-GCM chunks. A slice is a part of a chunk that one worker reads.
 type SliceServiceClient interface {
 	// Load returns the digests of a slice, or a chunk manifest. Empty responses precede the result, as heartbeats.
-	Load(ctx context.Context, in *SealedMessage, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error)
+	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error)
 	// GetCiphertext returns a range of a slice, or no bytes if that is not in memory.
 	GetCiphertext(ctx context.Context, in *CiphertextRequest, opts ...grpc.CallOption) (*Ciphertext, error)
 }
@@ -43,13 +43,13 @@ func NewSliceServiceClient(cc grpc.ClientConnInterface) SliceServiceClient {
 	return &sliceServiceClient{cc}
 }
 
-func (c *sliceServiceClient) Load(ctx context.Context, in *SealedMessage, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error) {
+func (c *sliceServiceClient) Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SealedMessage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &SliceService_ServiceDesc.Streams[0], SliceService_Load_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[SealedMessage, SealedMessage]{ClientStream: stream}
+	x := &grpc.GenericClientStream[LoadRequest, SealedMessage]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (c *sliceServiceClient) GetCiphertext(ctx context.Context, in *CiphertextRe
 // SliceService lets workers share the reads of AES-256-GCM chunks. A slice is a part of a chunk that one worker reads.
 type SliceServiceServer interface {
 	// Load returns the digests of a slice, or a chunk manifest. Empty responses precede the result, as heartbeats.
-	Load(*SealedMessage, grpc.ServerStreamingServer[SealedMessage]) error
+	Load(*LoadRequest, grpc.ServerStreamingServer[SealedMessage]) error
 	// GetCiphertext returns a range of a slice, or no bytes if that is not in memory.
 	GetCiphertext(context.Context, *CiphertextRequest) (*Ciphertext, error)
 	mustEmbedUnimplementedSliceServiceServer()
@@ -92,7 +92,7 @@ type SliceServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedSliceServiceServer struct{}
 
-func (UnimplementedSliceServiceServer) Load(*SealedMessage, grpc.ServerStreamingServer[SealedMessage]) error {
+func (UnimplementedSliceServiceServer) Load(*LoadRequest, grpc.ServerStreamingServer[SealedMessage]) error {
 	return status.Error(codes.Unimplemented, "method Load not implemented")
 }
 func (UnimplementedSliceServiceServer) GetCiphertext(context.Context, *CiphertextRequest) (*Ciphertext, error) {
@@ -120,11 +120,11 @@ func RegisterSliceServiceServer(s grpc.ServiceRegistrar, srv SliceServiceServer)
 }
 
 func _SliceService_Load_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(SealedMessage)
+	m := new(LoadRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(SliceServiceServer).Load(m, &grpc.GenericServerStream[SealedMessage, SealedMessage]{ServerStream: stream})
+	return srv.(SliceServiceServer).Load(m, &grpc.GenericServerStream[LoadRequest, SealedMessage]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.

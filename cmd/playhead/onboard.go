@@ -55,7 +55,7 @@ run resumes.`,
 	flags.BoolVar(&config.IsPortable, "portable", false,
 		"read the tag of each AES chunk in S3, so that the manifests stay valid if ETags change")
 	flags.StringVar(&options.partition, "partition", "0/1", "INDEX/COUNT: onboard only one of COUNT disjoint sets of titles")
-	flags.IntVar(&config.Partition.Depth, "partition-depth", 1, "number of leading path elements that select the partition of a title")
+	flags.IntVar(&config.Partition.Depth, "partition-depth", 1, "leading path elements that select the partition of a title")
 	flags.IntVar(&config.Parallelism, "parallel-titles", 16, "number of titles in progress")
 	command.MarkFlagsMutuallyExclusive("aes-keys", "title-keys", "key-command")
 	cobra.CheckErr(command.MarkFlagRequired("chunks"))

@@ -39,6 +39,7 @@ const bytesPerSlot = 400 << 20
 
 type workerOptions struct {
 	contentFlags
+	maxDirectPeers     int
 	slots, cores       int
 	prefersQuality     bool
 	usesBFrames        bool
@@ -100,6 +101,8 @@ func newWorkerCommand() *cobra.Command {
 		"size of a worker's cache of source bytes")
 	flags.Int64Var(&options.archive.ChunkCacheBytes, "chunk-cache-bytes", defaultCacheBytes,
 		"size of a worker's cache of AES-256-GCM chunks")
+	flags.IntVar(&options.maxDirectPeers, "max-direct-peers", slicerpc.DefaultMaxDirectCount,
+		"number of workers above which they share chunks through relays: fewer connections, twice the traffic")
 	flags.BoolVar(&options.archive.SharesOnlyDigests, "share-only-digests", false,
 		"read chunks only from the source, never from other workers: less traffic between workers, more from the source")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
@@ -116,14 +119,15 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	peers := self.Transport.NewConnectionPool()
 	defer peers.Close()
 	sliceClient := slicerpc.NewClient(peers, self.Metrics)
-	o.archive.Peers = sliceClient
+	o.archive.Peers, sliceClient.MaxDirectCount = sliceClient, o.maxDirectPeers
+	go sliceClient.KeepConnected(ctx)
 	catalog, err := o.openCatalog(self)
 	if err != nil {
 		return err
 	}
 	var sliceServer workerpb.SliceServiceServer
 	if titles, isArchive := catalog.(*archive.Catalog); isArchive {
-		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder()}
+		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder(), Client: sliceClient}
 		go memory.PaceCollector(ctx, titles.CountCacheBytes)
 	}
 	store, err := o.openStore(self)

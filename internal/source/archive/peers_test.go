@@ -64,7 +64,7 @@ func startWorker(t testing.TB, config Config) *testWorker {
 	config.Peers = client
 	catalog, err := Open(config)
 	require.NoError(t, err)
-	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.GetSliceHolder()})
+	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.GetSliceHolder(), Client: client})
 	go func() { _ = server.Serve(listener) }()
 	return &testWorker{Catalog: catalog, client: client, address: listener.Addr().String()}
 }
@@ -80,8 +80,9 @@ func connectWorkers(workers []*testWorker, addresses ...string) {
 }
 
 func (f *fixture) startWorkers(count int, otherAddresses ...string) (workers []*testWorker) {
-	for range count {
+	for index := range count {
 		workers = append(workers, startWorker(f, f.config))
+		workers[index].client.MaxDirectCount *= index % 2 // Every other worker calls through relays.
 	}
 	connectWorkers(workers, otherAddresses...)
 	return workers

@@ -3,13 +3,12 @@ package slicerpc
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
@@ -17,13 +16,17 @@ import (
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/rpc"
-	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
+	// DefaultMaxDirectCount is the default of Client.MaxDirectCount.
+	DefaultMaxDirectCount = 128
+	// A neighbor that has had no call for maxIdleTime gets an empty one, at most one neighbor in each pingInterval.
+	maxIdleTime, pingInterval = 20 * time.Second, 20 * time.Millisecond
+
 	defaultSilenceTimeout = 200 * time.Millisecond
 	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
 	maxOwnerCount = 2
@@ -36,21 +39,23 @@ type Client struct {
 	// SilenceTimeout is the time without a heartbeat after which the next owner is asked. It does not
 	// depend on the speed of the archive, so a slow archive gets no further requests.
 	SilenceTimeout time.Duration
+	// MaxDirectCount is the number of workers above which calls pass through a relay, which bounds the connections.
+	MaxDirectCount int
 
-	connections             *rpc.ConnectionPool
-	members                 atomic.Pointer[memberList]
+	connections *rpc.ConnectionPool
+	members     atomic.Pointer[memberList]
+	// recentNeighbors holds the addresses that had a call within maxIdleTime.
+	recentNeighbors         *otter.Cache[string, struct{}]
 	failureCount, readBytes prometheus.Counter
-}
-
-type memberList struct {
-	ownAddress    string
-	hashByAddress map[string]uint64
 }
 
 // NewClient returns a client without peers. metrics may be nil.
 func NewClient(connections *rpc.ConnectionPool, metrics prometheus.Registerer) *Client {
 	client := &Client{
-		SilenceTimeout: defaultSilenceTimeout, connections: connections,
+		SilenceTimeout: defaultSilenceTimeout, MaxDirectCount: DefaultMaxDirectCount, connections: connections,
+		recentNeighbors: otter.Must(&otter.Options[string, struct{}]{
+			ExpiryCalculator: otter.ExpiryWriting[string, struct{}](maxIdleTime),
+		}),
 		failureCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "playhead_source_peer_failures_total", Help: "Requests for digests or manifests that their owner did not answer.",
 		}),
@@ -64,38 +69,56 @@ func NewClient(connections *rpc.ConnectionPool, metrics prometheus.Registerer) *
 
 // SetPeers replaces the list of healthy workers.
 func (c *Client) SetPeers(ownAddress string, addresses []string) {
-	members := &memberList{ownAddress: ownAddress, hashByAddress: map[string]uint64{}}
-	for _, address := range addresses {
-		members.hashByAddress[address] = segment.HashTitle(address)
-	}
-	c.members.Store(members)
+	c.members.Store(newMemberList(ownAddress, addresses, c.MaxDirectCount))
 }
 
-// findOwner returns the worker outside excluded with the highest rendezvous weight, or "" if that is this one.
-func (c *Client) findOwner(id sealed.SliceID, excluded []string) (owner string) {
-	members, sliceHash := c.members.Load(), binary.BigEndian.Uint64(id[:])
-	var maxWeight uint64
-	for address, hash := range members.hashByAddress {
-		if weight := schedulerclient.ComputeShardWeight(hash, sliceHash); weight >= maxWeight && !slices.Contains(excluded, address) {
-			owner, maxWeight = address, weight
+// KeepConnected keeps the connections to all neighbors open until ctx is done, so that no read waits for a handshake.
+func (c *Client) KeepConnected(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) == nil {
+		for _, address := range c.members.Load().listNeighbors() {
+			if _, isRecent := c.recentNeighbors.GetIfPresent(address); !isRecent && wait.Sleep(ctx, pingInterval) == nil {
+				go c.RequestCiphertext(ctx, address, sealed.SliceID{}, source.Range{})
+			}
 		}
 	}
-	if owner == members.ownAddress {
-		return ""
+}
+
+// FindNextHop returns address or its relay, or "" if address is not that of a healthy worker.
+func (c *Client) FindNextHop(address string) string {
+	return c.members.Load().byAddress[address].nextHop
+}
+
+// findRoute returns the worker to call for the one at address, and the owner_address of that call.
+func (c *Client) findRoute(address string) (nextHop, ownerAddress string) {
+	if nextHop = c.FindNextHop(address); nextHop == address {
+		return nextHop, ""
 	}
-	return owner
+	return nextHop, address
+}
+
+// connect fails for an address that is not listed, so a request cannot make a relay dial anything else.
+func (c *Client) connect(address string) (workerpb.SliceServiceClient, error) {
+	if _, isListed := c.members.Load().byAddress[address]; !isListed {
+		return nil, status.Errorf(codes.Unavailable, "%q is not the address of a healthy worker", address)
+	}
+	c.recentNeighbors.Set(address, struct{}{})
+	connection, err := c.connections.GetConnection(address)
+	return workerpb.NewSliceServiceClient(connection), err
 }
 
 // HasOtherOwner implements sealed.Peers.
-func (c *Client) HasOtherOwner(id sealed.SliceID) bool { return c.findOwner(id, nil) != "" }
+func (c *Client) HasOtherOwner(id sealed.SliceID) bool {
+	return c.members.Load().findOwner(id, nil) != ""
+}
 
 // AskOwner implements sealed.Peers.
 func (c *Client) AskOwner(ctx context.Context, id sealed.SliceID, request []byte) (response []byte, address string) {
 	for failed := []string(nil); len(failed) < maxOwnerCount; failed = append(failed, address) {
-		if address = c.findOwner(id, failed); address == "" {
+		if address = c.members.Load().findOwner(id, failed); address == "" {
 			break
 		}
-		response, err := c.callLoad(ctx, address, request)
+		nextHop, ownerAddress := c.findRoute(address)
+		response, err := c.callLoad(ctx, nextHop, &workerpb.LoadRequest{Data: request, OwnerAddress: ownerAddress})
 		if err == nil {
 			return response, address
 		}
@@ -106,8 +129,8 @@ func (c *Client) AskOwner(ctx context.Context, id sealed.SliceID, request []byte
 	return nil, ""
 }
 
-func (c *Client) callLoad(ctx context.Context, address string, request []byte) ([]byte, error) {
-	connection, err := c.connections.GetConnection(address)
+func (c *Client) callLoad(ctx context.Context, address string, request *workerpb.LoadRequest) ([]byte, error) {
+	service, err := c.connect(address)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +139,7 @@ func (c *Client) callLoad(ctx context.Context, address string, request []byte) (
 	silence := time.AfterFunc(c.SilenceTimeout, cancel)
 	defer silence.Stop()
 	var response []byte
-	stream, err := workerpb.NewSliceServiceClient(connection).Load(ctx, &workerpb.SealedMessage{Data: request})
+	stream, err := service.Load(ctx, request)
 	for err == nil {
 		var message *workerpb.SealedMessage
 		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
@@ -130,17 +153,21 @@ func (c *Client) callLoad(ctx context.Context, address string, request []byte) (
 
 // RequestCiphertext implements sealed.Peers.
 func (c *Client) RequestCiphertext(ctx context.Context, address string, id sealed.SliceID, within source.Range) []byte {
-	if _, isHealthy := c.members.Load().hashByAddress[address]; !isHealthy {
-		return nil
-	}
-	connection, err := c.connections.GetConnection(address)
+	nextHop, ownerAddress := c.findRoute(address)
+	response, _ := c.callGetCiphertext(ctx, nextHop,
+		&workerpb.CiphertextRequest{SliceId: id[:], Start: within.Start, End: within.End, OwnerAddress: ownerAddress})
+	c.readBytes.Add(float64(len(response.GetData())))
+	return response.GetData()
+}
+
+func (c *Client) callGetCiphertext(
+	ctx context.Context, address string, request *workerpb.CiphertextRequest,
+) (*workerpb.Ciphertext, error) {
+	service, err := c.connect(address)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.SilenceTimeout+transferTimeout)
 	defer cancel()
-	response, _ := workerpb.NewSliceServiceClient(connection).GetCiphertext(ctx,
-		&workerpb.CiphertextRequest{SliceId: id[:], Start: within.Start, End: within.End})
-	c.readBytes.Add(float64(len(response.GetData())))
-	return response.GetData()
+	return service.GetCiphertext(ctx, request)
 }

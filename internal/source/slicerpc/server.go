@@ -21,22 +21,24 @@ type Server struct {
 	workerpb.UnimplementedSliceServiceServer
 
 	Holder *sealed.SliceHolder
+	// Client relays calls.
+	Client *Client
 }
 
 // Load implements workerpb.SliceServiceServer.
-func (s Server) Load(request *workerpb.SealedMessage, stream grpc.ServerStreamingServer[workerpb.SealedMessage]) error {
+func (s Server) Load(request *workerpb.LoadRequest, stream grpc.ServerStreamingServer[workerpb.SealedMessage]) error {
 	var response []byte
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		response, err = s.Holder.AnswerRequest(stream.Context(), request.GetData())
+		response, err = s.answerRequest(stream.Context(), request)
 		done <- err
 	}()
 	for {
 		select {
 		case err := <-done:
 			if err != nil {
-				return status.Error(codes.FailedPrecondition, err.Error())
+				return err
 			}
 			return stream.Send(&workerpb.SealedMessage{Data: response})
 		case <-time.After(heartbeatInterval):
@@ -47,8 +49,23 @@ func (s Server) Load(request *workerpb.SealedMessage, stream grpc.ServerStreamin
 	}
 }
 
+func (s Server) answerRequest(ctx context.Context, request *workerpb.LoadRequest) ([]byte, error) {
+	if address := request.GetOwnerAddress(); address != "" {
+		return s.Client.callLoad(ctx, address, &workerpb.LoadRequest{Data: request.GetData()})
+	}
+	response, err := s.Holder.AnswerRequest(ctx, request.GetData())
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return response, nil
+}
+
 // GetCiphertext implements workerpb.SliceServiceServer.
-func (s Server) GetCiphertext(_ context.Context, request *workerpb.CiphertextRequest) (*workerpb.Ciphertext, error) {
+func (s Server) GetCiphertext(ctx context.Context, request *workerpb.CiphertextRequest) (*workerpb.Ciphertext, error) {
+	if address := request.GetOwnerAddress(); address != "" {
+		request.OwnerAddress = ""
+		return s.Client.callGetCiphertext(ctx, address, request)
+	}
 	var id sealed.SliceID
 	copy(id[:], request.GetSliceId())
 	within := source.Range{Start: request.GetStart(), End: request.GetEnd()}
