@@ -1,7 +1,7 @@
 # Admission as one ledger
 
-At f3079a9, admission was a load average, two slack floors, congestion ramps and a horizon. It made viewers wait at 54% load, and let 40% too
-many in after one worker's restart. Figures are simulated unless they say "machines", on 100 workers and 4 shards unless they name another size.
+At f3079a9, admission was a load average, two slack floors, congestion ramps and a horizon. It made viewers wait at 54% load, and playing viewers rebuffered 40%
+after one worker's restart. Figures are simulated unless they say "machines", on 100 workers and 4 shards unless they name another size.
 Commit 781ab46 reads the first limits from `X_` environment variables.
 
 ## The design
@@ -56,7 +56,7 @@ after up to 3 s, a restarted shard treats its load as unknown, and shards take t
 
 - **The shards' wait targets diverged, but that was a symptom.** A worker with a preempted job resumed it instead of polling. All shards then pushed to that slot,
   and the first won, not the most urgent. In a burst every worker has such a job, so one shard ran look-ahead work while another was 2 s behind. Polling first took 160 fast arrivals from 55 late to none.
-- The first property run failed 13 of 60 seeds, and the next 14 of 200. All but two of the latter failed without admission too. The causes were the floor for newcomers, the credit
+- The first property run failed 13 of 60 seeds, and the next 14 of 200. Twelve of the latter were rerun without admission, and failed alike. The causes were the floor for newcomers, the credit
   for large audiences within the deadline, runs that a long wait target excused, and parts that filled the slots at the start of a burst.
 - Raising the wait target in proportion to the backlog fixed most of those, but took the p99 of `scatter` from 0.85 to 1.2 s. A threshold of 0.7 s costs nothing.
   Splitting whatever nears its deadline took one seed from 34 late to 117.

@@ -19,19 +19,17 @@ const (
 	shareQueueSlack = -1800 * time.Millisecond
 	// shareClaimSlack is the slack of a claim under the share: must work preempts it, and look-ahead work does not.
 	shareClaimSlack = 2 * time.Second
-	// shareCarryOver bounds the time for which an unused share accumulates.
-	shareCarryOver = 10 * time.Second
-	// maxUnrefusedWait is the wait of any title after which only those near their turn are admitted.
+	// maxCarryOver bounds the time for which an unused share or byte budget accumulates.
+	maxCarryOver = 10 * time.Second
+	// maxUnrefusedWait is the wait of any title after which only those near their turn are accepted.
 	maxUnrefusedWait = 30 * time.Second
-	// admissionBuckets is the horizon of that admission, in buckets of recent claims.
-	admissionBuckets = 15
-	// byteCarryOver bounds the time for which an unused byte budget accumulates.
-	byteCarryOver = 10 * time.Second
+	// acceptedBuckets is the horizon of that choice, in buckets of recent claims.
+	acceptedBuckets = 15
 )
 
 // backgroundState schedules background windows. Titles take turns, one claim each,
 // so a title's progress does not depend on its popularity. The turns follow the
-// title hashes around a ring, so two numbers tell gateways which titles are admitted.
+// title hashes around a ring, so two numbers tell gateways which titles are accepted.
 type backgroundState struct {
 	// rotation holds the titles that may have background work. Its keys and position are
 	// points on the unrolled ring: a lap count above the low 32 bits of a title hash.
@@ -63,8 +61,8 @@ func (b *backgroundState) scheduleTurn(waiting *title, now time.Duration) {
 	b.rotation.Set(&waiting.rotationNode, b.position+1+time.Duration(uint32(waiting.TitleHash)-uint32(b.position+1)))
 }
 
-// updateAdmission admits as many titles as have had a turn recently, or all if none has waited long.
-func (b *backgroundState) updateAdmission(now time.Duration, recentClaimCount int) {
+// updateWaitingTitles accepts as many titles as have had a turn recently, or all if none has waited long.
+func (b *backgroundState) updateWaitingTitles(now time.Duration, recentClaimCount int) {
 	b.waitingTitles = demand.TitleHashRange{}
 	hasWaitedLong := func(node *timeheap.Node[*title]) bool { return now-node.Value.waitingSince > maxUnrefusedWait }
 	if len(b.rotation) <= recentClaimCount || !slices.ContainsFunc(b.rotation, hasWaitedLong) {
@@ -83,9 +81,9 @@ func (q *workQueue) accrueBackgroundBudgets() {
 	state := &q.background
 	slotShare := backgroundShare * float64(q.slotCount) / float64(state.shardCount)
 	state.timeCredit = min(state.timeCredit+time.Duration(slotShare*float64(claim.TickInterval)),
-		time.Duration(slotShare*float64(shareCarryOver)))
+		time.Duration(slotShare*float64(maxCarryOver)))
 	byteRate := float64(q.config.BackgroundBytesPerSecond) / float64(state.shardCount)
-	state.byteCredit = min(state.byteCredit+byteRate*claim.TickInterval.Seconds(), byteRate*byteCarryOver.Seconds())
+	state.byteCredit = min(state.byteCredit+byteRate*claim.TickInterval.Seconds(), byteRate*maxCarryOver.Seconds())
 }
 
 func (q *workQueue) canClaimBackground() bool {

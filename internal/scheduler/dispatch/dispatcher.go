@@ -212,7 +212,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.queue.detectOverload()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {
-		d.queue.background.updateAdmission(now, d.statistics.countBackgroundClaims(admissionBuckets))
+		d.queue.background.updateWaitingTitles(now, d.statistics.countBackgroundClaims(acceptedBuckets))
 	}
 }
 

@@ -43,7 +43,7 @@ const (
 
 	// overloadWait is the queueing time of a must segment that indicates overload.
 	overloadWait = 2 * time.Second
-	// overloadHold is the time for which that state lasts after its last evidence.
+	// overloadHold is the time for which that state lasts after its cause.
 	overloadHold   = time.Second
 	busyRetryAfter = 5 * time.Second
 )
