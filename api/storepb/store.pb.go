@@ -342,7 +342,7 @@ type RequestBatch struct {
 	IsHeartbeat bool `protobuf:"varint,2,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	// The node also sends its state unasked, when a change of it redirects publishes.
 	NeedsState bool `protobuf:"varint,3,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
-	// The shortest round trip of a heartbeat on this stream.
+	// The shortest round trip of a heartbeat while the node had no queue, or zero.
 	MinRoundTripMicroseconds uint32 `protobuf:"varint,4,opt,name=min_round_trip_microseconds,json=minRoundTripMicroseconds,proto3" json:"min_round_trip_microseconds,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache

@@ -22,8 +22,10 @@ const (
 )
 
 type PartRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClaimId       uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ClaimId uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// If it is set, the receiver relays the request to that worker.
+	HolderAddress string `protobuf:"bytes,2,opt,name=holder_address,json=holderAddress,proto3" json:"holder_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *PartRequest) GetClaimId() uint64 {
 		return x.ClaimId
 	}
 	return 0
+}
+
+func (x *PartRequest) GetHolderAddress() string {
+	if x != nil {
+		return x.HolderAddress
+	}
+	return ""
 }
 
 type PartResponse struct {
@@ -114,9 +123,10 @@ var File_workerpb_part_proto protoreflect.FileDescriptor
 
 const file_workerpb_part_proto_rawDesc = "" +
 	"\n" +
-	"\x13workerpb/part.proto\x12\x12playhead.worker.v1\"(\n" +
+	"\x13workerpb/part.proto\x12\x12playhead.worker.v1\"O\n" +
 	"\vPartRequest\x12\x19\n" +
-	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\"\"\n" +
+	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12%\n" +
+	"\x0eholder_address\x18\x02 \x01(\tR\rholderAddress\"\"\n" +
 	"\fPartResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data2[\n" +
 	"\vPartService\x12L\n" +

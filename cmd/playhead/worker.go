@@ -158,7 +158,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		return worker.Run(ctx, self, worker.Config{
 			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
 			Listener: listener, Remuxer: tasks, Peers: peers,
-			Slices: sliceServer, OnPeers: sliceClient.SetPeers,
+			Slices: sliceServer, OnPeers: sliceClient.SetPeers, FindNextHop: sliceClient.FindNextHop,
 		})
 	})
 }

@@ -55,6 +55,8 @@ type Config struct {
 	Slices workerpb.SliceServiceServer
 	// Peers holds the connections to other workers.
 	Peers *rpc.ConnectionPool
+	// FindNextHop, if set, bounds the workers from which parts are requested.
+	FindNextHop parts.Router
 	// OnPeers, if set, receives each new sorted list of the healthy workers' addresses, one call at a time. It must not block.
 	OnPeers func(ownAddress string, addresses []string)
 }
@@ -117,7 +119,7 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 	created := &worker{
 		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
-		parts: parts.NewExchange(config.Peers),
+		parts: parts.NewExchange(config.Peers, config.FindNextHop),
 		peers: peerList{onChange: config.OnPeers, byShard: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{

@@ -19,14 +19,20 @@ const (
 	retentionTime = 10 * time.Second
 	// collectTimeout bounds the transfer of parts that are already encoded.
 	collectTimeout = 1500 * time.Millisecond
+	// relayTimeout is the time after which such a part is also requested without its relay.
+	relayTimeout = 100 * time.Millisecond
 )
+
+// Router returns the worker through which to call the one at address, or "" if that is not a healthy worker.
+type Router func(address string) (nextHop string)
 
 // Exchange holds the parts that a worker has encoded or requested. It is safe for concurrent use.
 type Exchange struct {
 	workerpb.UnimplementedPartServiceServer
 
-	peers   *rpc.ConnectionPool
-	futures *otter.Cache[claim.ID, *future]
+	peers       *rpc.ConnectionPool
+	findNextHop Router
+	futures     *otter.Cache[claim.ID, *future]
 }
 
 // future is a part or its error, once isResolved is closed.
@@ -53,9 +59,12 @@ func (f *future) waitForResult(ctx context.Context) ([]byte, error) {
 	}
 }
 
-// NewExchange returns an exchange without parts.
-func NewExchange(peers *rpc.ConnectionPool) *Exchange {
-	return &Exchange{peers: peers, futures: otter.Must(&otter.Options[claim.ID, *future]{
+// NewExchange returns an exchange without parts. Without findNextHop it uses no relays.
+func NewExchange(peers *rpc.ConnectionPool, findNextHop Router) *Exchange {
+	if findNextHop == nil {
+		findNextHop = func(string) string { return "" }
+	}
+	return &Exchange{peers: peers, findNextHop: findNextHop, futures: otter.Must(&otter.Options[claim.ID, *future]{
 		ExpiryCalculator: otter.ExpiryAccessing[claim.ID, *future](retentionTime),
 	})}
 }
@@ -72,6 +81,12 @@ func (e *Exchange) AddPart(id claim.ID, data []byte) {
 
 // GetPart implements workerpb.PartServiceServer.
 func (e *Exchange) GetPart(ctx context.Context, request *workerpb.PartRequest) (*workerpb.PartResponse, error) {
+	if address := request.GetHolderAddress(); address != "" {
+		if e.findNextHop(address) == "" {
+			return nil, fmt.Errorf("holder_address %q is not that of a healthy worker", address)
+		}
+		return e.callGetPart(ctx, address, &workerpb.PartRequest{ClaimId: request.GetClaimId()})
+	}
 	part, _ := e.ensureFuture(claim.ID(request.GetClaimId()))
 	data, err := part.waitForResult(ctx)
 	return &workerpb.PartResponse{Data: data}, err
@@ -84,8 +99,13 @@ func (e *Exchange) PrefetchParts(locations []claim.PartLocation) { e.requestPart
 func (e *Exchange) CollectParts(ctx context.Context, locations []claim.PartLocation) (parts [][]byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
-	parts = make([][]byte, len(locations))
-	for index, part := range e.requestParts(locations) {
+	parts, futures := make([][]byte, len(locations)), e.requestParts(locations)
+	defer time.AfterFunc(relayTimeout, func() {
+		for index, part := range futures {
+			go e.bypassRelay(ctx, locations[index], part)
+		}
+	}).Stop()
+	for index, part := range futures {
 		if parts[index], err = part.waitForResult(ctx); err != nil {
 			missing := &claim.MissingPartError{ID: locations[index].ID}
 			return nil, fmt.Errorf("%w at worker address %q: %w", missing, locations[index].Address, err)
@@ -110,13 +130,46 @@ func (e *Exchange) requestParts(locations []claim.PartLocation) (parts []*future
 	return parts
 }
 
+// findRelay returns "" if the worker at address is called directly.
+func (e *Exchange) findRelay(address string) string {
+	if nextHop := e.findNextHop(address); nextHop != address {
+		return nextHop
+	}
+	return ""
+}
+
 func (e *Exchange) fetchPart(location claim.PartLocation) ([]byte, error) {
-	connection, err := e.peers.GetConnection(location.Address)
+	ctx, cancel := context.WithTimeout(context.Background(), retentionTime)
+	defer cancel()
+	if relay := e.findRelay(location.Address); relay != "" {
+		request := &workerpb.PartRequest{ClaimId: uint64(location.ID), HolderAddress: location.Address}
+		if response, err := e.callGetPart(ctx, relay, request); err == nil {
+			return response.GetData(), nil
+		}
+	}
+	response, err := e.callGetPart(ctx, location.Address, &workerpb.PartRequest{ClaimId: uint64(location.ID)})
+	return response.GetData(), err
+}
+
+func (e *Exchange) bypassRelay(ctx context.Context, location claim.PartLocation, part *future) {
+	select {
+	case <-part.isResolved:
+	default:
+		if e.findRelay(location.Address) == "" {
+			return
+		}
+		if response, err := e.callGetPart(ctx, location.Address, &workerpb.PartRequest{ClaimId: uint64(location.ID)}); err == nil {
+			part.resolve(response.GetData(), nil)
+		}
+	}
+}
+
+func (e *Exchange) callGetPart(
+	ctx context.Context, address string, request *workerpb.PartRequest,
+) (*workerpb.PartResponse, error) {
+	connection, err := e.peers.GetConnection(address)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), retentionTime)
-	defer cancel()
-	response, err := workerpb.NewPartServiceClient(connection).GetPart(ctx, &workerpb.PartRequest{ClaimId: uint64(location.ID)})
-	return response.GetData(), err
+	return workerpb.NewPartServiceClient(connection).GetPart(ctx, request)
 }

@@ -24,6 +24,8 @@ const (
 	// publishBacklog, plus one for each slot, is the number of unfinished publishes from which the worker takes only
 	// work that is out of slack. It bounds the queue that builds up before the shards can detect congestion.
 	publishBacklog = 16
+	// inputBoundJobsPerSlot bounds the jobs without a slot, over all shards. Further ones need a slot.
+	inputBoundJobsPerSlot = 4
 	// partTransferTime is the time for which a draining worker stays after it has encoded a part.
 	partTransferTime = 300 * time.Millisecond
 )
@@ -141,7 +143,7 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 		added := &job{
 			Claim: received, link: sender, nextIndex: received.Segments.Start, receivedAt: now, isRequested: assignment.IsAnswer,
 		}
-		if received.IsInputBound && m.isTakingClaims() {
+		if received.IsInputBound && m.isTakingClaims() && len(m.inputBound) < inputBoundJobsPerSlot*m.config.SlotCount {
 			m.inputBound = append(m.inputBound, added)
 			m.setSuspended(added, false)
 			continue
