@@ -19,7 +19,7 @@ Single runs of `collapse_test.go` at 120% of the links' capacity, with switches 
 ## The design
 
 - **Grants.** A write is announced by its size, and is sent when the node grants it. A read waits in the node, and its receiver
-  acknowledges it. The order is priority, then age. Writes up to 16 KiB need no grant while the node has no queue.
+  acknowledges it. The order is priority, then deadline. Writes up to 16 KiB need no grant while the node has no queue.
 - **The limit on bytes in transit** follows the delay, as in LEDBAT, so no link rate is configured. Each stream has a fair share
   of it, and overdue grants expire, so a slow or paused client blocks no other. A fixed 64 MiB bounds what waits for the disk.
 - **The nodes choose k**, by majority vote, and push changes to their clients. A client that cannot reach a node uses a coordinator.
@@ -56,6 +56,8 @@ trip of 10 ms. They have no packet loss, and disks take no time. Single runs wit
 | The same through a coordinator | 36% |
 | Reads: 20 gateways with 256 each, one gateway slow and one paused | 95% or more |
 | The same **without grants** | 29%, then 4%, and no publish commits |
+
+In virtual time f3079a9 still fails the 120% case of `collapse_test.go`, at 19%, but recovered from the 3 s stall in one run.
 
 With a fifth of the workers urgent, their publishes take 0.35 s at most while the others wait for seconds.
 
@@ -108,7 +110,10 @@ Five nodes, three alternating runs on the idle machine.
   kept 2 MB, or 170 ms, in a link. At 70% utilization the nodes logged 1,178 changes of the slow set, and commits took 0.2 to 0.5 s.
   A whole transfer's time cannot tell a queue from a slow sender, so a small message now precedes the data and measures the queue alone.
   Exclusion got hysteresis in the same change. In a simulation of that setting the p99 of a publish fell from 835 to 440 ms, but the
-  simulation never showed the changes of the slow set.
+  simulation never showed the changes of the slow set. The next real run, which also had the four fixes above, logged none, and
+  commits took 23 to 45 ms. With four nodes dead, the survivors' links were 85 to 90% full. That is one run each.
+- **Soon work in a class below must work** waited for up to 31 s in that run, long past its deadline, and its workers took no claims
+  meanwhile. It now ranks by its slack in the same class.
 - **A target of 30 ms** for that queue left the CPU-limited case at 83.8%. 40 ms gives 86.6%, and 50 ms 87.2%.
 - **Subtracting each client's shortest round trip** keeps distant clients from closing the limit. Clients that start during an overload
   measured the queue as distance, and urgent publishes took 405 ms instead of 300. Only heartbeats without a queue count now.
@@ -129,6 +134,7 @@ there. A worker's heartbeat now carries the node's state only every 5 s, and a s
 
 ## Open
 
+- At k = 1 on 100 Mbit/s links, where one 1080p copy takes over 0.1 s, a minute had two needless elections.
 - A node whose publishes never stop queueing repairs nothing.
 - A node at 55 to 80% of the others' speed stays in, and sets the pace.
 - The capacity that schedulers get is known only after a second of saturation.

@@ -35,8 +35,8 @@ func NewFailure(code Code, format string, arguments ...any) *Response {
 	return &Response{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// ComputeAge returns the value of Request.AgeMilliseconds for an operation that began at startTime.
-func ComputeAge(startTime time.Time) uint32 { return uint32(time.Since(startTime).Milliseconds()) }
+// ComputeAge returns the value of Request.AgeMilliseconds.
+func ComputeAge(dueTime time.Time) int32 { return int32(time.Since(dueTime).Milliseconds()) }
 
 // IsWrite reports whether the operation carries data to the node.
 func (r *Request) IsWrite() bool {

@@ -512,8 +512,8 @@ type Request struct {
 	// The shard replaces one of at least its size on the node, so a full node accepts it.
 	IsReplacement bool     `protobuf:"varint,14,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
 	Priority      Priority `protobuf:"varint,15,opt,name=priority,proto3,enum=playhead.store.v1.Priority" json:"priority,omitempty"`
-	// The time since the publish or read began. The oldest request of a priority is granted first.
-	AgeMilliseconds uint32 `protobuf:"varint,16,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
+	// The time since the publish or read was due. The oldest request of a priority is granted first.
+	AgeMilliseconds int32 `protobuf:"zigzag32,16,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
 	// The digest of the object, followed by its model.Upload.
 	Commit []byte `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The NodeState.process_id that the receiver had before the first shard of commit was written.
@@ -643,7 +643,7 @@ func (x *Request) GetPriority() Priority {
 	return Priority_STARTED
 }
 
-func (x *Request) GetAgeMilliseconds() uint32 {
+func (x *Request) GetAgeMilliseconds() int32 {
 	if x != nil {
 		return x.AgeMilliseconds
 	}
@@ -1602,7 +1602,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"provenance\x12%\n" +
 	"\x0eis_replacement\x18\x0e \x01(\bR\risReplacement\x127\n" +
 	"\bpriority\x18\x0f \x01(\x0e2\x1b.playhead.store.v1.PriorityR\bpriority\x12)\n" +
-	"\x10age_milliseconds\x18\x10 \x01(\rR\x0fageMilliseconds\x12\x16\n" +
+	"\x10age_milliseconds\x18\x10 \x01(\x11R\x0fageMilliseconds\x12\x16\n" +
 	"\x06commit\x18\x11 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x12 \x01(\x06R\tprocessIdJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xb5\x02\n" +

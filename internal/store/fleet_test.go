@@ -35,6 +35,8 @@ type fleet struct {
 	data         []byte
 	// deferrableRatio is the share of the workers whose publishes are deferrable.
 	deferrableRatio float64
+	// slack, if positive, is what those publishes have instead.
+	slack time.Duration
 
 	workers        []*simulatedWorker
 	committedBytes atomic.Int64
@@ -49,8 +51,8 @@ type fleet struct {
 
 // fleetPhase describes the publishes that committed in one interval.
 type fleetPhase struct {
-	goodput         float64
-	urgentLatencies []time.Duration
+	goodput                         float64
+	urgentLatencies, slackLatencies []time.Duration
 	// commitCounts is indexed by k.
 	commitCounts [fullDataShardCount + 1]int
 	maxHeldBytes float64
@@ -103,6 +105,9 @@ func (f *fleet) offerLoad(bytesPerSecond float64) {
 			dueTime = dueTime.Add(time.Duration(rand.ExpFloat64() * meanInterval))
 			if index := f.titleCount % f.workerCount; f.workers[index].isTakingClaims() {
 				content := storeclient.Content{Data: f.data, IsDeferrable: float64(index%10) < 10*f.deferrableRatio}
+				if content.IsDeferrable && f.slack > 0 {
+					content.IsDeferrable, content.Slack = false, f.slack
+				}
 				go f.publishSegment(f.publishContext, f.workers[index], fmt.Sprint("title-", f.titleCount), content)
 			}
 		}
@@ -120,7 +125,9 @@ func (f *fleet) publishSegment(ctx context.Context, worker *simulatedWorker, tit
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.phase.commitCounts[entry.Placement.DataShardCount]++
-	if !content.IsDeferrable {
+	if content.Slack > 0 {
+		f.phase.slackLatencies = append(f.phase.slackLatencies, time.Since(startTime))
+	} else if !content.IsDeferrable {
 		f.phase.urgentLatencies = append(f.phase.urgentLatencies, time.Since(startTime))
 	}
 }

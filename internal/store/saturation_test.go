@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,6 +72,17 @@ func TestSaturatedLinksServeUrgentPublishesFirst(t *testing.T) {
 		f.deferrableRatio = 0.8
 		f.startOverload(fullRoofline)
 		assert.Less(t, f.checkOverload(fullRoofline, fullDataShardCount).getLatency(100), time.Second)
+	})
+}
+
+func TestSaturatedLinksDelayAPublishByItsSlackAndNoMore(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount, f.deferrableRatio, f.slack = 100, 0.1, time.Second
+		f.startWorkers()
+		f.offerLoad(1.3 * fullRoofline)
+		phase := f.measurePhase("overload", 4*time.Second)
+		require.NotEmpty(t, phase.slackLatencies)
+		assert.InDelta(t, f.slack.Seconds(), (slices.Max(phase.slackLatencies) - phase.getLatency(100)).Seconds(), 0.3)
 	})
 }
 

@@ -38,6 +38,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		IsDue:    started.Slack < segment.Duration,
+		Slack:    started.Slack,
 		OnOpened: func() { w.update(func(time.Duration) { timer.advancePhase(stageEncode) }) },
 		OnBlocked: func(isBlocked bool) {
 			w.update(func(now time.Duration) {

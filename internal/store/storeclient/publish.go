@@ -24,6 +24,9 @@ const (
 	maxResendDelay = 400 * time.Millisecond
 )
 
+// maxSlack keeps the age of a request within its 32 bits.
+const maxSlack = time.Hour
+
 // Publish makes data the object of key unless the key already has one, and
 // returns the entry that holds the key. It retries until ctx ends, except after
 // problem.StoreFull and ErrRetired. The caller must not modify data afterwards,
@@ -50,8 +53,9 @@ func (c *Client) PublishContent(
 	if err := storepb.CheckSizes(len(data), content.Provenance); err != nil {
 		return model.Entry{}, false, fmt.Errorf("publish %s: %w", key, err)
 	}
-	p := &publication{Client: c, content: content, startTime: time.Now(), object: upload.Object{
+	p := &publication{Client: c, content: content, object: upload.Object{
 		Key: key, Upload: model.UploadID(rand.Uint64()), Data: data, Priority: storepb.Priority_URGENT,
+		DueTime: time.Now().Add(min(content.Slack, maxSlack)),
 	}}
 	if content.IsDeferrable {
 		p.object.Priority = storepb.Priority_DEFERRABLE
@@ -69,7 +73,6 @@ type publication struct {
 	*Client
 	content   Content
 	object    upload.Object
-	startTime time.Time
 	getDigest func() segment.Digest
 	// upload is nil until this client writes shards. processIDs, indexed by node ID, were recorded before its first write.
 	upload     *upload.Upload
@@ -105,7 +108,7 @@ func (p *publication) newRequest(operation storepb.Operation) *storepb.Request {
 	return &storepb.Request{
 		Operation: operation, Key: p.object.Key.AppendTo(make([]byte, 0, segment.KeySize)), Upload: uint64(p.object.Upload),
 		IsSealed: p.content.IsSealed, Provenance: p.content.Provenance,
-		Priority: p.object.Priority, AgeMilliseconds: storepb.ComputeAge(p.startTime),
+		Priority: p.object.Priority, AgeMilliseconds: storepb.ComputeAge(p.object.DueTime),
 	}
 }
 

@@ -2,6 +2,8 @@
 package storeclient
 
 import (
+	"time"
+
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -31,4 +33,6 @@ type Content struct {
 	Provenance []byte
 	// IsDeferrable lets other publishes go first while the store is overloaded.
 	IsDeferrable bool
+	// Slack lets only those publishes go first that start within that time.
+	Slack time.Duration
 }

@@ -197,7 +197,7 @@ func (s *serverStream) addTransfer(
 ) {
 	transfer := &pendingTransfer{isWrite: peer == s.sender, respond: respond, Transfer: grant.Transfer{
 		ByteCount: min(byteCount, storepb.MaxObjectBytes), Priority: request.Priority, OnGranted: onGranted,
-		StartTime: time.Now().Add(-time.Duration(request.AgeMilliseconds) * time.Millisecond),
+		DueTime: time.Now().Add(-time.Duration(request.AgeMilliseconds) * time.Millisecond),
 	}}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -59,6 +59,8 @@ type Task struct {
 	Suspension *encoder.Suspension
 	// IsDue means that the first segment is about to enter a must window, so its publish ranks with those of must work.
 	IsDue bool
+	// Slack is that of the claim. It ranks the publishes of soon work, which must not wait past its deadline.
+	Slack time.Duration
 	// OnOpened, if set, is called when the source is open and its manifest loaded.
 	OnOpened func()
 	// OnBlocked, if set, is called when the task starts and stops waiting for the source or the store.
@@ -234,7 +236,9 @@ func (e *Executor) publishObject(ctx context.Context, task Task, track segment.T
 // commitObject makes key ready, and reports whether it holds this data.
 func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key, data []byte) (isWinner bool, err error) {
 	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted()}
-	content.IsDeferrable = task.Tier != demand.Must && !task.IsDue
+	if task.Tier != demand.Must && !task.IsDue {
+		content.IsDeferrable, content.Slack = task.Tier == demand.Background, task.Slack
+	}
 	if content.Provenance, err = task.file.GetProvenance(ctx); err != nil {
 		return false, err
 	}

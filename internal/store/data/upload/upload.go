@@ -32,7 +32,6 @@ type Upload struct {
 	writer     *Writer
 	object     Object
 	encodedKey [segment.KeySize]byte
-	startTime  time.Time
 
 	dataShardCount int
 	// shards is nil for whole copies.
@@ -138,7 +137,7 @@ func (u *Upload) newRequest(node model.NodeID) *storepb.Request {
 	return &storepb.Request{
 		Operation: storepb.Operation_WRITE_SHARD, Key: u.encodedKey[:], Upload: uint64(u.object.Upload),
 		Shard: uint32(shard), Data: data, Checksum: storepb.ComputeChecksum(data),
-		Priority: u.object.Priority, AgeMilliseconds: storepb.ComputeAge(u.startTime),
+		Priority: u.object.Priority, AgeMilliseconds: storepb.ComputeAge(u.object.DueTime),
 		IsReplacement: u.dataShardCount >= int(previous.DataShardCount) && previous.GetNodes().Contains(node),
 	}
 }

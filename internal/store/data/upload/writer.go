@@ -4,6 +4,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,6 +36,8 @@ type Object struct {
 	Upload   model.UploadID
 	Data     []byte
 	Priority storepb.Priority
+	// DueTime orders the uploads of one priority. It defaults to the present.
+	DueTime time.Time
 	// Previous is the placement that the upload replaces, if any.
 	Previous model.Placement
 }
@@ -61,7 +64,8 @@ func (w *Writer) GetPolicy(state *model.State) placement.Policy {
 
 // NewUpload returns an upload that has sent nothing yet.
 func (w *Writer) NewUpload(object Object) *Upload {
-	u := &Upload{writer: w, object: object, startTime: time.Now(), lastFailure: "too few nodes are available"}
+	object.DueTime = cmp.Or(object.DueTime, time.Now())
+	u := &Upload{writer: w, object: object, lastFailure: "too few nodes are available"}
 	object.Key.AppendTo(u.encodedKey[:0])
 	return u
 }

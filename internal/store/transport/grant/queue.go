@@ -47,8 +47,8 @@ const (
 type Transfer struct {
 	ByteCount int
 	Priority  storepb.Priority
-	// StartTime is the start of the publish or read. It orders the transfers of one priority alike on all nodes.
-	StartTime time.Time
+	// DueTime orders the transfers of one priority alike on all nodes.
+	DueTime time.Time
 	// OnGranted must not block or call the Queue.
 	OnGranted func()
 
@@ -59,7 +59,7 @@ type Transfer struct {
 }
 
 func compareTransfers(left, right *Transfer) int {
-	return cmp.Or(cmp.Compare(left.Priority, right.Priority), left.StartTime.Compare(right.StartTime),
+	return cmp.Or(cmp.Compare(left.Priority, right.Priority), left.DueTime.Compare(right.DueTime),
 		cmp.Compare(left.sequenceNumber, right.sequenceNumber))
 }
 
@@ -111,7 +111,7 @@ func NewQueue(targetDurationPerByte time.Duration) *Queue {
 // sends to them. The other nodes' grants cover only their links.
 func (q *Queue) AcquireForRepair(ctx context.Context, byteCount int) (release func(), err error) {
 	granted := wait.NewSignal()
-	transfer := &Transfer{ByteCount: byteCount, Priority: storepb.Priority_REPAIR, StartTime: time.Now(), OnGranted: granted.Notify}
+	transfer := &Transfer{ByteCount: byteCount, Priority: storepb.Priority_REPAIR, DueTime: time.Now(), OnGranted: granted.Notify}
 	q.localPeer.AddTransfer(transfer)
 	select {
 	case <-granted:

@@ -12,7 +12,7 @@ import (
 )
 
 func addTransfer(peer *Peer, byteCount int, priority storepb.Priority, age time.Duration) *Transfer {
-	transfer := &Transfer{ByteCount: byteCount, Priority: priority, StartTime: time.Now().Add(-age), OnGranted: func() {}}
+	transfer := &Transfer{ByteCount: byteCount, Priority: priority, DueTime: time.Now().Add(-age), OnGranted: func() {}}
 	peer.AddTransfer(transfer)
 	return transfer
 }
