@@ -7,6 +7,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [access](access.md) | Tokens and mutual TLS |
 | [admission](admission.md) | Admission by sustained cost, before the ledger |
 | [admission-ledger](admission-ledger.md) | Admission as one ledger, and the gain of each rule |
+| [audio-copy](audio-copy.md) | Copying AAC, and audio that cannot be copied |
 | [b-frames-and-stream-copy](b-frames-and-stream-copy.md) | B-frames and stream copy |
 | [baseline](baseline.md) | The baseline |
 | [cold-seek](cold-seek.md) | A cold seek faster than a bare ffmpeg process |

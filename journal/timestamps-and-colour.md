@@ -52,3 +52,11 @@ Rates above 45 fps are divided to about 30, which halves the encode. Low rates a
 The usual `zscale` and `tonemap` chain is not available: conda-forge's ffmpeg has no `zscale`. A 3D LUT would need a file. The chain
 used has only built-in filters: scale first, a per-channel curve as a 10-bit `lutrgb`, then `colorspace` for the primaries. An orange
 patch encoded as BT.601, full range, BT.2020, PQ and HLG comes out within 3 of 255 levels of BT.709 with ffmpeg 5.1 and 9.0.
+
+## Starts that ffprobe misreports, and unusual matrices
+With `-skip_frame nokey`, ffprobe never learns the reorder depth of H.264 without B-frames in Matroska, and takes its start from a later
+packet or another stream: 2 to 4 s were dropped. Missing decode times now make the probe repeat without skipping. Generated files with late
+audio showed the same symptom for MPEG-2 in NUT and H.264 in ASF, so outside MP4 the first keyframe now defines the start.
+
+The filters of ffmpeg 7 reject the matrices 8 and 10 to 15, which `setparams` now hides. It rejects 3 before any filter, and `-colorspace` does
+not help, so that failure is retried with a bitstream filter.

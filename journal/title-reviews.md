@@ -30,3 +30,18 @@ then sought further back. A public VP8 file was superseded for no reason before 
 
 Where proof would need a full decode, the review supersedes: any change of the SPS, open-GOP HEVC in MPEG-TS, and program streams
 with several frames in a packet. It does not find bit errors, or a change of geometry between the 16 samples of a large source.
+
+## Probe revision 2
+f3079a9 also stored wrong copied segments, at positions that no probe reads. A check for each fault would have modelled the old
+remuxer. Instead, the review rebuilds stored segments of copied tracks and compares digests, which covers faults that are fixed later too.
+It takes up to 512 of each track, or 16 if the source has over 256 MB, because each can cost a chunk. In digest-only mode a later
+mismatch also supersedes the version. Stored bytes that the samples miss stay wrong until a purge.
+
+| Difference | Result | Reason |
+|---|---|---|
+| Init segment of a copied track | Supersedes only if that track has a stored segment | 44 of 99 public originals get a colour description, and `warm` never stores originals |
+| Cues of a subtitle file | A subtitle version supplies them, and the video stays warm | |
+| None, in subtitle files of 3212737 | The stored subtitles stay in use | Revision 1 always derived a subtitle version, which demand did not cover |
+| Audio phase within 4 ms | The stored phase stays | It depends on the rounding of Matroska timestamps |
+
+`TestUpgradeReplacesOnlyWrongOutput` opens a data directory in which f3079a9 played six sources in both modes.

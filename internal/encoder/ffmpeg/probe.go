@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"regexp"
 	"slices"
 	"time"
 
@@ -21,8 +20,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
-
-var matroskaName = regexp.MustCompile(`(?i)\.(mkv|webm)\b`)
 
 // titleProbe is the state of one call of Encoder.Probe.
 type titleProbe struct {
@@ -42,7 +39,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
 	}
-	p.preloadEnds(title.ID)
+	p.preloadEnds()
 	if err := p.describeSource(ctx); isDecodingFailure(err) {
 		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
 	} else if err != nil {
@@ -58,16 +55,12 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
 }
 
-// preloadEnds starts the first reads, which would otherwise follow one another. Only
-// Matroska always needs the end of the source, whose chunk costs a download.
-func (p *titleProbe) preloadEnds(titleID string) {
-	const headBytes, matroskaEndBytes = 1 << 20, 2 << 20
-	if reader := container.NewReader(p.source); matroskaName.MatchString(titleID) {
-		reader.PreloadRange(max(reader.Size()-matroskaEndBytes, 0), matroskaEndBytes)
-		reader.PreloadRange(0, matroskaEndBytes)
-	} else {
-		reader.PreloadRange(0, headBytes)
-	}
+// preloadEnds starts to read the end of the source, where most indexes are, together with its start.
+func (p *titleProbe) preloadEnds() {
+	const preloadedBytes = 2 << 20
+	reader := container.NewReader(p.source)
+	reader.PreloadRange(max(reader.Size()-preloadedBytes, 0), preloadedBytes)
+	reader.PreloadRange(0, preloadedBytes)
 }
 
 // readContainer sets p.tables or p.metadata, if either applies.

@@ -70,8 +70,6 @@ func (e *Executor) probeWithOrigin(
 		return task.file.ReadSidecars(ctx)
 	})}
 	go func() { _, _ = file.waitForSidecars() }()
-	// Most indexes are at the end, so this starts to authenticate the last chunk together with the first.
-	_, _ = file.ReadAt(source.LimitReadAhead(ctx, 0), nil, max(file.Size()-1, 0))
 	probe, err := probeFile(file)
 	if err != nil {
 		return probe, err
