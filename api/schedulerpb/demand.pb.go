@@ -544,8 +544,10 @@ type ShardState struct {
 	Balance []byte `protobuf:"bytes,17,opt,name=balance,proto3" json:"balance,omitempty"`
 	// DemandBatch.uptime_us of the batch that this state answers. The round trip shows the shard's backlog.
 	EchoedUptimeUs int64 `protobuf:"varint,18,opt,name=echoed_uptime_us,json=echoedUptimeUs,proto3" json:"echoed_uptime_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Must work queues although slots are idle.
+	IsSaturated   bool `protobuf:"varint,19,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -653,6 +655,13 @@ func (x *ShardState) GetEchoedUptimeUs() int64 {
 		return x.EchoedUptimeUs
 	}
 	return 0
+}
+
+func (x *ShardState) GetIsSaturated() bool {
+	if x != nil {
+		return x.IsSaturated
+	}
+	return false
 }
 
 // Failure reports that a demanded segment or probe has failed for now.
@@ -775,7 +784,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x0esession_states\x18\x03 \x03(\v25.playhead.scheduler.v1.DemandReply.SessionStatesEntryR\rsessionStates\x1a@\n" +
 	"\x12SessionStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb8\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdb\x04\n" +
 	"\n" +
 	"ShardState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -791,7 +800,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12[\n" +
 	"\x0eworker_changes\x18\x10 \x03(\v24.playhead.scheduler.v1.ShardState.WorkerChangesEntryR\rworkerChanges\x12\x18\n" +
 	"\abalance\x18\x11 \x01(\fR\abalance\x12(\n" +
-	"\x10echoed_uptime_us\x18\x12 \x01(\x03R\x0eechoedUptimeUs\x1a@\n" +
+	"\x10echoed_uptime_us\x18\x12 \x01(\x03R\x0eechoedUptimeUs\x12!\n" +
+	"\fis_saturated\x18\x13 \x01(\bR\visSaturated\x1a@\n" +
 	"\x12WorkerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10\"I\n" +

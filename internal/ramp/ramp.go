@@ -28,9 +28,9 @@ type Ramp struct {
 	isCongested    bool
 }
 
-// AddSample records the current queueing delay.
-func (r *Ramp) AddSample(delay time.Duration) {
-	if r.isCongested = delay > MaxDelay; r.isCongested {
+// AddSample records whether the node is behind, as with a queueing delay above MaxDelay.
+func (r *Ramp) AddSample(isCongested bool) {
+	if r.isCongested = isCongested; isCongested {
 		r.remainingCount = min(r.remainingCount+doublingSampleCount, maxHalvingCount*doublingSampleCount)
 	} else {
 		r.remainingCount = max(r.remainingCount-1, 0)

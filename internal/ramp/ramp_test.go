@@ -12,7 +12,7 @@ func TestRateIsZeroDuringAQueueAndThenDoublesEachSecond(t *testing.T) {
 	var ramp Ramp
 	addSamples := func(period, delay time.Duration) {
 		for range period / UpdateInterval {
-			ramp.AddSample(delay)
+			ramp.AddSample(delay > MaxDelay)
 		}
 	}
 	addSamples(UpdateInterval, time.Minute)

@@ -139,6 +139,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
 		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
 		SlotCount: uint32(s.dispatcher.CountSlots()), EchoedUptimeUs: receiver.uptimeMicroseconds,
+		IsSaturated:           s.dispatcher.IsSaturated(),
 		FittingRenditionCount: uint32(admission.FittingRenditionCount), Balance: s.dispatcher.BuildBalance().Encode(),
 	}
 	for tier, isBusy := range admission.IsBusy {

@@ -40,7 +40,7 @@ func (l *startLimiter) takeCredit() bool {
 func (t *Table) AddDelaySample(delay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	t.starts.ramp.AddSample(delay)
+	t.starts.ramp.AddSample(delay > ramp.MaxDelay)
 	added := t.starts.ramp.ComputeRate(int(t.startedCount.Load())) * ramp.UpdateInterval.Seconds()
 	t.starts.credit = min(t.starts.credit+added, math.Ceil(2*added))
 }

@@ -83,6 +83,8 @@ type Dispatcher struct {
 	storeRate average.Moving
 	// hasCalibratedCharges means that every session has been charged since the first video encode was timed.
 	hasCalibratedCharges bool
+
+	saturation saturationDetector
 }
 
 // New returns a dispatcher without demand or workers.
@@ -210,6 +212,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		IdleSlotCount: d.pool.countIdleSlots(),
 	})
 	d.queue.detectOverload()
+	d.detectSaturation()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {
 		d.queue.background.updateWaitingTitles(now, d.statistics.countBackgroundClaims(acceptedBuckets))

@@ -124,8 +124,9 @@ func (r *Router) SetDemand(id demand.ID, stated demand.Demand) {
 		routed = &routedDemand{}
 		r.demands[id] = routed
 		r.sessions.AddDemands(stated.Session.ID, 1)
-	} else if routed.isRepeatedBy(&stated) && r.sessions.GetState(stated.Session.ID) == demand.Waiting {
-		return // Demand does not expire on a shard, so a long queue need not cost it anything.
+	} else if routed.isRepeatedBy(&stated) &&
+		(r.sessions.GetState(stated.Session.ID) == demand.Waiting || routed.owner.isCongestedLocked()) {
+		return // Demand does not expire on a shard, so waiting and stalled sessions need not cost it anything.
 	}
 	routed.Demand, routed.statedAt, routed.isRerouted = stated, now.Add(-stated.Age), false
 	routed.owner.markChangedLocked(id)

@@ -142,12 +142,13 @@ func TestShardWithABacklogMayAdmitNoSession(t *testing.T) {
 	require.Eventually(t, router.HasAcceptingShard, waitTimeout, pollInterval)
 	for _, step := range []struct {
 		backlog      time.Duration
+		isSaturated  bool
 		expectedRate float64
-	}{{0, math.Inf(1)}, {time.Second, 0}, {0, math.Inf(1)}} {
+	}{{0, false, math.Inf(1)}, {time.Second, false, 0}, {0, false, math.Inf(1)}, {0, true, 0}} {
 		require.Eventually(t, func() bool {
 			shard.mutex.Lock()
 			defer shard.mutex.Unlock()
-			shard.backlog = step.backlog
+			shard.backlog, shard.state.IsSaturated = step.backlog, step.isSaturated
 			return shard.admissionRate == step.expectedRate
 		}, waitTimeout, pollInterval)
 	}

@@ -54,16 +54,16 @@ type shard struct {
 	isStateDue atomic.Bool
 
 	// The router's mutex guards the remaining fields.
-	name            string
-	slotCount       uint32
-	nameHash        uint64
-	availability    availability
-	admission       demand.Admission
-	workerAddresses map[string]bool
-	balance         []byte
-	// ramp follows the excess of the latest round trip over the shortest, which is the shard's backlog.
+	name                    string
+	slotCount               uint32
+	nameHash                uint64
+	availability            availability
+	admission               demand.Admission
+	workerAddresses         map[string]bool
+	balance                 []byte
 	ramp                    ramp.Ramp
 	roundTrip, minRoundTrip time.Duration
+	isSaturated             bool
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
@@ -77,6 +77,11 @@ func (s *shard) markChangedLocked(id demand.ID) {
 	}
 }
 
+// isCongestedLocked is false for a nil shard.
+func (s *shard) isCongestedLocked() bool {
+	return s != nil && (s.isSaturated || s.roundTrip-s.minRoundTrip > ramp.MaxDelay)
+}
+
 func (s *shard) run(ctx context.Context) {
 	defer s.connection.Close()
 	for ctx.Err() == nil {
@@ -87,7 +92,7 @@ func (s *shard) run(ctx context.Context) {
 		// The end of the stream has withdrawn everything that was stated on it.
 		clear(s.changedIDs)
 		clear(s.workerAddresses)
-		s.changeQueue, s.roundTrip = nil, 0
+		s.changeQueue, s.roundTrip, s.isSaturated = nil, 0, false
 		s.router.mutex.Unlock()
 		_ = wait.Sleep(ctx, reconnectDelay)
 	}
@@ -111,7 +116,7 @@ func (s *shard) runStream(ctx context.Context) error {
 func (s *shard) monitorHeartbeats(ctx context.Context) error {
 	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= s.computeHeartbeatLimit(); {
 		s.router.mutex.Lock()
-		s.ramp.AddSample(s.roundTrip - s.minRoundTrip)
+		s.ramp.AddSample(s.isCongestedLocked())
 		s.router.mutex.Unlock()
 		s.isStateDue.Store(true)
 		s.hasChanges.Notify()
@@ -221,6 +226,7 @@ func (s *shard) applyState(state *schedulerpb.ShardState) {
 	defer s.router.mutex.Unlock()
 	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
 	s.slotCount, s.balance = state.GetSlotCount(), state.GetBalance()
+	s.isSaturated = state.GetIsSaturated()
 	if echoed := state.GetEchoedUptimeUs(); echoed > 0 {
 		s.roundTrip = time.Since(s.router.createdAt) - schedulerpb.DecodeDuration(echoed)
 		s.minRoundTrip = min(cmp.Or(s.minRoundTrip, s.roundTrip), s.roundTrip)
