@@ -4,6 +4,8 @@ tls-dir: /etc/playhead/tls
 stores: [store-1.internal:7000, store-2.internal:7000, store-3.internal:7000]
 schedulers: [scheduler-1.internal:7100, scheduler-2.internal:7100]
 source: s3://archive/titles
+# For chunk manifests outside the source:
+# manifests: s3://manifests
 segment-keys: /etc/playhead/segment.keys
 token-keys: /etc/playhead/token.keys
 
@@ -19,10 +21,14 @@ scheduler:
 
 worker:
   identity: [/etc/playhead/archive.key]
+  # For a large, durable source: see "Sizing" in docs/deployment.md.
+  # original-digest-only: true
   listen: ":7200"
   metrics-listen: ":9702"
 
 gateway:
   listen: ":8080"
+  # The addresses of your proxies. Otherwise all viewers behind one, whose tokens have no subject, count as one client.
+  trusted-proxies: [127.0.0.1]
   cache-bytes: 4294967296
   metrics-listen: ":9703"

@@ -42,6 +42,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [session-limits](session-limits.md) | One viewer's share for each session |
 | [shared-chunk-reads](shared-chunk-reads.md) | Reading each GCM chunk once, across workers |
 | [simulator](simulator.md) | The simulator and the rival policies |
+| [sizing](sizing.md) | Sizing a deployment |
 | [source-access-for-ffmpeg](source-access-for-ffmpeg.md) | How ffmpeg reads a source |
 | [source-changes](source-changes.md) | Changed, deleted and unreachable sources |
 | [source-chunk-manifest](source-chunk-manifest.md) | The manifest of a chunked title |

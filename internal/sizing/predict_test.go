@@ -1,0 +1,39 @@
+package sizing
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHitsSaveRemuxesOnlyIfOriginalsAreStored(t *testing.T) {
+	cost := titleCost{
+		probe:    usage{mediaSeconds: 120},
+		segments: usage{mediaSeconds: 2, cpuSeconds: 0.012, sourceBytes: 3e6, objectSizes: []int{1e6}},
+	}
+	sample := Sample{originalCosts: []titleCost{cost, cost}}
+	scenario := Scenario{ViewerCount: 1000, OriginalShare: 1, HitRatio: 0.5, StoreNodeCount: 3}
+
+	stored := sample.PredictResources(scenario, false)
+	require.Equal(t, 6, stored.WorkerCores)
+	require.InEpsilon(t, 750e6, stored.SourceBytesPerSecond, 1e-9)
+	require.InEpsilon(t, 250e6*1.5*86400, stored.DiskBytesPerDay, 1e-3)
+
+	digestOnly := sample.PredictResources(scenario, true)
+	require.Equal(t, 12, digestOnly.WorkerCores)
+	require.InEpsilon(t, 1500e6, digestOnly.SourceBytesPerSecond, 1e-9)
+	require.Less(t, digestOnly.DiskBytesPerDay, stored.DiskBytesPerDay/1000)
+}
+
+func TestEncodesAreStoredInBothModes(t *testing.T) {
+	encode := usage{mediaSeconds: 2, cpuSeconds: 2 * playedEncodeRatio, objectSizes: []int{1e6}}
+	sample := Sample{
+		encodeCosts:   []titleCost{{probe: usage{mediaSeconds: 120}, segments: encode}},
+		originalCosts: []titleCost{{probe: usage{mediaSeconds: 120}, segments: usage{mediaSeconds: 2}, encodedAudio: encode}},
+	}
+	scenario := Scenario{ViewerCount: 100, OriginalShare: 0.25, StoreNodeCount: 9}
+	prediction := sample.PredictResources(scenario, true)
+	require.InEpsilon(t, 75*encodeOverheadFactor+25, prediction.EncodeCores, 1e-9)
+	require.InEpsilon(t, 50e6/playedEncodeRatio*1.8*86400, prediction.DiskBytesPerDay, 1e-3)
+	require.Equal(t, prediction, sample.PredictResources(scenario, false))
+}

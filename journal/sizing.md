@@ -1,0 +1,25 @@
+# Sizing a deployment
+
+One core encodes for about one cold viewer, and remuxes for about a hundred. The share of titles with an original therefore decides the size
+of a cluster, and an operator could learn it only by playing titles one at a time.
+
+| Option | Result |
+|---|---|
+| A formula over bit rates | Not built: at one bit rate, encode costs differ with the content, and reads with the chunk size |
+| `playhead-bench calibrate` | It times the frozen settings of an old release, and knows no originals |
+| A random descent through the directories | Not built: it needs no full listing, but favours titles in small directories |
+| Run the worker's probe, remux and encode on the titles with the lowest hashes | Chosen |
+
+Each measurement starts with empty caches, so it pays for whole chunks as a seek does. CPU time comes from `getrusage`, which leaves out the wait for S3.
+
+One process does not show what a cluster adds. The check was a `scatter` run of about 96 viewers of encodes, on 100 single-core workers and 3 store
+nodes, from 16 MiB GCM chunks. The command ran on another machine, with the same ten clips looped to 240 s.
+
+| | Run | Prediction | Constant taken from this run |
+|---|---|---|---|
+| Worker cores | 100, at 86% load | 76 before `encodeOverheadFactor` | `playedEncodeRatio` 0.74, then `encodeOverheadFactor` 1.3 |
+| Source reads | 213 MB/s | 224 MB/s | `repeatedReadFactor` 2 |
+| Disk a day | 4.8 TB | 4.3 TB | `playedEncodeRatio` |
+
+These are fits, not a validation. The factor 1.3 also absorbs the difference between the machines. `deliveryCores` is an estimate from
+[originals.md](originals.md), where a gigabit served cost workers 1.6 core-seconds.
