@@ -130,7 +130,8 @@ func EncodeReport(report claim.Report) *Report {
 	message := &Report{
 		PushCount: uint32(report.PushCount), RequestCount: uint32(report.RequestCount), IsHeartbeat: report.IsHeartbeat,
 		BackgroundShardCount: uint32(report.BackgroundShardCount), RemuxShare: float32(report.RemuxShare),
-		SlotSlacksUs: make([]int64, len(report.Slots)),
+		InputBoundCount: uint32(report.InputBoundCount),
+		SlotSlacksUs:    make([]int64, len(report.Slots)),
 	}
 	for slot, slack := range report.Slots {
 		message.SlotSlacksUs[slot] = slack.Microseconds()
@@ -165,7 +166,8 @@ func (x *Report) Decode() (report claim.Report, err error) {
 	report = claim.Report{
 		PushCount: int(x.GetPushCount()), RequestCount: int(x.GetRequestCount()), IsHeartbeat: x.GetIsHeartbeat(),
 		BackgroundShardCount: int(x.GetBackgroundShardCount()), RemuxShare: float64(x.GetRemuxShare()),
-		Slots: make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
+		InputBoundCount: int(x.GetInputBoundCount()),
+		Slots:           make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
 	}
 	for slot, slack := range x.GetSlotSlacksUs() {
 		report.Slots[slot] = DecodeDuration(slack)

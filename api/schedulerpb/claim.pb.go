@@ -709,10 +709,11 @@ type Report struct {
 	IsHeartbeat          bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	BackgroundShardCount uint32                 `protobuf:"varint,7,opt,name=background_shard_count,json=backgroundShardCount,proto3" json:"background_shard_count,omitempty"`
 	// Set with the registration, and while the worker drains.
-	Node          *NodeState `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
-	RemuxShare    float32    `protobuf:"fixed32,14,opt,name=remux_share,json=remuxShare,proto3" json:"remux_share,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node            *NodeState `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
+	RemuxShare      float32    `protobuf:"fixed32,14,opt,name=remux_share,json=remuxShare,proto3" json:"remux_share,omitempty"`
+	InputBoundCount uint32     `protobuf:"varint,15,opt,name=input_bound_count,json=inputBoundCount,proto3" json:"input_bound_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -808,6 +809,13 @@ func (x *Report) GetRemuxShare() float32 {
 	return 0
 }
 
+func (x *Report) GetInputBoundCount() uint32 {
+	if x != nil {
+		return x.InputBoundCount
+	}
+	return 0
+}
+
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
@@ -888,7 +896,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xb3\x03\n" +
+	"\x10\v\"\xdf\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -900,7 +908,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x124\n" +
 	"\x04node\x18\r \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x12\x1f\n" +
 	"\vremux_share\x18\x0e \x01(\x02R\n" +
-	"remuxShareJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
+	"remuxShare\x12*\n" +
+	"\x11input_bound_count\x18\x0f \x01(\rR\x0finputBoundCountJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 

@@ -133,6 +133,8 @@ type Report struct {
 	// RequestCount is the number of claims that the worker requests.
 	RequestCount int
 	IsHeartbeat  bool
+	// InputBoundCount is the number of jobs, of all shards, that run without a slot.
+	InputBoundCount int
 	// RemuxShare is the share of each slot's core that remuxes use, from 0 to below 1.
 	RemuxShare float64
 	// BackgroundShardCount is the number of shards that have background work.

@@ -19,6 +19,8 @@ const (
 	titlePriorWeight, workerPriorWeight = 0.5, 2
 	// maxWorkerSample keeps one expensive title from marking its worker as slow.
 	maxWorkerSample = 2
+	// inputBoundSlowdown is the share by which the reads of an input-bound job lengthen an encode on the same core.
+	inputBoundSlowdown = 0.35
 )
 
 // costModel estimates the time of a step as its work, which follows from the source, multiplied by
@@ -67,7 +69,8 @@ func (w *worker) getCostFactor() float64 {
 	if w == nil {
 		return 1
 	}
-	return w.costFactor.EstimateFactor(workerPriorWeight)
+	sharedCount := float64(w.inputBoundCount) / float64(max(w.SlotCount, w.CoreCount, 1))
+	return w.costFactor.EstimateFactor(workerPriorWeight) * (1 + inputBoundSlowdown*sharedCount)
 }
 
 func (m *costModel) estimatePartCosts(first *cursor, holder *worker) (costs partCosts) {
@@ -129,7 +132,7 @@ func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
 			}
 		}
 	}
-	titleFactor, workerFactor := held.track.title.getCostFactor(held.Track), held.holder.getCostFactor()
+	titleFactor, workerFactor := held.track.title.getCostFactor(held.Track), held.holder.costFactor.EstimateFactor(workerPriorWeight)
 	// After the first step of a claim, the title's factor includes this worker's deviation.
 	if held.Track.Kind() == segment.KindVideo && held.nextIndex == held.Segments.Start {
 		workerSample := sample / average.Mean / titleFactor.EstimateFactor(titlePriorWeight)

@@ -160,3 +160,10 @@ func TestAProbeDoesNotWaitBehindQueuedVideo(t *testing.T) {
 	probe.Tracks, probe.Windows[0].End = []segment.Track{segment.TrackManifest}, 1
 	require.True(t, requireClaims(t, "b:0", h.stateDemand(2, probe))[0].IsInputBound)
 }
+
+func TestUrgentVideoAvoidsAWorkerWithAnInputBoundJob(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	h.reportSlots(1, time.Minute)
+	h.sendReport(2, claim.Report{Slots: claim.Slots{claim.IdleSlack}, InputBoundCount: 1})
+	require.EqualValues(t, 1, h.holders[h.stateDemand(1, newDemand("a", segmentCount-1, 1))[0].ID])
+}

@@ -28,6 +28,10 @@ func (t *leaseTable) sendClaim(holder *worker, first *cursor, planned claim.Clai
 		pending.split.endsAt = max(pending.split.endsAt, t.now+planned.Cost)
 		planned.OtherParts = pending.locateOtherParts(planned.Part)
 	}
+	if planned.IsInputBound {
+		holder.inputBoundCount++
+		t.pool.rankWorker(holder)
+	}
 	planned.ID = t.allocateClaimID()
 	assignment := t.pool.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, planned)

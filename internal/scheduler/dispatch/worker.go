@@ -46,6 +46,8 @@ type worker struct {
 	costFactor average.Moving
 	faults     workerFaults
 	remuxShare float64
+	// inputBoundCount is that of the last report, plus the claims sent since.
+	inputBoundCount int
 	// silentTicks counts from the last report. In the first idleSilentTicks of them
 	// the worker had no claim, so few heartbeats were due.
 	silentTicks, idleSilentTicks int
@@ -74,8 +76,8 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	for _, slack := range sender.unreportedPushes {
 		sender.slots.Occupy(slack)
 	}
+	sender.remuxShare, sender.inputBoundCount = report.RemuxShare, report.InputBoundCount
 	d.pool.rankWorker(sender)
-	sender.remuxShare = report.RemuxShare
 	d.queue.background.shardCount = max(report.BackgroundShardCount, 1)
 	for _, outcome := range report.Outcomes {
 		d.leases.applyOutcome(sender, outcome)

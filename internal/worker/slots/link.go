@@ -188,7 +188,7 @@ func (m *Manager) sendReports() {
 		if report.NeedsAnswer() {
 			shardLink.unanswered = append(shardLink.unanswered, report.RequestCount)
 		}
-		report.Slots = slices.Clone(slots)
+		report.Slots, report.InputBoundCount = slices.Clone(slots), len(m.inputBound)
 		m.relayShardStates(report)
 		m.effects.SendReport(shardLink.shard, *report)
 		shardLink.reportedSlots = append(shardLink.reportedSlots[:0], slots...)
@@ -205,5 +205,11 @@ func (m *Manager) relayShardStates(report *claim.Report) {
 		if shardLink.hasBackground {
 			report.BackgroundShardCount++
 		}
+	}
+}
+
+func (m *Manager) scheduleReports() {
+	for _, shardLink := range m.links {
+		shardLink.isReportDue = true
 	}
 }

@@ -146,6 +146,7 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 		if received.IsInputBound && m.isTakingClaims() && len(m.inputBound) < inputBoundJobsPerSlot*m.config.SlotCount {
 			m.inputBound = append(m.inputBound, added)
 			m.setSuspended(added, false)
+			m.scheduleReports()
 			continue
 		}
 		m.recordCost(received)
@@ -264,9 +265,7 @@ func (m *Manager) Tick(now time.Duration) {
 func (m *Manager) Drain(now time.Duration) {
 	m.advanceTime(now)
 	m.isDraining = true
-	for _, shardLink := range m.links {
-		shardLink.isReportDue = true
-	}
+	m.scheduleReports()
 	for _, held := range slices.Concat(m.running, m.inputBound) {
 		if end := held.nextIndex + 1; end < held.Segments.End {
 			held.Segments.End = end
