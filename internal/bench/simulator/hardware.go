@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/trace"
@@ -16,6 +17,8 @@ type Hardware struct {
 	PublishJitter time.Duration
 	// StealRatio is the mean of an exponential share that is added to each encode.
 	StealRatio float64
+	// CostDeviation is the standard deviation of the logarithm of a further factor for each encode.
+	CostDeviation float64
 	// LostCPURatio is the share of each core that encodes do not get.
 	LostCPURatio float64
 	// ReadDelay plus an exponential time with the mean ReadJitter is the wait of a job for its source.
@@ -46,7 +49,7 @@ func (c *Config) ApplyHardware(name string) error {
 		c.Cluster.Encoder.FakeCost, c.Cluster.Encoder.FakeGOPs = 1560*time.Millisecond,
 			[]time.Duration{2 * time.Second, 4 * time.Second}
 	case "resident":
-		c.SpeedSpread, c.StealRatio, c.RoundTrip = 0.3, 0.1, 3*time.Millisecond
+		c.SpeedSpread, c.CostDeviation, c.LostCPURatio, c.RoundTrip = 0.2, 0.24, 0.03, 3*time.Millisecond
 		c.ReadDelay, c.ReadJitter = 50*time.Millisecond, 50*time.Millisecond
 		c.PublishDelay, c.PublishJitter = 30*time.Millisecond, 25*time.Millisecond
 		return nil
@@ -92,6 +95,9 @@ func (m *Machine) drawCost(work Work) time.Duration {
 	default:
 		cost = fake.ComputeStepCost(s.Cluster.Encoder, title.Number,
 			fake.Step{Track: work.Segment.Track, Index: work.Segment.Index, Part: work.Part, IsContinuation: work.IsContinuation})
+	}
+	if s.CostDeviation > 0 {
+		cost = time.Duration(float64(cost) * math.Exp(s.CostDeviation*m.random.NormFloat64()))
 	}
 	return time.Duration(float64(cost) * m.costFactor * (1 + s.StealRatio*m.random.ExpFloat64()) / (1 - s.LostCPURatio))
 }

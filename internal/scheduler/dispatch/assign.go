@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -35,7 +36,7 @@ func (q *workQueue) pushClaims() {
 func (q *workQueue) pushCursor(target *worker, head *cursor, slack time.Duration) bool {
 	hasLongPreroll := slack < 0 && q.planner.hasLongPreroll(head)
 	if hasLongPreroll {
-		target = q.planner.findFastestWorker(head, target)
+		target = cmp.Or(q.pool.findFastestWorker(nil, head.track.isUntried(head.index) && q.planner.isCostly(head)), target)
 	}
 	planned := q.planner.planClaim(target, head, q.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.

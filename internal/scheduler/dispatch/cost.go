@@ -31,6 +31,8 @@ type costModel struct {
 	readTimes, continuedReadTimes [profileCount]average.Moving
 	// remuxShare is the part of the samples' time that remuxes have taken.
 	remuxShare average.Moving
+	// stragglerRatio holds the samples of recordStragglers.
+	stragglerRatio average.Moving
 	// workerSamples keeps the mean of the workers' factors at 1.
 	workerSamples average.Moving
 }

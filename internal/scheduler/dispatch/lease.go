@@ -38,6 +38,8 @@ type lease struct {
 	// work is the result of computeWork for that segment.
 	work    float64
 	isHedge bool
+	// costRatio is the time that an encoded part took, over its estimate.
+	costRatio float64
 }
 
 func (l *lease) isEncoding() bool { return l.nextIndex < l.Segments.End }
@@ -179,6 +181,7 @@ func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 		t.costs.recordCost(held, outcome.BusyTime, outcome.ReadTime)
 	}
 	if !held.Part.IsWhole() {
+		held.costRatio = float64(outcome.BusyTime+outcome.ReadTime) / float64(max(held.Cost, 1))
 		t.recordPart(held)
 		return
 	}

@@ -26,19 +26,17 @@ func (p *claimPlanner) hasLongPreroll(head *cursor) bool {
 	return cost-p.computeTimeLeft(head) > longPrerollWait
 }
 
-// findFastestWorker returns the worker that decodes fastest, among fallback and those whose work has slack.
-func (p *claimPlanner) findFastestWorker(head *cursor, fallback *worker) *worker {
-	usesThreads := head.track.isUntried(head.index) && p.isCostly(head)
-	computeFactor := func(candidate *worker) float64 {
+// findFastestWorker returns the worker other than excluded that decodes fastest among those whose work has slack, or nil.
+func (p *workerPool) findFastestWorker(excluded *worker, usesThreads bool) (best *worker) {
+	var lowest float64
+	for _, node := range p.targets {
+		candidate := node.Value
+		factor := candidate.getCostFactor()
 		if usesThreads {
-			return candidate.getCostFactor() / float64(candidate.countThreads())
+			factor /= float64(candidate.countThreads())
 		}
-		return candidate.getCostFactor()
-	}
-	best, lowest := fallback, computeFactor(fallback)
-	for _, node := range p.pool.targets {
-		if factor := computeFactor(node.Value); factor < lowest && node.Value.slots.GetMaxSlack() >= 0 {
-			best, lowest = node.Value, factor
+		if (best == nil || factor < lowest) && candidate != excluded && candidate.slots.GetMaxSlack() >= 0 {
+			best, lowest = candidate, factor
 		}
 	}
 	return best

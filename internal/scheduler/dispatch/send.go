@@ -26,8 +26,17 @@ func (t *leaseTable) sendClaim(holder *worker, first *cursor, planned claim.Clai
 	}
 	if !planned.Part.IsWhole() {
 		pending.split.endsAt = max(pending.split.endsAt, t.now+planned.Cost)
-		planned.OtherParts = pending.locateOtherParts(planned.Part)
+		if !first.isHedge {
+			t.duplicatePart(holder, first, planned)
+		}
+		if planned.OtherParts = pending.locateOtherParts(planned.Part); planned.OtherParts != nil {
+			pending.split.prefetcher = holder
+		}
 	}
+	return t.grantClaim(holder, first, planned)
+}
+
+func (t *leaseTable) grantClaim(holder *worker, first *cursor, planned claim.Claim) *lease {
 	if planned.IsInputBound {
 		holder.inputBoundCount++
 		t.pool.rankWorker(holder)

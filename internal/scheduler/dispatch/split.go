@@ -16,6 +16,9 @@ type split struct {
 	endsAt time.Duration
 	// encoded holds the ended leases of the encoded parts.
 	encoded []*lease
+	// prefetcher is the latest worker that got claim.Claim.OtherParts.
+	prefetcher    *worker
+	hasDuplicates bool
 	// lostCount counts the parts whose worker has disconnected. hasMissedPart means that a join could not get a part.
 	lostCount     int
 	hasMissedPart bool
@@ -70,9 +73,7 @@ func (p *pendingSegment) isClaimed() bool {
 
 // locateOtherParts returns claim.Claim.OtherParts for a new claim for part.
 func (p *pendingSegment) locateOtherParts(part segment.Part) []claim.PartLocation {
-	others := slices.DeleteFunc(slices.Concat(p.split.encoded, p.leases), func(held *lease) bool {
-		return held.Part == part || held.Part.IsWhole()
-	})
+	others := slices.DeleteFunc(slices.Concat(p.split.encoded, p.leases), func(held *lease) bool { return held.Part.IsWhole() })
 	if maskLeases(others)|maskUnits(part) != allUnits {
 		return nil
 	}
@@ -86,21 +87,22 @@ func locateParts(parts []*lease) (locations []claim.PartLocation) {
 	return locations
 }
 
-// selectJoiner returns a holder that takes claims, or nil. It prefers the latest that has prefetched the other parts.
-func (s *split) selectJoiner() (joiner *worker) {
-	for _, part := range s.encoded {
-		if len(part.holder.slots) > 0 && (joiner == nil || part.OtherParts != nil) {
-			joiner = part.holder
+// selectJoiner returns the prefetcher or else lastHolder, if it takes claims, or nil.
+func (s *split) selectJoiner(lastHolder *worker) *worker {
+	for _, candidate := range []*worker{s.prefetcher, lastHolder} {
+		if candidate != nil && len(candidate.slots) > 0 {
+			return candidate
 		}
 	}
-	return joiner
+	return nil
 }
 
 // recordPart notes the part that held has encoded, and starts the join if that was the last one.
 func (t *leaseTable) recordPart(held *lease) {
 	pending := held.track.pending[held.Segments.Start]
 	if pending.split.encoded = append(pending.split.encoded, held); pending.split.isEncoded() {
-		if joiner := pending.split.selectJoiner(); joiner != nil {
+		t.costs.recordStragglers(pending.split)
+		if joiner := pending.split.selectJoiner(held.holder); joiner != nil {
 			t.sendJoin(joiner, held.track, held.owner, held.Claim)
 		}
 	}

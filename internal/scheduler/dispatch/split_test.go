@@ -3,6 +3,7 @@ package dispatch_test
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -195,5 +196,30 @@ func TestALongPrerollGoesToTheFastestWorker(t *testing.T) {
 		stated := newDemand("b", 4, 1)
 		stated.SourceCosts, stated.Windows[0].End = buildSourceCosts(4, keyframeInterval), 5
 		require.Equal(t, expectedHolder, h.holders[h.stateDemand(2, stated)[0].ID])
+	}
+}
+
+func TestLongPartsAreDuplicatedOnlyAfterStragglers(t *testing.T) {
+	for slowdown, expectsDuplicates := range map[time.Duration]bool{1: false, 2: true} {
+		h := newSerialHarness(dispatch.Config{})
+		claimParts := func(titleID string, keyframeInterval time.Duration) []claim.Claim {
+			h.reportPool(claim.IdleSlack)
+			stated := newDemand(titleID, 4, 1)
+			stated.SourceCosts, stated.Windows[0].End = buildSourceCosts(4, keyframeInterval), 5
+			return h.stateDemand(1, stated)
+		}
+		for round := range 20 {
+			parts := claimParts(strconv.Itoa(round), segment.Duration)
+			parts[round%len(parts)].Cost *= slowdown
+			for _, granted := range parts {
+				h.completePart(granted)
+			}
+		}
+		parts, joinCount := claimParts("long", 10*time.Second), len(h.joins)
+		require.Equal(t, expectsDuplicates, parts[0].Part == parts[1].Part)
+		for _, granted := range slices.CompactFunc(parts, func(left, right claim.Claim) bool { return left.Part == right.Part }) {
+			h.completePart(granted)
+		}
+		require.Len(t, h.joins, joinCount+1)
 	}
 }
