@@ -149,6 +149,7 @@ func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim
 			m.scheduleReports()
 			continue
 		}
+		added.IsInputBound = false
 		m.recordCost(received)
 		m.waiting = append(m.waiting, added)
 	}
