@@ -18,7 +18,8 @@ variable. Two harder models stand in for real video:
 | From worker to worker | Not built. It needs a port on every worker and a connection for most splits, and a lost joiner loses all parts |
 | **Through the shard's claim streams** | No new connection. The shard keeps the parts, so a lost joiner costs one message. On real machines, a part spends 0.01 s in transit (p99 0.04 s), and the join and publish take 0.07 s (p99 0.25 s) |
 
-Safety does not depend on it. The joiner checks that the parts tile the segment, and publishes it like any other.
+Parts now go from worker to worker: see [parts-between-workers.md](parts-between-workers.md). [long-preroll.md](long-preroll.md) replaces several rules below.
+Safety does not depend on the route. The joiner checks that the parts tile the segment, and publishes it like any other.
 
 ## What each rule gains
 
