@@ -10,6 +10,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [audio-copy](audio-copy.md) | Copying AAC, and audio that cannot be copied |
 | [b-frames-and-stream-copy](b-frames-and-stream-copy.md) | B-frames and stream copy |
 | [baseline](baseline.md) | The baseline |
+| [cheaper-encodes](cheaper-encodes.md) | Quantizers without look-ahead, and less deblocking |
 | [cold-seek](cold-seek.md) | A cold seek faster than a bare ffmpeg process |
 | [consensus-elections](consensus-elections.md) | Failover in under a second without spurious elections |
 | [consensus-recovery](consensus-recovery.md) | Every start is a recovery |
@@ -34,6 +35,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [purge-and-restore](purge-and-restore.md) | Which titles a purge selects, and one store after a partial restore |
 | [random-access](random-access.md) | Random access must equal a decode from the start |
 | [real-video-benchmark](real-video-benchmark.md) | Real video as the benchmark |
+| [resident-encoder](resident-encoder.md) | A resident encoder process |
 | [saturation](saturation.md) | Admission when the store or a gateway is scarce |
 | [scale-runs](scale-runs.md) | 50,000 viewers on real machines: following the bottleneck |
 | [scheduler-throughput](scheduler-throughput.md) | Scheduler throughput |

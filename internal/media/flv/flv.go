@@ -1,4 +1,4 @@
-// Package flv reads the H.264 or AAC packets that ffmpeg writes as FLV. Unlike
+// Package flv carries the H.264 or AAC packets of an encoder process. Unlike
 // MP4 and Annex B, FLV delivers each packet, with its length and timestamp, as
 // soon as it is encoded.
 package flv

@@ -38,7 +38,7 @@ func ListInputArguments() []string {
 	}
 }
 
-// Proxy is the socket of one process. The process can connect, and wait, before its source is known.
+// Proxy is the socket of one process.
 type Proxy struct {
 	listener    net.Listener
 	credentials string

@@ -9,7 +9,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/mp4"
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -25,19 +25,21 @@ var ErrForeignHeaders = errors.New("the SPS or PPS of the track differs from its
 
 // HeaderCache holds the init segments that another version of x264 made. Segments for
 // them carry their own SPS and PPS, so they play between the stored ones.
-type HeaderCache struct{ foreign *lru.Cache[string, struct{}] }
+type HeaderCache struct {
+	foreign *otter.Cache[string, struct{}]
+}
 
 // NewHeaderCache returns an empty cache.
 func NewHeaderCache() *HeaderCache {
-	foreign, _ := lru.New[string, struct{}](maxForeignHeaderCount) // Only a size below 1 is an error.
-	return &HeaderCache{foreign: foreign}
+	return &HeaderCache{foreign: otter.Must(&otter.Options[string, struct{}]{MaximumSize: maxForeignHeaderCount})}
 }
 
 func (c *HeaderCache) isForeign(initSegment []byte) bool {
-	return c.foreign.Contains(string(initSegment))
+	_, isFound := c.foreign.GetIfPresent(string(initSegment))
+	return isFound
 }
 
-func (c *HeaderCache) addForeign(initSegment []byte) { c.foreign.Add(string(initSegment), struct{}{}) }
+func (c *HeaderCache) addForeign(initSegment []byte) { c.foreign.Set(string(initSegment), struct{}{}) }
 
 // formatHeaderParameters returns a suffix for x264-params.
 func (j *Job) formatHeaderParameters() string {
