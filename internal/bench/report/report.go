@@ -25,8 +25,9 @@ type Report struct {
 	SlotTimeRatio      float64 `json:"slot_time_ratio,omitempty"`
 	// PlayedCostSeconds is the reference cost of the segments that were played.
 	PlayedCostSeconds float64 `json:"played_cost_s,omitempty"`
-	// ReadRatio is Cluster.SourceReadBytes over the source bytes of the segments that viewers fetched.
-	ReadRatio float64 `json:"read_ratio,omitempty"`
+	// FetchedSourceBytes is the source of the segments that viewers fetched, and ReadRatio is Cluster.SourceReadBytes over it.
+	FetchedSourceBytes float64 `json:"fetched_source_bytes,omitempty"`
+	ReadRatio          float64 `json:"read_ratio,omitempty"`
 
 	ViewerCount int `json:"viewer_count"`
 	WorkerSlots int `json:"worker_slots"`
@@ -98,8 +99,11 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		ViewerCount: len(replayed.ViewerIDs), SlowestWaits: describeWaits(replayed, measured.SlowestWaits),
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
-		UnscoredLateCount: -measured.Scored.LateCount, ReadRatio: measured.computeReadRatio(replayed),
+		UnscoredLateCount: -measured.Scored.LateCount, FetchedSourceBytes: measured.sumFetchedSourceBytes(replayed),
 		TitleWait: measured.Scored.TitleWait.Summarize(),
+	}
+	if report.FetchedSourceBytes > 0 {
+		report.ReadRatio = float64(measured.Cluster.SourceReadBytes) / report.FetchedSourceBytes
 	}
 	var work *MustWork
 	if measured.Cluster.WorkerSlots > 0 && replayed.CheckCosts() == nil {
@@ -132,9 +136,8 @@ func (m *Measurements) ComputePlayedCost(replayed *trace.Trace) time.Duration {
 	return m.Cluster.sumCosts(replayed, m.Played)
 }
 
-// computeReadRatio counts each 2 s of a title once, however many tracks and viewers fetched it.
-func (m *Measurements) computeReadRatio(replayed *trace.Trace) float64 {
-	var fetchedBytes float64
+// sumFetchedSourceBytes counts each 2 s of a title once, however many tracks and viewers fetched it.
+func (m *Measurements) sumFetchedSourceBytes(replayed *trace.Trace) (fetchedBytes float64) {
 	isCounted := map[trace.SegmentID]bool{}
 	for id := range m.Versions {
 		cost := replayed.Titles[id.TitleIndex].Cost
@@ -146,10 +149,7 @@ func (m *Measurements) computeReadRatio(replayed *trace.Trace) float64 {
 			fetchedBytes += cost.BytesPerSecond * segment.Duration.Seconds()
 		}
 	}
-	if fetchedBytes == 0 {
-		return 0
-	}
-	return float64(m.Cluster.SourceReadBytes) / fetchedBytes
+	return fetchedBytes
 }
 
 func computeRatio(part, whole time.Duration) float64 {
