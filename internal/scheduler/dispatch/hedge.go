@@ -12,8 +12,6 @@ const (
 	// An encode is overdue after overdueCostRatio times its estimate plus overdueMargin, and a publish after overdueMargin.
 	overdueCostRatio = 1.5
 	overdueMargin    = 400 * time.Millisecond
-	// unknownCostTimeout applies before the first sample of a title, when an expensive source is likelier than a slow worker.
-	unknownCostTimeout = 5 * time.Second
 	// checkedLeasesPerSlot bounds the work of a tick while a slow store makes leases accumulate.
 	checkedLeasesPerSlot = 4
 	// slotsPerHedge bounds concurrent hedges, which would double the load when the store or the source is slow for all.
@@ -71,7 +69,8 @@ func (t *leaseTable) isOverdue(held *lease) bool {
 	case index < held.nextIndex:
 		return elapsed > overdueMargin && !t.ledger.IsStoreSaturated()
 	case !held.track.hasCostSample():
-		return elapsed > unknownCostTimeout
+		// An expensive source is likelier than a slow worker, but a stalled one must not cost the deadline.
+		return elapsed > max(2*cost+overdueMargin, demand.MustDeadline/2)
 	default:
 		return float64(elapsed-overdueMargin) > overdueCostRatio*float64(cost)
 	}

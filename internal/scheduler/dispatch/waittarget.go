@@ -70,11 +70,15 @@ func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) f
 // computeTimeLeft returns the time until the wait for the cursor's segment starts. It is negative
 // if the viewer has just waited for the title's probe. Time in the queue does not count: splitting would lengthen it.
 func (p *claimPlanner) computeTimeLeft(waiting *cursor) time.Duration {
-	timeLeft, probed := max(waiting.entersAt-p.now, 0), waiting.track.title
-	if timeLeft == 0 && waiting.entersAt-probed.probedAt < overdueMargin {
-		return -time.Duration(p.spareRatio * float64(min(probed.probeWait, demand.MustDeadline/2)))
+	return max(waiting.entersAt-p.now, 0) - time.Duration(p.spareRatio*float64(waiting.getProbeWait()))
+}
+
+// getProbeWait returns the time for which the viewer had waited for the title's probe before it demanded the cursor's segment.
+func (c *cursor) getProbeWait() time.Duration {
+	if probed := c.track.title; c.entersAt-probed.probedAt < overdueMargin {
+		return min(probed.probeWait, demand.MustDeadline/2)
 	}
-	return timeLeft
+	return 0
 }
 
 // GetWaitTarget returns the estimated wait for a cold must segment above which the segment is split.
