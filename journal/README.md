@@ -26,9 +26,11 @@ One file for each key decision, with the options tried, their figures and the wr
 | [keys](keys.md) | Segment keys and the wrong-key check |
 | [launcher](launcher.md) | What `playhead up` does with its data directory |
 | [load-generator](load-generator.md) | The load generator |
+| [long-preroll](long-preroll.md) | The tail on real sources: pre-roll, stragglers and bursts |
 | [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
 | [originals](originals.md) | Originals |
 | [original-replacements](original-replacements.md) | Originals that cannot all be copied |
+| [parts-between-workers](parts-between-workers.md) | Parts between workers, and one list of healthy workers |
 | [playlist-attributes](playlist-attributes.md) | Target duration, declared bandwidth and IDR identifiers |
 | [policy-comparison](policy-comparison.md) | The policy against the baselines, in full |
 | [probe-cost](probe-cost.md) | A probe in 0.25 s on one core |
