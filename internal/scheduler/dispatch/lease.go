@@ -227,9 +227,13 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 	}
 	remaining := t.estimateRemainingCost(held, needed.index)
 	if needed.index > held.nextIndex {
+		if held.Tier != demand.Must {
+			remaining += min(t.now-held.progressedAt, held.Cost) // It may have been suspended all that time.
+		}
 		return t.planner.isWorthRestart(needed, remaining)
 	}
-	if remaining-timeLeft <= t.planner.waitTarget || held.IsBlocking && held.holder.CoreCount > 1 {
+	// A must claim could have been split. If two viewers' plans differed, it would be cancelled and repeated without end.
+	if remaining-timeLeft <= t.planner.waitTarget || held.Tier == demand.Must {
 		return false
 	}
 	planned := t.planner.planPartition(&needed, nil, 1)
