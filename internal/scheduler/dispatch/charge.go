@@ -158,7 +158,9 @@ func (t *sessionTable) countMustWork(current *viewer) {
 		own.advanceTo(t.now, demanded, index+1)
 		work := t.estimateWork(current, demanded, index)
 		t.statistics.recordMustWork(time.Duration(work[ledger.Workers] * float64(time.Second)))
-		if current.needsEncodeNear(demanded, index) && t.isCalibrated() {
+		if !demanded.ready.Contains(index) && !t.isCalibrated() {
+			t.ledger.RecordUncalibratedWork(work[ledger.Workers])
+		} else if current.needsEncodeNear(demanded, index) && t.isCalibrated() {
 			t.ledger.RecordMustWork(work, t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 &&
 				!demanded.ready.Contains(index))
 		}

@@ -28,7 +28,7 @@ const (
 // slackFloors holds the slack below which work of each class becomes more urgent only slowly.
 var slackFloors = [classCount]time.Duration{
 	classBulk:      2 * time.Second,
-	classSeeking:   -2600 * time.Millisecond,
+	classSeeking:   -2900 * time.Millisecond,
 	classPlaying:   minTime,
 	classLookAhead: 0,
 }

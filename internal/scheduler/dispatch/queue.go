@@ -14,6 +14,9 @@ import (
 // that they are claimed in playback order, audio before video.
 const orderStep = 100 * time.Nanosecond
 
+// costMargin ranks must work by a high estimate, because in a burst the longest encodes overrun their deadline first.
+const costMargin = 0.2
+
 // workQueue orders the unclaimed work, and hands it to free slots.
 type workQueue struct {
 	*environment
@@ -77,6 +80,9 @@ func (q *workQueue) updateCursor(current *cursor) {
 	}
 	key := current.entersAt - q.computeLeadTime(current)
 	class := q.classifyCursor(current)
+	if class != classLookAhead {
+		key -= time.Duration(costMargin * float64(current.entersAt-key))
+	}
 	switch {
 	case class == classBulk:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.

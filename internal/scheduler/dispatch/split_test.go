@@ -45,6 +45,19 @@ func splitLastSegment(t *testing.T) (*shardHarness, []claim.Claim) {
 	return h, parts
 }
 
+func TestASecondViewerDoesNotCancelAMustClaim(t *testing.T) {
+	h := newShardHarness(t, dispatch.Config{})
+	stated := newDemand("a", 0, 1)
+	stated.Tracks = []segment.Track{segment.Track1080p}
+	h.stateDemand(1, stated)
+	require.Len(t, h.requestClaims(3), 3)
+	for worker := range dispatch.WorkerID(20) {
+		h.reportSlots(1+worker, claim.IdleSlack)
+	}
+	require.Empty(t, h.stateDemand(2, stated))
+	require.Empty(t, h.truncations)
+}
+
 func TestTheWorkerThatHasPrefetchedThePartsJoins(t *testing.T) {
 	h, parts := splitLastSegment(t)
 	require.Equal(t, []claim.PartLocation{{ID: parts[1].ID}}, parts[0].OtherParts)

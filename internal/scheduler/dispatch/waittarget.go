@@ -44,7 +44,7 @@ func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
 	p.queueSlack += (slack - p.queueSlack) / (queueSlackPeriod / claim.TickInterval)
 	p.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-p.queueSlack))
 	// The queue lags only after the parts of a burst have filled all slots.
-	if p.ledger.ComputeBacklog() > minWaitTarget {
+	if p.ledger.ComputeBacklog() > overdueMargin {
 		p.waitTarget = max(p.waitTarget, demand.MustDeadline)
 	}
 	// Each probe announces the must window of a play.

@@ -36,12 +36,15 @@ func (s *Sums) add(other Sums, sign float64) {
 type Totals struct {
 	// MustWork is the work that has entered must windows, and SeekWork the part that plays and seeks have caused.
 	MustWork, SeekWork Load
+	// UncalibratedWork is in slot seconds, and not part of MustWork.
+	UncalibratedWork float64
 	// Admitted adds up the charges that sessions had at their admission.
 	Admitted Load
 }
 
 func (t *Totals) add(other Totals, sign float64) {
 	t.MustWork, t.SeekWork = t.MustWork.Add(other.MustWork.Scale(sign)), t.SeekWork.Add(other.SeekWork.Scale(sign))
+	t.UncalibratedWork += sign * other.UncalibratedWork
 	t.Admitted = t.Admitted.Add(other.Admitted.Scale(sign))
 }
 

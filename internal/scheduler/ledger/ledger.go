@@ -116,7 +116,7 @@ func (l *Ledger) Tick(conditions Conditions) {
 	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
 	}
-	l.encodedWork = min(l.encodedWork+l.capacity[Workers]*claim.TickInterval.Seconds(), l.totals.MustWork[Workers])
+	l.encodedWork = min(l.encodedWork+l.capacity[Workers]*claim.TickInterval.Seconds(), l.sumEnteredWork())
 	l.tickGateways()
 	isOverloaded := l.isLoadUnknown || !l.canServeAll(sums)
 	if isOverloaded {

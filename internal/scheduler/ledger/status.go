@@ -28,8 +28,17 @@ func (l *Ledger) FindLimit() string {
 
 // ComputeBacklog returns the time in which all workers would encode the must work that has exceeded their capacity.
 func (l *Ledger) ComputeBacklog() time.Duration {
-	return time.Duration((l.totals.MustWork[Workers] - l.encodedWork) / max(l.capacity[Workers], 1) * float64(time.Second))
+	return time.Duration((l.sumEnteredWork() - l.encodedWork) / max(l.capacity[Workers], 1) * float64(time.Second))
 }
 
 // CountShards returns the number of known shards, this one included.
 func (l *Ledger) CountShards() int { return len(l.peers) + 1 }
+
+// RecordUncalibratedWork counts must work whose cost is a guess. It affects ComputeBacklog, but no admission.
+func (l *Ledger) RecordUncalibratedWork(slotSeconds float64) {
+	l.addToTotals(Totals{UncalibratedWork: slotSeconds})
+}
+
+func (l *Ledger) sumEnteredWork() float64 {
+	return l.totals.MustWork[Workers] + l.totals.UncalibratedWork
+}
