@@ -17,6 +17,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/chaos"
 	"github.com/dimora/playhead/internal/bench/chaos/patch"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 )
 
 const maxRunCount, maxParallelRuns = 1_000_000, 1000
@@ -86,12 +87,17 @@ func (o *chaosOptions) createOutputDirectory() (err error) {
 }
 
 func (o *chaosOptions) provideProgram(ctx context.Context) (string, error) {
-	if len(o.config.Patches) > 0 && o.config.Program == "" {
-		return patch.BuildProgram(ctx, o.outputDirectory, o.config.Patches)
-	}
 	executable, err := os.Executable()
 	if err != nil {
 		return "", err
+	}
+	if len(o.config.Patches) > 0 && o.config.Program == "" {
+		// Without playhead-encoder beside the patched program, its workers would launch ffmpeg for each encode.
+		err := os.Symlink(resident.FindProgram(), filepath.Join(o.outputDirectory, resident.ProgramName))
+		if err != nil && !os.IsExist(err) {
+			return "", err
+		}
+		return patch.BuildProgram(ctx, o.outputDirectory, o.config.Patches)
 	}
 	path, err := exec.LookPath(cmp.Or(o.config.Program, filepath.Join(filepath.Dir(executable), "playhead")))
 	if err != nil {

@@ -30,20 +30,27 @@ const (
 var mediaFormats = []struct {
 	container, sealedExtension string
 	keyframeInterval           time.Duration
+	hasGCMChunks               bool
 }{
-	{".mp4", ".mp4.age", 2 * time.Second},
-	{".mkv", ".mkv.age", 2 * time.Second},
-	{".mp4", ".playhead", 2 * time.Second},
-	{".mkv", ".playhead", 3 * time.Second},
-	{".mp4", ".mp4.age", 5 * time.Second},
+	{".mp4", ".mp4.age", 2 * time.Second, false},
+	{".mkv", ".mkv.age", 2 * time.Second, false},
+	{".mp4", ".playhead", 2 * time.Second, false},
+	{".mkv", ".playhead", 3 * time.Second, false},
+	{".mp4", ".mp4.age", 5 * time.Second, false},
+	{".mp4", ".playhead", 3 * time.Second, true},
+	{".mkv", ".playhead", 2 * time.Second, true},
 }
 
 func describeVideo(titleNumber int) framecode.Video {
 	number := titleNumber % len(mediaFormats)
-	return framecode.Video{
+	video := framecode.Video{
 		Number: number, SegmentCount: mediaSegmentCount, CellPixels: mediaCellPixels,
 		KeyframeInterval: mediaFormats[number].keyframeInterval,
 	}
+	if mediaFormats[number].hasGCMChunks {
+		video.BitrateKbps = gcmBitrateKbps
+	}
+	return video
 }
 
 // getOriginalSegmentDuration returns the duration of each segment of a title's original.
@@ -100,6 +107,9 @@ func createSource(ctx context.Context, config Config) (*calibration.Catalog, err
 			if err := describeVideo(number).WriteFile(ctx, plainPath); err != nil {
 				return err
 			}
+			if format.hasGCMChunks {
+				return config.writeGCMTitle(ctx, number, plainPath)
+			}
 			arguments := []string{"seal", "--identity", config.getKeyPath("source")}
 			if format.sealedExtension == ".playhead" {
 				arguments = append(arguments, "--chunk-size=16KiB")
@@ -115,7 +125,7 @@ func createSource(ctx context.Context, config Config) (*calibration.Catalog, err
 	}
 	for number := len(mediaFormats); number < viewerTitleCount && err == nil; number++ {
 		var name string
-		name, err = config.provideTitle(number)
+		name, err = config.provideTitle(ctx, number)
 		described.Names = append(described.Names, name)
 	}
 	if err != nil {
@@ -125,11 +135,14 @@ func createSource(ctx context.Context, config Config) (*calibration.Catalog, err
 }
 
 // provideTitle returns the ID of a title whose number is new, and adds it to the source if the run has one.
-func (c Config) provideTitle(number int) (string, error) {
+func (c Config) provideTitle(ctx context.Context, number int) (string, error) {
 	if !c.usesFFmpeg() {
 		return fake.FormatTitleID(number), nil
 	}
 	id := formatMediaTitleID(number)
+	if mediaFormats[number%len(mediaFormats)].hasGCMChunks {
+		return id, c.linkGCMTitle(ctx, number)
+	}
 	return id, os.Link(c.getSourcePath(formatMediaTitleID(number%len(mediaFormats))), c.getSourcePath(id))
 }
 

@@ -225,7 +225,7 @@ func (i *injection) forEachGateway(action func(*client.Client) error) error {
 
 func (i *injection) playColdSegments() error {
 	return i.forEachGateway(func(gateway *client.Client) error {
-		titleID, err := i.prober.addTitle()
+		titleID, err := i.prober.addTitle(i.ctx)
 		if err != nil {
 			return err
 		}

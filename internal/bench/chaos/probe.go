@@ -114,8 +114,8 @@ func (p *prober) sendRequests(ctx context.Context, probeInterval time.Duration) 
 	}
 }
 
-func (p *prober) addTitle() (string, error) {
-	return p.config.provideTitle(firstProbeTitle + int(p.titleCount.Add(1)))
+func (p *prober) addTitle(ctx context.Context) (string, error) {
+	return p.config.provideTitle(ctx, firstProbeTitle+int(p.titleCount.Add(1)))
 }
 
 // playSegment requests id in the current version of its title, until it is received or ctx is done.
@@ -142,7 +142,7 @@ func (p *prober) playSegment(ctx context.Context, gateway *client.Client, id his
 
 // findColdSegment returns the first segment of a new title, so that probes spread over the schedulers.
 func (p *prober) findColdSegment(ctx context.Context, gateway *client.Client, track string) (history.Segment, error) {
-	titleID, err := p.addTitle()
+	titleID, err := p.addTitle(ctx)
 	if err != nil {
 		return history.Segment{}, err
 	}

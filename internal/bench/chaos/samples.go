@@ -19,7 +19,10 @@ const (
 	samplesPerScrape = 5
 )
 
-var sampledCounters = []string{"playhead_scheduler_splits_total", "playhead_parts_started_total", "playhead_joins_started_total"}
+var sampledCounters = []string{
+	"playhead_scheduler_splits_total", "playhead_parts_started_total", "playhead_joins_started_total",
+	"playhead_source_peer_failures_total",
+}
 
 // recordSamples records the node's resource use, and its run-queue delay, which
 // tells a slow node from a machine that had no CPU for it.

@@ -32,6 +32,8 @@ type Video struct {
 	KeyframeInterval time.Duration
 	// NoiseStrength, from 0 to 100, makes segments larger and costlier to encode.
 	NoiseStrength int
+	// BitrateKbps, unless it is 0, is a constant bit rate that filler data maintains.
+	BitrateKbps int
 }
 
 // WriteFile encodes the video, with H.264 and silent AAC, in the container that the extension of path selects.
@@ -42,11 +44,15 @@ func (v Video) WriteFile(ctx context.Context, path string) error {
 			cells = append(cells, white*byte(v.computeCode(frameNumber)>>bit&1))
 		}
 	}
+	x264Parameters := "scenecut=0"
+	if v.BitrateKbps > 0 {
+		x264Parameters += fmt.Sprintf(":filler=1:bitrate=%[1]d:vbv-maxrate=%[1]d:vbv-bufsize=%[1]d", v.BitrateKbps)
+	}
 	_, _, err := runFFmpeg(ctx, cells,
 		"-f", "rawvideo", "-pix_fmt", "gray", "-s", fmt.Sprint(columnCount, "x", rowCount), "-r", fmt.Sprint(framesPerSecond),
 		"-i", "-", "-f", "lavfi", "-i", fmt.Sprint("anullsrc=r=48000:cl=mono:d=", v.SegmentCount*framesPerSegment/framesPerSecond),
 		"-vf", fmt.Sprintf("scale=iw*%[1]d:ih*%[1]d:flags=neighbor,format=yuv420p,noise=c0s=%d", v.CellPixels, v.NoiseStrength),
-		"-c:v", "libx264", "-preset", "superfast", "-threads", "1", "-sc_threshold", "0",
+		"-c:v", "libx264", "-preset", "superfast", "-threads", "1", "-x264-params", x264Parameters,
 		"-g", fmt.Sprint(v.KeyframeInterval.Seconds()*framesPerSecond), "-c:a", "aac", "-aac_coder", "fast", "-y", path)
 	return err
 }

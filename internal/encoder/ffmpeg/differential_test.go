@@ -14,7 +14,10 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-var differentialSeedCount = flag.Uint64("seeds", 8, "number of random sources in TestRandomAccessMatchesSequentialDecode")
+var (
+	differentialSeedCount = flag.Uint64("seeds", 8, "number of random sources in TestRandomAccessMatchesSequentialDecode")
+	firstSeed             = flag.Uint64("first-seed", 0, "seed of the first random source, and number of the first of -change-rounds")
+)
 
 // videoCodec is an encoder and the extensions of the containers that can hold its output.
 type videoCodec struct {
@@ -114,7 +117,7 @@ func (title *testTitle) encodeRandomly(t *testing.T, random *rand.Rand, track se
 
 func TestRandomAccessMatchesSequentialDecode(t *testing.T) {
 	t.Parallel()
-	for seed := range *differentialSeedCount {
+	for seed := *firstSeed; seed < *firstSeed+*differentialSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -50,7 +50,7 @@ func TestOriginalWithChangesMatchesSequentialDecode(t *testing.T) {
 	changes := maps.Clone(mediatest.CopyableChanges)
 	maps.Copy(changes, mediatest.UncopyableChanges)
 	for name, change := range changes {
-		for round := range *changeRoundCount {
+		for round := *firstSeed; round < *firstSeed+*changeRoundCount; round++ {
 			t.Run(fmt.Sprint(name, "_", round), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(round, segment.HashTitle(name)))
