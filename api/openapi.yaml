@@ -485,6 +485,7 @@ components:
         address: {type: string}
         version: {type: string}
         healthy: {type: boolean}
+        running: {type: boolean, description: "The node answers, even if it is not healthy."}
         detail: {type: string}
         slots: {type: integer}
         busy_slots: {type: integer}
@@ -519,7 +520,7 @@ components:
             type: object
             properties:
               id: {type: integer}
-              label: {type: string, description: "Name, ID and address, as faults give them."}
+              label: {type: string, description: "ID and address, as faults give them."}
               version: {type: string}
               name: {type: string}
               address: {type: string}

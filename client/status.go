@@ -18,8 +18,8 @@ type Status struct {
 	EncodeTime EncodeTime `json:"encode_time_s"`
 	// MustLoad is recent must work, with that of waiting sessions, over worker capacity, as the schedulers estimate it.
 	MustLoad float64 `json:"must_load"`
-	// MustWait is the recent time from must demand for a missing segment until it was ready. A
-	// wait that is unfinished or was abandoned counts once it has passed 3 s.
+	// MustWait is the recent time from must demand for a missing segment, encoded or copied, until it was ready.
+	// A wait that is unfinished or was abandoned counts once it has passed 3 s.
 	MustWait Distribution `json:"must_wait_s"`
 	// OverdueCount is the number of must segments that are still missing after 3 s.
 	OverdueCount int64 `json:"overdue_count"`
@@ -63,6 +63,8 @@ type Node struct {
 	Address   string `json:"address,omitempty"`
 	IsHealthy bool   `json:"healthy"`
 	Version   string `json:"version,omitempty"`
+	// IsRunning reports whether the node answers, even if it is not healthy.
+	IsRunning bool `json:"running"`
 	// Detail says why the node is not healthy.
 	Detail string `json:"detail,omitempty"`
 	// Slots and BusySlots are set for workers.
@@ -132,7 +134,7 @@ type StoreStatus struct {
 	// Advice names each fault of a writable store that needs an operator, and the command that resolves it.
 	Advice       []string `json:"advice,omitempty"`
 	SegmentCount int64    `json:"segment_count"`
-	// SecondsUntilFull extrapolates the growth of up to an hour. It is nil if no member is growing.
+	// SecondsUntilFull extrapolates the publishes of up to an hour. It is nil if there were none.
 	SecondsUntilFull *float64 `json:"time_until_full_s,omitempty"`
 	// FaultTolerance is the number of members whose loss destroys no ready segment.
 	FaultTolerance int           `json:"fault_tolerance"`
@@ -142,7 +144,7 @@ type StoreStatus struct {
 // StoreMember describes one store node.
 type StoreMember struct {
 	ID uint64 `json:"id"`
-	// Label combines Name, ID and Address. Everything that an operator sees uses it.
+	// Label combines ID and Address. Everything that an operator sees uses it.
 	Label string `json:"label"`
 	// Name and Version are empty if the member has never been reached.
 	Version string `json:"version,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -47,6 +48,65 @@ func TestStatusNamesOnlyNodesThatLeftWithoutDraining(t *testing.T) {
 	waitForCheck(t, cluster, healthyOutput)
 }
 
+func TestStatusRemembersAKilledWorkerThroughASchedulerOutage(t *testing.T) {
+	t.Parallel()
+	cluster := startOperatorCluster(t, "--schedulers", "1", "--restart=false")
+	require.NoError(t, cluster.StopNode(t.Context(), "worker-1", syscall.SIGKILL))
+	waitForCheck(t, cluster, `worker-1: left without draining ([3-9]|\d\d)s ago`)
+	require.NoError(t, cluster.StopNode(t.Context(), "scheduler-0", syscall.SIGKILL))
+	waitForCheck(t, cluster, "^Health +failing\nFault +no scheduler answers")
+	require.Regexp(t, `worker +unknown`, runProgram(t, playheadPath, "status", "--gateway", cluster.Gateways[0]))
+	_, err := cluster.StartNode("scheduler-0")
+	require.NoError(t, err)
+	waitForCheck(t, cluster, "^Health +degraded\nFault +worker-1: left without draining .*\n$")
+}
+
+func TestStatusCountsRunningNodesWithoutAStoreQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startOperatorCluster(t, "--schedulers", "1", "--restart=false")
+	for _, name := range []string{"store-0", "store-1"} {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	waitForCheck(t, cluster, `scheduler-0: `)
+	output := runProgram(t, playheadPath, "status", "--gateway", cluster.Gateways[0])
+	require.Regexp(t, `scheduler +0 of 1 +1\nworker +\d of 2 +2\nstore +0 of 3 +1\n`, output)
+	require.NotRegexp(t, `\[1 2\]|store-\d|rpc error`, output)
+}
+
+func TestGatewayBecomesReadyWithoutWorkers(t *testing.T) {
+	t.Parallel()
+	cluster := startOperatorCluster(t, "--workers", "1", "--restart=false")
+	for _, name := range []string{"worker-0", "gateway-0"} {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	_, err := cluster.StartNode("gateway-0")
+	require.NoError(t, err)
+	waitForCheck(t, cluster, "no worker takes claims")
+	require.Eventually(t, func() bool {
+		return sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/readyz", nil).Status == http.StatusOK
+	}, startTimeout, serverPollInterval)
+}
+
+func TestStatusCountsViewersOfOriginalsOnAllGateways(t *testing.T) {
+	t.Parallel()
+	cluster := startOperatorCluster(t, "--fake-originals", "--gateways", "2", "--schedulers", "2")
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		var status *client.Status
+		for index, url := range cluster.Gateways {
+			gateway := &client.Client{BaseURL: url}
+			_, err := gateway.PutDemand(t.Context(), strconv.Itoa(index),
+				client.Demand{Title: "synthetic-1", Rendition: "original", Rate: 1})
+			require.NoError(collector, err)
+			status, err = gateway.GetStatus(t.Context())
+			require.NoError(collector, err)
+		}
+		require.Len(collector, status.HotTitles, 1)
+		require.Equal(collector, 2, status.HotTitles[0].ViewerCount)
+		require.Greater(collector, status.MustWait.Count, int64(1), "the probe accounts for one wait")
+		require.Greater(collector, status.Gateway.WatchSecondsTotal, int64(2))
+	}, startTimeout, serverPollInterval)
+}
+
 func TestStatusCountsViewersWhoAreNotServed(t *testing.T) {
 	t.Parallel()
 	cluster := startOperatorCluster(t, "--workers", "1")
@@ -75,7 +135,7 @@ func TestStatusReportsAFullStore(t *testing.T) {
 		_, err = gateway.GetSegment(t.Context(), client.SegmentRequest{URL: title.Renditions[0].FormatSegmentURL(index)})
 	}
 	requireProblemCode(t, "store_full", err)
-	waitForCheck(t, cluster, `failing(?s:.*)store-\d \(ID \d, \S+\) is full`)
+	waitForCheck(t, cluster, `failing(?s:.*)store node \d \(\S+\) is full`)
 	require.Contains(t, runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL), "until full")
 }
 

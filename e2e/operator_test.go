@@ -47,7 +47,7 @@ func TestWarmEncodesExactlyItsRangeAtBackgroundPriority(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(document), &status))
 	require.Positive(t, status.EncodeTime.Background)
 	require.Zero(t, status.EncodeTime.Must+status.EncodeTime.Soon)
-	require.Regexp(t, `worker +2 of 2\nstore +3 of 3`, runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL))
+	require.Regexp(t, `worker +2 of 2 +2\nstore +3 of 3 +3`, runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL))
 }
 
 func TestWarmTakesADirectory(t *testing.T) {
@@ -59,9 +59,11 @@ func TestWarmTakesADirectory(t *testing.T) {
 		require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, name)))
 	}
 	gatewayURL := startCluster(t, source, "--worker-slots", "2").Gateways[0]
-	output, err := exec.CommandContext(t.Context(), playheadPath, "warm", "--gateway", gatewayURL, "term 1/").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), playheadPath, "warm", "--gateway", gatewayURL, "term 1/",
+		"--renditions", "720p,1080p").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "2/2")
+	require.Contains(t, runFailingProgram(t, "warm", "--gateway", gatewayURL, "term 1/", "--renditions", "4k"), `"4k" is not one of`)
 }
 
 func TestExplainShowsDeadlineRankAndClaim(t *testing.T) {

@@ -41,3 +41,19 @@ uniform requests for 1,400 segments of 750 kB with a 512 MiB cache. The others a
 A fixed `GOMEMLIMIT` would collect without pause once sessions outgrew it, so the percentage follows the heap outside the cache.
 A log line has 290 bytes, or 630 GB a day at 25,000 requests a second, so the log is off by default. The handling of cgroup limits
 was tested with given numbers only, not in a real container.
+
+## What the schedulers do not see
+
+Viewers of originals state no demand, so status left them out. Demand without tracks would have counted them, but would make each of 50,000
+viewers cost a scheduler a statement every 2 s. Instead each gateway sends every scheduler one report a second: its 50 most watched titles and a
+histogram of its remux waits.
+
+A killed worker was forgotten when the schedulers restarted. The store could keep it, at the price of a stored format for an hour's notice. The
+answer to the same report lists the departed nodes, and the gateway restates them. For a scheduler's first 10 s, no new name replaces them,
+because every running worker looks new to it. So a replacement that starts during the outage leaves the notice for the rest of its hour.
+
+## The disk forecast
+
+The difference between the newest and the oldest sample of an hour was negative for up to an hour after a purge, and took a repair for growth.
+The rate is now the sum of the increases that coincide with a change of the segment count. On a repairing node, it is capped at that change
+times the mean segment size. Under a retention policy the forecast is therefore the time until full if nothing more were purged.

@@ -1,6 +1,8 @@
 package schedulerpb
 
 import (
+	"time"
+
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/histogram"
 )
@@ -11,4 +13,36 @@ type ShardStatus struct {
 	Status client.Status `json:"status"`
 	// MustWaits holds the recent cold must waits.
 	MustWaits histogram.Histogram `json:"must_waits"`
+	// Audiences is keyed by gateway name.
+	Audiences map[string]Audience `json:"audiences"`
+}
+
+// GatewayReport is the document that a gateway passes to InspectionService.ExchangeReports.
+type GatewayReport struct {
+	GatewayName string   `json:"gateway_name"`
+	Audience    Audience `json:"audience"`
+	// Departures is the scheduler's previous answer, received DeparturesAge ago. It outlasts the scheduler's restart.
+	Departures    Departures    `json:"departures"`
+	DeparturesAge time.Duration `json:"departures_age_ns"`
+}
+
+// Audience describes a gateway's viewers of originals, who state no demand to a scheduler.
+type Audience struct {
+	// ViewerCounts is keyed by title ID, and has only the most watched titles.
+	ViewerCounts map[string]int `json:"viewer_counts"`
+	// Waits holds the recent waits for copied segments that were not ready.
+	Waits histogram.Histogram `json:"waits"`
+}
+
+// Departures lists the nodes that left without draining, and have not been replaced.
+type Departures struct {
+	Gateways []Departure `json:"gateways"`
+	Workers  []Departure `json:"workers"`
+}
+
+// Departure is a node that left Age ago.
+type Departure struct {
+	Name    string        `json:"name"`
+	Version string        `json:"version"`
+	Age     time.Duration `json:"age_ns"`
 }

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	InspectionService_GetStatus_FullMethodName      = "/playhead.scheduler.v1.InspectionService/GetStatus"
-	InspectionService_ExplainSegment_FullMethodName = "/playhead.scheduler.v1.InspectionService/ExplainSegment"
-	InspectionService_GetTimeline_FullMethodName    = "/playhead.scheduler.v1.InspectionService/GetTimeline"
+	InspectionService_GetStatus_FullMethodName       = "/playhead.scheduler.v1.InspectionService/GetStatus"
+	InspectionService_ExplainSegment_FullMethodName  = "/playhead.scheduler.v1.InspectionService/ExplainSegment"
+	InspectionService_GetTimeline_FullMethodName     = "/playhead.scheduler.v1.InspectionService/GetTimeline"
+	InspectionService_ExchangeReports_FullMethodName = "/playhead.scheduler.v1.InspectionService/ExchangeReports"
 )
 
 // InspectionServiceClient is the client API for InspectionService service.
@@ -37,6 +38,8 @@ type InspectionServiceClient interface {
 	ExplainSegment(ctx context.Context, in *InspectionRequest, opts ...grpc.CallOption) (*Document, error)
 	// GetTimeline returns a client.TrackTimeline for each track of the key's title.
 	GetTimeline(ctx context.Context, in *InspectionRequest, opts ...grpc.CallOption) (*Document, error)
+	// ExchangeReports takes a GatewayReport, and returns Departures.
+	ExchangeReports(ctx context.Context, in *Document, opts ...grpc.CallOption) (*Document, error)
 }
 
 type inspectionServiceClient struct {
@@ -77,6 +80,16 @@ func (c *inspectionServiceClient) GetTimeline(ctx context.Context, in *Inspectio
 	return out, nil
 }
 
+func (c *inspectionServiceClient) ExchangeReports(ctx context.Context, in *Document, opts ...grpc.CallOption) (*Document, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Document)
+	err := c.cc.Invoke(ctx, InspectionService_ExchangeReports_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // InspectionServiceServer is the server API for InspectionService service.
 // All implementations must embed UnimplementedInspectionServiceServer
 // for forward compatibility.
@@ -90,6 +103,8 @@ type InspectionServiceServer interface {
 	ExplainSegment(context.Context, *InspectionRequest) (*Document, error)
 	// GetTimeline returns a client.TrackTimeline for each track of the key's title.
 	GetTimeline(context.Context, *InspectionRequest) (*Document, error)
+	// ExchangeReports takes a GatewayReport, and returns Departures.
+	ExchangeReports(context.Context, *Document) (*Document, error)
 	mustEmbedUnimplementedInspectionServiceServer()
 }
 
@@ -108,6 +123,9 @@ func (UnimplementedInspectionServiceServer) ExplainSegment(context.Context, *Ins
 }
 func (UnimplementedInspectionServiceServer) GetTimeline(context.Context, *InspectionRequest) (*Document, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTimeline not implemented")
+}
+func (UnimplementedInspectionServiceServer) ExchangeReports(context.Context, *Document) (*Document, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeReports not implemented")
 }
 func (UnimplementedInspectionServiceServer) mustEmbedUnimplementedInspectionServiceServer() {}
 func (UnimplementedInspectionServiceServer) testEmbeddedByValue()                           {}
@@ -184,6 +202,24 @@ func _InspectionService_GetTimeline_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _InspectionService_ExchangeReports_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Document)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InspectionServiceServer).ExchangeReports(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: InspectionService_ExchangeReports_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InspectionServiceServer).ExchangeReports(ctx, req.(*Document))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // InspectionService_ServiceDesc is the grpc.ServiceDesc for InspectionService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -202,6 +238,10 @@ var InspectionService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTimeline",
 			Handler:    _InspectionService_GetTimeline_Handler,
+		},
+		{
+			MethodName: "ExchangeReports",
+			Handler:    _InspectionService_ExchangeReports_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

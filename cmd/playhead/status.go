@@ -72,7 +72,7 @@ func describeStatus(text *report, status *client.Status) {
 	} else {
 		text.addRow("Must load", unknownValue)
 	}
-	describeNodes(text, status.Nodes)
+	describeNodes(text, status)
 	describeStoreMembers(text, store.Members)
 	if len(status.HotTitles) > 0 {
 		text.startTable("VIEWERS", "TITLE")
@@ -112,18 +112,27 @@ func describeScheduling(text *report, status *client.Status) {
 	addTierRow(client.TierBackground, status.QueueDepth.Background, gateway.BusyWindowsTotal.Background, encodeTime.Background)
 }
 
-func describeNodes(text *report, nodes []client.Node) {
-	totalByRole, healthyByRole, countByVersion := map[string]int{}, map[string]int{}, map[string]int{}
-	for _, node := range nodes {
+func describeNodes(text *report, status *client.Status) {
+	totalByRole, runningByRole, healthyByRole := map[string]int{}, map[string]int{}, map[string]int{}
+	countByVersion := map[string]int{}
+	for _, node := range status.Nodes {
+		if node.IsRunning {
+			runningByRole[node.Role]++
+		}
 		totalByRole[node.Role]++
 		countByVersion[cmp.Or(node.Version, unknownValue)]++
 		if node.IsHealthy {
 			healthyByRole[node.Role]++
 		}
 	}
-	text.startTable("ROLE", "HEALTHY")
+	text.startTable("ROLE", "HEALTHY", "RUNNING")
 	for _, role := range []string{"gateway", "scheduler", "worker", "store"} {
-		text.addRow(role, fmt.Sprintf("%d of %d", healthyByRole[role], totalByRole[role]))
+		// Only the schedulers know the workers and the other gateways.
+		if !status.HasSchedulerData && (role == "gateway" || role == "worker") || role == "store" && totalByRole[role] == 0 {
+			text.addRow(role, unknownValue, unknownValue)
+		} else {
+			text.addRow(role, fmt.Sprintf("%d of %d", healthyByRole[role], totalByRole[role]), runningByRole[role])
+		}
 	}
 	text.startTable("NODES", "VERSION")
 	for _, version := range slices.Sorted(maps.Keys(countByVersion)) {

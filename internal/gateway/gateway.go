@@ -109,6 +109,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	monitor, forecast := &health.Monitor{}, &health.DiskForecast{}
 	go monitor.WatchSource(componentContext, config.Catalog)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
+	components.Go(func() { reportAudience(componentContext, router, table, monitor) })
 	defer startReports(router, monitor)()
 
 	mux := http.NewServeMux()
@@ -187,6 +188,9 @@ func loadTokenKeys(n *node.Node, config Config) (*token.Keys, error) {
 	return nil, nil
 }
 
+// workerStartTimeout is the time for which readiness waits for workers. Without them a gateway still serves ready segments.
+const workerStartTimeout = 10 * time.Second
+
 // newReadinessCheck waits for the schedulers and the store only at start-up. A
 // later outage of one of them affects every gateway alike, and must not make a load
 // balancer remove gateways that still serve ready segments. Isolation does.
@@ -194,13 +198,16 @@ func newReadinessCheck(
 	ctx context.Context, cluster *connectivity, router *schedulerclient.Router, store *storeclient.Client,
 ) func() error {
 	var wasReady atomic.Bool
+	startedAt := time.Now()
 	return func() error {
 		switch {
 		case ctx.Err() != nil:
 			return errDraining
 		case wasReady.Load():
 			return context.Cause(cluster.getContext())
-		case !router.HasAcceptingShard():
+		case !router.HasReachableShard():
+			return errors.New("no scheduler is reachable")
+		case !router.HasAcceptingShard() && time.Since(startedAt) < workerStartTimeout:
 			return errors.New("no scheduler accepts demand")
 		}
 		if err := store.CheckReadiness(); err != nil {

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -38,6 +40,14 @@ func startReports(router *schedulerclient.Router, monitor *health.Monitor) (stop
 func sampleDisks(ctx context.Context, store httpapi.Store, forecast *health.DiskForecast) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
 		status, _ := store.GetStatus(ctx) // An unreachable store has no members.
-		forecast.AddSamples(time.Now(), status.Members)
+		forecast.AddSamples(time.Now(), status)
+	}
+}
+
+// reportAudience tells the schedulers of the viewers of originals until ctx is done.
+func reportAudience(ctx context.Context, router *schedulerclient.Router, table *sessions.Table, monitor *health.Monitor) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
+		router.ExchangeReports(ctx,
+			schedulerpb.Audience{ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits()})
 	}
 }

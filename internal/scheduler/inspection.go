@@ -57,14 +57,14 @@ func (s *server) buildStatusLocked() schedulerpb.ShardStatus {
 			status.BusyTiers = append(status.BusyTiers, demand.Tier(tier).String())
 		}
 	}
-	return schedulerpb.ShardStatus{Status: status, MustWaits: waits}
+	return schedulerpb.ShardStatus{Status: status, MustWaits: waits, Audiences: s.listAudiencesLocked()}
 }
 
 // listNodesLocked returns the shard and then its peers. A node that runs with a fault is healthy and has a detail.
 func (s *server) listNodesLocked(workers []client.Node) []client.Node {
 	nodes := []client.Node{{Name: s.node.Name, Role: "scheduler", Version: buildinfo.GetVersion(), IsHealthy: true}}
 	if err := s.checkAcceptanceLocked(); err != nil {
-		nodes[0].IsHealthy, nodes[0].Detail = false, err.Error()
+		nodes[0].IsHealthy, nodes[0].IsRunning, nodes[0].Detail = false, true, err.Error()
 	}
 	for _, listed := range s.gateways {
 		if state := s.gatewayNodes.getState(listed.name); listed.name != "" {

@@ -12,26 +12,32 @@ import (
 // departureRetention is the time for which a node that left without draining is reported, unless it is replaced.
 const departureRetention = time.Hour
 
+// restorePeriod is the time after a scheduler's start in which all running nodes connect to it.
+const restorePeriod = 10 * time.Second
+
 // nodeTable holds the gateways or the workers by name, with those that have left.
 type nodeTable map[string]*nodeEntry
 
 type nodeEntry struct {
 	state       *schedulerpb.NodeState
 	streamCount int
-	leftAt      time.Duration
+	// leftAt is negative for a departure before the scheduler's start.
+	leftAt time.Duration
+	// isProtected keeps the nodes that only reconnect from replacing such a departure.
+	isProtected bool
 }
 
 // addStream registers a stream of a node. The default name ends with the process ID, so a new name replaces
 // a node that has left, with or without draining: one of the same host if there is one, and of those the latest.
 func (r nodeTable) addStream(name string) {
 	if r[name] == nil {
-		replaced, highestRank := "", time.Duration(-1)
+		replaced, highestRank := "", -departureRetention
 		for otherName, other := range r {
 			rank := other.leftAt
 			if strings.HasPrefix(otherName, strings.TrimRight(name, "0123456789")) {
 				rank += departureRetention
 			}
-			if other.streamCount == 0 && rank > highestRank {
+			if other.streamCount == 0 && !other.isProtected && rank > highestRank {
 				replaced, highestRank = otherName, rank
 			}
 		}
@@ -53,16 +59,40 @@ func (r nodeTable) removeStream(now time.Duration, name string) {
 	}
 }
 
-// listDepartures also removes the expired ones.
-func (r nodeTable) listDepartures(now time.Duration, role string) (nodes []client.Node) {
+// exchangeDepartures returns the departures. A new scheduler first restores those that it had listed listAge ago.
+func (r nodeTable) exchangeDepartures(
+	now time.Duration, listed []schedulerpb.Departure, listAge time.Duration,
+) []schedulerpb.Departure {
+	for _, departure := range listed {
+		if r[departure.Name] == nil && now < restorePeriod && listAge+departure.Age > now {
+			r[departure.Name] = &nodeEntry{
+				state: &schedulerpb.NodeState{Version: departure.Version}, leftAt: now - listAge - departure.Age,
+			}
+		}
+	}
+	for _, entry := range r {
+		entry.isProtected = entry.leftAt < 0 && now < restorePeriod
+	}
+	return r.findDepartures(now)
+}
+
+// findDepartures also removes the expired ones.
+func (r nodeTable) findDepartures(now time.Duration) (departures []schedulerpb.Departure) {
 	maps.DeleteFunc(r, func(_ string, entry *nodeEntry) bool {
 		return entry.streamCount == 0 && now-entry.leftAt > departureRetention
 	})
 	for name, entry := range r {
 		if entry.streamCount == 0 && !entry.state.GetIsDraining() {
-			detail := "left without draining " + (now - entry.leftAt).Round(time.Second).String() + " ago"
-			nodes = append(nodes, client.Node{Name: name, Role: role, Version: entry.state.GetVersion(), Detail: detail})
+			departures = append(departures, schedulerpb.Departure{Name: name, Version: entry.state.GetVersion(), Age: now - entry.leftAt})
 		}
+	}
+	return departures
+}
+
+func (r nodeTable) listDepartures(now time.Duration, role string) (nodes []client.Node) {
+	for _, departure := range r.findDepartures(now) {
+		detail := "left without draining " + departure.Age.Round(time.Second).String() + " ago"
+		nodes = append(nodes, client.Node{Name: departure.Name, Role: role, Version: departure.Version, Detail: detail})
 	}
 	return nodes
 }

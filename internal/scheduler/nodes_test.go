@@ -25,3 +25,13 @@ func TestAKilledWorkerIsReportedUntilItIsReplaced(t *testing.T) {
 		require.Empty(t, workers.listDepartures(time.Minute, "worker"))
 	}
 }
+
+func TestARestoredDepartureIsReplacedOnlyByALaterNode(t *testing.T) {
+	workers, listed := nodeTable{}, []schedulerpb.Departure{{Name: "worker-a-1", Age: time.Minute}}
+	workers.exchangeDepartures(time.Second, listed, 5*time.Second)
+	workers.addStream("worker-a-2")
+	require.Equal(t, []schedulerpb.Departure{{Name: "worker-a-1", Age: 74 * time.Second}},
+		workers.exchangeDepartures(restorePeriod, listed, time.Second))
+	workers.addStream("worker-b-1")
+	require.Empty(t, workers.exchangeDepartures(restorePeriod, listed, time.Second))
+}

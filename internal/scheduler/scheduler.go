@@ -83,6 +83,7 @@ type server struct {
 	// workerAddresses holds the number of listed streams of each worker address.
 	workerAddresses           map[string]int
 	gatewayNodes, workerNodes nodeTable
+	audiences                 map[string]reportedAudience
 	// unflushedGateways lists the gateways that have unsent session states.
 	unflushedGateways []*gateway
 	// connectionCount numbers the streams of gateways and workers.
@@ -102,7 +103,8 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),
 		node: self, store: config.Store, startedAt: time.Now(),
 		gatewayNodes: nodeTable{}, workerNodes: nodeTable{}, workerAddresses: map[string]int{},
-		gateways: map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*workerStream{},
+		audiences: map[string]reportedAudience{},
+		gateways:  map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*workerStream{},
 	}
 	shard.dispatcher = dispatch.New(
 		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, shard)

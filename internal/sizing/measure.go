@@ -107,7 +107,8 @@ func (t *probedTitle) listJobs(
 				start, end = timeline.GetStart(indexes.Start), timeline.GetStart(indexes.End)
 			}
 			jobs = append(jobs, encoder.Job{
-				Title: t.ref, Manifest: manifest, File: file, LoadIndexPage: t.probe.LoadIndexPage, Track: track, Segments: indexes, Threads: 1,
+				Title: t.ref, Manifest: manifest, File: file, LoadIndexPage: t.probe.LoadIndexPage,
+				Track: track, Segments: indexes, Threads: 1,
 			})
 		}
 	}

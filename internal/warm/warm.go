@@ -39,7 +39,8 @@ const (
 type Request struct {
 	// TitleIDs can also hold the encoded paths of directories.
 	TitleIDs []string
-	// Renditions names video tracks that every title must have. Empty selects all.
+	// Renditions names video tracks that every named title must have. A smaller title
+	// in a directory supplies its highest one instead. Empty selects all.
 	Renditions []string
 	// StartSeconds and EndSeconds are media times. The end is clamped to each title.
 	StartSeconds, EndSeconds float64
@@ -73,11 +74,16 @@ func NewPlan(ctx context.Context, gateway *client.Client, request Request) (*Pla
 	for index, selected := range titles {
 		group.Go(func() error {
 			title, err := gateway.GetTitle(ctx, selected.id)
-			if selected.isInDirectory && hasProblemCode(err, problem.UnsupportedMedia) {
+			if selected.isInDirectory &&
+				(hasProblemCode(err, problem.UnsupportedMedia) || err == nil && title.DurationSeconds <= request.StartSeconds) {
 				return nil
 			}
 			if err == nil {
-				demandsByTitle[index], err = buildDemands(title, request)
+				titleRequest := request
+				if selected.isInDirectory {
+					titleRequest.Renditions = limitRenditions(request.Renditions, len(title.Renditions))
+				}
+				demandsByTitle[index], err = buildDemands(title, titleRequest)
 			}
 			return addTitleToError(selected.id, err)
 		})
@@ -90,6 +96,22 @@ func NewPlan(ctx context.Context, gateway *client.Client, request Request) (*Pla
 		plan.SegmentCount += countSegments(demand.PositionSeconds, demand.Windows[0].EndSeconds)
 	}
 	return plan, nil
+}
+
+// limitRenditions replaces the names above the first renditionCount steps of the ladder by the highest of those steps.
+func limitRenditions(names []string, renditionCount int) (limited []string) {
+	if renditionCount == 0 {
+		return nil
+	}
+	for _, name := range names {
+		if track, err := segment.ParseTrack(name); err == nil && track >= segment.Track360p && track <= segment.Track1080p {
+			name = segment.Renditions[min(track.Ordinal(), renditionCount-1)].Name
+		}
+		if !slices.Contains(limited, name) {
+			limited = append(limited, name)
+		}
+	}
+	return limited
 }
 
 // buildDemands covers the requested tracks with the fewest sessions. A session holds one track of each kind.

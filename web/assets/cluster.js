@@ -1,5 +1,5 @@
 // The entry point of the cluster page.
-/** @import {ClusterNode, Health, Status, StoreMember, Tier} from "./types.js" */
+/** @import {Health, Status, StoreMember, Tier} from "./types.js" */
 import { drawChart } from "./chart.js";
 import { createElement, createTitleLink, getElement } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatPercent, formatSeconds } from "./format.js";
@@ -55,7 +55,7 @@ function showStatus(status) {
   drawCharts(status.has_scheduler_data ? status : undefined);
   fillTable("tiers", status.has_scheduler_data ? TIERS.map((tier) => createTierCells(tier, status)) : [[UNKNOWN]]);
   fillTable("store-members", store.members.map(createMemberCells));
-  fillTable("nodes", ROLES.map((role) => createRoleCells(role, status.nodes.filter((node) => node.role === role))));
+  fillTable("nodes", ROLES.map((role) => createRoleCells(role, status)));
   fillTable("hot-titles", status.has_scheduler_data ? createHotTitleRows(status.hot_titles) : [[UNKNOWN]]);
 }
 
@@ -137,14 +137,22 @@ function createMemberCells(member) {
 
 /**
  * @param {string} role
- * @param {ClusterNode[]} nodes
+ * @param {Status} status
  */
-function createRoleCells(role, nodes) {
-  const markers = nodes.map(({ name, healthy, busy_slots: busySlots }) => {
+function createRoleCells(role, status) {
+  const nodes = status.nodes.filter((node) => node.role === role);
+  // Only the schedulers know the workers and the other gateways.
+  const isKnown = role === "store" ? nodes.length > 0 : role === "scheduler" || status.has_scheduler_data;
+  if (!isKnown) return [role, UNKNOWN, ""];
+  const markers = nodes.map(({ name, healthy, busy_slots: busySlots }, index) => {
+    const title = role === "store" ? status.store.members[index].label : name;
     const healthyClass = busySlots ? "encoding" : "ready";
-    return Object.assign(createElement("i", healthy ? healthyClass : "failure"), { title: name });
+    return Object.assign(createElement("i", healthy ? healthyClass : "failure"), { title });
   });
-  return [role, createElement("div", "markers", ...markers), `${nodes.filter(({ healthy }) => healthy).length} / ${nodes.length}`];
+  const healthyCount = nodes.filter(({ healthy }) => healthy).length;
+  const runningCount = nodes.filter(({ running }) => running).length;
+  const counts = `${healthyCount} / ${nodes.length}${runningCount > healthyCount ? `, ${runningCount} running` : ""}`;
+  return [role, createElement("div", "markers", ...markers), counts];
 }
 
 /**

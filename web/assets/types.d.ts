@@ -104,6 +104,7 @@ export interface ClusterNode {
   name: string;
   role: string;
   healthy: boolean;
+  running: boolean;
   detail?: string;
   busy_slots?: number;
 }

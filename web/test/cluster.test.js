@@ -26,11 +26,11 @@ test("the cluster page follows demand, the loss of a store node and the loss of 
   process.kill(Number(process.env.STORE_PID), "SIGKILL");
   await waitForText(page, "#store-members", "unreachable");
   await waitForText(page, "#health", "Degraded");
-  await waitForText(page, "#status-error", /store-2 \(ID 3, [\d.:]+\) is unreachable/);
-  await waitForText(page, "#store-members tr", /^store-2 \(ID 3, [\d.:]+\) unknownunreachable$/);
+  await waitForText(page, "#status-error", /store node 3 \([\d.:]+\) is unreachable/);
+  await waitForText(page, "#store-members tr", /^store node 3 \([\d.:]+\) unknownunreachable$/);
   await page.locator("#store-members tr:last-child td:first-child").selectText();
   await checkLayout(page, "cluster");
-  assert.match(await page.evaluate(() => String(getSelection())), /^store-2/, "an update cleared the selection");
+  assert.match(await page.evaluate(() => String(getSelection())), /^store node 3/, "an update cleared the selection");
 
   await page.context().setOffline(true);
   await waitForText(page, "#status-error", "The gateway is unreachable");
@@ -45,5 +45,16 @@ test("the cluster page shows every kind of fault, and no zero for an unknown val
   await page.goto("/cluster");
   await waitForText(page, "#health", "DegradedOverloaded");
   await waitForText(page, "#must-load", "unknown");
+  await waitForText(page, "#nodes tr", /^workerunknown$/);
   assert.equal(await page.locator(".chart polyline").count(), 0);
+});
+
+test("the cluster page shows the whole name of a hot title", async (testContext) => {
+  const page = await createPage(testContext);
+  const title = { id: "long", name: `${"Lectures_in_Physics/".repeat(10)}week-1.mp4`, viewer_count: 1 };
+  const status = await (await page.request.get("/v1/status")).json();
+  await page.route("/v1/status", (route) => route.fulfill({ json: { ...status, hot_titles: [title] } }));
+  await page.goto("/cluster");
+  await waitForText(page, "#hot-titles", "week-1.mp4");
+  assert.equal(await page.locator("#hot-titles td:first-child").evaluate((cell) => cell.scrollWidth - cell.clientWidth), 0);
 });

@@ -40,6 +40,9 @@ func AssessStatus(status *client.Status) {
 			faults.addFault(client.HealthDegraded, "%s: %s", node.Name, node.Detail)
 		}
 	}
+	for index, fault := range faults {
+		faults[index].Detail = labelMembers(status.Store.Members, fault.Detail)
+	}
 	slices.SortStableFunc(faults, func(a, b client.Fault) int {
 		return cmp.Compare(slices.Index(healthOrder, a.Health), slices.Index(healthOrder, b.Health))
 	})
@@ -50,24 +53,40 @@ func AssessStatus(status *client.Status) {
 
 func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 	if store.WaitingFor != "" {
-		l.addFault(client.HealthFailing, "%s", labelMembers(store.Members, store.WaitingFor))
+		l.addFault(client.HealthFailing, "%s", store.WaitingFor)
 	}
 	for _, advice := range store.Advice {
-		l.addFault(client.HealthDegraded, "%s", labelMembers(store.Members, advice))
+		l.addFault(client.HealthDegraded, "%s", advice)
+	}
+	fullHealth := client.HealthFailing
+	if hasSpaceForPublishes(store.Members) {
+		fullHealth = client.HealthDegraded
 	}
 	for _, member := range store.Members {
-		isNamed := slices.ContainsFunc(*l, func(fault client.Fault) bool { return strings.HasPrefix(fault.Detail, member.Label) })
+		name := fmt.Sprintf("store node %d", member.ID)
+		isNamed := slices.ContainsFunc(*l, func(fault client.Fault) bool { return strings.HasPrefix(fault.Detail, name+" ") })
 		// An operator has already dealt with a lost member.
 		if member.State != "healthy" && member.State != "lost" && !isNamed {
-			l.addFault(client.HealthDegraded, "%s: %s", member.Label, member.State)
+			l.addFault(client.HealthDegraded, "%s is %s", name, member.State)
 		}
 		const advice = "purge titles or add store nodes"
 		if ratio := float64(member.DiskUsedBytes) / float64(member.DiskTotalBytes); ratio >= fullRatio {
-			l.addFault(client.HealthFailing, "%s is full: %s", member.Label, advice)
+			l.addFault(fullHealth, "%s is full: %s", name, advice)
 		} else if ratio >= nearlyFullRatio {
-			l.addFault(client.HealthDegraded, "%s is %.0f%% full: %s", member.Label, 100*ratio, advice)
+			l.addFault(client.HealthDegraded, "%s is %.0f%% full: %s", name, 100*ratio, advice)
 		}
 	}
+}
+
+// hasSpaceForPublishes reports whether more members take new segments than the store must be able to lose.
+func hasSpaceForPublishes(members []client.StoreMember) bool {
+	acceptingCount := 0
+	for _, member := range members {
+		if member.State != "draining" && float64(member.DiskUsedBytes) < fullRatio*float64(member.DiskTotalBytes) {
+			acceptingCount++
+		}
+	}
+	return acceptingCount > (len(members)-1)/2
 }
 
 func (l *faultList) addLoadFaults(status *client.Status) {
@@ -101,7 +120,7 @@ func adviseOnLimit(limit string) string {
 
 var memberIDs = regexp.MustCompile(`store nodes? (\d+|\[[\d ]+\])`)
 
-// labelMembers replaces the IDs in a message of the store, which can be mistaken for the numbers in other nodes' names.
+// labelMembers gives each store node in message its label, which includes the address.
 func labelMembers(members []client.StoreMember, message string) string {
 	return memberIDs.ReplaceAllStringFunc(message, func(match string) string {
 		var labels []string

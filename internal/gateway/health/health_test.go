@@ -2,6 +2,7 @@ package health
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,12 +34,56 @@ func TestEveryFaultIsListedWorstFirst(t *testing.T) {
 	}, status.Faults)
 }
 
+func TestAFullMinorityOfDisksIsDegraded(t *testing.T) {
+	for expected, members := range map[string][]client.StoreMember{
+		client.HealthDegraded: listMembers(970, 500, 500), client.HealthFailing: listMembers(970, 970, 500),
+	} {
+		status := client.Status{Store: client.StoreStatus{Members: members}}
+		AssessStatus(&status)
+		require.Equal(t, expected, status.Health)
+	}
+}
+
+func describeStore(segmentCount int64, usedBytes ...int64) client.StoreStatus {
+	return client.StoreStatus{SegmentCount: segmentCount, Members: listMembers(usedBytes...)}
+}
+
+func TestForecastCountsGrowthAfterAPurge(t *testing.T) {
+	var forecast DiskForecast
+	start := time.Now()
+	forecast.AddSamples(start, describeStore(97, 970))
+	require.Nil(t, forecast.AddSamples(start.Add(time.Minute), describeStore(47, 470)))
+	require.InDelta(t, 480, *forecast.AddSamples(start.Add(2*time.Minute), describeStore(57, 570)), 1e-6)
+}
+
+func TestForecastIgnoresRepairs(t *testing.T) {
+	var forecast DiskForecast
+	start := time.Now()
+	forecast.AddSamples(start, describeStore(98, 0))
+	require.Nil(t, forecast.AddSamples(start.Add(time.Minute), describeStore(98, 200)))
+	repairing := describeStore(100, 500)
+	repairing.Members[0].State = "repairing"
+	require.InDelta(t, 47*120, *forecast.AddSamples(start.Add(2*time.Minute), repairing), 1e-6)
+}
+
+func TestWaitsExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var recent RecentWaits
+		recent.AddWait(2 * time.Second)
+		time.Sleep(20 * time.Second)
+		recent.AddWait(time.Second)
+		require.Equal(t, 2*time.Second, recent.MergeWaits().Max)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, time.Second, recent.MergeWaits().Max)
+	})
+}
+
 func TestForecastFollowsTheMemberThatFillsFirst(t *testing.T) {
 	var forecast DiskForecast
 	start := time.Now()
-	require.Nil(t, forecast.AddSamples(start, listMembers(800, 70)))
-	require.InDelta(t, 120, *forecast.AddSamples(start.Add(time.Minute), listMembers(810, 370)), 1e-6)
-	require.Nil(t, forecast.AddSamples(start.Add(61*time.Minute), listMembers(810, 370)))
+	require.Nil(t, forecast.AddSamples(start, describeStore(1, 800, 70)))
+	require.InDelta(t, 120, *forecast.AddSamples(start.Add(time.Minute), describeStore(2, 810, 370)), 1e-6)
+	require.Nil(t, forecast.AddSamples(start.Add(61*time.Minute), describeStore(2, 810, 370)))
 }
 
 func TestStoreMessagesUseLabels(t *testing.T) {
@@ -46,6 +91,8 @@ func TestStoreMessagesUseLabels(t *testing.T) {
 		WaitingFor: "store node 12 waits for store nodes [1 12]",
 		Members:    []client.StoreMember{{ID: 1, Label: "first"}, {ID: 12, Label: "last"}},
 	}}
+	status.Nodes = []client.Node{{Name: "scheduler-0", Detail: "waiting for store nodes [1 12]"}}
 	AssessStatus(&status)
 	require.Equal(t, "last waits for first, last", status.Faults[0].Detail)
+	require.Equal(t, "scheduler-0: waiting for first, last", status.Faults[len(status.Faults)-1].Detail)
 }

@@ -22,6 +22,9 @@ const (
 
 // Monitor finds the faults of one gateway. The zero value is ready, and safe for concurrent use.
 type Monitor struct {
+	// RemuxWaits holds the waits for copied segments that were not ready.
+	RemuxWaits RecentWaits
+
 	mutex       sync.Mutex
 	sourceErr   error
 	responseErr error

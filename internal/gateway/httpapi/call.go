@@ -33,8 +33,10 @@ type call struct {
 	query   url.Values
 	grant   token.Grant
 	titleID string
-	version segment.TitleVersion
-	session sessions.ID
+	// requestedTitleID is set even if the grant does not allow the title.
+	requestedTitleID string
+	version          segment.TitleVersion
+	session          sessions.ID
 	// hasPlayed and isStockPlayer describe the viewer of the session.
 	hasPlayed, isStockPlayer bool
 
@@ -55,7 +57,7 @@ type call struct {
 
 // selectTitle sets titleID if the grant allows it.
 func (c *call) selectTitle(id string) error {
-	if !c.grant.AllowsTitle(id) {
+	if c.requestedTitleID = id; !c.grant.AllowsTitle(id) {
 		return problem.Errorf(codeForbidden, "the token does not cover title %.200q", id)
 	}
 	c.titleID = id

@@ -50,7 +50,12 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 func (s *server) newRemux(
 	titleID string, key segment.Key, timeline segment.Timeline, onReplacement func(segment.TitleRef),
 ) storeview.RemuxFunc {
-	return func(ctx context.Context, shouldPublish bool) (storeclient.Object, bool, error) {
+	return func(ctx context.Context, shouldPublish bool) (_ storeclient.Object, _ bool, err error) {
+		defer func(startedAt time.Time) {
+			if wait := time.Since(startedAt); shouldPublish && (err == nil || wait > demand.MustDeadline) {
+				s.Monitor.RemuxWaits.AddWait(wait)
+			}
+		}(time.Now())
 		title, err := s.Titles.RequireCurrentVersion(ctx, titleID, key.Title.Version)
 		if err != nil {
 			return storeclient.Object{}, false, err

@@ -65,6 +65,8 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	if _, isPublic := errors.AsType[*problem.Error](err); !isPublic || statusByCode[code] == 0 {
 		s.Logger.Error("request failed", "path", request.URL.Path, "error", err)
 		code, detail = problem.Internal, "internal error: the gateway's log has the cause"
+	} else if code == problem.StoreFull {
+		detail = "the store has no space for new segments" // The cluster status has the operator's instructions.
 	}
 	s.counters.problems[code].Add(1)
 	status, header := statusByCode[code], writer.Header()

@@ -56,10 +56,11 @@ func (s *server) logAccess(c *call, duration time.Duration, err error) {
 	if err != nil && c.recorder.status != 0 {
 		code = problem.GetCode(err)
 	}
+	titleID := cmp.Or(c.titleID, c.requestedTitleID, c.request.PathValue("id"))
 	s.AccessLog.LogAttrs(c.request.Context(), slog.LevelInfo, "request",
 		slog.String("node", s.GatewayName), slog.String("client", findClientAddress(c.request, s.TrustedProxies).String()),
 		slog.String("subject", c.grant.Subject), slog.String("session", c.session.Name),
-		slog.String("method", c.request.Method), slog.String("path", c.request.URL.Path), slog.String("title", c.titleID),
+		slog.String("method", c.request.Method), slog.String("path", c.request.URL.Path), slog.String("title", titleID),
 		slog.Int("status", cmp.Or(c.recorder.status, statusClientClosed)), slog.String("code", string(code)),
 		slog.Int64("bytes", c.recorder.byteCount), slog.Int64("duration_ms", duration.Milliseconds()))
 }

@@ -25,7 +25,7 @@ func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
 		return key, err
 	}
 	if key.Track.IsCopied() {
-		s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(key) })
+		s.useViewer(c, func(now time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(now, c.titleID, key) })
 	} else if !key.Track.IsAligned() {
 		s.observeRequest(c, key, 0, hint)
 	}

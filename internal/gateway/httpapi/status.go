@@ -47,7 +47,7 @@ func (s *server) getStatus(c *call) error {
 	}
 	status.BusyTiers, status.HotTitles = replaceNil(status.BusyTiers), replaceNil(status.HotTitles)
 	status.Errors, status.Store.Members = replaceNil(status.Errors), replaceNil(store.Members)
-	status.Store.SecondsUntilFull = s.Forecast.AddSamples(time.Now(), store.Members)
+	status.Store.SecondsUntilFull = s.Forecast.AddSamples(time.Now(), store)
 	health.AssessStatus(&status)
 	return c.writeJSON(status)
 }
@@ -55,7 +55,9 @@ func (s *server) getStatus(c *call) error {
 // addNodes adds the nodes that the schedulers do not report.
 func (s *server) addNodes(status *client.Status) {
 	fault := s.Monitor.DescribeFault()
-	self := client.Node{Name: s.GatewayName, Role: "gateway", Version: buildinfo.GetVersion(), IsHealthy: fault == "", Detail: fault}
+	self := client.Node{
+		Name: s.GatewayName, Role: "gateway", Version: buildinfo.GetVersion(), IsHealthy: fault == "", IsRunning: true, Detail: fault,
+	}
 	if offset := slices.IndexFunc(status.Nodes, func(node client.Node) bool { return node.Name == self.Name }); offset >= 0 {
 		status.Nodes[offset] = self
 	} else {
@@ -65,6 +67,7 @@ func (s *server) addNodes(status *client.Status) {
 		node := client.Node{
 			Name: cmp.Or(member.Name, member.Address), Role: "store", Address: member.Address, Version: member.Version,
 			IsHealthy: member.State == storeclient.StateHealthy,
+			IsRunning: member.State != storeclient.StateUnreachable && member.State != storeclient.StateLost,
 		}
 		if !node.IsHealthy {
 			node.Detail = member.State

@@ -192,8 +192,8 @@ func TestOperatorReports(t *testing.T) {
 		require.Equal(h, []string{"no scheduler answers"}, status.Errors)
 		require.Equal(h, filmName, status.HotTitles[0].Name)
 		require.Equal(h, []client.Node{
-			{Name: "gateway-0", Role: "gateway", IsHealthy: true, Version: buildinfo.GetVersion()},
-			{Name: "store-0", Role: "store", Detail: "repairing"},
+			{Name: "gateway-0", Role: "gateway", IsHealthy: true, IsRunning: true, Version: buildinfo.GetVersion()},
+			{Name: "store-0", Role: "store", IsRunning: true, Detail: "repairing"},
 		}, status.Nodes)
 		require.Zero(h, h.schedulers.statementCount)
 	})

@@ -87,7 +87,7 @@ func (g *Group) getSession(now time.Duration, id ID) *session {
 func (g *Group) UpdateSessions(now time.Duration) (playingCount int) {
 	g.expireRetentions(now)
 	g.sessions = slices.DeleteFunc(g.sessions, func(current *session) bool {
-		if current.IsPlaying() {
+		if current.IsPlaying(now) {
 			playingCount++
 		}
 		current.UpdateDemand(now)

@@ -136,6 +136,21 @@ func (t *Table) CountWatchSeconds() int64 {
 	return t.playingUpdateCount.Load() / int64(time.Second/viewer.UpdateInterval)
 }
 
+// CountOriginalViewers returns, by title ID, the number of sessions that play only copied tracks.
+func (t *Table) CountOriginalViewers() map[string]int {
+	counts := map[string]int{}
+	for index := range uint64(stripeCount) {
+		t.useGroup(index, func(now time.Duration, g *Group) {
+			for _, current := range g.sessions {
+				if titleID, isFound := current.FindCopiedTitle(now); isFound {
+					counts[titleID]++
+				}
+			}
+		})
+	}
+	return counts
+}
+
 // allocateDemandIDs returns the first of viewer.IDCount unused IDs.
 func (t *Table) allocateDemandIDs() demand.ID { return demand.ID(t.lastDemandID.Add(viewer.IDCount)) }
 

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -92,7 +93,10 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 func isPredecessor(key, next segment.Key) bool { return key.Title.Key(key.Track, key.Index+1) == next }
 
 // ObserveCopiedRequest ends the estimated demand for the encoded track that the copied segment at key replaces.
-func (v *Viewer) ObserveCopiedRequest(key segment.Key) {
+func (v *Viewer) ObserveCopiedRequest(now time.Duration, titleID string, key segment.Key) {
+	if v.copiedExpiresAt = now + TTL; v.copiedTitleID != titleID {
+		v.copiedTitleID = strings.Clone(titleID) // It is a substring of the request's URL.
+	}
 	v.getEstimate(key.Track).expiresAt = 0
 }
 

@@ -66,6 +66,9 @@ type Viewer struct {
 
 	estimates [estimateCount]estimate
 	held      []heldRequest
+	// copiedTitleID is the title of the latest request for a copied segment. It counts as watched until copiedExpiresAt.
+	copiedTitleID   string
+	copiedExpiresAt time.Duration
 
 	videoMeter, audioMeter throughputMeter
 	hasFetchedPlaylist     bool
@@ -131,14 +134,29 @@ func (v *Viewer) RestateDemand(now time.Duration) {
 
 // WithdrawDemand ends the stated and estimated demand. Held requests remain demand until their release.
 func (v *Viewer) WithdrawDemand(now time.Duration) {
-	v.statementExpiresAt = 0
+	v.statementExpiresAt, v.copiedExpiresAt = 0, 0
 	v.endRetentions(func(*heldRequest) bool { return true })
 	v.expireEstimates()
 	v.UpdateDemand(now)
 }
 
-// IsPlaying reports whether the stated or an estimated playhead has demand and is not paused.
-func (v *Viewer) IsPlaying() bool {
+// FindCopiedTitle returns the ID of the title that the session watches without any demand, because all its tracks are copied.
+func (v *Viewer) FindCopiedTitle(now time.Duration) (titleID string, isFound bool) {
+	switch {
+	case slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool { return sent != nil }):
+		return "", false
+	case v.HasStatement(now):
+		return v.statement.Title.ID, len(v.statement.Tracks) == 0
+	default:
+		return v.copiedTitleID, now < v.copiedExpiresAt
+	}
+}
+
+// IsPlaying reports whether the stated or an estimated playhead is in force and is not paused.
+func (v *Viewer) IsPlaying(now time.Duration) bool {
+	if _, isCopied := v.FindCopiedTitle(now); isCopied {
+		return !v.HasStatement(now) || v.statement.Rate > 0
+	}
 	return slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool { return sent != nil && sent.Rate > 0 })
 }
 

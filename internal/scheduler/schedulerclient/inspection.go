@@ -14,7 +14,6 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/histogram"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -61,10 +60,10 @@ func (r *Router) GetStatus(ctx context.Context) (client.Status, error) {
 	}
 	group.Wait()
 	merged := mergeStatus(parts)
-	if merged.HasSchedulerData = slices.Contains(errs, nil); merged.HasSchedulerData {
-		errs = nil
+	if merged.HasSchedulerData = slices.Contains(errs, nil); !merged.HasSchedulerData {
+		return merged, errors.New("no scheduler answers, so no segment is encoded: start one")
 	}
-	return merged, errors.Join(errs...)
+	return merged, nil
 }
 
 func (r *Router) inspectOwner(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
@@ -89,8 +88,7 @@ func (s *shard) inspect(ctx context.Context, method inspectionMethod, key segmen
 }
 
 func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
-	merged := client.Status{BusyTiers: []string{}, HotTitles: []client.HotTitle{}}
-	var mustWaits histogram.Histogram
+	merged := client.Status{BusyTiers: []string{}}
 	for _, part := range parts {
 		merged.Nodes = append(merged.Nodes, part.Status.Nodes...)
 		if merged.Encoder.Name == "" {
@@ -106,18 +104,14 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 		merged.MustLoad += part.Status.MustLoad
 		addByTier(&merged.QueueDepth, part.Status.QueueDepth)
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)
-		merged.HotTitles = append(merged.HotTitles, part.Status.HotTitles...)
-		mustWaits.Merge(part.MustWaits)
 	}
-	merged.MustWait = mustWaits.Summarize()
+	merged.HotTitles, merged.MustWait = mergeViewers(parts)
 	slices.Sort(merged.BusyTiers)
 	merged.BusyTiers = slices.Compact(merged.BusyTiers)
-	slices.SortStableFunc(merged.HotTitles, func(left, right client.HotTitle) int { return right.ViewerCount - left.ViewerCount })
-	merged.HotTitles = merged.HotTitles[:min(len(merged.HotTitles), hotTitleCount)]
 	merged.Nodes = mergeNodes(merged.Nodes)
 	for offset, listed := range merged.Nodes {
 		if listed.IsHealthy {
-			merged.Nodes[offset].IsHealthy = listed.Detail == ""
+			merged.Nodes[offset].IsHealthy, merged.Nodes[offset].IsRunning = listed.Detail == "", true
 			merged.WorkerSlots += listed.Slots
 			merged.BusySlots += listed.BusySlots
 		}

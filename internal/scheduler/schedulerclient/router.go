@@ -183,6 +183,13 @@ func (r *Router) updateWaitStartLocked(sessionID demand.ID) {
 	}
 }
 
+// HasReachableShard reports whether any shard answers, even if it refuses demand.
+func (r *Router) HasReachableShard() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.findOwnerLocked(0) != nil
+}
+
 // HasAcceptingShard reports whether any shard accepts demand.
 func (r *Router) HasAcceptingShard() bool {
 	r.mutex.Lock()

@@ -49,6 +49,10 @@ type shard struct {
 	connection *grpc.ClientConn
 	hasChanges wait.Signal
 
+	// departures and departuresReceivedAt belong to exchangeReports.
+	departures           schedulerpb.Departures
+	departuresReceivedAt time.Time
+
 	missedHeartbeats atomic.Int32
 	// isStateDue makes the next batch carry a GatewayState.
 	isStateDue atomic.Bool

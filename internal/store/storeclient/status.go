@@ -1,7 +1,6 @@
 package storeclient
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -159,5 +158,5 @@ func IsPending(member client.StoreMember) bool {
 }
 
 func formatLabel(member transport.Member) string {
-	return fmt.Sprintf("%s (ID %d, %s)", cmp.Or(member.GetLastState().GetName(), "store node"), member.ID, member.Address)
+	return fmt.Sprintf("store node %d (%s)", member.ID, member.Address)
 }

@@ -1,0 +1,44 @@
+package scheduler
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"time"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+)
+
+// audienceLifetime is the time for which the audience of a silent gateway still counts.
+const audienceLifetime = 5 * time.Second
+
+type reportedAudience struct {
+	schedulerpb.Audience
+	receivedAt time.Duration
+}
+
+// ExchangeReports implements schedulerpb.InspectionServiceServer.
+func (s *server) ExchangeReports(_ context.Context, request *schedulerpb.Document) (*schedulerpb.Document, error) {
+	var report schedulerpb.GatewayReport
+	if err := json.Unmarshal(request.GetJson(), &report); err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(readLocked(s, func() schedulerpb.Departures {
+		now := time.Since(s.startedAt)
+		maps.DeleteFunc(s.audiences, func(_ string, old reportedAudience) bool { return now-old.receivedAt > audienceLifetime })
+		s.audiences[report.GatewayName] = reportedAudience{report.Audience, now}
+		return schedulerpb.Departures{
+			Gateways: s.gatewayNodes.exchangeDepartures(now, report.Departures.Gateways, report.DeparturesAge),
+			Workers:  s.workerNodes.exchangeDepartures(now, report.Departures.Workers, report.DeparturesAge),
+		}
+	}))
+	return &schedulerpb.Document{Json: encoded}, err
+}
+
+func (s *server) listAudiencesLocked() map[string]schedulerpb.Audience {
+	audiences := map[string]schedulerpb.Audience{}
+	for name, reported := range s.audiences {
+		audiences[name] = reported.Audience
+	}
+	return audiences
+}

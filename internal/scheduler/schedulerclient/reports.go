@@ -1,0 +1,83 @@
+package schedulerclient
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/histogram"
+)
+
+// reportedTitleCount exceeds hotTitleCount, because the gateways differ in their most watched titles.
+const reportedTitleCount = 5 * hotTitleCount
+
+// ExchangeReports sends audience to every scheduler, and keeps the departures in its answer. It ignores failures,
+// and is not safe for concurrent use with itself.
+func (r *Router) ExchangeReports(ctx context.Context, audience schedulerpb.Audience) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	hotTitles := listHotTitles(audience.ViewerCounts, reportedTitleCount)
+	audience.ViewerCounts = map[string]int{}
+	for _, title := range hotTitles {
+		audience.ViewerCounts[title.ID] = title.ViewerCount
+	}
+	var group sync.WaitGroup
+	for _, shard := range r.shards {
+		group.Go(func() { _ = shard.exchangeReports(ctx, audience) })
+	}
+	group.Wait()
+}
+
+func (s *shard) exchangeReports(ctx context.Context, audience schedulerpb.Audience) error {
+	encoded, err := json.Marshal(schedulerpb.GatewayReport{
+		GatewayName: s.router.config.GatewayName, Audience: audience,
+		Departures: s.departures, DeparturesAge: time.Since(s.departuresReceivedAt),
+	})
+	if err != nil {
+		return err
+	}
+	reply, err := schedulerpb.NewInspectionServiceClient(s.connection).ExchangeReports(ctx, &schedulerpb.Document{Json: encoded})
+	if err != nil {
+		return err
+	}
+	s.departuresReceivedAt = time.Now()
+	return json.Unmarshal(reply.GetJson(), &s.departures)
+}
+
+// listHotTitles returns up to maxCount titles, highest count first. It sets no names.
+func listHotTitles(viewerCounts map[string]int, maxCount int) []client.HotTitle {
+	ids := slices.SortedFunc(maps.Keys(viewerCounts), func(left, right string) int {
+		return cmp.Or(viewerCounts[right]-viewerCounts[left], cmp.Compare(left, right))
+	})
+	titles := []client.HotTitle{}
+	for _, id := range ids[:min(len(ids), maxCount)] {
+		titles = append(titles, client.HotTitle{TitleSummary: client.TitleSummary{ID: id}, ViewerCount: viewerCounts[id]})
+	}
+	return titles
+}
+
+// mergeViewers combines the viewers of encodes with those of originals, whom every scheduler reports.
+func mergeViewers(parts []schedulerpb.ShardStatus) ([]client.HotTitle, client.Distribution) {
+	var waits histogram.Histogram
+	viewerCounts, audiences := map[string]int{}, map[string]schedulerpb.Audience{}
+	for _, part := range parts {
+		maps.Copy(audiences, part.Audiences)
+		waits.Merge(part.MustWaits)
+		for _, title := range part.Status.HotTitles {
+			viewerCounts[title.ID] += title.ViewerCount
+		}
+	}
+	for _, audience := range audiences {
+		waits.Merge(audience.Waits)
+		for id, count := range audience.ViewerCounts {
+			viewerCounts[id] += count
+		}
+	}
+	return listHotTitles(viewerCounts, hotTitleCount), waits.Summarize()
+}
