@@ -52,7 +52,7 @@ therefore nominal.
 |---|---|---|---|---|
 | Seeds from 1011110 | 220 | 763 | 0 | One 502 after a restore, from a scheduler that still knew a purge: fixed. Two errors of the check, below |
 | From 2011110, on ffeea98 | 168 | 811 | 0 | 31 waits in two runs missed P6, during a growth just after a restart of both schedulers |
-| From 3028886 and 4028886, on 7d3f321 | 300 | 1,240 | 0 | P5 in `random-operator` 3030000 and `destroy-minority` 4028891, as the guarantees describe |
+| From 3028886 and 4028886, on 7d3f321 | 300 | 1,240 | 0 | P5 in `random-operator` 3030000 and `destroy-minority` 4028891, as in [promise-checks.md](promise-checks.md) |
 
 In 3030000 a restore removed the manifest of a title in playback. Workers failed at once for its lack, and viewers got 500 for 5 s.
 A missing manifest or index page is now `busy`: a scripted repeat gave 503 where it had given 500. The series was not run again.
