@@ -46,6 +46,7 @@ func TestAudioIsCopiedBesideEncodedVideo(t *testing.T) {
 		"mp4": commonTimingCases["mp4"], "edit list": commonTimingCases["mp4_edit_list"],
 		"mono mkv": newCase("mkv", mpeg4Options+"-af pan=mono|c0=c0", 32000),
 		"gap":      newGapCase("mkv", interval{}, interval{2.2, 2.8}),
+		"mp4 gap":  newGapCase("mp4", interval{}, interval{2.2, 2.8}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
