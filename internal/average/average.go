@@ -15,6 +15,12 @@ func (a *Moving) AddSample(value, span float64) {
 	a.Mean += (value - a.Mean) / a.SampleCount
 }
 
+// AddExponentialSample gives value a weight of exactly 1/span, so an initial Mean fades gradually.
+func (a *Moving) AddExponentialSample(value, span float64) {
+	a.SampleCount = span
+	a.AddSample(value, span)
+}
+
 // EstimateFactor returns the mean of the samples and of priorWeight further samples of 1.
 func (a *Moving) EstimateFactor(priorWeight float64) float64 {
 	return (a.Mean*a.SampleCount + priorWeight) / (a.SampleCount + priorWeight)

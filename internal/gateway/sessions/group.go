@@ -40,10 +40,10 @@ type Group struct {
 	// allocateDemandIDs returns the first of viewer.IDCount unused IDs.
 	allocateDemandIDs func() demand.ID
 	// sessions is in the order of creation, which makes updates deterministic.
-	sessions     []*session
-	sessionsByID map[ID]*session
-	loneHolds    map[loneKey]*loneHold
-	// retentions holds the references to loneHolds that outlive their requests.
+	sessions         []*session
+	sessionsByID     map[ID]*session
+	sessionlessHolds map[sessionlessKey]*sessionlessHold
+	// retentions holds the references to sessionlessHolds that outlive their requests.
 	retentions   []retention
 	startedCount int
 }
@@ -59,7 +59,8 @@ type session struct {
 // NewGroup returns an empty group whose viewers send their demand to sink.
 func NewGroup(sink viewer.Sink, allocateDemandIDs func() demand.ID) *Group {
 	return &Group{
-		sink: sink, allocateDemandIDs: allocateDemandIDs, sessionsByID: map[ID]*session{}, loneHolds: map[loneKey]*loneHold{},
+		sink: sink, allocateDemandIDs: allocateDemandIDs, sessionsByID: map[ID]*session{},
+		sessionlessHolds: map[sessionlessKey]*sessionlessHold{},
 	}
 }
 

@@ -31,25 +31,25 @@ var gracePeriods = [...]time.Duration{Answered: 0, Disconnected: 3 * time.Second
 type Hold struct {
 	id  ID
 	key segment.Key
-	// lone is set instead for a request outside any session.
-	lone *loneHold
+	// shared is set instead for a request outside any session.
+	shared *sessionlessHold
 }
 
-// loneKey makes the retries of a request outside any session share one demand, which keeps its deadline.
-type loneKey struct {
+// sessionlessKey makes the retries of a request outside any session share one demand, which keeps its deadline.
+type sessionlessKey struct {
 	client     uint64
 	key        segment.Key
 	extraCount uint32
 }
 
-type loneHold struct {
-	key            loneKey
+type sessionlessHold struct {
+	key            sessionlessKey
 	demandID       demand.ID
 	referenceCount int
 }
 
 type retention struct {
-	lone      *loneHold
+	shared    *sessionlessHold
 	expiresAt time.Duration
 }
 
@@ -61,43 +61,43 @@ func (g *Group) HoldRequest(now time.Duration, id ID, title viewer.Title, key se
 		}
 		return Hold{id: id, key: key}, nil
 	}
-	requested := loneKey{client: id.Client, key: key, extraCount: extraCount}
-	lone := g.loneHolds[requested]
-	if lone == nil {
-		lone = &loneHold{key: requested, demandID: g.allocateDemandIDs()}
-		g.loneHolds[requested] = lone
+	requested := sessionlessKey{client: id.Client, key: key, extraCount: extraCount}
+	shared := g.sessionlessHolds[requested]
+	if shared == nil {
+		shared = &sessionlessHold{key: requested, demandID: g.allocateDemandIDs()}
+		g.sessionlessHolds[requested] = shared
 		stated := viewer.BuildRequestDemand(title, key, extraCount, demand.Must, 0)
 		stated.Session.Client = id.Client
-		g.sink.SetDemand(lone.demandID, stated)
+		g.sink.SetDemand(shared.demandID, stated)
 	}
-	lone.referenceCount++
-	return Hold{lone: lone}, nil
+	shared.referenceCount++
+	return Hold{shared: shared}, nil
 }
 
 // ReleaseRequest ends a result of HoldRequest.
 func (g *Group) ReleaseRequest(now time.Duration, hold Hold, outcome Outcome) {
 	switch {
-	case hold.lone == nil:
+	case hold.shared == nil:
 		g.GetViewer(now, hold.id).ReleaseRequest(now, hold.key, gracePeriods[outcome])
 	case outcome == Answered:
-		g.releaseLoneHold(hold.lone)
+		g.releaseSessionlessHold(hold.shared)
 	default:
-		g.retentions = append(g.retentions, retention{lone: hold.lone, expiresAt: now + gracePeriods[outcome]})
+		g.retentions = append(g.retentions, retention{shared: hold.shared, expiresAt: now + gracePeriods[outcome]})
 	}
 }
 
 func (g *Group) expireRetentions(now time.Duration) {
 	g.retentions = slices.DeleteFunc(g.retentions, func(retained retention) bool {
 		if now >= retained.expiresAt {
-			g.releaseLoneHold(retained.lone)
+			g.releaseSessionlessHold(retained.shared)
 		}
 		return now >= retained.expiresAt
 	})
 }
 
-func (g *Group) releaseLoneHold(lone *loneHold) {
-	if lone.referenceCount--; lone.referenceCount == 0 {
-		delete(g.loneHolds, lone.key)
-		g.sink.WithdrawDemand(lone.demandID)
+func (g *Group) releaseSessionlessHold(shared *sessionlessHold) {
+	if shared.referenceCount--; shared.referenceCount == 0 {
+		delete(g.sessionlessHolds, shared.key)
+		g.sink.WithdrawDemand(shared.demandID)
 	}
 }

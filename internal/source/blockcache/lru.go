@@ -1,39 +1,57 @@
 package blockcache
 
-import (
-	"math"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-)
+import "container/list"
 
 // entryOverheadBytes is charged for each value, so that tiny values are bounded too.
 const entryOverheadBytes = 2 << 10
 
-// LRU is a byte-bounded cache that is not safe for concurrent use. Eviction is by recency alone: a
-// frequency-based policy would reject source bytes between their read-ahead and their only use.
+// LRU is a byte-bounded cache that is not safe for concurrent use. Eviction is by recency alone: the
+// frequency-based policy of otter would reject source bytes between their read-ahead and their only use.
 type LRU[Key comparable, Value any] struct {
-	*simplelru.LRU[Key, Value]
+	// items holds lruItem values, least recently used first.
+	items               list.List
+	elementsByKey       map[Key]*list.Element
 	maxBytes, usedBytes int64
 	getSize             func(Value) int64
+	onRemoval           func(Key, Value)
+}
+
+type lruItem[Key comparable, Value any] struct {
+	key   Key
+	value Value
 }
 
 // NewLRU returns an empty cache. onRemoval is called for each value that leaves it.
 func NewLRU[Key comparable, Value any](maxBytes int64, getSize func(Value) int64, onRemoval func(Key, Value)) *LRU[Key, Value] {
-	cache := &LRU[Key, Value]{maxBytes: maxBytes, getSize: getSize}
-	// NewLRU fails only for a size below 1.
-	cache.LRU, _ = simplelru.NewLRU(math.MaxInt, func(key Key, value Value) {
-		cache.usedBytes -= getSize(value) + entryOverheadBytes
-		onRemoval(key, value)
-	})
-	return cache
+	return &LRU[Key, Value]{elementsByKey: map[Key]*list.Element{}, maxBytes: maxBytes, getSize: getSize, onRemoval: onRemoval}
+}
+
+// Get returns the value of key, and makes it the most recently used.
+func (c *LRU[Key, Value]) Get(key Key) (value Value, isFound bool) {
+	element, isFound := c.elementsByKey[key]
+	if isFound {
+		c.items.MoveToBack(element)
+		value = element.Value.(lruItem[Key, Value]).value
+	}
+	return value, isFound
 }
 
 // Add inserts or replaces a value, and evicts the least recently used ones that no longer fit.
 func (c *LRU[Key, Value]) Add(key Key, value Value) {
 	c.Remove(key)
-	c.LRU.Add(key, value)
+	c.elementsByKey[key] = c.items.PushBack(lruItem[Key, Value]{key, value})
 	for c.usedBytes += c.getSize(value) + entryOverheadBytes; c.usedBytes > c.maxBytes; {
-		c.RemoveOldest()
+		c.Remove(c.items.Front().Value.(lruItem[Key, Value]).key)
+	}
+}
+
+// Remove deletes the value of key, if there is one.
+func (c *LRU[Key, Value]) Remove(key Key) {
+	if element, isFound := c.elementsByKey[key]; isFound {
+		value := c.items.Remove(element).(lruItem[Key, Value]).value
+		delete(c.elementsByKey, key)
+		c.usedBytes -= c.getSize(value) + entryOverheadBytes
+		c.onRemoval(key, value)
 	}
 }
 

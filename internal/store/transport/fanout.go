@@ -2,11 +2,13 @@ package transport
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/average"
 )
 
 const (
@@ -22,22 +24,24 @@ const (
 // request, as TCP derives its retransmission timeout. When all nodes slow down
 // the delay grows, and until it has, a budget limits the hedges. The zero value is ready.
 type LatencyEstimator struct {
-	mutex           sync.Mutex
-	mean, deviation time.Duration
+	mutex sync.Mutex
+	// mean and deviation are in nanoseconds.
+	mean, deviation average.Moving
 	budget          hedgeBudget
 }
 
 func (e *LatencyEstimator) recordLatency(latency time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.deviation += ((latency - e.mean).Abs() - e.deviation) / 16
-	e.mean += (latency - e.mean) / 16
+	const span = 16
+	e.deviation.AddExponentialSample(math.Abs(float64(latency)-e.mean.Mean), span)
+	e.mean.AddExponentialSample(float64(latency), span)
 }
 
 func (e *LatencyEstimator) getHedgeDelay(byteCount int) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return min(minHedgeDelay+2*e.mean+4*e.deviation, maxHedgeDelay) + time.Duration(byteCount)*transferTimePerByte
+	return min(minHedgeDelay+time.Duration(2*e.mean.Mean+4*e.deviation.Mean), maxHedgeDelay) + time.Duration(byteCount)*transferTimePerByte
 }
 
 // Fanout describes one request to each of several members.

@@ -17,18 +17,19 @@ const (
 // computeBatchLength returns the number of claims to request for one slot from a queue with queueSlack.
 // A queue that is overdue by some time holds about that much work for every slot, so a batch of half of it delays nothing.
 func (m *Manager) computeBatchLength(queueSlack time.Duration) int {
-	if m.meanCost == 0 {
+	if m.meanCost.Mean == 0 {
 		return 1
 	}
 	batchCost := min(max(-queueSlack/2, minBatchCost), maxBatchCost)
-	return min(max(int(batchCost/m.meanCost), 1), maxBatchLength)
+	return min(max(int(float64(batchCost)/m.meanCost.Mean), 1), maxBatchLength)
 }
 
 // recordCost updates meanCost. A cost above shortCost replaces the average, so that long claims are not batched.
 func (m *Manager) recordCost(received claim.Claim) {
 	cost := received.Cost * time.Duration(received.Segments.Len())
-	if cost > shortCost || m.meanCost == 0 {
-		m.meanCost = cost
+	if cost > shortCost || m.meanCost.Mean == 0 {
+		m.meanCost.Mean = float64(cost)
 	}
-	m.meanCost += (cost - m.meanCost) / 16
+	const span = 16
+	m.meanCost.AddExponentialSample(float64(cost), span)
 }

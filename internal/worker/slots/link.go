@@ -179,10 +179,10 @@ func (m *Manager) sendReports() {
 	idleCount, preemptibleCount := slots.CountAtLeast(claim.IdleSlack), slots.CountAtLeast(0)
 	for _, shardLink := range m.links {
 		known, report := shardLink.reportedSlots, &shardLink.report
-		isMisjudged := shardLink.isResponsive() &&
+		isReportStale := shardLink.isResponsive() &&
 			(idleCount > known.CountAtLeast(claim.IdleSlack) || preemptibleCount > known.CountAtLeast(0) ||
-				m.meanCost > shortCost && len(m.running) > 0 && preemptibleCount == 0 && known.CountAtLeast(0) > 0)
-		if isDue := shardLink.isReportDue || report.NeedsAnswer() || isMisjudged; !isDue || !shardLink.isConnected {
+				m.meanCost.Mean > float64(shortCost) && len(m.running) > 0 && preemptibleCount == 0 && known.CountAtLeast(0) > 0)
+		if isDue := shardLink.isReportDue || report.NeedsAnswer() || isReportStale; !isDue || !shardLink.isConnected {
 			continue
 		}
 		if report.NeedsAnswer() {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/profile"
@@ -68,8 +69,8 @@ type Manager struct {
 	inputBound []*job
 	// publishes lists the unfinished publishes, oldest first.
 	publishes []publish
-	// meanCost is a moving average of the estimated cost of a whole claim.
-	meanCost   time.Duration
+	// meanCost is a moving average of the estimated cost of a whole claim, in nanoseconds.
+	meanCost   average.Moving
 	tickCount  int
 	isDraining bool
 	// sendsPartUntil is the time until which another worker may be getting the latest part.
