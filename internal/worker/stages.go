@@ -39,10 +39,14 @@ type stageTimer struct {
 }
 
 func newStageHistogram(metrics promauto.Factory) *prometheus.HistogramVec {
-	return metrics.NewHistogramVec(prometheus.HistogramOpts{
+	histogram := metrics.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "playhead_worker_stage_seconds", Help: "Time that a must claim spends in a stage, up to its first segment.",
 		Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
 	}, []string{"stage"})
+	for _, name := range stageNames {
+		histogram.WithLabelValues(name)
+	}
+	return histogram
 }
 
 func startStageTimer(timed claim.Claim, phase stage) *stageTimer {
