@@ -29,7 +29,7 @@ func newTraceCommand() *cobra.Command {
 	seconds := flags.Float64("seconds", 300, "length of the trace")
 	flags.Uint64Var(&config.Seed, "seed", 1, "random seed, which also selects the cold titles")
 	flags.DurationVar(&config.StormAt, "storm-at", 0, "time at which 30% of the viewers jump to one cold moment, in any workload")
-	flags.DurationVar(&config.ArrivalDuration, "arrive-within", 0, "time over which the viewers arrive evenly (default: most in 10s)")
+	flags.DurationVar(&config.ArrivalDuration, "arrive-within", 0, "time over which viewers arrive evenly (default: most in 10s)")
 	flags.Float64Var(&config.OriginalShare, "original-share", 0, "share of the viewers who play only originals")
 	peakLoad := flags.Float64("peak-load", 0, "choose --viewers so that the peak load on --workers is just below this value")
 	cluster, calibrationPaths := addClusterFlags(command), addCalibrationFlag(command)
