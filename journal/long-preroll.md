@@ -30,7 +30,7 @@ and before 15 s.
 | | `scatter`: p99, late | `browse` |
 |---|---|---|
 | Before (1750999) | 2.78 s, 75 + 205 | 2.75 s, 59 + 73 |
-| **Now** | 2.44 s, 13 + 79 | 2.52 s, 23 + 31 |
+| **All of the following** (9727171) | 2.44 s, 13 + 79 | 2.52 s, 23 + 31 |
 | Without the keyframe margin | 2.58 s, 28 + 88 | 2.64 s, 34 + 36 |
 | Without the price of CPU time | 2.57 s, 85 + 140 | 2.58 s, 63 + 48 |
 | Without duplicated parts | 2.64 s, 35 + 80 | 2.61 s, 27 + 31 |
@@ -49,6 +49,18 @@ With 10% of the workers paused for 30 s at 0.8, four seeds went from 2.78 s and 
 - **Input-bound claims** need no slot. But copying audio reads all interleaved bytes, and lengthened a part on the same core by 35% (246 parts). Workers now
   report such jobs, and urgent video avoids them. Neither this nor counting the probe's wait can be simulated, and neither was measured alone.
 
+Two later rules use the learned ratio too. With encodes as costly as on the final real runs (0.64 instead of 0.55), 24 seeds of both workloads had 282 late
+waits after 15 s without them and 175 with both. The p99 stayed within 0.08 s.
+
+| Alone, on 20 of those seeds | Late | Cold waits in `scatter` |
+|---|---|---|
+| Neither | 219 | 2,630 |
+| A division is judged by its expected slowest part | 193 | 2,390 |
+| Look-ahead work starts earlier, by the excess of 5 s of encoding | 123 | 1,600 |
+
+On real machines, single runs of one `scatter` trace gave 2.50 s with 3 + 71 late before these changes, and 2.47 s with 4 + 74 after all but the last two
+(2.44 s with 2 + 80 through relays). The encoder had become about 12% costlier in between, so these runs do not isolate the scheduler.
+
 The fake encoder pays for it. `scatter` went from 1.62 to 1.57 s, but its median seek from 0.94 to 1.03 s. `browse` with 10% slow titles went from 1.88 s and
 8 + 32 late to 1.94 s and 20 + 52.
 
@@ -64,6 +76,7 @@ These rows come from earlier fits, so compare within a row. The workload is `sca
 | Hedging at 1.1 instead of 1.5 times the estimate | 2.39 s, 17 late | 2.46 s, 33 |
 | Splitting more eagerly (`waitValue` 3.5) | 2.39 s, 17 late | 2.43 s, 32 |
 | A fixed margin of 1.4 for untimed titles (now scaled by the price) | 68 late at the start | 88 |
+| A penalty above 2.6 s that ignores the price | 166 late at the start | 164 |
 | Parts of 4 instead of 6 frames | 1.92 s | 1.91 s |
 | Reserving the fastest workers for long pre-rolls | 1.95 s | 1.97 s |
 | Letting look-ahead work rank with must work | 1.97 s | 1.99 s |

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -11,6 +12,10 @@ const (
 	stragglerProbability = 0.6
 	// stragglerPriorWeight is the weight, in splits, of the assumption that all parts take their estimated time.
 	stragglerPriorWeight = 8
+	// maxStragglerExcess bounds the effect of a stalled worker.
+	maxStragglerExcess = 0.5
+	// stragglerHorizon is the encode time, with preemptions, for whose delay look-ahead work starts earlier.
+	stragglerHorizon = 5 * time.Second
 )
 
 // recordStragglers learns how much longer than the average part of a segment the slowest takes, relative to their estimates.
@@ -24,12 +29,23 @@ func (m *costModel) recordStragglers(encoded *split) {
 	}
 }
 
+// estimateStragglerDelay returns the time by which the slowest of about 3.5 encodes exceeds their cost.
+func (m *costModel) estimateStragglerDelay(cost time.Duration) time.Duration {
+	return time.Duration(min(m.stragglerRatio.EstimateFactor(stragglerPriorWeight)-1, maxStragglerExcess) * float64(cost))
+}
+
+// estimateSlowestPart lets that delay grow with the logarithm of the number of long parts.
+func (m *costModel) estimateSlowestPart(divided partition) time.Duration {
+	weight := math.Log(float64(divided.totalCost)/float64(divided.longestCost)) / math.Log(3.5)
+	return divided.longestCost + m.estimateStragglerDelay(time.Duration(weight*float64(divided.longestCost)))
+}
+
 // duplicatePart pushes a part to a second worker too, if the wait that a straggler would add is worth that CPU time.
 // A hedge would come too late for a long pre-roll. On machines with a steady speed, no part is duplicated.
 func (t *leaseTable) duplicatePart(holder *worker, first *cursor, planned claim.Claim) {
 	planner := t.planner
 	wait := planned.Cost - planner.computeTimeLeft(first)
-	delay := time.Duration((t.costs.stragglerRatio.EstimateFactor(stragglerPriorWeight) - 1) * float64(planned.Cost))
+	delay := t.costs.estimateStragglerDelay(planned.Cost)
 	gain := planner.computeWaitPenalty(first, wait+delay) - planner.computeWaitPenalty(first, wait)
 	if stragglerProbability*gain <= float64(planned.Cost) {
 		return

@@ -106,5 +106,8 @@ func (p *claimPlanner) computeRunLead(owner *viewer, planned *track, index uint3
 		lag -= owner.computePlayTime(segment.Duration)
 		lead = max(lead, lag)
 	}
+	if owner.findTier(index) != demand.Must {
+		lead += p.costs.estimateStragglerDelay(stragglerHorizon)
+	}
 	return lead
 }
