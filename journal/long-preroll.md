@@ -49,14 +49,13 @@ With 10% of the workers paused for 30 s at 0.8, four seeds went from 2.78 s and 
 - **Input-bound claims** need no slot. But copying audio reads all interleaved bytes, and lengthened a part on the same core by 35% (246 parts). Workers now
   report such jobs, and urgent video avoids them. Neither this nor counting the probe's wait can be simulated, and neither was measured alone.
 
-Two later rules use the learned ratio too. With encodes as costly as on the final real runs (0.64 instead of 0.55), 24 seeds of both workloads had 282 late
-waits after 15 s without them and 175 with both. The p99 stayed within 0.08 s.
+Two later rules use the learned ratio too. These are 20 seeds of both workloads, with encodes as costly as on the last real runs (0.64 instead of 0.55).
 
-| Alone, on 20 of those seeds | Late | Cold waits in `scatter` |
+| | Late after 15 s | Cold waits in `scatter` |
 |---|---|---|
 | Neither | 219 | 2,630 |
-| A division is judged by its expected slowest part | 193 | 2,390 |
-| Look-ahead work starts earlier, by the excess of 5 s of encoding | 123 | 1,600 |
+| **Look-ahead work starts earlier, by the excess of 5 s of encoding** | 123 | 1,600 |
+| A division is judged by its expected slowest part (5f954ad). Reverted: with many stragglers it left a 3.2 s segment whole, and so without a duplicate | 193 | 2,390 |
 
 On real machines, single runs of one `scatter` trace gave 2.50 s with 3 + 71 late before these changes, and 2.47 s with 4 + 74 after all but the last two
 (2.44 s with 2 + 80 through relays). The encoder had become about 12% costlier in between, so these runs do not isolate the scheduler.

@@ -113,7 +113,7 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 			break
 		}
 		// More even parts win even within the wait target.
-		sum := float64(candidate.totalCost) + computePenalty(p.costs.estimateSlowestPart(candidate))
+		sum := float64(candidate.totalCost) + computePenalty(candidate.longestCost)
 		isMoreEven := candidate.count == best.count && candidate.longestCost+candidate.totalCost < best.longestCost+best.totalCost
 		if sum < lowest || isMoreEven {
 			best, lowest = candidate, sum

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -29,15 +28,9 @@ func (m *costModel) recordStragglers(encoded *split) {
 	}
 }
 
-// estimateStragglerDelay returns the time by which the slowest of about 3.5 encodes exceeds their cost.
+// estimateStragglerDelay returns the time by which the slowest of a few encodes exceeds their cost.
 func (m *costModel) estimateStragglerDelay(cost time.Duration) time.Duration {
 	return time.Duration(min(m.stragglerRatio.EstimateFactor(stragglerPriorWeight)-1, maxStragglerExcess) * float64(cost))
-}
-
-// estimateSlowestPart lets that delay grow with the logarithm of the number of long parts.
-func (m *costModel) estimateSlowestPart(divided partition) time.Duration {
-	weight := math.Log(float64(divided.totalCost)/float64(divided.longestCost)) / math.Log(3.5)
-	return divided.longestCost + m.estimateStragglerDelay(time.Duration(weight*float64(divided.longestCost)))
 }
 
 // duplicatePart pushes a part to a second worker too, if the wait that a straggler would add is worth that CPU time.
