@@ -41,7 +41,8 @@ func (e *LatencyEstimator) recordLatency(latency time.Duration) {
 func (e *LatencyEstimator) getHedgeDelay(byteCount int) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return min(minHedgeDelay+time.Duration(2*e.mean.Mean+4*e.deviation.Mean), maxHedgeDelay) + time.Duration(byteCount)*transferTimePerByte
+	delay := minHedgeDelay + time.Duration(2*e.mean.Mean+4*e.deviation.Mean)
+	return min(delay, maxHedgeDelay) + time.Duration(byteCount)*transferTimePerByte
 }
 
 // Fanout describes one request to each of several members.
