@@ -127,10 +127,7 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	if slice.Start == 0 && chunk.ETag != "" {
 		nonceBytes, stored.Start = stored.Start, 0
 	}
-	cached, _ := h.buffers.Get().(*cachedSlice)
-	if bufferBytes := gcmNonceBytes + length + tagBytes; cached == nil || int64(len(cached.buffer)) != bufferBytes {
-		cached = &cachedSlice{buffer: make([]byte, bufferBytes)}
-	}
+	cached := h.takeBuffer(int(gcmNonceBytes + length + tagBytes))
 	data := cached.buffer[:stored.Length()]
 	if err := h.store.ReadRange(ctx, chunk.getObject(), data, stored.Start); err != nil {
 		return sliceDigests{}, err
@@ -145,4 +142,14 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	defer h.mutex.Unlock()
 	h.ciphertexts.Add(id, cached)
 	return digests, nil
+}
+
+func (h *SliceHolder) takeBuffer(minBytes int) *cachedSlice {
+	if reused, _ := h.buffers.Get().(*cachedSlice); reused != nil && len(reused.buffer) >= minBytes {
+		if len(reused.buffer) <= maxSliceCount*minBytes {
+			return reused
+		}
+		h.buffers.Put(reused)
+	}
+	return &cachedSlice{buffer: make([]byte, minBytes)}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
@@ -28,6 +30,9 @@ const (
 	maxIdleTime, pingInterval = 20 * time.Second, 20 * time.Millisecond
 
 	defaultSilenceTimeout = 200 * time.Millisecond
+	// While all workers are short of CPU, the timeout rises by silenceDelayRatio times Client.responseDelay.
+	silenceDelayRatio, responseDelaySpan = 20, 64
+	maxSilenceExtension                  = 600 * time.Millisecond
 	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
 	maxOwnerCount = 2
 	// transferTimeout is the further time that a response with ciphertext may take.
@@ -36,7 +41,7 @@ const (
 
 // Client implements sealed.Peers.
 type Client struct {
-	// SilenceTimeout is the time without a heartbeat after which the next owner is asked. It does not
+	// SilenceTimeout is the least time without a heartbeat after which the next owner is asked. It does not
 	// depend on the speed of the archive, so a slow archive gets no further requests.
 	SilenceTimeout time.Duration
 	// MaxDirectCount is the number of workers above which calls pass through a relay, which bounds the connections.
@@ -47,6 +52,10 @@ type Client struct {
 	// recentNeighbors holds the addresses that had a call within maxIdleTime.
 	recentNeighbors         *otter.Cache[string, struct{}]
 	failureCount, readBytes prometheus.Counter
+
+	mutex sync.Mutex
+	// responseDelay is the time by which first responses exceed heartbeatInterval, in nanoseconds.
+	responseDelay average.Moving
 }
 
 // NewClient returns a client without peers. metrics may be nil.
@@ -136,19 +145,35 @@ func (c *Client) callLoad(ctx context.Context, address string, request *workerpb
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(c.SilenceTimeout, cancel)
+	startTime, timeout := time.Now(), c.computeSilenceTimeout()
+	silence := time.AfterFunc(timeout, cancel)
 	defer silence.Stop()
 	var response []byte
 	stream, err := service.Load(ctx, request)
-	for err == nil {
+	for isFirst := true; err == nil; isFirst = false {
 		var message *workerpb.SealedMessage
 		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
 			return response, nil
 		}
 		response = message.GetData()
-		silence.Reset(c.SilenceTimeout)
+		silence.Reset(timeout)
+		if isFirst && err == nil {
+			c.recordFirstResponse(time.Since(startTime))
+		}
 	}
 	return nil, err
+}
+
+func (c *Client) computeSilenceTimeout() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.SilenceTimeout + min(time.Duration(silenceDelayRatio*c.responseDelay.Mean), maxSilenceExtension)
+}
+
+func (c *Client) recordFirstResponse(latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.responseDelay.AddSample(float64(max(latency-heartbeatInterval, 0)), responseDelaySpan)
 }
 
 // RequestCiphertext implements sealed.Peers.

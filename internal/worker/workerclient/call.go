@@ -20,7 +20,8 @@ const (
 	// maxFailedSegments bounds Pool.failedWorkers.
 	maxFailedSegments = 10_000
 	// These are the expected durations for hedge.Run.
-	expectedRemuxTime, expectedReplacementTime = 120 * time.Millisecond, 2 * time.Second
+	// That of a remux covers the authentication of a chunk, which a hedge cannot shorten.
+	expectedRemuxTime, expectedReplacementTime = 240 * time.Millisecond, 2 * time.Second
 	// A request that found no hedge credit moves to the next worker after timeoutLatencyRatio times the mean latency.
 	timeoutLatencyRatio, minRequestTimeout = 10, 1500 * time.Millisecond
 )

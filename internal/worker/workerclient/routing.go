@@ -15,6 +15,8 @@ const (
 	spillMargin       = 100 * time.Millisecond
 	sampleLifetime    = 500 * time.Millisecond
 	meanSampleCount   = 64
+	// workerSampleCount keeps one seek, which waits for a whole chunk, from moving a worker's other viewers away from its caches.
+	workerSampleCount = 16
 )
 
 type latencySample struct {
@@ -52,7 +54,8 @@ func (p *Pool) estimateLatency(member *worker) time.Duration {
 
 // recordLatency also takes the time until a call was cancelled. Concurrent calls can lose a sample of the mean.
 func (p *Pool) recordLatency(member *worker, latency time.Duration) {
-	member.latestCall.Store(&latencySample{latency: latency, measuredAt: time.Now()})
+	estimate := p.estimateLatency(member)
+	member.latestCall.Store(&latencySample{latency: estimate + (latency-estimate)/workerSampleCount, measuredAt: time.Now()})
 	mean := p.meanLatency.Load()
 	p.meanLatency.Store(mean + (int64(latency)-mean)/meanSampleCount)
 }
