@@ -16,7 +16,7 @@ import (
 
 var (
 	differentialSeedCount = flag.Uint64("seeds", 8, "number of random sources in TestRandomAccessMatchesSequentialDecode")
-	firstSeed             = flag.Uint64("first-seed", 0, "seed of the first random source, and number of the first of -change-rounds")
+	firstSeed             = flag.Uint64("first-seed", 0, "seed of the first random source, and number of the first change round")
 )
 
 // videoCodec is an encoder and the extensions of the containers that can hold its output.
