@@ -191,3 +191,17 @@ func TestRemuxesReduceTheCapacityForSessions(t *testing.T) {
 	require.NotContains(t, runWithSixSlots(0.5), "4")
 	require.Contains(t, runWithSixSlots(0), "4")
 }
+
+func TestProbesOfOneClientAreBulkOnlyBeyondWhatTheWorkersRunAtOnce(t *testing.T) {
+	for probeCount, expectedTrack := range map[demand.ID]segment.Track{100: segment.TrackManifest, 200: segment.Track720p} {
+		h := newSerialHarness(dispatch.Config{})
+		h.runWithSlots(time.Second, 16)
+		for id := range probeCount {
+			probe := newDemand(fmt.Sprint(id), 0, 1)
+			probe.Tracks, probe.Windows[0].End, probe.Session.Stage = []segment.Track{segment.TrackManifest}, 1, demand.RequestOnly
+			h.stateDemand(id, probe)
+		}
+		h.stateSession(1000, "viewer", 0, demand.Newcomer)
+		require.Equal(t, expectedTrack, h.requestClaims(1)[0].Track)
+	}
+}

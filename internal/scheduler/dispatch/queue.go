@@ -84,7 +84,7 @@ func (q *workQueue) updateCursor(current *cursor) {
 		key -= time.Duration(costMargin * float64(current.entersAt-key))
 	}
 	switch {
-	case class == classBulk:
+	case class == classBulk && !current.viewer.session.isProbe:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
 		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)
 	case class == classSeeking && q.hasLateWork:

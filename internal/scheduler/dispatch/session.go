@@ -10,6 +10,9 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// probeQuotaPerSlot is twice the probes that a slot runs at once. Each play of an original needs one, and no encode.
+const probeQuotaPerSlot = 8
+
 // sessionTable groups demands into sessions and clients, and keeps their accounts in the ledger.
 type sessionTable struct {
 	*environment
@@ -29,6 +32,7 @@ type session struct {
 	id      demand.ID
 	client  uint64
 	stage   demand.Stage
+	isProbe bool
 	viewers []*viewer
 	account *ledger.Account
 	// hasLostGateway is the reason for the last removal of a viewer.
@@ -79,7 +83,11 @@ func (t *sessionTable) updateRequesters(changed *session) {
 	if len(set.sessions) == 0 {
 		delete(t.requesters, changed.client)
 	}
-	if isBulk := len(set.sessions) > ledger.ComputeClientQuota(t.slotCount); isBulk != set.isBulk {
+	quota := ledger.ComputeClientQuota(t.slotCount)
+	if changed.isProbe {
+		quota += probeQuotaPerSlot * t.slotCount
+	}
+	if isBulk := len(set.sessions) > quota; isBulk != set.isBulk {
 		set.isBulk = isBulk
 		for _, node := range set.sessions {
 			node.Value.HandleStateChange()
@@ -111,13 +119,14 @@ func (t *sessionTable) updateSession(current *viewer, stated demand.Demand) {
 
 func (t *sessionTable) ensureSession(stated demand.Demand) *session {
 	id, client := stated.Session.ID, stated.Session.Client
-	if slices.Contains(stated.Tracks, segment.TrackManifest) {
+	isProbe := slices.Contains(stated.Tracks, segment.TrackManifest)
+	if isProbe {
 		// A probe neither waits with its session nor ranks with a download from the same address.
 		id, client = 0, client+1
 	}
 	found := t.byID[id]
 	if found == nil {
-		found = &session{table: t, id: id, client: client, stage: stated.Session.Stage}
+		found = &session{table: t, id: id, client: client, stage: stated.Session.Stage, isProbe: isProbe}
 		found.expiryNode.Value, found.requesterNode.Value = found, found
 		found.account = ledger.NewAccount(found, client, t.now-stated.Age-stated.SinceSeek)
 		if id != 0 {
