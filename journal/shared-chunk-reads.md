@@ -47,7 +47,7 @@ at that encode cost and at 75% of it):
 | Must video, mostly parts | 0.8-1.1 | 1.1-1.5 |
 
 Interleaved audio reads the same bytes again, and probes read chunks that nobody plays: an estimated 6.5 to 8 in all. So owners keep their ciphertext, and
-look-ahead work reads it from them. That costs CPU on both workers, and `--share-only-digests` turns it off.
+look-ahead work reads it from them. That costs CPU on both workers, and `--peer-read-share` sets how much of it does. It was 1 in the runs below, unless stated.
 
 On 100 single-core machines, `scatter` at 0.89, one run each. Other changes came between the commits, and the two runs of 5d3ece9 had different machines:
 
@@ -55,11 +55,12 @@ On 100 single-core machines, `scatter` at 0.89, one run each. Other changes came
 |---|---|---|---|---|
 | Before | | 31.6 | 0 | 35 s |
 | a8bc1de | 4% | 7.8 | 2.4 | 4.7 s |
-| 5d3ece9, `--share-only-digests` | 36% | 6.6 | 0 | 3.9 s |
+| 5d3ece9, share 0 | 36% | 6.6 | 0 | 3.9 s |
 | 5d3ece9 | 14% | 5.0 | 12.5 | 4.2 s |
 | c0eb230 | 77% | 4.1, of which authentication is 3.0 | 24 | 2.8 s |
 
-From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threads rose from 9.1% to 10.6% of the CPU samples.
+From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threads rose from 9.1% to 10.6% of the CPU samples. In a later pair of runs on the same
+machines, share 1 had a ratio of 4.2 and a p99 of 2.47 s, and share 0, which ran second, 7.3 and 2.31 s. The default of 0.6 is an interpolation to a ratio of 5.5.
 
 ## Failures
 
@@ -67,6 +68,9 @@ From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threa
   silence moves a slice to its second owner, and then to the reader. The owner hedges S3.
 - With 1% of the requests failed or delayed by 2 s, one hedge left 2 of 198 seeks at 1.6 s, the time of a timeout and retry. A request now has up to three hedges,
   within a budget of 10%.
+- With 62 viewers of originals on each single-core worker, a fixed 200 ms failed 242 calls a worker in two minutes, in a run in which two workers may have lacked
+  the archive. The timeout now grows with the delay of recent responses. Gateways also moved requests after one slow remux, which any seek is, and now use a
+  moving average. Neither change was measured alone.
 - Cached digests can be those of a chunk that has since been repaired, or of another machine's copy. A reader reports damage only after reading the chunk by itself.
 
 ## Connections at 800 workers

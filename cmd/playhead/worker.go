@@ -70,6 +70,9 @@ func newWorkerCommand() *cobra.Command {
 			if size := options.archive.ChunkCacheBytes; size < archive.MinCacheBytes {
 				return fmt.Errorf("--chunk-cache-bytes is %d, expected at least %d", size, archive.MinCacheBytes)
 			}
+			if share := options.archive.PeerReadShare; share < 0 || share > 1 {
+				return fmt.Errorf("--peer-read-share is %g, expected 0 to 1", share)
+			}
 			if err := options.validate(); err != nil {
 				return err
 			}
@@ -103,8 +106,8 @@ func newWorkerCommand() *cobra.Command {
 		"size of a worker's cache of AES-256-GCM chunks")
 	flags.IntVar(&options.maxDirectPeers, "max-direct-peers", slicerpc.DefaultMaxDirectCount,
 		"number of workers above which they share chunks through relays: fewer connections, twice the traffic")
-	flags.BoolVar(&options.archive.SharesOnlyDigests, "share-only-digests", false,
-		"read chunks only from the source, never from other workers: less traffic between workers, more from the source")
+	flags.Float64Var(&options.archive.PeerReadShare, "peer-read-share", archive.DefaultPeerReadShare,
+		"share of look-ahead reads of chunks that go to other workers instead of S3, from 0 to 1")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
 	return command
 }

@@ -36,6 +36,9 @@ const (
 	fileCacheBytes = 2 * sealed.MaxManifestBytes
 )
 
+// DefaultPeerReadShare weighs the CPU time of workers against the bytes of the archive: see journal/shared-chunk-reads.md.
+const DefaultPeerReadShare = 0.6
+
 // Config selects an archive.
 type Config struct {
 	// Location and ShouldUseChangeTime are those of objectstore.Config.
@@ -51,9 +54,8 @@ type Config struct {
 	ChunkCacheBytes int64
 	// Peers optionally shares the reads of those chunks with other workers.
 	Peers sealed.Peers
-	// SharesOnlyDigests reads all ciphertext from the archive and none from Peers, which saves traffic between workers.
-	// It is off because the archive then sends more bytes. Turn it on if those are cheaper: see journal/shared-chunk-reads.md.
-	SharesOnlyDigests bool
+	// PeerReadShare, from 0 to 1, is the share of deferrable reads that go to Peers instead of a remote archive.
+	PeerReadShare float64
 	// Metrics optionally receives the playhead_source_* metrics.
 	Metrics prometheus.Registerer
 }
@@ -107,13 +109,15 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 	var readAheadBytes int64 // The kernel reads ahead in local files.
 	if store.IsRemote() {
 		readAheadBytes = remoteReadAheadBytes
+	} else {
+		config.PeerReadShare = 0
 	}
 	counted := &objectstore.CountingStore{Store: store}
 	holder := sealed.NewSliceHolder(counted, identities, cmp.Or(config.ChunkCacheBytes, DefaultCacheBytes))
 	catalog := &Catalog{
 		store: counted, manifests: manifests, identities: identities, identityUses: make(chan IdentityUse, len(identities)),
 		blocks:      blockcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes), readAheadBytes),
-		sliceHolder: holder, gcm: sealed.NewGCMReader(holder, config.Peers, store.IsRemote() && !config.SharesOnlyDigests),
+		sliceHolder: holder, gcm: sealed.NewGCMReader(holder, config.Peers, config.PeerReadShare),
 		files: otter.Must(&otter.Options[objectstore.Object, *file]{
 			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
 		}),

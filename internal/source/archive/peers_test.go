@@ -61,7 +61,7 @@ func startWorker(t testing.TB, config Config) *testWorker {
 	t.Cleanup(connections.Close)
 	t.Cleanup(server.Stop)
 	client := slicerpc.NewClient(connections, nil)
-	config.Peers = client
+	config.Peers, config.PeerReadShare = client, 1
 	catalog, err := Open(config)
 	require.NoError(t, err)
 	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.GetSliceHolder(), Client: client})
@@ -239,7 +239,7 @@ func TestMessagesBetweenWorkersAreSecretAndNotTrusted(t *testing.T) {
 				return response
 			}}
 			catalog := f.openCatalog()
-			catalog.gcm = sealed.NewGCMReader(catalog.sliceHolder, peers, true)
+			catalog.gcm = sealed.NewGCMReader(catalog.sliceHolder, peers, 1)
 			for _, offset := range []int64{0, 200_000, 2 << 20} {
 				require.NoError(t, readFilm(source.MarkDeferrable(t.Context()), t, catalog, plaintext, offset), name)
 			}

@@ -31,8 +31,8 @@ type Peers interface {
 type GCMReader struct {
 	holder *SliceHolder
 	peers  Peers
-	// readsFromPeers lets deferrable reads take their ciphertext from the owner of its slice.
-	readsFromPeers bool
+	// peerReadShare is the share of slices whose deferrable reads take their ciphertext from the owner.
+	peerReadShare float64
 	// chunks is keyed by the first slice of each chunk.
 	chunks *otter.Cache[SliceID, authenticChunk]
 }
@@ -45,9 +45,9 @@ type authenticChunk struct {
 }
 
 // NewGCMReader returns a reader that shares the authentication of chunks with peers, unless that is nil.
-func NewGCMReader(holder *SliceHolder, peers Peers, readsFromPeers bool) *GCMReader {
+func NewGCMReader(holder *SliceHolder, peers Peers, peerReadShare float64) *GCMReader {
 	return &GCMReader{
-		holder: holder, peers: peers, readsFromPeers: readsFromPeers,
+		holder: holder, peers: peers, peerReadShare: peerReadShare,
 		chunks: newDigestCache(func(value authenticChunk) []byte { return value.digests }),
 	}
 }
@@ -66,7 +66,7 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 	readArchive := sync.OnceValues(func() ([]byte, error) {
 		return objectstore.ReadBytes(ctx, r.holder.store, chunk.getObject(), chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
 	})
-	prefersPeer := r.readsFromPeers && source.IsDeferrable(ctx)
+	prefersPeer := source.IsDeferrable(ctx) && float64(id[len(id)-1]) < 256*r.peerReadShare
 	if !prefersPeer && r.isShared(chunk) && r.peers.HasOtherOwner(id) {
 		go func() { _, _ = readArchive() }()
 	}

@@ -131,9 +131,7 @@ func (c *Client) AskOwner(ctx context.Context, id sealed.SliceID, request []byte
 		if err == nil {
 			return response, address
 		}
-		if c.failureCount.Inc(); status.Code(err) == codes.FailedPrecondition {
-			break // This worker's own read finds the cause.
-		}
+		c.failureCount.Inc()
 	}
 	return nil, ""
 }
