@@ -34,6 +34,7 @@ Each row removes one rule. Overload runs last 240 s, and restart a worker, a sha
 | Allow for the error of 3 sessions | `linear-arrivals` 3.0, 3 workers | 0% | 6.9% |
 | Seeks count half | `arrivals` 1.5, ffmpeg | Seek p99 2.9 s, 0.81 played | 4.1 s, 0.86. In full: 2.5 s, 0.75 |
 | No admission while the queue lags | The same with 4 and 8 s GOPs | Seek p99 3.8 s (one seed) | 7.9 to 11.4 s |
+| Under overload, a seek ranks 1 s earlier and splits freely, and a late newcomer does not split | `arrivals` 3.0, ffmpeg; with 4 and 8 s GOPs (3 seeds) | Seek p99 2.3 s; 3.4 s, 0.8% | 2.8 s; 6.4 s, 0.6% |
 | Idle slots overrule the charges | `linear-arrivals` 1.5, charges doubled on purpose | 0.64 played | 0.48 |
 | The store is a capacity | `scatter` 0.89, a store for half of it | 0.01% | 23% |
 | Shed far work to the store's rate | The same | 0.01% | 4.5% |
@@ -43,6 +44,11 @@ Each row removes one rule. Overload runs last 240 s, and restart a worker, a sha
 
 Three rules gain nothing in the simulator, whose gateways restate all demand at once. Each has a unit test that fails without it: an overload ends only
 after up to 3 s, a restarted shard treats its load as unknown, and shards take turns by ticket. With waiting times as ranks, both of two shards took the last place.
+
+## On machines
+
+100 single-core workers with ffmpeg and 4 schedulers, one run each, before the rule for seeks. `linear-arrivals` at 150% rebuffered 0.008%. `arrivals` at 300%, with
+restarts, rebuffered 0.33%, and its seek p99 was 3.7 s, both with and without the rule for a lagging queue.
 
 ## What it costs
 
@@ -58,8 +64,12 @@ after up to 3 s, a restarted shard treats its load as unknown, and shards take t
   and the first won, not the most urgent. In a burst every worker has such a job, so one shard ran look-ahead work while another was 2 s behind. Polling first took 160 fast arrivals from 55 late to none.
 - The first property run failed 13 of 60 seeds, and the next 14 of 200. Twelve of the latter were rerun without admission, and failed alike. The causes were the floor for newcomers, the credit
   for large audiences within the deadline, runs that a long wait target excused, and parts that filled the slots at the start of a burst.
-- Raising the wait target in proportion to the backlog fixed most of those, but took the p99 of `scatter` from 0.85 to 1.2 s. A threshold of 0.7 s costs nothing.
+- Raising the wait target in proportion to the backlog fixed most of those, but took the p99 of `scatter` from 0.85 to 1.2 s. A threshold of 0.4 s costs nothing.
   Splitting whatever nears its deadline took one seed from 34 late to 117.
+- One seed sent 63,000 claims in 0.5 s. Two viewers shared a segment, and only one's plan split it, so each cancelled the other's claim. A must claim is no longer cancelled for a split.
+  That, a 20% margin on the cost in a must rank, and counting the backlog before any encode is timed leave **one failure in 300 seeds**. Seed 182 has two segments 0.11 s late:
+  2 s encodes in a burst at the limit, on a cluster that has just started. Seeds 200 to 299 were not used for tuning.
+- On machines, 25 plays a second of originals from one address made their probes bulk requests, which waited 20 to 40 s. Probes now have a larger quota.
 - **A separate cost for each track** seemed necessary, because cheap encodes end first and the sum of the estimates was 30% low after a burst. With the reserve it gained nothing, and it is
   gone, as is a prior from other shards. On machines it also divided 0 by 0 for untimed audio. The NaN stayed in the sums, nobody left the queue, and admitted
   load decayed from 61 to 29 slots. The simulator has no audio, so `FuzzCluster` now checks the sums.

@@ -125,3 +125,15 @@ func (p *workerPool) countIdleSlots() (count int) {
 	}
 	return count
 }
+
+// isProtectedSeek reports whether a viewer who has played is stopped at the cursor's segment while newcomers wait.
+// Such segments are few, and whatever they cost only delays an admission.
+func (c *cursor) isProtectedSeek() bool {
+	owner := c.viewer.session
+	return owner.stage == demand.Playing && owner.table.ledger.IsOverloaded() && c.isBlocking()
+}
+
+// isLateNewcomer reports whether the viewer has already missed the deadline for its first video, by waiting for admission.
+func (v *viewer) isLateNewcomer() bool {
+	return v.session.stage != demand.Playing && v.startedAt-(v.statedAt-v.SinceSeek) > demand.MustDeadline
+}

@@ -23,7 +23,7 @@ func (p *claimPlanner) canSplit(first *cursor) bool {
 	// Gateways leave a viewer who scrubs only the segment at its playhead, to limit it to one slot.
 	isThrottled := first.isBlocking() && owner.findTier(first.index+1) == demand.Background
 	return first.track.id.Kind() == segment.KindVideo && (pending == nil || !pending.hasSplitFailed) &&
-		!isThrottled && !owner.session.isBulk() && owner.findTier(first.index) != demand.Background
+		!isThrottled && !owner.isLateNewcomer() && !owner.session.isBulk() && owner.findTier(first.index) != demand.Background
 }
 
 // findUnclaimedUnits returns the last unclaimed range of the cursor's segment if that is split, and otherwise all units.

@@ -61,6 +61,9 @@ func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) f
 		return waitValue * ratio * ratio * ratio * float64(end) / 4
 	}
 	penalty := p.spareRatio * (integrateValue(max(wait, p.waitTarget)) - integrateValue(p.waitTarget))
+	if waiting.isProtectedSeek() {
+		penalty += max(integrateValue(wait)-integrateValue(demand.MustDeadline/2), 0)
+	}
 	if penalty > 0 && waiting.isBlocking() {
 		return 2 * penalty
 	}

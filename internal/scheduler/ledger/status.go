@@ -42,3 +42,6 @@ func (l *Ledger) RecordUncalibratedWork(slotSeconds float64) {
 func (l *Ledger) sumEnteredWork() float64 {
 	return l.totals.MustWork[Workers] + l.totals.UncalibratedWork
 }
+
+// IsOverloaded reports whether sessions wait for capacity, on any shard.
+func (l *Ledger) IsOverloaded() bool { return l.overloadTicks > 0 }
