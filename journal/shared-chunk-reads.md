@@ -60,7 +60,9 @@ On 100 single-core machines, `scatter` at 0.89, one run each. Other changes came
 | c0eb230 | 77% | 4.1, of which authentication is 3.0 | 24 | 2.8 s |
 
 From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threads rose from 9.1% to 10.6% of the CPU samples. In a later pair of runs on the same
-machines, share 1 had a ratio of 4.2 and a p99 of 2.47 s, and share 0, which ran second, 7.3 and 2.31 s. The default of 0.6 is an interpolation to a ratio of 5.5.
+machines, share 1 had a ratio of 4.2 and a p99 of 2.47 s, and share 0, which ran second, 7.3 and 2.31 s. Late waits at the start were 74
+against 14: each play at once starts a run of audio, which reads about 12 MB, when CPU time is scarcest. So claims with under 2 s of slack read from S3 too. The
+ratio then rises with the backlog, and peers are used while there is CPU time to spare.
 
 ## Failures
 

@@ -106,7 +106,7 @@ func newWorkerCommand() *cobra.Command {
 		"size of a worker's cache of AES-256-GCM chunks")
 	flags.IntVar(&options.maxDirectPeers, "max-direct-peers", slicerpc.DefaultMaxDirectCount,
 		"number of workers above which they share chunks through relays: fewer connections, twice the traffic")
-	flags.Float64Var(&options.archive.PeerReadShare, "peer-read-share", archive.DefaultPeerReadShare,
+	flags.Float64Var(&options.archive.PeerReadShare, "peer-read-share", 1,
 		"share of look-ahead reads of chunks that go to other workers instead of S3, from 0 to 1")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
 	return command

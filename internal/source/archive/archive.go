@@ -36,9 +36,6 @@ const (
 	fileCacheBytes = 2 * sealed.MaxManifestBytes
 )
 
-// DefaultPeerReadShare weighs the CPU time of workers against the bytes of the archive: see journal/shared-chunk-reads.md.
-const DefaultPeerReadShare = 0.6
-
 // Config selects an archive.
 type Config struct {
 	// Location and ShouldUseChangeTime are those of objectstore.Config.
