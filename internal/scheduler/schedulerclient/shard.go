@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 	// maxMissedHeartbeats is counted in ticks, not in elapsed time, so that a
 	// gateway that was itself paused does not mark every shard unreachable.
-	maxMissedHeartbeats = 6
+	maxMissedHeartbeats     = 6
+	maxMissedWhileCongested = 30
 	// A heartbeat and its answer wait for the CPU in queuesPerRoundTrip goroutines of the gateway.
 	queuesPerRoundTrip = 4
 	reconnectDelay     = 50 * time.Millisecond
@@ -133,12 +135,23 @@ func (s *shard) monitorHeartbeats(ctx context.Context) error {
 	return fmt.Errorf("scheduler missed %d heartbeats", maxMissedHeartbeats)
 }
 
-// computeHeartbeatLimit allows for the gateway's own backlog. A false failover would add a restatement of all demand to it.
+// computeHeartbeatLimit allows for a known backlog at either end. A false failover would add a restatement of all demand to it.
 func (s *shard) computeHeartbeatLimit() int32 {
-	if getDelay := s.router.config.GetOwnDelay; getDelay != nil {
-		return maxMissedHeartbeats + int32(queuesPerRoundTrip*getDelay()/heartbeatInterval)
+	limit := int32(maxMissedHeartbeats)
+	s.router.mutex.Lock()
+	defer s.router.mutex.Unlock()
+	if !math.IsInf(s.computeRateLocked(), 1) {
+		limit = maxMissedWhileCongested
 	}
-	return maxMissedHeartbeats
+	if getDelay := s.router.config.GetOwnDelay; getDelay != nil {
+		limit += int32(queuesPerRoundTrip * getDelay() / heartbeatInterval)
+	}
+	return limit
+}
+
+// computeRateLocked returns the sessions per second that this gateway could add if every shard were like this one.
+func (s *shard) computeRateLocked() float64 {
+	return s.ramp.ComputeRate(len(s.router.sessions) - len(s.router.waitStarts))
 }
 
 func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
@@ -188,7 +201,7 @@ func (s *shard) buildStateLocked() *schedulerpb.GatewayState {
 			state.Balances = append(state.Balances, other.balance)
 		}
 	}
-	rate := s.ramp.ComputeRate(len(s.router.sessions) - len(s.router.waitStarts))
+	rate := s.computeRateLocked()
 	if getRate := s.router.config.GetAdmissionRate; getRate != nil {
 		rate = min(rate, getRate())
 	}
