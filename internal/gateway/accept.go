@@ -13,7 +13,7 @@ import (
 
 const (
 	// acceptBatchSize connections are accepted for each turn of the requests that wait for the CPU.
-	acceptBatchSize = 8
+	acceptBatchSize = 32
 	// A client that has closed its side within minAbandonedAge may still read the response.
 	minAbandonedAge = 250 * time.Millisecond
 )
