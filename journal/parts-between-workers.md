@@ -25,6 +25,9 @@ Eight fake workers on one busy machine, `browse` at 0.35 with a cost of 1.2 s, t
 Workers move fewer bytes too, because the joiner's own part stays. The CPU difference is within the noise. On 100 real machines, a join waited
 0 ms for its parts at the median, 12 to 15 ms at p90 and 65 to 220 ms at p99 (three runs).
 
+`chaos --scenario split-workers` had no violation and no late wait in nine runs each of 280bbb4 and 5021c6c (three seeds, 32 idle cores). On an
+oversubscribed machine, both routes had late waits.
+
 ## Costs
 
 - A lost joiner takes its own part with it, which is encoded again. Before, only the join was repeated.
