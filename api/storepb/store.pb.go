@@ -338,8 +338,8 @@ func (Blocker) EnumDescriptor() ([]byte, []int) {
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	// The node answers a heartbeat at once.
-	IsHeartbeat bool `protobuf:"varint,2,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
+	// A positive reading of the client's clock makes the batch a heartbeat, which the node answers at once.
+	HeartbeatNanoseconds int64 `protobuf:"varint,2,opt,name=heartbeat_nanoseconds,json=heartbeatNanoseconds,proto3" json:"heartbeat_nanoseconds,omitempty"`
 	// The node also sends its state unasked, when a change of it redirects publishes.
 	NeedsState bool `protobuf:"varint,3,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	// The shortest round trip of a heartbeat while the node had no queue, or zero.
@@ -385,11 +385,11 @@ func (x *RequestBatch) GetRequests() []*Request {
 	return nil
 }
 
-func (x *RequestBatch) GetIsHeartbeat() bool {
+func (x *RequestBatch) GetHeartbeatNanoseconds() int64 {
 	if x != nil {
-		return x.IsHeartbeat
+		return x.HeartbeatNanoseconds
 	}
-	return false
+	return 0
 }
 
 func (x *RequestBatch) GetNeedsState() bool {
@@ -416,9 +416,10 @@ type ResponseBatch struct {
 	HasQueuedReads bool `protobuf:"varint,4,opt,name=has_queued_reads,json=hasQueuedReads,proto3" json:"has_queued_reads,omitempty"`
 	// Raises the data of small writes that the stream may have in flight without grants.
 	ExtraAllowanceBytes uint32 `protobuf:"varint,5,opt,name=extra_allowance_bytes,json=extraAllowanceBytes,proto3" json:"extra_allowance_bytes,omitempty"`
-	AnswersHeartbeat    bool   `protobuf:"varint,6,opt,name=answers_heartbeat,json=answersHeartbeat,proto3" json:"answers_heartbeat,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That of the latest heartbeat, if this batch answers it.
+	HeartbeatNanoseconds int64 `protobuf:"varint,6,opt,name=heartbeat_nanoseconds,json=heartbeatNanoseconds,proto3" json:"heartbeat_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -486,11 +487,11 @@ func (x *ResponseBatch) GetExtraAllowanceBytes() uint32 {
 	return 0
 }
 
-func (x *ResponseBatch) GetAnswersHeartbeat() bool {
+func (x *ResponseBatch) GetHeartbeatNanoseconds() int64 {
 	if x != nil {
-		return x.AnswersHeartbeat
+		return x.HeartbeatNanoseconds
 	}
-	return false
+	return 0
 }
 
 // Request is flat because each nested message would cost an allocation for every shard.
@@ -1571,20 +1572,20 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\xc9\x01\n" +
+	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\xdb\x01\n" +
 	"\fRequestBatch\x126\n" +
-	"\brequests\x18\x01 \x03(\v2\x1a.playhead.store.v1.RequestR\brequests\x12!\n" +
-	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\x12\x1f\n" +
+	"\brequests\x18\x01 \x03(\v2\x1a.playhead.store.v1.RequestR\brequests\x123\n" +
+	"\x15heartbeat_nanoseconds\x18\x02 \x01(\x03R\x14heartbeatNanoseconds\x12\x1f\n" +
 	"\vneeds_state\x18\x03 \x01(\bR\n" +
 	"needsState\x12=\n" +
-	"\x1bmin_round_trip_microseconds\x18\x04 \x01(\rR\x18minRoundTripMicroseconds\"\xb2\x02\n" +
+	"\x1bmin_round_trip_microseconds\x18\x04 \x01(\rR\x18minRoundTripMicroseconds\"\xba\x02\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\x12'\n" +
 	"\x0frequires_grants\x18\x03 \x01(\bR\x0erequiresGrants\x12(\n" +
 	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
-	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x12+\n" +
-	"\x11answers_heartbeat\x18\x06 \x01(\bR\x10answersHeartbeat\"\xfe\x03\n" +
+	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x123\n" +
+	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\"\xfe\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +

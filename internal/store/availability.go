@@ -38,7 +38,7 @@ type availabilityTracker struct {
 func (t *availabilityTracker) updateVote(
 	own *storepb.NodeState, members []transport.Member, replicated *model.State,
 ) model.Availability {
-	var reachable, live, unmeasured model.NodeSet
+	var reachable, live, silent, unmeasured model.NodeSet
 	var speeds []placement.NodeSpeed
 	for _, member := range members {
 		state := member.GetReachableState()
@@ -47,6 +47,8 @@ func (t *availabilityTracker) updateVote(
 		}
 		if state != nil {
 			reachable |= model.NewNodeSet(member.ID)
+		} else if member.GetState() != nil {
+			silent |= model.NewNodeSet(member.ID)
 		}
 		// The receipts of a node that lags behind an abort are stale. The abort itself may be newer than state.
 		if !state.GetAcceptsShards() || state.AppliedIndex+1 < replicated.AbortIndex {
@@ -66,15 +68,21 @@ func (t *availabilityTracker) updateVote(
 		// The silence of most peers is no evidence against any one of them.
 		t.current.Live = live | t.current.Live&^reachable
 	} else {
-		t.current = model.Availability{Live: live, Slow: t.updateSuspicions(speeds, replicated.GetFaultTolerance())}
+		t.current = model.Availability{Live: live, Slow: t.updateSuspicions(speeds, silent, replicated.GetFaultTolerance())}
 		t.current.Slow &^= unmeasured
 	}
 	return t.current
 }
 
 // updateSuspicions returns the slow nodes. A node that is missing from speeds keeps its suspicion.
-func (t *availabilityTracker) updateSuspicions(speeds []placement.NodeSpeed, faultTolerance int) model.NodeSet {
-	slow := t.current.Slow
+func (t *availabilityTracker) updateSuspicions(
+	speeds []placement.NodeSpeed, silent model.NodeSet, faultTolerance int,
+) model.NodeSet {
+	// The queue of a slow link makes its node silent at times. It must show its speed before it is flooded again.
+	slow := t.current.Slow | silent
+	for _, node := range silent.ListIDs() {
+		t.suspicions[node] = 1
+	}
 	slower := placement.FindSlowNodes(speeds, faultTolerance, minGain)
 	farSlower := placement.FindSlowNodes(speeds, faultTolerance, largeGain)
 	for _, speed := range speeds {

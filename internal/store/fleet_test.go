@@ -30,15 +30,15 @@ const (
 // fleet is a set of simulatedWorkers whose total load can change.
 type fleet struct {
 	*testCluster
-	workerCount  int
-	clientConfig storeclient.Config
-	data         []byte
+	workerCount int
+	data        []byte
 	// deferrableRatio is the share of the workers whose publishes are deferrable.
 	deferrableRatio float64
 	// slack, if positive, is what those publishes have instead.
 	slack time.Duration
 
 	workers        []*simulatedWorker
+	workerHosts    []*simulatedHost
 	committedBytes atomic.Int64
 	titleCount     int
 	publishContext context.Context
@@ -81,8 +81,9 @@ func (f *fleet) startWorkers() {
 	ctx, cancel := context.WithCancel(f.ctx)
 	f.publishContext, f.workers = ctx, make([]*simulatedWorker, f.workerCount)
 	for index := range f.workers {
-		f.clientConfig.Transport = f.network.addHost().getTransport()
-		f.workers[index] = &simulatedWorker{client: f.newConfiguredClient(f.clientConfig)}
+		host := f.network.addHost()
+		f.workerHosts = append(f.workerHosts, host)
+		f.workers[index] = &simulatedWorker{client: f.newConfiguredClient(storeclient.Config{Transport: host.getTransport()})}
 	}
 	f.stopWorkers = func() {
 		f.stopLoad()

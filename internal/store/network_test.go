@@ -56,13 +56,14 @@ type simulatedNetwork struct {
 // simulatedLink is a FIFO queue with an unbounded buffer. The zero value is infinitely fast.
 type simulatedLink struct {
 	secondsPerByte, secondsPerPacket float64
+	latency                          time.Duration
 	idleTime                         time.Time
 }
 
 func (l *simulatedLink) transmitPacket(byteCount int) (endTime time.Time) {
 	seconds := l.secondsPerPacket + l.secondsPerByte*float64(byteCount)
 	l.idleTime = time.Now().Add(max(time.Until(l.idleTime), 0) + time.Duration(seconds*float64(time.Second)))
-	return l.idleTime
+	return l.idleTime.Add(l.latency)
 }
 
 // simulatedHost is a net.Listener. The network's mutex guards its links, which may be one and the same.

@@ -86,6 +86,21 @@ func TestSaturatedLinksDelayAPublishByItsSlackAndNoMore(t *testing.T) {
 	})
 }
 
+// Source reads can fill the links of all workers while those of the store are idle.
+func TestQueuesOnTheWorkersLinksDoNotLimitTheStore(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount = 100
+		f.startWorkers()
+		f.offerLoad(0.5 * fullRoofline)
+		f.measurePhase("healthy", 2*time.Second)
+		for _, host := range f.workerHosts {
+			host.setLinks(&simulatedLink{latency: 130 * time.Millisecond}, &simulatedLink{})
+		}
+		assert.Less(t, f.measurePhase("delayed", measurementInterval).getLatency(99), 800*time.Millisecond)
+		assert.Zero(t, f.client.GetPublishCapacity().BytesPerSecond)
+	})
+}
+
 func TestSaturatedLinksWithOneBadNode(t *testing.T) {
 	const roofline = (fullDataShardCount - 1) * fleetLinkBytesPerSecond
 	for name, injectFault := range map[string]func(*simulatedHost){

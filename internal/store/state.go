@@ -89,7 +89,8 @@ func (s *server) collectState() *storepb.NodeState {
 		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker),
 		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(), IsDrainSuspended: replicated.IsDrainSuspended,
 		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
-		Load: s.exchange.MeasureLoad(), MaxCopyBytes: uint64(s.config.MaxCopyBytes), ProcessId: s.processID,
+		Load:         s.exchange.MeasureLoad(s.writer.Pool.GetLinkDelay()),
+		MaxCopyBytes: uint64(s.config.MaxCopyBytes), ProcessId: s.processID,
 	}
 	state.CapacityBytes = s.measureCapacity(state.ShardBytes)
 	state.DiskLevel = computeDiskLevel(state.ShardBytes, state.CapacityBytes)

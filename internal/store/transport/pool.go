@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -138,6 +139,17 @@ func (p *Pool) IsReachable(address string) bool {
 	defer p.mutex.Unlock()
 	connection := p.connections[address]
 	return connection != nil && connection.GetReachableState() != nil
+}
+
+// GetLinkDelay returns the least queueing delay toward any reachable node, which bounds that of this process's own link.
+func (p *Pool) GetLinkDelay() time.Duration {
+	delay := time.Duration(math.MaxInt64)
+	for _, member := range p.GetMembers() {
+		if member.local == nil && member.GetReachableState() != nil {
+			delay = min(delay, time.Duration(member.queueingDelay.Load()))
+		}
+	}
+	return delay
 }
 
 // FindMember returns the member with the given id.

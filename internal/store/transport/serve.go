@@ -23,11 +23,12 @@ const (
 
 type serverStream struct {
 	*Server
-	stream                     storepb.StoreService_ExchangeServer
-	responses                  *sendQueue[*storepb.Response]
-	pendingRequests            *semaphore.Weighted
-	isHeartbeatDue, isStateDue atomic.Bool
-	sender, receiver           *grant.Peer
+	stream               storepb.StoreService_ExchangeServer
+	responses            *sendQueue[*storepb.Response]
+	pendingRequests      *semaphore.Weighted
+	heartbeatNanoseconds atomic.Int64
+	isStateDue           atomic.Bool
+	sender, receiver     *grant.Peer
 
 	mutex sync.Mutex
 	// transfers is keyed by request ID. It is nil once the stream has ended.
@@ -72,10 +73,10 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 
 func (s *serverStream) sendBatch() error {
 	batch := &storepb.ResponseBatch{Responses: s.responses.popBatch()}
-	batch.AnswersHeartbeat = s.isHeartbeatDue.Swap(false)
+	batch.HeartbeatNanoseconds = s.heartbeatNanoseconds.Swap(0)
 	if s.isStateDue.Swap(false) {
 		batch.State = s.handler.GetState()
-	} else if len(batch.Responses) == 0 && !batch.AnswersHeartbeat {
+	} else if len(batch.Responses) == 0 && batch.HeartbeatNanoseconds == 0 {
 		return nil
 	}
 	batch.RequiresGrants, batch.HasQueuedReads = s.requiresGrants.Load(), s.receiver.IsWaiting()
@@ -97,9 +98,9 @@ func (s *serverStream) receiveRequests() error {
 		minRoundTrip := min(time.Duration(batch.MinRoundTripMicroseconds)*time.Microsecond, maxIdleRoundTrip)
 		s.sender.RecordContact(minRoundTrip)
 		s.receiver.RecordContact(minRoundTrip)
-		if batch.IsHeartbeat {
+		if batch.HeartbeatNanoseconds != 0 {
 			s.isStateDue.CompareAndSwap(false, batch.NeedsState)
-			s.isHeartbeatDue.Store(true)
+			s.heartbeatNanoseconds.Store(batch.HeartbeatNanoseconds)
 			s.responses.nonEmpty.Notify()
 		}
 		for _, request := range batch.Requests {

@@ -56,8 +56,9 @@ func (s *Server) GetQueues() (inbound, outbound *grant.Queue) { return s.inbound
 func (s *Server) RecordCommit(byteCount int) { s.meter.committedBytes.Add(int64(byteCount)) }
 
 // MeasureLoad expires overdue grants, and returns the current load.
-func (s *Server) MeasureLoad() *storepb.NodeLoad {
-	statistics := &LinkStatistics{Inbound: s.inbound.Tick(), Outbound: s.outbound.Tick()}
+// linkDelay is Pool.GetLinkDelay of the node's connections to the other nodes.
+func (s *Server) MeasureLoad(linkDelay time.Duration) *storepb.NodeLoad {
+	statistics := &LinkStatistics{Inbound: s.inbound.Tick(linkDelay), Outbound: s.outbound.Tick(linkDelay)}
 	s.statistics.Store(statistics)
 	s.requiresGrants.Store(statistics.Inbound.Delay > congestionDelay)
 	load := s.meter.takeSample(statistics.Inbound.Delay)

@@ -38,9 +38,8 @@ type clientStream struct {
 	// unansweredTicks counts the ticks since the first heartbeat that no batch has followed.
 	unansweredTicks atomic.Int32
 	// idleTicks counts the ticks since the latest batch.
-	idleTicks atomic.Int32
-	// heartbeatTime is the time at which the oldest unanswered heartbeat was sent.
-	heartbeatTime            atomic.Pointer[time.Time]
+	idleTicks                atomic.Int32
+	creationTime             time.Time
 	minRoundTripMicroseconds atomic.Uint32
 }
 
@@ -71,7 +70,7 @@ func (p *Pool) runStream(ctx context.Context, connection *Connection) error {
 	}
 	defer channel.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	client := &clientStream{pool: p, connection: connection, requests: newSendQueue[*storepb.Request]()}
+	client := &clientStream{pool: p, connection: connection, requests: newSendQueue[*storepb.Request](), creationTime: time.Now()}
 	group.Go(func() (err error) {
 		client.stream, err = storepb.NewStoreServiceClient(channel).Exchange(ctx, grpc.CallContentSubtype(codecName))
 		if err != nil {
@@ -99,15 +98,16 @@ func (s *clientStream) sendRequests(ctx context.Context) error {
 			return ctx.Err()
 		case <-s.requests.nonEmpty:
 		}
-		batch := &storepb.RequestBatch{Requests: s.requests.popBatch(), IsHeartbeat: s.isHeartbeatDue.Swap(false)}
-		if len(batch.Requests) == 0 && !batch.IsHeartbeat {
+		batch := &storepb.RequestBatch{Requests: s.requests.popBatch()}
+		isHeartbeat := s.isHeartbeatDue.Swap(false)
+		if len(batch.Requests) == 0 && !isHeartbeat {
 			continue
 		}
-		if batch.IsHeartbeat && (s.pool.hasFrequentHeartbeats.Load() || time.Since(stateTime) >= infrequentStateInterval) {
+		if isHeartbeat && (s.pool.hasFrequentHeartbeats.Load() || time.Since(stateTime) >= infrequentStateInterval) {
 			batch.NeedsState, stateTime = true, time.Now()
 		}
-		if batch.IsHeartbeat {
-			s.heartbeatTime.CompareAndSwap(nil, new(time.Now()))
+		if isHeartbeat {
+			batch.HeartbeatNanoseconds = max(int64(time.Since(s.creationTime)), 1)
 		}
 		batch.MinRoundTripMicroseconds = s.minRoundTripMicroseconds.Load()
 		if err := s.stream.Send(batch); err != nil {
@@ -124,9 +124,8 @@ func (s *clientStream) receiveResponses() error {
 		}
 		s.unansweredTicks.Store(0)
 		s.idleTicks.Store(0)
-		if batch.AnswersHeartbeat {
-			// The first exchange may compete with those of all other workers.
-			s.recordRoundTrip(!batch.RequiresGrants && !batch.HasQueuedReads && s.connection.GetState() != nil)
+		if batch.HeartbeatNanoseconds != 0 {
+			s.recordRoundTrip(batch)
 		}
 		s.connection.requiresGrants.Store(batch.RequiresGrants)
 		s.connection.extraAllowanceBytes.Store(batch.ExtraAllowanceBytes)
@@ -157,11 +156,14 @@ func (s *clientStream) receiveResponses() error {
 	}
 }
 
-func (s *clientStream) recordRoundTrip(isUncongested bool) {
-	if sendTime := s.heartbeatTime.Swap(nil); sendTime != nil && isUncongested {
-		microseconds := uint32(time.Since(*sendTime).Microseconds())
+func (s *clientStream) recordRoundTrip(batch *storepb.ResponseBatch) {
+	roundTrip := time.Since(s.creationTime) - time.Duration(batch.HeartbeatNanoseconds)
+	// The first exchange may compete with those of all other workers.
+	isUncongested := !batch.RequiresGrants && !batch.HasQueuedReads && s.connection.GetState() != nil
+	if microseconds := uint32(roundTrip.Microseconds()); isUncongested {
 		s.minRoundTripMicroseconds.Store(min(cmp.Or(s.minRoundTripMicroseconds.Load(), microseconds), microseconds))
 	}
+	s.connection.queueingDelay.Store(int64(roundTrip - time.Duration(s.minRoundTripMicroseconds.Load())*time.Microsecond))
 }
 
 // getSilentTicks is lowest on a store node with less than one write in progress on average.

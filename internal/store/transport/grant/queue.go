@@ -21,6 +21,9 @@ const (
 	minLimitBytes     = 256 << 10
 	initialLimitBytes = 1 << 20
 	maxLimitBytes     = 32 << 20
+	// While the node's own link has no queue, delays are those of the peers. Only a
+	// transfer that takes peerDelayFactor times its target then counts, as a sign of packet loss.
+	peerDelayFactor = 5
 	// limitGain is the largest relative change of the limit in one round of transfers.
 	limitGain = 0.5
 	// A grant stops counting as in transit after expiryFactor target durations, since its peer may be paused.
@@ -80,6 +83,7 @@ type Queue struct {
 	targetDurationPerByte time.Duration
 
 	mutex                        sync.Mutex
+	isLinkPrompt                 bool
 	repairTransitBytes           int
 	limitBytes, repairLimitBytes float64
 	transitBytes, heldBytes      int
@@ -178,7 +182,9 @@ func (q *Queue) adjustLimitLocked(delivered *Transfer) {
 	}
 	elapsed := delivered.getElapsedTime()
 	targetRatio := float64(elapsed) / float64(delivered.getTargetDuration())
-	if !delivered.firstByteTime.IsZero() {
+	if q.isLinkPrompt && delivered.Priority != storepb.Priority_REPAIR {
+		targetRatio /= peerDelayFactor
+	} else if !delivered.firstByteTime.IsZero() {
 		targetRatio = max(targetRatio, float64(elapsed-time.Since(delivered.firstByteTime))/float64(targetDelay))
 	}
 	offTarget := max(1-targetRatio/scale, -1)
@@ -216,11 +222,13 @@ type Statistics struct {
 }
 
 // Tick expires overdue grants, and returns the current statistics.
-func (q *Queue) Tick() Statistics {
+// linkDelay is an upper bound of the queueing delay in the node's own link.
+func (q *Queue) Tick(linkDelay time.Duration) Statistics {
 	q.localPeer.RecordContact(0)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
+	q.isLinkPrompt = linkDelay < targetDelay/2
 	for transfer := range q.transfersInTransit {
 		if transfer.getElapsedTime() > expiryFactor*transfer.getTargetDuration() {
 			q.endTransitLocked(transfer)

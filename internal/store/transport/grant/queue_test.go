@@ -39,12 +39,12 @@ func TestSilentPeersDelayOthersOnlyBriefly(t *testing.T) {
 			addTransfer(q.NewPeer(), 120_000, storepb.Priority_URGENT, time.Second)
 		}
 		livePeer := q.NewPeer()
-		for transfer := addTransfer(livePeer, 120_000, storepb.Priority_URGENT, 0); transfer.state == waiting; q.Tick() {
+		for transfer := addTransfer(livePeer, 120_000, storepb.Priority_URGENT, 0); transfer.state == waiting; q.Tick(targetDelay) {
 			time.Sleep(40 * time.Millisecond)
 			livePeer.RecordContact(0)
 		}
 		require.Less(t, time.Since(startTime), maxPeerSilence+time.Second)
-		require.Zero(t, q.Tick().Delay)
+		require.Zero(t, q.Tick(targetDelay).Delay)
 	})
 }
 
@@ -55,7 +55,7 @@ func TestSlowPeerNeitherBlocksOthersNorCountsAsDelay(t *testing.T) {
 		addTransfer(slowPeer, 120_000, storepb.Priority_URGENT, time.Second)
 	}
 	require.Equal(t, inTransit, addTransfer(q.NewPeer(), 120_000, storepb.Priority_URGENT, 0).state)
-	require.Zero(t, q.Tick().Delay)
+	require.Zero(t, q.Tick(targetDelay).Delay)
 }
 
 func TestHeldBytesStopAllButStartedTransfers(t *testing.T) {
