@@ -677,6 +677,7 @@ type Response struct {
 	WriteIndex           uint64 `protobuf:"varint,6,opt,name=write_index,json=writeIndex,proto3" json:"write_index,omitempty"`
 	Address              uint64 `protobuf:"varint,7,opt,name=address,proto3" json:"address,omitempty"`
 	NodeId               uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Nonce                uint32 `protobuf:"varint,11,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	NeedsAcknowledgement bool   `protobuf:"varint,9,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
 	// The nodes whose shards must be written again before a COMMIT can succeed.
 	StaleNodes    uint32 `protobuf:"varint,10,opt,name=stale_nodes,json=staleNodes,proto3" json:"stale_nodes,omitempty"`
@@ -766,6 +767,13 @@ func (x *Response) GetAddress() uint64 {
 func (x *Response) GetNodeId() uint32 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Response) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -1606,7 +1614,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x10age_milliseconds\x18\x10 \x01(\x11R\x0fageMilliseconds\x12\x16\n" +
 	"\x06commit\x18\x11 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x12 \x01(\x06R\tprocessIdJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xb5\x02\n" +
+	"process_id\x18\x12 \x01(\x06R\tprocessIdJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xcb\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +
@@ -1616,7 +1624,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vwrite_index\x18\x06 \x01(\x04R\n" +
 	"writeIndex\x12\x18\n" +
 	"\aaddress\x18\a \x01(\x04R\aaddress\x12\x17\n" +
-	"\anode_id\x18\b \x01(\rR\x06nodeId\x123\n" +
+	"\anode_id\x18\b \x01(\rR\x06nodeId\x12\x14\n" +
+	"\x05nonce\x18\v \x01(\rR\x05nonce\x123\n" +
 	"\x15needs_acknowledgement\x18\t \x01(\bR\x14needsAcknowledgement\x12\x1f\n" +
 	"\vstale_nodes\x18\n" +
 	" \x01(\rR\n" +

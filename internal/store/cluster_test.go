@@ -41,14 +41,10 @@ type testCluster struct {
 
 // startCluster returns a healthy cluster. The configure functions adjust the configuration of all nodes.
 func startCluster(t *testing.T, nodeCount int, configure ...func(*store.Config)) *testCluster {
-	acquireClusterSlot(t)
-	return newCluster(t, nil, nodeCount, configure...)
-}
-
-func acquireClusterSlot(t *testing.T) {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
+	return newCluster(t, nil, nodeCount, configure...)
 }
 
 func newCluster(t *testing.T, network *simulatedNetwork, nodeCount int, configure ...func(*store.Config)) *testCluster {

@@ -24,7 +24,7 @@ import (
 
 const (
 	subprocessVariable   = "PLAYHEAD_VIRTUAL_TIME_TEST"
-	virtualTimeCoreCount = 2
+	virtualTimeCoreCount = 4
 	// deliveryInterval is the one-way delay. Arrival times are multiples of it, so that the virtual clock takes few steps.
 	deliveryInterval = 5 * time.Millisecond
 )
@@ -38,7 +38,7 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 		synctest.Test(t, func(t *testing.T) { test(newCluster(t, &simulatedNetwork{}, nodeCount, configure)) })
 		return
 	}
-	acquireClusterSlot(t)
+	t.Parallel()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=15m", "-test.run="+pattern)
 	command.Env = append(os.Environ(), subprocessVariable+"=1", "GOGC=300", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))

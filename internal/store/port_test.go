@@ -64,6 +64,13 @@ func (p *testPort) newListener() *portListener {
 // disconnect closes the accepted connections, and new ones until the next newListener.
 func (p *testPort) disconnect() { p.current.Load().cancel() }
 
+// reconnect ends a disconnect without a restart of the node.
+func (p *testPort) reconnect() {
+	listener := *p.current.Load()
+	listener.ctx, listener.cancel = context.WithCancel(context.Background())
+	p.current.Store(&listener)
+}
+
 type portListener struct {
 	net.Listener
 	ctx, closed        context.Context

@@ -16,11 +16,11 @@ import (
 )
 
 // writeShardsOnly acts as a worker that pauses between its shards and its commit.
-func (c *testCluster) writeShardsOnly(key segment.Key, data []byte) (requireRejectedCommit func()) {
+func (c *testCluster) writeShardsOnly(key segment.Key, data []byte, liveCount int) (requireRejectedCommit func()) {
 	pool := c.client.GetPool()
-	processID := pool.GetMembers()[0].GetState().ProcessId
+	processID := pool.GetMembers()[0].GetLastState().ProcessId
 	writer := upload.Writer{Pool: pool, GetState: pool.GetMembership}
-	c.waitUntil(func() bool { return pool.GetView().Live.Len() == len(c.nodes) }, "all nodes are live")
+	c.waitUntil(func() bool { return pool.GetView().Live.Len() == liveCount }, "liveCount nodes are live")
 	written, err := writer.NewUpload(upload.Object{Key: key, Upload: 1, Data: data}).WriteShards(c.ctx)
 	require.NoError(c.t, err)
 	return func() {
@@ -40,7 +40,7 @@ func (c *testCluster) writeShardsOnly(key segment.Key, data []byte) (requireReje
 func TestLateCommitOfReclaimedShardsIsRejected(t *testing.T) {
 	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout = 0 })
 	const size = 50_000
-	requireRejectedCommit := c.writeShardsOnly(newKey("a", 0), newRandomBytes(size))
+	requireRejectedCommit := c.writeShardsOnly(newKey("a", 0), newRandomBytes(size), 3)
 	c.waitUntil(func() bool { return c.measureShardBytes() < size }, "the shards are freed")
 	requireRejectedCommit()
 	c.publishTitle("a", 1)
@@ -63,12 +63,30 @@ func TestCommitOfShardsThatARestoreDroppedIsRejected(t *testing.T) {
 		_, err := c.client.Get(c.ctx, newKey("a", 0))
 		require.ErrorIs(t, err, model.ErrNotFound)
 	}
-	requireRejectedCommit := c.writeShardsOnly(newKey("a", 0), newRandomBytes(200_000))
+	requireRejectedCommit := c.writeShardsOnly(newKey("a", 0), newRandomBytes(200_000), 3)
 	stopNodes(c.nodes...)
 	for index, n := range c.nodes {
 		n.config.DataDirectory = backups[index]
 	}
 	startNodes(c.nodes...)
+	c.waitHealthy()
+	requireRejectedCommit()
+}
+
+func TestCommitOfShardsOnALostMajorityIsRejected(t *testing.T) {
+	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout = time.Hour })
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	survivor.port.disconnect()
+	for range 100 { // The receipts get a log index that the survivor has not reached.
+		_, err := c.client.Get(c.ctx, newKey("a", 0))
+		require.ErrorIs(t, err, model.ErrNotFound)
+	}
+	requireRejectedCommit := c.writeShardsOnly(newKey("a", 0), newRandomBytes(200_000), len(lost))
+	destroyNodes(lost...)
+	survivor.port.reconnect()
+	startNodes(lost...)
+	c.waitForBlocker(storepb.Blocker_MAJORITY_LOST)
+	require.NoError(t, c.client.AcceptLoss(c.ctx))
 	c.waitHealthy()
 	requireRejectedCommit()
 }

@@ -133,7 +133,8 @@ func (s *server) writeShard(key segment.Key, request *storepb.Request, respond f
 		respond(failure)
 		return
 	}
-	writeIndex := s.index.GetState().AppliedIndex
+	replicated := s.index.GetState()
+	self, _ := replicated.FindMember(s.config.ID)
 	s.shards.Append(getShardID(key, request), request.Data, request.Checksum, func(address shardlog.Address, err error) {
 		if err != nil {
 			s.metrics.shardWriteFailures.Inc()
@@ -141,7 +142,9 @@ func (s *server) writeShard(key segment.Key, request *storepb.Request, respond f
 			respond(s.newUnavailableFailure(err))
 			return
 		}
-		respond(&storepb.Response{NodeId: uint32(s.config.ID), Address: uint64(address), WriteIndex: writeIndex})
+		respond(&storepb.Response{
+			NodeId: uint32(s.config.ID), Address: uint64(address), WriteIndex: replicated.AppliedIndex, Nonce: self.GetReceiptNonce(),
+		})
 	})
 }
 

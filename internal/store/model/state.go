@@ -25,6 +25,9 @@ type Member struct {
 	Nonce uint64
 }
 
+// GetReceiptNonce shortens Nonce to a positive number whose varint has 4 bytes, since the log holds one for each shard.
+func (m Member) GetReceiptNonce() uint32 { return uint32(m.Nonce%(1<<28-1)) + 1 }
+
 // State is the small part of the state machine that is held in memory. A
 // published State is immutable.
 type State struct {
@@ -98,8 +101,10 @@ func (s *State) IsRepaired() bool { return s.RepairedIndex == s.MembershipIndex 
 func (s *State) IsCurrent(receipt Receipt) bool {
 	member, _ := s.FindMember(receipt.Node)
 	isActive := member.Incarnation > 0 && s.GetActiveNodes().Contains(receipt.Node)
+	isSameIncarnation := receipt.WriteIndex >= member.Incarnation &&
+		(receipt.Nonce == 0 || receipt.Nonce == member.GetReceiptNonce())
 	return isActive &&
-		(receipt.WriteIndex >= member.Incarnation || failpoint.IsActive(failpoint.ReceiptOfOldIncarnation)) &&
+		(isSameIncarnation || failpoint.IsActive(failpoint.ReceiptOfOldIncarnation)) &&
 		(receipt.WriteIndex >= s.AbortIndex || failpoint.IsActive(failpoint.CommitAfterAbort))
 }
 

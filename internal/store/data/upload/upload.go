@@ -155,7 +155,7 @@ func (u *Upload) recordResponse(call *transport.Call) error {
 	case response.Code != storepb.Code_OK || response.NodeId != uint32(node):
 		u.refused, u.lastFailure = u.refused|model.NewNodeSet(node), response.Message
 	default:
-		target.Node, target.Address, target.WriteIndex = node, response.Address, response.WriteIndex
+		target.Node, target.Address, target.WriteIndex, target.Nonce = node, response.Address, response.WriteIndex, response.Nonce
 		u.stored |= model.NewNodeSet(node)
 	}
 	return nil
