@@ -79,7 +79,8 @@ The commit goes straight to the leader, which wins back the round trip of the gr
 
 Receipts now outlive store processes. After a restore from a backup, a paused worker could have committed receipts whose shards
 were gone, because their log indexes lie in the restored store's future. A commit therefore names the process that it expects to
-reach. `TestCommitOfShardsThatARestoreDroppedIsRejected` fails without that check.
+reach. `TestCommitOfShardsThatARestoreDroppedIsRejected` fails without that check. A review found the same fault after the
+loss of a majority of the disks, where the surviving process stays the same. So each receipt also carries its holder's nonce.
 
 ## Cost below overload
 
@@ -96,6 +97,8 @@ Five nodes, three alternating runs on the idle machine.
 | Idle publish, event and read of 750 KB, p50 | 8.0-8.6 ms | 7.5-8.0 ms |
 | Slowest publish when two followers are paused, light load | 260-279 ms | 325-370 ms |
 
+The third row led to an extra allowance of 0.1 s of a node's ingest, shared by its streams. Its gain was not measured.
+
 ## What went wrong
 
 - **A slow leader** held the store at 1% of its roofline for 8 s although it was left out, because Raft went through its link. It now
@@ -105,7 +108,7 @@ Five nodes, three alternating runs on the idle machine.
   other nodes' repairs would deadlock.
 - **Cancelling the optional shard** at the commit hid the speed of any node whose latency was a little higher. It now gets 250 ms.
 - **A queue makes a slow node silent.** Uploads then left it, it answered again, and was flooded again, with waits of up to 2 s in
-  three of four runs. The suspicion now outlasts a silence.
+  three of four runs. A node that was silent must now show its speed first.
 - **The first target was 50 ms plus 200 ns a byte for a whole transfer.** On 100 real machines with store links of 100 Mbit/s, that
   kept 2 MB, or 170 ms, in a link. At 70% utilization the nodes logged 1,178 changes of the slow set, and commits took 0.2 to 0.5 s.
   A whole transfer's time cannot tell a queue from a slow sender, so a small message now precedes the data and measures the queue alone.
@@ -117,8 +120,14 @@ Five nodes, three alternating runs on the idle machine.
 - **A target of 30 ms** for that queue left the CPU-limited case at 83.8%. 40 ms gives 86.6%, and 50 ms 87.2%.
 - **Subtracting each client's shortest round trip** keeps distant clients from closing the limit. Clients that start during an overload
   measured the queue as distance, and urgent publishes took 405 ms instead of 300. Only heartbeats without a queue count now.
-- **Silence of 200 ms** instead of 400 shortens the slowest publish after a pause from about 0.8 s to 0.4 to 0.6 s. But leaving a node
+- **Silence of 200 ms** instead of 400 shortens the slowest publish after a pause from 0.7 to 0.95 s to 0.4 to 0.6 s. But leaving a node
   out repeats every upload in progress, so only nodes with less than one write in progress use it.
+
+- **Queues on the workers' links** closed the limit of idle nodes: with originals, publishes waited 0.3 s at 5 MB/s. With 130 ms added
+  to every worker's link in simulation, the store carried 9.3 of 12.5 MB/s and reported that as its capacity. A node's heartbeats to its
+  peers now tell whether the queue is its own, and the p99 fell from 1.07 to 0.48 s. Heartbeats overlap on a full link, so they echo a clock reading.
+- **Elections with four of nine nodes dead** need every vote, and their time slots of 30 ms are shorter than a link's queue. In simulation
+  they took 0.3 to 3.9 s. A tie-break among pre-votes alone gave up to 1.5 s, and with a wait of 300 ms after each vote, up to 0.64 s in 20 elections.
 
 ## A dead node during a drain
 

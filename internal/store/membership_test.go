@@ -93,6 +93,7 @@ func TestAdvisedDeclarationEndsAnInterruptedGrowth(t *testing.T) {
 }
 
 func TestAnyMinorityMayFailDuringADrain(t *testing.T) {
+	t.Parallel()
 	for _, deadIndexes := range [][]int{{0}, {0, 1}, {2, 4}} {
 		t.Run(fmt.Sprint(deadIndexes), func(t *testing.T) {
 			c := startCluster(t, 5)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/mem"
 
 	"github.com/dimora/playhead/internal/rpc"
@@ -24,7 +25,7 @@ import (
 
 const (
 	subprocessVariable   = "PLAYHEAD_VIRTUAL_TIME_TEST"
-	virtualTimeCoreCount = 4
+	virtualTimeCoreCount = 3
 	// deliveryInterval is the one-way delay. Arrival times are multiples of it, so that the virtual clock takes few steps.
 	deliveryInterval = 5 * time.Millisecond
 )
@@ -40,10 +41,25 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 	}
 	t.Parallel()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=15m", "-test.run="+pattern)
+	// Tests in real time get the cores first.
+	command := exec.CommandContext(t.Context(), "nice", os.Args[0], "-test.v", "-test.timeout=15m", "-test.run="+pattern)
 	command.Env = append(os.Environ(), subprocessVariable+"=1", "GOGC=300", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))
+	command.Env = append(command.Env, "TMPDIR="+chooseDataDirectory(t))
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	require.NoError(t, command.Run())
+}
+
+// chooseDataDirectory prefers memory, because the virtual clock waits for each sync. Containers often have too little.
+func chooseDataDirectory(t *testing.T) string {
+	const memoryDirectory, minFreeBytes = "/dev/shm", 40 << 30
+	var usage unix.Statfs_t
+	if unix.Statfs(memoryDirectory, &usage) != nil || int64(usage.Bavail)*usage.Bsize < minFreeBytes {
+		return t.TempDir()
+	}
+	directory, err := os.MkdirTemp(memoryDirectory, "playhead-test-") //nolint:usetesting // t.TempDir has no parent parameter.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return directory
 }
 
 // simulatedNetwork connects hosts in memory. A nil network stands for loopback sockets.

@@ -102,6 +102,7 @@ func TestQueuesOnTheWorkersLinksDoNotLimitTheStore(t *testing.T) {
 }
 
 func TestSaturatedLinksWithOneBadNode(t *testing.T) {
+	t.Parallel()
 	const roofline = (fullDataShardCount - 1) * fleetLinkBytesPerSecond
 	for name, injectFault := range map[string]func(*simulatedHost){
 		"paused": (*simulatedHost).pauseLinks,
@@ -117,6 +118,27 @@ func TestSaturatedLinksWithOneBadNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With four nodes dead an election needs every vote, and each message waits in a link.
+func TestSaturatedLinksDelayAnElectionByUnderASecond(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount = 30
+		f.startOverload(fullRoofline / 2)
+		for range 4 {
+			nodes := f.listLeaderFirst()
+			stopNodes(nodes[:4]...)
+			startTime := time.Now()
+			f.waitUntil(func() bool {
+				leaderID := model.NodeID(nodes[4].getCounter("playhead_consensus_leader_id"))
+				return slices.ContainsFunc(nodes[4:], func(n *testNode) bool { return n.config.ID == leaderID })
+			}, "a survivor leads")
+			t.Logf("election: %v", time.Since(startTime))
+			assert.Less(t, time.Since(startTime), time.Second)
+			startNodes(nodes[:4]...)
+			f.measurePhase("restart", 2*time.Second)
+		}
+	})
 }
 
 func TestSaturatedLinksWithFourDeadNodes(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -18,6 +19,8 @@ const (
 	// campaignSlotTicks exceeds an election's two round trips and two syncs.
 	campaignSlotTicks  = 3
 	campaignRetryTicks = ticksPerSecond / 8
+	// yieldTicks exceeds the four messages that follow a pre-vote, on links that queue each for 50 ms.
+	yieldTicks = ticksPerSecond * 3 / 10
 	// maxCampaignBackoff limits the doubling of the timeout after failed elections,
 	// which lets elections finish on disks that take seconds to sync a vote.
 	maxCampaignBackoff = 5
@@ -34,6 +37,10 @@ type electionTimer struct {
 	campaignTick int
 	// electionCount is the number of candidacies and votes since there was a leader.
 	electionCount int
+	// Until precedenceTick, this node's own pre-vote is in flight.
+	// hasYielded is set from a postponement for a rival until this node's next campaign.
+	precedenceTick int
+	hasYielded     bool
 }
 
 // ReportDisconnect states that the connection from a peer has closed, as it does
@@ -56,8 +63,28 @@ func (v *voter) suspectLeader() {
 	_ = v.raft.ForgetLeader() // Always nil.
 }
 
+// arbitratePreVote reports whether Raft should see the request. On busy links, messages take longer than
+// a time slot, so campaigns overlap. The longer log wins, and then the lower ID. A node yields
+// only once between its own campaigns, so a rival that cannot win does not block the election.
+func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
+	order := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(v.Storage.Log.GetMetadata().Last)
+	if v.getLeader() != 0 || order < 0 {
+		return true
+	}
+	if order == 0 && v.tick < v.election.precedenceTick && model.NodeID(request.GetFrom()) > v.ID {
+		return false
+	}
+	if !v.election.hasYielded {
+		v.election.campaignTick, v.election.hasYielded = max(v.election.campaignTick, v.tick)+yieldTicks, true
+	}
+	return true
+}
+
 func (v *voter) postponeCampaign() {
 	minTicks := campaignRetryTicks << min(max(v.election.electionCount-1, 0), maxCampaignBackoff)
+	if v.election.electionCount > 0 {
+		minTicks = max(minTicks, yieldTicks)
+	}
 	v.election.campaignTick = v.tick + minTicks + v.Random.IntN(minTicks)
 }
 
@@ -71,6 +98,7 @@ func (v *voter) advanceElection() {
 		v.election.campaignTick++
 	case v.tick >= v.election.campaignTick && !v.isDraining:
 		_ = v.raft.Campaign() // Always nil.
+		v.election.precedenceTick, v.election.hasYielded = v.tick+campaignRetryTicks, false
 		v.postponeCampaign()
 	}
 }
@@ -99,7 +127,7 @@ func (v *voter) observeSoftState(softState *raft.SoftState) {
 		v.Logger.Info("store leader changed", "leader", leader, "term", v.raft.BasicStatus().GetTerm())
 		v.election.leader, v.election.contactTick = leader, v.tick
 		if leader != 0 {
-			v.election.electionCount = 0
+			v.election.electionCount, v.election.hasYielded = 0, false
 		}
 	}
 }

@@ -95,8 +95,10 @@ func (r *Replica) recordForeignNode(message *consensuspb.Message) {
 		return
 	}
 	c.foreignNodes, c.replies[from] = c.foreignNodes|model.NewNodeSet(from), nil
+	// Peers lacks the members whose removal this node has not applied yet.
+	hasLiveMajority := message.GetIncarnation() > 0 && c.foreignNodes.HasMajorityOf(r.state.GetMemberSet())
 	switch {
-	case !c.foreignNodes.HasMajorityOf(r.getConfiguredNodes()):
+	case !c.foreignNodes.HasMajorityOf(r.getConfiguredNodes()) && !hasLiveMajority:
 	case r.isForeign(message.GetClusterId()):
 		r.err = fmt.Errorf("%w: it has cluster ID %016x, but store node %d has %016x; start with this node's own "+
 			"directory or an empty one", ErrForeignDisk, r.clusterID, from, message.GetClusterId())

@@ -101,6 +101,9 @@ func (v *voter) handleMessage(encoded []byte) {
 		v.voter, v.recovery = nil, newRecovery(v.Replica, snapshotIndex)
 		return
 	}
+	if message.GetType() == raftpb.MsgPreVote && !v.arbitratePreVote(message) {
+		return
+	}
 	_ = v.raft.Step(message) // Senders repeat dropped proposals and messages.
 	v.observeMessage(message)
 }
