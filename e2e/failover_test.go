@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,15 +19,13 @@ import (
 )
 
 type failoverViewer struct {
-	isStock        bool
-	renditionIndex int
-	rate           float64
-	receivedCount  atomic.Int64
+	isStock       bool
+	receivedCount atomic.Int64
 }
 
 // playTitle requests a segment every 2 s until ctx is done, and tries the next gateway if one does not answer.
 func (v *failoverViewer) playTitle(ctx context.Context, gatewayURLs []string, title *client.Title) {
-	sessionID, track := title.ID, title.Renditions[v.renditionIndex]
+	sessionID, track := title.ID, title.Renditions[1]
 	if v.isStock {
 		sessionID = sessions.MintedPrefix + title.ID
 	}
@@ -37,10 +34,9 @@ func (v *failoverViewer) playTitle(ctx context.Context, gatewayURLs []string, ti
 		nextAt := time.Now().Add(segment.Duration)
 		if !v.isStock {
 			_, _ = gateway.WaitForAdmission(ctx, sessionID,
-				client.Demand{Title: title.ID, Rendition: track.Name, PositionSeconds: float64(2 * index), Rate: v.rate})
+				client.Demand{Title: title.ID, Rendition: track.Name, PositionSeconds: float64(2 * index), Rate: 1})
 		}
-		_, err := gateway.GetSegment(ctx,
-			client.SegmentRequest{URL: track.FormatSegmentURL(index), SessionID: sessionID, CMCD: fmt.Sprint("pr=", v.rate)})
+		_, err := gateway.GetSegment(ctx, client.SegmentRequest{URL: track.FormatSegmentURL(index), SessionID: sessionID})
 		if err == nil {
 			v.receivedCount.Add(1)
 		} else if _, isResponse := errors.AsType[*client.Problem](err); !isResponse {
@@ -52,17 +48,22 @@ func (v *failoverViewer) playTitle(ctx context.Context, gatewayURLs []string, ti
 
 func TestPlayingSessionsKeepTheirAdmissionThroughFailovers(t *testing.T) {
 	t.Parallel()
-	// A waiting viewer needs 0.85 slots, which are free only if the playing viewers, with 0.15 each, are not counted.
-	cluster := startCluster(t, "--restart=false", "--encoder", "fake", "--fake-cost", "500ms", "--fake-segment-bytes", "4096",
+	t.Run("stock", func(t *testing.T) { checkAdmissionThroughFailovers(t, true) })
+	t.Run("api", func(t *testing.T) { checkAdmissionThroughFailovers(t, false) })
+}
+
+func checkAdmissionThroughFailovers(t *testing.T, isStock bool) {
+	t.Parallel()
+	// A viewer needs 0.7 slots, or more on a busy machine. At any speed the first is admitted, and no second one fits.
+	cluster := startCluster(t, "--restart=false", "--encoder", "fake", "--fake-cost", "1400ms", "--fake-segment-bytes", "4096",
 		"--gateways", "2", "--schedulers", "2", "--workers", "1", "--worker-slots", "1")
-	const playingCount, waitingCount = 2, 12
+	const playingCount, waitingCount = 1, 12
 	var viewers [playingCount + waitingCount]failoverViewer
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	requireProgress := func(phase string) {
-		stockCount, apiCount := &viewers[0].receivedCount, &viewers[1].receivedCount
-		expectedStock, expectedAPI := stockCount.Load()+3, apiCount.Load()+3
-		require.Eventually(t, func() bool { return stockCount.Load() >= expectedStock && apiCount.Load() >= expectedAPI },
+		expectedCount := viewers[0].receivedCount.Load() + 3
+		require.Eventually(t, func() bool { return viewers[0].receivedCount.Load() >= expectedCount },
 			time.Minute, serverPollInterval, "playback after %s", phase)
 		for number := playingCount; number < len(viewers); number++ {
 			require.Zero(t, viewers[number].receivedCount.Load(), "viewer %d was admitted to a full cluster after %s", number, phase)
@@ -70,9 +71,7 @@ func TestPlayingSessionsKeepTheirAdmissionThroughFailovers(t *testing.T) {
 	}
 	for number := range viewers {
 		started := &viewers[number]
-		if started.isStock, started.rate = number%2 == 0, 1; number >= playingCount {
-			started.renditionIndex, started.rate = 2, 2
-		}
+		started.isStock = isStock == (number%2 == 0)
 		title, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetTitle(t.Context(), fake.FormatTitleID(number))
 		require.NoError(t, err)
 		group.Go(func() { started.playTitle(t.Context(), cluster.Gateways, title) })

@@ -170,6 +170,20 @@ request, so the earlier one had a demand of its own, which the scheduler ranks a
 The two parts of the last row were not measured separately, and the machine's load was about 50 for it, against 80 for the row above.
 Simulated `browse` and `scatter` at load 0.80 (seed 4) are unchanged. Shaka still stops if one segment takes over about 17 s.
 
+## The failure that remained
+
+The test still failed in 2 of 5 copies at a machine load of 90. The guess that the estimate was wrong again was itself wrong: a log of
+every demand and claim showed the right windows, and a playing session that was **waiting for admission**. Two faults combined:
+
+1. While the only worker is paused, both shards refuse. One accepts slightly before the other, so titles move away and back. Each move
+   made a playing session a new one.
+2. The test's 40 newcomers state a later position in each round. The gateway took that for playback, and a shard without slots admitted
+   every playing session. They then used the slots for 8 s or more, and Shaka's two attempts ran out.
+
+A session is now `Playing` only after a delivery of video, its ID is the same on all gateways, and the router restates its admission to
+the next shard. With these and the ledger, 5 of 5 copies passed at a load of 94. The test is unchanged, and the parts were not measured
+separately. `TestPlayingSessionsKeepTheirAdmissionThroughFailovers` covers the same pause without a browser.
+
 ## Reaching the top rendition
 
 While a player outruns the encoder, its bandwidth estimate is the encoder's output rate: a small multiple of the real bitrate. A lecture
