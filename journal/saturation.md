@@ -1,14 +1,14 @@
-# Admission when the store or a gateway is scarce
+# Admission when the store, a gateway or a scheduler is scarce
 
 ## The problem
 
 Admission counted only worker slots. With plenty of workers, every newcomer was admitted, and look-ahead and background work filled
-the store. The aim was 90% of the peak rate of delivered segments at three times the capacity of any role. **It is met at twice the store's
-capacity, and missed at three times, and for a gateway.**
+the store. The aim was 90% of the peak rate of delivered segments at three times the capacity of any role. The first design collapsed there. [The second](#the-second-design)
+**keeps 74 to 98% on a gateway and recovers, but is unstable on a scheduler.**
 
-## The design
+## The first design
 
-A shard knows no capacity but that of the slots, so it follows queueing delays (`dispatch/congestion.go`).
+A shard knew no capacity but that of the slots, so it followed queueing delays (`dispatch/congestion.go` in f3079a9).
 
 | Choice | Reason |
 |---|---|
@@ -57,8 +57,67 @@ separate the gateway from the tunnel and the generator.
 - **Refusing new sessions** while goroutines wait 80 ms for a CPU kept rebuffering under 3% for 25 s of the surge, and then failed too. It also
   refused viewers for 8 s at 60% CPU use. The commit "Try refusing new sessions on a saturated gateway" has it; the next one reverts it.
 
+## The second design
+
+`BenchmarkSaturation` in e2e stops one node whenever it exceeds a share of one core. Half of its capacity plays throughout, and the surge
+arrives within 5 s and stays for 50 s. Rates cover its last 40 s. Segments have 4,096 bytes, the worst case: a refusal on a new connection
+takes about 0.25 ms, and a cold segment with its statement 0.45 to 0.65 ms.
+
+```sh
+go test ./e2e -run NONE -bench Saturation/gateway -benchtime 1x -saturation.viewers 900 -saturation.factor 3
+```
+
+The gateway's capacity was to be only a rate in the ledger. But a viewer of ready segments or of an original needs nothing from a scheduler,
+so the gateway applies the same rate (`internal/ramp`) to the start of every session. The price: that queue has no order, and a session that
+moves to a saturated gateway waits in it too. The limit on held requests stays, because stock players cannot be told to wait.
+
+| Cumulative; gateway on 0.2 cores of a busy machine, one run each | Cold, segments/s (peak 325) | Ready (peak about 505) |
+|---|---|---|
+| The ramp, and waiting clients that poll at most every 8 s | 77 | 62, at 4.5 times the capacity |
+| Polls that slow down as the queue grows, segment requests only after the first answer, backoff after a timeout, and heartbeats that allow for the gateway's own delay | 281 | 233 |
+| **`Accept` yields, and skips abandoned connections. The generator gives waiting viewers their own connections** | 314 | 485 |
+
+The parts of one row were not measured separately. **Wrong guess: a quick refusal is enough.** Once the backlog passed the clients' 2 s timeout,
+no refusal reached them, and their retries alone needed twice the CPU.
+
+| Scheduler on a busy machine, one run each | Before | After |
+|---|---|---|
+| A waiting session's unchanged demand is not sent again (0.04 cores, 4,500 viewers) | 344 | 656 |
+| Rejected: no shedding of look-ahead work while the rate is 0 (0.06 cores, 6,000 viewers) | 1,471 | 1,104 |
+
+**Wrong guess: the round trip shows a saturated shard.** Each worker waits for its answer, so no long queue of messages forms. On 0.1 cores all
+4,000 viewers were admitted, and got 600 segments/s with 35% rebuffering. A shard now reports that must work queues while slots are idle.
+With that, 6,000 viewers got 1,449 with 27%.
+
+### Result
+
+ebba65b against 2ae22aa, alternately, three runs each on a 32-vCPU AMD EPYC virtual machine that ran all ten cases at once. Each commit
+uses its own load generator. "Afterwards" is the rate 10 to 20 s after the surge, over the normal one.
+
+| Case | Commit | Segments/s at 1x | At 3x | Rebuffering at 3x, % | Afterwards |
+|---|---|---|---|---|---|
+| Gateway, 900 cold viewers | Old | 279, 472, 456 | 159, 151, 176 | 71, 72, 71 | 0.62 to 0.81 |
+| | New | 448, 453, 453 | 352, 358, 444 | **39, 24**, 0.4 | 0.96 to 1.11 |
+| Gateway, 1,450 viewers of 5 titles | Old | 675, 652, 745 | 596, 586, 557 | 65, 65, 66 | 0.78 to 0.80 |
+| | New | 727, 700, 728 | 550, 540, 611 | 0.1 or less | 1.04 to 1.07 |
+| Gateway, 1,300 stock players, which prefetch | Old | 632, 589, 612 | 163, 276, 9 | 65, 56, 60 | 1.19 to 1.34 |
+| | New | 660, 694, 763 | 558, 516, 635 | 7, 8, 6 | 1.38 to 1.53 |
+| Gateway, 600 viewers (below capacity) of one title, 200 kB segments | Old | 300 | 330, 393, 376 | 52, 47, 46 | 1.10 to 1.15 |
+| | New | 300 | 520, 493, 564 | 0.1 or less | 1.00 |
+| Scheduler on 0.05 cores, 2,200 viewers | Old | 352, 400, 431 | 104, 487, 112 | 75, 36, 73 | 0.33 to 0.49 |
+| | New | 1,113, **527, 483** | 1,339, **552**, 1,091 | 0, **27**, 0.9 | 1.01, **0.67**, 1.06 |
+
+Two later changes aim at the bad runs. They ran only at a machine load of 160, so **their gain is not established**:
+
+- In a bad gateway run, playing viewers lost connections to timeouts and seemed to wait behind the surge to reconnect. With 8 connections accepted
+  per turn, rebuffering was 21, 20 and 0.1%; under the heavier load, 0.9 and 5% with **32 (chosen)**, 2 and 5% with 128, and 0 and 8%, at the lowest
+  delivery, without yielding. None of those six was normal afterwards (0.70 to 0.83).
+- In a bad scheduler run, the waiting count collapsed and returned, as after missed heartbeats and a restatement of all demand. A shard that
+  is known to be behind may now miss them for 3 s instead of 0.6 s. One run each: from 361 segments/s with 38% rebuffering to 633 with 1.7%.
+
 ## Open
 
-- Answer the segment requests of a session that the scheduler reports as waiting at once, with a long `Retry-After`, so that it holds no connection.
-- A gateway's failure detectors should not count time in which the gateway itself is behind.
-- Viewers of ready titles are never limited, whatever is scarce. A scarce scheduler and large segments were not measured.
+- The ramp overshoots, because look-ahead hides a shortage, and nothing takes a started session back.
+- Polls take a fifth of the CPU at three times the capacity with tiny segments. Rarer ones would reach 90%, but a viewer who has waited long
+  already returns up to 16 s after capacity is free.
+- Cold segments of a real size were not measured.

@@ -92,3 +92,14 @@ image. For 30 s of 720p, the pan and the clock cost 0.8 CPU-seconds, and x264 `u
 That cost 109 CPU-seconds. The clock has since moved into default subtitles, and a 20 s pan is looped by stream copy: 10
 CPU-seconds. What remains of a first `make demo` is the Go compiler, 360 CPU-seconds with an empty cache. The demo no longer
 builds `playhead-bench` (39 more), and `npm ci` (15 s) runs beside the compiler.
+
+## Switching tracks, and tokens
+
+`nextLevel` replaces only the buffered range at the playhead. After a choice of 720p and a rewind out of the buffer, playback ran into the old
+360p range. The first such seek after a choice now discards the whole buffer.
+
+`audioTrack` discards the old audio at once, so playback froze until the new language was encoded. The new track is now demanded first, and
+`nextAudioTrack` switches when 4 s of it are ready. With the worker paused for 3 s there is no stall; the old language plays until a restatement reports that.
+
+A link's token no longer replaces the stored one for good: the previous one returns if the gateway refuses it. Comparing `exp` claims was
+not built, because it needs a right clock and misses truncated and revoked tokens.
