@@ -39,7 +39,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [random-access](random-access.md) | Random access must equal a decode from the start |
 | [real-video-benchmark](real-video-benchmark.md) | Real video as the benchmark |
 | [resident-encoder](resident-encoder.md) | A resident encoder process |
-| [saturation](saturation.md) | Admission when the store or a gateway is scarce |
+| [saturation](saturation.md) | Admission when the store, a gateway or a scheduler is scarce |
 | [scale-runs](scale-runs.md) | 50,000 viewers on real machines: following the bottleneck |
 | [scheduler-throughput](scheduler-throughput.md) | Scheduler throughput |
 | [scheduling-design](scheduling-design.md) | Scheduling and leases: the design against the prior art |
