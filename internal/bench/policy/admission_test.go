@@ -145,8 +145,13 @@ func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
 	}
 }
 
-func TestAllViewersStallWithoutAdmission(t *testing.T) {
-	require.Greater(t, simulateAtLoad(t, "arrivals", 3, Config{Name: "edf"}, 20).RebufferRatio, 0.1)
+func TestAdmissionPreventsStallsWithoutWastingEncodes(t *testing.T) {
+	for _, name := range []string{"arrivals", "linear-arrivals"} {
+		result := simulateAtLoad(t, name, 3, Config{Name: Deadline, ShardCount: 2}, 20)
+		require.Less(t, result.RebufferRatio, 0.01, name)
+		require.Greater(t, *result.PlayedEncodeRatio, 0.8, name)
+		require.Greater(t, simulateAtLoad(t, name, 3, Config{Name: "edf"}, 20).RebufferRatio, 0.1, name)
+	}
 }
 
 func TestTheCapacityCheckFailsWhenAdmittedViewersDoubleTheirRate(t *testing.T) {

@@ -130,8 +130,9 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	runner, _ := newRunner(t)
 	for _, runner.pool.path = range []string{residentEncoderPath, ""} {
 		feedErr := errors.New("injected fault")
-		_, err := runner.ReadOutput(t.Context(), newFilterCommand(t, endlessFilter, feedErr), maxOutputBytes)
+		output, err := runner.ReadOutput(t.Context(), newFilterCommand(t, endlessFilter, feedErr), maxOutputBytes)
 		require.ErrorIs(t, err, feedErr)
+		require.Empty(t, output)
 		require.ErrorAs(t, runFilter(t, runner, "absent"), new(*ExitError))
 		require.ErrorContains(t, runFilter(t, runner, endlessFilter), "exceeds 10000 bytes")
 	}
@@ -142,16 +143,43 @@ func TestSuspensionStopsAndCancellationKeepsTheProcess(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	command := newFilterCommand(t, endlessFilter, nil)
 	require.ErrorIs(t, runner.Run(ctx, command, func(output io.Reader) error {
-		for _, expectedStates := range []string{"T", "RS", "T"} {
-			command.Suspension.SetSuspended(expectedStates == "T")
-			waitForState(t, pid, expectedStates)
-		}
+		toggleSuspension(t, command.Suspension, pid)
 		cancel()
 		_, err := io.Copy(io.Discard, output)
 		return err
 	}), context.Canceled)
 	require.Equal(t, pid, getIdlePID(t, runner))
 	require.NoError(t, runFilter(t, runner, "anull"))
+}
+
+func TestSuspensionStopsAndCancellationKillsFFmpeg(t *testing.T) {
+	runner, err := NewRunner()
+	require.NoError(t, err)
+	t.Cleanup(runner.Close)
+	// The program writes only its process ID, so no closed pipe ends it.
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ffmpeg"), []byte("#!/bin/sh\necho $$\nexec sleep 3600\n"), 0o700))
+	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
+	ctx, cancel := context.WithCancel(t.Context())
+	command := Command{Suspension: &encoder.Suspension{}}
+	require.ErrorIs(t, runner.Run(ctx, command, func(output io.Reader) error {
+		var pid int
+		_, err := fmt.Fscanln(output, &pid)
+		require.NoError(t, err)
+		toggleSuspension(t, command.Suspension, pid)
+		cancel()
+		waitForState(t, pid, "X")
+		_, err = io.Copy(io.Discard, output)
+		return err
+	}), context.Canceled)
+}
+
+// toggleSuspension requires that the process with pid stops, continues and stops again.
+func toggleSuspension(t *testing.T, suspension *encoder.Suspension, pid int) {
+	for _, expectedStates := range []string{"T", "RS", "T"} {
+		suspension.SetSuspended(expectedStates == "T")
+		waitForState(t, pid, expectedStates)
+	}
 }
 
 func TestProcessThatIgnoresACancellationIsKilled(t *testing.T) {

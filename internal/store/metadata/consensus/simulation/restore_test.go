@@ -148,3 +148,20 @@ func TestScenarioRestoreOfReplacedMembersLeavesOneStore(t *testing.T) {
 		})
 	}
 }
+
+func TestScenarioOnlyMemberOfAnAbandonedHistoryIsRefusedWhenFaultsHeal(t *testing.T) {
+	sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
+		i := &injector{cluster: sim, members: newNodeSet(nodes...), targetMembers: newNodeSet(nodes...)}
+		i.backUpOrRestore(nil)
+		sim.scheduleRepeatedly(50*time.Millisecond, time.Hour, i.advanceMembership)
+		for _, removed := range nodes[1:] {
+			i.removeMember(removed)
+			sim.requireProgress("a removal", func() bool { return !i.members.Contains(removed.id) })
+		}
+		i.backUpOrRestore(nodes[0])
+		i.healAndCheck()
+	})
+	require.NoError(t, violation)
+	require.Equal(t, 1, sim.coverage["refused abandoned disk"])
+}
