@@ -30,7 +30,7 @@ func summarizeState(state *storepb.NodeState) stateSummary {
 
 // View is an immutable summary of the states of all members.
 type View struct {
-	// Availability is the majority vote of the nodes that can commit, so that the links of one
+	// Availability is the majority vote of the reachable nodes, so that the links of one
 	// client or node cannot lower k. A store node has no other path to its peers, and keeps its own Live.
 	model.Availability
 	// Reachable holds the members that answer this process, since ReachableSince.
@@ -67,6 +67,9 @@ func (p *Pool) updateViewLocked(members []Member) {
 		}
 		if summaries[member.ID].canCommit {
 			view.Writable |= model.NewNodeSet(member.ID)
+		}
+		// During an election few nodes can commit, and their votes alone could lower k.
+		if summaries[member.ID].canCommit || summaries[member.ID].acceptsShards {
 			votes = append(votes, summaries[member.ID].availability)
 		}
 	}
