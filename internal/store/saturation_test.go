@@ -23,6 +23,8 @@ const (
 	normalLoadRatio  = 0.3
 	minRooflineRatio = 0.85
 	maxNormalLatency = 250 * time.Millisecond
+	// recoveryLoadRatio is the highest load at which minRooflineRatio drains the workers' largest backlog within recoveryTimeout.
+	recoveryLoadRatio = minRooflineRatio - overloadRatio*float64(workerMaxPublishAge)/float64(recoveryTimeout)
 	// maxBufferedBytes bounds the data that a node holds or that is queued on its link. Workers hold over 100 MB.
 	maxBufferedBytes = 4e6
 )
@@ -47,8 +49,9 @@ func (f *fleet) startOverload(roofline float64) {
 
 // checkRecovery ends the excess, and requires normal service after recoveryTimeout.
 func (f *fleet) checkRecovery(roofline float64) {
-	f.offerLoad(normalLoadRatio * roofline)
+	f.offerLoad(recoveryLoadRatio * roofline)
 	f.measurePhase("recovery", recoveryTimeout)
+	f.offerLoad(normalLoadRatio * roofline)
 	phase := f.measurePhase("normal", 2*time.Second)
 	assert.Less(f.t, phase.getLatency(100), maxNormalLatency)
 	assert.False(f.t, f.client.GetPublishCapacity().IsLimit())

@@ -41,8 +41,8 @@ type Connection struct {
 	extraAllowanceBytes            atomic.Uint32
 	// allowanceBytes plus extraAllowanceBytes limits ungrantedBytes.
 	allowanceBytes int
-	// queueingDelay is the latest round trip of a heartbeat less the shortest.
-	queueingDelay atomic.Int64
+	// roundTrip is that of the latest heartbeat.
+	roundTrip atomic.Int64
 	// stop ends the goroutine that maintains the stream.
 	stop func()
 

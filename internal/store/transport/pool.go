@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -51,7 +52,8 @@ type Pool struct {
 	view                  atomic.Pointer[View]
 	readLatency           LatencyEstimator
 
-	mutex sync.Mutex
+	mutex        sync.Mutex
+	minRoundTrip time.Duration
 	// connections is keyed by address. The local connection has localAddress.
 	connections map[string]*Connection
 	// pinnedState identifies the one cluster that a client uses. It is nil until a node can commit.
@@ -142,14 +144,22 @@ func (p *Pool) IsReachable(address string) bool {
 }
 
 // GetLinkDelay returns the least queueing delay toward any reachable node, which bounds that of this process's own link.
+// The baseline is shared, because a stream that opens while that link is full never sees an idle round trip.
 func (p *Pool) GetLinkDelay() time.Duration {
-	delay := time.Duration(math.MaxInt64)
+	const unknown = time.Duration(math.MaxInt64)
+	roundTrip := unknown
 	for _, member := range p.GetMembers() {
-		if member.local == nil && member.GetReachableState() != nil {
-			delay = min(delay, time.Duration(member.queueingDelay.Load()))
+		if latest := time.Duration(member.roundTrip.Load()); latest > 0 && member.GetReachableState() != nil {
+			roundTrip = min(roundTrip, latest)
 		}
 	}
-	return delay
+	if roundTrip == unknown {
+		return unknown
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.minRoundTrip = min(cmp.Or(p.minRoundTrip, roundTrip), roundTrip)
+	return roundTrip - p.minRoundTrip
 }
 
 // FindMember returns the member with the given id.

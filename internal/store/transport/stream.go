@@ -163,7 +163,7 @@ func (s *clientStream) recordRoundTrip(batch *storepb.ResponseBatch) {
 	if microseconds := uint32(roundTrip.Microseconds()); isUncongested {
 		s.minRoundTripMicroseconds.Store(min(cmp.Or(s.minRoundTripMicroseconds.Load(), microseconds), microseconds))
 	}
-	s.connection.queueingDelay.Store(int64(roundTrip - time.Duration(s.minRoundTripMicroseconds.Load())*time.Microsecond))
+	s.connection.roundTrip.Store(int64(roundTrip))
 }
 
 // getSilentTicks is lowest on a store node with less than one write in progress on average.
