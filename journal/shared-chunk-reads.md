@@ -61,8 +61,11 @@ On 100 single-core machines, `scatter` at 0.89, one run each. Other changes came
 
 From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threads rose from 9.1% to 10.6% of the CPU samples. In a later pair of runs on the same
 machines, share 1 had a ratio of 4.2 and a p99 of 2.47 s, and share 0, which ran second, 7.3 and 2.31 s. Late waits at the start were 74
-against 14: each play at once starts a run of audio, which reads about 12 MB, when CPU time is scarcest. So claims with under 2 s of slack read from S3 too. The
-ratio then rises with the backlog, and peers are used while there is CPU time to spare.
+against 14. Wrong guess: the cause is the runs that are due right after a play. Reading those from S3 gave a ratio of 4.9, and still 85 late. In that run, idle slots
+copied 635 audio segments that were over 10 s ahead within the first 4 s, all through peers. Those now read from S3 too, which is not yet measured.
+
+With share 1, 10% of the workers paused at load 0.8 gave 2 late waits after the start, and 1% of S3 requests faulty at 0.89 gave 4, as many as without faults.
+Relays on 100 workers changed neither the ratio nor the p99 (2.44 against 2.47 s).
 
 ## Failures
 

@@ -148,7 +148,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	}
 	defer file.Close()
 	task.file = e.guard.TrackFile(title, file)
-	if task.Tier != demand.Must && !task.IsDue {
+	if task.mayReadFromPeers() {
 		ctx = source.MarkDeferrable(ctx)
 	}
 	return e.explainFailure(ctx, task, use(ctx, task, name))

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -105,4 +106,13 @@ type probedFile struct {
 
 func (f probedFile) ReadSidecars(context.Context) ([]source.Sidecar, error) {
 	return f.waitForSidecars()
+}
+
+// maxPeerAudioSlack keeps audio that is far ahead away from other workers. No encode limits the rate at which
+// idle slots copy it, so it would take the CPU time of owners that run must work: see journal/shared-chunk-reads.md.
+const maxPeerAudioSlack = 12 * time.Second
+
+func (t Task) mayReadFromPeers() bool {
+	isFarAudio := t.Track.Kind() == segment.KindAudio && (t.Tier == demand.Background || t.Slack > maxPeerAudioSlack)
+	return t.Tier != demand.Must && !t.IsDue && !isFarAudio
 }
