@@ -103,7 +103,12 @@ func checkListAgainstLinearSearch(t *rapid.T) {
 	var expected []string
 	for _, name := range names {
 		builder.addName(name)
-		isMissing := func(word term) bool { return !word.matchesName([]byte(foldText(name))) }
+		isMissing := func(word term) bool {
+			if strings.Trim(string(word.text), "0123456789") != "" {
+				return !strings.Contains(foldText(name), string(word.text))
+			}
+			return !word.matchesName([]byte(foldText(name)))
+		}
 		if buildSortKey(name) > buildSortKey(after) && !slices.ContainsFunc(words, isMissing) {
 			expected = append(expected, name)
 		}
