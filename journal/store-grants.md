@@ -127,7 +127,10 @@ The third row led to an extra allowance of 0.1 s of a node's ingest, shared by i
   to every worker's link in simulation, the store carried 9.3 of 12.5 MB/s and reported that as its capacity. A node's heartbeats to its
   peers now tell whether the queue is its own, and the p99 fell from 1.07 to 0.48 s. Heartbeats overlap on a full link, so they echo a clock reading.
 - **Elections with four of nine nodes dead** need every vote, and their time slots of 30 ms are shorter than a link's queue. In simulation
-  they took 0.3 to 3.9 s. A tie-break among pre-votes alone gave up to 1.5 s, and with a wait of 300 ms after each vote, up to 0.64 s in 20 elections.
+  they took 0.3 to 3.9 s. A tie-break among pre-votes alone gave up to 1.5 s. With a wait of 300 ms after each vote, 5 of 64 still took
+  1 s or more. Yielding to each rival, and 200 ms between pre-votes, brought all of 80 to 0.64 s or less.
+- **The recovery check was at the physical limit.** The workers hold up to 7.5 s of capacity, which at 30% load cannot drain in 10 s at
+  the required 85% of the roofline. The load is now 10% during those 10 s, and 30% afterwards.
 
 ## A dead node during a drain
 

@@ -18,7 +18,7 @@ const (
 	leaderTimeoutTicks = ticksPerSecond / 2
 	// campaignSlotTicks exceeds an election's two round trips and two syncs.
 	campaignSlotTicks  = 3
-	campaignRetryTicks = ticksPerSecond / 8
+	campaignRetryTicks = ticksPerSecond / 5
 	// yieldTicks exceeds the four messages that follow a pre-vote, on links that queue each for 50 ms.
 	yieldTicks = ticksPerSecond * 3 / 10
 	// maxCampaignBackoff limits the doubling of the timeout after failed elections,
@@ -38,9 +38,9 @@ type electionTimer struct {
 	// electionCount is the number of candidacies and votes since there was a leader.
 	electionCount int
 	// Until precedenceTick, this node's own pre-vote is in flight.
-	// hasYielded is set from a postponement for a rival until this node's next campaign.
+	// rivals are the nodes to which this node has yielded since its own last campaign.
 	precedenceTick int
-	hasYielded     bool
+	rivals         model.NodeSet
 }
 
 // ReportDisconnect states that the connection from a peer has closed, as it does
@@ -65,7 +65,7 @@ func (v *voter) suspectLeader() {
 
 // arbitratePreVote reports whether Raft should see the request. On busy links, messages take longer than
 // a time slot, so campaigns overlap. The longer log wins, and then the lower ID. A node yields
-// only once between its own campaigns, so a rival that cannot win does not block the election.
+// to each only once between its own campaigns, so a rival that cannot win does not block the election.
 func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
 	order := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(v.Storage.Log.GetMetadata().Last)
 	if v.getLeader() != 0 || order < 0 {
@@ -74,8 +74,9 @@ func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
 	if order == 0 && v.tick < v.election.precedenceTick && model.NodeID(request.GetFrom()) > v.ID {
 		return false
 	}
-	if !v.election.hasYielded {
-		v.election.campaignTick, v.election.hasYielded = max(v.election.campaignTick, v.tick)+yieldTicks, true
+	if rival := model.NodeID(request.GetFrom()); !v.election.rivals.Contains(rival) {
+		v.election.rivals |= model.NewNodeSet(rival)
+		v.election.campaignTick = max(v.election.campaignTick, v.tick+yieldTicks+int(v.ID)*campaignSlotTicks)
 	}
 	return true
 }
@@ -98,7 +99,7 @@ func (v *voter) advanceElection() {
 		v.election.campaignTick++
 	case v.tick >= v.election.campaignTick && !v.isDraining:
 		_ = v.raft.Campaign() // Always nil.
-		v.election.precedenceTick, v.election.hasYielded = v.tick+campaignRetryTicks, false
+		v.election.precedenceTick, v.election.rivals = v.tick+campaignRetryTicks, 0
 		v.postponeCampaign()
 	}
 }
@@ -127,7 +128,7 @@ func (v *voter) observeSoftState(softState *raft.SoftState) {
 		v.Logger.Info("store leader changed", "leader", leader, "term", v.raft.BasicStatus().GetTerm())
 		v.election.leader, v.election.contactTick = leader, v.tick
 		if leader != 0 {
-			v.election.electionCount, v.election.hasYielded = 0, false
+			v.election.electionCount, v.election.rivals = 0, 0
 		}
 	}
 }
