@@ -142,3 +142,15 @@ func TestRandomAccessMatchesSequentialDecode(t *testing.T) {
 		})
 	}
 }
+
+// ffprobe reports a base rate of 30 fps for this source, because pairs of packets have the same DTS.
+func TestMXFIsTimedByItsEditRate(t *testing.T) {
+	t.Parallel()
+	source := signal{extension: "mxf", frameRate: 60, options: h264Codec.options + " -b_strategy 0 -bf 1 -g 96 -c:a pcm_s16le"}
+	video := probeTitle(t, source.generateSource(t)).encodeRandomly(t, rand.New(rand.NewPCG(0, 0)), segment.Track360p)
+	frameNumbers := decodeFrameNumbers(t, video)
+	require.Len(t, frameNumbers, signalSeconds*30)
+	for index, frameNumber := range frameNumbers {
+		require.Equal(t, 2*index, frameNumber)
+	}
+}

@@ -43,6 +43,9 @@ func (r *review) checkDecoderSettings(context.Context) error {
 	switch video := r.current.data.Description.Video; {
 	case video != nil && video.HasInheritedParameterSets:
 		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
+	case video != nil && r.current.data.Description.Format == "mxf" &&
+		3*video.SourceFrameDuration < 2*r.stored.data.Description.Video.SourceFrameDuration:
+		return newDefect("frames were timed at a fraction of the edit rate")
 	case video != nil && video.DecoderDelay != r.stored.data.Description.Video.DecoderDelay:
 		return newDefect("frames were timed in decoding order")
 	default:

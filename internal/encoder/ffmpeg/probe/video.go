@@ -65,6 +65,9 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	video.FollowsAspectChanges = slices.Contains(resizableCodecs, video.Codec)
 	video.HasUnknownKeyframes = slices.Contains(blockSkippingCodecs, video.Codec) && !report.hasPredictedPackets()
 	describeInterlacing(report, format, video)
+	if format == "mxf" && report.BaseFrameRate.getValue() < report.AverageFrameRate.getValue() {
+		report.BaseFrameRate = report.AverageFrameRate // The latter is the edit rate, the former a guess from repeated DTS.
+	}
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
 	video.reorderDepth = report.ReorderDepth
 	video.mayExceedFrameRate = mayExceedFrameRate(report, video)
