@@ -66,6 +66,9 @@ func (e *Executor) readSharedObject(ctx context.Context, key segment.Key, isSeal
 		// A restore of the store has undone the probe. The gateway repeats it for the session's next statement of demand.
 		return nil, problem.Errorf(problem.Busy, "the title awaits a new probe: %w", err)
 	}
+	if errors.Is(err, model.ErrDestroyed) {
+		return nil, problem.Errorf(problem.Busy, "the title awaits a purge or a restore: %w", err)
+	}
 	if err == nil && isSealed && !object.IsSealed {
 		return nil, problem.Errorf(problem.WrongKey, "object %s of an encrypted title is unsealed, so it may be forged: purge it", key)
 	}

@@ -96,12 +96,20 @@ func (emptyStore) Get(context.Context, segment.Key) (storeclient.Object, error) 
 	return storeclient.Object{}, model.ErrNotFound
 }
 
-func TestManifestUndoneByARestoreIsBusy(t *testing.T) {
-	// The embedding hides fake.Catalog's Describe method, so the manifest must come from the store.
-	executor := New(Config{Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: emptyStore{}})
-	t.Cleanup(executor.Close)
-	task, _, _ := newTestTask(segment.Track720p, 1)
-	require.Equal(t, problem.Busy, problem.GetCode(executor.Execute(t.Context(), task)))
+func TestManifestThatTheStoreLostIsBusy(t *testing.T) {
+	for _, store := range []provenance.Store{emptyStore{}, destroyedStore{}} {
+		// The embedding hides fake.Catalog's Describe method, so the manifest must come from the store.
+		executor := New(Config{Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store})
+		t.Cleanup(executor.Close)
+		task, _, _ := newTestTask(segment.Track720p, 1)
+		require.Equal(t, problem.Busy, problem.GetCode(executor.Execute(t.Context(), task)))
+	}
+}
+
+type destroyedStore struct{ provenance.Store }
+
+func (destroyedStore) Get(context.Context, segment.Key) (storeclient.Object, error) {
+	return storeclient.Object{}, model.ErrDestroyed
 }
 
 // recordStore holds the same object at every key.
