@@ -48,14 +48,18 @@ after up to 3 s, a restarted shard treats its load as unknown, and shards take t
 ## On machines
 
 100 single-core workers with ffmpeg and 4 schedulers, one run each, before the rule for seeks. `linear-arrivals` at 150% rebuffered 0.008%. `arrivals` at 300%, with
-restarts, rebuffered 0.33%, and its seek p99 was 3.7 s, both with and without the rule for a lagging queue.
+restarts, rebuffered 0.33%, and its seek p99 was 3.7 s, both with and without the rule for a lagging queue. With the rule for seeks it was 3.08 s, with 0.86 played.
+They now split from a wait of 1 s instead of 1.5 s: simulated, 2.3 s became 2.0 s, and 0.15% rebuffering 0.25%.
+
+`arrivals` at 258% on 3 workers and 4 schedulers **rebuffered 8%**. The probable cause of part of it: a shard that had timed no encode charged its sessions nothing, so all seemed to fit. It now
+charges the initial estimate once another shard has charged anything. Simulated at that size, the median of `linear-arrivals` fell from 3.5% to 0.2%, but that of `arrivals` stays at 2%.
 
 ## What it costs
 
 - **The peak rule is a real trade.** Without it, the steady ramp above has no stall instead of 8 to 9%, because none of its viewers ever leaves. P4 is
   the promise, so the rule stays. At one arrival a second there is no stall either way.
-- On 3 workers with ffmpeg's costs, one session can be half of the capacity, and its cost is unknown until it plays. Median rebuffering is 0 to 0.6%, but the worst of
-  30 seeds has 7 to 14%.
+- On 3 workers with ffmpeg's costs, one session can be half of the capacity, and its cost is unknown until it plays. With 2 shards, median rebuffering is 0 to 0.4%, but the worst of
+  30 seeds has 7 to 17%.
 - Suspension does not lower the rebuffer ratio (14.5% became 17%): a suspended viewer counts as stalled.
 
 ## Wrong guesses and failures
@@ -68,7 +72,7 @@ restarts, rebuffered 0.33%, and its seek p99 was 3.7 s, both with and without th
   Splitting whatever nears its deadline took one seed from 34 late to 117.
 - One seed sent 63,000 claims in 0.5 s. Two viewers shared a segment, and only one's plan split it, so each cancelled the other's claim. A must claim is no longer cancelled for a split.
   That, a 20% margin on the cost in a must rank, and counting the backlog before any encode is timed leave **one failure in 300 seeds**. Seed 182 has two segments 0.11 s late:
-  2 s encodes in a burst at the limit, on a cluster that has just started. Seeds 200 to 299 were not used for tuning.
+  2 s encodes in a burst at the limit, on a cluster that has just started. Seeds 200 to 299 were not used for tuning. Seed 82 is marginal, and had three late segments at ee4f5db.
 - On machines, 25 plays a second of originals from one address made their probes bulk requests, which waited 20 to 40 s. Probes now have a larger quota.
 - **A separate cost for each track** seemed necessary, because cheap encodes end first and the sum of the estimates was 30% low after a burst. With the reserve it gained nothing, and it is
   gone, as is a prior from other shards. On machines it also divided 0 by 0 for untimed audio. The NaN stayed in the sums, nobody left the queue, and admitted

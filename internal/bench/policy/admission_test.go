@@ -121,6 +121,7 @@ func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
 		{100, 4, []string{"kill:0.01:60s:1s", "kill-scheduler:0.25:90s:2s", "kill-gateway:0.5:130s:1s"}},
 		{20, 1, []string{"kill-scheduler:1:90s:1s", "kill-gateway:1:130s:1s"}},
 		{3, 2, nil},
+		{3, 4, nil},
 	} {
 		for _, name := range []string{"arrivals", "linear-arrivals"} {
 			for _, peakLoad := range []float64{1.5, 3} {

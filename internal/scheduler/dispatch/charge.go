@@ -68,8 +68,8 @@ func (t *sessionTable) updateCharge(charged *session) {
 				charge.NeedsAdmission = true
 				charge.Credit = max(charge.Credit, computeViewerCredit(queued.track.pending[segment.ToIndex(member.Position)]))
 			}
-			// The initial estimate can be 40 times too high, which must not start an overload.
-			if member.Rate > 0 && t.isCalibrated() {
+			// The initial estimate can be 40 times too high, which must not start an overload on a new cluster.
+			if member.Rate > 0 && (t.isCalibrated() || t.ledger.HasChargedPeer()) {
 				expected[kind] = expected[kind].Max(load)
 			}
 			possible[kind] = possible[kind].Max(t.estimatePossibleLoad(queued, load))

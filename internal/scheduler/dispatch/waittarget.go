@@ -62,7 +62,7 @@ func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) f
 	}
 	penalty := p.spareRatio * (integrateValue(max(wait, p.waitTarget)) - integrateValue(p.waitTarget))
 	if waiting.isProtectedSeek() {
-		penalty += max(integrateValue(wait)-integrateValue(demand.MustDeadline/2), 0)
+		penalty += max(integrateValue(wait)-integrateValue(demand.MustDeadline/3), 0)
 	}
 	if penalty > 0 && waiting.isBlocking() {
 		return 2 * penalty

@@ -106,3 +106,8 @@ func (l *Ledger) addToTotals(added Totals) {
 	l.own.Totals.add(added, 1)
 	l.totals.add(added, 1)
 }
+
+// HasChargedPeer reports whether another shard has charged a session.
+func (l *Ledger) HasChargedPeer() bool {
+	return slices.ContainsFunc(l.peers, func(peer Balance) bool { return peer.Charged[Workers] > 0 })
+}
