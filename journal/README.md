@@ -39,6 +39,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [purge-and-restore](purge-and-restore.md) | Which titles a purge selects, and one store after a partial restore |
 | [random-access](random-access.md) | Random access must equal a decode from the start |
 | [real-video-benchmark](real-video-benchmark.md) | Real video as the benchmark |
+| [reference-archive](reference-archive.md) | Sealed chunks in S3 as the benchmark, and every run on machines |
 | [resident-encoder](resident-encoder.md) | A resident encoder process |
 | [saturation](saturation.md) | Admission when the store, a gateway or a scheduler is scarce |
 | [scale-runs](scale-runs.md) | 50,000 viewers on real machines: following the bottleneck |
