@@ -22,6 +22,10 @@ Running 13 at once on 32 cores was a mistake for P4 and P6: the late runs had ru
 eight scenarios, were repeated two at a time on 748cde4. With run queues up to 0.26, none of 5,142 waits was late. So a run
 queue of 0.3, not 0.5, can already invalidate a run.
 
+48 seeds from 2651200 then ran on 1ef6b6b, which has all fixes named here, five at a time: 279 faults, 91 of them operator actions,
+and 36,189 audited segments. The only violation was of P4: 3 of 8,537 waits, in `random-minority --encoder ffmpeg` 2651204 with a
+run queue of 0.41. The first took 3.5 s. That seed was not repeated.
+
 ## A commit without shards
 Found by reading, and confirmed by `TestCommitOfShardsOnALostMajorityIsRejected`. A worker holds receipts of two nodes while the
 third lags. Both disks are lost, and `purge --unreadable` continues from the shorter log. The receipts then look newer than the
