@@ -149,10 +149,20 @@ func (v *voter) transferLeadershipIfNeeded() {
 	})
 }
 
-// TransferLeadership makes a leader hand over to the most current of successors.
+// TransferLeadership makes a slow leader hand over to the most current of successors. Raft would wait for the successor's
+// acknowledgement of the last entry, which on a slow link arrives after the transfer has timed out. So the successor is told
+// to campaign at once. If it lacks entries, it loses that election, and another node wins the next.
 func (r *Replica) TransferLeadership(successors model.NodeSet) {
-	if r.voter != nil {
-		r.voter.transferLeadership((successors &^ model.NewNodeSet(r.ID)).Contains)
+	v := r.voter
+	if v == nil || v.raft.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	v.transferLeadership((successors &^ model.NewNodeSet(r.ID)).Contains)
+	if status := v.raft.BasicStatus(); status.LeadTransferee != raft.None {
+		v.processReady()
+		v.routeMessage(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: &status.ID, To: &status.LeadTransferee, Term: new(status.GetTerm()),
+		})
 	}
 }
 
