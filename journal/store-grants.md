@@ -150,3 +150,16 @@ there. A worker's heartbeat now carries the node's state only every 5 s, and a s
 - A node whose publishes never stop queueing repairs nothing.
 - A node at 55 to 80% of the others' speed stays in, and sets the pace.
 - The capacity that schedulers get is known only after a second of saturation.
+
+## The handover of a slow leader
+
+`TestSaturatedLinksWithOneBadNode/slow` failed at times, with commits at too low a k. Its limits are unchanged.
+
+| Change | Handover after the fault | Failed runs |
+|---|---|---|
+| None: Raft waits for an acknowledgement, which the slow link delays beyond the transfer's timeout | 2.1 to 5.8 s | 1 of 6 |
+| The successor is told to campaign at once | 1.8 to 2.9 s | 1 of 16 |
+| Also, a new leader is not left out by the fast rule in its first 3 s | 1.7 to 3.8 s | 0 of 16 |
+
+In the second row's failure, the new leader replicated the backlog of commits, looked slow, and was left out too. These counts are
+too small to rule out a rare failure. Neither change has run on machines.

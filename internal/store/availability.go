@@ -32,12 +32,16 @@ type availabilityTracker struct {
 	isolationTime time.Time
 	// suspicions holds for each node ID the progress from included (0) to left out (1).
 	suspicions [model.MaxNodeCount + 1]float64
+	// leader is the latest known leader, which replaced another at successionTime.
+	leader         model.NodeID
+	successionTime time.Time
 }
 
 // updateVote takes own in place of the state that members hold for this node, which is older.
 func (t *availabilityTracker) updateVote(
 	own *storepb.NodeState, members []transport.Member, replicated *model.State,
 ) model.Availability {
+	t.observeLeader(model.NodeID(own.GetLeaderId()))
 	var reachable, live, silent, unmeasured model.NodeSet
 	var speeds []placement.NodeSpeed
 	for _, member := range members {
@@ -74,6 +78,16 @@ func (t *availabilityTracker) updateVote(
 	return t.current
 }
 
+func (t *availabilityTracker) observeLeader(leader model.NodeID) {
+	if leader == 0 || leader == t.leader {
+		return
+	}
+	if t.leader != 0 {
+		t.successionTime = time.Now()
+	}
+	t.leader = leader
+}
+
 // updateSuspicions returns the slow nodes. A node that is missing from speeds keeps its suspicion.
 func (t *availabilityTracker) updateSuspicions(
 	speeds []placement.NodeSpeed, silent model.NodeSet, faultTolerance int,
@@ -87,7 +101,9 @@ func (t *availabilityTracker) updateSuspicions(
 	farSlower := placement.FindSlowNodes(speeds, faultTolerance, largeGain)
 	for _, speed := range speeds {
 		duration, suspicion := -inclusionDuration, &t.suspicions[speed.Node]
-		if farSlower.Contains(speed.Node) {
+		// A new leader looks slow while it replicates the commits that have waited for the election.
+		isNewLeader := speed.Node == t.leader && time.Since(t.successionTime) < minGainDuration
+		if farSlower.Contains(speed.Node) && !isNewLeader {
 			duration = largeGainDuration
 		} else if slower.Contains(speed.Node) {
 			duration = minGainDuration
