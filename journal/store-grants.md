@@ -163,3 +163,10 @@ there. A worker's heartbeat now carries the node's state only every 5 s, and a s
 
 In the second row's failure, the new leader replicated the backlog of commits, looked slow, and was left out too. These counts are
 too small to rule out a rare failure. Neither change has run on machines.
+
+## A stall of 200 ms on a busy node
+
+`TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection` failed in 4 of 20 runs. Three left the stalled node out, apparently because
+its peers counted as idle and used the short silence timeout. That timeout now needs a node that writes for under a tenth of the time.
+The fourth measured a low goodput: over 5 s, or 50 commits, it ranged from 9.5 to 12.75 MB/s on a link of 12.5. The test now applies
+the same limit to 15 s. With both changes, 20 of 20 runs passed, at 11.6 to 12.2 MB/s.

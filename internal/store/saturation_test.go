@@ -258,7 +258,8 @@ func TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection(t *testing.T) {
 		assert.Equal(t, make([]int, fullDataShardCount), phase.commitCounts[:fullDataShardCount])
 		stopNodes(nodes[1:5]...)
 		f.measurePhase("fault", 2*time.Second)
-		assert.GreaterOrEqual(t, f.measurePhase("overload", measurementInterval).goodput, minRooflineRatio*linkBytesPerSecond)
+		// One measurementInterval has only 50 commits, so the uploads in progress at its ends shift the rate by up to 15%.
+		assert.GreaterOrEqual(t, f.measurePhase("overload", 3*measurementInterval).goodput, minRooflineRatio*linkBytesPerSecond)
 		assert.Equal(t, term, nodes[0].getCounter("playhead_consensus_term"))
 	})
 }
