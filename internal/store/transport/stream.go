@@ -166,11 +166,11 @@ func (s *clientStream) recordRoundTrip(batch *storepb.ResponseBatch) {
 	s.connection.roundTrip.Store(int64(roundTrip))
 }
 
-// getSilentTicks is lowest on a store node that is writing for under a tenth of the time.
+// getSilentTicks is lowest on a store node with less than one write in progress on average.
 // Leaving a peer out repeats the uploads in progress, which then costs less than waiting.
 func (s *clientStream) getSilentTicks() int32 {
 	if local := s.pool.config.Local; local != nil {
-		if load := local.GetState().GetLoad(); 10*load.GetIngestBytesPerSecond() <= load.GetWriteBytesPerSecond() {
+		if load := local.GetState().GetLoad(); load.GetIngestBytesPerSecond() <= load.GetWriteBytesPerSecond() {
 			return idleNodeSilentTicks
 		}
 	}
