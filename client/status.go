@@ -195,14 +195,14 @@ type CopyExplanation struct {
 type SegmentExplanation struct {
 	Track string `json:"track"`
 	State string `json:"state"`
-	// Scheduler names the shard that owns the title.
+	// Scheduler names the scheduler that owns the title.
 	Scheduler string `json:"scheduler,omitempty"`
 	// Tier is the most urgent tier at which the segment is demanded.
 	Tier        string `json:"tier,omitempty"`
 	ViewerCount int    `json:"viewer_count"`
 	// DeadlineSeconds is the time until the deadline. It is negative when the segment is overdue.
 	DeadlineSeconds float64 `json:"deadline_s"`
-	// Rank is the number of queued segments that the shard would hand out first.
+	// Rank is the number of queued segments that the scheduler would hand out first.
 	Rank   int     `json:"rank"`
 	Claims []Claim `json:"claims"`
 	// Failure is the cause of the last failed attempt.

@@ -16,7 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 )
 
-func TestShardedLoadVerifiesClusterAndAccountsForReadySegments(t *testing.T) {
+func TestDistributedLoadVerifiesClusterAndAccountsForReadySegments(t *testing.T) {
 	t.Parallel()
 	clusterFlags := []string{"--workers", "2", "--worker-slots", "1", "--fake-cost", "20ms"}
 	cluster := startCluster(t, append(clusterFlags, "--encoder", "fake", "--fake-segment-bytes", "4096", "--gateways", "2")...)
@@ -30,17 +30,17 @@ func TestShardedLoadVerifiesClusterAndAccountsForReadySegments(t *testing.T) {
 	}
 
 	startAt, mergeArguments := fmt.Sprint(time.Now().Unix()+5), []string{"merge"}
-	var shards []*exec.Cmd
+	var generators []*exec.Cmd
 	for index := range 2 {
 		path := filepath.Join(directory, fmt.Sprint(index))
-		shard := exec.CommandContext(t.Context(), benchPath, "load", "--gateway", gatewayURLs, "--trace", tracePath,
+		generator := exec.CommandContext(t.Context(), benchPath, "load", "--gateway", gatewayURLs, "--trace", tracePath,
 			"--shard", fmt.Sprint(index, "/2"), "--start-at", startAt, "--measurements", path)
-		shard.Stderr = t.Output()
-		require.NoError(t, shard.Start())
-		shards, mergeArguments = append(shards, shard), append(mergeArguments, path)
+		generator.Stderr = t.Output()
+		require.NoError(t, generator.Start())
+		generators, mergeArguments = append(generators, generator), append(mergeArguments, path)
 	}
-	for _, shard := range shards {
-		require.NoError(t, shard.Wait())
+	for _, generator := range generators {
+		require.NoError(t, generator.Wait())
 	}
 	cold := runBench(mergeArguments...)
 	require.Empty(t, cold.Violations)

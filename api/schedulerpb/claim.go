@@ -129,7 +129,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 func EncodeReport(report claim.Report) *Report {
 	message := &Report{
 		PushCount: uint32(report.PushCount), RequestCount: uint32(report.RequestCount), IsHeartbeat: report.IsHeartbeat,
-		BackgroundShardCount: uint32(report.BackgroundShardCount), RemuxShare: float32(report.RemuxShare),
+		BackgroundSchedulerCount: uint32(report.BackgroundSchedulerCount), RemuxShare: float32(report.RemuxShare),
 		InputBoundCount: uint32(report.InputBoundCount),
 		SlotSlacksUs:    make([]int64, len(report.Slots)),
 	}
@@ -165,7 +165,7 @@ func EncodeReport(report claim.Report) *Report {
 func (x *Report) Decode() (report claim.Report, err error) {
 	report = claim.Report{
 		PushCount: int(x.GetPushCount()), RequestCount: int(x.GetRequestCount()), IsHeartbeat: x.GetIsHeartbeat(),
-		BackgroundShardCount: int(x.GetBackgroundShardCount()), RemuxShare: float64(x.GetRemuxShare()),
+		BackgroundSchedulerCount: int(x.GetBackgroundSchedulerCount()), RemuxShare: float64(x.GetRemuxShare()),
 		InputBoundCount: int(x.GetInputBoundCount()),
 		Slots:           make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
 	}

@@ -392,7 +392,7 @@ type Assignment struct {
 	Claims      []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	Promotions  []*Promotion           `protobuf:"bytes,3,rep,name=promotions,proto3" json:"promotions,omitempty"`
 	Truncations []*Truncation          `protobuf:"bytes,4,rep,name=truncations,proto3" json:"truncations,omitempty"`
-	// The changes of the healthy workers' addresses since the previous message, as in ShardState.worker_changes.
+	// The changes of the healthy workers' addresses since the previous message, as in SchedulerState.worker_changes.
 	PeerChanges map[string]bool `protobuf:"bytes,14,rep,name=peer_changes,json=peerChanges,proto3" json:"peer_changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The receiver's address in peer_changes. It is set in the first message of a stream.
 	OwnAddress    string  `protobuf:"bytes,15,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
@@ -700,14 +700,14 @@ func (x *Outcome) GetReadTimeUs() int64 {
 }
 
 type Report struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Registration         *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	Outcomes             []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	SlotSlacksUs         []int64                `protobuf:"zigzag64,3,rep,packed,name=slot_slacks_us,json=slotSlacksUs,proto3" json:"slot_slacks_us,omitempty"`
-	PushCount            uint32                 `protobuf:"varint,4,opt,name=push_count,json=pushCount,proto3" json:"push_count,omitempty"`
-	RequestCount         uint32                 `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	IsHeartbeat          bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
-	BackgroundShardCount uint32                 `protobuf:"varint,7,opt,name=background_shard_count,json=backgroundShardCount,proto3" json:"background_shard_count,omitempty"`
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	Registration             *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	Outcomes                 []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	SlotSlacksUs             []int64                `protobuf:"zigzag64,3,rep,packed,name=slot_slacks_us,json=slotSlacksUs,proto3" json:"slot_slacks_us,omitempty"`
+	PushCount                uint32                 `protobuf:"varint,4,opt,name=push_count,json=pushCount,proto3" json:"push_count,omitempty"`
+	RequestCount             uint32                 `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	IsHeartbeat              bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
+	BackgroundSchedulerCount uint32                 `protobuf:"varint,7,opt,name=background_scheduler_count,json=backgroundSchedulerCount,proto3" json:"background_scheduler_count,omitempty"`
 	// Set with the registration, and while the worker drains.
 	Node            *NodeState `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
 	RemuxShare      float32    `protobuf:"fixed32,14,opt,name=remux_share,json=remuxShare,proto3" json:"remux_share,omitempty"`
@@ -788,9 +788,9 @@ func (x *Report) GetIsHeartbeat() bool {
 	return false
 }
 
-func (x *Report) GetBackgroundShardCount() uint32 {
+func (x *Report) GetBackgroundSchedulerCount() uint32 {
 	if x != nil {
-		return x.BackgroundShardCount
+		return x.BackgroundSchedulerCount
 	}
 	return 0
 }
@@ -896,7 +896,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xdf\x03\n" +
+	"\x10\v\"\xe7\x03\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -904,8 +904,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"push_count\x18\x04 \x01(\rR\tpushCount\x12#\n" +
 	"\rrequest_count\x18\x05 \x01(\rR\frequestCount\x12!\n" +
-	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat\x124\n" +
-	"\x16background_shard_count\x18\a \x01(\rR\x14backgroundShardCount\x124\n" +
+	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat\x12<\n" +
+	"\x1abackground_scheduler_count\x18\a \x01(\rR\x18backgroundSchedulerCount\x124\n" +
 	"\x04node\x18\r \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x12\x1f\n" +
 	"\vremux_share\x18\x0e \x01(\x02R\n" +
 	"remuxShare\x12*\n" +

@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ClaimService connects workers to a scheduler shard. Its messages mirror the
+// ClaimService connects workers to a scheduler. Its messages mirror the
 // types of package claim, which documents them. Durations are in microseconds.
 type ClaimServiceClient interface {
 	// StreamClaims starts with a registration. The worker's claims are requeued when the stream ends.
@@ -58,7 +58,7 @@ type ClaimService_StreamClaimsClient = grpc.BidiStreamingClient[Report, Assignme
 // All implementations must embed UnimplementedClaimServiceServer
 // for forward compatibility.
 //
-// ClaimService connects workers to a scheduler shard. Its messages mirror the
+// ClaimService connects workers to a scheduler. Its messages mirror the
 // types of package claim, which documents them. Durations are in microseconds.
 type ClaimServiceServer interface {
 	// StreamClaims starts with a registration. The worker's claims are requeued when the stream ends.

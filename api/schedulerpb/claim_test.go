@@ -36,7 +36,7 @@ var (
 			Err: problem.Errorf(problem.WrongKey, "no identity matches"),
 		}},
 		Slots:     claim.Slots{claim.IdleSlack, claim.ReservedSlack},
-		PushCount: 1, RequestCount: 2, IsHeartbeat: true, BackgroundShardCount: 3,
+		PushCount: 1, RequestCount: 2, IsHeartbeat: true, BackgroundSchedulerCount: 3,
 	}
 )
 

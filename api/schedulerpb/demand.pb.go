@@ -316,10 +316,10 @@ type DemandBatch struct {
 	WithdrawnIds []uint64               `protobuf:"varint,2,rep,packed,name=withdrawn_ids,json=withdrawnIds,proto3" json:"withdrawn_ids,omitempty"`
 	// Set on the first batch of a stream.
 	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
-	// Demand that has moved to another shard. Its running encodes are finished.
+	// Demand that has moved to another scheduler. Its running encodes are finished.
 	MovedIds []uint64   `protobuf:"varint,5,rep,packed,name=moved_ids,json=movedIds,proto3" json:"moved_ids,omitempty"`
 	Node     *NodeState `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
-	// Set in every heartbeat, and when the set of reachable shards changes.
+	// Set in every heartbeat, and when the set of reachable schedulers changes.
 	State *GatewayState `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
 	// The gateway's uptime when it sent the batch.
 	UptimeUs      int64 `protobuf:"varint,10,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
@@ -408,9 +408,9 @@ func (x *DemandBatch) GetUptimeUs() int64 {
 
 type GatewayState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sessions per second that the shard may admit through this gateway. Unset is no limit.
+	// The sessions per second that the scheduler may admit through this gateway. Unset is no limit.
 	AdmissionRate *float64 `protobuf:"fixed64,1,opt,name=admission_rate,json=admissionRate,proto3,oneof" json:"admission_rate,omitempty"`
-	// ShardState.balance of each other shard that the gateway reaches.
+	// SchedulerState.balance of each other scheduler that the gateway reaches.
 	Balances      [][]byte `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -463,8 +463,8 @@ func (x *GatewayState) GetBalances() [][]byte {
 type DemandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent in answer to a batch, at most once per scheduler tick.
-	State    *ShardState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Failures []*Failure  `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	State    *SchedulerState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Failures []*Failure      `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
 	// The demand.SessionState of each demand.Session.ID for which it has changed. It is sent without delay.
 	SessionStates map[uint64]uint32 `protobuf:"bytes,3,rep,name=session_states,json=sessionStates,proto3" json:"session_states,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -501,7 +501,7 @@ func (*DemandReply) Descriptor() ([]byte, []int) {
 	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *DemandReply) GetState() *ShardState {
+func (x *DemandReply) GetState() *SchedulerState {
 	if x != nil {
 		return x.State
 	}
@@ -522,11 +522,11 @@ func (x *DemandReply) GetSessionStates() map[uint64]uint32 {
 	return nil
 }
 
-type ShardState struct {
+type SchedulerState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard's identity in rendezvous hashing.
+	// The scheduler's identity in rendezvous hashing.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The shard reaches no worker or no store, or is shutting down: send demand elsewhere.
+	// The scheduler reaches no worker or no store, or is shutting down: send demand elsewhere.
 	IsRefusing bool `protobuf:"varint,2,opt,name=is_refusing,json=isRefusing,proto3" json:"is_refusing,omitempty"`
 	// The tiers that are refused as busy.
 	BusyTiers    []uint32 `protobuf:"varint,3,rep,packed,name=busy_tiers,json=busyTiers,proto3" json:"busy_tiers,omitempty"`
@@ -534,15 +534,15 @@ type ShardState struct {
 	// The demand.TitleArc of the titles whose background windows are busy.
 	WaitingTitlesStart  uint32 `protobuf:"fixed32,5,opt,name=waiting_titles_start,json=waitingTitlesStart,proto3" json:"waiting_titles_start,omitempty"`
 	WaitingTitlesLength uint32 `protobuf:"fixed32,6,opt,name=waiting_titles_length,json=waitingTitlesLength,proto3" json:"waiting_titles_length,omitempty"`
-	// The number of worker slots that the shard reaches.
+	// The number of worker slots that the scheduler reaches.
 	SlotCount uint32 `protobuf:"varint,7,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	// demand.Admission.FittingRenditionCount.
+	// demand.Backpressure.FittingRenditionCount.
 	FittingRenditionCount uint32 `protobuf:"varint,13,opt,name=fitting_rendition_count,json=fittingRenditionCount,proto3" json:"fitting_rendition_count,omitempty"`
 	// The remux addresses of the workers that have joined (true) or left (false) since the previous state of the stream.
 	WorkerChanges map[string]bool `protobuf:"bytes,16,rep,name=worker_changes,json=workerChanges,proto3" json:"worker_changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The shard's encoded ledger.Balance, which gateways pass on unread.
+	// The scheduler's encoded ledger.Balance, which gateways pass on unread.
 	Balance []byte `protobuf:"bytes,17,opt,name=balance,proto3" json:"balance,omitempty"`
-	// DemandBatch.uptime_us of the batch that this state answers. The round trip shows the shard's backlog.
+	// DemandBatch.uptime_us of the batch that this state answers. The round trip shows the scheduler's backlog.
 	EchoedUptimeUs int64 `protobuf:"varint,18,opt,name=echoed_uptime_us,json=echoedUptimeUs,proto3" json:"echoed_uptime_us,omitempty"`
 	// Must work queues although slots are idle.
 	IsSaturated   bool `protobuf:"varint,19,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
@@ -550,20 +550,20 @@ type ShardState struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ShardState) Reset() {
-	*x = ShardState{}
+func (x *SchedulerState) Reset() {
+	*x = SchedulerState{}
 	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ShardState) String() string {
+func (x *SchedulerState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ShardState) ProtoMessage() {}
+func (*SchedulerState) ProtoMessage() {}
 
-func (x *ShardState) ProtoReflect() protoreflect.Message {
+func (x *SchedulerState) ProtoReflect() protoreflect.Message {
 	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -575,89 +575,89 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
-func (*ShardState) Descriptor() ([]byte, []int) {
+// Deprecated: Use SchedulerState.ProtoReflect.Descriptor instead.
+func (*SchedulerState) Descriptor() ([]byte, []int) {
 	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ShardState) GetName() string {
+func (x *SchedulerState) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *ShardState) GetIsRefusing() bool {
+func (x *SchedulerState) GetIsRefusing() bool {
 	if x != nil {
 		return x.IsRefusing
 	}
 	return false
 }
 
-func (x *ShardState) GetBusyTiers() []uint32 {
+func (x *SchedulerState) GetBusyTiers() []uint32 {
 	if x != nil {
 		return x.BusyTiers
 	}
 	return nil
 }
 
-func (x *ShardState) GetRetryAfterUs() int64 {
+func (x *SchedulerState) GetRetryAfterUs() int64 {
 	if x != nil {
 		return x.RetryAfterUs
 	}
 	return 0
 }
 
-func (x *ShardState) GetWaitingTitlesStart() uint32 {
+func (x *SchedulerState) GetWaitingTitlesStart() uint32 {
 	if x != nil {
 		return x.WaitingTitlesStart
 	}
 	return 0
 }
 
-func (x *ShardState) GetWaitingTitlesLength() uint32 {
+func (x *SchedulerState) GetWaitingTitlesLength() uint32 {
 	if x != nil {
 		return x.WaitingTitlesLength
 	}
 	return 0
 }
 
-func (x *ShardState) GetSlotCount() uint32 {
+func (x *SchedulerState) GetSlotCount() uint32 {
 	if x != nil {
 		return x.SlotCount
 	}
 	return 0
 }
 
-func (x *ShardState) GetFittingRenditionCount() uint32 {
+func (x *SchedulerState) GetFittingRenditionCount() uint32 {
 	if x != nil {
 		return x.FittingRenditionCount
 	}
 	return 0
 }
 
-func (x *ShardState) GetWorkerChanges() map[string]bool {
+func (x *SchedulerState) GetWorkerChanges() map[string]bool {
 	if x != nil {
 		return x.WorkerChanges
 	}
 	return nil
 }
 
-func (x *ShardState) GetBalance() []byte {
+func (x *SchedulerState) GetBalance() []byte {
 	if x != nil {
 		return x.Balance
 	}
 	return nil
 }
 
-func (x *ShardState) GetEchoedUptimeUs() int64 {
+func (x *SchedulerState) GetEchoedUptimeUs() int64 {
 	if x != nil {
 		return x.EchoedUptimeUs
 	}
 	return 0
 }
 
-func (x *ShardState) GetIsSaturated() bool {
+func (x *SchedulerState) GetIsSaturated() bool {
 	if x != nil {
 		return x.IsSaturated
 	}
@@ -777,16 +777,15 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\fGatewayState\x12*\n" +
 	"\x0eadmission_rate\x18\x01 \x01(\x01H\x00R\radmissionRate\x88\x01\x01\x12\x1a\n" +
 	"\bbalances\x18\x02 \x03(\fR\bbalancesB\x11\n" +
-	"\x0f_admission_rate\"\xa2\x02\n" +
-	"\vDemandReply\x127\n" +
-	"\x05state\x18\x01 \x01(\v2!.playhead.scheduler.v1.ShardStateR\x05state\x12:\n" +
+	"\x0f_admission_rate\"\xa6\x02\n" +
+	"\vDemandReply\x12;\n" +
+	"\x05state\x18\x01 \x01(\v2%.playhead.scheduler.v1.SchedulerStateR\x05state\x12:\n" +
 	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\x12\\\n" +
 	"\x0esession_states\x18\x03 \x03(\v25.playhead.scheduler.v1.DemandReply.SessionStatesEntryR\rsessionStates\x1a@\n" +
 	"\x12SessionStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdb\x04\n" +
-	"\n" +
-	"ShardState\x12\x12\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe3\x04\n" +
+	"\x0eSchedulerState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_refusing\x18\x02 \x01(\bR\n" +
 	"isRefusing\x12\x1d\n" +
@@ -797,8 +796,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x15waiting_titles_length\x18\x06 \x01(\aR\x13waitingTitlesLength\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\a \x01(\rR\tslotCount\x126\n" +
-	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12[\n" +
-	"\x0eworker_changes\x18\x10 \x03(\v24.playhead.scheduler.v1.ShardState.WorkerChangesEntryR\rworkerChanges\x12\x18\n" +
+	"\x17fitting_rendition_count\x18\r \x01(\rR\x15fittingRenditionCount\x12_\n" +
+	"\x0eworker_changes\x18\x10 \x03(\v28.playhead.scheduler.v1.SchedulerState.WorkerChangesEntryR\rworkerChanges\x12\x18\n" +
 	"\abalance\x18\x11 \x01(\fR\abalance\x12(\n" +
 	"\x10echoed_uptime_us\x18\x12 \x01(\x03R\x0eechoedUptimeUs\x12!\n" +
 	"\fis_saturated\x18\x13 \x01(\bR\visSaturated\x1a@\n" +
@@ -826,26 +825,26 @@ func file_schedulerpb_demand_proto_rawDescGZIP() []byte {
 
 var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_schedulerpb_demand_proto_goTypes = []any{
-	(*TitleRef)(nil),     // 0: playhead.scheduler.v1.TitleRef
-	(*Demand)(nil),       // 1: playhead.scheduler.v1.Demand
-	(*NodeState)(nil),    // 2: playhead.scheduler.v1.NodeState
-	(*DemandBatch)(nil),  // 3: playhead.scheduler.v1.DemandBatch
-	(*GatewayState)(nil), // 4: playhead.scheduler.v1.GatewayState
-	(*DemandReply)(nil),  // 5: playhead.scheduler.v1.DemandReply
-	(*ShardState)(nil),   // 6: playhead.scheduler.v1.ShardState
-	(*Failure)(nil),      // 7: playhead.scheduler.v1.Failure
-	nil,                  // 8: playhead.scheduler.v1.DemandReply.SessionStatesEntry
-	nil,                  // 9: playhead.scheduler.v1.ShardState.WorkerChangesEntry
+	(*TitleRef)(nil),       // 0: playhead.scheduler.v1.TitleRef
+	(*Demand)(nil),         // 1: playhead.scheduler.v1.Demand
+	(*NodeState)(nil),      // 2: playhead.scheduler.v1.NodeState
+	(*DemandBatch)(nil),    // 3: playhead.scheduler.v1.DemandBatch
+	(*GatewayState)(nil),   // 4: playhead.scheduler.v1.GatewayState
+	(*DemandReply)(nil),    // 5: playhead.scheduler.v1.DemandReply
+	(*SchedulerState)(nil), // 6: playhead.scheduler.v1.SchedulerState
+	(*Failure)(nil),        // 7: playhead.scheduler.v1.Failure
+	nil,                    // 8: playhead.scheduler.v1.DemandReply.SessionStatesEntry
+	nil,                    // 9: playhead.scheduler.v1.SchedulerState.WorkerChangesEntry
 }
 var file_schedulerpb_demand_proto_depIdxs = []int32{
 	0, // 0: playhead.scheduler.v1.Demand.title:type_name -> playhead.scheduler.v1.TitleRef
 	1, // 1: playhead.scheduler.v1.DemandBatch.stated:type_name -> playhead.scheduler.v1.Demand
 	2, // 2: playhead.scheduler.v1.DemandBatch.node:type_name -> playhead.scheduler.v1.NodeState
 	4, // 3: playhead.scheduler.v1.DemandBatch.state:type_name -> playhead.scheduler.v1.GatewayState
-	6, // 4: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.ShardState
+	6, // 4: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.SchedulerState
 	7, // 5: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
 	8, // 6: playhead.scheduler.v1.DemandReply.session_states:type_name -> playhead.scheduler.v1.DemandReply.SessionStatesEntry
-	9, // 7: playhead.scheduler.v1.ShardState.worker_changes:type_name -> playhead.scheduler.v1.ShardState.WorkerChangesEntry
+	9, // 7: playhead.scheduler.v1.SchedulerState.worker_changes:type_name -> playhead.scheduler.v1.SchedulerState.WorkerChangesEntry
 	3, // 8: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
 	5, // 9: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
 	9, // [9:10] is the sub-list for method output_type

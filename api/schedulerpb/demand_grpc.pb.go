@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// DemandService carries viewers' demand from gateways to a scheduler shard.
+// DemandService carries viewers' demand from gateways to a scheduler.
 // Times are durations in microseconds, never wall-clock times.
 type DemandServiceClient interface {
 	// StreamDemand starts with no demand. All demand stated on a stream is
@@ -59,7 +59,7 @@ type DemandService_StreamDemandClient = grpc.BidiStreamingClient[DemandBatch, De
 // All implementations must embed UnimplementedDemandServiceServer
 // for forward compatibility.
 //
-// DemandService carries viewers' demand from gateways to a scheduler shard.
+// DemandService carries viewers' demand from gateways to a scheduler.
 // Times are durations in microseconds, never wall-clock times.
 type DemandServiceServer interface {
 	// StreamDemand starts with no demand. All demand stated on a stream is

@@ -7,9 +7,9 @@ import (
 	"github.com/dimora/playhead/internal/histogram"
 )
 
-// ShardStatus is the document that InspectionService.GetStatus returns.
-type ShardStatus struct {
-	// Status holds the shard's part of the cluster status. Its first node is the shard.
+// SchedulerStatus is the document that InspectionService.GetStatus returns.
+type SchedulerStatus struct {
+	// Status holds the scheduler's part of the cluster status. Its first node is the scheduler.
 	Status client.Status `json:"status"`
 	// MustWaits holds the recent cold must waits.
 	MustWaits histogram.Histogram `json:"must_waits"`

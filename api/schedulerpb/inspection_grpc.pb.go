@@ -29,10 +29,10 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// InspectionService shows a shard's state to operators. Gateways pass the
+// InspectionService shows a scheduler's state to operators. Gateways pass the
 // answers on as JSON, so they travel as the documents of package client.
 type InspectionServiceClient interface {
-	// GetStatus returns a ShardStatus.
+	// GetStatus returns a SchedulerStatus.
 	GetStatus(ctx context.Context, in *InspectionRequest, opts ...grpc.CallOption) (*Document, error)
 	// ExplainSegment returns a client.SegmentExplanation.
 	ExplainSegment(ctx context.Context, in *InspectionRequest, opts ...grpc.CallOption) (*Document, error)
@@ -94,10 +94,10 @@ func (c *inspectionServiceClient) ExchangeReports(ctx context.Context, in *Docum
 // All implementations must embed UnimplementedInspectionServiceServer
 // for forward compatibility.
 //
-// InspectionService shows a shard's state to operators. Gateways pass the
+// InspectionService shows a scheduler's state to operators. Gateways pass the
 // answers on as JSON, so they travel as the documents of package client.
 type InspectionServiceServer interface {
-	// GetStatus returns a ShardStatus.
+	// GetStatus returns a SchedulerStatus.
 	GetStatus(context.Context, *InspectionRequest) (*Document, error)
 	// ExplainSegment returns a client.SegmentExplanation.
 	ExplainSegment(context.Context, *InspectionRequest) (*Document, error)

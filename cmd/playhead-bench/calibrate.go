@@ -23,7 +23,7 @@ func newCalibrateCommand() *cobra.Command {
 	flags := command.Flags()
 	identityFiles := flags.StringArray("identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.DurationVar(&config.SampleDuration, "sample", 0, "encode only this much of each title, and extrapolate (default: all)")
-	flags.Var(&config.Shard, "shard", "measure only this part of the distinct titles")
+	flags.Var(&config.Subset, "shard", "measure only this part of the distinct titles")
 	flags.UintVar(&config.CopyCount, "copies", 0, "name each title 1/NAME to N/NAME, as serve-objects serves it")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if config.SampleDuration != 0 && config.SampleDuration < segment.Duration {

@@ -45,14 +45,14 @@ func addRunnerFlags(command *cobra.Command) *experiment.Runner {
 	runner, flags := &experiment.Runner{}, command.Flags()
 	flags.UintSliceVar(&runner.Seeds, "seeds", []uint{1, 2, 3}, "seeds of the traces, whose results are pooled")
 	flags.IntVar(&runner.WorkerCount, "workers", 100, "number of workers, with one slot each")
-	flags.IntVar(&runner.ShardCount, "schedulers", 2, "number of scheduler shards")
+	flags.IntVar(&runner.SchedulerCount, "schedulers", 2, "number of schedulers")
 	addStartBufferFlag(command, &runner.StartBuffer)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if len(runner.Seeds) == 0 {
 			return errors.New("--seeds lists no seed")
 		}
 		return cmp.Or(validateCount("workers", runner.WorkerCount, maxWorkerCount),
-			validateCount("schedulers", runner.ShardCount, maxShardCount))
+			validateCount("schedulers", runner.SchedulerCount, maxSchedulerCount))
 	}
 	return runner
 }

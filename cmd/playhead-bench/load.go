@@ -24,13 +24,13 @@ func newLoadCommand() *cobra.Command {
 	var config load.Config
 	download := addDownloadFlags(command)
 	flags := command.Flags()
-	flags.Var(&config.Shard, "shard", "play only this part of the viewers")
+	flags.Var(&config.Subset, "shard", "play only this part of the viewers")
 	flags.DurationVar(&config.DemandTimeout, "demand-timeout", load.DefaultDemandTimeout,
 		"time without an answer to its demand after which a viewer leaves a gateway")
 	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
 	flags.StringSliceVar(&config.SourceServerURLs, "source-servers", nil, "URLs of all serve-objects servers, for the read ratio")
 	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
-	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every shard (default: when ready)")
+	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every subset (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
 	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")
 	command.MarkFlagsMutuallyExclusive("download", "measurements")
@@ -85,7 +85,7 @@ func newLoadCommand() *cobra.Command {
 func newMergeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "merge MEASUREMENTS...",
-		Short: "Combine the measurements of every shard of a load run into one report",
+		Short: "Combine the measurements of every subset of a load run into one report",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	tracePath, reportPath, calibrationPaths := addTraceFlag(command), addReportFlag(command), addCalibrationFlag(command)

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	maxShardCount = 64
-	maxDelay      = time.Second
-	maxLookAhead  = 24 * time.Hour
+	maxSchedulerCount = 64
+	maxDelay          = time.Second
+	maxLookAhead      = 24 * time.Hour
 	// minConcurrentEventsPerRoundTrip is the rate of trace events of about 6,000 viewers at the default round trip.
 	minConcurrentEventsPerRoundTrip = 0.15
 )
@@ -37,7 +37,7 @@ func newSimulateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&selected.Name, "policy", policy.Deadline, strings.Join(policy.ListNames(), ", "))
 	flags.DurationVar(&selected.LookAhead, "look-ahead", 0, "playback time that a baseline encodes ahead (default: as shipped)")
-	flags.IntVar(&selected.ShardCount, "schedulers", 2, "number of scheduler shards")
+	flags.IntVar(&selected.SchedulerCount, "schedulers", 2, "number of schedulers")
 	flags.IntVar(&config.SlotsPerWorker, "worker-slots", 1, "slots of each worker")
 	flags.Float64Var(&config.SpeedSpread, "speed-spread", 0, "largest deviation of a worker's speed from the mean, such as 0.3")
 	flags.DurationVar(&config.RoundTrip, "round-trip", simulator.DefaultRoundTrip, "network delay between any two nodes")
@@ -109,7 +109,7 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 	case !selected.IsProduction() && config.Player.IsStock:
 		return fmt.Errorf("--stock needs the gateway's playhead estimator, which --policy %s lacks", selected.Name)
 	}
-	return cmp.Or(validateCount("schedulers", selected.ShardCount, maxShardCount),
-		validateCount("gateways", config.GatewayCount, maxShardCount),
+	return cmp.Or(validateCount("schedulers", selected.SchedulerCount, maxSchedulerCount),
+		validateCount("gateways", config.GatewayCount, maxSchedulerCount),
 		validateCount("worker-slots", config.SlotsPerWorker, worker.MaxSlots))
 }

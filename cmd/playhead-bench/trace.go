@@ -96,7 +96,7 @@ func newInspectCommand() *cobra.Command {
 		}
 		summary := traceSummary{
 			DurationSeconds: replayed.Duration.Seconds(), ViewerCount: len(replayed.ViewerIDs), TitleCount: len(replayed.Titles),
-			Work: report.ComputeMustWork(replayed, trace.Shard{}, cluster.Cluster).Summarize(),
+			Work: report.ComputeMustWork(replayed, trace.Subset{}, cluster.Cluster).Summarize(),
 		}
 		if summary.PeakLoad > 0 {
 			cost := time.Duration(float64(cluster.Encoder.FakeCost) * *peakLoad / summary.PeakLoad)

@@ -25,7 +25,7 @@ type schedulerFlags struct {
 func newSchedulerCommand() *cobra.Command {
 	var settings schedulerFlags
 	command := &cobra.Command{
-		Use: "scheduler", Short: "Run one scheduler shard", Args: cobra.NoArgs,
+		Use: "scheduler", Short: "Run one scheduler", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.Run(command.Context(), command.Name(), settings.node, settings.runScheduler)
 		},

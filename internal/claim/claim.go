@@ -1,10 +1,10 @@
-// Package claim defines the messages between scheduler shards and workers, and
+// Package claim defines the messages between schedulers and workers, and
 // the preemption rule that both sides apply.
 //
 // Urgency is expressed as slack: the time for which an encode can be delayed and
 // still end before its segment enters a must window. A cold must segment starts
 // with a slack of minus one encode time. Slack is a duration, so it is comparable
-// across shards without synchronized clocks.
+// across schedulers without synchronized clocks.
 package claim
 
 import (
@@ -16,14 +16,14 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// TickInterval is the period at which the cores of shards and workers expect Tick.
+// TickInterval is the period at which the cores of schedulers and workers expect Tick.
 // Both count silence in ticks, so a node that was itself paused suspects no peer.
 const TickInterval = 50 * time.Millisecond
 
 // MaxSegmentCount is the length of the longest claim.
 const MaxSegmentCount = 15
 
-// ID identifies a claim across shards and their restarts.
+// ID identifies a claim across schedulers and their restarts.
 type ID uint64
 
 // Claim is a lease on consecutive segments of one track, or on a probe.
@@ -94,7 +94,7 @@ type Truncation struct {
 	End uint32
 }
 
-// Assignment is a message from a shard to a worker.
+// Assignment is a message from a scheduler to a worker.
 type Assignment struct {
 	// IsAnswer marks the answer to the oldest unanswered Report that NeedsAnswer.
 	// The claims of an answer were requested. All other claims are pushed.
@@ -103,9 +103,9 @@ type Assignment struct {
 	Joins       []Join
 	Promotions  []Promotion
 	Truncations []Truncation
-	// QueueSlack is the slack of the shard's most urgent unclaimed segment, or IdleSlack.
+	// QueueSlack is the slack of the scheduler's most urgent unclaimed segment, or IdleSlack.
 	QueueSlack time.Duration
-	// HasBackground reports whether the shard has unclaimed background work.
+	// HasBackground reports whether the scheduler has unclaimed background work.
 	HasBackground bool
 }
 
@@ -122,27 +122,27 @@ type Registration struct {
 	Claims []Claim
 }
 
-// Report is a message from a worker to a shard. Every report renews the worker's leases.
+// Report is a message from a worker to a scheduler. Every report renews the worker's leases.
 type Report struct {
 	Registration *Registration
 	Outcomes     []Outcome
-	// Slots covers the claims of all shards. It is empty while the worker takes no claims.
+	// Slots covers the claims of all schedulers. It is empty while the worker takes no claims.
 	Slots Slots
 	// PushCount is the number of pushed claims received since the previous report.
 	PushCount int
 	// RequestCount is the number of claims that the worker requests.
 	RequestCount int
 	IsHeartbeat  bool
-	// InputBoundCount is the number of jobs, of all shards, that run without a slot.
+	// InputBoundCount is the number of jobs, of all schedulers, that run without a slot.
 	InputBoundCount int
 	// RemuxShare is the share of each slot's core that remuxes use, from 0 to below 1.
 	RemuxShare float64
-	// BackgroundShardCount is the number of shards that have background work.
+	// BackgroundSchedulerCount is the number of schedulers that have background work.
 	// They divide the background share and byte budget among them.
-	BackgroundShardCount int
+	BackgroundSchedulerCount int
 }
 
-// NeedsAnswer reports whether the shard answers the report.
+// NeedsAnswer reports whether the scheduler answers the report.
 func (r *Report) NeedsAnswer() bool { return r.IsHeartbeat || r.RequestCount > 0 }
 
 // OutcomeKind says what happened to a segment of a claim.

@@ -71,8 +71,8 @@ type Demand struct {
 	Session   Session
 }
 
-// Admission reports which tiers a scheduler currently refuses. The zero value admits all.
-type Admission struct {
+// Backpressure reports which tiers a scheduler currently refuses. The zero value refuses none.
+type Backpressure struct {
 	// IsBusy is indexed by Tier.
 	IsBusy [TierCount]bool
 	// RetryAfter is the suggested delay before restating a refused window.
@@ -83,8 +83,8 @@ type Admission struct {
 	FittingRenditionCount int
 }
 
-// ResolveForTitle returns the admission of one title, in which IsBusy accounts for WaitingTitles.
-func (a Admission) ResolveForTitle(titleHash uint64) Admission {
+// ResolveForTitle returns the backpressure of one title, in which IsBusy accounts for WaitingTitles.
+func (a Backpressure) ResolveForTitle(titleHash uint64) Backpressure {
 	a.IsBusy[Background] = a.IsBusy[Background] || uint32(titleHash)-a.WaitingTitles.Start < a.WaitingTitles.Length
 	return a
 }

@@ -7,7 +7,7 @@ type Session struct {
 	// Client is a hash of the token's subject, or else of the network address.
 	Client uint64
 	Stage  Stage
-	// State is the latest state that any shard has reported, so that it survives the loss of that shard.
+	// State is the latest state that any scheduler has reported, so that it survives the loss of that scheduler.
 	State SessionState
 }
 
@@ -24,7 +24,7 @@ const (
 	RequestOnly
 )
 
-// SessionState is a shard's decision about a session.
+// SessionState is a scheduler's decision about a session.
 type SessionState uint8
 
 const (

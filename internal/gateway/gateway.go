@@ -205,9 +205,9 @@ func newReadinessCheck(
 			return errDraining
 		case wasReady.Load():
 			return context.Cause(cluster.getContext())
-		case !router.HasReachableShard():
+		case !router.HasReachableScheduler():
 			return errors.New("no scheduler is reachable")
-		case !router.HasAcceptingShard() && time.Since(startedAt) < workerStartTimeout:
+		case !router.HasAcceptingScheduler() && time.Since(startedAt) < workerStartTimeout:
 			return errors.New("no scheduler accepts demand")
 		}
 		if err := store.CheckReadiness(); err != nil {

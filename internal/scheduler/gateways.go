@@ -31,7 +31,7 @@ type gateway struct {
 	silentTicks int
 	// uptimeMicroseconds is that of the latest batch. Its echo gives the gateway the round trip.
 	uptimeMicroseconds int64
-	// workerChanges is the next schedulerpb.ShardState.WorkerChanges.
+	// workerChanges is the next schedulerpb.SchedulerState.WorkerChanges.
 	workerChanges map[string]bool
 	// sessionStates is the next schedulerpb.DemandReply.SessionStates.
 	sessionStates map[uint64]uint32
@@ -67,7 +67,7 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 	}
 	s.update(func(now time.Duration) {
 		sender.uptimeMicroseconds = max(sender.uptimeMicroseconds, batch.GetUptimeUs())
-		// Any batch is answered, so a shard with a backlog does not miss heartbeats.
+		// Any batch is answered, so a scheduler with a backlog does not miss heartbeats.
 		if sender.silentTicks > 0 {
 			s.sendStateLocked(sender)
 		}
@@ -134,15 +134,15 @@ func (s *server) stateDemands(sender *gateway, messages []*schedulerpb.Demand) (
 }
 
 func (s *server) sendStateLocked(receiver *gateway) {
-	admission := s.dispatcher.GetAdmission()
-	state := &schedulerpb.ShardState{
-		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: admission.RetryAfter.Microseconds(),
-		WaitingTitlesStart: admission.WaitingTitles.Start, WaitingTitlesLength: admission.WaitingTitles.Length,
+	backpressure := s.dispatcher.GetBackpressure()
+	state := &schedulerpb.SchedulerState{
+		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: backpressure.RetryAfter.Microseconds(),
+		WaitingTitlesStart: backpressure.WaitingTitles.Start, WaitingTitlesLength: backpressure.WaitingTitles.Length,
 		SlotCount: uint32(s.dispatcher.CountSlots()), EchoedUptimeUs: receiver.uptimeMicroseconds,
 		IsSaturated:           s.dispatcher.IsSaturated(),
-		FittingRenditionCount: uint32(admission.FittingRenditionCount), Balance: s.dispatcher.BuildBalance().Encode(),
+		FittingRenditionCount: uint32(backpressure.FittingRenditionCount), Balance: s.dispatcher.BuildBalance().Encode(),
 	}
-	for tier, isBusy := range admission.IsBusy {
+	for tier, isBusy := range backpressure.IsBusy {
 		if isBusy {
 			state.BusyTiers = append(state.BusyTiers, uint32(tier))
 		}
@@ -182,7 +182,7 @@ func (s *server) closeSilentGatewaysLocked() {
 	}
 }
 
-// startDrainLocked stops scheduling and tells every gateway to use another shard.
+// startDrainLocked stops scheduling and tells every gateway to use another scheduler.
 func (s *server) startDrainLocked(now time.Duration) {
 	s.isDraining = true
 	for id, receiver := range s.gateways {

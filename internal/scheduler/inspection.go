@@ -45,22 +45,22 @@ func (s *server) buildDocument(
 }
 
 // buildStatusLocked releases the mutex at intervals.
-func (s *server) buildStatusLocked() schedulerpb.ShardStatus {
+func (s *server) buildStatusLocked() schedulerpb.SchedulerStatus {
 	status, waits := s.dispatcher.BuildStatus(func() {
 		s.mutex.Unlock()
 		runtime.Gosched()
 		s.mutex.Lock()
 	})
 	status.Nodes = s.listNodesLocked(status.Nodes)
-	for tier, isBusy := range s.dispatcher.GetAdmission().IsBusy {
+	for tier, isBusy := range s.dispatcher.GetBackpressure().IsBusy {
 		if isBusy {
 			status.BusyTiers = append(status.BusyTiers, demand.Tier(tier).String())
 		}
 	}
-	return schedulerpb.ShardStatus{Status: status, MustWaits: waits, Audiences: s.listAudiencesLocked()}
+	return schedulerpb.SchedulerStatus{Status: status, MustWaits: waits, Audiences: s.listAudiencesLocked()}
 }
 
-// listNodesLocked returns the shard and then its peers. A node that runs with a fault is healthy and has a detail.
+// listNodesLocked returns the scheduler and then its peers. A node that runs with a fault is healthy and has a detail.
 func (s *server) listNodesLocked(workers []client.Node) []client.Node {
 	nodes := []client.Node{{Name: s.node.Name, Role: "scheduler", Version: buildinfo.GetVersion(), IsHealthy: true}}
 	if err := s.checkAcceptanceLocked(); err != nil {

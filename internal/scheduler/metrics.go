@@ -31,17 +31,17 @@ func (s *server) listMetricsLocked() (metrics []prometheus.Metric) {
 	add(counter, "cold_must_segments_total", float64(counters.ColdMustCount), "Segments that became ready in a must window.")
 	add(counter, "late_must_segments_total", float64(counters.LateMustCount), "Cold must segments that took over 3 s.")
 	add(counter, "wasted_seconds_total", counters.WastedTime.Seconds(), "Slot time of cancelled and failed encodes.")
-	add(gauge, "must_load", s.dispatcher.ComputeMustLoad(), "This shard's must work over the capacity of all workers.")
+	add(gauge, "must_load", s.dispatcher.ComputeMustLoad(), "This scheduler's must work over the capacity of all workers.")
 	add(gauge, "wait_target_seconds", s.dispatcher.GetWaitTarget().Seconds(), "Cold must wait above which a segment is split.")
 	sums := s.dispatcher.GetSums()
-	add(gauge, "admitted_slots", sums.Charged[ledger.Workers], "Slots that this shard's admitted sessions keep busy.")
-	add(gauge, "admitted_bytes_per_second", sums.Charged[ledger.Store], "Publish rate that this shard's admitted sessions need.")
+	add(gauge, "admitted_slots", sums.Charged[ledger.Workers], "Slots that this scheduler's admitted sessions keep busy.")
+	add(gauge, "admitted_bytes_per_second", sums.Charged[ledger.Store], "Publish rate that this scheduler's admitted sessions need.")
 	add(gauge, "waiting_sessions", float64(sums.WaitingCount), "Sessions that wait for admission.")
 	add(gauge, "worker_slots", float64(s.dispatcher.CountSlots()), "Slots on workers that take claims.")
-	add(gauge, "accepting", convertBool(s.checkAcceptanceLocked() == nil), "1 while the shard accepts demand.")
-	for tier, isBusy := range s.dispatcher.GetAdmission().IsBusy {
+	add(gauge, "accepting", convertBool(s.checkAcceptanceLocked() == nil), "1 while the scheduler accepts demand.")
+	for tier, isBusy := range s.dispatcher.GetBackpressure().IsBusy {
 		labels = prometheus.Labels{"tier": demand.Tier(tier).String()}
-		add(counter, "encode_seconds_total", counters.EncodeTime[tier].Seconds(), "Slot time of this shard's claims.")
+		add(counter, "encode_seconds_total", counters.EncodeTime[tier].Seconds(), "Slot time of this scheduler's claims.")
 		add(gauge, "busy", convertBool(isBusy), "1 while the tier is refused as busy.")
 	}
 	return metrics

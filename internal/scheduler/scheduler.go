@@ -28,13 +28,13 @@ const (
 	// registrationPeriod delays demand after a start until all workers have
 	// reconnected and restated their claims. It exceeds the backoff of rpc.Transport.Dial.
 	registrationPeriod = 350 * time.Millisecond
-	// drainPeriod is the time in which gateways move their demand off a shard that is stopping.
+	// drainPeriod is the time in which gateways move their demand off a scheduler that is stopping.
 	drainPeriod     = 300 * time.Millisecond
 	maxQueuedInputs = 4096
 	inputsPerUpdate = 64
 	// defaultGCPercent trades memory for fewer collections, which cause the tail of the claim latency.
 	defaultGCPercent = 400
-	// maxStoreOutageTicks is the time without the store after which the shard refuses demand.
+	// maxStoreOutageTicks is the time without the store after which the scheduler refuses demand.
 	maxStoreOutageTicks = int(300 * time.Millisecond / claim.TickInterval)
 )
 
@@ -47,12 +47,12 @@ type Watcher interface {
 
 // Store is the part of storeclient.Client that the scheduler polls. No method blocks.
 type Store interface {
-	GetAdmission() demand.Admission
+	GetBackpressure() demand.Backpressure
 	GetPublishCapacity() model.PublishCapacity
 	CheckReadiness() error
 }
 
-// Config configures a scheduler shard.
+// Config configures a scheduler.
 type Config struct {
 	// Listener accepts gateways and workers. Run closes it.
 	Listener net.Listener
@@ -93,43 +93,43 @@ type server struct {
 	storeOutageTicks int
 }
 
-// Run serves one shard until ctx is done, and then hands its demand over to the others.
+// Run serves one scheduler until ctx is done, and then hands its demand over to the others.
 func Run(ctx context.Context, self *node.Node, config Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(defaultGCPercent)
 	}
 	lifetime, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	shard := &server{
+	scheduler := &server{
 		lifetime: lifetime, inputs: make(chan func(time.Duration), maxQueuedInputs),
 		node: self, store: config.Store, startedAt: time.Now(),
 		gatewayNodes: nodeTable{}, workerNodes: nodeTable{}, workerAddresses: map[string]int{},
 		audiences: map[string]reportedAudience{},
 		gateways:  map[dispatch.GatewayID]*gateway{}, workers: map[dispatch.WorkerID]*workerStream{},
 	}
-	shard.dispatcher = dispatch.New(
-		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, shard)
-	shard.Watcher = config.NewWatcher(func(event model.Event) {
+	scheduler.dispatcher = dispatch.New(
+		dispatch.Config{FirstClaimID: claim.ID(rand.Uint64()), BackgroundBytesPerSecond: config.BackgroundBytesPerSecond}, scheduler)
+	scheduler.Watcher = config.NewWatcher(func(event model.Event) {
 		if event.Kind == model.EventReset {
-			shard.enqueueInput(func(now time.Duration) { shard.dispatcher.ResetReadiness(now) })
+			scheduler.enqueueInput(func(now time.Duration) { scheduler.dispatcher.ResetReadiness(now) })
 			return
 		}
-		shard.enqueueInput(func(now time.Duration) { shard.dispatcher.ApplyStoreEvent(now, event) })
+		scheduler.enqueueInput(func(now time.Duration) { scheduler.dispatcher.ApplyStoreEvent(now, event) })
 	})
-	defer shard.Close()
+	defer scheduler.Close()
 	defer stopServing()
-	shard.registerMetrics()
-	self.SetReadinessCheck(func() error { return readLocked(shard, shard.checkAcceptanceLocked) })
+	scheduler.registerMetrics()
+	self.SetReadinessCheck(func() error { return readLocked(scheduler, scheduler.checkAcceptanceLocked) })
 
 	grpcServer := self.Transport.NewServer()
-	schedulerpb.RegisterDemandServiceServer(grpcServer, shard)
-	schedulerpb.RegisterClaimServiceServer(grpcServer, shard)
-	schedulerpb.RegisterInspectionServiceServer(grpcServer, shard)
+	schedulerpb.RegisterDemandServiceServer(grpcServer, scheduler)
+	schedulerpb.RegisterClaimServiceServer(grpcServer, scheduler)
+	schedulerpb.RegisterInspectionServiceServer(grpcServer, scheduler)
 	defer context.AfterFunc(ctx, func() {
-		shard.update(shard.startDrainLocked)
+		scheduler.update(scheduler.startDrainLocked)
 		time.AfterFunc(drainPeriod, stopServing)
 	})()
-	go shard.applyInputs()
-	go stream.RunTicker(lifetime, shard.tick)
+	go scheduler.applyInputs()
+	go stream.RunTicker(lifetime, scheduler.tick)
 	return rpc.Serve(lifetime, grpcServer, config.Listener)
 }
 
@@ -175,21 +175,21 @@ func readLocked[Value any](s *server, read func() Value) Value {
 }
 
 func (s *server) tick() {
-	admission, capacity, storeErr := s.store.GetAdmission(), s.store.GetPublishCapacity(), s.store.CheckReadiness()
+	backpressure, capacity, storeErr := s.store.GetBackpressure(), s.store.GetPublishCapacity(), s.store.CheckReadiness()
 	s.update(func(now time.Duration) {
 		s.storeOutageTicks++
 		if s.storeErr = storeErr; storeErr == nil {
 			s.storeOutageTicks = 0
 		}
 		s.closeSilentGatewaysLocked()
-		s.dispatcher.SetStoreAdmission(admission)
+		s.dispatcher.SetStoreBackpressure(backpressure)
 		s.dispatcher.SetStoreCapacity(capacity)
 		s.dispatcher.Tick(now)
 		s.updateWorkerAddressesLocked()
 	})
 }
 
-// checkAcceptanceLocked returns why gateways should prefer another shard, or nil.
+// checkAcceptanceLocked returns why gateways should prefer another scheduler, or nil.
 func (s *server) checkAcceptanceLocked() error {
 	switch {
 	case s.isDraining:

@@ -49,7 +49,7 @@ func NewTitleRef(id, revision, profile string, generation uint32) TitleRef {
 }
 
 // HashTitle returns the hash that all versions of the title id share. It
-// selects the scheduler shard and prefixes the store keys.
+// selects the scheduler and prefixes the store keys.
 func HashTitle(id string) uint64 { return hashText(id) }
 
 func hashText(text string) uint64 {

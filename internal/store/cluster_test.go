@@ -25,8 +25,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-// clusterSlots limits the clusters that run at once, and so the memory of the test process.
-var clusterSlots = make(chan struct{}, 6)
+// clusterPermits limits the clusters that run at once, and so the memory of the test process.
+var clusterPermits = make(chan struct{}, 6)
 
 // testCluster runs store nodes in this process, with real files.
 type testCluster struct {
@@ -42,8 +42,8 @@ type testCluster struct {
 // startCluster returns a healthy cluster. The configure functions adjust the configuration of all nodes.
 func startCluster(t *testing.T, nodeCount int, configure ...func(*store.Config)) *testCluster {
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	clusterPermits <- struct{}{}
+	t.Cleanup(func() { <-clusterPermits })
 	return newCluster(t, nil, nodeCount, configure...)
 }
 

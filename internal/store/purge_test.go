@@ -87,7 +87,7 @@ func TestFullDisksRefuseTiersInOrderUntilAPurge(t *testing.T) {
 		return err
 	}
 	waitForBusyTiers := func(expected [demand.TierCount]bool) {
-		c.waitUntil(func() bool { return c.client.GetAdmission().IsBusy == expected }, "the admission changes")
+		c.waitUntil(func() bool { return c.client.GetBackpressure().IsBusy == expected }, "the backpressure changes")
 	}
 	require.NoError(t, publishBytes(830_000))
 	waitForBusyTiers([...]bool{demand.Background: true})

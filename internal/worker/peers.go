@@ -9,38 +9,38 @@ import (
 	"github.com/dimora/playhead/api/schedulerpb"
 )
 
-// peerList is the union of the connected shards' lists of healthy workers. It is safe for concurrent use.
+// peerList is the union of the connected schedulers' lists of healthy workers. It is safe for concurrent use.
 type peerList struct {
 	// onChange is Config.OnPeers.
 	onChange func(ownAddress string, addresses []string)
 
-	mutex      sync.Mutex
-	ownAddress string
-	byShard    map[int]map[string]bool
+	mutex       sync.Mutex
+	ownAddress  string
+	byScheduler map[int]map[string]bool
 }
 
-func (l *peerList) applyChanges(shard int, message *schedulerpb.Assignment) {
+func (l *peerList) applyChanges(scheduler int, message *schedulerpb.Assignment) {
 	if len(message.GetPeerChanges()) == 0 || l.onChange == nil {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.byShard[shard] == nil || message.GetOwnAddress() != "" {
-		l.byShard[shard] = map[string]bool{}
+	if l.byScheduler[scheduler] == nil || message.GetOwnAddress() != "" {
+		l.byScheduler[scheduler] = map[string]bool{}
 	}
 	l.ownAddress = cmp.Or(message.GetOwnAddress(), l.ownAddress)
-	maps.Copy(l.byShard[shard], message.GetPeerChanges())
-	maps.DeleteFunc(l.byShard[shard], func(_ string, isListed bool) bool { return !isListed })
+	maps.Copy(l.byScheduler[scheduler], message.GetPeerChanges())
+	maps.DeleteFunc(l.byScheduler[scheduler], func(_ string, isListed bool) bool { return !isListed })
 	union := map[string]bool{}
-	for _, addresses := range l.byShard {
+	for _, addresses := range l.byScheduler {
 		maps.Copy(union, addresses)
 	}
 	l.onChange(l.ownAddress, slices.Sorted(maps.Keys(union)))
 }
 
-// removeShard takes effect with the next change, so the workers keep their peers while no shard is up.
-func (l *peerList) removeShard(shard int) {
+// removeScheduler takes effect with the next change, so the workers keep their peers while no scheduler is up.
+func (l *peerList) removeScheduler(scheduler int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delete(l.byShard, shard)
+	delete(l.byScheduler, scheduler)
 }

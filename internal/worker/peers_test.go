@@ -8,9 +8,9 @@ import (
 	"github.com/dimora/playhead/api/schedulerpb"
 )
 
-func TestPeersAreTheUnionOfTheConnectedShards(t *testing.T) {
+func TestPeersAreTheUnionOfTheConnectedSchedulers(t *testing.T) {
 	var latest []string
-	list := peerList{byShard: map[int]map[string]bool{}, onChange: func(ownAddress string, addresses []string) {
+	list := peerList{byScheduler: map[int]map[string]bool{}, onChange: func(ownAddress string, addresses []string) {
 		require.Equal(t, "a", ownAddress)
 		latest = addresses
 	}}
@@ -18,7 +18,7 @@ func TestPeersAreTheUnionOfTheConnectedShards(t *testing.T) {
 	list.applyChanges(1, &schedulerpb.Assignment{OwnAddress: "a", PeerChanges: map[string]bool{"a": true, "b": true}})
 	list.applyChanges(0, &schedulerpb.Assignment{PeerChanges: map[string]bool{"b": false}})
 	require.Equal(t, []string{"a", "b", "c"}, latest)
-	list.removeShard(0)
+	list.removeScheduler(0)
 	list.applyChanges(1, &schedulerpb.Assignment{PeerChanges: map[string]bool{"b": false}})
 	require.Equal(t, []string{"a"}, latest)
 }

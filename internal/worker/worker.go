@@ -1,5 +1,5 @@
 // Package worker is the role that encodes. It connects the deterministic core in
-// package slots to the scheduler shards and to an executor.
+// package slots to the schedulers and to an executor.
 package worker
 
 import (
@@ -40,7 +40,7 @@ type Executor interface {
 
 // Config configures a worker.
 type Config struct {
-	// Schedulers lists the address of every shard.
+	// Schedulers lists the address of every scheduler.
 	Schedulers []string
 	// Slots is the number of concurrent encodes, from 1 to MaxSlots.
 	Slots int
@@ -80,7 +80,7 @@ type worker struct {
 	mutex      sync.Mutex
 	manager    *slots.Manager
 	remuxShare float64
-	// outboxes holds the outbox of the current stream to each shard.
+	// outboxes holds the outbox of the current stream to each scheduler.
 	outboxes []*stream.Outbox[claim.Report]
 	jobs     map[claim.ID]*job
 }
@@ -101,12 +101,12 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 		running.address = config.Listener.Addr().String()
 		running.goroutines.Go(func() { running.serveNodes(config) })
 	}
-	for shard, address := range config.Schedulers {
+	for scheduler, address := range config.Schedulers {
 		connection, err := self.Transport.Dial(address)
 		if err != nil {
 			return fmt.Errorf("--schedulers: %w", err)
 		}
-		running.goroutines.Go(func() { running.maintainStream(shard, connection) })
+		running.goroutines.Go(func() { running.maintainStream(scheduler, connection) })
 	}
 	running.goroutines.Go(func() { stream.RunTicker(lifetime, func() { running.update(running.manager.Tick) }) })
 	self.SetReadinessCheck(running.checkReadiness)
@@ -120,11 +120,11 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
 		parts: parts.NewExchange(config.Peers, config.FindNextHop),
-		peers: peerList{onChange: config.OnPeers, byShard: map[int]map[string]bool{}},
+		peers: peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{
 		Name: self.Name, SlotCount: config.Slots, CoreCount: config.Cores,
-		ShardCount: len(config.Schedulers), Settings: config.Settings,
+		SchedulerCount: len(config.Schedulers), Settings: config.Settings,
 	}, created)
 	metrics := promauto.With(self.Metrics)
 	created.stageSeconds = newStageHistogram(metrics)

@@ -125,7 +125,7 @@ func (c *Catalog) DescribeTitles(replayed *trace.Trace) error {
 		calibrated.Index = title.Index
 		*title = calibrated
 	}
-	for title, tracks := range replayed.ListPlayedTracks(trace.Shard{}) {
+	for title, tracks := range replayed.ListPlayedTracks(trace.Subset{}) {
 		highest := slices.Max(append(slices.DeleteFunc(tracks, segment.Track.IsCopied), segment.Track360p))
 		if highest.Ordinal() >= title.CountRenditions() {
 			return fmt.Errorf("title %.80q has no rendition %s", title.ID, highest)

@@ -20,8 +20,8 @@ type Config struct {
 	SampleDuration time.Duration
 	// CopyCount, if positive, replaces each name by 1/NAME to CopyCount/NAME.
 	CopyCount uint
-	// Shard selects a part of the distinct contents.
-	Shard  trace.Shard
+	// Subset selects a part of the distinct contents.
+	Subset trace.Subset
 	Logger *slog.Logger
 }
 
@@ -33,7 +33,7 @@ func Measure(ctx context.Context, config Config) (*File, error) {
 	}
 	result := &File{Format: fileFormat}
 	for index, revision := range revisions {
-		if !config.Shard.Contains(index) {
+		if !config.Subset.Contains(index) {
 			continue
 		}
 		names := namesByRevision[revision]
@@ -50,7 +50,7 @@ func Measure(ctx context.Context, config Config) (*File, error) {
 		}
 	}
 	if len(result.Videos) == 0 {
-		return nil, fmt.Errorf("found no video in shard %s of %d distinct files", config.Shard, len(revisions))
+		return nil, fmt.Errorf("found no video in subset %s of %d distinct files", config.Subset, len(revisions))
 	}
 	return result, nil
 }

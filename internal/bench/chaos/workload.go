@@ -47,7 +47,7 @@ func chooseTrace(config Config, titles *calibration.Catalog) (best *trace.Trace,
 		if err != nil {
 			return nil, err
 		}
-		work := report.ComputeMustWork(generated, trace.Shard{}, config.describeRemainingWorkers())
+		work := report.ComputeMustWork(generated, trace.Subset{}, config.describeRemainingWorkers())
 		burstRatio := work.ComputeBurstOverload().Seconds() / config.Duration.Seconds()
 		if distance := math.Abs(work.ComputeMeanLoad()-viewerLoad) + burstRatio; distance < bestDistance {
 			best, bestDistance = generated, distance

@@ -137,7 +137,7 @@ func (c *checker) collectFacts(event *history.Event) {
 		c.samples = append(c.samples, event)
 	case event.Load != nil:
 		c.scoreStart = event.Start
-		// Each shard of a replay reports its own share of the load.
+		// Each subset of a replay reports its own share of the load.
 		c.MeanLoad += event.Load.MeanLoad
 		c.PeakLoad += event.Load.PeakLoad
 		c.StalledViewerCount += event.Load.StalledViewerCount

@@ -14,7 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 )
 
-var smallRunner = Runner{Seeds: []uint{1}, WorkerCount: 5, ShardCount: 1}
+var smallRunner = Runner{Seeds: []uint{1}, WorkerCount: 5, SchedulerCount: 1}
 
 func TestComparisonsMarkMissesWhenBaselineReplacesDeadline(t *testing.T) {
 	for name, baselineName := range map[string]string{

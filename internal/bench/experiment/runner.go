@@ -26,9 +26,9 @@ const traceDuration = 240 * time.Second
 
 // Runner simulates each scenario once for each seed, on all cores, at an encode cost of 1 s.
 type Runner struct {
-	Seeds       []uint
-	WorkerCount int
-	ShardCount  int
+	Seeds          []uint
+	WorkerCount    int
+	SchedulerCount int
 	// StartBuffer is viewer.Player.StartBuffer in every scenario.
 	StartBuffer time.Duration
 }
@@ -131,7 +131,7 @@ func (r Runner) runSeed(ctx context.Context, s scenario, seed uint64) (outcome *
 				encodeRecord{encode.Segment, encode.Tier, at, encode.BusyTime, encode.IsComplete(), encode.Part.Start == 0})
 		}
 	}
-	selected := policy.Config{Name: s.policy, ShardCount: r.ShardCount, LookAhead: s.lookAhead}
+	selected := policy.Config{Name: s.policy, SchedulerCount: r.SchedulerCount, LookAhead: s.lookAhead}
 	if config.NewPolicy, err = selected.GetConstructor(); err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (r Runner) runSeed(ctx context.Context, s scenario, seed uint64) (outcome *
 		return nil, err
 	}
 	config.Cluster.ReadyAtStart = workload.ListPopularSegments(config.Trace)
-	outcome.trace, outcome.work = config.Trace, report.ComputeMustWork(config.Trace, trace.Shard{}, config.Cluster)
+	outcome.trace, outcome.work = config.Trace, report.ComputeMustWork(config.Trace, trace.Subset{}, config.Cluster)
 	outcome.Measurements, err = simulator.Run(ctx, config)
 	return outcome, err
 }

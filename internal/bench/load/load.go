@@ -33,7 +33,7 @@ const (
 type Config struct {
 	Gateways *Gateways
 	Trace    *trace.Trace
-	Shard    trace.Shard
+	Subset   trace.Subset
 	Player   viewer.Player
 	Download viewer.Download
 	// PrefersOriginals makes viewers play the original of each title that has one, whatever rendition the trace names.
@@ -111,12 +111,12 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	config.DemandTimeout = cmp.Or(config.DemandTimeout, DefaultDemandTimeout)
 	r := &replay{
 		Config: config, ctx: requestCtx, runID: rand.Text()[:runIDLength],
-		recorder: report.NewRecorder(config.Trace, config.Shard, config.IsExcluded),
+		recorder: report.NewRecorder(config.Trace, config.Subset, config.IsExcluded),
 		sessions: make([]*session, len(config.Trace.ViewerIDs)),
 		results:  make(chan func(), resultQueueLength), closeSemaphore: make(chan struct{}, maxConcurrentCloses),
 	}
 	r.population = viewer.NewPopulation(viewer.Config{
-		Trace: config.Trace, Shard: config.Shard, Player: config.Player, Download: config.Download,
+		Trace: config.Trace, Subset: config.Subset, Player: config.Player, Download: config.Download,
 		Service: r, Recorder: r.recorder,
 	})
 	r.downloadClient = config.Gateways.newClientFrom(config.Download.Address)
@@ -184,7 +184,7 @@ func (r *replay) waitForStart(ctx context.Context) (*client.Status, error) {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))
 	}
 	_ = wait.Sleep(ctx, time.Until(r.start))
-	r.Logger.Info("replay started", "duration", r.Trace.Duration, "shard", r.Shard, "worker_slots", status.WorkerSlots)
+	r.Logger.Info("replay started", "duration", r.Trace.Duration, "shard", r.Subset, "worker_slots", status.WorkerSlots)
 	if r.OnStart != nil {
 		r.OnStart(r.start)
 	}

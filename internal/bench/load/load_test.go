@@ -129,7 +129,7 @@ func TestRunMeasuresCorrectCluster(t *testing.T) {
 	require.Empty(t, result.ErrorCounts)
 }
 
-func TestStockShardSendsOnlySegmentRequestsWithCMCD(t *testing.T) {
+func TestStockSubsetSendsOnlySegmentRequestsWithCMCD(t *testing.T) {
 	observer, counts := countExchanges()
 	cluster := testCluster{intercept: func(_ http.ResponseWriter, request *http.Request) (bool, error) {
 		if query := request.URL.Query(); query.Has("session") != query.Has("CMCD") {
@@ -137,7 +137,9 @@ func TestStockShardSendsOnlySegmentRequestsWithCMCD(t *testing.T) {
 		}
 		return false, nil
 	}}
-	config := Config{Observer: observer, Player: viewer.Player{IsStock: true, HasCMCD: true}, Shard: trace.Shard{Index: 1, Count: 2}}
+	config := Config{
+		Observer: observer, Player: viewer.Player{IsStock: true, HasCMCD: true}, Subset: trace.Subset{Index: 1, Count: 2},
+	}
 	require.Empty(t, replayTrace(t, cluster, config).ErrorCounts)
 	require.Equal(t, map[string]int{"GET": 5 + 18}, counts)
 }

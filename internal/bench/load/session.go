@@ -60,7 +60,7 @@ func (r *replay) getSession(owner *viewer.Viewer) *session {
 			ctx: ctx, cancel: cancel,
 			id:     fmt.Sprintf("%s%s-%d-%d", prefix, r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
 			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
-			route: newRoute(owner.Index/max(r.Shard.Count, 1) + r.Shard.Index),
+			route: newRoute(owner.Index/max(r.Subset.Count, 1) + r.Subset.Index),
 		}
 		if !r.Player.IsStock {
 			// The first statement starts the encodes. A refusal of it costs a quarter of that of all first requests.

@@ -26,13 +26,13 @@ type titleState struct {
 	initSegments sync.Map
 }
 
-// resolveTitles fetches the URLs and the ready segments of the titles that the shard plays. It skips
+// resolveTitles fetches the URLs and the ready segments of the titles that the subset plays. It skips
 // calibrated titles: their duration is known, and a look-up would take the probe out of the first play.
 func (r *replay) resolveTitles(ctx context.Context) error {
 	r.titles = make([]titleState, len(r.Trace.Titles))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
-	for title, tracks := range r.Trace.ListPlayedTracks(r.Shard) {
+	for title, tracks := range r.Trace.ListPlayedTracks(r.Subset) {
 		r.titles[title.Index].lookupSemaphore = make(chan struct{}, 1)
 		if title.Cost == nil {
 			group.Go(func() error { return r.resolveTitle(groupCtx, title, tracks) })

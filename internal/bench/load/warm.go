@@ -69,7 +69,7 @@ func listPopularURLs(ctx context.Context, gateway *client.Client, titles *calibr
 		}
 		tracks = slices.Concat(tracks, title.Renditions, title.AudioTracks)
 	}
-	// Titles alternate, so that the requests spread over the scheduler shards.
+	// Titles alternate, so that the requests spread over the schedulers.
 	for index := range int(segment.CountSegments(workload.PopularDuration)) {
 		for _, track := range tracks {
 			if index < track.SegmentCount {

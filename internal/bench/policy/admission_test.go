@@ -35,10 +35,10 @@ func buildTrace(t *testing.T, lines []trace.Line) *trace.Trace {
 
 // buildCheckedConfig returns a configuration with reordered demand, and a function that
 // returns the highest 30 s mean of the admitted load in its simulation, over the slots.
-func buildCheckedConfig(t *testing.T, workerCount, shardCount int, faults ...string) (simulator.Config, func() float64) {
+func buildCheckedConfig(t *testing.T, workerCount, schedulerCount int, faults ...string) (simulator.Config, func() float64) {
 	const periodSeconds = 30
 	totals := []float64{0}
-	config := buildConfig(t, nil, Config{Name: Deadline, ShardCount: shardCount, OnCharged: func(slots float64) {
+	config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: schedulerCount, OnCharged: func(slots float64) {
 		totals = append(totals, totals[len(totals)-1]+slots/float64(workerCount))
 	}}, workerCount)
 	config.GatewayCount, config.DemandDelay = 2, 20*time.Millisecond
@@ -73,8 +73,8 @@ func TestNobodyWaitsBelowCapacity(t *testing.T) {
 	for name, lines := range sessions {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, shardCount := range []int{2, 4} {
-				config, _ := buildCheckedConfig(t, 100, shardCount)
+			for _, schedulerCount := range []int{2, 4} {
+				config, _ := buildCheckedConfig(t, 100, schedulerCount)
 				config.Trace = buildTrace(t, slices.Concat(lines...))
 				result := simulate(t, config)
 				require.Less(t, result.PeakLoad, 0.9)
@@ -103,7 +103,7 @@ func TestASessionThatDoesNotFitDoesNotBlockASmallerOne(t *testing.T) {
 	config := buildConfig(t, parseTrace(t, `{"at_s": 0, "viewer": 1, "title": "synthetic-1", "rendition": "720p"}
 		{"at_s": 10, "viewer": 2, "title": "synthetic-2", "rendition": "1080p", "rate": 2}
 		{"at_s": 20, "viewer": 3, "title": "synthetic-3", "rendition": "360p"}
-		{"at_s": 60, "viewer": 1}`), Config{Name: Deadline, ShardCount: 1}, 2)
+		{"at_s": 60, "viewer": 1}`), Config{Name: Deadline, SchedulerCount: 1}, 2)
 	require.Positive(t, simulate(t, config).MustLateCount)
 	config.IsExcluded = func(title *trace.Title) bool { return title.Number == 2 }
 	result := simulate(t, config)
@@ -115,8 +115,8 @@ func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
 	// Until arrivalSeconds, only a sixth of the load is offered.
 	const seconds, arrivalSeconds = 240.0, 22.5
 	for _, cluster := range []struct {
-		workerCount, shardCount int
-		faults                  []string
+		workerCount, schedulerCount int
+		faults                      []string
 	}{
 		{100, 4, []string{"kill:0.01:60s:1s", "kill-scheduler:0.25:90s:2s", "kill-gateway:0.5:130s:1s"}},
 		{20, 1, []string{"kill-scheduler:1:90s:1s", "kill-gateway:1:130s:1s"}},
@@ -127,7 +127,7 @@ func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
 			for _, peakLoad := range []float64{1.5, 3} {
 				t.Run(fmt.Sprintf("%s at %g on %d workers", name, peakLoad, cluster.workerCount), func(t *testing.T) {
 					t.Parallel()
-					config, findAdmittedPeak := buildCheckedConfig(t, cluster.workerCount, cluster.shardCount, cluster.faults...)
+					config, findAdmittedPeak := buildCheckedConfig(t, cluster.workerCount, cluster.schedulerCount, cluster.faults...)
 					config.OnDemand = func(_ time.Duration, _ *viewer.Viewer, statuses simulator.WindowStatuses) {
 						require.NotEqual(t, client.StatusBusy, statuses[demand.Must])
 					}
@@ -148,7 +148,7 @@ func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
 
 func TestAdmissionPreventsStallsWithoutWastingEncodes(t *testing.T) {
 	for _, name := range []string{"arrivals", "linear-arrivals"} {
-		result := simulateAtLoad(t, name, 3, Config{Name: Deadline, ShardCount: 2}, 20)
+		result := simulateAtLoad(t, name, 3, Config{Name: Deadline, SchedulerCount: 2}, 20)
 		require.Less(t, result.RebufferRatio, 0.01, name)
 		require.Greater(t, *result.PlayedEncodeRatio, 0.8, name)
 		require.Greater(t, simulateAtLoad(t, name, 3, Config{Name: "edf"}, 20).RebufferRatio, 0.1, name)

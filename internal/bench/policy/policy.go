@@ -52,8 +52,8 @@ func ListNames() []string {
 // Config selects a policy.
 type Config struct {
 	Name string
-	// ShardCount is the number of schedulers of Deadline and MustOnly.
-	ShardCount int
+	// SchedulerCount is the number of schedulers of Deadline and MustOnly.
+	SchedulerCount int
 	// LookAhead replaces the shipped look-ahead of a baseline, unless it is zero.
 	LookAhead time.Duration
 	// OnCharged is deadline.Config.OnCharged.
@@ -66,7 +66,7 @@ func (c Config) IsProduction() bool { return c.Name == Deadline || c.Name == Mus
 // GetConstructor returns the value of simulator.Config.NewPolicy.
 func (c Config) GetConstructor() (func(*simulator.Simulation) simulator.Policy, error) {
 	if c.IsProduction() {
-		config := deadline.Config{ShardCount: c.ShardCount, IsMustOnly: c.Name == MustOnly, OnCharged: c.OnCharged}
+		config := deadline.Config{SchedulerCount: c.SchedulerCount, IsMustOnly: c.Name == MustOnly, OnCharged: c.OnCharged}
 		return func(simulation *simulator.Simulation) simulator.Policy { return deadline.New(simulation, config) }, nil
 	}
 	offset := slices.IndexFunc(Baselines, func(candidate Baseline) bool { return candidate.Name == c.Name })

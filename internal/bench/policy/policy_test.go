@@ -55,7 +55,7 @@ func TestEveryPolicyIsDeterministicAndWithinCapacity(t *testing.T) {
 	replayed, err := workload.BuildTrace(workload.Config{Name: "storm", ViewerCount: 20, Duration: 100 * time.Second})
 	require.NoError(t, err)
 	for _, name := range ListNames() {
-		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 3}, 20)
+		config := buildConfig(t, replayed, Config{Name: name, SchedulerCount: 3}, 20)
 		config.SlotsPerWorker, config.Faults = 2, []simulator.Fault{
 			{Kind: simulator.FaultKill, Share: 0.5, At: 20 * time.Second, Duration: 10 * time.Second},
 			{Kind: simulator.FaultPause, Share: 1, At: 35 * time.Second, Duration: 14 * time.Second},
@@ -73,7 +73,7 @@ func TestEveryPolicyIsDeterministicAndWithinCapacity(t *testing.T) {
 func TestConcurrentSimulationIsDeterministicAndAgreesWithSerial(t *testing.T) {
 	replayed, err := workload.BuildTrace(workload.Config{Name: "browse", ViewerCount: 50, Duration: 40 * time.Second})
 	require.NoError(t, err)
-	config := buildConfig(t, replayed, Config{Name: Deadline, ShardCount: 2}, 50)
+	config := buildConfig(t, replayed, Config{Name: Deadline, SchedulerCount: 2}, 50)
 	config.RoundTrip = 20 * time.Millisecond
 	config.Faults = []simulator.Fault{{Kind: simulator.FaultKill, Share: 0.1, At: 20 * time.Second, Duration: time.Second}}
 	serial := simulate(t, config)
@@ -88,7 +88,7 @@ func TestConcurrentSimulationIsDeterministicAndAgreesWithSerial(t *testing.T) {
 func TestIdleClusterWaitsOneEncodeOrPart(t *testing.T) {
 	replayed := parseTrace(t, `{"at_s": 2, "viewer": 1, "title": "synthetic-9"}`+"\n"+`{"at_s": 20, "viewer": 1}`)
 	for _, name := range ListNames() {
-		config := buildConfig(t, replayed, Config{Name: name, ShardCount: 2}, 12)
+		config := buildConfig(t, replayed, Config{Name: name, SchedulerCount: 2}, 12)
 		last := fake.Step{Track: trace.DefaultTrack}
 		config.OnEncode = func(_ time.Duration, encode *simulator.Encode) {
 			if encode.Segment.Index == 0 {
@@ -110,7 +110,7 @@ func TestBaselinesStopAtTheirLookAhead(t *testing.T) {
 		{"at_s": 200, "viewer": 1}`)
 	for selected, expectedCount := range map[*Config]int{
 		{Name: "fifo"}: 16, {Name: "fifo-serial"}: 16, {Name: "edf"}: 31, {Name: "jellyfin"}: 93, {Name: "go-vod"}: 9,
-		{Name: "fifo", LookAhead: time.Second}: 3, {Name: MustOnly, ShardCount: 1}: 3,
+		{Name: "fifo", LookAhead: time.Second}: 3, {Name: MustOnly, SchedulerCount: 1}: 3,
 	} {
 		config := buildConfig(t, replayed, *selected, 4)
 		indexes := recordEncodes(&config)
@@ -135,7 +135,7 @@ func TestSeekOvertakesPrefetchOnlyInDeadlineOrder(t *testing.T) {
 		{"at_s": 4, "viewer": 2, "title": "synthetic-8", "rate": 0}
 		{"at_s": 30, "viewer": 1}`)
 	for name, isLate := range map[string]bool{"fifo": true, "edf": false, Deadline: false} {
-		wait := simulate(t, buildConfig(t, replayed, Config{Name: name, ShardCount: 1}, 1)).ColdSeekWait
+		wait := simulate(t, buildConfig(t, replayed, Config{Name: name, SchedulerCount: 1}, 1)).ColdSeekWait
 		require.EqualValues(t, 1, wait.Count)
 		require.Equal(t, isLate, wait.Max > 3, "%s waits %g s", name, wait.Max)
 	}
@@ -146,7 +146,7 @@ func BenchmarkFullScale(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			replayed, err := workload.BuildTrace(workload.Config{Name: name, ViewerCount: 50_000, Duration: 10 * time.Second})
 			require.NoError(b, err)
-			config := buildConfig(b, replayed, Config{Name: Deadline, ShardCount: 2}, 800)
+			config := buildConfig(b, replayed, Config{Name: Deadline, SchedulerCount: 2}, 800)
 			config.Cluster.Encoder.FakeCost, config.Cluster.ReadyAtStart = cost, workload.ListPopularSegments(replayed)
 			config.IsConcurrent = true
 			for b.Loop() {
@@ -165,7 +165,7 @@ func simulateAtLoad(t *testing.T, name string, peakLoad float64, selected Config
 }
 
 func TestSplittingHalvesTheWaitOfWholeSegments(t *testing.T) {
-	split := simulateAtLoad(t, "browse", 0.9, Config{Name: Deadline, ShardCount: 2}, 100)
+	split := simulateAtLoad(t, "browse", 0.9, Config{Name: Deadline, SchedulerCount: 2}, 100)
 	whole := simulateAtLoad(t, "browse", 0.9, Config{Name: "edf", LookAhead: 6 * time.Second}, 100)
 	require.Zero(t, split.MustLateCount)
 	require.Less(t, split.ColdMustWait.P99, whole.ColdMustWait.P99/2)
@@ -186,7 +186,7 @@ func fitTrace(config *simulator.Config, build func(viewerCount int) *trace.Trace
 	isRejected := func(viewerCount int) bool {
 		config.Trace = build(viewerCount)
 		config.DescribeTitleCosts()
-		return !isAccepted(report.ComputeMustWork(config.Trace, trace.Shard{}, config.Cluster))
+		return !isAccepted(report.ComputeMustWork(config.Trace, trace.Subset{}, config.Cluster))
 	}
 	limit := config.Cluster.WorkerSlots
 	for limit < maxFittedViewerCount && !isRejected(limit) {

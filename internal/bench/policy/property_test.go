@@ -92,8 +92,8 @@ func TestNoSegmentIsLateBelowCapacity(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, math.MaxUint64))
-			workerCount, shardCount := int(math.Round(20*math.Pow(40, random.Float64()))), 1+random.IntN(8)
-			config := buildConfig(t, nil, Config{Name: Deadline, ShardCount: shardCount}, workerCount)
+			workerCount, schedulerCount := int(math.Round(20*math.Pow(40, random.Float64()))), 1+random.IntN(8)
+			config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: schedulerCount}, workerCount)
 			config.GatewayCount, config.DemandDelay = 1+random.IntN(3), pickOne(random, 0, 20*time.Millisecond)
 			steady := drawCohort(random, false)
 			cohorts := []cohort{steady, steady, steady, drawCohort(random, false), drawCohort(random, true), drawCohort(random, true)}
@@ -109,8 +109,8 @@ func TestNoSegmentIsLateBelowCapacity(t *testing.T) {
 			})
 			result := simulate(t, config)
 			t.Logf("slowest waits: %+v", result.SlowestWaits[:min(len(result.SlowestWaits), 3)])
-			require.Zero(t, result.MustLateCount, "%d workers, %d shards, peak load %.2f, longest wait %.2f s, cohorts %v",
-				workerCount, shardCount, result.PeakLoad, result.MustWait.Max, cohorts[2:])
+			require.Zero(t, result.MustLateCount, "%d workers, %d schedulers, peak load %.2f, longest wait %.2f s, cohorts %v",
+				workerCount, schedulerCount, result.PeakLoad, result.MustWait.Max, cohorts[2:])
 		})
 	}
 }

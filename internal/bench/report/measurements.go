@@ -42,11 +42,11 @@ type Cluster struct {
 	SourceReadBytes int64
 }
 
-// Measurements is the raw result of a replay. Those of all shards merge without loss.
+// Measurements is the raw result of a replay. Those of all subsets merge without loss.
 type Measurements struct {
 	Format           int
 	TraceFingerprint uint64
-	Shard            trace.Shard
+	Subset           trace.Subset
 	Cluster          Cluster
 
 	Scored Counters
@@ -71,14 +71,14 @@ type Measurements struct {
 	GeneratorLag histogram.Histogram
 }
 
-func newMeasurements(replayed *trace.Trace, shard trace.Shard) *Measurements {
+func newMeasurements(replayed *trace.Trace, subset trace.Subset) *Measurements {
 	fingerprint := fnv.New64a()
 	fmt.Fprintln(fingerprint, len(replayed.Events), len(replayed.ViewerIDs), replayed.Duration)
 	for _, title := range replayed.Titles {
 		fmt.Fprintln(fingerprint, title.ID)
 	}
 	return &Measurements{
-		Format: measurementsFormat, TraceFingerprint: fingerprint.Sum64(), Shard: shard,
+		Format: measurementsFormat, TraceFingerprint: fingerprint.Sum64(), Subset: subset,
 		Cluster:   Cluster{ReadyAtStart: trace.SegmentSet{}, ReadyAtEnd: trace.SegmentSet{}},
 		Intervals: make([]Counters, replayed.Duration/IntervalLength+1),
 		Played:    trace.SegmentSet{},
@@ -104,30 +104,30 @@ func (m *Measurements) AddVersion(replayed *trace.Trace, id trace.SegmentID, dig
 	}
 }
 
-// Merge combines the measurements of every shard of one run of replayed.
+// Merge combines the measurements of every subset of one run of replayed.
 func Merge(replayed *trace.Trace, parts []*Measurements) (*Measurements, error) {
-	merged := newMeasurements(replayed, trace.Shard{})
+	merged := newMeasurements(replayed, trace.Subset{})
 	isMerged := map[int]bool{}
 	for _, part := range parts {
 		switch {
 		case part.TraceFingerprint != merged.TraceFingerprint:
-			return nil, fmt.Errorf("shard %s replayed a different trace", part.Shard)
-		case max(part.Shard.Count, 1) != len(parts):
-			return nil, fmt.Errorf("got %d files with shard %s, expected one file for each shard", len(parts), part.Shard)
-		case isMerged[part.Shard.Index]:
-			return nil, fmt.Errorf("shard %s appears twice", part.Shard)
+			return nil, fmt.Errorf("subset %s replayed a different trace", part.Subset)
+		case max(part.Subset.Count, 1) != len(parts):
+			return nil, fmt.Errorf("got %d files with subset %s, expected one file for each subset", len(parts), part.Subset)
+		case isMerged[part.Subset.Index]:
+			return nil, fmt.Errorf("subset %s appears twice", part.Subset)
 		}
-		isMerged[part.Shard.Index] = true
-		merged.addShard(replayed, part)
+		isMerged[part.Subset.Index] = true
+		merged.addSubset(replayed, part)
 	}
 	return merged, nil
 }
 
-func (m *Measurements) addShard(replayed *trace.Trace, part *Measurements) {
+func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 	if part.Cluster.WorkerSlots > m.Cluster.WorkerSlots {
 		m.Cluster.WorkerSlots, m.Cluster.Encoder = part.Cluster.WorkerSlots, part.Cluster.Encoder
 	}
-	// Every shard observes the encode time of the whole cluster.
+	// Every subset observes the encode time of the whole cluster.
 	if part.Cluster.EncodeTime.Sum() > m.Cluster.EncodeTime.Sum() {
 		m.Cluster.EncodeTime = part.Cluster.EncodeTime
 	}

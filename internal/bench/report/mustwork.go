@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	peakWindow = 30 * time.Second
+	peakInterval = 30 * time.Second
 	// promisedLoad is the load below which no must segment may be late.
 	promisedLoad = 0.9
 	// workResolution is the time resolution of MustWork.
@@ -32,14 +32,14 @@ type MustWork struct {
 	cumulative []time.Duration
 }
 
-// ComputeMustWork replays one shard of a trace whose titles all have a known cost.
-func ComputeMustWork(replayed *trace.Trace, shard trace.Shard, cluster Cluster) *MustWork {
+// ComputeMustWork replays one subset of a trace whose titles all have a known cost.
+func ComputeMustWork(replayed *trace.Trace, subset trace.Subset, cluster Cluster) *MustWork {
 	work := &MustWork{
 		trace: replayed, cluster: cluster, counted: trace.SegmentSet{},
 		cumulative: make([]time.Duration, replayed.Duration/workResolution+2),
 	}
 	work.counted.AddAll(cluster.ReadyAtStart)
-	viewer.NewPopulation(viewer.Config{Trace: replayed, Shard: shard, Recorder: workRecorder{work}}).Finish()
+	viewer.NewPopulation(viewer.Config{Trace: replayed, Subset: subset, Recorder: workRecorder{work}}).Finish()
 	for step := 1; step < len(work.cumulative); step++ {
 		work.cumulative[step] += work.cumulative[step-1]
 	}
@@ -60,9 +60,9 @@ func (w *MustWork) ComputeMeanLoad() float64 {
 
 // ComputePeakLoad returns the highest load of any 30 s of the scored period, or the mean if that period is shorter.
 func (w *MustWork) ComputePeakLoad() (peak float64) {
-	lastStart := max(w.trace.Duration-peakWindow, w.trace.ScoreStart())
+	lastStart := max(w.trace.Duration-peakInterval, w.trace.ScoreStart())
 	for start := w.trace.ScoreStart(); start <= lastStart; start += workResolution {
-		peak = max(peak, w.ComputeLoad(start, start+peakWindow))
+		peak = max(peak, w.ComputeLoad(start, start+peakInterval))
 	}
 	return peak
 }

@@ -87,8 +87,8 @@ type Recorder struct {
 
 // NewRecorder returns a recorder for one replay. If isExcluded is not nil, waits
 // and playback of the titles that it selects are not counted.
-func NewRecorder(replayed *trace.Trace, shard trace.Shard, isExcluded func(*trace.Title) bool) *Recorder {
-	recorder := &Recorder{Measurements: newMeasurements(replayed, shard), trace: replayed}
+func NewRecorder(replayed *trace.Trace, subset trace.Subset, isExcluded func(*trace.Title) bool) *Recorder {
+	recorder := &Recorder{Measurements: newMeasurements(replayed, subset), trace: replayed}
 	for _, title := range replayed.Titles {
 		recorder.isExcluded = append(recorder.isExcluded, isExcluded != nil && isExcluded(title))
 	}

@@ -107,7 +107,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 	}
 	var work *MustWork
 	if measured.Cluster.WorkerSlots > 0 && replayed.CheckCosts() == nil {
-		work = ComputeMustWork(replayed, measured.Shard, measured.Cluster)
+		work = ComputeMustWork(replayed, measured.Subset, measured.Cluster)
 		report.Work = work.Summarize()
 		encodedCost := measured.Cluster.sumCosts(replayed, measured.Cluster.ReadyAtEnd)
 		report.EncodedCostSeconds, report.SlotTimeRatio = encodedCost.Seconds(), computeRatio(encodeTime.Sum(), encodedCost)

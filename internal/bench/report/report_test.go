@@ -42,7 +42,7 @@ func sumCosts(replayed *trace.Trace, start, end uint32) (seconds float64) {
 func TestLoadCountsEachMissingSegmentOnce(t *testing.T) {
 	replayed, cluster := buildTrace(t), buildCluster(2)
 	// Segment index enters at 2*index - 4 s, so segments 7 to 26 enter in the scored 90 s.
-	work := ComputeMustWork(replayed, trace.Shard{}, cluster).Summarize()
+	work := ComputeMustWork(replayed, trace.Subset{}, cluster).Summarize()
 	require.InDelta(t, sumCosts(replayed, 7, 27)/(2*90), work.Load, 1e-9)
 	require.EqualValues(t, 20, work.EncodeTime.Count)
 	var expectedPeak float64
@@ -53,7 +53,7 @@ func TestLoadCountsEachMissingSegmentOnce(t *testing.T) {
 	require.Zero(t, work.BurstOverloadSeconds)
 
 	cluster.ReadyAtStart = trace.SegmentSet{testStream: {{Start: 0, End: 20}}}
-	require.InDelta(t, sumCosts(replayed, 20, 27)/(2*90), ComputeMustWork(replayed, trace.Shard{}, cluster).ComputeMeanLoad(), 1e-9)
+	require.InDelta(t, sumCosts(replayed, 20, 27)/(2*90), ComputeMustWork(replayed, trace.Subset{}, cluster).ComputeMeanLoad(), 1e-9)
 }
 
 func TestBurstOverloadLastsUntilBacklogFitsDeadline(t *testing.T) {
@@ -61,13 +61,13 @@ func TestBurstOverloadLastsUntilBacklogFitsDeadline(t *testing.T) {
 		{"at_s": 20.1, "viewer": 1, "rate": 0}
 		{"at_s": 100, "viewer": 1}`))
 	require.NoError(t, err)
-	work := ComputeMustWork(replayed, trace.Shard{}, buildCluster(1)).Summarize()
+	work := ComputeMustWork(replayed, trace.Subset{}, buildCluster(1)).Summarize()
 	longestJob := work.EncodeTime.Max * (0.03 + 0.1*1.5 + 0.97/4)
 	require.InDelta(t, (sumCosts(replayed, 0, 9)-(3-longestJob))/0.9, work.BurstOverloadSeconds, workResolution.Seconds())
 
 	replayed.Titles[0].Cost = &trace.Cost{EncodeRatios: []float64{0.5, 0.8}, DecodeRatio: 0.2, LongestGOP: 4 * time.Second}
 	replayed.Titles[0].Duration = 17 * time.Second
-	work = ComputeMustWork(replayed, trace.Shard{}, buildCluster(1)).Summarize()
+	work = ComputeMustWork(replayed, trace.Subset{}, buildCluster(1)).Summarize()
 	require.InDelta(t, 17*0.8/90, work.Load, 1e-9)
 	require.InDelta(t, (17*0.8-(3-0.8*0.5-0.2*3.5))/0.9, work.BurstOverloadSeconds, workResolution.Seconds())
 }
@@ -75,7 +75,7 @@ func TestBurstOverloadLastsUntilBacklogFitsDeadline(t *testing.T) {
 func TestReportCountsUnscoredLateWaitsAndSourceReads(t *testing.T) {
 	replayed := buildTrace(t)
 	replayed.Titles[0].Cost = &trace.Cost{EncodeRatios: []float64{0.5, 0.8}, BytesPerSecond: 500}
-	recorder := NewRecorder(replayed, trace.Shard{}, nil)
+	recorder := NewRecorder(replayed, trace.Subset{}, nil)
 	for _, enteredAt := range []time.Duration{0, 9 * time.Second, 10 * time.Second} {
 		recorder.RecordWait(viewer.Wait{EnteredAt: enteredAt, Duration: 4 * time.Second})
 		recorder.RecordWait(viewer.Wait{EnteredAt: enteredAt, Duration: time.Second})
@@ -94,7 +94,7 @@ func TestReportCountsUnscoredLateWaitsAndSourceReads(t *testing.T) {
 
 func TestReportClassifiesWaitsAndPlayback(t *testing.T) {
 	replayed := buildTrace(t)
-	recorder := NewRecorder(replayed, trace.Shard{}, nil)
+	recorder := NewRecorder(replayed, trace.Subset{}, nil)
 	recorder.Cluster = buildCluster(1)
 	recorder.Cluster.EncodeTime = EncodeTime{3 * time.Second, time.Second}
 	recorder.RecordWait(viewer.Wait{EnteredAt: 9 * time.Second, Duration: 8 * time.Second, IsCold: true})
@@ -132,11 +132,11 @@ func TestReportClassifiesWaitsAndPlayback(t *testing.T) {
 	}
 }
 
-func TestMergeAddsShardsAndFindsSecondVersions(t *testing.T) {
+func TestMergeAddsSubsetsAndFindsSecondVersions(t *testing.T) {
 	replayed := buildTrace(t)
 	var parts []*Measurements
 	for index := range 2 {
-		recorder := NewRecorder(replayed, trace.Shard{Index: index, Count: 2}, nil)
+		recorder := NewRecorder(replayed, trace.Subset{Index: index, Count: 2}, nil)
 		recorder.RecordWait(viewer.Wait{EnteredAt: time.Minute, Duration: time.Duration(index+3) * time.Second})
 		recorder.RecordStall(index, trace.SegmentID{}, time.Minute, time.Minute+time.Second)
 		recorder.AddVersion(replayed, trace.SegmentID{Stream: testStream, Index: 1}, 7)
@@ -156,7 +156,7 @@ func TestMergeAddsShardsAndFindsSecondVersions(t *testing.T) {
 	require.Contains(t, result.Violations[0], "second version: segment synthetic-5/720p/2")
 
 	_, err = Merge(replayed, parts[:1])
-	require.ErrorContains(t, err, "one file for each shard")
+	require.ErrorContains(t, err, "one file for each subset")
 	_, err = Merge(replayed, []*Measurements{parts[0], parts[0]})
 	require.ErrorContains(t, err, "appears twice")
 	replayed.Duration *= 2

@@ -13,7 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
-// A title's version tells a shard's store how much of the title is ready.
+// A title's version tells a scheduler's store how much of the title is ready.
 const (
 	readyVersion segment.Version = iota
 	coldVersion
@@ -31,10 +31,10 @@ const (
 // own title and restates demand once per segment. On a cold title, each statement
 // adds one missing segment to the end of the soon window.
 type population struct {
-	titles    []segment.TitleRef
-	shards    []*shardProcess
-	slotTime  time.Duration
-	startedAt time.Time
+	titles     []segment.TitleRef
+	schedulers []*schedulerProcess
+	slotTime   time.Duration
+	startedAt  time.Time
 
 	mutex sync.Mutex
 	// statedAt holds the time of the statement of each segment that is not claimed yet.
@@ -47,9 +47,10 @@ type measurements struct {
 	statementCount, duplicateCount int64
 }
 
-func newPopulation(settings config, shards []*shardProcess) *population {
+func newPopulation(settings config, schedulers []*schedulerProcess) *population {
 	viewers := &population{
-		shards: shards, slotTime: settings.slotTime, startedAt: time.Now().Add(connectTime), statedAt: map[segment.Key]time.Duration{},
+		schedulers: schedulers, slotTime: settings.slotTime, startedAt: time.Now().Add(connectTime),
+		statedAt: map[segment.Key]time.Duration{},
 	}
 	coldCount := settings.claimsPerSecond * int(segment.Duration/time.Second)
 	for number := range settings.viewerCount {
@@ -106,7 +107,7 @@ func (p *population) Execute(ctx context.Context, task executor.Task) error {
 	time.Sleep(p.slotTime)
 	task.OnEncoded(key.Index, nil)
 	select {
-	case findOwner(p.shards, key.Title).readyKeys <- key:
+	case findOwner(p.schedulers, key.Title).readyKeys <- key:
 	case <-ctx.Done():
 	}
 	task.OnPublished(key.Index, nil)

@@ -1,6 +1,6 @@
-// Package schedulerbench measures the scheduler tier alone. The shards are child
+// Package schedulerbench measures the scheduler tier alone. The schedulers are child
 // processes. Production routers and workers drive them over TCP, but no segment is
-// encoded or stored, so the shards are the only part that can limit throughput.
+// encoded or stored, so the schedulers are the only part that can limit throughput.
 package schedulerbench
 
 import (
@@ -29,22 +29,22 @@ const (
 )
 
 type config struct {
-	shardCount, workerCount, viewerCount int
-	claimsPerSecond                      int
-	// shardCoreCount confines all shards to that many cores, from core 0.
-	shardCoreCount     int
+	schedulerCount, workerCount, viewerCount int
+	claimsPerSecond                          int
+	// schedulerCoreCount confines all schedulers to that many cores, from core 0.
+	schedulerCoreCount int
 	slotTime, duration time.Duration
 }
 
 type result struct {
-	ShardCount          int     `json:"shards"`
+	SchedulerCount      int     `json:"shards"`
 	StatementsPerSecond float64 `json:"statements_per_s"`
 	ClaimsPerSecond     float64 `json:"claims_per_s"`
 	// DuplicateCount is the number of claims for a segment that had been claimed before.
 	DuplicateCount int64               `json:"duplicate_count"`
 	DemandToClaim  client.Distribution `json:"demand_to_claim_s"`
-	ShardCores     float64             `json:"shard_cores_used"`
-	ShardBytes     int                 `json:"shard_resident_bytes"`
+	SchedulerCores float64             `json:"shard_cores_used"`
+	SchedulerBytes int                 `json:"shard_resident_bytes"`
 }
 
 // NewCommand returns the "scheduler" command of playhead-bench.
@@ -61,36 +61,37 @@ func NewCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&settings.shardCount, "shards", 4, "scheduler processes")
-	flags.IntVar(&settings.shardCoreCount, "shard-cores", 8, "cores that all shards share, from core 0")
-	flags.IntVar(&settings.workerCount, "workers", 1000, "single-slot workers, each connected to every shard")
+	flags.IntVar(&settings.schedulerCount, "shards", 4, "scheduler processes")
+	flags.IntVar(&settings.schedulerCoreCount, "shard-cores", 8, "cores that all schedulers share, from core 0")
+	flags.IntVar(&settings.workerCount, "workers", 1000, "single-slot workers, each connected to every scheduler")
 	flags.IntVar(&settings.viewerCount, "viewers", 200_000, "viewers, each restating demand every 2 s")
 	flags.IntVar(&settings.claimsPerSecond, "claims-per-second", 60_000, "rate at which missing segments are demanded")
 	flags.DurationVar(&settings.slotTime, "slot-time", 5*time.Millisecond, "time for which a claim occupies its slot")
 	flags.DurationVar(&settings.duration, "duration", 10*time.Second, "measured time, after a warm-up of "+warmUpTime.String())
-	command.AddCommand(newShardCommand())
+	command.AddCommand(newSchedulerCommand())
 	return command
 }
 
 func runBenchmark(ctx context.Context, settings config) (measured result, err error) {
-	if min(settings.shardCount, settings.shardCoreCount, settings.workerCount, settings.viewerCount, int(settings.duration)) < 1 {
+	if min(settings.schedulerCount, settings.schedulerCoreCount, settings.workerCount, settings.viewerCount,
+		int(settings.duration)) < 1 {
 		return measured, errors.New("--shards, --shard-cores, --workers, --viewers and --duration must be positive")
 	}
 	debug.SetGCPercent(generatorGCPercent)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	var shards []*shardProcess
+	var schedulers []*schedulerProcess
 	var addresses []string
-	for number := range settings.shardCount {
-		shard, err := startShard(ctx, settings, number)
+	for number := range settings.schedulerCount {
+		scheduler, err := startScheduler(ctx, settings, number)
 		if err != nil {
 			return measured, err
 		}
-		shards, addresses = append(shards, shard), append(addresses, shard.address)
-		group.Go(func() error { return shard.forwardReadyKeys(ctx) })
+		schedulers, addresses = append(schedulers, scheduler), append(addresses, scheduler.address)
+		group.Go(func() error { return scheduler.forwardReadyKeys(ctx) })
 	}
-	viewers, logger := newPopulation(settings, shards), slog.New(slog.DiscardHandler)
+	viewers, logger := newPopulation(settings, schedulers), slog.New(slog.DiscardHandler)
 	for number := range settings.workerCount {
 		self := node.New(fmt.Sprint("worker-", number), logger)
 		group.Go(func() error {
@@ -105,13 +106,15 @@ func runBenchmark(ctx context.Context, settings config) (measured result, err er
 		go router.Run(ctx)
 		go viewers.stateDemand(ctx, router, number)
 	}
-	measured, err = measureInterval(ctx, settings.duration, viewers, shards)
+	measured, err = measureInterval(ctx, settings.duration, viewers, schedulers)
 	cancel()
 	return measured, errors.Join(group.Wait(), err)
 }
 
-func measureInterval(ctx context.Context, duration time.Duration, viewers *population, shards []*shardProcess) (result, error) {
-	measured := result{ShardCount: len(shards)}
+func measureInterval(
+	ctx context.Context, duration time.Duration, viewers *population, schedulers []*schedulerProcess,
+) (result, error) {
+	measured := result{SchedulerCount: len(schedulers)}
 	var totals measurements
 	// Each pass measures the time since the previous one, so the second pass discards the warm-up.
 	for _, interval := range []time.Duration{warmUpTime, duration} {
@@ -120,14 +123,14 @@ func measureInterval(ctx context.Context, duration time.Duration, viewers *popul
 		case <-ctx.Done():
 			return measured, ctx.Err()
 		}
-		totals, measured.ShardCores, measured.ShardBytes = viewers.takeMeasurements(), 0, 0
-		for _, shard := range shards {
-			cpuSeconds, residentBytes, err := shard.takeUsage()
+		totals, measured.SchedulerCores, measured.SchedulerBytes = viewers.takeMeasurements(), 0, 0
+		for _, scheduler := range schedulers {
+			cpuSeconds, residentBytes, err := scheduler.takeUsage()
 			if err != nil {
 				return measured, err
 			}
-			measured.ShardCores += cpuSeconds / interval.Seconds()
-			measured.ShardBytes += residentBytes
+			measured.SchedulerCores += cpuSeconds / interval.Seconds()
+			measured.SchedulerBytes += residentBytes
 		}
 	}
 	measured.DemandToClaim, measured.DuplicateCount = totals.latencies.Summarize(), totals.duplicateCount

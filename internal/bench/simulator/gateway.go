@@ -18,7 +18,7 @@ import (
 // retryDelay is the time after which a viewer repeats a request that was refused as busy.
 const retryDelay = time.Second
 
-// gateway is the viewer.Service of one shard of the viewers. It sees each request at once,
+// gateway is the viewer.Service of one subset of the viewers. It sees each request at once,
 // and the response bears the whole round trip.
 type gateway struct {
 	*Loop
@@ -32,14 +32,14 @@ type gateway struct {
 	wakeAt time.Duration
 }
 
-func newGateway(s *Simulation, shard trace.Shard) *gateway {
+func newGateway(s *Simulation, subset trace.Subset) *gateway {
 	g := &gateway{
-		Loop: s.AllocateLoop(), simulation: s, recorder: report.NewRecorder(s.Trace, shard, s.IsExcluded),
+		Loop: s.AllocateLoop(), simulation: s, recorder: report.NewRecorder(s.Trace, subset, s.IsExcluded),
 		held: map[trace.SegmentID][]*viewer.Fetch{}, wakeAt: eventqueue.Never,
 	}
 	g.handler = s.policy.AddGateway(g.Loop)
 	g.population = viewer.NewPopulation(viewer.Config{
-		Trace: s.Trace, Shard: shard, Player: s.Player, Download: s.Download, Service: g, Recorder: g.recorder,
+		Trace: s.Trace, Subset: subset, Player: s.Player, Download: s.Download, Service: g, Recorder: g.recorder,
 	})
 	g.scheduleWake()
 	return g

@@ -27,7 +27,7 @@ const (
 // startupTime is the time that the nodes have to connect before the trace starts.
 const startupTime = time.Second
 
-// These counts make no loop of a concurrent simulation slower than one of two scheduler shards.
+// These counts make no loop of a concurrent simulation slower than one of two schedulers.
 const concurrentGatewayCount, concurrentWorkerLoopCount = 4, 2
 
 // Config configures a simulation.
@@ -165,7 +165,7 @@ func newSimulation(config Config) *Simulation {
 		gatewayCount, workerLoopCount = concurrentGatewayCount, concurrentWorkerLoopCount
 	}
 	for index := range gatewayCount {
-		s.gateways = append(s.gateways, newGateway(s, trace.Shard{Index: index, Count: gatewayCount}))
+		s.gateways = append(s.gateways, newGateway(s, trace.Subset{Index: index, Count: gatewayCount}))
 	}
 	for range workerLoopCount {
 		s.workerLoops = append(s.workerLoops, s.AllocateLoop())

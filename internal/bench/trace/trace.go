@@ -169,8 +169,8 @@ func (t *Trace) CheckCosts() error {
 	return nil
 }
 
-// ListPlayedTracks returns the renditions in which the viewers of shard play each title.
-func (t *Trace) ListPlayedTracks(shard Shard) map[*Title][]segment.Track {
+// ListPlayedTracks returns the renditions in which the viewers of subset play each title.
+func (t *Trace) ListPlayedTracks(subset Subset) map[*Title][]segment.Track {
 	tracksByTitle := map[*Title][]segment.Track{}
 	titles := make([]*Title, len(t.ViewerIDs))
 	tracks := make([]segment.Track, len(t.ViewerIDs))
@@ -178,7 +178,7 @@ func (t *Trace) ListPlayedTracks(shard Shard) map[*Title][]segment.Track {
 		index := event.ViewerIndex
 		title, track := cmp.Or(event.Title, titles[index]), cmp.Or(event.Track, tracks[index], DefaultTrack)
 		titles[index], tracks[index] = title, track
-		if shard.Contains(index) && !slices.Contains(tracksByTitle[title], track) {
+		if subset.Contains(index) && !slices.Contains(tracksByTitle[title], track) {
 			tracksByTitle[title] = append(tracksByTitle[title], track)
 		}
 	}

@@ -67,12 +67,12 @@ func TestReadWarnsOfUnknownField(t *testing.T) {
 	require.Contains(t, parsed.Warning, `unknown field "position"`)
 }
 
-func TestShardParsesOnlyValidText(t *testing.T) {
-	var shard Shard
-	require.NoError(t, shard.Set("2/3"))
-	require.Equal(t, Shard{Index: 2, Count: 3}, shard)
+func TestSubsetParsesOnlyValidText(t *testing.T) {
+	var subset Subset
+	require.NoError(t, subset.Set("2/3"))
+	require.Equal(t, Subset{Index: 2, Count: 3}, subset)
 	for _, text := range []string{"", "1", "3/3", "-1/3", "0/0", "1/2x"} {
-		require.Error(t, shard.Set(text), text)
+		require.Error(t, subset.Set(text), text)
 	}
 }
 

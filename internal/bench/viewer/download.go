@@ -42,7 +42,7 @@ type downloadState struct {
 }
 
 func newDownloadState(config *Config) downloadState {
-	if config.Download.ConnectionCount == 0 || config.Shard.Index != 0 {
+	if config.Download.ConnectionCount == 0 || config.Subset.Index != 0 {
 		return downloadState{startsAt: eventqueue.Never}
 	}
 	return downloadState{startsAt: config.Trace.ScoreStart()}

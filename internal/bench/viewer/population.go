@@ -93,7 +93,7 @@ type Config struct {
 	// If Service is nil, each segment arrives as it enters the must window, so nobody stalls.
 	Service  Service
 	Recorder Recorder
-	Shard    trace.Shard
+	Subset   trace.Subset
 }
 
 // Population is the set of viewers of one trace. Times are offsets from the start
@@ -167,7 +167,7 @@ func (p *Population) Finish() {
 }
 
 func (p *Population) applyEvent(event *trace.Event) {
-	if !p.config.Shard.Contains(event.ViewerIndex) {
+	if !p.config.Subset.Contains(event.ViewerIndex) {
 		return
 	}
 	if p.viewers[event.ViewerIndex] == nil {

@@ -25,7 +25,7 @@ const (
 	coldTitleCount      = fake.TitleCount - PopularTitleCount
 	// rankStride is coprime to coldTitleCount, so ranks map to distinct titles.
 	rankStride = 1_000_003
-	// catalogStream is the random stream of a seed that no slot uses.
+	// catalogStream is the random stream of a seed that no member uses.
 	catalogStream = math.MaxUint64
 	// stormMarginSeconds is the least media time that follows the target of a storm.
 	stormMarginSeconds = 600

@@ -27,7 +27,7 @@ func FindViewerCount(config Config, cluster report.Cluster, peakLoad float64) (i
 		if config.getBehavior().popularShare > 0 {
 			cluster.ReadyAtStart = ListPopularSegments(generated)
 		}
-		ratio := report.ComputeMustWork(generated, trace.Shard{}, cluster).ComputePeakLoad() / peakLoad
+		ratio := report.ComputeMustWork(generated, trace.Subset{}, cluster).ComputePeakLoad() / peakLoad
 		switch {
 		case ratio > 1:
 			high = config.ViewerCount

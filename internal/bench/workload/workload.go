@@ -1,7 +1,7 @@
 // Package workload generates the benchmark traces.
 //
-// A workload is a closed population: each of ViewerCount slots always holds one
-// viewer, and a viewer who leaves is replaced at once. Every slot has its own
+// A workload is a closed population: each of ViewerCount members always holds one
+// viewer, and a viewer who leaves is replaced at once. Every member has its own
 // random stream, so adding a viewer leaves the others unchanged and load rises
 // monotonically with ViewerCount.
 //
@@ -92,8 +92,8 @@ func Generate(config Config) ([]trace.Line, error) {
 	}
 	var lines []trace.Line
 	catalog := newCatalog(config.Seed, config.Titles)
-	for slotIndex := range config.ViewerCount {
-		lines = append(lines, newSlot(config, behavior, catalog, slotIndex).generateLines()...)
+	for memberIndex := range config.ViewerCount {
+		lines = append(lines, newMember(config, behavior, catalog, memberIndex).generateLines()...)
 	}
 	trace.SortLines(lines)
 	return lines, nil

@@ -29,7 +29,7 @@ func computeWorkAtLoad(t *testing.T, name string, peakLoad float64) *report.Must
 	var err error
 	config.ViewerCount, err = FindViewerCount(config, testCluster, peakLoad)
 	require.NoError(t, err)
-	work := report.ComputeMustWork(buildTrace(t, config), trace.Shard{}, testCluster)
+	work := report.ComputeMustWork(buildTrace(t, config), trace.Subset{}, testCluster)
 	require.LessOrEqual(t, work.ComputePeakLoad(), peakLoad)
 	require.InEpsilon(t, peakLoad, work.ComputePeakLoad(), 0.02)
 	return work
@@ -86,7 +86,7 @@ func TestArchiveStaysOnPopularStretches(t *testing.T) {
 	require.InDelta(t, 0.97, popularCount/playCount, 0.01)
 	// This is one twentieth of 50,000 viewers on 800 workers.
 	cluster := report.Cluster{WorkerSlots: 40, Encoder: testCluster.Encoder, ReadyAtStart: ListPopularSegments(generated)}
-	require.InDelta(t, 0.86, report.ComputeMustWork(generated, trace.Shard{}, cluster).ComputeMeanLoad(), 0.07)
+	require.InDelta(t, 0.86, report.ComputeMustWork(generated, trace.Subset{}, cluster).ComputeMeanLoad(), 0.07)
 }
 
 func TestStormMovesThirtyPercentWithinTwoSeconds(t *testing.T) {
@@ -113,7 +113,7 @@ func TestWorkloadsFitRealTitles(t *testing.T) {
 	config := Config{Name: "scatter", Duration: time.Minute, Titles: titles}
 	config.ViewerCount, err = FindViewerCount(config, testCluster, 0.55)
 	require.NoError(t, err)
-	require.InDelta(t, 0.54, report.ComputeMustWork(buildTrace(t, config), trace.Shard{}, testCluster).ComputePeakLoad(), 0.01)
+	require.InDelta(t, 0.54, report.ComputeMustWork(buildTrace(t, config), trace.Subset{}, testCluster).ComputePeakLoad(), 0.01)
 	for _, config.Name = range ListNames() {
 		generated := buildTrace(t, config)
 		require.Len(t, generated.Titles, 4)

@@ -24,17 +24,17 @@ import (
 // fixedFrameCodecs maps the codecs whose frames have a constant duration to their Matroska codec IDs.
 var fixedFrameCodecs = map[string]string{"aac": "A_AAC", "ac3": "A_AC3", "eac3": "A_EAC3", "mp2": "A_MPEG/L2", "mp3": "A_MPEG/L3"}
 
-// repairAudio returns the frames of a window of audio whose timestamps jitter, or whose AAC frames have other
-// channels than its configuration. ffmpeg would drop those frames. The result is nil for any other window.
-func (r *titleReader) repairAudio(ctx context.Context, window input.Window) (*audioRepair, error) {
+// repairAudio returns the frames of a time range of audio whose timestamps jitter, or whose AAC frames have other
+// channels than its configuration. ffmpeg would drop those frames. The result is nil for any other time range.
+func (r *titleReader) repairAudio(ctx context.Context, timeRange input.TimeRange) (*audioRepair, error) {
 	index, streams := r.data.getIndex(), r.data.Description.Audio
-	ordinal := slices.IndexFunc(streams, func(audio *probe.Audio) bool { return &audio.Stream == window.Stream })
-	if ordinal < 0 || fixedFrameCodecs[window.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 ||
-		!index.HasStream(window.Stream.Index) {
+	ordinal := slices.IndexFunc(streams, func(audio *probe.Audio) bool { return &audio.Stream == timeRange.Stream })
+	if ordinal < 0 || fixedFrameCodecs[timeRange.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 ||
+		!index.HasStream(timeRange.Stream.Index) {
 		return nil, nil
 	}
-	record, err := index.ReadCodecConfiguration(r.loadPage, window.Stream.Index)
-	if err != nil && (r.data.Matroska != nil || window.Stream.Codec == "aac") {
+	record, err := index.ReadCodecConfiguration(r.loadPage, timeRange.Stream.Index)
+	if err != nil && (r.data.Matroska != nil || timeRange.Stream.Codec == "aac") {
 		return nil, ignoreUnsupported(err)
 	}
 	audio, timescale := streams[ordinal], container.Timescale(streams[ordinal].SampleRate)
@@ -45,7 +45,7 @@ func (r *titleReader) repairAudio(ctx context.Context, window input.Window) (*au
 	repair.frames, err = audioframes.Stream{
 		Audio: audio, Content: r.source, Index: index, LoadPage: r.loadPage,
 		GridOrigin: timescale.ConvertToDuration(audio.FramePhase) + audio.CodecDelay,
-	}.ReadFrames(findFrame(timescale.ConvertToTicks(window.Start)), findFrame(timescale.ConvertToTicks(window.End)))
+	}.ReadFrames(findFrame(timescale.ConvertToTicks(timeRange.Start)), findFrame(timescale.ConvertToTicks(timeRange.End)))
 	if err == nil {
 		err = repair.findChannels(ctx, r.runner)
 	}
@@ -63,7 +63,7 @@ func ignoreUnsupported(err error) error {
 	return err
 }
 
-// audioRepair holds the frames of one window.
+// audioRepair holds the frames of one time range.
 type audioRepair struct {
 	audio  *probe.Audio
 	record []byte
@@ -123,5 +123,5 @@ func (r *audioRepair) buildInput() (input.Input, *container.Excerpt) {
 	}
 	reader := container.NewReader(io.NewSectionReader(bytes.NewReader(packets), 0, int64(len(packets))))
 	excerpt := matroska.NewAudioExcerpt(fixedFrameCodecs[r.audio.Codec], r.record, r.audio.SampleRate, samples)
-	return excerpt.BuildInput(reader, input.Window{Stream: &r.audio.Stream}, keepEveryPacket), excerpt
+	return excerpt.BuildInput(reader, input.TimeRange{Stream: &r.audio.Stream}, keepEveryPacket), excerpt
 }

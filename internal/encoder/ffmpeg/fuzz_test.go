@@ -30,7 +30,7 @@ func FuzzContainers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 		const firstLPCMStreamID = 0xA0
-		_, lpcmErr := mpeg.BuildLPCMInput(container.NewReader(source), input.Window{Stream: &probe.Stream{ID: firstLPCMStreamID}})
+		_, lpcmErr := mpeg.BuildLPCMInput(container.NewReader(source), input.TimeRange{Stream: &probe.Stream{ID: firstLPCMStreamID}})
 		for _, err := range []error{
 			lpcmErr, feedIndexedVideo(container.NewReader(source)),
 			readMPEGVideo(t, source, probe.FormatMPEGTS, 0x100), readMPEGVideo(t, source, probe.FormatMPEGPS, 0x1E0),
@@ -48,9 +48,11 @@ func readMPEGVideo(t *testing.T, source *io.SectionReader, format string, stream
 	shifted, err := io.ReadAll(mpeg.ApplySpans(program, layout.Spans))
 	require.NoError(t, err)
 	require.Len(t, shifted, int(source.Size()))
-	window := input.Window{Stream: &description.Video.Stream, Kind: segment.KindVideo, Start: 2 * time.Second, End: time.Minute}
-	_, readErr := io.ReadAll(layout.ListSeekingInputs(source, description, window)[0].Command.Source)
-	_, _, err = mpeg.FindVideoExcerpt(source, description, window)
+	timeRange := input.TimeRange{
+		Stream: &description.Video.Stream, Kind: segment.KindVideo, Start: 2 * time.Second, End: time.Minute,
+	}
+	_, readErr := io.ReadAll(layout.ListSeekingInputs(source, description, timeRange)[0].Command.Source)
+	_, _, err = mpeg.FindVideoExcerpt(source, description, timeRange)
 	return cmp.Or(readErr, err)
 }
 
@@ -86,11 +88,13 @@ func feedIndexedVideo(reader *container.Reader) (err error) {
 	if err != nil || !index.HasStream(0) {
 		return err
 	}
-	window := input.Window{Stream: &description.Video.Stream, Kind: segment.KindVideo, Start: 2 * time.Second, End: time.Minute}
-	excerpt, err := index.FindExcerpt(reader, pages.LoadPage, window)
+	timeRange := input.TimeRange{
+		Stream: &description.Video.Stream, Kind: segment.KindVideo, Start: 2 * time.Second, End: time.Minute,
+	}
+	excerpt, err := index.FindExcerpt(reader, pages.LoadPage, timeRange)
 	if err != nil {
 		return err
 	}
 	isDisposable := func(payload []byte) bool { return container.IsDisposableH264(payload, 4) }
-	return excerpt.BuildInput(reader, window, isDisposable).Command.Feed(io.Discard)
+	return excerpt.BuildInput(reader, timeRange, isDisposable).Command.Feed(io.Discard)
 }

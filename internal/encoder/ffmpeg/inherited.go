@@ -65,7 +65,7 @@ func (r *titleReader) newParameterSearch(reader *container.Reader) *parameterSea
 
 func (s *parameterSearch) findExcerpt(start, end time.Duration) (*container.Excerpt, error) {
 	return s.data.getIndex().FindExcerpt(s.reader, s.loadPage,
-		input.Window{Stream: &s.data.Description.Video.Stream, Kind: segment.KindVideo, Start: start, End: end})
+		input.TimeRange{Stream: &s.data.Description.Video.Stream, Kind: segment.KindVideo, Start: start, End: end})
 }
 
 // readKeyframe returns the last keyframe at or before instant.

@@ -20,8 +20,8 @@ import (
 )
 
 // tryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
-func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attempt func(input.Input) error) (err error) {
-	repaired, err := r.repairAudio(ctx, window)
+func (r *titleReader) tryInputs(ctx context.Context, timeRange input.TimeRange, attempt func(input.Input) error) (err error) {
+	repaired, err := r.repairAudio(ctx, timeRange)
 	if repaired != nil {
 		in, _ := repaired.buildInput()
 		err = attempt(in)
@@ -29,21 +29,21 @@ func (r *titleReader) tryInputs(ctx context.Context, window input.Window, attemp
 	if (repaired != nil || err != nil) && !isDecodingFailure(err) {
 		return err
 	}
-	if buildInput := r.selectDemultiplexer(window); buildInput != nil {
+	if buildInput := r.selectDemultiplexer(timeRange); buildInput != nil {
 		err = r.retryWithInheritedSets(func() error {
-			in, err := buildInput(window)
+			in, err := buildInput(timeRange)
 			if err != nil {
 				return err
 			}
-			return r.attemptInput(in, window, attempt)
+			return r.attemptInput(in, timeRange, attempt)
 		})
 		if !isDecodingFailure(err) {
 			return err
 		}
 		r.logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
 	}
-	for _, in := range r.listSeekingInputs(window) {
-		if err = r.attemptInput(in, window, attempt); !isDecodingFailure(err) {
+	for _, in := range r.listSeekingInputs(timeRange) {
+		if err = r.attemptInput(in, timeRange, attempt); !isDecodingFailure(err) {
 			return err
 		}
 		r.logger.DebugContext(ctx, "seek did not yield the segment", "error", err)
@@ -59,49 +59,49 @@ var matrixRemovers = map[string]string{
 }
 
 // attemptInput repeats attempt if ffmpeg 7 or later has rejected the reserved matrix 3, which it does before any filter.
-func (r *titleReader) attemptInput(in input.Input, window input.Window, attempt func(input.Input) error) error {
-	in = r.addDecoderOptions(in, window)
+func (r *titleReader) attemptInput(in input.Input, timeRange input.TimeRange, attempt func(input.Input) error) error {
+	in = r.addDecoderOptions(in, timeRange)
 	err := attempt(in)
 	if exit, hasExited := errors.AsType[*process.ExitError](err); !hasExited || !strings.Contains(exit.Log, "Invalid color space") {
 		return err
 	}
-	options := []string{"-colorspace", "unknown", "-bsf:v", cmp.Or(matrixRemovers[window.Stream.Codec], "null")}
+	options := []string{"-colorspace", "unknown", "-bsf:v", cmp.Or(matrixRemovers[timeRange.Stream.Codec], "null")}
 	in.Command.Arguments, in.Command.FeedsExcerpt = append(options, in.Command.Arguments...), false
 	return attempt(in)
 }
 
-// selectDemultiplexer returns nil if only ffmpeg can find the packets of window.
-func (r *titleReader) selectDemultiplexer(window input.Window) func(input.Window) (input.Input, error) {
-	switch description, video, isVideo := r.data.Description, r.data.Description.Video, window.Kind == segment.KindVideo; {
+// selectDemultiplexer returns nil if only ffmpeg can find the packets of timeRange.
+func (r *titleReader) selectDemultiplexer(timeRange input.TimeRange) func(input.TimeRange) (input.Input, error) {
+	switch description, video, isVideo := r.data.Description, r.data.Description.Video, timeRange.Kind == segment.KindVideo; {
 	case isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes):
 		return nil
-	case r.data.getIndex().HasStream(window.Stream.Index):
+	case r.data.getIndex().HasStream(timeRange.Stream.Index):
 		return r.buildIndexedInput
 	case isVideo && mpeg.CanDemultiplexVideo(description):
 		return r.buildProgramStreamInput
 	case isVideo && mpeg.HasHEVCVideo(description):
-		return func(window input.Window) (input.Input, error) {
-			return r.data.BuildHEVCInput(r.source, description, window)
+		return func(timeRange input.TimeRange) (input.Input, error) {
+			return r.data.BuildHEVCInput(r.source, description, timeRange)
 		}
-	case description.Format == probe.FormatMPEGPS && window.Stream.Codec == probe.CodecDVDLPCM:
-		return func(window input.Window) (input.Input, error) {
-			return mpeg.BuildLPCMInput(container.NewReader(r.source), window)
+	case description.Format == probe.FormatMPEGPS && timeRange.Stream.Codec == probe.CodecDVDLPCM:
+		return func(timeRange input.TimeRange) (input.Input, error) {
+			return mpeg.BuildLPCMInput(container.NewReader(r.source), timeRange)
 		}
 	default:
 		return nil
 	}
 }
 
-func (r *titleReader) listSeekingInputs(window input.Window) []input.Input {
+func (r *titleReader) listSeekingInputs(timeRange input.TimeRange) []input.Input {
 	if r.data.Description.IsMPEG() {
-		return r.data.ListSeekingInputs(r.source, r.data.Description, window)
+		return r.data.ListSeekingInputs(r.source, r.data.Description, timeRange)
 	}
-	return input.ListSeekingInputs(r.source, 0, r.data.Description, window)
+	return input.ListSeekingInputs(r.source, 0, r.data.Description, timeRange)
 }
 
 // addDecoderOptions adds the input options that unusual video needs.
-func (r *titleReader) addDecoderOptions(in input.Input, window input.Window) input.Input {
-	if window.Kind != segment.KindVideo {
+func (r *titleReader) addDecoderOptions(in input.Input, timeRange input.TimeRange) input.Input {
+	if timeRange.Kind != segment.KindVideo {
 		return in
 	}
 	var options []string
@@ -124,30 +124,30 @@ func isBroadcastCodec(codec string) bool {
 	return codec == "mpeg2video" || codec == "h264" || codec == "hevc"
 }
 
-func (r *titleReader) buildProgramStreamInput(window input.Window) (input.Input, error) {
+func (r *titleReader) buildProgramStreamInput(timeRange input.TimeRange) (input.Input, error) {
 	detector := &mpeg.ZeroRunDetector{Source: r.source}
-	excerpt, reader, err := mpeg.FindVideoExcerpt(io.NewSectionReader(detector, 0, r.source.Size()), r.data.Description, window)
+	excerpt, reader, err := mpeg.FindVideoExcerpt(io.NewSectionReader(detector, 0, r.source.Size()), r.data.Description, timeRange)
 	if err != nil {
 		return input.Input{}, err
 	}
-	in := excerpt.BuildInput(reader, window, keepEveryPacket)
+	in := excerpt.BuildInput(reader, timeRange, keepEveryPacket)
 	in.MayLosePackets = !detector.HasZeroRun // Zeros are padding only if every frame decodes.
 	return in, nil
 }
 
 func keepEveryPacket([]byte) (isDisposable bool) { return false }
 
-func (r *titleReader) buildIndexedInput(window input.Window) (input.Input, error) {
-	reader, video, isVideo := container.NewReader(r.source), r.data.Description.Video, window.Kind == segment.KindVideo
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+func (r *titleReader) buildIndexedInput(timeRange input.TimeRange) (input.Input, error) {
+	reader, video, isVideo := container.NewReader(r.source), r.data.Description.Video, timeRange.Kind == segment.KindVideo
+	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
 	if isOpenGOP {
-		window.SamplingTimes = nil
-		// A short window grows forwards, or backwards at the end of the stream, and every packet is decoded.
+		timeRange.SamplingTimes = nil
+		// A short time range grows forwards, or backwards at the end of the stream, and every packet is decoded.
 		start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
-		if start+4*duration > min(window.End, video.End) {
-			window.Start, window.End = min(start, video.End-duration), max(window.End, start+duration)
-			excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+		if start+4*duration > min(timeRange.End, video.End) {
+			timeRange.Start, timeRange.End = min(start, video.End-duration), max(timeRange.End, start+duration)
+			excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 		}
 	}
 	if err != nil {
@@ -157,16 +157,18 @@ func (r *titleReader) buildIndexedInput(window input.Window) (input.Input, error
 		return input.NewEmptyAudioInput(), nil
 	}
 	if !isVideo {
-		return excerpt.BuildInput(reader, window, keepEveryPacket), nil
+		return excerpt.BuildInput(reader, timeRange, keepEveryPacket), nil
 	}
 	if excerpt.RepairPacket, err = r.newPacketRepair(reader, excerpt); err != nil {
 		return input.Input{}, err
 	}
-	return r.buildVideoInput(reader, excerpt, window), nil
+	return r.buildVideoInput(reader, excerpt, timeRange), nil
 }
 
 // buildVideoInput omits the frames that are neither shown nor referred to.
-func (r *titleReader) buildVideoInput(reader *container.Reader, excerpt *container.Excerpt, window input.Window) input.Input {
+func (r *titleReader) buildVideoInput(
+	reader *container.Reader, excerpt *container.Excerpt, timeRange input.TimeRange,
+) input.Input {
 	video := r.data.Description.Video
 	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
 	isConstant := err == nil && hasConstantFormat(reader, excerpt, video.Codec, configuration)
@@ -177,7 +179,7 @@ func (r *titleReader) buildVideoInput(reader *container.Reader, excerpt *contain
 	if omitsHEVCPictures {
 		isDisposable = container.NewHEVCDisposalCheck(configuration)
 	}
-	in := excerpt.BuildInput(reader, window, isDisposable)
+	in := excerpt.BuildInput(reader, timeRange, isDisposable)
 	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
 	return in
 }

@@ -64,8 +64,8 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 		return nil
 	}
 	video := &description.Video.Stream
-	window := input.Window{Stream: video, Start: video.End, End: video.End + input.MaxInterleaveError}
-	excerpt, _, err := mpeg.FindVideoExcerpt(p.source, description, window)
+	timeRange := input.TimeRange{Stream: video, Start: video.End, End: video.End + input.MaxInterleaveError}
+	excerpt, _, err := mpeg.FindVideoExcerpt(p.source, description, timeRange)
 	if isDamage(err) {
 		return nil
 	} else if err != nil {

@@ -111,7 +111,7 @@ func (r *review) inspectIndexedPackets() ([]time.Duration, error) {
 
 func (r *review) inspectExcerpt(firstFrame, lastFrame int64) (keyframeTimes []time.Duration, err error) {
 	video, reader := r.current.data.Description.Video, container.NewReader(r.current.source)
-	excerpt, window, err := r.findExcerpt(firstFrame, lastFrame)
+	excerpt, timeRange, err := r.findExcerpt(firstFrame, lastFrame)
 	if excerpt == nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (r *review) inspectExcerpt(firstFrame, lastFrame int64) (keyframeTimes []ti
 		hasPadding = container.AbsorbPadding(payload, video.NALLengthSize) || hasPadding
 		return payload
 	}
-	if err := excerpt.BuildInput(reader, window, keepEveryPacket).Command.Feed(io.Discard); err != nil {
+	if err := excerpt.BuildInput(reader, timeRange, keepEveryPacket).Command.Feed(io.Discard); err != nil {
 		return nil, classifyReviewError(err)
 	} else if hasPadding {
 		return nil, newDefect("padded packets were not decoded")

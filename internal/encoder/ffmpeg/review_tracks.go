@@ -47,7 +47,7 @@ func (r *review) checkAudioFrames(ctx context.Context) error {
 	}
 	r.current.runner = r.runner
 	for _, audio := range r.current.data.Description.Audio {
-		repair, err := r.current.repairAudio(ctx, input.Window{Stream: &audio.Stream, Start: audio.Start, End: audio.End})
+		repair, err := r.current.repairAudio(ctx, input.TimeRange{Stream: &audio.Stream, Start: audio.Start, End: audio.End})
 		if err != nil && !isDamage(err) {
 			return err
 		}
@@ -79,8 +79,10 @@ func (r *review) checkMatroskaSubtitles(context.Context) error {
 
 func (r *review) checkSubtitleBlocks(stream *probe.Stream) error {
 	reader, origin := container.NewReader(r.current.source), r.current.data.Description.Origin
-	window := input.Window{Stream: stream, Kind: segment.KindSubtitles, Start: origin, End: origin + r.currentManifest.Duration}
-	excerpt, err := r.current.data.Matroska.FindExcerpt(reader, r.current.loadPage, window)
+	timeRange := input.TimeRange{
+		Stream: stream, Kind: segment.KindSubtitles, Start: origin, End: origin + r.currentManifest.Duration,
+	}
+	excerpt, err := r.current.data.Matroska.FindExcerpt(reader, r.current.loadPage, timeRange)
 	if err != nil {
 		return err
 	}

@@ -59,8 +59,8 @@ func (r *review) checkFirstGOP(video *probe.Video) error {
 	for index := uint32(1); index < r.currentManifest.SegmentCount(); index++ {
 		frameNumber := video.FrameRate.FirstFrame(index)
 		if index > 1 || !r.current.data.Description.IsMPEG() {
-			excerpt, window, err := r.findExcerpt(frameNumber, frameNumber)
-			if excerpt == nil || excerpt.BuildInput(nil, window, nil).MayStartLate {
+			excerpt, timeRange, err := r.findExcerpt(frameNumber, frameNumber)
+			if excerpt == nil || excerpt.BuildInput(nil, timeRange, nil).MayStartLate {
 				return err
 			}
 		}
@@ -73,23 +73,23 @@ func (r *review) checkFirstGOP(video *probe.Video) error {
 }
 
 // findExcerpt returns the packets of the output frames from first up to and including last, or nil if none is indexed.
-func (r *review) findExcerpt(first, last int64) (*container.Excerpt, input.Window, error) {
+func (r *review) findExcerpt(first, last int64) (*container.Excerpt, input.TimeRange, error) {
 	description, index := r.current.data.Description, r.current.data.getIndex()
 	video := description.Video
 	origin := description.Origin + video.SourceFrameDuration/2
-	window := input.Window{
+	timeRange := input.TimeRange{
 		Stream: &video.Stream, Kind: segment.KindVideo,
 		Start: origin + transcode.ComputeFrameTime(video.FrameRate, first),
 		End:   origin + transcode.ComputeFrameTime(video.FrameRate, last),
 	}
 	if !index.HasStream(video.Index) {
-		return nil, window, nil
+		return nil, timeRange, nil
 	}
-	excerpt, err := index.FindExcerpt(container.NewReader(r.current.source), r.current.loadPage, window)
+	excerpt, err := index.FindExcerpt(container.NewReader(r.current.source), r.current.loadPage, timeRange)
 	if err != nil || len(excerpt.Samples) == 0 {
-		return nil, window, classifyReviewError(err)
+		return nil, timeRange, classifyReviewError(err)
 	}
-	return excerpt, window, nil
+	return excerpt, timeRange, nil
 }
 
 // classifyReviewError returns a defect for damage that was concealed, and nil for damage that always failed the encode.
@@ -111,7 +111,7 @@ func (r *review) checkLastGOPs(ctx context.Context) error {
 	const checkedSegmentCount = 3
 	video, reader, count := r.current.data.Description.Video, container.NewReader(r.current.source), r.currentManifest.SegmentCount()
 	for index := count - min(count-1, checkedSegmentCount); index < count && video != nil && video.Codec == "h264"; index++ {
-		excerpt, window, err := r.findExcerpt(video.FrameRate.FirstFrame(index), video.FrameRate.FirstFrame(index+1)-1)
+		excerpt, timeRange, err := r.findExcerpt(video.FrameRate.FirstFrame(index), video.FrameRate.FirstFrame(index+1)-1)
 		if excerpt == nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (r *review) checkLastGOPs(ctx context.Context) error {
 			startsWithIDR(reader, excerpt, video.NALLengthSize) {
 			continue
 		}
-		command := excerpt.BuildInput(reader, window, keepEveryPacket).Command
+		command := excerpt.BuildInput(reader, timeRange, keepEveryPacket).Command
 		command.Arguments = slices.Concat(
 			[]string{"-threads", "1"}, command.Arguments, []string{"-fps_mode", "passthrough", "-f", "framecrc", "-"})
 		checksums, err := r.runner.ReadOutput(ctx, command, maxChecksumBytes)
@@ -143,7 +143,9 @@ func (r *review) checkHEVCSeeks(context.Context) error {
 		return nil
 	}
 	video := &description.Video.Stream
-	keyframe, err := r.current.data.FindHEVCKeyframe(r.current.source, input.Window{Stream: video, Start: video.End, End: video.End})
+	keyframe, err := r.current.data.FindHEVCKeyframe(r.current.source, input.TimeRange{
+		Stream: video, Start: video.End, End: video.End,
+	})
 	if keyframe != nil && keyframe.IsOpenGOP {
 		return newDefect("open-GOP HEVC was decoded from pictures that are no keyframes")
 	}

@@ -67,32 +67,32 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	if ordinal >= len(streams) {
 		return r.readSidecarCues(ordinal - len(streams))
 	}
-	window := input.Window{
+	timeRange := input.TimeRange{
 		Stream: streams[ordinal], Kind: segment.KindSubtitles,
 		Start: job.Origin + segment.GetStart(job.Segments.Start), End: job.Origin + segment.GetStart(job.Segments.End),
 	}
-	if window.Stream.Codec == subtitles.CodecCEA608 {
-		return r.decodeCaptions(ctx, job.Runner, window)
+	if timeRange.Stream.Codec == subtitles.CodecCEA608 {
+		return r.decodeCaptions(ctx, job.Runner, timeRange)
 	}
-	return r.decodeTextPackets(window)
+	return r.decodeTextPackets(timeRange)
 }
 
-func (r *titleReader) decodeTextPackets(window input.Window) (cues []subtitles.Cue, err error) {
+func (r *titleReader) decodeTextPackets(timeRange input.TimeRange) (cues []subtitles.Cue, err error) {
 	reader, origin := container.NewReader(r.source), r.data.Description.Origin
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	if err != nil {
 		return nil, err
 	}
 	for _, sample := range excerpt.Samples {
 		start, end := excerpt.Timescale.ConvertToDuration(sample.PTS), excerpt.Timescale.ConvertToDuration(sample.PTS+sample.Duration)
-		if end <= window.Start {
+		if end <= timeRange.Start {
 			continue
 		}
 		packet, err := excerpt.ReadPayload(reader, sample)
 		if err != nil {
 			return nil, fmt.Errorf("read the subtitle at %s: %w", start-origin, err)
 		}
-		text, err := subtitles.DecodePacket(window.Stream.Codec, packet)
+		text, err := subtitles.DecodePacket(timeRange.Stream.Codec, packet)
 		if err != nil {
 			return nil, problem.Errorf(problem.SourceDamaged, "decode the subtitle at %s: %w", start-origin, err)
 		}
@@ -101,14 +101,16 @@ func (r *titleReader) decodeTextPackets(window input.Window) (cues []subtitles.C
 	return cues, nil
 }
 
-func (r *titleReader) decodeCaptions(ctx context.Context, runner *process.Runner, window input.Window) ([]subtitles.Cue, error) {
-	window.Start, window.End = window.Start-captionMargin, window.End+captionMargin
+func (r *titleReader) decodeCaptions(
+	ctx context.Context, runner *process.Runner, timeRange input.TimeRange,
+) ([]subtitles.Cue, error) {
+	timeRange.Start, timeRange.End = timeRange.Start-captionMargin, timeRange.End+captionMargin
 	reader := container.NewReader(r.source)
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, window)
+	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	if err != nil || len(excerpt.Samples) == 0 {
 		return nil, err
 	}
-	in := excerpt.BuildInput(reader, window, func([]byte) bool { return false })
+	in := excerpt.BuildInput(reader, timeRange, func([]byte) bool { return false })
 	command := process.Command{
 		Arguments: slices.Concat([]string{"-copyts"}, in.Command.Arguments, []string{"-f", "srt", "pipe:1"}), Feed: in.Command.Feed,
 	}

@@ -224,9 +224,9 @@ func (s *server) findReadyEnd(
 }
 
 func (s *server) reportWindows(statement *viewer.Statement, intervals []viewer.Interval) []client.WindowStatus {
-	scheduler, store := demand.Admission{}, s.Store.GetAdmission()
+	scheduler, store := demand.Backpressure{}, s.Store.GetBackpressure()
 	if len(statement.Tracks) > 0 {
-		scheduler = s.Schedulers.GetAdmission(statement.Title.TitleHash)
+		scheduler = s.Schedulers.GetBackpressure(statement.Title.TitleHash)
 	}
 	windows := make([]client.WindowStatus, len(intervals))
 	for offset, interval := range intervals {

@@ -22,7 +22,7 @@ func TestDemandHasDefaultWindowsBusyStatusesAndReadiness(t *testing.T) {
 		require.Equal(h, 612.4, decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 612.4`)).ReadyUntilSeconds)
 		h.store.publishObject(film.Key(audioTrack, 306), []byte("audio"), false)
 		h.store.publishObject(film.Key(audioTrack, 307), []byte("audio"), false)
-		h.schedulers.admission = demand.Admission{IsBusy: [...]bool{demand.Background: true}, RetryAfter: 5 * time.Second}
+		h.schedulers.backpressure = demand.Backpressure{IsBusy: [...]bool{demand.Background: true}, RetryAfter: 5 * time.Second}
 		require.JSONEq(h, `{"ttl_s": 10, "ready_until_s": 616, "version": "`+film.Version.String()+`", "windows": [
 			{"tier": "must", "start_s": 612.4, "end_s": 618.4, "status": "accepted"},
 			{"tier": "soon", "start_s": 618.4, "end_s": 702.4, "status": "accepted"},
@@ -31,7 +31,7 @@ func TestDemandHasDefaultWindowsBusyStatusesAndReadiness(t *testing.T) {
 		require.Equal(h, []segment.Track{segment.Track360p, audioTrack}, h.requireOneDemand().Tracks)
 		require.Equal(h, demand.BuildDefaultWindows(612400*time.Millisecond, 1.5, 500), h.requireOneDemand().Windows)
 
-		h.store.admission.IsBusy[demand.Soon] = true
+		h.store.backpressure.IsBusy[demand.Soon] = true
 		require.Equal(h, "busy", decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 0`)).Windows[1].Status)
 	})
 }

@@ -18,12 +18,12 @@ import (
 
 // fakeStore is a store and its one watcher, which delivers events synchronously.
 type fakeStore struct {
-	mutex      sync.Mutex
-	objects    map[segment.Key]storeclient.Object
-	retired    map[segment.TitleVersion]bool
-	subscribed map[segment.TitleVersion]bool
-	onEvent    func(model.Event)
-	admission  demand.Admission
+	mutex        sync.Mutex
+	objects      map[segment.Key]storeclient.Object
+	retired      map[segment.TitleVersion]bool
+	subscribed   map[segment.TitleVersion]bool
+	onEvent      func(model.Event)
+	backpressure demand.Backpressure
 }
 
 func (s *fakeStore) publishObject(key segment.Key, data []byte, isSealed bool) {
@@ -97,7 +97,7 @@ func (s *fakeStore) Unsubscribe(title segment.TitleVersion) {
 
 func (s *fakeStore) Close() {}
 
-func (s *fakeStore) GetAdmission() demand.Admission { return s.admission }
+func (s *fakeStore) GetBackpressure() demand.Backpressure { return s.backpressure }
 
 func (s *fakeStore) GetStatus(context.Context) (client.StoreStatus, error) {
 	return client.StoreStatus{Members: []client.StoreMember{{ID: 1, Name: "store-0", State: "repairing"}}}, nil
@@ -108,7 +108,7 @@ type fakeSchedulers struct {
 	mutex          sync.Mutex
 	demands        map[demand.ID]demand.Demand
 	statementCount int
-	admission      demand.Admission
+	backpressure   demand.Backpressure
 	waitStart      time.Time
 	waitingID      demand.ID
 	reportErr      error
@@ -149,7 +149,7 @@ func (s *fakeSchedulers) GetSessionWait(id demand.ID) (time.Duration, bool) {
 	return time.Since(s.waitStart), true
 }
 
-func (s *fakeSchedulers) GetAdmission(uint64) demand.Admission { return s.admission }
+func (s *fakeSchedulers) GetBackpressure(uint64) demand.Backpressure { return s.backpressure }
 
 func (s *fakeSchedulers) GetStatus(context.Context) (client.Status, error) {
 	return client.Status{HotTitles: []client.HotTitle{{TitleSummary: client.TitleSummary{ID: filmID}}}}, s.reportErr

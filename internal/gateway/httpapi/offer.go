@@ -22,7 +22,7 @@ func (s *server) findOffer(
 		return &client.Offer{Rendition: segment.TrackOriginal.String(), Reason: client.OfferOriginal}
 	}
 	stated = stated.ToEncoded()
-	cheaperCount := min(stated.Ordinal(), s.Schedulers.GetAdmission(title.TitleHash).FittingRenditionCount)
+	cheaperCount := min(stated.Ordinal(), s.Schedulers.GetBackpressure(title.TitleHash).FittingRenditionCount)
 	var cheaper *client.Offer
 	for _, info := range slices.Backward(manifest.Tracks) {
 		switch {

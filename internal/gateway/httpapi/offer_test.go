@@ -20,7 +20,7 @@ func TestAWaitingSessionIsOfferedTheBestAlternative(t *testing.T) {
 		h.schedulers.setWaiting(h.requireOneDemand().Session.ID)
 		require.Equal(h, &client.Waiting{}, getWaiting("720p"))
 
-		h.schedulers.admission.FittingRenditionCount = 2
+		h.schedulers.backpressure.FittingRenditionCount = 2
 		require.Nil(h, getWaiting("360p").Offer)
 		for index := range uint32(30) {
 			require.Equal(h, &client.Offer{Rendition: "360p", Reason: client.OfferCheaper}, getWaiting("720p").Offer)

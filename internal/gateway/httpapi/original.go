@@ -83,13 +83,13 @@ func (s *server) prefetchCopiedSegments(
 		last := timeline.FindIndex(interval.End - 1)
 		for index := timeline.FindIndex(interval.Start); interval.Tier == demand.Must && index <= last; index++ {
 			key, readiness := title.Key(track, index), s.View.AcquireTitle(title.ID, title.TitleVersion)
-			if readiness.IsReady(track, index) || !s.prefetchSlots.TryAcquire(1) {
+			if readiness.IsReady(track, index) || !s.prefetchPermits.TryAcquire(1) {
 				readiness.Release()
 				continue
 			}
 			go func() {
 				defer readiness.Release()
-				defer s.prefetchSlots.Release(1)
+				defer s.prefetchPermits.Release(1)
 				ctx, cancel := context.WithTimeout(s.GetClusterContext(), viewer.RequestTimeout)
 				defer cancel()
 				// The next statement retries, and a request for the segment reports the cause.

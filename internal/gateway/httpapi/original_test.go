@@ -61,7 +61,7 @@ func formatFilmURL(path string) string { return fmt.Sprintf("%s/%s/%s", filmURL,
 func TestDemandForAnOriginalIsAcceptedUnderOverload(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.addOriginal()
-		h.schedulers.admission.IsBusy = [demand.TierCount]bool{true, true, true}
+		h.schedulers.backpressure.IsBusy = [demand.TierCount]bool{true, true, true}
 		stateDemand := func() client.DemandResult {
 			return decodeResponse[client.DemandResult](h, h.putDemand(`"rendition": "original", "position_s": 16`))
 		}
@@ -122,7 +122,7 @@ func TestProbeBypassesTheQueueOnlyUnderOverload(t *testing.T) {
 	for expectedCount, isOverloaded := range []bool{false, true} {
 		runTest(t, func(h *harness) {
 			h.catalog.setRevision("new.mp4", "first")
-			h.schedulers.admission.IsBusy[demand.Soon] = isOverloaded
+			h.schedulers.backpressure.IsBusy[demand.Soon] = isOverloaded
 			h.requireProblem(h.sendGet("/v1/titles/new.mp4"), http.StatusServiceUnavailable, problem.Busy)
 			require.EqualValues(h, expectedCount, h.workers.probeCount.Load())
 		})

@@ -30,9 +30,9 @@ import (
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-// Schedulers reports the state of the scheduler shards, as schedulerclient.Router does.
+// Schedulers reports the state of the schedulers, as schedulerclient.Router does.
 type Schedulers interface {
-	GetAdmission(titleHash uint64) demand.Admission
+	GetBackpressure(titleHash uint64) demand.Backpressure
 	GetSessionWait(sessionID demand.ID) (wait time.Duration, isWaiting bool)
 	GetStatus(ctx context.Context) (client.Status, error)
 	GetTimeline(ctx context.Context, title segment.TitleVersion) (map[segment.Track]client.TrackTimeline, error)
@@ -41,7 +41,7 @@ type Schedulers interface {
 
 // Store reports the state of the store, as storeclient.Client does.
 type Store interface {
-	GetAdmission() demand.Admission
+	GetBackpressure() demand.Backpressure
 	GetStatus(ctx context.Context) (client.StoreStatus, error)
 }
 
@@ -81,10 +81,10 @@ type Config struct {
 
 type server struct {
 	Config
-	authenticator *authenticator
-	counters      counters
-	sendBudget    *sendbudget.Budget
-	prefetchSlots *semaphore.Weighted
+	authenticator   *authenticator
+	counters        counters
+	sendBudget      *sendbudget.Budget
+	prefetchPermits *semaphore.Weighted
 }
 
 // access is the token that a route requires.
@@ -127,7 +127,7 @@ var routes = []route{
 func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s := &server{
 		Config: config, authenticator: newAuthenticator(config.TokenKeys), sendBudget: sendbudget.New(config.MaxResponseBytes),
-		prefetchSlots: semaphore.NewWeighted(maxPrefetchCount),
+		prefetchPermits: semaphore.NewWeighted(maxPrefetchCount),
 	}
 	s.registerMetrics()
 	for _, route := range routes {

@@ -37,7 +37,7 @@ func (s *server) getStatus(c *call) error {
 		}
 	}
 	s.addNodes(&status)
-	for tier, isBusy := range s.Store.GetAdmission().IsBusy {
+	for tier, isBusy := range s.Store.GetBackpressure().IsBusy {
 		if name := demand.Tier(tier).String(); isBusy && !slices.Contains(status.BusyTiers, name) {
 			status.BusyTiers = append(status.BusyTiers, name)
 		}

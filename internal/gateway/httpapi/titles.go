@@ -158,7 +158,7 @@ func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Mani
 		if err != nil {
 			return err
 		}
-		if s.Schedulers.GetAdmission(title.TitleHash).IsBusy[demand.Soon] {
+		if s.Schedulers.GetBackpressure(title.TitleHash).IsBusy[demand.Soon] {
 			// The title may have an original, whose viewer must not wait behind encodes.
 			s.Workers.StartProbe(title)
 		}

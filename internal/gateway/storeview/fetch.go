@@ -141,10 +141,10 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.En
 }
 
 func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Entry) (stored storeclient.Object, err error) {
-	if err := v.readQueue.acquireSlot(ctx); err != nil {
+	if err := v.readQueue.acquirePermit(ctx); err != nil {
 		return stored, err
 	}
-	defer v.readQueue.releaseSlot()
+	defer v.readQueue.releasePermit()
 	if entry != nil {
 		stored, err = v.store.Read(ctx, *entry)
 	} else {

@@ -61,12 +61,12 @@ type readWaiter struct {
 	granted             chan struct{}
 }
 
-func newReadQueue(slotCount int) *readQueue {
-	return &readQueue{freeCount: slotCount, flows: map[uint64]*flowQueue{}}
+func newReadQueue(permitCount int) *readQueue {
+	return &readQueue{freeCount: permitCount, flows: map[uint64]*flowQueue{}}
 }
 
-// acquireSlot waits for the turn of the flow of ctx. Unless it fails, the caller must call releaseSlot.
-func (q *readQueue) acquireSlot(ctx context.Context) error {
+// acquirePermit waits for the turn of the flow of ctx. Unless it fails, the caller must call releasePermit.
+func (q *readQueue) acquirePermit(ctx context.Context) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCount > 0 {
@@ -102,7 +102,7 @@ func (q *readQueue) acquireSlot(ctx context.Context) error {
 	}
 }
 
-func (q *readQueue) releaseSlot() {
+func (q *readQueue) releasePermit() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.turns.Len() == 0 {

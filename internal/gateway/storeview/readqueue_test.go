@@ -19,9 +19,9 @@ func TestBurstOfReadsDelaysNoOtherRead(t *testing.T) {
 				group.Go(func() {
 					ctx, cancel := context.WithTimeout(WithFlow(t.Context(), flow), timeout)
 					defer cancel()
-					if err := queue.acquireSlot(ctx); assert.ErrorIs(t, err, expected) && err == nil {
+					if err := queue.acquirePermit(ctx); assert.ErrorIs(t, err, expected) && err == nil {
 						time.Sleep(10 * time.Millisecond)
-						queue.releaseSlot()
+						queue.releasePermit()
 					}
 				})
 			}

@@ -2,8 +2,8 @@ package storeview
 
 // resetTitles discards everything that the store reported before it was restored to an earlier state.
 func (v *View) resetTitles() {
-	for offset := range v.shards {
-		owner := &v.shards[offset]
+	for offset := range v.stripes {
+		owner := &v.stripes[offset]
 		owner.mutex.Lock()
 		for version, title := range owner.titles {
 			if wasPurged := title.clearReadiness(); wasPurged {

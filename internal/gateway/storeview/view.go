@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	shardCount = 256
-	// maxTitlesPerShard is exceeded only by titles that requests are using.
-	maxTitlesPerShard = 512
+	stripeCount = 256
+	// maxTitlesPerStripe is exceeded only by titles that requests are using.
+	maxTitlesPerStripe = 512
 	// sweepInterval is the shortest time, and half the longest, for which an unused title stays subscribed.
 	sweepInterval      = 20 * time.Second
 	maxConcurrentReads = 256
@@ -56,14 +56,14 @@ type View struct {
 	watcher   Watcher
 	cache     *otter.Cache[segment.Key, *Object]
 	readQueue *readQueue
-	shards    [shardCount]shard
+	stripes   [stripeCount]stripe
 
 	isCutOff   atomic.Bool
 	titleCount atomic.Int64
 	readCount  atomic.Int64
 }
 
-type shard struct {
+type stripe struct {
 	mutex  sync.RWMutex
 	titles map[segment.TitleVersion]*Title
 }
@@ -74,8 +74,8 @@ func New(config Config) *View {
 		store: config.Store, readQueue: newReadQueue(maxConcurrentReads),
 		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
 	}
-	for offset := range view.shards {
-		view.shards[offset].titles = map[segment.TitleVersion]*Title{}
+	for offset := range view.stripes {
+		view.stripes[offset].titles = map[segment.TitleVersion]*Title{}
 	}
 	view.watcher = config.NewWatcher(func(event model.Event) {
 		if event.Kind == model.EventReset {
@@ -90,10 +90,10 @@ func New(config Config) *View {
 // Run ends the subscriptions of unused titles until ctx is done, then closes the watcher.
 func (v *View) Run(ctx context.Context) {
 	defer v.watcher.Close()
-	for ticks, offset := time.Tick(sweepInterval/shardCount), 0; ; offset = (offset + 1) % shardCount {
+	for ticks, offset := time.Tick(sweepInterval/stripeCount), 0; ; offset = (offset + 1) % stripeCount {
 		select {
 		case <-ticks:
-			v.sweepShard(&v.shards[offset])
+			v.sweepStripe(&v.stripes[offset])
 		case <-ctx.Done():
 			return
 		}
@@ -102,7 +102,7 @@ func (v *View) Run(ctx context.Context) {
 
 // AcquireTitle returns the state of a version of title id, which stays subscribed at least until Title.Release.
 func (v *View) AcquireTitle(id string, version segment.TitleVersion) *Title {
-	owner := v.getShard(version)
+	owner := v.getStripe(version)
 	owner.mutex.RLock()
 	title := owner.titles[version]
 	if title != nil {
@@ -143,18 +143,18 @@ func (v *View) CountReads() int64 { return v.readCount.Load() }
 // CountCacheBytes returns the size of the cache.
 func (v *View) CountCacheBytes() int64 { return int64(v.cache.WeightedSize()) }
 
-func (v *View) getShard(version segment.TitleVersion) *shard {
-	return &v.shards[(version.TitleHash^uint64(version.Version))%shardCount]
+func (v *View) getStripe(version segment.TitleVersion) *stripe {
+	return &v.stripes[(version.TitleHash^uint64(version.Version))%stripeCount]
 }
 
 func (v *View) findTitle(version segment.TitleVersion) *Title {
-	owner := v.getShard(version)
+	owner := v.getStripe(version)
 	owner.mutex.RLock()
 	defer owner.mutex.RUnlock()
 	return owner.titles[version]
 }
 
-func (v *View) sweepShard(owner *shard) {
+func (v *View) sweepStripe(owner *stripe) {
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	for version, title := range owner.titles {
@@ -164,17 +164,17 @@ func (v *View) sweepShard(owner *shard) {
 	}
 }
 
-// evictTitlesLocked removes random titles until the shard is below its limit.
-func (v *View) evictTitlesLocked(owner *shard) {
+// evictTitlesLocked removes random titles until the stripe is below its limit.
+func (v *View) evictTitlesLocked(owner *stripe) {
 	for version := range owner.titles {
-		if len(owner.titles) < maxTitlesPerShard {
+		if len(owner.titles) < maxTitlesPerStripe {
 			return
 		}
 		v.removeIfUnreferencedLocked(owner, version)
 	}
 }
 
-func (v *View) removeIfUnreferencedLocked(owner *shard, version segment.TitleVersion) {
+func (v *View) removeIfUnreferencedLocked(owner *stripe, version segment.TitleVersion) {
 	if owner.titles[version].referenceCount.Load() == 0 {
 		delete(owner.titles, version)
 		v.titleCount.Add(-1)

@@ -20,10 +20,10 @@ func TestEvictionBoundsSubscriptionsAndKeepsTitlesInUse(t *testing.T) {
 	view := New(Config{CacheBytes: 1, NewWatcher: func(func(model.Event)) Watcher { return subscriptions }})
 	inUse := segment.TitleVersion{Version: 1}
 	defer view.AcquireTitle("film", inUse).Release()
-	for number := range uint64(2 * shardCount * maxTitlesPerShard) {
+	for number := range uint64(2 * stripeCount * maxTitlesPerStripe) {
 		view.AcquireTitle("film", segment.TitleVersion{TitleHash: number}).Release()
 	}
-	require.Equal(t, shardCount*maxTitlesPerShard, len(subscriptions))
+	require.Equal(t, stripeCount*maxTitlesPerStripe, len(subscriptions))
 	require.EqualValues(t, len(subscriptions), view.CountTitles())
 	require.True(t, subscriptions[inUse])
 }

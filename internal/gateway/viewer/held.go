@@ -9,7 +9,7 @@ import (
 )
 
 // MaxHeldSegments is the most distinct segments that the requests of one viewer can wait for.
-const MaxHeldSegments = IDCount - firstHeldSlot
+const MaxHeldSegments = IDCount - firstHeldIDOffset
 
 const (
 	// maxExtraMustCount limits must demand for requests outside the tracks and windows of the playhead.
@@ -169,7 +169,7 @@ func (v *Viewer) updateHeldDemand(now time.Duration) {
 				own = BuildRequestDemand(held.title, held.key, held.extraCount, demand.Soon, lead)
 			}
 		}
-		v.sendIfChanged(firstHeldSlot+offset, own)
+		v.sendIfChanged(firstHeldIDOffset+offset, own)
 	}
 }
 
@@ -211,7 +211,7 @@ func (v *Viewer) computeLead(now time.Duration, key segment.Key, extraCount uint
 // isCovered reports whether the stated or estimated demand has the segments of held at tier or a more urgent one.
 func (v *Viewer) isCovered(held *heldRequest, tier demand.Tier) bool {
 	key := held.key
-	return slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool {
+	return slices.ContainsFunc(v.sent[:firstHeldIDOffset], func(sent *demand.Demand) bool {
 		return sent != nil && sent.Title.TitleVersion == key.Title && slices.Contains(sent.Tracks, key.Track) &&
 			slices.ContainsFunc(sent.Windows, func(window demand.Window) bool {
 				return window.Tier <= tier && window.Contains(key.Index) && window.Contains(key.Index+held.extraCount)

@@ -28,7 +28,7 @@ func TestSkipsRevealTheRateWithoutAddingMustWork(t *testing.T) {
 		// At rate 2 this segment is in the must window.
 		missingIndex := requestSegments(4)
 		f.requestMissing(missingIndex, "")
-		require.Equal(t, rate, f.demands[IDCount+firstEstimateSlot].Rate)
+		require.Equal(t, rate, f.demands[IDCount+firstEstimateIDOffset].Rate)
 		require.Empty(t, f.listIndexes(demand.Must), "rate %g", rate)
 		require.Contains(t, f.listIndexes(demand.Soon), missingIndex, "rate %g", rate)
 	}

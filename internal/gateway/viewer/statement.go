@@ -47,7 +47,7 @@ func (v *Viewer) StateDemand(now time.Duration, statement Statement) (capped []I
 	v.statement, v.statementExpiresAt = statement, now+TTL
 	v.expireEstimates()
 	// The position and the rate determine deadlines, so an unchanged window is sent too.
-	v.sendDemand(statementSlot, v.buildStatedDemand(now))
+	v.sendDemand(statementIDOffset, v.buildStatedDemand(now))
 	v.UpdateDemand(now)
 	return v.capIntervals(now), false
 }

@@ -24,7 +24,7 @@ func (f *fixture) transferReady(index uint32, byteCount int, gap time.Duration) 
 	return bitsPerSecond
 }
 
-func (f *fixture) getVideoEstimate() demand.Demand { return f.demands[IDCount+firstEstimateSlot] }
+func (f *fixture) getVideoEstimate() demand.Demand { return f.demands[IDCount+firstEstimateIDOffset] }
 
 func TestStockPrefetchBecomesMustBeforeThePlayersTimeout(t *testing.T) {
 	f := newStockFixture()

@@ -23,13 +23,13 @@ const (
 	IDCount = 65
 )
 
-// A slot is the offset of a demand's ID from the viewer's first ID.
+// These are the offsets of demand IDs from the viewer's first ID.
 const (
-	statementSlot     = 0
-	subtitleSlot      = 1
-	firstEstimateSlot = 2
-	estimateCount     = 3 // Video, audio and subtitles.
-	firstHeldSlot     = firstEstimateSlot + estimateCount
+	statementIDOffset     = 0
+	subtitleIDOffset      = 1
+	firstEstimateIDOffset = 2
+	estimateCount         = 3 // Video, audio and subtitles.
+	firstHeldIDOffset     = firstEstimateIDOffset + estimateCount
 )
 
 // Sink receives changes of demand.
@@ -55,7 +55,7 @@ type Viewer struct {
 	sink    Sink
 	firstID demand.ID
 	session demand.Session
-	// sent holds the demand in force for each slot, or nil.
+	// sent holds the demand in force for each ID offset, or nil.
 	sent []*demand.Demand
 
 	statement          Statement
@@ -81,7 +81,7 @@ type Viewer struct {
 // New returns a viewer without demand, which uses the IDs [firstID, firstID+IDCount).
 func New(sink Sink, firstID, sessionID demand.ID, client uint64) *Viewer {
 	return &Viewer{
-		sink: sink, firstID: firstID, sent: make([]*demand.Demand, firstHeldSlot),
+		sink: sink, firstID: firstID, sent: make([]*demand.Demand, firstHeldIDOffset),
 		session: demand.Session{ID: sessionID, Client: client, Stage: demand.RequestOnly},
 	}
 }
@@ -112,12 +112,12 @@ func (v *Viewer) advanceStage(stage demand.Stage) { v.session.Stage = min(v.sess
 // UpdateDemand expires demand and promotes held requests as time passes.
 func (v *Viewer) UpdateDemand(now time.Duration) {
 	if !v.HasStatement(now) {
-		v.sendDemand(statementSlot, demand.Demand{})
+		v.sendDemand(statementIDOffset, demand.Demand{})
 	} else if v.wasThrottled {
-		v.sendIfChanged(statementSlot, v.buildStatedDemand(now))
+		v.sendIfChanged(statementIDOffset, v.buildStatedDemand(now))
 	}
 	for offset := range v.estimates {
-		v.sendIfChanged(firstEstimateSlot+offset, v.buildEstimatedDemand(now, &v.estimates[offset]))
+		v.sendIfChanged(firstEstimateIDOffset+offset, v.buildEstimatedDemand(now, &v.estimates[offset]))
 	}
 	v.updateHeldDemand(now)
 }
@@ -125,10 +125,10 @@ func (v *Viewer) UpdateDemand(now time.Duration) {
 // RestateDemand sends the playhead's demand again, so that the scheduler repeats the failures within it.
 func (v *Viewer) RestateDemand(now time.Duration) {
 	if v.HasStatement(now) {
-		v.sendDemand(statementSlot, v.buildStatedDemand(now))
+		v.sendDemand(statementIDOffset, v.buildStatedDemand(now))
 	}
 	for offset := range v.estimates {
-		v.sendDemand(firstEstimateSlot+offset, v.buildEstimatedDemand(now, &v.estimates[offset]))
+		v.sendDemand(firstEstimateIDOffset+offset, v.buildEstimatedDemand(now, &v.estimates[offset]))
 	}
 }
 
@@ -143,7 +143,7 @@ func (v *Viewer) WithdrawDemand(now time.Duration) {
 // FindCopiedTitle returns the ID of the title that the session watches without any demand, because all its tracks are copied.
 func (v *Viewer) FindCopiedTitle(now time.Duration) (titleID string, isFound bool) {
 	switch {
-	case slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool { return sent != nil }):
+	case slices.ContainsFunc(v.sent[:firstHeldIDOffset], func(sent *demand.Demand) bool { return sent != nil }):
 		return "", false
 	case v.HasStatement(now):
 		return v.statement.Title.ID, len(v.statement.Tracks) == 0
@@ -157,7 +157,7 @@ func (v *Viewer) IsPlaying(now time.Duration) bool {
 	if _, isCopied := v.FindCopiedTitle(now); isCopied {
 		return !v.HasStatement(now) || v.statement.Rate > 0
 	}
-	return slices.ContainsFunc(v.sent[:firstHeldSlot], func(sent *demand.Demand) bool { return sent != nil && sent.Rate > 0 })
+	return slices.ContainsFunc(v.sent[:firstHeldIDOffset], func(sent *demand.Demand) bool { return sent != nil && sent.Rate > 0 })
 }
 
 // HasHeldRequests reports whether any HoldRequest awaits its ReleaseRequest.
@@ -165,28 +165,28 @@ func (v *Viewer) HasHeldRequests() bool {
 	return slices.ContainsFunc(v.held, func(held heldRequest) bool { return held.requestCount > 0 })
 }
 
-func (v *Viewer) sendIfChanged(slot int, next demand.Demand) {
-	sent := v.sent[slot]
+func (v *Viewer) sendIfChanged(idOffset int, next demand.Demand) {
+	sent := v.sent[idOffset]
 	if sent == nil || sent.Title.TitleVersion != next.Title.TitleVersion || sent.Rate != next.Rate || sent.Session != v.session ||
 		!slices.Equal(sent.Windows, next.Windows) || !slices.Equal(sent.Tracks, next.Tracks) {
-		v.sendDemand(slot, next)
+		v.sendDemand(idOffset, next)
 	}
 }
 
-// sendDemand replaces the demand of slot. Demand without windows or tracks is a withdrawal.
-func (v *Viewer) sendDemand(slot int, next demand.Demand) {
-	if slot == statementSlot {
-		v.sendDemand(subtitleSlot, v.buildSubtitleDemand(next))
+// sendDemand replaces the demand of idOffset. Demand without windows or tracks is a withdrawal.
+func (v *Viewer) sendDemand(idOffset int, next demand.Demand) {
+	if idOffset == statementIDOffset {
+		v.sendDemand(subtitleIDOffset, v.buildSubtitleDemand(next))
 	}
 	if len(next.Windows) > 0 && len(next.Tracks) > 0 {
-		if v.sent[slot] == nil {
-			v.sent[slot] = new(demand.Demand)
+		if v.sent[idOffset] == nil {
+			v.sent[idOffset] = new(demand.Demand)
 		}
 		next.Session = v.session
-		*v.sent[slot] = next
-		v.sink.SetDemand(v.firstID+demand.ID(slot), next)
-	} else if v.sent[slot] != nil {
-		v.sent[slot] = nil
-		v.sink.WithdrawDemand(v.firstID + demand.ID(slot))
+		*v.sent[idOffset] = next
+		v.sink.SetDemand(v.firstID+demand.ID(idOffset), next)
+	} else if v.sent[idOffset] != nil {
+		v.sent[idOffset] = nil
+		v.sink.WithdrawDemand(v.firstID + demand.ID(idOffset))
 	}
 }

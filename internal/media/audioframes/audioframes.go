@@ -58,7 +58,7 @@ func (s Stream) ReadFrames(first, last int64) ([]Frame, error) {
 
 func (s Stream) readUncorrected(first, last int64) (frames []Frame, err error) {
 	reader, step, timescale := container.NewReader(s.Content), s.Audio.FrameStep, container.Timescale(s.Audio.SampleRate)
-	excerpt, err := s.Index.FindExcerpt(reader, s.LoadPage, input.Window{
+	excerpt, err := s.Index.FindExcerpt(reader, s.LoadPage, input.TimeRange{
 		Stream: &s.Audio.Stream, Kind: segment.KindAudio,
 		Start: s.GridOrigin + timescale.ConvertToDuration(first*step),
 		End:   s.GridOrigin + timescale.ConvertToDuration(last*step+step/2),

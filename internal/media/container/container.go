@@ -1,5 +1,5 @@
 // Package container holds what the MP4 and Matroska indexes share. An index is
-// built once per title. It finds the packets of a window, so that ffmpeg gets
+// built once per title. It finds the packets of a time range, so that ffmpeg gets
 // only those and parses nothing else of the source.
 package container
 
@@ -27,9 +27,9 @@ var ErrOverwritten = problem.Errorf(problem.SourceDamaged, "the source is damage
 type Index interface {
 	// HasStream reports whether the stream with that ffmpeg index is indexed.
 	HasStream(streamIndex int) bool
-	// FindExcerpt returns the packets needed to decode window.
-	FindExcerpt(reader *Reader, loadPage PageLoader, window input.Window) (*Excerpt, error)
-	// ListPages returns the pages that FindExcerpt loads first for a window of a stream that starts at the timestamp start.
+	// FindExcerpt returns the packets needed to decode timeRange.
+	FindExcerpt(reader *Reader, loadPage PageLoader, timeRange input.TimeRange) (*Excerpt, error)
+	// ListPages returns the pages that FindExcerpt loads first for a time range of a stream that starts at the timestamp start.
 	ListPages(streamIndex int, start time.Duration) []uint32
 	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
 	ListExtents(pages Pages, stream *probe.Stream, sourceSize int64) iter.Seq[Extent]
@@ -123,9 +123,9 @@ func (e *Excerpt) ReadPayload(reader *Reader, sample Sample) ([]byte, error) {
 }
 
 // BuildInput returns an input that pipes the excerpt to ffmpeg. Of the packets
-// that window does not show, it leaves out those for which isDisposable is true.
-func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable func(payload []byte) bool) input.Input {
-	isHidden := e.findHiddenSamples(window)
+// that timeRange does not show, it leaves out those for which isDisposable is true.
+func (e *Excerpt) BuildInput(reader *Reader, timeRange input.TimeRange, isDisposable func(payload []byte) bool) input.Input {
+	isHidden := e.findHiddenSamples(timeRange)
 	feed := func(stdin io.Writer) error {
 		buffer := e.Muxer.BuildHeader()
 		for index, sample := range e.Samples {
@@ -133,7 +133,7 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 			if err != nil {
 				return err
 			}
-			if IsZeroFilled(window.Stream.Codec, data[e.PayloadOffset:]) {
+			if IsZeroFilled(timeRange.Stream.Codec, data[e.PayloadOffset:]) {
 				return fmt.Errorf("%w: the packet at offset %d is zero-filled", ErrOverwritten, sample.Offset)
 			}
 			if isHidden[sample.PTS] && isDisposable(data[e.PayloadOffset:]) {
@@ -158,7 +158,7 @@ func (e *Excerpt) BuildInput(reader *Reader, window input.Window, isDisposable f
 		Command:         input.NewPipedCommand(feed),
 		TimestampOffset: e.Timescale.ConvertToDuration(e.TickOffset),
 		// A keyframe can be a recovery point, after which the decoder withholds frames.
-		MayStartLate: window.Kind == segment.KindVideo && len(e.Samples) > 0 &&
-			e.Timescale.ConvertToDuration(e.Samples[0].PTS) > window.Stream.Start,
+		MayStartLate: timeRange.Kind == segment.KindVideo && len(e.Samples) > 0 &&
+			e.Timescale.ConvertToDuration(e.Samples[0].PTS) > timeRange.Stream.Start,
 	}
 }

@@ -59,10 +59,10 @@ func TestHiddenSamplesAreThoseThatNoSamplingTimeShows(t *testing.T) {
 	for _, pts := range []int64{0, 40, 20, 10, 30, 80, 60, 50, 70} {
 		excerpt.Samples = append(excerpt.Samples, Sample{PTS: pts})
 	}
-	window := input.Window{Start: 25 * time.Millisecond}
-	require.Equal(t, map[int64]bool{0: true, 10: true}, excerpt.findHiddenSamples(window))
-	window.SamplingTimes = []time.Duration{window.Start, 45 * time.Millisecond, 60 * time.Millisecond}
-	require.Equal(t, map[int64]bool{0: true, 10: true, 30: true}, excerpt.findHiddenSamples(window), "rounding can select 50")
+	timeRange := input.TimeRange{Start: 25 * time.Millisecond}
+	require.Equal(t, map[int64]bool{0: true, 10: true}, excerpt.findHiddenSamples(timeRange))
+	timeRange.SamplingTimes = []time.Duration{timeRange.Start, 45 * time.Millisecond, 60 * time.Millisecond}
+	require.Equal(t, map[int64]bool{0: true, 10: true, 30: true}, excerpt.findHiddenSamples(timeRange), "rounding can select 50")
 }
 
 func TestOnlyTheHighestHEVCSubLayerIsDisposable(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 // samplingTolerance covers the rounding of timestamps in ffmpeg's filters.
 const samplingTolerance = 3 * time.Microsecond
 
-// findHiddenSamples returns the set of the PTS whose frames are replaced by a later one before window shows them.
-func (e *Excerpt) findHiddenSamples(window input.Window) map[int64]bool {
+// findHiddenSamples returns the set of the PTS whose frames are replaced by a later one before timeRange shows them.
+func (e *Excerpt) findHiddenSamples(timeRange input.TimeRange) map[int64]bool {
 	times := make([]int64, len(e.Samples))
 	for index, sample := range e.Samples {
 		times[index] = sample.PTS
@@ -26,8 +26,8 @@ func (e *Excerpt) findHiddenSamples(window input.Window) map[int64]bool {
 	for index := range len(times) - 1 {
 		start := e.Timescale.ConvertToDuration(times[index]) - samplingTolerance
 		end := e.Timescale.ConvertToDuration(times[index+1]) + samplingTolerance
-		next, _ := slices.BinarySearch(window.SamplingTimes, start)
-		if end <= window.Start || next < len(window.SamplingTimes) && end <= window.SamplingTimes[next] {
+		next, _ := slices.BinarySearch(timeRange.SamplingTimes, start)
+		if end <= timeRange.Start || next < len(timeRange.SamplingTimes) && end <= timeRange.SamplingTimes[next] {
 			isHidden[times[index]] = true
 		}
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// DefaultMaxBitsPerSecond is the usual limit on the peak bit rate of copied video.
 	DefaultMaxBitsPerSecond = 8_000_000
-	// DefaultMaxAudioBitsPerSecond is the usual Limits.AudioBitsPerSecond. It admits AAC at 192 kbit/s.
+	// DefaultMaxAudioBitsPerSecond is the usual Limits.AudioBitsPerSecond. It allows AAC at 192 kbit/s.
 	DefaultMaxAudioBitsPerSecond = 256_000
 	// minSampleRate keeps the frames of an audio track beside encoded video, and so its segment boundaries, within 32 ms.
 	minSampleRate = 32_000

@@ -68,7 +68,7 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 func (s *Source) findExcerpt(stream *probe.Stream, kind segment.TrackKind, start, end time.Duration) (*container.Excerpt, error) {
 	origin := s.Description.Origin
 	return s.Index.FindExcerpt(container.NewReader(s.Content), s.LoadPage,
-		input.Window{Stream: stream, Kind: kind, Start: origin + start, End: origin + end})
+		input.TimeRange{Stream: stream, Kind: kind, Start: origin + start, End: origin + end})
 }
 
 // readFrames returns the codec frames of each of samples. It reads their bytes only, into one buffer.

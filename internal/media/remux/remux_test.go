@@ -18,13 +18,13 @@ import (
 	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
-// fixedIndex returns the same samples, with millisecond timestamps, for every window.
+// fixedIndex returns the same samples, with millisecond timestamps, for every time range.
 type fixedIndex struct {
 	mp4.Index
 	samples []container.Sample
 }
 
-func (i fixedIndex) FindExcerpt(*container.Reader, container.PageLoader, input.Window) (*container.Excerpt, error) {
+func (i fixedIndex) FindExcerpt(*container.Reader, container.PageLoader, input.TimeRange) (*container.Excerpt, error) {
 	return &container.Excerpt{Samples: slices.Clone(i.samples), Timescale: 1000}, nil
 }
 

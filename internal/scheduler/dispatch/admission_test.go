@@ -22,14 +22,14 @@ import (
 const free, waiting, admitted = demand.Free, demand.Waiting, demand.Admitted
 
 // runWithSlots ticks for duration with slotCount slots that take no pushed claim.
-func (h *shardHarness) runWithSlots(duration time.Duration, slotCount int) {
+func (h *schedulerHarness) runWithSlots(duration time.Duration, slotCount int) {
 	h.advanceTime(duration, func() []claim.Claim {
 		return h.reportSlots(0, slices.Repeat(claim.Slots{claim.ReservedSlack}, slotCount)...)
 	})
 }
 
 // stateSession states a demand of session id at segment index, with the state that a gateway would know.
-func (h *shardHarness) stateSession(id demand.ID, titleID string, index uint32, stage demand.Stage) {
+func (h *schedulerHarness) stateSession(id demand.ID, titleID string, index uint32, stage demand.Stage) {
 	stated := newDemand(titleID, index, 2)
 	stated.Session, stated.SegmentCount = demand.Session{ID: id, Stage: stage, State: h.sessionStates[id]}, segmentCount
 	h.now += time.Millisecond
@@ -37,7 +37,7 @@ func (h *shardHarness) stateSession(id demand.ID, titleID string, index uint32, 
 }
 
 // listServedTitles claims all work, and returns its titles.
-func (h *shardHarness) listServedTitles() (titleIDs []string) {
+func (h *schedulerHarness) listServedTitles() (titleIDs []string) {
 	for _, granted := range h.requestClaims(1000) {
 		titleIDs = append(titleIDs, granted.Title.ID)
 	}
@@ -45,9 +45,9 @@ func (h *shardHarness) listServedTitles() (titleIDs []string) {
 	return slices.Compact(titleIDs)
 }
 
-// fillShard starts sessions 1 to 8 on 3 slots. Each needs half a slot and a reserve, so that 3 fit.
-func fillShard(t *testing.T) *shardHarness {
-	h := newShardHarness(t, dispatch.Config{})
+// fillScheduler starts sessions 1 to 8 on 3 slots. Each needs half a slot and a reserve, so that 3 fit.
+func fillScheduler(t *testing.T) *schedulerHarness {
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("timed", 0, 1))
 	h.completeClaim(h.requestClaims(1)[0], 1126*time.Millisecond)
 	h.WithdrawDemand(h.now, gatewayID, 1)
@@ -62,10 +62,10 @@ func fillShard(t *testing.T) *shardHarness {
 }
 
 func TestNewcomersWaitInOrderUntilTheirCostFits(t *testing.T) {
-	h := fillShard(t)
-	require.Equal(t, [...]bool{false, true, true}, h.GetAdmission().IsBusy, "the must window stays accepted")
+	h := fillScheduler(t)
+	require.Equal(t, [...]bool{false, true, true}, h.GetBackpressure().IsBusy, "the must window stays accepted")
 	h.runWithSlots(7*time.Second, 3)
-	require.Equal(t, 1, h.GetAdmission().FittingRenditionCount)
+	require.Equal(t, 1, h.GetBackpressure().FittingRenditionCount)
 	h.WithdrawDemand(h.now, gatewayID, 2)
 	h.runWithSlots(4*time.Second, 3)
 	require.Equal(t, []string{"4"}, h.listServedTitles())
@@ -74,21 +74,21 @@ func TestNewcomersWaitInOrderUntilTheirCostFits(t *testing.T) {
 }
 
 func TestStatusCountsTheLoadOfWaitingSessions(t *testing.T) {
-	status, _ := fillShard(t).BuildStatus(func() {})
+	status, _ := fillScheduler(t).BuildStatus(func() {})
 	require.EqualValues(t, 5, status.WaitingSessionCount)
 	require.Equal(t, client.LimitWorkers, status.AdmissionLimit)
 	require.InDelta(t, 1.08*(4*3.0/10+5*0.5)/3, status.MustLoad, 0.1)
 }
 
 func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	h.stateSession(8, "8", 0, demand.Playing)
 	h.runWithSlots(time.Second, 3)
 	require.Equal(t, waiting, h.sessionStates[8])
 }
 
 func TestARequestThatOvertakesItsDemandWaitsForAdmission(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	for _, stage := range []demand.Stage{demand.RequestOnly, demand.Newcomer} {
 		h.stateSession(9, "9", 0, stage)
 		require.Empty(t, h.listServedTitles())
@@ -97,7 +97,7 @@ func TestARequestThatOvertakesItsDemandWaitsForAdmission(t *testing.T) {
 }
 
 func TestANewcomerWhoAddsNoEncodeDoesNotWait(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	h.stateSession(9, "1", 0, demand.Newcomer)
 	h.isStoreSilent = true
 	h.stateSession(10, "ready", 0, demand.Newcomer)
@@ -111,7 +111,7 @@ func TestANewcomerWhoAddsNoEncodeDoesNotWait(t *testing.T) {
 }
 
 func TestAdmissionsSurviveTheLossOfTheGateway(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	clear(h.sessionStates)
 	h.RemoveGateway(h.now, gatewayID)
 	require.Equal(t, map[demand.ID]demand.SessionState{1: admitted, 2: admitted, 3: admitted}, h.sessionStates, "sent to gateway 0")
@@ -124,7 +124,7 @@ func TestAdmissionsSurviveTheLossOfTheGateway(t *testing.T) {
 }
 
 func TestAdmissionsSurviveZeroCapacityAndAMoveAwayAndBack(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	expected := maps.Clone(h.sessionStates)
 	for id := range expected {
 		h.stateSession(id, fmt.Sprint(id), 0, demand.Playing)
@@ -142,7 +142,7 @@ func TestAdmissionsSurviveZeroCapacityAndAMoveAwayAndBack(t *testing.T) {
 }
 
 func TestAnEndedSessionLeavesNoCharge(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	h.RemoveGateway(h.now, gatewayID)
 	h.runWithSlots(11*time.Second, 3)
 	require.InDelta(t, 0, h.GetSums().Charged[ledger.Workers], 1e-9)
@@ -150,7 +150,7 @@ func TestAnEndedSessionLeavesNoCharge(t *testing.T) {
 }
 
 func TestTheSessionsOfADownloadToolKeepNoViewerWaiting(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	h.RemoveGateway(h.now, gatewayID)
 	h.runWithSlots(time.Minute, 3)
 	for id := demand.ID(100); id < 164; id++ {
@@ -163,7 +163,7 @@ func TestTheSessionsOfADownloadToolKeepNoViewerWaiting(t *testing.T) {
 }
 
 func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	stateRequest := func(id demand.ID, titleID string, client uint64) {
 		stated := newDemand(titleID, uint32(id), 1)
 		stated.Session, stated.Windows[0].End = demand.Session{Stage: demand.RequestOnly, Client: client}, uint32(id)+1
@@ -177,11 +177,11 @@ func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
 	h.stateDemand(101, newDemand("viewer", 0, 2))
 	requireClaims(t, "lone:100 viewer:0 viewer:1 viewer:2", h.requestClaims(4))
 	require.Equal(t, 64+28, countSegments(h.requestClaims(1000)))
-	require.Zero(t, h.GetAdmission().IsBusy)
+	require.Zero(t, h.GetBackpressure().IsBusy)
 }
 
 func TestRemuxesReduceTheCapacityForSessions(t *testing.T) {
-	h := fillShard(t)
+	h := fillScheduler(t)
 	runWithSixSlots := func(remuxShare float64) []string {
 		h.advanceTime(5*time.Second, func() []claim.Claim {
 			return h.sendReport(0, claim.Report{Slots: slices.Repeat(claim.Slots{claim.ReservedSlack}, 6), RemuxShare: remuxShare})

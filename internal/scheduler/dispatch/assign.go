@@ -90,7 +90,7 @@ func (q *workQueue) answerRequests(requester *worker, count int) {
 	}
 }
 
-// computeQueueSlack returns the slack by which workers rank this shard against the others.
+// computeQueueSlack returns the slack by which workers rank this scheduler against the others.
 func (q *workQueue) computeQueueSlack() time.Duration {
 	_, slack := q.findHead()
 	switch {

@@ -36,8 +36,8 @@ type backgroundState struct {
 	rotation      timeheap.Heap[*title]
 	position      time.Duration
 	waitingTitles demand.TitleHashRange
-	// shardCount is the number of shards that divide the share and the byte budget.
-	shardCount int
+	// schedulerCount is the number of schedulers that divide the share and the byte budget.
+	schedulerCount int
 	// timeCredit is the slot time owed to background work, and byteCredit the output still allowed.
 	timeCredit time.Duration
 	byteCredit float64
@@ -79,15 +79,15 @@ func (b *backgroundState) updateWaitingTitles(now time.Duration, recentClaimCoun
 
 func (q *workQueue) accrueBackgroundBudgets() {
 	state := &q.background
-	slotShare := backgroundShare * float64(q.slotCount) / float64(state.shardCount)
+	slotShare := backgroundShare * float64(q.slotCount) / float64(state.schedulerCount)
 	state.timeCredit = min(state.timeCredit+time.Duration(slotShare*float64(claim.TickInterval)),
 		time.Duration(slotShare*float64(maxCarryOver)))
-	byteRate := float64(q.config.BackgroundBytesPerSecond) / float64(state.shardCount)
+	byteRate := float64(q.config.BackgroundBytesPerSecond) / float64(state.schedulerCount)
 	state.byteCredit = min(state.byteCredit+byteRate*claim.TickInterval.Seconds(), byteRate*maxCarryOver.Seconds())
 }
 
 func (q *workQueue) canClaimBackground() bool {
-	return q.background.rotation.Len() > 0 && !q.storeAdmission.IsBusy[demand.Background] &&
+	return q.background.rotation.Len() > 0 && !q.storeBackpressure.IsBusy[demand.Background] &&
 		q.ledger.HasOutputCredit() &&
 		(q.config.BackgroundBytesPerSecond == 0 || q.background.byteCredit > 0)
 }

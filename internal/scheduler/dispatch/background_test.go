@@ -21,7 +21,7 @@ func newBackgroundDemand(titleID string) demand.Demand {
 
 func TestBackgroundKeepsItsShareAndAdmittedTitlesAdvanceEveryMinute(t *testing.T) {
 	const slotCount, titleCount, duration = 20, 80, 10 * time.Minute
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	admittedSince, turnCounts := map[uint64]time.Duration{}, map[uint64]int{}
 	for number := range 10 * titleCount {
 		// Title 0 has nearly all viewers.
@@ -40,7 +40,7 @@ func TestBackgroundKeepsItsShareAndAdmittedTitlesAdvanceEveryMinute(t *testing.T
 			admittedSince[granted.Title.TitleHash] = h.now
 		}
 		for titleHash, since := range admittedSince {
-			if h.GetAdmission().ResolveForTitle(titleHash).IsBusy[demand.Background] {
+			if h.GetBackpressure().ResolveForTitle(titleHash).IsBusy[demand.Background] {
 				admittedSince[titleHash] = h.now
 			} else if h.now-since > time.Minute {
 				t.Fatalf("title %x has been admitted since %s and has no progress at %s", titleHash, since, h.now)
@@ -56,7 +56,7 @@ func TestBackgroundKeepsItsShareAndAdmittedTitlesAdvanceEveryMinute(t *testing.T
 
 func TestBackgroundStaysWithinItsByteBudget(t *testing.T) {
 	const bytesPerSegment = 750_000
-	h := newShardHarness(t, dispatch.Config{BackgroundBytesPerSecond: 2 * bytesPerSegment})
+	h := newSchedulerHarness(t, dispatch.Config{BackgroundBytesPerSecond: 2 * bytesPerSegment})
 	h.stateDemand(1, newBackgroundDemand("a"))
 	claims := h.advanceTime(20*time.Second, func() []claim.Claim { return h.requestClaims(10) })
 	require.InDelta(t, 40, countSegments(claims), 1)

@@ -127,7 +127,7 @@ func (t *sessionTable) estimateWork(owner *viewer, demanded *track, index uint32
 	}
 }
 
-// isCalibrated reports whether the shard has timed a video encode.
+// isCalibrated reports whether the scheduler has timed a video encode.
 func (t *sessionTable) isCalibrated() bool { return t.costs.costs[segment.KindVideo].SampleCount > 0 }
 
 // findUncharged returns the first index from start on that would be no new must work.
@@ -167,7 +167,7 @@ func (t *sessionTable) countMustWork(current *viewer) {
 	}
 }
 
-// countFittingRenditions returns demand.Admission.FittingRenditionCount.
+// countFittingRenditions returns demand.Backpressure.FittingRenditionCount.
 func (t *sessionTable) countFittingRenditions() (count int) {
 	freeWork := t.ledger.ComputeFreeCapacity()[ledger.Workers] * float64(segment.Duration) / t.costs.getUnitCost()
 	for count < len(renditionWork) && reserveRatio*renditionWork[count] <= freeWork {

@@ -22,21 +22,21 @@ import (
 
 var errInjected = errors.New("injected")
 
-// cluster connects dispatchers and slot managers through ordered links with random delays. Shard n owns title n.
+// cluster connects dispatchers and slot managers through ordered links with random delays. Scheduler n owns title n.
 type cluster struct {
-	t       *testing.T
-	random  *rand.Rand
-	now     time.Duration
-	shards  []*clusterShard
-	workers []*clusterWorker
-	demands []demand.Demand
-	ready   map[segment.Key]bool
-	parts   map[claim.ID]encodedPart
+	t          *testing.T
+	random     *rand.Rand
+	now        time.Duration
+	schedulers []*clusterScheduler
+	workers    []*clusterWorker
+	demands    []demand.Demand
+	ready      map[segment.Key]bool
+	parts      map[claim.ID]encodedPart
 	// hasFaults enables delays and failures.
 	hasFaults bool
 }
 
-type clusterShard struct {
+type clusterScheduler struct {
 	*dispatch.Dispatcher
 	cluster      *cluster
 	index        int
@@ -52,7 +52,7 @@ type clusterWorker struct {
 	pausedUntil time.Duration
 	jobs        map[claim.ID]*clusterJob
 	publishes   []func()
-	// reports and assignments hold the messages in transit, by shard.
+	// reports and assignments hold the messages in transit, by scheduler.
 	reports, assignments [][]func()
 }
 
@@ -82,11 +82,12 @@ func FuzzCluster(f *testing.F) {
 		for range 300 {
 			c.advanceTick()
 		}
-		for _, checked := range c.shards {
+		for _, checked := range c.schedulers {
 			sums := checked.GetSums()
 			require.InDelta(t, 0, sums.Charged[ledger.Workers]+sums.Reserved[ledger.Workers], 1e-6, "a charge is retained")
 		}
-		require.False(t, slices.ContainsFunc(c.shards, func(s *clusterShard) bool { return s.isSubscribed }), "a title is retained")
+		require.False(t, slices.ContainsFunc(c.schedulers,
+			func(s *clusterScheduler) bool { return s.isSubscribed }), "a title is retained")
 		require.False(t, slices.ContainsFunc(c.workers, func(w *clusterWorker) bool { return !w.IsIdle() }), "a job is retained")
 	})
 }
@@ -95,27 +96,27 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := &cluster{
 		t: t, random: random, hasFaults: true, ready: map[segment.Key]bool{}, parts: map[claim.ID]encodedPart{},
-		shards: make([]*clusterShard, 1+random.IntN(3)), demands: make([]demand.Demand, 1+random.IntN(8)),
+		schedulers: make([]*clusterScheduler, 1+random.IntN(3)), demands: make([]demand.Demand, 1+random.IntN(8)),
 	}
 	for id := range dispatch.WorkerID(1 + random.IntN(10)) {
 		added := &clusterWorker{
 			cluster: c, id: id, slotCount: 1 + random.IntN(3), jobs: map[claim.ID]*clusterJob{},
-			reports: make([][]func(), len(c.shards)), assignments: make([][]func(), len(c.shards)),
+			reports: make([][]func(), len(c.schedulers)), assignments: make([][]func(), len(c.schedulers)),
 		}
 		added.Manager = slots.NewManager(
-			slots.Config{SlotCount: added.slotCount, CoreCount: random.IntN(8), ShardCount: len(c.shards)}, added)
+			slots.Config{SlotCount: added.slotCount, CoreCount: random.IntN(8), SchedulerCount: len(c.schedulers)}, added)
 		c.workers = append(c.workers, added)
 	}
-	for index := range c.shards {
-		c.restartShard(index)
+	for index := range c.schedulers {
+		c.restartScheduler(index)
 	}
 	return c
 }
 
-func (c *cluster) restartShard(index int) {
-	started := &clusterShard{cluster: c, index: index}
+func (c *cluster) restartScheduler(index int) {
+	started := &clusterScheduler{cluster: c, index: index}
 	started.Dispatcher = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(c.random.Uint64())}, started)
-	c.shards[index] = started
+	c.schedulers[index] = started
 	for _, connected := range c.workers {
 		connected.reconnect(index)
 	}
@@ -126,7 +127,7 @@ func (c *cluster) restartShard(index int) {
 
 func (c *cluster) setDemand(id int, stated demand.Demand) {
 	c.demands[id] = stated
-	for index, receiver := range c.shards {
+	for index, receiver := range c.schedulers {
 		if stated.Title.ID == fmt.Sprint(index) {
 			receiver.SetDemand(c.now, gatewayID, demand.ID(id), stated)
 		} else if receiver != nil {
@@ -136,18 +137,18 @@ func (c *cluster) setDemand(id int, stated demand.Demand) {
 }
 
 func (c *cluster) injectEvent() {
-	id, shardIndex := c.random.IntN(len(c.demands)), c.random.IntN(len(c.shards))
+	id, schedulerIndex := c.random.IntN(len(c.demands)), c.random.IntN(len(c.schedulers))
 	switch target := c.workers[c.random.IntN(len(c.workers))]; c.random.IntN(40) {
 	case 0:
-		c.restartShard(shardIndex)
+		c.restartScheduler(schedulerIndex)
 	case 1:
-		target.reconnect(shardIndex)
+		target.reconnect(schedulerIndex)
 	case 2:
 		target.pausedUntil = c.now + time.Duration(c.random.IntN(3000))*time.Millisecond
 	case 3:
 		c.setDemand(id, demand.Demand{})
 	case 4, 5, 6, 7:
-		stated := newDemand(fmt.Sprint(shardIndex), c.random.Uint32N(segmentCount), 1+c.random.IntN(demand.TierCount))
+		stated := newDemand(fmt.Sprint(schedulerIndex), c.random.Uint32N(segmentCount), 1+c.random.IntN(demand.TierCount))
 		stated.Tracks = []segment.Track{segment.Renditions[c.random.IntN(3)].Track, segment.NewTrack(segment.KindAudio, 0)}
 		stated.Tracks, stated.Rate = stated.Tracks[:1+c.random.IntN(2)], float64(c.random.IntN(3))
 		stated.Session = demand.Session{ID: demand.ID(id), State: demand.Admitted}
@@ -168,7 +169,7 @@ func (c *cluster) deliverMessages(queue *[]func()) {
 
 func (c *cluster) advanceTick() {
 	c.now += claim.TickInterval
-	for _, current := range c.shards {
+	for _, current := range c.schedulers {
 		c.deliverMessages(&current.storeEvents)
 		for _, sender := range c.workers {
 			c.deliverMessages(&sender.reports[current.index])
@@ -196,16 +197,16 @@ func (c *cluster) isDemandMet() bool {
 	return true
 }
 
-func (s *clusterShard) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
+func (s *clusterScheduler) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
 	receiver := s.cluster.workers[id]
 	receiver.assignments[s.index] = append(receiver.assignments[s.index], func() {
 		receiver.ApplyAssignment(s.cluster.now, s.index, assignment)
 	})
 }
 
-func (*clusterShard) SendFailure(dispatch.GatewayID, segment.Key, error) {}
+func (*clusterScheduler) SendFailure(dispatch.GatewayID, segment.Key, error) {}
 
-func (s *clusterShard) Subscribe(title segment.TitleVersion) {
+func (s *clusterScheduler) Subscribe(title segment.TitleVersion) {
 	snapshot := model.Event{Kind: model.EventSnapshot, Title: title, Ready: map[segment.Track]segment.IndexSet{}}
 	for key := range s.cluster.ready {
 		if indexes := snapshot.Ready[key.Track]; key.Title == title {
@@ -217,23 +218,23 @@ func (s *clusterShard) Subscribe(title segment.TitleVersion) {
 	s.queueStoreEvent(snapshot)
 }
 
-func (s *clusterShard) Unsubscribe(segment.TitleVersion) { s.isSubscribed = false }
+func (s *clusterScheduler) Unsubscribe(segment.TitleVersion) { s.isSubscribed = false }
 
-func (s *clusterShard) queueStoreEvent(event model.Event) {
+func (s *clusterScheduler) queueStoreEvent(event model.Event) {
 	s.storeEvents = append(s.storeEvents, func() { s.ApplyStoreEvent(s.cluster.now, event) })
 }
 
-func (w *clusterWorker) reconnect(shard int) {
-	w.Disconnect(w.cluster.now, shard)
-	w.cluster.shards[shard].RemoveWorker(w.cluster.now, w.id)
-	w.reports[shard], w.assignments[shard] = nil, nil
-	w.Connect(w.cluster.now, shard)
+func (w *clusterWorker) reconnect(scheduler int) {
+	w.Disconnect(w.cluster.now, scheduler)
+	w.cluster.schedulers[scheduler].RemoveWorker(w.cluster.now, w.id)
+	w.reports[scheduler], w.assignments[scheduler] = nil, nil
+	w.Connect(w.cluster.now, scheduler)
 }
 
 func (w *clusterWorker) advanceTick() {
 	c := w.cluster
-	for shard := range c.shards {
-		c.deliverMessages(&w.assignments[shard])
+	for scheduler := range c.schedulers {
+		c.deliverMessages(&w.assignments[scheduler])
 	}
 	c.deliverMessages(&w.publishes)
 	w.Tick(c.now)
@@ -297,15 +298,16 @@ func (w *clusterWorker) queuePublish(id claim.ID, key segment.Key) {
 			return
 		}
 		c.ready[key] = true
-		for _, receiver := range c.shards {
+		for _, receiver := range c.schedulers {
 			receiver.queueStoreEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
 		}
 		w.HandlePublished(c.now, id, key.Index, nil)
 	})
 }
 
-func (w *clusterWorker) SendReport(shard int, report claim.Report) {
-	w.reports[shard] = append(w.reports[shard], func() { w.cluster.shards[shard].ApplyReport(w.cluster.now, w.id, report) })
+func (w *clusterWorker) SendReport(scheduler int, report claim.Report) {
+	w.reports[scheduler] = append(w.reports[scheduler],
+		func() { w.cluster.schedulers[scheduler].ApplyReport(w.cluster.now, w.id, report) })
 }
 
 func (w *clusterWorker) StartJob(started claim.Claim, _ int) {
@@ -322,4 +324,4 @@ func (w *clusterWorker) CancelJob(id claim.ID) {
 	delete(w.jobs, id)
 }
 
-func (*clusterShard) SendSessionState(dispatch.GatewayID, demand.ID, demand.SessionState) {}
+func (*clusterScheduler) SendSessionState(dispatch.GatewayID, demand.ID, demand.SessionState) {}

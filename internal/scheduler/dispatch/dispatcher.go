@@ -1,4 +1,4 @@
-// Package dispatch is the core of a scheduler shard. It merges viewers' demand
+// Package dispatch is the core of a scheduler. It merges viewers' demand
 // and hands out claims in least-slack order. docs/scheduling.md explains the policy.
 //
 // Dispatcher is a deterministic state machine with no I/O, goroutines or clock.
@@ -30,9 +30,9 @@ type WorkerID uint64
 // Config configures a Dispatcher.
 type Config struct {
 	// FirstClaimID starts the sequence of claim IDs. The sequences of different
-	// shards, and of restarts of one shard, must not overlap.
+	// schedulers, and of restarts of one scheduler, must not overlap.
 	FirstClaimID claim.ID
-	// BackgroundBytesPerSecond bounds the background output of all shards together. Zero is no bound.
+	// BackgroundBytesPerSecond bounds the background output of all schedulers together. Zero is no bound.
 	BackgroundBytesPerSecond int64
 }
 
@@ -57,17 +57,17 @@ type environment struct {
 	now     time.Duration
 	// slotCount is the number of slots that took claims at the last tick.
 	slotCount int
-	// mustSlotCount is the number of those slots whose work cannot be preempted, and probeCount that of the shard's probes.
+	// mustSlotCount is the number of those slots whose work cannot be preempted, and probeCount that of the scheduler's probes.
 	mustSlotCount, probeCount int
 	// remuxSlots is the part of slotCount that remuxes use.
-	remuxSlots     float64
-	storeAdmission demand.Admission
-	costs          costModel
-	statistics     statistics
-	ledger         *ledger.Ledger
+	remuxSlots        float64
+	storeBackpressure demand.Backpressure
+	costs             costModel
+	statistics        statistics
+	ledger            *ledger.Ledger
 }
 
-// Dispatcher passes the inputs of one shard to its parts. It is not safe for concurrent use.
+// Dispatcher passes the inputs of one scheduler to its parts. It is not safe for concurrent use.
 type Dispatcher struct {
 	*environment
 	// Each part uses only those before it.
@@ -94,12 +94,13 @@ func New(config Config, effects Effects) *Dispatcher {
 	d.sessions = &sessionTable{environment: shared, byID: map[demand.ID]*session{}, requesters: map[uint64]*requesterSet{}}
 	d.titles = &titleTable{environment: shared, byVersion: map[segment.TitleVersion]*title{}}
 	d.pool = &workerPool{environment: shared, workers: map[WorkerID]*worker{}}
-	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: minWaitTarget, queueSlack: spareSlack, spareRatio: 1}
+	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: minWaitTarget, spareRatio: 1}
+	d.planner.queueSlack.Mean = float64(spareSlack)
 	d.leases = &leaseTable{environment: shared, titles: d.titles, pool: d.pool, planner: d.planner,
 		nextClaimID: config.FirstClaimID}
 	d.queue = &workQueue{
 		environment: shared, titles: d.titles, pool: d.pool, planner: d.planner, leases: d.leases,
-		background: backgroundState{shardCount: 1},
+		background: backgroundState{schedulerCount: 1},
 	}
 	return d
 }
@@ -122,7 +123,7 @@ type removal int
 
 const (
 	withdrawn removal = iota
-	movedToShard
+	movedToScheduler
 	gatewayLost
 )
 
@@ -131,9 +132,9 @@ func (d *Dispatcher) WithdrawDemand(now time.Duration, gateway GatewayID, id dem
 	d.removeDemand(now, gateway, id, withdrawn)
 }
 
-// HandOverDemand removes a demand that continues on another shard. The segments that are being encoded for it are finished.
+// HandOverDemand removes a demand that continues on another scheduler. The segments that are being encoded for it are finished.
 func (d *Dispatcher) HandOverDemand(now time.Duration, gateway GatewayID, id demand.ID) {
-	d.removeDemand(now, gateway, id, movedToShard)
+	d.removeDemand(now, gateway, id, movedToScheduler)
 }
 
 func (d *Dispatcher) removeDemand(now time.Duration, gateway GatewayID, id demand.ID, reason removal) {
@@ -171,12 +172,12 @@ func (d *Dispatcher) RemoveGateway(now time.Duration, gateway GatewayID) {
 	}
 }
 
-// BuildBalance returns what gateways relay to the other shards.
+// BuildBalance returns what gateways relay to the other schedulers.
 func (d *Dispatcher) BuildBalance() ledger.Balance {
 	return d.ledger.BuildBalance()
 }
 
-// GetSums returns the charges of the shard's sessions.
+// GetSums returns the charges of the scheduler's sessions.
 func (d *Dispatcher) GetSums() ledger.Sums { return d.ledger.GetSums() }
 
 // storeUtilization is the share of the store's rate that counts as capacity. Unlike a slot, a publish cannot be preempted.
@@ -194,8 +195,10 @@ func (d *Dispatcher) getStoreRate() float64 {
 	return cmp.Or(storeUtilization*d.storeRate.Mean, math.Inf(1))
 }
 
-// SetStoreAdmission sets the tiers that the store refuses.
-func (d *Dispatcher) SetStoreAdmission(admission demand.Admission) { d.storeAdmission = admission }
+// SetStoreBackpressure sets the tiers that the store refuses.
+func (d *Dispatcher) SetStoreBackpressure(backpressure demand.Backpressure) {
+	d.storeBackpressure = backpressure
+}
 
 // Tick must be called every claim.TickInterval.
 func (d *Dispatcher) Tick(now time.Duration) {
@@ -208,7 +211,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.calibrateCharges()
 	d.ledger.Tick(ledger.Conditions{
 		Capacity:    ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
-		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: d.planner.queueSlack < 2*spareSlack,
+		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: d.planner.getQueueSlack() < 2*spareSlack,
 		IdleSlotCount: d.pool.countIdleSlots(),
 	})
 	d.queue.detectOverload()

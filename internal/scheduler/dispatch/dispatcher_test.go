@@ -34,7 +34,7 @@ func requireClaims(t *testing.T, expected string, claims []claim.Claim) []claim.
 }
 
 func TestNothingIsClaimedBeforeTheSnapshot(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.isStoreSilent = true
 	h.reportSlots(1, claim.IdleSlack, claim.IdleSlack)
 	require.Empty(t, h.stateDemand(1, newDemand("a", 0, 3)))
@@ -46,7 +46,7 @@ func TestNothingIsClaimedBeforeTheSnapshot(t *testing.T) {
 }
 
 func TestClaimsFollowSlackAndMergeViewers(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 2))
 	h.advanceTime(100*time.Millisecond, nil)
 	for id := range demand.ID(1000) {
@@ -59,7 +59,7 @@ func TestClaimsFollowSlackAndMergeViewers(t *testing.T) {
 }
 
 func TestAudioPrecedesTheVideoOfTheSameIndex(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	stated := newDemand("a", 0, 1)
 	stated.Tracks = append(stated.Tracks, segment.NewTrack(segment.KindAudio, 0))
 	h.stateDemand(1, stated)
@@ -68,7 +68,7 @@ func TestAudioPrecedesTheVideoOfTheSameIndex(t *testing.T) {
 }
 
 func TestAnExpensiveTitleStartsEarlier(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("cheap", 0, 1))
 	h.completeClaim(h.requestClaims(3)[0], time.Second/2)
 	h.stateDemand(2, newDemand("costly", 0, 1))
@@ -80,7 +80,7 @@ func TestAnExpensiveTitleStartsEarlier(t *testing.T) {
 }
 
 func TestMustWorkPreemptsTheSlotsWithTheMostSlack(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, -time.Second)
 	h.reportSlots(2, 5*time.Second)
 	h.reportSlots(3, claim.BackgroundSlack)
@@ -91,7 +91,7 @@ func TestMustWorkPreemptsTheSlotsWithTheMostSlack(t *testing.T) {
 }
 
 func TestTheFirstSegmentOfASeekGoesToTheCachingWorker(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, claim.IdleSlack)
 	h.completeClaim(h.stateDemand(1, newDemand("a", segmentCount-1, 1))[0], time.Second)
 	h.reportSlots(1, claim.IdleSlack)
@@ -100,7 +100,7 @@ func TestTheFirstSegmentOfASeekGoesToTheCachingWorker(t *testing.T) {
 }
 
 func TestASlowWorkerGetsUrgentWorkLast(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 3))
 	for round := range 31 {
 		worker := dispatch.WorkerID(1 + round%2)
@@ -113,7 +113,7 @@ func TestASlowWorkerGetsUrgentWorkLast(t *testing.T) {
 }
 
 func TestAbandonedWorkIsCancelledUnlessAnotherViewerNeedsIt(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 1))
 	claims := h.requestClaims(3)
 	h.stateDemand(2, newDemand("a", 1, 1))
@@ -125,7 +125,7 @@ func TestAbandonedWorkIsCancelledUnlessAnotherViewerNeedsIt(t *testing.T) {
 }
 
 func TestRunsGrowWithSlackAndSplitAtASeek(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 3))
 	claims := requireClaims(t, "a:0 a:1 a:2 a:3 a:4 a:5-6 a:7-9 a:10-14", h.requestClaims(8))
 	h.stateDemand(2, newDemand("a", 10, 1))
@@ -135,7 +135,7 @@ func TestRunsGrowWithSlackAndSplitAtASeek(t *testing.T) {
 }
 
 func TestSteadyPlaybackWithoutABackgroundWindowIsClaimedInRuns(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	var claims []claim.Claim
 	for index := range uint32(25) {
 		stated := newDemand("a", index, 2)
@@ -151,13 +151,13 @@ func TestSteadyPlaybackWithoutABackgroundWindowIsClaimedInRuns(t *testing.T) {
 }
 
 func TestOverloadServesPlayingViewersThenLargeAudiences(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("playing", 0, 1))
 	for _, granted := range h.requestClaims(3) {
 		h.completeClaim(granted, time.Second)
 	}
 	h.stateDemand(2, newDemand("lone", 0, 2))
-	require.Zero(t, h.GetAdmission().IsBusy)
+	require.Zero(t, h.GetBackpressure().IsBusy)
 	h.advanceTime(4*time.Second, nil)
 	playing := newDemand("playing", 1, 1)
 	playing.SinceSeek = h.now
@@ -166,24 +166,24 @@ func TestOverloadServesPlayingViewersThenLargeAudiences(t *testing.T) {
 	for id := range demand.ID(5) {
 		h.stateDemand(3+id, newDemand("popular", 0, 2))
 	}
-	require.Equal(t, [demand.TierCount]bool{demand.Soon: true, demand.Background: true}, h.GetAdmission().IsBusy)
+	require.Equal(t, [demand.TierCount]bool{demand.Soon: true, demand.Background: true}, h.GetBackpressure().IsBusy)
 	requireClaims(t, "playing:3 popular:0 popular:1 popular:2 lone:0 lone:1 lone:2", h.requestClaims(7))
 	h.advanceTime(2*time.Second, func() []claim.Claim { return h.requestClaims(0) })
-	require.Zero(t, h.GetAdmission().IsBusy)
+	require.Zero(t, h.GetBackpressure().IsBusy)
 }
 
 func TestTheStoreCanRefuseFarTiers(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 3))
-	h.SetStoreAdmission(demand.Admission{IsBusy: [demand.TierCount]bool{demand.Soon: true, demand.Background: true}})
+	h.SetStoreBackpressure(demand.Backpressure{IsBusy: [demand.TierCount]bool{demand.Soon: true, demand.Background: true}})
 	require.Equal(t, 3, countSegments(h.requestClaims(100)))
-	h.SetStoreAdmission(demand.Admission{IsBusy: [demand.TierCount]bool{demand.Background: true}})
+	h.SetStoreBackpressure(demand.Backpressure{IsBusy: [demand.TierCount]bool{demand.Background: true}})
 	require.Equal(t, 28, countSegments(h.requestClaims(100)))
-	require.True(t, h.GetAdmission().IsBusy[demand.Background])
+	require.True(t, h.GetBackpressure().IsBusy[demand.Background])
 }
 
 func TestInspectionDescribesTheQueue(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 3))
 	h.stateDemand(2, newDemand("a", 1, 1))
 	claims := h.requestClaims(2)

@@ -45,8 +45,8 @@ func getFirstKey(granted claim.Claim) segment.Key {
 	return granted.Title.Key(granted.Track, granted.Segments.Start)
 }
 
-// shardHarness drives one dispatcher directly and records its effects.
-type shardHarness struct {
+// schedulerHarness drives one dispatcher directly and records its effects.
+type schedulerHarness struct {
 	*dispatch.Dispatcher
 	now time.Duration
 	// awaitedSnapshots lists the subscriptions that flush answers, unless isStoreSilent.
@@ -63,18 +63,18 @@ type shardHarness struct {
 	sessionStates map[demand.ID]demand.SessionState
 }
 
-func newShardHarness(t *testing.T, config dispatch.Config) *shardHarness {
+func newSchedulerHarness(t *testing.T, config dispatch.Config) *schedulerHarness {
 	t.Parallel()
 	return newSerialHarness(config)
 }
 
-func newSerialHarness(config dispatch.Config) *shardHarness {
-	h := &shardHarness{holders: map[claim.ID]dispatch.WorkerID{}, pushCounts: map[dispatch.WorkerID]int{}}
+func newSerialHarness(config dispatch.Config) *schedulerHarness {
+	h := &schedulerHarness{holders: map[claim.ID]dispatch.WorkerID{}, pushCounts: map[dispatch.WorkerID]int{}}
 	h.Dispatcher, h.sessionStates = dispatch.New(config, h), map[demand.ID]demand.SessionState{}
 	return h
 }
 
-func (h *shardHarness) SendAssignment(worker dispatch.WorkerID, assignment claim.Assignment) {
+func (h *schedulerHarness) SendAssignment(worker dispatch.WorkerID, assignment claim.Assignment) {
 	for _, granted := range assignment.Claims {
 		h.claims, h.holders[granted.ID] = append(h.claims, granted), worker
 		if !assignment.IsAnswer {
@@ -87,22 +87,22 @@ func (h *shardHarness) SendAssignment(worker dispatch.WorkerID, assignment claim
 	h.truncations, h.promotions = append(h.truncations, assignment.Truncations...), append(h.promotions, assignment.Promotions...)
 }
 
-func (h *shardHarness) SendFailure(_ dispatch.GatewayID, _ segment.Key, err error) {
+func (h *schedulerHarness) SendFailure(_ dispatch.GatewayID, _ segment.Key, err error) {
 	h.failures = append(h.failures, err)
 }
 
-func (h *shardHarness) SendSessionState(_ dispatch.GatewayID, sessionID demand.ID, state demand.SessionState) {
+func (h *schedulerHarness) SendSessionState(_ dispatch.GatewayID, sessionID demand.ID, state demand.SessionState) {
 	h.sessionStates[sessionID] = state
 }
 
-func (h *shardHarness) Subscribe(title segment.TitleVersion) {
+func (h *schedulerHarness) Subscribe(title segment.TitleVersion) {
 	h.awaitedSnapshots = append(h.awaitedSnapshots, title)
 }
 
-func (h *shardHarness) Unsubscribe(segment.TitleVersion) {}
+func (h *schedulerHarness) Unsubscribe(segment.TitleVersion) {}
 
 // flush returns the claims made since its last call.
-func (h *shardHarness) flush() (claims []claim.Claim) {
+func (h *schedulerHarness) flush() (claims []claim.Claim) {
 	for ; !h.isStoreSilent && len(h.awaitedSnapshots) > 0; h.awaitedSnapshots = h.awaitedSnapshots[1:] {
 		h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventSnapshot, Title: h.awaitedSnapshots[0]})
 	}
@@ -111,12 +111,12 @@ func (h *shardHarness) flush() (claims []claim.Claim) {
 	return claims
 }
 
-func (h *shardHarness) stateDemand(id demand.ID, stated demand.Demand) []claim.Claim {
+func (h *schedulerHarness) stateDemand(id demand.ID, stated demand.Demand) []claim.Claim {
 	h.SetDemand(h.now, gatewayID, id, stated)
 	return h.flush()
 }
 
-func (h *shardHarness) sendReport(worker dispatch.WorkerID, report claim.Report) []claim.Claim {
+func (h *schedulerHarness) sendReport(worker dispatch.WorkerID, report claim.Report) []claim.Claim {
 	if report.Registration == nil {
 		report.Registration = &claim.Registration{Name: "worker", SlotCount: len(report.Slots)}
 	}
@@ -125,22 +125,22 @@ func (h *shardHarness) sendReport(worker dispatch.WorkerID, report claim.Report)
 	return h.flush()
 }
 
-func (h *shardHarness) reportSlots(worker dispatch.WorkerID, slacks ...time.Duration) []claim.Claim {
+func (h *schedulerHarness) reportSlots(worker dispatch.WorkerID, slacks ...time.Duration) []claim.Claim {
 	return h.sendReport(worker, claim.Report{Slots: slacks})
 }
 
 // requestClaims asks on behalf of worker 0, which takes no pushed claims.
-func (h *shardHarness) requestClaims(count int) []claim.Claim {
+func (h *schedulerHarness) requestClaims(count int) []claim.Claim {
 	return h.sendReport(0, claim.Report{RequestCount: count})
 }
 
 // reportOutcome reports the first segment of granted. Its holder then takes no pushed claims.
-func (h *shardHarness) reportOutcome(granted claim.Claim, outcome claim.Outcome) []claim.Claim {
+func (h *schedulerHarness) reportOutcome(granted claim.Claim, outcome claim.Outcome) []claim.Claim {
 	outcome.ID, outcome.Key = granted.ID, getFirstKey(granted)
 	return h.sendReport(h.holders[granted.ID], claim.Report{Outcomes: []claim.Outcome{outcome}})
 }
 
-func (h *shardHarness) completeClaim(granted claim.Claim, cost time.Duration) {
+func (h *schedulerHarness) completeClaim(granted claim.Claim, cost time.Duration) {
 	for ; !granted.Segments.IsEmpty(); granted.Segments.Start++ {
 		h.reportOutcome(granted, claim.Outcome{Kind: claim.Encoded, BusyTime: cost, IsCostSample: true})
 		h.reportOutcome(granted, claim.Outcome{Kind: claim.Published})
@@ -148,7 +148,7 @@ func (h *shardHarness) completeClaim(granted claim.Claim, cost time.Duration) {
 }
 
 // advanceTime ticks for duration, and returns the claims made. beforeTick may be nil.
-func (h *shardHarness) advanceTime(duration time.Duration, beforeTick func() []claim.Claim) (claims []claim.Claim) {
+func (h *schedulerHarness) advanceTime(duration time.Duration, beforeTick func() []claim.Claim) (claims []claim.Claim) {
 	for range duration / claim.TickInterval {
 		if h.now += claim.TickInterval; beforeTick != nil {
 			claims = append(claims, beforeTick()...)

@@ -23,7 +23,7 @@ type leaseTable struct {
 	retries    []retry
 }
 
-// lease is the shard's record of a claim. It lasts until all its segments are ready.
+// lease is the scheduler's record of a claim. It lasts until all its segments are ready.
 type lease struct {
 	claim.Claim
 	holder *worker

@@ -16,8 +16,8 @@ import (
 )
 
 // claimLastSegment gives worker 1 the only demanded segment.
-func claimLastSegment(t *testing.T) (*shardHarness, claim.Claim) {
-	h := newShardHarness(t, dispatch.Config{})
+func claimLastSegment(t *testing.T) (*schedulerHarness, claim.Claim) {
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, claim.IdleSlack)
 	return h, requireClaims(t, "a:199", h.stateDemand(1, newDemand("a", segmentCount-1, 1)))[0]
 }
@@ -31,7 +31,7 @@ func TestASilentWorkerLosesItsUrgentClaim(t *testing.T) {
 	require.Equal(t, 1, h.CountSlots())
 }
 
-func TestAPausedShardExpiresNoLease(t *testing.T) {
+func TestAPausedSchedulerExpiresNoLease(t *testing.T) {
 	h, _ := claimLastSegment(t)
 	h.now += time.Second
 	require.Empty(t, h.advanceTime(claim.TickInterval, func() []claim.Claim { return h.reportSlots(2, claim.IdleSlack) }))
@@ -49,14 +49,16 @@ func TestAnOverduePublishIsHedgedOnceAndTheLoserCancelled(t *testing.T) {
 }
 
 func TestALostHedgeIsReplaced(t *testing.T) {
-	reportKind := func(kind claim.OutcomeKind, err error) func(*shardHarness, claim.Claim) {
-		return func(h *shardHarness, hedge claim.Claim) { h.reportOutcome(hedge, claim.Outcome{Kind: kind, Err: err}) }
+	reportKind := func(kind claim.OutcomeKind, err error) func(*schedulerHarness, claim.Claim) {
+		return func(h *schedulerHarness, hedge claim.Claim) {
+			h.reportOutcome(hedge, claim.Outcome{Kind: kind, Err: err})
+		}
 	}
-	for name, loseHedge := range map[string]func(*shardHarness, claim.Claim){
+	for name, loseHedge := range map[string]func(*schedulerHarness, claim.Claim){
 		"released":       reportKind(claim.Released, nil),
 		"failed":         reportKind(claim.Failed, errors.New("read timed out")),
 		"cannot publish": reportKind(claim.Encoded, nil),
-		"disconnected":   func(h *shardHarness, hedge claim.Claim) { h.RemoveWorker(h.now, h.holders[hedge.ID]) },
+		"disconnected":   func(h *schedulerHarness, hedge claim.Claim) { h.RemoveWorker(h.now, h.holders[hedge.ID]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, first := claimLastSegment(t)
@@ -81,7 +83,7 @@ func TestReleasedAndDisconnectedClaimsAreRequeued(t *testing.T) {
 }
 
 func TestRestatedClaimsAreNotClaimedAgain(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	restated := claim.Claim{ID: 77, Title: newTitle("a"), Track: segment.Track720p, Segments: segment.Range{Start: 1, End: 2}}
 	h.sendReport(1, claim.Report{Registration: &claim.Registration{Claims: []claim.Claim{restated}}})
 	h.stateDemand(1, newDemand("a", 0, 1))
@@ -113,7 +115,7 @@ func TestATransientFailureIsReportedAfterThreeAttempts(t *testing.T) {
 }
 
 func TestAFailingTitleBacksOff(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 3))
 	attempts := h.advanceTime(time.Minute, func() []claim.Claim {
 		claims := h.requestClaims(1)
@@ -153,7 +155,7 @@ func TestAudioThatCostsLessThanItsReadsTakesNoSlot(t *testing.T) {
 }
 
 func TestAProbeDoesNotWaitBehindQueuedVideo(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, -time.Second)
 	require.Empty(t, h.stateDemand(1, newDemand("a", 0, 1)))
 	probe := newDemand("b", 0, 1)
@@ -162,7 +164,7 @@ func TestAProbeDoesNotWaitBehindQueuedVideo(t *testing.T) {
 }
 
 func TestUrgentVideoAvoidsAWorkerWithAnInputBoundJob(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, time.Minute)
 	h.sendReport(2, claim.Report{Slots: claim.Slots{claim.IdleSlack}, InputBoundCount: 1})
 	require.EqualValues(t, 1, h.holders[h.stateDemand(1, newDemand("a", segmentCount-1, 1))[0].ID])

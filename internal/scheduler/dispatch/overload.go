@@ -35,7 +35,7 @@ var slackFloors = [classCount]time.Duration{
 
 const (
 	// ageingDivisor slows the loss of slack below a floor. The loss keeps waiting
-	// viewers in order across shards, and ends every wait.
+	// viewers in order across schedulers, and ends every wait.
 	ageingDivisor = 64
 	// viewerCredit is the waiting time that each further viewer of a segment is worth.
 	viewerCredit    = 4 * time.Second
@@ -107,16 +107,16 @@ func (q *workQueue) hasQueuedLongerThan(mustWait time.Duration) bool {
 	return false
 }
 
-// GetAdmission returns the tiers that the shard refuses as busy. Their demand stays queued.
-func (d *Dispatcher) GetAdmission() demand.Admission {
-	admission := d.storeAdmission
+// GetBackpressure returns the tiers that the scheduler refuses as busy. Their demand stays queued.
+func (d *Dispatcher) GetBackpressure() demand.Backpressure {
+	backpressure := d.storeBackpressure
 	isOverloaded := d.now < d.queue.overloadedUntil
-	admission.IsBusy[demand.Soon] = admission.IsBusy[demand.Soon] || isOverloaded
-	admission.IsBusy[demand.Background] = admission.IsBusy[demand.Background] || isOverloaded
-	admission.FittingRenditionCount = d.sessions.countFittingRenditions()
-	admission.WaitingTitles = d.queue.background.waitingTitles
-	admission.RetryAfter = max(admission.RetryAfter, busyRetryAfter)
-	return admission
+	backpressure.IsBusy[demand.Soon] = backpressure.IsBusy[demand.Soon] || isOverloaded
+	backpressure.IsBusy[demand.Background] = backpressure.IsBusy[demand.Background] || isOverloaded
+	backpressure.FittingRenditionCount = d.sessions.countFittingRenditions()
+	backpressure.WaitingTitles = d.queue.background.waitingTitles
+	backpressure.RetryAfter = max(backpressure.RetryAfter, busyRetryAfter)
+	return backpressure
 }
 
 func (p *workerPool) countIdleSlots() (count int) {

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -16,7 +17,7 @@ type claimPlanner struct {
 	// spareRatio is the price of CPU time in an idle cluster over the current one.
 	spareRatio float64
 	// queueSlack is the moving average of the slack of the most urgent queued work, up to spareSlack.
-	queueSlack time.Duration
+	queueSlack average.Moving
 }
 
 // planClaim returns the claim that holder would get at the segment of first: a part or a run.

@@ -183,7 +183,7 @@ func (q *workQueue) findHead() (*cursor, time.Duration) {
 			}
 		}
 	}
-	if headSlack > 0 && (q.storeAdmission.IsBusy[demand.Soon] || !q.ledger.HasOutputCredit()) || q.ledger.IsOutputBlocked() {
+	if headSlack > 0 && (q.storeBackpressure.IsBusy[demand.Soon] || !q.ledger.HasOutputCredit()) || q.ledger.IsOutputBlocked() {
 		return nil, claim.IdleSlack
 	}
 	return head, headSlack

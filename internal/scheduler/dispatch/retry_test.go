@@ -16,7 +16,7 @@ import (
 var errDamaged = problem.Errorf(problem.SourceDamaged, "no frames")
 
 // failClaim reports the failure of granted, whose holder then has a free slot and requests work.
-func (h *shardHarness) failClaim(granted claim.Claim) []claim.Claim {
+func (h *schedulerHarness) failClaim(granted claim.Claim) []claim.Claim {
 	outcome := claim.Outcome{ID: granted.ID, Key: getFirstKey(granted), Kind: claim.Failed, Err: errDamaged}
 	return h.sendReport(h.holders[granted.ID],
 		claim.Report{Outcomes: []claim.Outcome{outcome}, Slots: claim.Slots{claim.IdleSlack}, RequestCount: 1})
@@ -44,7 +44,7 @@ func TestARetryDoesNotWaitLongForAnotherWorker(t *testing.T) {
 }
 
 func TestAWorkerThatFailsWhereOthersSucceedIsQuarantined(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	for _, id := range []string{"a", "b"} {
 		h.reportSlots(1, claim.IdleSlack)
 		first := h.stateDemand(1, newDemand(id, segmentCount-1, 1))[0]

@@ -51,7 +51,7 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 	if first.track.id.Kind() != segment.KindVideo {
 		minLength = amortizedRunLength
 	}
-	entersAt, endsAt, admission := first.entersAt, p.now+firstCost, p.storeAdmission
+	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure
 	for index := first.index + 1; ; index++ {
 		if first.viewer.isRunBoundary(first.track.id, index) {
 			if alignedCount = len(continuations); alignedCount+1 >= minLength {
@@ -64,7 +64,8 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 			}
 			break
 		}
-		if tier := first.viewer.findTier(index); tier == demand.TierCount || admission.IsBusy[tier] || !first.track.isUntried(index) {
+		if tier := first.viewer.findTier(index); tier == demand.TierCount || backpressure.IsBusy[tier] ||
+			!first.track.isUntried(index) {
 			break
 		}
 		next := claim.Continuation{
@@ -90,7 +91,7 @@ func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bo
 	}
 	planned := p.planPartition(&needed, nil, 1)
 	// While the queue lags, a new claim starts no earlier than its segment enters the must window.
-	newWait := max(planned.longestCost-timeLeft, min(planned.longestCost, -p.queueSlack))
+	newWait := max(planned.longestCost-timeLeft, min(planned.longestCost, -p.getQueueSlack()))
 	overhead := planned.totalCost - p.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
 	return isLate && newWait < wait || p.computeWaitPenalty(&needed, wait)-p.computeWaitPenalty(&needed, newWait) > float64(overhead)
 }

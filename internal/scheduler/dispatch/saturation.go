@@ -15,7 +15,7 @@ const (
 )
 
 // saturationDetector notices that must work queues while slots are idle. Each worker
-// waits for its answer, so a shard that lacks CPU has no long queue of messages.
+// waits for its answer, so a scheduler that lacks CPU has no long queue of messages.
 type saturationDetector struct {
 	encodeTime, checkedAt time.Duration
 	busySlots             average.Moving
@@ -30,9 +30,9 @@ func (d *Dispatcher) detectSaturation() {
 	s := &d.saturation
 	s.busySlots.AddSample(float64(encodeTime-s.encodeTime)/float64(max(d.now-s.checkedAt, 1)), saturationSpan)
 	s.encodeTime, s.checkedAt = encodeTime, d.now
-	s.isSaturated = s.busySlots.Mean*float64(d.ledger.CountShards()) < minSlotUtilization*float64(d.slotCount) &&
+	s.isSaturated = s.busySlots.Mean*float64(d.ledger.CountSchedulers()) < minSlotUtilization*float64(d.slotCount) &&
 		d.queue.hasQueuedLongerThan(max(2*preemptionDelay, saturationSpan*time.Duration(d.costs.getUnitCost())))
 }
 
-// IsSaturated reports whether the shard hands out work more slowly than its sessions need and the slots could take.
+// IsSaturated reports whether the scheduler hands out work more slowly than its sessions need and the slots could take.
 func (d *Dispatcher) IsSaturated() bool { return d.saturation.isSaturated }

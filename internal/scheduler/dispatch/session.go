@@ -37,7 +37,7 @@ type session struct {
 	account *ledger.Account
 	// hasLostGateway is the reason for the last removal of a viewer.
 	hasLostGateway bool
-	// movedTitle is a title that the admitted session has played on another shard, or nil.
+	// movedTitle is a title that the admitted session has played on another scheduler, or nil.
 	movedTitle *title
 	// frontiers holds, by segment.TrackKind, the latest segment that the session was the first to need.
 	frontiers [kindCount]frontier
@@ -164,7 +164,8 @@ func (t *sessionTable) sendSessionState(current *viewer) {
 	}
 }
 
-// sendOrphanedAdmissions tells gateway the admitted sessions that have lost theirs, and can return with another shard's title.
+// sendOrphanedAdmissions tells gateway the admitted sessions that have lost theirs, and can return with another scheduler's
+// title.
 func (t *sessionTable) sendOrphanedAdmissions(gateway GatewayID) {
 	for _, node := range t.unusedSessions {
 		if orphan := node.Value; orphan.hasLostGateway && orphan.account.GetState() == demand.Admitted {

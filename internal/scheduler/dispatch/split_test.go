@@ -17,7 +17,7 @@ import (
 const poolSize = 16
 
 // reportPool reports one slot with the given slack for each worker of the pool, except the holders of the excluded claims.
-func (h *shardHarness) reportPool(slack time.Duration, excluded ...claim.Claim) (claims []claim.Claim) {
+func (h *schedulerHarness) reportPool(slack time.Duration, excluded ...claim.Claim) (claims []claim.Claim) {
 	for worker := range dispatch.WorkerID(poolSize) {
 		if !slices.ContainsFunc(excluded, func(held claim.Claim) bool { return h.holders[held.ID] == worker }) {
 			claims = append(claims, h.reportSlots(worker, slack)...)
@@ -26,15 +26,15 @@ func (h *shardHarness) reportPool(slack time.Duration, excluded ...claim.Claim) 
 	return claims
 }
 
-func (h *shardHarness) completePart(granted claim.Claim) {
+func (h *schedulerHarness) completePart(granted claim.Claim) {
 	h.sendReport(h.holders[granted.ID], claim.Report{Slots: claim.Slots{claim.IdleSlack}, Outcomes: []claim.Outcome{{
 		ID: granted.ID, Key: getFirstKey(granted), BusyTime: granted.Cost, IsCostSample: true,
 	}}})
 }
 
 // splitLastSegment returns the claims for the two parts of the only demanded segment.
-func splitLastSegment(t *testing.T) (*shardHarness, []claim.Claim) {
-	h := newShardHarness(t, dispatch.Config{})
+func splitLastSegment(t *testing.T) (*schedulerHarness, []claim.Claim) {
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportPool(claim.IdleSlack)
 	stated := newDemand("a", segmentCount-1, 1)
 	stated.SourceCosts = segment.SourceCosts{}.Append(segment.SourceCost{Bytes: 500_000})
@@ -46,7 +46,7 @@ func splitLastSegment(t *testing.T) (*shardHarness, []claim.Claim) {
 }
 
 func TestASecondViewerDoesNotCancelAMustClaim(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	stated := newDemand("a", 0, 1)
 	stated.Tracks = []segment.Track{segment.Track1080p}
 	h.stateDemand(1, stated)
@@ -71,7 +71,7 @@ func TestTheWorkerThatHasPrefetchedThePartsJoins(t *testing.T) {
 }
 
 func TestWorkWithSlackIsNotSplit(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportPool(claim.IdleSlack)
 	for _, granted := range h.stateDemand(1, newDemand("a", 0, 3)) {
 		require.Equal(t, granted.Slack >= 0, granted.Part.IsWhole(), "segment %d", granted.Segments.Start)
@@ -79,17 +79,17 @@ func TestWorkWithSlackIsNotSplit(t *testing.T) {
 }
 
 func TestAClusterWithoutSlackDoesNotSplitAnAverageSegment(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", segmentCount-1, 1))
 	h.advanceTime(5*time.Second, func() []claim.Claim { return h.reportPool(-2 * time.Second) })
 	require.True(t, h.requestClaims(1)[0].Part.IsWhole())
 }
 
 func TestALostOrSlowPartIsClaimedAgainAlone(t *testing.T) {
-	for name, impair := range map[string]func(*shardHarness, dispatch.WorkerID){
-		"disconnected": func(h *shardHarness, holder dispatch.WorkerID) { h.RemoveWorker(h.now, holder) },
-		"silent":       func(*shardHarness, dispatch.WorkerID) {},
-		"slow":         func(h *shardHarness, holder dispatch.WorkerID) { h.reportSlots(holder, -time.Second) },
+	for name, impair := range map[string]func(*schedulerHarness, dispatch.WorkerID){
+		"disconnected": func(h *schedulerHarness, holder dispatch.WorkerID) { h.RemoveWorker(h.now, holder) },
+		"silent":       func(*schedulerHarness, dispatch.WorkerID) {},
+		"slow":         func(h *schedulerHarness, holder dispatch.WorkerID) { h.reportSlots(holder, -time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, parts := splitLastSegment(t)
@@ -143,7 +143,7 @@ func TestAFailedPartMakesTheNextAttemptWhole(t *testing.T) {
 }
 
 func TestRunsEndAtKeyframes(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	stated := newDemand("a", 0, 2)
 	stated.SourceCosts = buildSourceCosts(0, 7*time.Second)
 	h.stateDemand(1, stated)
@@ -155,7 +155,7 @@ func TestRunsEndAtKeyframes(t *testing.T) {
 }
 
 func TestACostlySegmentGoesToAMultiCoreWorkerOrNamesOne(t *testing.T) {
-	h := newShardHarness(t, dispatch.Config{})
+	h := newSchedulerHarness(t, dispatch.Config{})
 	stateCostly := func(index uint32) []claim.Claim {
 		stated := newDemand("a", index, 1)
 		stated.SourceCosts, stated.Windows[0].End = buildSourceCosts(index, 10*time.Second), index+1

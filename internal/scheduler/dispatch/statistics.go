@@ -18,7 +18,7 @@ const (
 	bucketDuration = time.Second
 )
 
-// Counters holds a shard's totals since its start.
+// Counters holds a scheduler's totals since its start.
 type Counters struct {
 	// EncodeTime is slot time by tier. WastedTime is the part spent on cancelled and failed encodes.
 	EncodeTime [demand.TierCount]time.Duration
@@ -111,14 +111,14 @@ func (s *statistics) listFaults(now time.Duration) []client.Fault {
 	return []client.Fault{{Health: health, Detail: fmt.Sprintf("encodes fail with %v", s.lastFailure)}}
 }
 
-// GetCounters returns the shard's totals.
+// GetCounters returns the scheduler's totals.
 func (d *Dispatcher) GetCounters() Counters {
 	counters := d.statistics.Counters
 	counters.ClaimCount = int64(d.leases.nextClaimID - d.config.FirstClaimID)
 	return counters
 }
 
-// ComputeMustLoad returns the shard's recent must work, with that which its waiting
+// ComputeMustLoad returns the scheduler's recent must work, with that which its waiting
 // sessions would add, over the capacity of all workers.
 func (d *Dispatcher) ComputeMustLoad() float64 {
 	var work time.Duration

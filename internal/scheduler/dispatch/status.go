@@ -19,7 +19,7 @@ const (
 	titlesPerYield = 128
 )
 
-// BuildStatus returns the shard's workers, queue figures and recent cold must waits. It visits
+// BuildStatus returns the scheduler's workers, queue figures and recent cold must waits. It visits
 // every viewer, so it calls yield often; during yield the dispatcher may handle other inputs.
 func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogram) {
 	status := client.Status{MustLoad: d.ComputeMustLoad(), Faults: d.statistics.listFaults(d.now)}

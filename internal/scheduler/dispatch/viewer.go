@@ -23,7 +23,7 @@ type viewer struct {
 	demand.Demand
 	gateway GatewayID
 	session *session
-	// isHandedOver means that the viewer is being removed but continues through another gateway or shard.
+	// isHandedOver means that the viewer is being removed but continues through another gateway or scheduler.
 	isHandedOver bool
 	title        *title
 	// titleOffset is the viewer's index in title.viewers.

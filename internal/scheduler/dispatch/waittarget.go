@@ -15,7 +15,7 @@ const (
 	spareSlack    = -300 * time.Millisecond
 	// waitTargetSlope exceeds 1, so that work which lags only as much as the whole queue is not split.
 	waitTargetSlope = 1.5
-	// queueSlackPeriod is the time constant of Dispatcher.queueSlack.
+	// queueSlackPeriod is the time constant of claimPlanner.queueSlack.
 	queueSlackPeriod = time.Second
 	// waitValue is the CPU time that an idle cluster spends to save as much of a wait of minWaitTarget.
 	waitValue = 2
@@ -41,17 +41,19 @@ func (q *workQueue) measureSlack() time.Duration {
 // updateWaitTarget lengthens the target as the queue runs out of slack. Parts and short runs
 // cost extra CPU, so a cluster without spare capacity splits only its costliest segments.
 func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
-	p.queueSlack += (slack - p.queueSlack) / (queueSlackPeriod / claim.TickInterval)
-	p.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-p.queueSlack))
+	p.queueSlack.AddExponentialSample(float64(slack), float64(queueSlackPeriod/claim.TickInterval))
+	p.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-p.getQueueSlack()))
 	// The queue lags only after the parts of a burst have filled all slots.
 	if p.ledger.ComputeBacklog() > overdueMargin {
 		p.waitTarget = max(p.waitTarget, demand.MustDeadline)
 	}
 	// Each probe announces the must window of a play.
-	mustSlots := float64(p.mustSlotCount) + slotsPerProbe*float64(p.probeCount*p.ledger.CountShards())
+	mustSlots := float64(p.mustSlotCount) + slotsPerProbe*float64(p.probeCount*p.ledger.CountSchedulers())
 	excess := min(mustSlots/float64(max(p.slotCount, minPricedSlotCount)), 1) - usualMustShare
 	p.spareRatio = min(math.Pow(float64(minWaitTarget)/float64(p.waitTarget), 3), math.Exp(-mustSharePriceSlope*excess))
 }
+
+func (p *claimPlanner) getQueueSlack() time.Duration { return time.Duration(p.queueSlack.Mean) }
 
 // computeWaitPenalty returns the nanoseconds of CPU time that it is worth to avoid a wait for the cursor's segment.
 // A wait within the target is free. Beyond it, the value of a second saved rises with the cube of the wait.

@@ -78,7 +78,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	}
 	sender.remuxShare, sender.inputBoundCount = report.RemuxShare, report.InputBoundCount
 	d.pool.rankWorker(sender)
-	d.queue.background.shardCount = max(report.BackgroundShardCount, 1)
+	d.queue.background.schedulerCount = max(report.BackgroundSchedulerCount, 1)
 	for _, outcome := range report.Outcomes {
 		d.leases.applyOutcome(sender, outcome)
 	}
@@ -129,7 +129,7 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 
 // rankWorker orders workers by the slack of their least urgent slot. Among those
 // with a free slot, the one with the most comes first, and then the one whose
-// state is the most recent, which another shard is the least likely to have filled.
+// state is the most recent, which another scheduler is the least likely to have filled.
 // A slow worker comes after all others that urgent work can preempt; it requests look-ahead work instead.
 func (p *workerPool) rankWorker(ranked *worker) {
 	const maxRankedIdleSlots = 1024

@@ -62,14 +62,14 @@ func NewAccount(holder Holder, clientHash uint64, arrivedAt time.Duration) *Acco
 // GetState returns the ledger's decision about the session.
 func (a *Account) GetState() demand.SessionState { return a.state }
 
-// AdoptState applies the state that another shard has given to the session of a free account.
+// AdoptState applies the state that another scheduler has given to the session of a free account.
 func (l *Ledger) AdoptState(account *Account, state demand.SessionState) {
 	switch {
 	case account.state != demand.Free:
 	case state == demand.Admitted:
 		l.setState(account, demand.Admitted)
 	case state == demand.Waiting && l.history.sampleCount < holdTicks && l.own.WaitingCount == 0:
-		// The shard has started during an overload, and does not know all admitted sessions yet.
+		// The scheduler has started during an overload, and does not know all admitted sessions yet.
 		l.overloadTicks, l.isLoadUnknown = holdTicks, true
 	}
 }

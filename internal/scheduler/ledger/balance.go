@@ -7,14 +7,14 @@ import (
 	"time"
 )
 
-// Balance is what a shard tells the others. Shards have no connections to each other, so gateways relay it.
+// Balance is what a scheduler tells the others. Schedulers have no connections to each other, so gateways relay it.
 type Balance struct {
-	// ShardID is unique for each start of a shard, and Sequence rises with each of its balances.
-	ShardID, Sequence uint64
+	// SchedulerID is unique for each start of a scheduler, and Sequence rises with each of its balances.
+	SchedulerID, Sequence uint64
 	Sums
 	Totals    Totals
 	IsLagging bool
-	// Ticket and ClientDelay rank the session that the shard would admit next. Ticket is zero if there is none.
+	// Ticket and ClientDelay rank the session that the scheduler would admit next. Ticket is zero if there is none.
 	Ticket      uint64
 	ClientDelay time.Duration
 }
@@ -57,23 +57,23 @@ func (b Balance) Encode() []byte {
 // DecodeBalance reverses Balance.Encode.
 func DecodeBalance(encoded []byte) (decoded Balance, err error) {
 	if size, err := binary.Decode(encoded, binary.LittleEndian, &decoded); err != nil || size != len(encoded) {
-		return decoded, fmt.Errorf("a shard's balance has %d bytes, expected %d", len(encoded), binary.Size(decoded))
+		return decoded, fmt.Errorf("a scheduler's balance has %d bytes, expected %d", len(encoded), binary.Size(decoded))
 	}
 	return decoded, nil
 }
 
-// BuildBalance returns the shard's current balance.
+// BuildBalance returns the scheduler's current balance.
 func (l *Ledger) BuildBalance() Balance {
 	l.own.Sequence++
 	return l.own
 }
 
-// updatePeers applies the balances that are newer than the known ones. A shard counts until no
-// gateway reaches it, however old its balance is: by then its sessions have moved to other shards.
+// updatePeers applies the balances that are newer than the known ones. A scheduler counts until no
+// gateway reaches it, however old its balance is: by then its sessions have moved to other schedulers.
 func (l *Ledger) updatePeers(balances []Balance) {
 	for _, balance := range balances {
-		index := slices.IndexFunc(l.peers, balance.isSameShard)
-		if index < 0 && !balance.isSameShard(l.own) {
+		index := slices.IndexFunc(l.peers, balance.isSameScheduler)
+		if index < 0 && !balance.isSameScheduler(l.own) {
 			l.peers = append(l.peers, balance)
 		} else if index >= 0 && balance.Sequence > l.peers[index].Sequence {
 			l.totals.add(balance.Totals, 1)
@@ -83,18 +83,18 @@ func (l *Ledger) updatePeers(balances []Balance) {
 	}
 	l.peers = slices.DeleteFunc(l.peers, func(peer Balance) bool {
 		return !slices.ContainsFunc(l.gateways,
-			func(relay *gateway) bool { return slices.ContainsFunc(relay.Balances, peer.isSameShard) })
+			func(relay *gateway) bool { return slices.ContainsFunc(relay.Balances, peer.isSameScheduler) })
 	})
 }
 
-func (b Balance) isSameShard(other Balance) bool { return b.ShardID == other.ShardID }
+func (b Balance) isSameScheduler(other Balance) bool { return b.SchedulerID == other.SchedulerID }
 
-func (l *Ledger) isAnyShardLagging() bool {
+func (l *Ledger) isAnySchedulerLagging() bool {
 	return l.own.IsLagging || slices.ContainsFunc(l.peers, func(peer Balance) bool { return peer.IsLagging })
 }
 
-// sumShards returns the sums of all shards.
-func (l *Ledger) sumShards() Sums {
+// sumSchedulers returns the sums of all schedulers.
+func (l *Ledger) sumSchedulers() Sums {
 	sums := l.own.Sums
 	for index := range l.peers {
 		sums.add(l.peers[index].Sums, 1)
@@ -107,7 +107,7 @@ func (l *Ledger) addToTotals(added Totals) {
 	l.totals.add(added, 1)
 }
 
-// HasChargedPeer reports whether another shard has charged a session.
+// HasChargedPeer reports whether another scheduler has charged a session.
 func (l *Ledger) HasChargedPeer() bool {
 	return slices.ContainsFunc(l.peers, func(peer Balance) bool { return peer.Charged[Workers] > 0 })
 }

@@ -67,11 +67,11 @@ func (c *clientEntry) yieldsTo(other *clientEntry) bool {
 func (l *Ledger) displaceFor(favoured *Account) bool {
 	// The three largest clients are within the first three levels of the heap.
 	const searchedNodeCount = 7
-	own, shardCount := l.clients[favoured.clientHash], len(l.peers)+1
+	own, schedulerCount := l.clients[favoured.clientHash], len(l.peers)+1
 	var victim *clientEntry
 	for _, node := range l.largestClients[:min(len(l.largestClients), searchedNodeCount)] {
 		candidate := node.Value
-		if candidate != own && len(candidate.admitted)*shardCount > ComputeClientQuota(int(l.capacity[Workers])) &&
+		if candidate != own && len(candidate.admitted)*schedulerCount > ComputeClientQuota(int(l.capacity[Workers])) &&
 			(victim == nil || candidate.waitingCount > victim.waitingCount) {
 			victim = candidate
 		}

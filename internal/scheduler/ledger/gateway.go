@@ -13,9 +13,9 @@ type GatewayID uint64
 
 // GatewayState is what a gateway reports with each heartbeat.
 type GatewayState struct {
-	// AdmissionRate is the number of sessions per second that this shard may admit through the gateway, or +Inf.
+	// AdmissionRate is the number of sessions per second that this scheduler may admit through the gateway, or +Inf.
 	AdmissionRate float64
-	// Balances has an element for each other shard that the gateway reaches.
+	// Balances has an element for each other scheduler that the gateway reaches.
 	Balances []Balance
 }
 

@@ -12,15 +12,15 @@ const (
 	loadPeriod = 30 * time.Second
 	// recentPeriod covers the failover of a gateway.
 	recentPeriod = 10 * time.Second
-	// holdTicks is the time in which a session that changes its shard or title is charged again.
+	// holdTicks is the time in which a session that changes its scheduler or title is charged again.
 	holdTicks = int(3 * time.Second / claim.TickInterval)
-	// relayTicks is the time in which the other shards learn of an admission.
+	// relayTicks is the time in which the other schedulers learn of an admission.
 	relayTicks = int(300 * time.Millisecond / claim.TickInterval)
 )
 
 // sample is the state of the ledger at one tick.
 type sample struct {
-	// totals and used cover all shards.
+	// totals and used cover all schedulers.
 	totals                      Totals
 	used, capacity, ownAdmitted Load
 	// measuredSlots is the number of busy slots.

@@ -1,9 +1,9 @@
 // Package ledger decides which sessions get work. Each session has an Account, which is charged
-// the sustained work that it adds, and each shard knows the Balance of the others.
+// the sustained work that it adds, and each scheduler knows the Balance of the others.
 //
 // While the offered load is one that the cluster must or can serve, every session is admitted on
 // arrival. Otherwise the ledger is overloaded: newcomers wait until their charge fits into the
-// shard's share of the free capacity. journal/admission-ledger.md has the measurement behind each rule.
+// scheduler's share of the free capacity. journal/admission-ledger.md has the measurement behind each rule.
 //
 // A Ledger is deterministic, has no I/O or clock, and is not safe for concurrent use.
 package ledger
@@ -33,12 +33,12 @@ const (
 	maxBlockingShare = 0.05
 )
 
-// Ledger is the admission state of one shard.
+// Ledger is the backpressure of one scheduler.
 type Ledger struct {
 	own      Balance
 	peers    []Balance
 	gateways []*gateway
-	// totals covers all shards, also those that have failed.
+	// totals covers all schedulers, also those that have failed.
 	totals     Totals
 	history    history
 	conditions Conditions
@@ -55,7 +55,7 @@ type Ledger struct {
 	// excessTicks counts the consecutive ticks at which the admitted sessions alone were an overload.
 	excessTicks int
 	keptShare   float64
-	// outputCredit is the number of bytes that the shard may still claim for work that is not urgent.
+	// outputCredit is the number of bytes that the scheduler may still claim for work that is not urgent.
 	outputCredit    float64
 	isOutputBlocked bool
 	// storeQueueTicks counts down from holdTicks after publishes have queued.
@@ -72,10 +72,10 @@ type Ledger struct {
 	largestClients timeheap.Heap[*clientEntry]
 }
 
-// New returns a ledger without capacity. shardID is Balance.ShardID.
-func New(shardID uint64) *Ledger {
+// New returns a ledger without capacity. schedulerID is Balance.SchedulerID.
+func New(schedulerID uint64) *Ledger {
 	return &Ledger{
-		own: Balance{ShardID: shardID}, clients: map[uint64]*clientEntry{}, capacity: Load{Store: math.Inf(1)},
+		own: Balance{SchedulerID: schedulerID}, clients: map[uint64]*clientEntry{}, capacity: Load{Store: math.Inf(1)},
 		outputCredit: math.Inf(1),
 	}
 }
@@ -89,7 +89,7 @@ func (l *Ledger) RecordMustWork(work Load, isSeek bool) {
 	l.addToTotals(added)
 }
 
-// Conditions is what a shard measures of the cluster.
+// Conditions is what a scheduler measures of the cluster.
 type Conditions struct {
 	Capacity Load
 	// SegmentCost is the encode time of a typical video segment. Its longest part takes about half of that.
@@ -103,7 +103,7 @@ type Conditions struct {
 // Tick must be called every claim.TickInterval.
 func (l *Ledger) Tick(conditions Conditions) {
 	l.conditions, l.own.IsLagging = conditions, conditions.IsLagging
-	sums, capacity := l.sumShards(), conditions.Capacity
+	sums, capacity := l.sumSchedulers(), conditions.Capacity
 	if capacity[Workers] > 0 || l.history.sampleCount > 0 {
 		l.history.addSample(sample{
 			totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
@@ -122,7 +122,7 @@ func (l *Ledger) Tick(conditions Conditions) {
 	if isOverloaded {
 		l.revokeProvisionalAdmissions()
 	}
-	if isOverloaded && l.sumShards().WaitingCount > 0 {
+	if isOverloaded && l.sumSchedulers().WaitingCount > 0 {
 		l.overloadTicks = min(l.overloadTicks+1, holdTicks)
 	} else {
 		l.overloadTicks = max(l.overloadTicks-1, 0)
@@ -161,10 +161,10 @@ func (l *Ledger) computeSeekLoad() Load {
 	return load
 }
 
-// ComputeFreeCapacity returns what all shards together can give out under overload.
+// ComputeFreeCapacity returns what all schedulers together can give out under overload.
 func (l *Ledger) ComputeFreeCapacity() Load {
 	hasIdleSlots := float64(l.conditions.IdleSlotCount) > (1-targetUtilization)*l.capacity[Workers]
-	if l.isLoadUnknown || l.isAnyShardLagging() && !hasIdleSlots {
+	if l.isLoadUnknown || l.isAnySchedulerLagging() && !hasIdleSlots {
 		return Load{}
 	}
 	return l.computeLimit().subtract(l.findPeakUse())
@@ -178,7 +178,7 @@ func (l *Ledger) findPeakUse() Load {
 }
 
 func (l *Ledger) sumUsed() Load {
-	sums := l.sumShards()
+	sums := l.sumSchedulers()
 	return sums.Charged.Add(sums.Reserved)
 }
 
@@ -189,7 +189,7 @@ func (l *Ledger) computeLimit() Load {
 
 // admitOnArrival reports whether it has admitted a free account.
 func (l *Ledger) admitOnArrival(account *Account) bool {
-	sums := l.sumShards()
+	sums := l.sumSchedulers()
 	sums.add(account.charge.getSums(demand.Free), -1)
 	sums.add(account.charge.getSums(demand.Waiting), 1)
 	isAdmitted := account.isInterrupted() && l.isWithinCapacity(sums.Charged) ||

@@ -22,9 +22,9 @@ func (s *testSession) HasVideo() bool { return s.hasVideo }
 
 func (*testSession) HandleStateChange() {}
 
-// testCluster relays the balances of its shards through gateway 0, every fourth tick.
+// testCluster relays the balances of its schedulers through gateway 0, every fourth tick.
 type testCluster struct {
-	shards        []*Ledger
+	schedulers    []*Ledger
 	sessions      []*testSession
 	now           time.Duration
 	capacity      Load
@@ -32,10 +32,10 @@ type testCluster struct {
 	idleSlotCount int
 }
 
-func newTestCluster(shardCount int, slotCount float64) *testCluster {
+func newTestCluster(schedulerCount int, slotCount float64) *testCluster {
 	c := &testCluster{capacity: Load{Workers: slotCount, Store: math.Inf(1)}}
-	for shardID := range uint64(shardCount) {
-		c.shards = append(c.shards, New(shardID))
+	for schedulerID := range uint64(schedulerCount) {
+		c.schedulers = append(c.schedulers, New(schedulerID))
 	}
 	c.advanceTime(10 * time.Second)
 	return c
@@ -46,14 +46,14 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 	for range duration / claim.TickInterval {
 		c.now += claim.TickInterval
 		state := GatewayState{AdmissionRate: math.Inf(1)}
-		for _, shard := range c.shards {
-			shard.Tick(Conditions{Capacity: c.capacity, SegmentCost: time.Second, IsLagging: c.isLagging,
+		for _, scheduler := range c.schedulers {
+			scheduler.Tick(Conditions{Capacity: c.capacity, SegmentCost: time.Second, IsLagging: c.isLagging,
 				IdleSlotCount: c.idleSlotCount})
-			state.Balances = append(state.Balances, shard.BuildBalance())
+			state.Balances = append(state.Balances, scheduler.BuildBalance())
 		}
-		for _, shard := range c.shards {
+		for _, scheduler := range c.schedulers {
 			if c.now%(4*claim.TickInterval) == 0 {
-				shard.SetGatewayState(0, state)
+				scheduler.SetGatewayState(0, state)
 			}
 		}
 	}
@@ -62,13 +62,13 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 	}
 }
 
-// startSessions spreads count sessions over the shards. Each needs one slot and one byte per second.
+// startSessions spreads count sessions over the schedulers. Each needs one slot and one byte per second.
 func (c *testCluster) startSessions(count int, clientHash uint64, gatewayID GatewayID) []*testSession {
 	for range count {
 		started := &testSession{}
 		started.Account = NewAccount(started, clientHash, c.now+time.Duration(len(c.sessions)))
 		charge := Charge{Load: Load{1, 1}, NeedsAdmission: true, Gateway: gatewayID}
-		c.shards[len(c.sessions)%len(c.shards)].SetCharge(started.Account, charge)
+		c.schedulers[len(c.sessions)%len(c.schedulers)].SetCharge(started.Account, charge)
 		c.sessions = append(c.sessions, started)
 	}
 	return c.sessions[len(c.sessions)-count:]
@@ -79,16 +79,16 @@ func countAdmitted(sessions []*testSession) int {
 		func(listed *testSession) bool { return listed.GetState() != demand.Admitted }))
 }
 
-func TestShardsTogetherFillTheTargetUtilizationAndNoMore(t *testing.T) {
-	for shardCount := 1; shardCount <= 8; shardCount++ {
-		c := newTestCluster(shardCount, 101)
+func TestSchedulersTogetherFillTheTargetUtilizationAndNoMore(t *testing.T) {
+	for schedulerCount := 1; schedulerCount <= 8; schedulerCount++ {
+		c := newTestCluster(schedulerCount, 101)
 		sessions := c.startSessions(1000, 0, 0)
 		c.advanceTime(20 * time.Second)
-		require.Equal(t, 95, countAdmitted(sessions), "after a burst on %d shards", shardCount)
+		require.Equal(t, 95, countAdmitted(sessions), "after a burst on %d schedulers", schedulerCount)
 		c.capacity[Workers] = 201
 		c.advanceTime(20 * time.Second)
-		require.Equal(t, 190, countAdmitted(sessions), "after growth with %d shards", shardCount)
-		require.Equal(t, client.LimitWorkers, c.shards[0].FindLimit())
+		require.Equal(t, 190, countAdmitted(sessions), "after growth with %d schedulers", schedulerCount)
+		require.Equal(t, client.LimitWorkers, c.schedulers[0].FindLimit())
 	}
 }
 
@@ -102,29 +102,29 @@ func TestNobodyIsAdmittedWithoutSlots(t *testing.T) {
 	require.Equal(t, 1, countAdmitted(sessions), "an idle cluster serves one session of any cost")
 }
 
-func TestTheLoadOfAShardCountsUntilNoGatewayReachesIt(t *testing.T) {
+func TestTheLoadOfASchedulerCountsUntilNoGatewayReachesIt(t *testing.T) {
 	c := newTestCluster(1, 10)
-	c.shards[0].SetGatewayState(1, GatewayState{Balances: []Balance{{ShardID: 7, Sums: Sums{Charged: Load{Workers: 9.4}}}}})
+	c.schedulers[0].SetGatewayState(1, GatewayState{Balances: []Balance{{SchedulerID: 7, Sums: Sums{Charged: Load{Workers: 9.4}}}}})
 	sessions := c.startSessions(1, 0, 0)
 	c.advanceTime(time.Minute)
-	c.shards[0].SetGatewayState(1, GatewayState{})
+	c.schedulers[0].SetGatewayState(1, GatewayState{})
 	c.advanceTime(2 * time.Second)
 	require.Zero(t, countAdmitted(sessions), "its sessions are about to move")
 	c.advanceTime(2 * time.Second)
 	require.Equal(t, 1, countAdmitted(sessions))
 }
 
-func TestARestartedShardAdmitsNoWaitingSessionBeforeItKnowsTheAdmittedOnes(t *testing.T) {
+func TestARestartedSchedulerAdmitsNoWaitingSessionBeforeItKnowsTheAdmittedOnes(t *testing.T) {
 	c := newTestCluster(1, 10)
-	c.shards[0] = New(1)
+	c.schedulers[0] = New(1)
 	c.advanceTime(time.Second)
-	c.shards[0].AdoptState(NewAccount(&testSession{}, 0, 0), demand.Waiting)
+	c.schedulers[0].AdoptState(NewAccount(&testSession{}, 0, 0), demand.Waiting)
 	sessions := c.startSessions(5, 0, 0)
 	c.advanceTime(2 * time.Second)
 	for range 12 {
 		moved := NewAccount(&testSession{}, 0, 0)
-		c.shards[0].AdoptState(moved, demand.Admitted)
-		c.shards[0].SetCharge(moved, Charge{Load: Load{Workers: 1}, NeedsAdmission: true})
+		c.schedulers[0].AdoptState(moved, demand.Admitted)
+		c.schedulers[0].SetCharge(moved, Charge{Load: Load{Workers: 1}, NeedsAdmission: true})
 		require.Equal(t, demand.Admitted, moved.GetState())
 	}
 	c.advanceTime(time.Minute)
@@ -132,8 +132,8 @@ func TestARestartedShardAdmitsNoWaitingSessionBeforeItKnowsTheAdmittedOnes(t *te
 }
 
 func TestAClientThatOpensPlayersSlowlyYieldsDownToItsQuota(t *testing.T) {
-	for shardCount := 1; shardCount <= 2; shardCount++ {
-		c := newTestCluster(shardCount, 13)
+	for schedulerCount := 1; schedulerCount <= 2; schedulerCount++ {
+		c := newTestCluster(schedulerCount, 13)
 		for range 30 {
 			c.startSessions(1, 0, 0)
 			c.advanceTime(10 * time.Second)
@@ -165,7 +165,7 @@ func TestANewcomerOfASmallerClientIsAdmittedFirst(t *testing.T) {
 	sessions := c.startSessions(1, 1, 0)
 	c.advanceTime(10 * time.Second)
 	require.Zero(t, countAdmitted(sessions))
-	c.shards[0].CloseAccount(c.sessions[0].Account)
+	c.schedulers[0].CloseAccount(c.sessions[0].Account)
 	c.advanceTime(10 * time.Second)
 	require.Equal(t, 1, countAdmitted(sessions))
 }
@@ -191,7 +191,7 @@ func TestTheLatestSessionsWaitDuringALossOfCapacity(t *testing.T) {
 	c.isLagging = true
 	c.advanceTime(20 * time.Second)
 	require.Equal(t, 152, countAdmitted(sessions[:152]))
-	require.LessOrEqual(t, countAdmitted(sessions[152:]), len(c.shards))
+	require.LessOrEqual(t, countAdmitted(sessions[152:]), len(c.schedulers))
 	c.capacity[Store] = math.Inf(1)
 	c.advanceTime(4 * time.Second)
 	require.Equal(t, 400, countAdmitted(sessions))
@@ -200,8 +200,8 @@ func TestTheLatestSessionsWaitDuringALossOfCapacity(t *testing.T) {
 func TestTheStoreIsTheLimitWhileWorkersCannotPublish(t *testing.T) {
 	c := newTestCluster(1, 10)
 	c.startSessions(100, 0, 0)
-	c.shards[0].AccrueOutputCredit(math.Inf(1), true)
-	require.Equal(t, client.LimitStore, c.shards[0].FindLimit())
+	c.schedulers[0].AccrueOutputCredit(math.Inf(1), true)
+	require.Equal(t, client.LimitStore, c.schedulers[0].FindLimit())
 }
 
 func TestTheStoreIsACapacity(t *testing.T) {
@@ -211,47 +211,47 @@ func TestTheStoreIsACapacity(t *testing.T) {
 	sessions := c.startSessions(100, 0, 0)
 	c.advanceTime(20 * time.Second)
 	require.Equal(t, 19, countAdmitted(sessions))
-	require.Equal(t, client.LimitStore, c.shards[0].FindLimit())
+	require.Equal(t, client.LimitStore, c.schedulers[0].FindLimit())
 	c.capacity[Store] = math.Inf(1)
 	c.advanceTime(time.Second)
 	require.Equal(t, 100, countAdmitted(sessions))
 }
 
 func TestOutputFollowsTheRateOfTheStore(t *testing.T) {
-	shard := New(0)
+	scheduler := New(0)
 	for _, storeRate := range []float64{1000, 100} {
 		var byteCount float64
 		for range time.Minute / claim.TickInterval {
-			for shard.AccrueOutputCredit(storeRate, true); shard.HasOutputCredit(); byteCount++ {
-				shard.RecordOutput(1)
+			for scheduler.AccrueOutputCredit(storeRate, true); scheduler.HasOutputCredit(); byteCount++ {
+				scheduler.RecordOutput(1)
 			}
 		}
 		require.InEpsilon(t, 60*storeRate, byteCount, 0.01)
-		require.False(t, shard.IsOutputBlocked())
+		require.False(t, scheduler.IsOutputBlocked())
 	}
-	shard.RecordOutput(200)
-	shard.AccrueOutputCredit(100, true)
-	require.True(t, shard.IsOutputBlocked())
+	scheduler.RecordOutput(200)
+	scheduler.AccrueOutputCredit(100, true)
+	require.True(t, scheduler.IsOutputBlocked())
 }
 
 func TestASaturatedGatewayDelaysOnlyItsOwnNewcomers(t *testing.T) {
 	c := newTestCluster(1, 1000)
-	c.shards[0].SetGatewayState(1, GatewayState{})
+	c.schedulers[0].SetGatewayState(1, GatewayState{})
 	delayed, others := c.startSessions(50, 0, 1), c.startSessions(50, 0, 0)
 	c.advanceTime(time.Second)
 	require.Zero(t, countAdmitted(delayed))
 	require.Equal(t, 50, countAdmitted(others))
-	require.Equal(t, client.LimitGateways, c.shards[0].FindLimit())
-	require.True(t, c.shards[0].HasOutputCredit())
-	c.shards[0].RemoveGateway(0)
-	require.False(t, c.shards[0].HasOutputCredit(), "every gateway is saturated")
-	c.shards[0].SetGatewayState(1, GatewayState{AdmissionRate: 10})
+	require.Equal(t, client.LimitGateways, c.schedulers[0].FindLimit())
+	require.True(t, c.schedulers[0].HasOutputCredit())
+	c.schedulers[0].RemoveGateway(0)
+	require.False(t, c.schedulers[0].HasOutputCredit(), "every gateway is saturated")
+	c.schedulers[0].SetGatewayState(1, GatewayState{AdmissionRate: 10})
 	c.advanceTime(2 * time.Second)
 	require.Equal(t, 20, countAdmitted(delayed))
 }
 
 func FuzzDecodeBalance(f *testing.F) {
-	f.Add(Balance{ShardID: 1, Sums: Sums{Charged: Load{1, 2}, WaitingCount: 3}, Ticket: 4}.Encode())
+	f.Add(Balance{SchedulerID: 1, Sums: Sums{Charged: Load{1, 2}, WaitingCount: 3}, Ticket: 4}.Encode())
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := DecodeBalance(encoded)

@@ -1,6 +1,6 @@
 package ledger
 
-// Resource is a capacity that all shards share. Remuxes are deducted from Workers.
+// Resource is a capacity that all schedulers share. Remuxes are deducted from Workers.
 type Resource int
 
 // The resources.

@@ -12,7 +12,7 @@ import (
 // the store measures its rate only at its limit.
 const probeGain = 1.25
 
-// AccrueOutputCredit must be called once a tick. It gives the shard the bytes that its
+// AccrueOutputCredit must be called once a tick. It gives the scheduler the bytes that its
 // sessions are charged, and an equal part of the rest of storeRate, which can be +Inf.
 func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
 	if l.storeQueueTicks = max(l.storeQueueTicks-1, 0); isStoreQueueing {
@@ -22,7 +22,7 @@ func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
 		l.outputCredit, l.isOutputBlocked = storeRate, false
 		return
 	}
-	sums, rate := l.sumShards(), probeGain*storeRate
+	sums, rate := l.sumSchedulers(), probeGain*storeRate
 	if isStoreQueueing {
 		rate = storeRate
 	}
@@ -40,7 +40,7 @@ func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
 func (l *Ledger) RecordOutput(byteCount float64) { l.outputCredit -= byteCount }
 
 // HasOutputCredit reports whether the cluster can take the output of work that is not urgent.
-// If no gateway takes newcomers, either all of them or this shard are saturated.
+// If no gateway takes newcomers, either all of them or this scheduler are saturated.
 func (l *Ledger) HasOutputCredit() bool {
 	takesNewcomers := func(listed *gateway) bool { return listed.AdmissionRate > 0 }
 	return l.outputCredit >= 0 && (len(l.gateways) == 0 || slices.ContainsFunc(l.gateways, takesNewcomers))

@@ -9,7 +9,7 @@ import (
 )
 
 func (l *Ledger) admitWaitingAccounts() {
-	for len(l.interrupted) > 0 && (l.overloadTicks == 0 || l.isWithinCapacity(l.sumShards().Charged)) {
+	for len(l.interrupted) > 0 && (l.overloadTicks == 0 || l.isWithinCapacity(l.sumSchedulers().Charged)) {
 		l.admitAccount(l.interrupted[0].Value)
 	}
 	for {
@@ -58,8 +58,8 @@ func (l *Ledger) isIdle() bool {
 	return !l.isLoadUnknown && l.capacity[Workers] > 0 && l.findPeakUse().isWithin(l.capacity.Scale(1-targetUtilization))
 }
 
-// isWithinShare divides free among the shards in proportion to their waiting sessions. It assumes that the others
-// have used their shares as this one has within relayTicks. The shard whose turn it is may round its share up.
+// isWithinShare divides free among the schedulers in proportion to their waiting sessions. It assumes that the others
+// have used their shares as this one has within relayTicks. The scheduler whose turn it is may round its share up.
 func (l *Ledger) isWithinShare(next *Account, free Load) bool {
 	needed := next.charge.sumLoads()
 	unrelayed := l.own.Totals.Admitted.subtract(l.history.getSample(relayTicks).ownAdmitted).Max(Load{})
@@ -67,12 +67,12 @@ func (l *Ledger) isWithinShare(next *Account, free Load) bool {
 	if !hasTurn {
 		unrelayed = unrelayed.Add(needed)
 	}
-	othersPerOwn := float64(l.sumShards().WaitingCount)/float64(l.own.WaitingCount) - 1
+	othersPerOwn := float64(l.sumSchedulers().WaitingCount)/float64(l.own.WaitingCount) - 1
 	return needed.Add(unrelayed.Scale(othersPerOwn)).isWithin(free) || hasTurn && l.isIdle()
 }
 
-// updateTicket numbers the first waiting sessions of all shards as in Lamport's bakery algorithm. With
-// waiting times instead, two shards could each find its own longer than the other's delayed report.
+// updateTicket numbers the first waiting sessions of all schedulers as in Lamport's bakery algorithm. With
+// waiting times instead, two schedulers could each find its own longer than the other's delayed report.
 func (l *Ledger) updateTicket(next *Account, isEligible bool) {
 	if !isEligible {
 		l.ticketHolder, l.own.Ticket = nil, 0
@@ -91,7 +91,7 @@ func (l *Ledger) hasTurn() bool {
 	return !slices.ContainsFunc(l.peers, func(peer Balance) bool {
 		order := cmp.Or(
 			cmp.Compare(peer.ClientDelay, l.own.ClientDelay), cmp.Compare(peer.Ticket, l.own.Ticket),
-			cmp.Compare(peer.ShardID, l.own.ShardID))
+			cmp.Compare(peer.SchedulerID, l.own.SchedulerID))
 		return l.history.sampleCount-l.ticketTick < relayTicks || peer.Ticket != 0 && order < 0
 	})
 }

@@ -15,11 +15,11 @@ func (l *Ledger) revokeProvisionalAdmissions() {
 }
 
 // suspendExcess makes the latest sessions wait after a lasting loss of capacity, so that the others can play.
-// Each shard removes the same share of its load, relayTicks after it has decided to, so that all decide on the same sums.
+// Each scheduler removes the same share of its load, relayTicks after it has decided to, so that all decide on the same sums.
 func (l *Ledger) suspendExcess(charged Load) {
 	switch l.excessTicks++; {
 	case l.excessTicks < holdTicks:
-		if !l.isAnyShardLagging() || l.capacity[Workers] == 0 || charged.isWithin(l.capacity.Scale(maxAdmittedLoad)) {
+		if !l.isAnySchedulerLagging() || l.capacity[Workers] == 0 || charged.isWithin(l.capacity.Scale(maxAdmittedLoad)) {
 			l.excessTicks = 0
 		}
 	case l.excessTicks == holdTicks:

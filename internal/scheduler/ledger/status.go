@@ -7,7 +7,7 @@ import (
 	"github.com/dimora/playhead/client"
 )
 
-// GetSums returns the sums of this shard's accounts.
+// GetSums returns the sums of this scheduler's accounts.
 func (l *Ledger) GetSums() Sums { return l.own.Sums }
 
 // FindLimit returns client.Status.AdmissionLimit.
@@ -31,8 +31,8 @@ func (l *Ledger) ComputeBacklog() time.Duration {
 	return time.Duration((l.sumEnteredWork() - l.encodedWork) / max(l.capacity[Workers], 1) * float64(time.Second))
 }
 
-// CountShards returns the number of known shards, this one included.
-func (l *Ledger) CountShards() int { return len(l.peers) + 1 }
+// CountSchedulers returns the number of known schedulers, this one included.
+func (l *Ledger) CountSchedulers() int { return len(l.peers) + 1 }
 
 // RecordUncalibratedWork counts must work whose cost is a guess. It affects ComputeBacklog, but no admission.
 func (l *Ledger) RecordUncalibratedWork(slotSeconds float64) {
@@ -43,5 +43,5 @@ func (l *Ledger) sumEnteredWork() float64 {
 	return l.totals.MustWork[Workers] + l.totals.UncalibratedWork
 }
 
-// IsOverloaded reports whether sessions wait for capacity, on any shard.
+// IsOverloaded reports whether sessions wait for capacity, on any scheduler.
 func (l *Ledger) IsOverloaded() bool { return l.overloadTicks > 0 }

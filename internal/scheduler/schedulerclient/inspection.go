@@ -42,20 +42,20 @@ func (r *Router) GetTimeline(
 }
 
 // GetStatus returns the scheduler, worker and gateway nodes and the scheduling figures, merged
-// over the shards. An unreachable shard is an unhealthy node; the error is set only if all are.
+// over the schedulers. An unreachable scheduler is an unhealthy node; the error is set only if all are.
 func (r *Router) GetStatus(ctx context.Context) (client.Status, error) {
-	parts, errs := make([]schedulerpb.ShardStatus, len(r.shards)), make([]error, len(r.shards))
+	parts, errs := make([]schedulerpb.SchedulerStatus, len(r.schedulers)), make([]error, len(r.schedulers))
 	var group sync.WaitGroup
-	for offset, shard := range r.shards {
+	for offset, scheduler := range r.schedulers {
 		group.Go(func() {
 			part := &parts[offset]
-			errs[offset] = shard.inspect(ctx, schedulerpb.InspectionServiceClient.GetStatus, segment.Key{}, part)
+			errs[offset] = scheduler.inspect(ctx, schedulerpb.InspectionServiceClient.GetStatus, segment.Key{}, part)
 			if errs[offset] != nil {
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
-				part.Status.Nodes = []client.Node{{Name: cmp.Or(shard.name, shard.address), Role: "scheduler", Detail: "unreachable"}}
+				part.Status.Nodes = []client.Node{{Name: cmp.Or(scheduler.name, scheduler.address), Role: "scheduler", Detail: "unreachable"}}
 			}
-			part.Status.Nodes[0].Address = shard.address
+			part.Status.Nodes[0].Address = scheduler.address
 		})
 	}
 	group.Wait()
@@ -76,7 +76,7 @@ func (r *Router) inspectOwner(ctx context.Context, method inspectionMethod, key 
 	return owner.inspect(ctx, method, key, document)
 }
 
-func (s *shard) inspect(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
+func (s *scheduler) inspect(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	request := &schedulerpb.InspectionRequest{Key: key.AppendTo(nil)}
@@ -87,7 +87,7 @@ func (s *shard) inspect(ctx context.Context, method inspectionMethod, key segmen
 	return json.Unmarshal(reply.GetJson(), document)
 }
 
-func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
+func mergeStatus(parts []schedulerpb.SchedulerStatus) client.Status {
 	merged := client.Status{BusyTiers: []string{}}
 	for _, part := range parts {
 		merged.Nodes = append(merged.Nodes, part.Status.Nodes...)
@@ -119,7 +119,7 @@ func mergeStatus(parts []schedulerpb.ShardStatus) client.Status {
 	return merged
 }
 
-// mergeNodes sorts nodes and keeps one entry for each: a healthy one if any shard
+// mergeNodes sorts nodes and keeps one entry for each: a healthy one if any scheduler
 // reports one, because the others may be cut off, and among those one with a fault.
 func mergeNodes(nodes []client.Node) []client.Node {
 	healthRanks := map[bool]int{true: 0, false: 1}

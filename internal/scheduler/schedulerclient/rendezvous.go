@@ -2,9 +2,9 @@ package schedulerclient
 
 import "math/rand/v2"
 
-// ComputeShardWeight returns the rendezvous weight of a shard for a title. The
-// live shard with the highest weight owns the title. shardHash is
-// segment.HashTitle of the shard's name.
-func ComputeShardWeight(shardHash, titleHash uint64) uint64 {
-	return rand.NewPCG(shardHash, titleHash).Uint64()
+// ComputeSchedulerWeight returns the rendezvous weight of a scheduler for a title. The
+// live scheduler with the highest weight owns the title. schedulerHash is
+// segment.HashTitle of the scheduler's name.
+func ComputeSchedulerWeight(schedulerHash, titleHash uint64) uint64 {
+	return rand.NewPCG(schedulerHash, titleHash).Uint64()
 }

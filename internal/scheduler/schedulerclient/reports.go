@@ -28,13 +28,13 @@ func (r *Router) ExchangeReports(ctx context.Context, audience schedulerpb.Audie
 		audience.ViewerCounts[title.ID] = title.ViewerCount
 	}
 	var group sync.WaitGroup
-	for _, shard := range r.shards {
-		group.Go(func() { _ = shard.exchangeReports(ctx, audience) })
+	for _, scheduler := range r.schedulers {
+		group.Go(func() { _ = scheduler.exchangeReports(ctx, audience) })
 	}
 	group.Wait()
 }
 
-func (s *shard) exchangeReports(ctx context.Context, audience schedulerpb.Audience) error {
+func (s *scheduler) exchangeReports(ctx context.Context, audience schedulerpb.Audience) error {
 	encoded, err := json.Marshal(schedulerpb.GatewayReport{
 		GatewayName: s.router.config.GatewayName, Audience: audience,
 		Departures: s.departures, DeparturesAge: time.Since(s.departuresReceivedAt),
@@ -63,7 +63,7 @@ func listHotTitles(viewerCounts map[string]int, maxCount int) []client.HotTitle 
 }
 
 // mergeViewers combines the viewers of encodes with those of originals, whom every scheduler reports.
-func mergeViewers(parts []schedulerpb.ShardStatus) ([]client.HotTitle, client.Distribution) {
+func mergeViewers(parts []schedulerpb.SchedulerStatus) ([]client.HotTitle, client.Distribution) {
 	var waits histogram.Histogram
 	viewerCounts, audiences := map[string]int{}, map[string]schedulerpb.Audience{}
 	for _, part := range parts {

@@ -1,4 +1,4 @@
-// Package schedulerclient sends a gateway's demand to the scheduler shards.
+// Package schedulerclient sends a gateway's demand to the schedulers.
 package schedulerclient
 
 import (
@@ -30,23 +30,23 @@ type Config struct {
 	// OnFailure receives each failed segment or probe, with an error that
 	// carries a problem.Code. It is called without any lock held.
 	OnFailure func(key segment.Key, err error)
-	// OnWorkers, if set, receives the addresses of the workers of all reachable shards, with duplicates. It
-	// must not block. It is not called when a shard fails, so the last list outlasts the schedulers.
+	// OnWorkers, if set, receives the addresses of the workers of all reachable schedulers, with duplicates. It
+	// must not block. It is not called when a scheduler fails, so the last list outlasts the schedulers.
 	OnWorkers func(addresses []string)
-	// GetAdmissionRate, if set, returns the sessions per second that all shards together may admit
+	// GetAdmissionRate, if set, returns the sessions per second that all schedulers together may admit
 	// through this gateway, or +Inf. It must not block or call the Router.
 	GetAdmissionRate func() float64
 	// GetOwnDelay, if set, returns the time for which a message waits for the gateway's CPU. It must not block.
 	GetOwnDelay func() time.Duration
 }
 
-// Router keeps each demand stated on the live shard that owns its title, and
-// restates it elsewhere when that shard fails. No method waits for the network.
+// Router keeps each demand stated on the live scheduler that owns its title, and
+// restates it elsewhere when that scheduler fails. No method waits for the network.
 type Router struct {
-	nodeState atomic.Pointer[schedulerpb.NodeState]
-	config    Config
-	shards    []*shard
-	createdAt time.Time
+	nodeState  atomic.Pointer[schedulerpb.NodeState]
+	config     Config
+	schedulers []*scheduler
+	createdAt  time.Time
 
 	mutex    sync.Mutex
 	demands  map[demand.ID]*routedDemand
@@ -58,9 +58,9 @@ type Router struct {
 type routedDemand struct {
 	demand.Demand
 	statedAt time.Time
-	// owner is nil while no shard is reachable.
-	owner *shard
-	// isRerouted means that the set of available shards has changed since the demand was stated.
+	// owner is nil while no scheduler is reachable.
+	owner *scheduler
+	// isRerouted means that the set of available schedulers has changed since the demand was stated.
 	isRerouted bool
 }
 
@@ -83,7 +83,7 @@ func NewRouter(config Config) (*Router, error) {
 		if err != nil {
 			return nil, err
 		}
-		router.shards = append(router.shards, &shard{
+		router.schedulers = append(router.schedulers, &scheduler{
 			router: router, address: address, connection: connection,
 			changedIDs: map[demand.ID]bool{}, workerAddresses: map[string]bool{}, hasChanges: wait.NewSignal(),
 		})
@@ -91,11 +91,11 @@ func NewRouter(config Config) (*Router, error) {
 	return router, nil
 }
 
-// Run maintains a stream to every shard until ctx is done.
+// Run maintains a stream to every scheduler until ctx is done.
 func (r *Router) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, shard := range r.shards {
-		group.Go(func() { shard.run(ctx) })
+	for _, scheduler := range r.schedulers {
+		group.Go(func() { scheduler.run(ctx) })
 	}
 	for wait.Sleep(ctx, SessionSweepInterval) == nil {
 		r.mutex.Lock()
@@ -105,12 +105,12 @@ func (r *Router) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// ReportState sets what the gateway tells every shard about itself from now on.
+// ReportState sets what the gateway tells every scheduler about itself from now on.
 func (r *Router) ReportState(fault string, isDraining bool) {
 	r.nodeState.Store(
 		&schedulerpb.NodeState{Version: buildinfo.GetVersion(), Fault: strings.ToValidUTF8(fault, "?"), IsDraining: isDraining})
-	for _, shard := range r.shards {
-		shard.hasChanges.Notify()
+	for _, scheduler := range r.schedulers {
+		scheduler.hasChanges.Notify()
 	}
 }
 
@@ -126,7 +126,7 @@ func (r *Router) SetDemand(id demand.ID, stated demand.Demand) {
 		r.sessions.AddDemands(stated.Session.ID, 1)
 	} else if routed.isRepeatedBy(&stated) &&
 		(r.sessions.GetState(stated.Session.ID) == demand.Waiting || routed.owner.isCongestedLocked()) {
-		return // Demand does not expire on a shard, so waiting and stalled sessions need not cost it anything.
+		return // Demand does not expire on a scheduler, so waiting and stalled sessions need not cost it anything.
 	}
 	routed.Demand, routed.statedAt, routed.isRerouted = stated, now.Add(-stated.Age), false
 	routed.owner.markChangedLocked(id)
@@ -145,15 +145,15 @@ func (r *Router) WithdrawDemand(id demand.ID) {
 	}
 }
 
-// GetAdmission returns the latest admission state of the shard that owns the
-// title. Every tier is busy while no shard accepts demand.
-func (r *Router) GetAdmission(titleHash uint64) demand.Admission {
+// GetBackpressure returns the latest backpressure of the scheduler that owns the
+// title. Every tier is busy while no scheduler accepts demand.
+func (r *Router) GetBackpressure(titleHash uint64) demand.Backpressure {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if owner := r.findOwnerLocked(titleHash); owner != nil && owner.availability == accepting {
-		return owner.admission.ResolveForTitle(titleHash)
+		return owner.backpressure.ResolveForTitle(titleHash)
 	}
-	return demand.Admission{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
+	return demand.Backpressure{IsBusy: [demand.TierCount]bool{true, true, true}, RetryAfter: time.Second}
 }
 
 // GetSessionWait returns the time for which the session has waited for admission.
@@ -183,29 +183,29 @@ func (r *Router) updateWaitStartLocked(sessionID demand.ID) {
 	}
 }
 
-// HasReachableShard reports whether any shard answers, even if it refuses demand.
-func (r *Router) HasReachableShard() bool {
+// HasReachableScheduler reports whether any scheduler answers, even if it refuses demand.
+func (r *Router) HasReachableScheduler() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.findOwnerLocked(0) != nil
 }
 
-// HasAcceptingShard reports whether any shard accepts demand.
-func (r *Router) HasAcceptingShard() bool {
+// HasAcceptingScheduler reports whether any scheduler accepts demand.
+func (r *Router) HasAcceptingScheduler() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	owner := r.findOwnerLocked(0)
 	return owner != nil && owner.availability == accepting
 }
 
-func (r *Router) findOwnerLocked(titleHash uint64) *shard {
-	var owner *shard
+func (r *Router) findOwnerLocked(titleHash uint64) *scheduler {
+	var owner *scheduler
 	var highestWeight uint64
 	highestAvailability := refusing
-	for _, shard := range r.shards {
-		weight := ComputeShardWeight(shard.nameHash, titleHash)
-		if shard.availability > highestAvailability || shard.availability == highestAvailability && weight >= highestWeight {
-			owner, highestWeight, highestAvailability = shard, weight, shard.availability
+	for _, scheduler := range r.schedulers {
+		weight := ComputeSchedulerWeight(scheduler.nameHash, titleHash)
+		if scheduler.availability > highestAvailability || scheduler.availability == highestAvailability && weight >= highestWeight {
+			owner, highestWeight, highestAvailability = scheduler, weight, scheduler.availability
 		}
 	}
 	return owner
@@ -220,15 +220,15 @@ func (r *Router) assignOwnerLocked(id demand.ID, routed *routedDemand) {
 }
 
 // setAvailabilityLocked records the state of changed, and moves the demand that this affects.
-func (r *Router) setAvailabilityLocked(changed *shard, state availability) {
+func (r *Router) setAvailabilityLocked(changed *scheduler, state availability) {
 	if changed.availability == state {
 		return
 	}
 	changed.availability = state
 	r.config.Logger.Info("scheduler state changed",
 		"address", changed.address, "is_reachable", state != unreachable, "is_accepting", state == accepting)
-	for _, shard := range r.shards {
-		shard.isStateDue.Store(true)
+	for _, scheduler := range r.schedulers {
+		scheduler.isStateDue.Store(true)
 	}
 	for id, routed := range r.demands {
 		routed.isRerouted = true
@@ -237,9 +237,9 @@ func (r *Router) setAvailabilityLocked(changed *shard, state availability) {
 }
 
 func (r *Router) listWorkersLocked() (addresses []string) {
-	for _, shard := range r.shards {
-		if shard.availability != unreachable {
-			addresses = slices.AppendSeq(addresses, maps.Keys(shard.workerAddresses))
+	for _, scheduler := range r.schedulers {
+		if scheduler.availability != unreachable {
+			addresses = slices.AppendSeq(addresses, maps.Keys(scheduler.workerAddresses))
 		}
 	}
 	return addresses

@@ -25,11 +25,11 @@ const (
 	pollInterval = 5 * time.Millisecond
 )
 
-// scriptedShard records the age of each stated demand, and answers with state unless that is nil.
-type scriptedShard struct {
+// scriptedScheduler records the age of each stated demand, and answers with state unless that is nil.
+type scriptedScheduler struct {
 	schedulerpb.UnimplementedDemandServiceServer
 	mutex sync.Mutex
-	state *schedulerpb.ShardState
+	state *schedulerpb.SchedulerState
 	ages  map[uint64]time.Duration
 	// backlog is added to the round trip that the router sees.
 	backlog       time.Duration
@@ -37,7 +37,7 @@ type scriptedShard struct {
 	sessionStates map[uint64]uint32
 }
 
-func (s *scriptedShard) StreamDemand(stream schedulerpb.DemandService_StreamDemandServer) error {
+func (s *scriptedScheduler) StreamDemand(stream schedulerpb.DemandService_StreamDemandServer) error {
 	ages := map[uint64]time.Duration{}
 	for {
 		batch, err := stream.Recv()
@@ -63,25 +63,25 @@ func (s *scriptedShard) StreamDemand(stream schedulerpb.DemandService_StreamDema
 	}
 }
 
-func (s *scriptedShard) setState(state *schedulerpb.ShardState) {
+func (s *scriptedScheduler) setState(state *schedulerpb.SchedulerState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state = state
 }
 
-func (s *scriptedShard) getAges() map[uint64]time.Duration {
+func (s *scriptedScheduler) getAges() map[uint64]time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return maps.Clone(s.ages)
 }
 
-func startRouter(t *testing.T, shards ...*scriptedShard) *schedulerclient.Router {
+func startRouter(t *testing.T, schedulers ...*scriptedScheduler) *schedulerclient.Router {
 	config := schedulerclient.Config{Logger: slog.New(slog.DiscardHandler)}
-	for _, shard := range shards {
+	for _, scheduler := range schedulers {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := rpc.Transport{}.NewServer()
-		schedulerpb.RegisterDemandServiceServer(server, shard)
+		schedulerpb.RegisterDemandServiceServer(server, scheduler)
 		go func() { _ = rpc.Serve(t.Context(), server, listener) }()
 		config.Addresses = append(config.Addresses, listener.Addr().String())
 	}
@@ -91,17 +91,17 @@ func startRouter(t *testing.T, shards ...*scriptedShard) *schedulerclient.Router
 	return router
 }
 
-func TestDemandLeavesAnImpairedShardWithItsAgeAndReturns(t *testing.T) {
-	for name, impairedState := range map[string]*schedulerpb.ShardState{
+func TestDemandLeavesAnImpairedSchedulerWithItsAgeAndReturns(t *testing.T) {
+	for name, impairedState := range map[string]*schedulerpb.SchedulerState{
 		"silent":      nil,
 		"refusing":    {Name: "a", SlotCount: 10, IsRefusing: true},
 		"few workers": {Name: "a", SlotCount: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			healthyState := &schedulerpb.ShardState{Name: "a", SlotCount: 10}
-			impaired := &scriptedShard{state: healthyState}
-			other := &scriptedShard{state: &schedulerpb.ShardState{Name: "b", SlotCount: 10}}
+			healthyState := &schedulerpb.SchedulerState{Name: "a", SlotCount: 10}
+			impaired := &scriptedScheduler{state: healthyState}
+			other := &scriptedScheduler{state: &schedulerpb.SchedulerState{Name: "b", SlotCount: 10}}
 			router := startRouter(t, impaired, other)
 			for id := range demandCount {
 				router.SetDemand(demand.ID(id), demand.Demand{Title: segment.NewTitleRef(strconv.Itoa(id), "", "", 0), Age: time.Hour})
@@ -123,40 +123,42 @@ func TestDemandLeavesAnImpairedShardWithItsAgeAndReturns(t *testing.T) {
 	}
 }
 
-func TestDemandStaysQueuedAndIsBusyWhileEveryShardRefuses(t *testing.T) {
-	shard := &scriptedShard{state: &schedulerpb.ShardState{Name: "a", IsRefusing: true}}
-	router := startRouter(t, shard)
+func TestDemandStaysQueuedAndIsBusyWhileEverySchedulerRefuses(t *testing.T) {
+	scheduler := &scriptedScheduler{state: &schedulerpb.SchedulerState{Name: "a", IsRefusing: true}}
+	router := startRouter(t, scheduler)
 	router.SetDemand(1, demand.Demand{})
-	require.Eventually(t, func() bool { return len(shard.getAges()) == 1 }, waitTimeout, pollInterval)
-	require.True(t, router.GetAdmission(0).IsBusy[demand.Must])
+	require.Eventually(t, func() bool { return len(scheduler.getAges()) == 1 }, waitTimeout, pollInterval)
+	require.True(t, router.GetBackpressure(0).IsBusy[demand.Must])
 	router.WithdrawDemand(1)
-	require.Eventually(t, func() bool { return len(shard.getAges()) == 0 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(scheduler.getAges()) == 0 }, waitTimeout, pollInterval)
 }
 
-func TestShardWithABacklogMayAdmitNoSession(t *testing.T) {
-	shard := &scriptedShard{state: &schedulerpb.ShardState{Name: "a"}}
-	router := startRouter(t, shard)
+func TestSchedulerWithABacklogMayAdmitNoSession(t *testing.T) {
+	scheduler := &scriptedScheduler{state: &schedulerpb.SchedulerState{Name: "a"}}
+	router := startRouter(t, scheduler)
 	for id := range demand.ID(demandCount) {
 		router.SetDemand(id, demand.Demand{Session: demand.Session{ID: id}})
 	}
-	require.Eventually(t, router.HasAcceptingShard, waitTimeout, pollInterval)
+	require.Eventually(t, router.HasAcceptingScheduler, waitTimeout, pollInterval)
 	for _, step := range []struct {
 		backlog      time.Duration
 		isSaturated  bool
 		expectedRate float64
 	}{{0, false, math.Inf(1)}, {time.Second, false, 0}, {0, false, math.Inf(1)}, {0, true, 0}} {
 		require.Eventually(t, func() bool {
-			shard.mutex.Lock()
-			defer shard.mutex.Unlock()
-			shard.backlog, shard.state.IsSaturated = step.backlog, step.isSaturated
-			return shard.admissionRate == step.expectedRate
+			scheduler.mutex.Lock()
+			defer scheduler.mutex.Unlock()
+			scheduler.backlog, scheduler.state.IsSaturated = step.backlog, step.isSaturated
+			return scheduler.admissionRate == step.expectedRate
 		}, waitTimeout, pollInterval)
 	}
 }
 
 func TestUnchangedDemandOfAWaitingSessionIsNotSentAgain(t *testing.T) {
-	shard := &scriptedShard{state: &schedulerpb.ShardState{Name: "a"}, sessionStates: map[uint64]uint32{7: uint32(demand.Waiting)}}
-	router, stated := startRouter(t, shard), demand.Demand{Session: demand.Session{ID: 7}}
+	scheduler := &scriptedScheduler{
+		state: &schedulerpb.SchedulerState{Name: "a"}, sessionStates: map[uint64]uint32{7: uint32(demand.Waiting)},
+	}
+	router, stated := startRouter(t, scheduler), demand.Demand{Session: demand.Session{ID: 7}}
 	isWaiting := func() bool {
 		_, isWaiting := router.GetSessionWait(7)
 		return isWaiting
@@ -168,8 +170,8 @@ func TestUnchangedDemandOfAWaitingSessionIsNotSentAgain(t *testing.T) {
 	router.SetDemand(1, stated)
 	stated.Position = time.Minute
 	router.SetDemand(2, stated)
-	require.Eventually(t, func() bool { return shard.getAges()[2] >= time.Hour }, waitTimeout, pollInterval)
-	require.Less(t, shard.getAges()[1], time.Hour)
+	require.Eventually(t, func() bool { return scheduler.getAges()[2] >= time.Hour }, waitTimeout, pollInterval)
+	require.Less(t, scheduler.getAges()[1], time.Hour)
 	router.WithdrawDemand(1)
 	router.WithdrawDemand(2)
 	require.False(t, isWaiting())

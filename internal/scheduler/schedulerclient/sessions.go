@@ -10,7 +10,7 @@ import (
 // SessionSweepInterval is the period of SessionStates.RemoveUnused.
 const SessionSweepInterval = 10 * time.Second
 
-// SessionStates holds the state that shards have reported for each session. An admission outlasts the
+// SessionStates holds the state that schedulers have reported for each session. An admission outlasts the
 // session's demand by one or two sweeps. It has no lock, so the router and the simulator run the same code.
 type SessionStates map[demand.ID]sessionRecord
 
@@ -26,7 +26,7 @@ func (s SessionStates) AddDemands(sessionID demand.ID, count int) {
 	s.setRecord(sessionID, sessionRecord{state: s[sessionID].state, demandCount: s[sessionID].demandCount + count})
 }
 
-// SetState records the report of a shard.
+// SetState records the report of a scheduler.
 func (s SessionStates) SetState(sessionID demand.ID, state demand.SessionState) {
 	s.setRecord(sessionID, sessionRecord{state: state, demandCount: s[sessionID].demandCount})
 }

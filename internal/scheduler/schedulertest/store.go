@@ -11,7 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// Store is one shard's view of a store that is always ready and admits every tier.
+// Store is one scheduler's view of a store that is always ready and accepts every tier.
 type Store struct {
 	// GetSnapshot returns the ready segments of title.
 	GetSnapshot func(title segment.TitleVersion) map[segment.Track]segment.IndexSet
@@ -20,7 +20,7 @@ type Store struct {
 	onEvent func(model.Event)
 }
 
-// BuildConfig returns the configuration of a shard that uses the store.
+// BuildConfig returns the configuration of a scheduler that uses the store.
 func (s *Store) BuildConfig(listener net.Listener) scheduler.Config {
 	return scheduler.Config{Listener: listener, Store: s, NewWatcher: func(onEvent func(model.Event)) scheduler.Watcher {
 		s.setHandler(onEvent)
@@ -28,7 +28,7 @@ func (s *Store) BuildConfig(listener net.Listener) scheduler.Config {
 	}}
 }
 
-// ReportReady tells the shard that key is ready.
+// ReportReady tells the scheduler that key is ready.
 func (s *Store) ReportReady(key segment.Key) {
 	s.sendEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
 }
@@ -40,14 +40,14 @@ func (s *Store) Subscribe(title segment.TitleVersion) {
 	}()
 }
 
-// Unsubscribe implements scheduler.Watcher. A shard ignores the events of titles that it has dropped.
+// Unsubscribe implements scheduler.Watcher. A scheduler ignores the events of titles that it has dropped.
 func (s *Store) Unsubscribe(segment.TitleVersion) {}
 
 // Close implements scheduler.Watcher.
 func (s *Store) Close() { s.setHandler(nil) }
 
-// GetAdmission implements scheduler.Store.
-func (s *Store) GetAdmission() demand.Admission { return demand.Admission{} }
+// GetBackpressure implements scheduler.Store.
+func (s *Store) GetBackpressure() demand.Backpressure { return demand.Backpressure{} }
 
 // CheckReadiness implements scheduler.Store.
 func (s *Store) CheckReadiness() error { return nil }

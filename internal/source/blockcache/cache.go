@@ -133,11 +133,11 @@ func (v contentView) startLoads(ctx context.Context, read source.Range) (first *
 			read.End = max(read.End, read.Start+missBytes-BlockBytes+1)
 		}
 	}
-	// The window advances in whole loads.
-	windowEnd := max(read.End, (read.End+aheadBytes)/maxLoadBytes*maxLoadBytes, read.Start+1)
-	windowEnd = min(windowEnd, read.Start+v.maxBytes/4, v.content.Size()) // More would evict the blocks of other readers.
-	for ; len(ranges) > 0 && ranges[0].Start < windowEnd; ranges = ranges[1:] {
-		for position, end := max(ranges[0].Start, read.Start), min(ranges[0].End, windowEnd); position < end; {
+	// The read-ahead advances in whole loads.
+	aheadEnd := max(read.End, (read.End+aheadBytes)/maxLoadBytes*maxLoadBytes, read.Start+1)
+	aheadEnd = min(aheadEnd, read.Start+v.maxBytes/4, v.content.Size()) // More would evict the blocks of other readers.
+	for ; len(ranges) > 0 && ranges[0].Start < aheadEnd; ranges = ranges[1:] {
+		for position, end := max(ranges[0].Start, read.Start), min(ranges[0].End, aheadEnd); position < end; {
 			loading := v.ensureEntryLocked(ctx, position, end)
 			first, position = cmp.Or(first, loading), loading.End
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/store/transport"
 )
 
-const admissionRetryAfter = 10 * time.Second
+const backpressureRetryAfter = 10 * time.Second
 
 // Status describes the store as this client sees it.
 type Status = client.StoreStatus
@@ -37,12 +37,12 @@ func (c *Client) CheckReadiness() error {
 // GetPublishCapacity returns the capacity and the use of the publish path. It does not block.
 func (c *Client) GetPublishCapacity() model.PublishCapacity { return c.pool.GetPublishCapacity() }
 
-// GetAdmission returns the tiers that the store refuses. It does not block.
+// GetBackpressure returns the tiers that the store refuses. It does not block.
 //
 // The fullest node stops background work, and a majority of full nodes stops soon
 // work. Background work also stops while so few nodes accept shards that k is
 // at most half of its normal value, since each of them then takes twice the bytes.
-func (c *Client) GetAdmission() demand.Admission {
+func (c *Client) GetBackpressure() demand.Backpressure {
 	members := c.pool.GetMembers()
 	var levels []storepb.DiskLevel
 	for _, member := range members {
@@ -50,19 +50,19 @@ func (c *Client) GetAdmission() demand.Admission {
 			levels = append(levels, state.DiskLevel)
 		}
 	}
-	var admission demand.Admission
+	var backpressure demand.Backpressure
 	if len(levels) == 0 {
-		return admission
+		return backpressure
 	}
 	slices.Sort(levels)
 	faultTolerance := transport.GetFaultTolerance(members)
 	hasFewDataShards := 2*(len(levels)-faultTolerance) <= len(members)-faultTolerance
-	admission.IsBusy[demand.Background] = hasFewDataShards || slices.Max(levels) >= storepb.DiskLevel_DISK_REFUSES_BACKGROUND
-	admission.IsBusy[demand.Soon] = levels[min(faultTolerance, len(levels)-1)] >= storepb.DiskLevel_DISK_REFUSES_SOON
-	if admission.IsBusy[demand.Background] {
-		admission.RetryAfter = admissionRetryAfter
+	backpressure.IsBusy[demand.Background] = hasFewDataShards || slices.Max(levels) >= storepb.DiskLevel_DISK_REFUSES_BACKGROUND
+	backpressure.IsBusy[demand.Soon] = levels[min(faultTolerance, len(levels)-1)] >= storepb.DiskLevel_DISK_REFUSES_SOON
+	if backpressure.IsBusy[demand.Background] {
+		backpressure.RetryAfter = backpressureRetryAfter
 	}
-	return admission
+	return backpressure
 }
 
 // GetStatus returns the state that each node reported in its last heartbeat.

@@ -7,11 +7,11 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 )
 
-// admitState returns an error if remote is a node of another cluster.
+// acceptState returns an error if remote is a node of another cluster.
 //
 // A client pins the first cluster that can commit, and leaves it only for one with a superset
 // of its members: the pinned cluster was then founded from a --peers that predates a growth.
-func (p *Pool) admitState(remote *storepb.NodeState) error {
+func (p *Pool) acceptState(remote *storepb.NodeState) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if remote.ClusterId != 0 && remote.WaitingFor == "" && isStrictSuperset(remote.Members, p.pinnedState.GetMembers()) {

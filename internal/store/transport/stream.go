@@ -131,7 +131,7 @@ func (s *clientStream) receiveResponses() error {
 		s.connection.extraAllowanceBytes.Store(batch.ExtraAllowanceBytes)
 		s.connection.hasQueuedReads.Store(batch.HasQueuedReads)
 		if batch.State != nil {
-			if err := s.pool.admitState(batch.State); err != nil {
+			if err := s.pool.acceptState(batch.State); err != nil {
 				return err
 			}
 			// A node without a cluster ID gets no requests, because it can join another cluster before its next state.

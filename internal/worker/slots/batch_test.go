@@ -9,7 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 )
 
-// newAssignment returns a push of one single-segment claim from a shard whose queue slack is zero.
+// newAssignment returns a push of one single-segment claim from a scheduler whose queue slack is zero.
 func newAssignment(id claim.ID, slack, cost time.Duration) claim.Assignment {
 	assigned := newClaim(id, slack, 1)
 	assigned.Cost = cost

@@ -97,7 +97,7 @@ func (m *Manager) assignSlots() {
 	for {
 		var next *job
 		for _, held := range m.waiting {
-			if !m.yieldsToShards(held) && (next == nil || held.Slack < next.Slack) {
+			if !m.yieldsToSchedulers(held) && (next == nil || held.Slack < next.Slack) {
 				next = held
 			}
 		}
@@ -115,16 +115,16 @@ func (m *Manager) assignSlots() {
 	}
 }
 
-// yieldsToShards reports whether a preempted job stays suspended while a free slot is offered to the most urgent
-// shard. If it resumed, all shards would push to its slot at once, and the first would win instead of the most urgent.
-func (m *Manager) yieldsToShards(held *job) bool {
-	return held.isStarted() && !held.isShort() && slices.ContainsFunc(m.links, func(shardLink *link) bool {
-		return shardLink.isResponsive() && (shardLink.isPolled || shardLink.hasWork &&
-			claim.CanPreempt(shardLink.queueSlack, 0, held.Slack))
+// yieldsToSchedulers reports whether a preempted job stays suspended while a free slot is offered to the most urgent
+// scheduler. If it resumed, all schedulers would push to its slot at once, and the first would win instead of the most urgent.
+func (m *Manager) yieldsToSchedulers(held *job) bool {
+	return held.isStarted() && !held.isShort() && slices.ContainsFunc(m.links, func(schedulerLink *link) bool {
+		return schedulerLink.isResponsive() && (schedulerLink.isPolled || schedulerLink.hasWork &&
+			claim.CanPreempt(schedulerLink.queueSlack, 0, held.Slack))
 	})
 }
 
-// releaseWaitingJobs returns to their shards the jobs that another worker would
+// releaseWaitingJobs returns to their schedulers the jobs that another worker would
 // finish sooner, and bounds the rest, because a suspended encoder keeps its memory.
 func (m *Manager) releaseWaitingJobs() {
 	slotWait := claim.IdleSlack
@@ -184,7 +184,7 @@ func (m *Manager) removeJob(held *job) {
 	}
 	held.Segments.End = held.nextIndex
 	if !held.isShort() && slices.Contains(m.running, held) {
-		m.pollShards()
+		m.pollSchedulers()
 	}
 	m.running, m.waiting = deleteJob(m.running, held), deleteJob(m.waiting, held)
 	m.inputBound = deleteJob(m.inputBound, held)

@@ -8,25 +8,25 @@ import (
 )
 
 const (
-	// leaseHeartbeatTicks is the heartbeat period towards a shard whose claims the
+	// leaseHeartbeatTicks is the heartbeat period towards a scheduler whose claims the
 	// worker holds, and idleHeartbeatTicks the period towards the others.
 	leaseHeartbeatTicks = 4
 	idleHeartbeatTicks  = 10
 	// maxOutcomeDelayTicks reports a finished claim before its lease could expire.
 	maxOutcomeDelayTicks = 6
-	// answerTimeoutTicks is the time for which a silent shard can keep a slot idle.
+	// answerTimeoutTicks is the time for which a silent scheduler can keep a slot idle.
 	answerTimeoutTicks = 2
-	// maxUnansweredReports stops heartbeats from accumulating behind a paused shard.
+	// maxUnansweredReports stops heartbeats from accumulating behind a paused scheduler.
 	maxUnansweredReports = 32
 )
 
-// link is the worker's state for one shard.
+// link is the worker's state for one scheduler.
 type link struct {
-	shard       int
+	scheduler   int
 	isConnected bool
 	hasAnswered bool
 
-	// queueSlack is the last reported slack of the shard's most urgent work. It runs out at queueStartAt.
+	// queueSlack is the last reported slack of the scheduler's most urgent work. It runs out at queueStartAt.
 	queueSlack    time.Duration
 	queueStartAt  time.Duration
 	hasWork       bool
@@ -35,11 +35,11 @@ type link struct {
 	// report accumulates the next report. It is sent once it needs an answer or isReportDue is set.
 	report      claim.Report
 	isReportDue bool
-	// reportedSlots is the state of the slots as the shard knows it.
+	// reportedSlots is the state of the slots as the scheduler knows it.
 	reportedSlots claim.Slots
 	// unanswered holds the RequestCount of each report that awaits its answer.
 	unanswered []int
-	// isPolled defers requests to all shards until this one has answered.
+	// isPolled defers requests to all schedulers until this one has answered.
 	isPolled bool
 
 	ticksSinceReport int
@@ -48,7 +48,7 @@ type link struct {
 
 func (l *link) isResponsive() bool { return l.isConnected && l.silentTicks < answerTimeoutTicks }
 
-// addOutcome queues outcome. Only an outcome that returns work to the shard is sent at once.
+// addOutcome queues outcome. Only an outcome that returns work to the scheduler is sent at once.
 func (l *link) addOutcome(outcome claim.Outcome) {
 	if l.isConnected {
 		l.report.Outcomes = append(l.report.Outcomes, outcome)
@@ -85,28 +85,28 @@ func (l *link) tick(hasClaims bool) {
 	l.report.IsHeartbeat = l.ticksSinceReport >= period && len(l.unanswered) < maxUnansweredReports
 }
 
-// pollShards asks every shard for its queue slack, so that a free slot goes to the most urgent one.
-func (m *Manager) pollShards() {
+// pollSchedulers asks every scheduler for its queue slack, so that a free slot goes to the most urgent one.
+func (m *Manager) pollSchedulers() {
 	if len(m.links) == 1 {
 		return
 	}
-	for _, shardLink := range m.links {
-		if shardLink.isResponsive() && shardLink.isPolled {
+	for _, schedulerLink := range m.links {
+		if schedulerLink.isResponsive() && schedulerLink.isPolled {
 			return
 		}
 	}
-	for _, shardLink := range m.links {
-		if shardLink.isResponsive() {
-			shardLink.isPolled, shardLink.report.IsHeartbeat = true, true
+	for _, schedulerLink := range m.links {
+		if schedulerLink.isResponsive() {
+			schedulerLink.isPolled, schedulerLink.report.IsHeartbeat = true, true
 		}
 	}
 }
 
-// requestClaims asks the most urgent shard for a claim for each slot that is free or about to be.
+// requestClaims asks the most urgent scheduler for a claim for each slot that is free or about to be.
 func (m *Manager) requestClaims() {
 	count := m.config.SlotCount
 	for _, held := range m.waiting {
-		if !m.yieldsToShards(held) {
+		if !m.yieldsToSchedulers(held) {
 			count--
 		}
 	}
@@ -116,16 +116,16 @@ func (m *Manager) requestClaims() {
 		}
 	}
 	var mostUrgent *link
-	for _, shardLink := range m.links {
-		if !shardLink.isResponsive() {
+	for _, schedulerLink := range m.links {
+		if !schedulerLink.isResponsive() {
 			continue
 		}
-		if shardLink.isPolled {
+		if schedulerLink.isPolled {
 			return
 		}
-		count -= shardLink.countRequests()
-		if shardLink.hasWork && (mostUrgent == nil || shardLink.queueStartAt < mostUrgent.queueStartAt) {
-			mostUrgent = shardLink
+		count -= schedulerLink.countRequests()
+		if schedulerLink.hasWork && (mostUrgent == nil || schedulerLink.queueStartAt < mostUrgent.queueStartAt) {
+			mostUrgent = schedulerLink
 		}
 	}
 	if count > 0 && mostUrgent != nil && m.isTakingClaims() && (mostUrgent.queueStartAt < m.now || !m.isPublishBacklogged()) {
@@ -154,15 +154,15 @@ func (m *Manager) computeSlots() claim.Slots {
 	for _, held := range m.running {
 		slots = append(slots, held.Slack)
 	}
-	for _, shardLink := range m.links {
-		if !shardLink.isResponsive() {
+	for _, schedulerLink := range m.links {
+		if !schedulerLink.isResponsive() {
 			continue
 		}
-		if shardLink.isPolled {
+		if schedulerLink.isPolled {
 			freeSlack = claim.ReservedSlack
 		}
-		for range shardLink.countRequests() {
-			slots = append(slots, shardLink.queueStartAt-m.now)
+		for range schedulerLink.countRequests() {
+			slots = append(slots, schedulerLink.queueStartAt-m.now)
 		}
 	}
 	for len(slots) < m.config.SlotCount {
@@ -172,44 +172,45 @@ func (m *Manager) computeSlots() claim.Slots {
 	return slots[:m.config.SlotCount]
 }
 
-// sendReports sends the reports that are due. A shard that underestimates the
+// sendReports sends the reports that are due. A scheduler that underestimates the
 // worker is corrected at once. So is one that would push to a worker full of long urgent claims.
 func (m *Manager) sendReports() {
 	slots := m.computeSlots()
 	idleCount, preemptibleCount := slots.CountAtLeast(claim.IdleSlack), slots.CountAtLeast(0)
-	for _, shardLink := range m.links {
-		known, report := shardLink.reportedSlots, &shardLink.report
-		isReportStale := shardLink.isResponsive() &&
+	for _, schedulerLink := range m.links {
+		known, report := schedulerLink.reportedSlots, &schedulerLink.report
+		isReportStale := schedulerLink.isResponsive() &&
 			(idleCount > known.CountAtLeast(claim.IdleSlack) || preemptibleCount > known.CountAtLeast(0) ||
 				m.meanCost.Mean > float64(shortCost) && len(m.running) > 0 && preemptibleCount == 0 && known.CountAtLeast(0) > 0)
-		if isDue := shardLink.isReportDue || report.NeedsAnswer() || isReportStale; !isDue || !shardLink.isConnected {
+		if isDue := schedulerLink.isReportDue || report.NeedsAnswer() || isReportStale; !isDue || !schedulerLink.isConnected {
 			continue
 		}
 		if report.NeedsAnswer() {
-			shardLink.unanswered = append(shardLink.unanswered, report.RequestCount)
+			schedulerLink.unanswered = append(schedulerLink.unanswered, report.RequestCount)
 		}
 		report.Slots, report.InputBoundCount = slices.Clone(slots), len(m.inputBound)
-		m.relayShardStates(report)
-		m.effects.SendReport(shardLink.shard, *report)
-		shardLink.reportedSlots = append(shardLink.reportedSlots[:0], slots...)
-		shardLink.report, shardLink.isReportDue, shardLink.ticksSinceReport = claim.Report{}, false, 0
+		m.relaySchedulerStates(report)
+		m.effects.SendReport(schedulerLink.scheduler, *report)
+		schedulerLink.reportedSlots = append(schedulerLink.reportedSlots[:0], slots...)
+		schedulerLink.report, schedulerLink.isReportDue, schedulerLink.ticksSinceReport = claim.Report{}, false, 0
 	}
 }
 
-// relayShardStates adds to report what its shard needs to know about all shards, which have no connections to each other.
-func (m *Manager) relayShardStates(report *claim.Report) {
-	for _, shardLink := range m.links {
-		if !shardLink.isResponsive() {
+// relaySchedulerStates adds to report what its scheduler needs to know about all schedulers, which have no connections to
+// each other.
+func (m *Manager) relaySchedulerStates(report *claim.Report) {
+	for _, schedulerLink := range m.links {
+		if !schedulerLink.isResponsive() {
 			continue
 		}
-		if shardLink.hasBackground {
-			report.BackgroundShardCount++
+		if schedulerLink.hasBackground {
+			report.BackgroundSchedulerCount++
 		}
 	}
 }
 
 func (m *Manager) scheduleReports() {
-	for _, shardLink := range m.links {
-		shardLink.isReportDue = true
+	for _, schedulerLink := range m.links {
+		schedulerLink.isReportDue = true
 	}
 }

@@ -1,5 +1,5 @@
 // Package slots decides what runs in each slot of a worker. It merges the claims
-// of all scheduler shards by slack, which makes the shards behave as one queue.
+// of all schedulers by slack, which makes the schedulers behave as one queue.
 //
 // Manager is a deterministic state machine with no I/O, goroutines or clock. Each
 // now parameter is the time since an arbitrary origin, and never decreases.
@@ -23,9 +23,9 @@ const (
 	// taking claims. It is longer than an election in the store.
 	maxPublishTicks = int(2500 * time.Millisecond / claim.TickInterval)
 	// publishBacklog, plus one for each slot, is the number of unfinished publishes from which the worker takes only
-	// work that is out of slack. It bounds the queue that builds up before the shards can detect congestion.
+	// work that is out of slack. It bounds the queue that builds up before the schedulers can detect congestion.
 	publishBacklog = 16
-	// inputBoundJobsPerSlot bounds the jobs without a slot, over all shards. Further ones need a slot.
+	// inputBoundJobsPerSlot bounds the jobs without a slot, over all schedulers. Further ones need a slot.
 	inputBoundJobsPerSlot = 4
 	// partTransferTime is the time for which a draining worker stays after it has encoded a part.
 	partTransferTime = 300 * time.Millisecond
@@ -38,15 +38,15 @@ type Config struct {
 	SlotCount int
 	// CoreCount bounds the threads of an urgent encode. Below 2, every encode has one thread.
 	CoreCount int
-	// ShardCount is the number of schedulers. Shards are numbered from 0.
-	ShardCount int
-	Settings   profile.Settings
+	// SchedulerCount is the number of schedulers. Schedulers are numbered from 0.
+	SchedulerCount int
+	Settings       profile.Settings
 }
 
 // Effects receives a Manager's decisions. Its methods must not call the Manager.
 type Effects interface {
-	// SendReport sends report, which the callee owns. Reports to one shard stay in order.
-	SendReport(shard int, report claim.Report)
+	// SendReport sends report, which the callee owns. Reports to one scheduler stay in order.
+	SendReport(scheduler int, report claim.Report)
 	// StartJob starts encoding the claim's segments in order.
 	StartJob(started claim.Claim, threadCount int)
 	// StartJoin starts joining and publishing a segment. It ends with HandlePublished.
@@ -85,23 +85,23 @@ type publish struct {
 	startTick int
 }
 
-// NewManager returns a manager that is connected to no shard.
+// NewManager returns a manager that is connected to no scheduler.
 func NewManager(config Config, effects Effects) *Manager {
 	manager := &Manager{config: config, effects: effects}
-	for shard := range config.ShardCount {
-		manager.links = append(manager.links, &link{shard: shard})
+	for scheduler := range config.SchedulerCount {
+		manager.links = append(manager.links, &link{scheduler: scheduler})
 	}
 	return manager
 }
 
-// Connect starts a new connection to shard, and restates that shard's claims.
-func (m *Manager) Connect(now time.Duration, shard int) {
+// Connect starts a new connection to scheduler, and restates that scheduler's claims.
+func (m *Manager) Connect(now time.Duration, scheduler int) {
 	m.advanceTime(now)
-	connected := m.links[shard]
+	connected := m.links[scheduler]
 	registration := &claim.Registration{
 		Name: m.config.Name, SlotCount: m.config.SlotCount, CoreCount: m.config.CoreCount, Settings: m.config.Settings,
 	}
-	*connected = link{shard: shard, isConnected: true, report: claim.Report{Registration: registration, IsHeartbeat: true}}
+	*connected = link{scheduler: scheduler, isConnected: true, report: claim.Report{Registration: registration, IsHeartbeat: true}}
 	jobs := m.listJobs()
 	for _, pending := range m.publishes {
 		if !slices.Contains(jobs, pending.job) {
@@ -120,25 +120,25 @@ func (m *Manager) Connect(now time.Duration, shard int) {
 	m.reconcile()
 }
 
-// Disconnect ends the connection to shard. Its jobs end after their current
-// segment, because no shard can cancel them any more. Its parts end at once, because no shard would join them.
-func (m *Manager) Disconnect(now time.Duration, shard int) {
+// Disconnect ends the connection to scheduler. Its jobs end after their current
+// segment, because no scheduler can cancel them any more. Its parts end at once, because no scheduler would join them.
+func (m *Manager) Disconnect(now time.Duration, scheduler int) {
 	m.advanceTime(now)
-	*m.links[shard] = link{shard: shard}
+	*m.links[scheduler] = link{scheduler: scheduler}
 	for _, held := range m.listJobs() {
-		if held.link.shard == shard && held.Part.IsWhole() {
+		if held.link.scheduler == scheduler && held.Part.IsWhole() {
 			m.truncateJob(held, held.nextIndex+1)
-		} else if held.link.shard == shard {
+		} else if held.link.scheduler == scheduler {
 			m.releaseJob(held)
 		}
 	}
 	m.reconcile()
 }
 
-// ApplyAssignment handles a message from shard.
-func (m *Manager) ApplyAssignment(now time.Duration, shard int, assignment claim.Assignment) {
+// ApplyAssignment handles a message from scheduler.
+func (m *Manager) ApplyAssignment(now time.Duration, scheduler int, assignment claim.Assignment) {
 	m.advanceTime(now)
-	sender := m.links[shard]
+	sender := m.links[scheduler]
 	sender.recordAssignment(now, assignment)
 	for _, received := range assignment.Claims {
 		added := &job{
@@ -252,8 +252,8 @@ func (m *Manager) HandleFailed(now time.Duration, id claim.ID, err error) {
 func (m *Manager) Tick(now time.Duration) {
 	m.advanceTime(now)
 	m.tickCount++
-	for _, shardLink := range m.links {
-		shardLink.tick(m.hasClaimsOf(shardLink))
+	for _, schedulerLink := range m.links {
+		schedulerLink.tick(m.hasClaimsOf(schedulerLink))
 	}
 	for _, held := range slices.Concat(m.running, m.inputBound) {
 		if held.busyTime+held.readTime > encodeTimeout {
@@ -285,9 +285,9 @@ func (m *Manager) IsIdle() bool {
 // CountBusySlots returns the number of slots that hold a job.
 func (m *Manager) CountBusySlots() int { return len(m.running) }
 
-// IsRegistered reports whether a connected shard has answered the worker.
+// IsRegistered reports whether a connected scheduler has answered the worker.
 func (m *Manager) IsRegistered() bool {
-	return slices.ContainsFunc(m.links, func(shardLink *link) bool { return shardLink.hasAnswered })
+	return slices.ContainsFunc(m.links, func(schedulerLink *link) bool { return schedulerLink.hasAnswered })
 }
 
 // advanceTime charges the time since the last event to each job's busy time or slack.
@@ -320,8 +320,8 @@ func (m *Manager) isPublishBacklogged() bool {
 	return len(m.publishes) >= publishBacklog+m.config.SlotCount
 }
 
-func (m *Manager) hasClaimsOf(shardLink *link) bool {
-	isOwned := func(held *job) bool { return held.link == shardLink }
+func (m *Manager) hasClaimsOf(schedulerLink *link) bool {
+	isOwned := func(held *job) bool { return held.link == schedulerLink }
 	return slices.ContainsFunc(m.running, isOwned) || slices.ContainsFunc(m.waiting, isOwned) ||
 		slices.ContainsFunc(m.inputBound, isOwned) ||
 		slices.ContainsFunc(m.publishes, func(pending publish) bool { return isOwned(pending.job) })

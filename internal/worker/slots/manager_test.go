@@ -16,39 +16,39 @@ import (
 	"github.com/dimora/playhead/internal/worker/slots"
 )
 
-// harness is a manager with two shards. It logs the effects on jobs, released claims and requests.
+// harness is a manager with two schedulers. It logs the effects on jobs, released claims and requests.
 type harness struct {
 	*slots.Manager
 	t           *testing.T
 	now         time.Duration
 	log         []string
 	lastReports [2]claim.Report
-	// unansweredCounts holds the number of reports that await an answer from each shard.
+	// unansweredCounts holds the number of reports that await an answer from each scheduler.
 	unansweredCounts [2]int
 }
 
 func newHarness(t *testing.T, slotCount, coreCount int) *harness {
 	h := &harness{t: t}
-	h.Manager = slots.NewManager(slots.Config{SlotCount: slotCount, CoreCount: coreCount, ShardCount: 2}, h)
-	for shard := range 2 {
-		h.Connect(0, shard)
-		h.answerReports(shard, claim.IdleSlack)
+	h.Manager = slots.NewManager(slots.Config{SlotCount: slotCount, CoreCount: coreCount, SchedulerCount: 2}, h)
+	for scheduler := range 2 {
+		h.Connect(0, scheduler)
+		h.answerReports(scheduler, claim.IdleSlack)
 	}
 	return h
 }
 
-func (h *harness) SendReport(shard int, report claim.Report) {
-	h.lastReports[shard] = report
+func (h *harness) SendReport(scheduler int, report claim.Report) {
+	h.lastReports[scheduler] = report
 	for _, outcome := range report.Outcomes {
 		if outcome.Kind == claim.Released {
 			h.log = append(h.log, fmt.Sprint("release ", outcome.ID))
 		}
 	}
 	if report.NeedsAnswer() {
-		h.unansweredCounts[shard]++
+		h.unansweredCounts[scheduler]++
 	}
 	if report.RequestCount > 0 {
-		h.log = append(h.log, fmt.Sprint("request from ", shard))
+		h.log = append(h.log, fmt.Sprint("request from ", scheduler))
 	}
 }
 
@@ -70,15 +70,15 @@ func (h *harness) requireLog(expected string) {
 	h.log = nil
 }
 
-func (h *harness) answerReports(shard int, queueSlack time.Duration) {
-	for range h.unansweredCounts[shard] {
-		h.unansweredCounts[shard]--
-		h.ApplyAssignment(h.now, shard, claim.Assignment{IsAnswer: true, QueueSlack: queueSlack})
+func (h *harness) answerReports(scheduler int, queueSlack time.Duration) {
+	for range h.unansweredCounts[scheduler] {
+		h.unansweredCounts[scheduler]--
+		h.ApplyAssignment(h.now, scheduler, claim.Assignment{IsAnswer: true, QueueSlack: queueSlack})
 	}
 }
 
-func (h *harness) pushClaims(shard int, claims ...claim.Claim) {
-	h.ApplyAssignment(h.now, shard, claim.Assignment{Claims: claims, QueueSlack: claim.IdleSlack})
+func (h *harness) pushClaims(scheduler int, claims ...claim.Claim) {
+	h.ApplyAssignment(h.now, scheduler, claim.Assignment{Claims: claims, QueueSlack: claim.IdleSlack})
 }
 
 func (h *harness) advanceTime(duration time.Duration) {
@@ -99,7 +99,7 @@ func newClaim(id claim.ID, slack time.Duration, segmentCount uint32) claim.Claim
 	return created
 }
 
-func TestUrgentWorkSuspendsLookAheadWorkOfAnotherShard(t *testing.T) {
+func TestUrgentWorkSuspendsLookAheadWorkOfAnotherScheduler(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, time.Minute, 1))
 	h.pushClaims(1, newClaim(2, -time.Second, 1))
@@ -112,7 +112,7 @@ func TestUrgentWorkSuspendsLookAheadWorkOfAnotherShard(t *testing.T) {
 	h.requireLog("resume 1")
 }
 
-func TestASuspendedJobDoesNotKeepAFreeSlotFromTheMostUrgentShard(t *testing.T) {
+func TestASuspendedJobDoesNotKeepAFreeSlotFromTheMostUrgentScheduler(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, time.Minute, 1))
 	h.pushClaims(1, newClaim(2, -time.Second, 1))
@@ -142,7 +142,7 @@ func TestASuspendedBackgroundJobIsReleased(t *testing.T) {
 	h.requireLog("start 1 x1, suspend 1, start 2 x1, cancel 1, release 1")
 }
 
-func TestAFreeSlotGoesToTheMostUrgentResponsiveShard(t *testing.T) {
+func TestAFreeSlotGoesToTheMostUrgentResponsiveScheduler(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, 0, 1))
 	h.HandleEncoded(h.now, 1)

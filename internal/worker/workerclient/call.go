@@ -123,10 +123,10 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (*workerpb.
 				cancel()
 			}
 		}).Stop()
-		if err := member.callSlots.Acquire(ctx, 1); err != nil {
+		if err := member.callPermits.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		defer member.callSlots.Release(1)
+		defer member.callPermits.Release(1)
 	}
 	return workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.request)
 }

@@ -52,7 +52,7 @@ type Pool struct {
 type worker struct {
 	connection  *grpc.ClientConn
 	addressHash uint64
-	callSlots   *semaphore.Weighted
+	callPermits *semaphore.Weighted
 	latestCall  atomic.Pointer[latencySample]
 }
 
@@ -92,7 +92,7 @@ func (p *Pool) SetWorkers(addresses []string) {
 		}
 		connection.Connect()
 		p.workers[address] = &worker{
-			connection: connection, addressHash: segment.HashTitle(address), callSlots: semaphore.NewWeighted(maxCallsPerWorker),
+			connection: connection, addressHash: segment.HashTitle(address), callPermits: semaphore.NewWeighted(maxCallsPerWorker),
 		}
 	}
 	for address, member := range removed {

@@ -1,5 +1,5 @@
 // Package deadline runs the production cores of the gateway's sessions, the
-// scheduler shards and the workers in a simulation. It replaces only their I/O.
+// schedulers and the workers in a simulation. It replaces only their I/O.
 package deadline
 
 import (
@@ -14,19 +14,19 @@ import (
 
 // Config configures the policy.
 type Config struct {
-	ShardCount int
+	SchedulerCount int
 	// IsMustOnly makes viewers state no soon or background window.
 	IsMustOnly bool
-	// OnCharged, if set, receives the charges of all shards' admitted sessions once a second.
+	// OnCharged, if set, receives the charges of all schedulers' admitted sessions once a second.
 	OnCharged func(slots float64)
 }
 
 // cluster implements simulator.Policy.
 type cluster struct {
 	Config
-	simulation      *simulator.Simulation
-	shards          []*shard
-	shardStartCount int
+	simulation          *simulator.Simulation
+	schedulers          []*scheduler
+	schedulerStartCount int
 	// workers is indexed by simulator.Machine.ID, and titles by trace.Title.Index.
 	workers         []*worker
 	titles          []*title
@@ -45,8 +45,8 @@ func New(simulation *simulator.Simulation, config Config) simulator.Policy {
 	c := &cluster{
 		Config: config, simulation: simulation, titlesByVersion: map[segment.TitleVersion]*title{},
 	}
-	for index := range config.ShardCount {
-		c.shards = append(c.shards, newShard(c, index, simulation.AllocateLoop()))
+	for index := range config.SchedulerCount {
+		c.schedulers = append(c.schedulers, newScheduler(c, index, simulation.AllocateLoop()))
 	}
 	for _, played := range simulation.Trace.Titles {
 		ref := segment.NewTitleRef(played.ID, fake.Revision, simulation.Cluster.Encoder.Profile(), 0)
@@ -62,7 +62,7 @@ func (c *cluster) reportCharges() (isObserved bool) {
 		return false
 	}
 	var slots float64
-	for _, listed := range c.shards {
+	for _, listed := range c.schedulers {
 		if !listed.isDead {
 			slots += listed.core.GetSums().Charged[ledger.Workers]
 		}

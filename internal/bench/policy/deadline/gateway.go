@@ -26,7 +26,7 @@ type gateway struct {
 
 func (c *cluster) AddGateway(loop *simulator.Loop) simulator.RequestHandler {
 	added := &gateway{
-		cluster: c, router: newRouter(loop, dispatch.GatewayID(len(c.gateways)), c.ShardCount),
+		cluster: c, router: newRouter(loop, dispatch.GatewayID(len(c.gateways)), c.SchedulerCount),
 		holds: map[*viewer.Fetch]sessions.Hold{},
 	}
 	added.sessions = sessions.NewGroup(added, func() demand.ID {
@@ -61,10 +61,10 @@ func (g *gateway) StateDemand(owner *viewer.Viewer) (statuses simulator.WindowSt
 		statement.Intervals = []gatewayviewer.Interval{{Tier: demand.Must, Start: owner.Position, End: end}}
 	}
 	intervals, _ := g.getViewer(owner).StateDemand(g.Now(), statement)
-	admission := g.findOwner(stated.TitleHash).admission.ResolveForTitle(stated.TitleHash)
+	backpressure := g.findOwner(stated.TitleHash).backpressure.ResolveForTitle(stated.TitleHash)
 	for _, interval := range intervals {
 		statuses[interval.Tier] = client.StatusAccepted
-		if admission.IsBusy[interval.Tier] {
+		if backpressure.IsBusy[interval.Tier] {
 			statuses[interval.Tier] = client.StatusBusy
 		}
 	}

@@ -13,36 +13,36 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 )
 
-// heartbeatInterval is the period at which gateways and shards exchange their states.
+// heartbeatInterval is the period at which gateways and schedulers exchange their states.
 const heartbeatInterval = 100 * time.Millisecond
 
 // router is schedulerclient.Router in virtual time. It implements viewer.Sink.
 type router struct {
 	*simulator.Loop
 	id dispatch.GatewayID
-	// shardStates is indexed by shard.
-	shardStates   []shardState
-	demands       map[demand.ID]*routedDemand
-	sessionStates schedulerclient.SessionStates
-	isDead        bool
+	// schedulerStates is indexed by scheduler.
+	schedulerStates []schedulerState
+	demands         map[demand.ID]*routedDemand
+	sessionStates   schedulerclient.SessionStates
+	isDead          bool
 }
 
-// shardState is zero for an unreachable shard.
-type shardState struct {
-	shard     *shard
-	admission demand.Admission
-	balance   ledger.Balance
+// schedulerState is zero for an unreachable scheduler.
+type schedulerState struct {
+	scheduler    *scheduler
+	backpressure demand.Backpressure
+	balance      ledger.Balance
 }
 
 type routedDemand struct {
 	demand.Demand
 	statedAt time.Duration
-	owner    *shard
+	owner    *scheduler
 }
 
-func newRouter(loop *simulator.Loop, id dispatch.GatewayID, shardCount int) *router {
+func newRouter(loop *simulator.Loop, id dispatch.GatewayID, schedulerCount int) *router {
 	r := &router{
-		Loop: loop, id: id, shardStates: make([]shardState, shardCount),
+		Loop: loop, id: id, schedulerStates: make([]schedulerState, schedulerCount),
 		demands: map[demand.ID]*routedDemand{}, sessionStates: schedulerclient.SessionStates{},
 	}
 	loop.RunEvery(0, heartbeatInterval, func() bool {
@@ -57,49 +57,49 @@ func newRouter(loop *simulator.Loop, id dispatch.GatewayID, shardCount int) *rou
 }
 
 func (r *router) close() {
-	for _, state := range r.shardStates {
-		r.sendInput(state.shard, func(now time.Duration) { state.shard.core.RemoveGateway(now, r.id) })
+	for _, state := range r.schedulerStates {
+		r.sendInput(state.scheduler, func(now time.Duration) { state.scheduler.core.RemoveGateway(now, r.id) })
 	}
-	clear(r.shardStates)
+	clear(r.schedulerStates)
 	r.isDead = true
 }
 
-func (r *router) sendInput(receiver *shard, input func(now time.Duration)) {
+func (r *router) sendInput(receiver *scheduler, input func(now time.Duration)) {
 	if receiver != nil && !r.isDead {
 		receiver.sendInput(r.Loop, input)
 	}
 }
 
 func (r *router) sendStates() {
-	for _, receiver := range r.shardStates {
+	for _, receiver := range r.schedulerStates {
 		state := ledger.GatewayState{AdmissionRate: math.Inf(1)}
-		for _, other := range r.shardStates {
-			if other.shard != nil && other.shard != receiver.shard {
+		for _, other := range r.schedulerStates {
+			if other.scheduler != nil && other.scheduler != receiver.scheduler {
 				state.Balances = append(state.Balances, other.balance)
 			}
 		}
-		r.sendInput(receiver.shard, func(time.Duration) { receiver.shard.core.SetGatewayState(r.id, state) })
+		r.sendInput(receiver.scheduler, func(time.Duration) { receiver.scheduler.core.SetGatewayState(r.id, state) })
 	}
 }
 
-func (r *router) applyShardState(index int, state shardState) {
-	hasChanged := r.shardStates[index].shard != state.shard
-	if r.shardStates[index] = state; !hasChanged {
+func (r *router) applySchedulerState(index int, state schedulerState) {
+	hasChanged := r.schedulerStates[index].scheduler != state.scheduler
+	if r.schedulerStates[index] = state; !hasChanged {
 		return
 	}
 	r.sendStates()
 	for _, id := range slices.Sorted(maps.Keys(r.demands)) {
-		if routed := r.demands[id]; routed.owner != r.findOwner(routed.Title.TitleHash).shard {
+		if routed := r.demands[id]; routed.owner != r.findOwner(routed.Title.TitleHash).scheduler {
 			r.sendDemand(id, routed)
 		}
 	}
 }
 
-func (r *router) findOwner(titleHash uint64) *shardState {
-	owner, highestWeight := &r.shardStates[0], uint64(0)
-	for index := range r.shardStates {
-		if candidate := &r.shardStates[index]; candidate.shard != nil {
-			if weight := schedulerclient.ComputeShardWeight(candidate.shard.nameHash, titleHash); weight >= highestWeight {
+func (r *router) findOwner(titleHash uint64) *schedulerState {
+	owner, highestWeight := &r.schedulerStates[0], uint64(0)
+	for index := range r.schedulerStates {
+		if candidate := &r.schedulerStates[index]; candidate.scheduler != nil {
+			if weight := schedulerclient.ComputeSchedulerWeight(candidate.scheduler.nameHash, titleHash); weight >= highestWeight {
 				owner, highestWeight = candidate, weight
 			}
 		}
@@ -115,7 +115,7 @@ func (r *router) SetDemand(id demand.ID, stated demand.Demand) {
 		r.sessionStates.AddDemands(stated.Session.ID, 1)
 	}
 	routed.Demand, routed.statedAt = stated, r.Now()-stated.Age
-	if previous := routed.owner; previous != r.findOwner(stated.Title.TitleHash).shard {
+	if previous := routed.owner; previous != r.findOwner(stated.Title.TitleHash).scheduler {
 		routed.owner = nil
 		r.sendInput(previous, func(now time.Duration) { previous.core.WithdrawDemand(now, r.id, id) })
 	}
@@ -123,7 +123,7 @@ func (r *router) SetDemand(id demand.ID, stated demand.Demand) {
 }
 
 func (r *router) sendDemand(id demand.ID, routed *routedDemand) {
-	previous, owner, stated := routed.owner, r.findOwner(routed.Title.TitleHash).shard, routed.Demand
+	previous, owner, stated := routed.owner, r.findOwner(routed.Title.TitleHash).scheduler, routed.Demand
 	if routed.owner = owner; previous != owner {
 		r.sendInput(previous, func(now time.Duration) { previous.core.HandOverDemand(now, r.id, id) })
 	}

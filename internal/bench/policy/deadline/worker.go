@@ -30,10 +30,10 @@ func (c *cluster) AddWorker(machine *simulator.Machine) {
 	added := &worker{cluster: c, machine: machine, jobs: map[claim.ID]*job{}}
 	added.core = slots.NewManager(slots.Config{
 		Name: fmt.Sprintf("worker-%d", machine.ID), SlotCount: simulation.SlotsPerWorker,
-		ShardCount: c.ShardCount, Settings: simulation.Cluster.Encoder,
+		SchedulerCount: c.SchedulerCount, Settings: simulation.Cluster.Encoder,
 	}, added)
 	c.workers = append(c.workers, added)
-	for index := range c.shards {
+	for index := range c.schedulers {
 		added.core.Connect(machine.Now(), index)
 	}
 	phase := computeTickPhase(machine.ID, simulation.Cluster.WorkerSlots/simulation.SlotsPerWorker)
@@ -46,13 +46,13 @@ func (c *cluster) AddWorker(machine *simulator.Machine) {
 }
 
 func (c *cluster) RemoveWorker(machine *simulator.Machine) {
-	for _, receiver := range c.shards {
+	for _, receiver := range c.schedulers {
 		receiver.sendInput(machine.Loop, func(now time.Duration) { receiver.core.RemoveWorker(now, dispatch.WorkerID(machine.ID)) })
 	}
 }
 
-func (w *worker) SendReport(shardIndex int, report claim.Report) {
-	receiver, id := w.cluster.shards[shardIndex], dispatch.WorkerID(w.machine.ID)
+func (w *worker) SendReport(schedulerIndex int, report claim.Report) {
+	receiver, id := w.cluster.schedulers[schedulerIndex], dispatch.WorkerID(w.machine.ID)
 	receiver.sendInput(w.machine.Loop, func(now time.Duration) { receiver.core.ApplyReport(now, id, report) })
 }
 

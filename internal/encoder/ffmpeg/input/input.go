@@ -1,4 +1,4 @@
-// Package input describes the ways in which ffmpeg can read a time window of one source stream.
+// Package input describes the ways in which ffmpeg can read a time range of one source stream.
 package input
 
 import (
@@ -14,8 +14,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// Window is the part of a stream that is presented from timestamp Start up to and including End.
-type Window struct {
+// TimeRange is the part of a stream that is presented from timestamp Start up to and including End.
+type TimeRange struct {
 	Stream     *probe.Stream
 	Kind       segment.TrackKind
 	Start, End time.Duration
@@ -23,7 +23,7 @@ type Window struct {
 	SamplingTimes []time.Duration
 }
 
-// Input delivers the packets of a Window, and possibly more.
+// Input delivers the packets of a TimeRange, and possibly more.
 type Input struct {
 	// Command has the input options, the input and the -map option.
 	Command process.Command
@@ -32,9 +32,9 @@ type Input struct {
 	// OmitsHEVCPictures means that a missing reference is a fault of this input, not of the source.
 	OmitsHEVCPictures bool
 	// MayStartLate means that the first decoded frame can follow the start of
-	// the window although the stream has earlier frames.
+	// the time range although the stream has earlier frames.
 	MayStartLate bool
-	// SeekMargin is how long before the window ffmpeg starts to read.
+	// SeekMargin is how long before the time range ffmpeg starts to read.
 	SeekMargin time.Duration
 	// HasConstantFormat means that all frames have the size, aspect ratio and scan type of the stream's first.
 	HasConstantFormat bool
@@ -64,42 +64,43 @@ const seekMarginFactor = 4
 
 // ListSeekingInputs returns inputs in which ffmpeg demultiplexes source itself.
 // Each seeks further back than the one before, and the last cannot start late.
-// timestampOffset converts the timestamps in source to those of window.
+// timestampOffset converts the timestamps in source to those of timeRange.
 func ListSeekingInputs(
-	source *io.SectionReader, timestampOffset time.Duration, description *probe.Description, window Window,
+	source *io.SectionReader, timestampOffset time.Duration, description *probe.Description, timeRange TimeRange,
 ) []Input {
 	const minAnalysisBytes = 16_000_000
-	analysisBytes, analysisDuration := minAnalysisBytes+window.Stream.StartOffset, window.Stream.Start-description.Start+time.Second
-	if description.IsMPEG() && window.Stream.StartOffset > 0 {
+	analysisBytes, analysisDuration := minAnalysisBytes+timeRange.Stream.StartOffset,
+		timeRange.Stream.Start-description.Start+time.Second
+	if description.IsMPEG() && timeRange.Stream.StartOffset > 0 {
 		analysisDuration = time.Second // source starts at that offset.
 	}
 	margin := time.Millisecond // Some demuxers round to the nearest frame.
 	if description.IsMPEG() {
 		margin = 2 * time.Second // A seek ignores keyframes.
-	} else if window.Kind == segment.KindAudio {
+	} else if timeRange.Kind == segment.KindAudio {
 		margin = time.Second
 	}
 	newInput := func(seekArguments ...string) Input {
 		arguments := slices.Concat(
 			[]string{"-f", description.Format, "-probesize", fmt.Sprint(analysisBytes)},
 			[]string{"-analyzeduration", fmt.Sprint(analysisDuration.Microseconds())},
-			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", "0:" + description.FormatSelector(window.Stream)})
+			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", "0:" + description.FormatSelector(timeRange.Stream)})
 		return Input{
 			Command:         process.Command{Source: source, Arguments: arguments},
-			TimestampOffset: timestampOffset - window.Stream.DecoderDelay,
+			TimestampOffset: timestampOffset - timeRange.Stream.DecoderDelay,
 			MayStartLate:    len(seekArguments) > 0, SeekMargin: margin, MayLosePackets: description.IsMPEG(),
 		}
 	}
-	if window.Kind == segment.KindVideo && (description.Video.UntimedFrameCount > 0 || description.Video.HasUnknownKeyframes) {
+	if timeRange.Kind == segment.KindVideo && (description.Video.UntimedFrameCount > 0 || description.Video.HasUnknownKeyframes) {
 		return []Input{newInput()}
 	}
 	var inputs []Input
-	target, earliestTarget := min(window.Start, window.Stream.End), max(window.Stream.Start, timestampOffset)+time.Second
+	target, earliestTarget := min(timeRange.Start, timeRange.Stream.End), max(timeRange.Stream.Start, timestampOffset)+time.Second
 	for ; target-margin > earliestTarget; margin = max(margin*seekMarginFactor, time.Second) {
 		position := fmt.Sprint((target - margin - timestampOffset).Microseconds(), "us")
 		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", position))
-		if window.Kind == segment.KindAudio && margin > MaxInterleaveError {
-			inputs[len(inputs)-1].MayStartLate = false // The window starts in a gap.
+		if timeRange.Kind == segment.KindAudio && margin > MaxInterleaveError {
+			inputs[len(inputs)-1].MayStartLate = false // The time range starts in a gap.
 			return inputs
 		}
 	}

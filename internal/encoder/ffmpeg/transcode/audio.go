@@ -81,11 +81,11 @@ func CheckAudioDecodes(ctx context.Context, job *Job, file []byte) error {
 }
 
 func (j *Job) tryAudioInputs(ctx context.Context, span audioSpan, attempt func(input.Input) error) error {
-	window := span.getWindow()
-	if window.End < span.audio.Start || window.Start > span.audio.End {
+	timeRange := span.getTimeRange()
+	if timeRange.End < span.audio.Start || timeRange.Start > span.audio.End {
 		return attempt(input.NewEmptyAudioInput())
 	}
-	return j.TryInputs(ctx, window, attempt)
+	return j.TryInputs(ctx, timeRange, attempt)
 }
 
 // decodeSeparately returns an input of uniform PCM that a second process

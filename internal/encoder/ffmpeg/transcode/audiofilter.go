@@ -55,10 +55,10 @@ func (s audioSpan) countSamples(duration time.Duration) int64 {
 	return int64(math.Round(duration.Seconds() * float64(s.audio.SampleRate)))
 }
 
-func (s audioSpan) getWindow() input.Window {
+func (s audioSpan) getTimeRange() input.TimeRange {
 	start := ComputeFrameTime(segment.FrameRate{Frames: s.audio.SampleRate, Seconds: 1}, s.sourceStart)
 	length := time.Duration(s.outputEnd) * time.Second / time.Duration(s.outputRate)
-	return input.Window{
+	return input.TimeRange{
 		Stream: &s.audio.Stream, Kind: segment.KindAudio, Start: start - decoderPreRoll, End: start + length + maxCodecDelay,
 	}
 }

@@ -1,4 +1,4 @@
-// Package transcode turns windows of source streams into H.264 and AAC segments
+// Package transcode turns time ranges of source streams into H.264 and AAC segments
 // that join without a gap, whatever the order in which they are encoded. ffmpeg
 // decodes, filters and encodes; this package counts frames and assigns timestamps.
 package transcode
@@ -25,9 +25,9 @@ type Job struct {
 	Runner *process.Runner
 	// Origin is the source timestamp of media time 0.
 	Origin time.Duration
-	// TryInputs calls attempt with one input for window after another, for as
+	// TryInputs calls attempt with one input for timeRange after another, for as
 	// long as it fails with ErrWrongFrames or a process.ExitError.
-	TryInputs func(ctx context.Context, window input.Window, attempt func(input.Input) error) error
+	TryInputs func(ctx context.Context, timeRange input.TimeRange, attempt func(input.Input) error) error
 	Emit      func(index uint32, data []byte) error
 	Headers   *HeaderCache
 	// PrefersQuality rules out resident.Video.RateControl and SkipsDeblocking.

@@ -23,7 +23,7 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 	if firstFrame == endFrame {
 		return job.EmitNextSegment(nil)
 	}
-	window := job.buildVideoWindow(video, firstFrame, endFrame)
+	timeRange := job.buildVideoTimeRange(video, firstFrame, endFrame)
 	job.isEncoderBound = job.checkEncoderBound(video)
 	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
 	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
@@ -45,28 +45,28 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 			return job.emitVideoSegments(flv.NewReader(output), monitor, firstFrame, hasBFrames)
 		})
 	}
-	err := job.TryInputs(ctx, window, attempt)
+	err := job.TryInputs(ctx, timeRange, attempt)
 	if errors.Is(err, ErrForeignHeaders) && !job.hasInBandHeaders {
 		job.hasInBandHeaders = true
-		if err = job.TryInputs(ctx, window, attempt); err == nil {
+		if err = job.TryInputs(ctx, timeRange, attempt); err == nil {
 			job.Headers.addForeign(job.getTrackInfo().InitSegment)
 		}
 	}
 	return err
 }
 
-// buildVideoWindow returns the part of the source that the output frames from firstFrame up to endFrame show.
-func (j *Job) buildVideoWindow(video *probe.Video, firstFrame, endFrame int64) input.Window {
+// buildVideoTimeRange returns the part of the source that the output frames from firstFrame up to endFrame show.
+func (j *Job) buildVideoTimeRange(video *probe.Video, firstFrame, endFrame int64) input.TimeRange {
 	var times []time.Duration
 	for number := firstFrame; number < endFrame; number++ {
 		times = append(times, j.Origin+computeSamplingTime(video, number))
 	}
-	window := input.Window{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
+	timeRange := input.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
 	// A packet of interlaced video can hold one field, which is shown together with the other.
 	if isRateDivided := ComputeFrameTime(video.FrameRate, 2) > 3*video.SourceFrameDuration; isRateDivided && !video.MayBeInterlaced {
-		window.SamplingTimes = times
+		timeRange.SamplingTimes = times
 	}
-	return window
+	return timeRange
 }
 
 // emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.

@@ -46,16 +46,16 @@ func (i *Index) ListPages(streamIndex int, _ time.Duration) []uint32 {
 
 // FindExcerpt implements container.Index.
 func (i *Index) FindExcerpt(
-	reader *container.Reader, loadPage container.PageLoader, window input.Window,
+	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
 ) (*container.Excerpt, error) {
-	track := i.Tracks[window.Stream.Index]
-	if window.Kind == segment.KindSubtitles {
-		return i.findSubtitleExcerpt(reader, loadPage, window)
+	track := i.Tracks[timeRange.Stream.Index]
+	if timeRange.Kind == segment.KindSubtitles {
+		return i.findSubtitleExcerpt(reader, loadPage, timeRange)
 	}
 	if track.PCM != nil {
-		window.Start, window.End = window.Start-pcmMargin, window.End+pcmMargin
+		timeRange.Start, timeRange.End = timeRange.Start-pcmMargin, timeRange.End+pcmMargin
 	}
-	samples, err := i.findSamples(reader, loadPage, window)
+	samples, err := i.findSamples(reader, loadPage, timeRange)
 	if err != nil {
 		return nil, err
 	}
@@ -81,23 +81,23 @@ func (i *Index) FindExcerpt(
 	return excerpt, err
 }
 
-// findSamples scans from further and further before window until it finds a keyframe in time.
+// findSamples scans from further and further before timeRange until it finds a keyframe in time.
 func (i *Index) findSamples(
-	reader *container.Reader, loadPage container.PageLoader, window input.Window,
+	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
 ) ([]container.Sample, error) {
 	for margin := time.Duration(0); ; margin = max(4*margin, time.Second) {
-		offset, err := i.findCluster(reader, loadPage, i.Timescale.ConvertToTicks(window.Start-margin))
+		offset, err := i.findCluster(reader, loadPage, i.Timescale.ConvertToTicks(timeRange.Start-margin))
 		if err != nil {
 			return nil, err
 		}
-		reader.PlanReads(container.Sample{Offset: offset, Size: i.estimateScanEnd(loadPage, window, reader.Size()) - offset})
-		samples, err := i.selectSamples(reader, offset, window)
+		reader.PlanReads(container.Sample{Offset: offset, Size: i.estimateScanEnd(loadPage, timeRange, reader.Size()) - offset})
+		samples, err := i.selectSamples(reader, offset, timeRange)
 		if err != nil {
 			return nil, err
 		}
-		startsInTime := len(samples) > 0 && samples[0].PTS <= i.Timescale.ConvertToTicks(window.Start)
-		isExhausted := offset == i.FirstCluster || window.Start-margin < -input.MaxInterleaveError ||
-			window.Kind == segment.KindAudio && margin > input.MaxInterleaveError
+		startsInTime := len(samples) > 0 && samples[0].PTS <= i.Timescale.ConvertToTicks(timeRange.Start)
+		isExhausted := offset == i.FirstCluster || timeRange.Start-margin < -input.MaxInterleaveError ||
+			timeRange.Kind == segment.KindAudio && margin > input.MaxInterleaveError
 		if startsInTime || isExhausted {
 			return samples, nil
 		}
@@ -121,14 +121,14 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 }
 
 // estimateScanEnd interpolates between the cues the offset at which selectSamples stops. It returns 0 without cues.
-func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Window, fileSize int64) int64 {
+func (i *Index) estimateScanEnd(loadPage container.PageLoader, timeRange input.TimeRange, fileSize int64) int64 {
 	// scanMargin covers container.MaxReorderDistance frames, and keyframeShare is a keyframe's share of the bytes of a GOP.
 	const scanMargin, keyframeShare = 800 * time.Millisecond, 0.25
 	if i.CuePage == nil {
 		return 0
 	}
 	page, _ := loadPage(*i.CuePage) // findCluster has reported an error.
-	ticks, previous := i.Timescale.ConvertToTicks(window.End+scanMargin), container.Sample{Offset: i.FirstCluster}
+	ticks, previous := i.Timescale.ConvertToTicks(timeRange.End+scanMargin), container.Sample{Offset: i.FirstCluster}
 	for cue := range container.DecodeSamples(page) {
 		if cue.PTS > max(ticks, previous.PTS) {
 			progress := float64(ticks-previous.PTS) / float64(cue.PTS-previous.PTS)
@@ -139,13 +139,15 @@ func (i *Index) estimateScanEnd(loadPage container.PageLoader, window input.Wind
 	return fileSize
 }
 
-func (i *Index) selectSamples(reader *container.Reader, offset int64, window input.Window) ([]container.Sample, error) {
-	selection := container.Selection{Start: i.Timescale.ConvertToTicks(window.Start), End: i.Timescale.ConvertToTicks(window.End)}
-	scanEnd := i.Timescale.ConvertToTicks(window.End + input.MaxInterleaveError)
-	expectedNumber := i.Tracks[window.Stream.Index].Number
+func (i *Index) selectSamples(reader *container.Reader, offset int64, timeRange input.TimeRange) ([]container.Sample, error) {
+	selection := container.Selection{
+		Start: i.Timescale.ConvertToTicks(timeRange.Start), End: i.Timescale.ConvertToTicks(timeRange.End),
+	}
+	scanEnd := i.Timescale.ConvertToTicks(timeRange.End + input.MaxInterleaveError)
+	expectedNumber := i.Tracks[timeRange.Stream.Index].Number
 	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
 		// Not all muxers flag audio blocks, and only TrueHD cannot start at any of them.
-		sample.IsKeyframe = sample.IsKeyframe || window.Kind != segment.KindVideo && window.Stream.Codec != "truehd"
+		sample.IsKeyframe = sample.IsKeyframe || timeRange.Kind != segment.KindVideo && timeRange.Stream.Codec != "truehd"
 		return (trackNumber != expectedNumber || selection.AddSample(sample)) && sample.PTS <= scanEnd
 	})
 	if errors.Is(err, container.ErrUnsupported) && len(selection.GetSamples()) > 0 {

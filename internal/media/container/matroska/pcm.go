@@ -13,7 +13,7 @@ import (
 const (
 	// pcmTick is the timestamp scale of a PCM excerpt. It is shorter than a sample.
 	pcmTick = time.Microsecond
-	// pcmMargin widens a window, so that its timestamps cover the range of rounding errors.
+	// pcmMargin widens a time range, so that its timestamps cover the range of rounding errors.
 	pcmMargin = 2 * time.Second
 	// maxPCMJitter is the largest spread of timestamp errors that is not a gap.
 	maxPCMJitter = 12 * time.Millisecond

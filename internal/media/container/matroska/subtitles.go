@@ -19,7 +19,7 @@ import (
 const (
 	// subtitleMargin bounds the distance between a subtitle block and the other tracks' blocks of the same time.
 	subtitleMargin = time.Second
-	// minScanBytes and maxScanBytes bound the search before a window in a track without cue points.
+	// minScanBytes and maxScanBytes bound the search before a time range in a track without cue points.
 	minScanBytes     = 32 << 20
 	maxScanBytes     = 256 << 20
 	maxSubtitleBytes = 1 << 20
@@ -83,16 +83,16 @@ func (t SubtitleTrack) decompressPayload(payload []byte) (packet []byte, err err
 	return packet, nil
 }
 
-// findSubtitleExcerpt returns the blocks that start in window, and the earlier ones that can last into it.
+// findSubtitleExcerpt returns the blocks that start in timeRange, and the earlier ones that can last into it.
 func (i *Index) findSubtitleExcerpt(
-	reader *container.Reader, loadPage container.PageLoader, window input.Window,
+	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
 ) (*container.Excerpt, error) {
-	track := i.Tracks[window.Stream.Index]
+	track := i.Tracks[timeRange.Stream.Index]
 	search := subtitleSearch{index: i, reader: reader, loadPage: loadPage, trackNumber: track.Number}
-	start := i.Timescale.ConvertToTicks(window.Start - subtitleMargin)
+	start := i.Timescale.ConvertToTicks(timeRange.Start - subtitleMargin)
 	offset, err := i.findCluster(reader, loadPage, start)
 	if err == nil {
-		err = search.addBlocks(offset, i.Timescale.ConvertToTicks(window.End))
+		err = search.addBlocks(offset, i.Timescale.ConvertToTicks(timeRange.End))
 	}
 	switch {
 	case err != nil:

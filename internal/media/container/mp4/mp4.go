@@ -31,14 +31,14 @@ func (i Index) HasStream(streamIndex int) bool { return len(i[streamIndex].PageS
 
 // FindExcerpt implements container.Index.
 func (i Index) FindExcerpt(
-	reader *container.Reader, loadPage container.PageLoader, window input.Window,
+	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
 ) (*container.Excerpt, error) {
-	track := i[window.Stream.Index]
+	track := i[timeRange.Stream.Index]
 	header, err := loadPage(track.HeaderPage)
 	if err != nil {
 		return nil, err
 	}
-	samples, err := track.selectSamples(loadPage, window)
+	samples, err := track.selectSamples(loadPage, timeRange)
 	if err != nil {
 		return nil, err
 	}
@@ -59,9 +59,11 @@ func (t Track) findPage(instant time.Duration) int {
 	return max(laterPage-1, 0)
 }
 
-func (t Track) selectSamples(loadPage container.PageLoader, window input.Window) ([]container.Sample, error) {
-	selection := container.Selection{Start: t.Timescale.ConvertToTicks(window.Start), End: t.Timescale.ConvertToTicks(window.End)}
-	for number := t.findPage(window.Start); number < len(t.PageStarts); number++ {
+func (t Track) selectSamples(loadPage container.PageLoader, timeRange input.TimeRange) ([]container.Sample, error) {
+	selection := container.Selection{
+		Start: t.Timescale.ConvertToTicks(timeRange.Start), End: t.Timescale.ConvertToTicks(timeRange.End),
+	}
+	for number := t.findPage(timeRange.Start); number < len(t.PageStarts); number++ {
 		page, err := loadPage(t.HeaderPage + 1 + uint32(number))
 		if err != nil {
 			return nil, err

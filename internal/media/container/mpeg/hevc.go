@@ -30,18 +30,18 @@ func HasHEVCVideo(description *probe.Description) bool {
 	return description.Format == probe.FormatMPEGTS && description.Video != nil && description.Video.Codec == "hevc"
 }
 
-// FindHEVCKeyframe returns the last keyframe at or before the start of window, or nil if there is none.
-func (l Layout) FindHEVCKeyframe(source *io.SectionReader, window input.Window) (*HEVCKeyframe, error) {
-	section, earliestTime := l.findWindowSection(source, window), time.Duration(0)
+// FindHEVCKeyframe returns the last keyframe at or before the start of timeRange, or nil if there is none.
+func (l Layout) FindHEVCKeyframe(source *io.SectionReader, timeRange input.TimeRange) (*HEVCKeyframe, error) {
+	section, earliestTime := l.findTimeRangeSection(source, timeRange), time.Duration(0)
 	if section.TimestampOffset == 0 {
-		earliestTime = window.Stream.Start.Truncate(time.Second) - input.MaxInterleaveError
+		earliestTime = timeRange.Stream.Start.Truncate(time.Second) - input.MaxInterleaveError
 	}
 	getTime := func(h header) time.Duration {
 		ticks := (parseTimestamp(h.fields) - timescale.ConvertToTicks(earliestTime)) & (1<<timestampBits - 1)
 		return earliestTime + timescale.ConvertToDuration(ticks)
 	}
-	isEarly := func(h header) bool { return getTime(h) <= window.Start-section.TimestampOffset }
-	s := &search{source: section.Source, isTransport: true, referenceID: window.Stream.ID, firstOffsets: map[int64]int64{}}
+	isEarly := func(h header) bool { return getTime(h) <= timeRange.Start-section.TimestampOffset }
+	s := &search{source: section.Source, isTransport: true, referenceID: timeRange.Stream.ID, firstOffsets: map[int64]int64{}}
 	// The pictures that precede a keyframe in the stream are also presented before it.
 	low, high := int64(0), section.Source.Size()
 	for high-low > searchBytes {
@@ -79,20 +79,20 @@ func findHEVCPictureType(data []byte) hevc.NaluType {
 	return 0
 }
 
-// BuildHEVCInput returns an input whose video starts with the keyframe that window needs.
+// BuildHEVCInput returns an input whose video starts with the keyframe that timeRange needs.
 func (l Layout) BuildHEVCInput(
-	source *io.SectionReader, description *probe.Description, window input.Window,
+	source *io.SectionReader, description *probe.Description, timeRange input.TimeRange,
 ) (input.Input, error) {
-	inputs := l.ListSeekingInputs(source, description, window)
+	inputs := l.ListSeekingInputs(source, description, timeRange)
 	in := inputs[len(inputs)-1]
 	if len(inputs) == 1 {
 		return in, nil
 	}
-	keyframe, err := l.FindHEVCKeyframe(source, window)
+	keyframe, err := l.FindHEVCKeyframe(source, timeRange)
 	if err != nil {
 		return in, err
 	} else if keyframe == nil {
-		return in, fmt.Errorf("%w: no keyframe before %v", container.ErrUnsupported, window.Start)
+		return in, fmt.Errorf("%w: no keyframe before %v", container.ErrUnsupported, timeRange.Start)
 	}
 	// The bytes before the keyframe hold the program tables. The shift keeps a wraparound out of the input.
 	start, shift := max(keyframe.offset-scanBytes, 0), keyframe.time.Truncate(time.Second)-time.Hour
@@ -104,6 +104,6 @@ func (l Layout) BuildHEVCInput(
 	})
 	view = ApplySpans(view, []Span{{Shift: -timescale.ConvertToTicks(shift)}})
 	in.TimestampOffset, in.MayStartLate = in.TimestampOffset+shift, true
-	in.Command.Source = CheckContinuity(view, description, keyframe.time-shift, window.End-in.TimestampOffset)
+	in.Command.Source = CheckContinuity(view, description, keyframe.time-shift, timeRange.End-in.TimestampOffset)
 	return in, nil
 }

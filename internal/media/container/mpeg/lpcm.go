@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// lpcmMargin widens a window, so that it has a packet that starts with an audio frame.
+	// lpcmMargin widens a time range, so that it has a packet that starts with an audio frame.
 	lpcmMargin = 6 * time.Second
 	// lpcmHeaderBytes covers the substream ID, the frame count and pointer, and the sample format.
 	lpcmHeaderBytes = 7
@@ -41,20 +41,20 @@ func (p lpcmPacket) getFormat() (blockBytes int, bytesPerSecond float64) {
 	return samplesPerBlock * channelCount * bitDepth / 8, float64(sampleRate*channelCount*bitDepth) / 8
 }
 
-// BuildLPCMInput returns an input for a window of DVD LPCM in a program stream.
+// BuildLPCMInput returns an input for a time range of DVD LPCM in a program stream.
 // A PTS belongs to the first audio frame that starts in its packet, and a packet
 // can start inside a block of samples. ffmpeg allows for neither after a seek, so
 // the input has packets of whole blocks with the PTS of their first sample.
-func BuildLPCMInput(reader *container.Reader, window input.Window) (input.Input, error) {
+func BuildLPCMInput(reader *container.Reader, timeRange input.TimeRange) (input.Input, error) {
 	// A whole second is a whole number of both ticks and samples.
-	reference := window.Start.Truncate(time.Second)
-	packets, err := readLPCMPackets(reader, byte(window.Stream.ID), int64(reference/time.Second)*ticksPerSecond,
-		-lpcmMargin.Seconds(), (window.End - reference + lpcmMargin).Seconds())
+	reference := timeRange.Start.Truncate(time.Second)
+	packets, err := readLPCMPackets(reader, byte(timeRange.Stream.ID), int64(reference/time.Second)*ticksPerSecond,
+		-lpcmMargin.Seconds(), (timeRange.End - reference + lpcmMargin).Seconds())
 	if err != nil {
 		return input.Input{}, err
 	}
 	if len(packets) == 0 {
-		return input.Input{}, fmt.Errorf("%w: no LPCM packet near %v", container.ErrUnsupported, window.Start)
+		return input.Input{}, fmt.Errorf("%w: no LPCM packet near %v", container.ErrUnsupported, timeRange.Start)
 	}
 	var residuals []float64
 	var elapsedSeconds, maxPacketSeconds float64

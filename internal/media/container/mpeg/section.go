@@ -13,7 +13,7 @@ const (
 	timescale = container.Timescale(ticksPerSecond)
 	// maxSectionDuration is below the 26.5 hours after which timestamps repeat.
 	maxSectionDuration = 26 * time.Hour
-	// sectionMargin is the time on each side of a window that its section includes.
+	// sectionMargin is the time on each side of a time range that its section includes.
 	sectionMargin = 30 * time.Minute
 )
 
@@ -60,21 +60,23 @@ func (l Layout) FindSection(source *io.SectionReader, minOffset int64, start, en
 	return section
 }
 
-// ListSeekingInputs is input.ListSeekingInputs within the section of window, if the source needs sections.
-func (l Layout) ListSeekingInputs(source *io.SectionReader, description *probe.Description, window input.Window) []input.Input {
-	section := l.findWindowSection(source, window)
-	inputs := input.ListSeekingInputs(section.Source, section.TimestampOffset, description, window)
+// ListSeekingInputs is input.ListSeekingInputs within the section of timeRange, if the source needs sections.
+func (l Layout) ListSeekingInputs(
+	source *io.SectionReader, description *probe.Description, timeRange input.TimeRange,
+) []input.Input {
+	section := l.findTimeRangeSection(source, timeRange)
+	inputs := input.ListSeekingInputs(section.Source, section.TimestampOffset, description, timeRange)
 	for index := range inputs {
 		in := &inputs[index]
 		in.Command.Source = CheckContinuity(section.Source, description,
-			window.Start-in.SeekMargin-section.TimestampOffset, window.End-section.TimestampOffset)
+			timeRange.Start-in.SeekMargin-section.TimestampOffset, timeRange.End-section.TimestampOffset)
 	}
 	return inputs
 }
 
-func (l Layout) findWindowSection(source *io.SectionReader, window input.Window) Section {
+func (l Layout) findTimeRangeSection(source *io.SectionReader, timeRange input.TimeRange) Section {
 	if len(l.Checkpoints) == 0 {
 		return Section{Source: source}
 	}
-	return l.FindSection(source, window.Stream.StartOffset, min(window.Start, window.Stream.End), window.End)
+	return l.FindSection(source, timeRange.Stream.StartOffset, min(timeRange.Start, timeRange.Stream.End), timeRange.End)
 }

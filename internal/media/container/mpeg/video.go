@@ -13,7 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container/matroska"
 )
 
-// videoMargin covers the reordering of pictures, and is the first distance before a window at which a keyframe is searched.
+// videoMargin covers the reordering of pictures, and is the first distance before a time range at which a keyframe is searched.
 const videoMargin = time.Second
 
 // videoCodecIDs maps the codecs whose pictures this package can delimit to their names in Matroska.
@@ -27,25 +27,25 @@ func CanDemultiplexVideo(description *probe.Description) bool {
 		video.End-video.Start < maxSectionDuration/2
 }
 
-// FindVideoExcerpt returns the pictures of a program stream that window needs, and the reader of their bytes.
+// FindVideoExcerpt returns the pictures of a program stream that timeRange needs, and the reader of their bytes.
 // Only one picture in each packet has a timestamp, and ffmpeg infers those of the others wrongly after a seek.
 func FindVideoExcerpt(
-	source *io.SectionReader, description *probe.Description, window input.Window,
+	source *io.SectionReader, description *probe.Description, timeRange input.TimeRange,
 ) (*container.Excerpt, *container.Reader, error) {
-	video, start := description.Video, min(window.Start, window.Stream.End)
-	end := max(min(window.End, video.End+input.MaxInterleaveError), video.Start) + videoMargin
+	video, start := description.Video, min(timeRange.Start, timeRange.Stream.End)
+	end := max(min(timeRange.End, video.End+input.MaxInterleaveError), video.Start) + videoMargin
 	for margin := videoMargin; ; margin *= 4 {
 		reference := (start - margin).Truncate(time.Second)
 		offset, err := bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0)
 		if err != nil {
 			return nil, nil, err
 		}
-		reader := container.NewReader(CheckContinuity(source, description, reference, window.End))
+		reader := container.NewReader(CheckContinuity(source, description, reference, timeRange.End))
 		stream, err := readElementaryStream(reader, offset, byte(video.ID), reference, end)
 		if err != nil {
 			return nil, nil, err
 		}
-		selection := container.Selection{Start: window.Start.Microseconds(), End: window.End.Microseconds()}
+		selection := container.Selection{Start: timeRange.Start.Microseconds(), End: timeRange.End.Microseconds()}
 		for _, sample := range stream.listSamples(reference) {
 			selection.AddSample(sample)
 		}
@@ -54,7 +54,7 @@ func FindVideoExcerpt(
 			data := io.NewSectionReader(bytes.NewReader(stream.data), 0, int64(len(stream.data)))
 			return matroska.NewVideoExcerpt(videoCodecIDs[video.Codec], video, samples), container.NewReader(data), nil
 		} else if isAtStart {
-			return nil, nil, fmt.Errorf("%w: no keyframe with a timestamp before %v", container.ErrUnsupported, window.End)
+			return nil, nil, fmt.Errorf("%w: no keyframe with a timestamp before %v", container.ErrUnsupported, timeRange.End)
 		}
 	}
 }

@@ -16,8 +16,8 @@ const (
 	// leaderTimeoutTicks of silence make a follower grant pre-votes. A leader is
 	// replaced only if a majority has missed it for this long.
 	leaderTimeoutTicks = ticksPerSecond / 2
-	// campaignSlotTicks exceeds an election's two round trips and two syncs.
-	campaignSlotTicks  = 3
+	// campaignStepTicks exceeds an election's two round trips and two syncs.
+	campaignStepTicks  = 3
 	campaignRetryTicks = ticksPerSecond / 5
 	// yieldTicks exceeds the four messages that follow a pre-vote, on links that queue each for 50 ms.
 	yieldTicks = ticksPerSecond * 3 / 10
@@ -54,17 +54,17 @@ func (r *Replica) ReportDisconnect(id model.NodeID) {
 // Drain makes the replica hand over leadership and stop campaigning.
 func (r *Replica) Drain() { r.isDraining = true }
 
-// suspectLeader gives each follower its own time slot, in the order of IDs after
+// suspectLeader gives each follower its own campaign delay, in the order of IDs after
 // the old leader. With f nodes down every vote is needed, so two candidates both fail.
 func (v *voter) suspectLeader() {
 	ids := v.state.GetMemberSet().ListIDs()
-	slot := (slices.Index(ids, v.ID) - slices.Index(ids, v.getLeader()) + len(ids)) % len(ids)
-	v.election.campaignTick = v.tick + slot*campaignSlotTicks
+	rank := (slices.Index(ids, v.ID) - slices.Index(ids, v.getLeader()) + len(ids)) % len(ids)
+	v.election.campaignTick = v.tick + rank*campaignStepTicks
 	_ = v.raft.ForgetLeader() // Always nil.
 }
 
 // arbitratePreVote reports whether Raft should see the request. On busy links, messages take longer than
-// a time slot, so campaigns overlap. The longer log wins, and then the lower ID. A node yields
+// a campaign delay, so campaigns overlap. The longer log wins, and then the lower ID. A node yields
 // to each only once between its own campaigns, so a rival that cannot win does not block the election.
 func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
 	order := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(v.Storage.Log.GetMetadata().Last)
@@ -76,7 +76,7 @@ func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
 	}
 	if rival := model.NodeID(request.GetFrom()); !v.election.rivals.Contains(rival) {
 		v.election.rivals |= model.NewNodeSet(rival)
-		v.election.campaignTick = max(v.election.campaignTick, v.tick+yieldTicks+int(v.ID)*campaignSlotTicks)
+		v.election.campaignTick = max(v.election.campaignTick, v.tick+yieldTicks+int(v.ID)*campaignStepTicks)
 	}
 	return true
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// admitMessage checks the sender's identity and records that it is alive.
-func (r *Replica) admitMessage(message *consensuspb.Message) bool {
+// acceptMessage checks the sender's identity and records that it is alive.
+func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 	from := getSender(message)
 	if message.GetTo() != uint32(r.ID) || message.GetFrom() > model.MaxNodeCount || from == 0 || from == r.ID {
 		return false

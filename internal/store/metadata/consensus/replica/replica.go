@@ -179,7 +179,7 @@ func (r *Replica) Flush() {
 
 // Step handles a message from a peer.
 func (r *Replica) Step(message *consensuspb.Message) {
-	if !r.admitMessage(message) {
+	if !r.acceptMessage(message) {
 		return
 	}
 	switch body := message.GetBody().(type) {

@@ -14,11 +14,11 @@ import (
 
 const reconnectDelay = 50 * time.Millisecond
 
-// maintainStream keeps a stream to shard open for the worker's lifetime.
-func (w *worker) maintainStream(shard int, connection *grpc.ClientConn) {
+// maintainStream keeps a stream to scheduler open for the worker's lifetime.
+func (w *worker) maintainStream(scheduler int, connection *grpc.ClientConn) {
 	defer connection.Close()
 	for {
-		err := w.runStream(shard, connection)
+		err := w.runStream(scheduler, connection)
 		if w.lifetime.Err() != nil {
 			return
 		}
@@ -27,7 +27,7 @@ func (w *worker) maintainStream(shard int, connection *grpc.ClientConn) {
 	}
 }
 
-func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
+func (w *worker) runStream(scheduler int, connection *grpc.ClientConn) error {
 	ctx, cancel := context.WithCancel(w.lifetime)
 	defer cancel()
 	assignments, err := schedulerpb.NewClaimServiceClient(connection).StreamClaims(ctx, grpc.WaitForReady(true))
@@ -36,11 +36,11 @@ func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
 	}
 	outbox := stream.NewOutbox[claim.Report](ctx)
 	w.update(func(now time.Duration) {
-		w.outboxes[shard] = outbox
-		w.manager.Connect(now, shard)
+		w.outboxes[scheduler] = outbox
+		w.manager.Connect(now, scheduler)
 	})
-	defer w.update(func(now time.Duration) { w.manager.Disconnect(now, shard) })
-	defer w.peers.removeShard(shard)
+	defer w.update(func(now time.Duration) { w.manager.Disconnect(now, scheduler) })
+	defer w.peers.removeScheduler(scheduler)
 	send := func(report claim.Report) error {
 		message := schedulerpb.EncodeReport(report)
 		if isDraining := w.isDraining.Load(); isDraining || report.Registration != nil {
@@ -53,11 +53,11 @@ func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
 		if err != nil {
 			return err
 		}
-		w.peers.applyChanges(shard, message)
+		w.peers.applyChanges(scheduler, message)
 		assignment, err := message.Decode()
 		w.update(func(now time.Duration) {
 			if err == nil && !outbox.IsClosed() {
-				w.manager.ApplyAssignment(now, shard, assignment)
+				w.manager.ApplyAssignment(now, scheduler, assignment)
 			}
 		})
 		return err
@@ -65,10 +65,10 @@ func (w *worker) runStream(shard int, connection *grpc.ClientConn) error {
 }
 
 // SendReport implements slots.Effects.
-func (w *worker) SendReport(shard int, report claim.Report) {
+func (w *worker) SendReport(scheduler int, report claim.Report) {
 	if report.Registration != nil {
 		report.Registration.Address = w.address
 	}
 	report.RemuxShare = w.remuxShare
-	w.outboxes[shard].Enqueue(report)
+	w.outboxes[scheduler].Enqueue(report)
 }

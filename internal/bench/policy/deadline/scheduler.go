@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	claimIDsPerShard = 1 << 48
+	claimIDsPerScheduler = 1 << 48
 	// registrationPeriod is the time from a scheduler's start until it answers gateways.
 	registrationPeriod = 350 * time.Millisecond
 )
 
-// shard implements dispatch.Effects for one scheduler.
-type shard struct {
+// scheduler implements dispatch.Effects for one scheduler.
+type scheduler struct {
 	*simulator.Loop
 	cluster       *cluster
 	index         int
@@ -31,14 +31,14 @@ type shard struct {
 	isDead        bool
 }
 
-func newShard(c *cluster, index int, loop *simulator.Loop) *shard {
-	s := &shard{
+func newScheduler(c *cluster, index int, loop *simulator.Loop) *scheduler {
+	s := &scheduler{
 		Loop: loop, cluster: c, index: index, subscriptions: map[*title]bool{},
 		nameHash: segment.HashTitle(fmt.Sprintf("scheduler-%d", index)),
 	}
-	c.shardStartCount++
-	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(c.shardStartCount) * claimIDsPerShard}, s)
-	s.RunEvery(computeTickPhase(index, c.ShardCount), claim.TickInterval, func() bool {
+	c.schedulerStartCount++
+	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(c.schedulerStartCount) * claimIDsPerScheduler}, s)
+	s.RunEvery(computeTickPhase(index, c.SchedulerCount), claim.TickInterval, func() bool {
 		s.applyInput(func(now time.Duration) {
 			s.core.SetStoreCapacity(c.simulation.GetPublishCapacity())
 			s.core.Tick(now)
@@ -46,7 +46,7 @@ func newShard(c *cluster, index int, loop *simulator.Loop) *shard {
 		return !s.isDead
 	})
 	s.RunEvery(registrationPeriod, heartbeatInterval, func() bool {
-		state := shardState{shard: s, admission: s.core.GetAdmission(), balance: s.core.BuildBalance()}
+		state := schedulerState{scheduler: s, backpressure: s.core.GetBackpressure(), balance: s.core.BuildBalance()}
 		if s.isDead {
 			return false
 		}
@@ -56,23 +56,23 @@ func newShard(c *cluster, index int, loop *simulator.Loop) *shard {
 	return s
 }
 
-func (s *shard) broadcastState(state shardState) {
+func (s *scheduler) broadcastState(state schedulerState) {
 	for _, receiver := range s.cluster.gateways {
-		s.SendMessage(receiver.Loop, func() { receiver.applyShardState(s.index, state) })
+		s.SendMessage(receiver.Loop, func() { receiver.applySchedulerState(s.index, state) })
 	}
 }
 
-func (c *cluster) CountSchedulers() int { return c.ShardCount }
+func (c *cluster) CountSchedulers() int { return c.SchedulerCount }
 
 func (c *cluster) SetSchedulerRunning(index int, isRunning bool) {
-	previous := c.shards[index]
+	previous := c.schedulers[index]
 	if previous.isDead != isRunning {
 		return
 	}
 	if previous.isDead = true; isRunning {
-		c.shards[index] = newShard(c, index, previous.Loop)
+		c.schedulers[index] = newScheduler(c, index, previous.Loop)
 	} else {
-		previous.broadcastState(shardState{})
+		previous.broadcastState(schedulerState{})
 	}
 	for _, connected := range c.workers {
 		connected.machine.Execute(func() {
@@ -85,7 +85,7 @@ func (c *cluster) SetSchedulerRunning(index int, isRunning bool) {
 	}
 }
 
-func (s *shard) SendSessionState(id dispatch.GatewayID, sessionID demand.ID, state demand.SessionState) {
+func (s *scheduler) SendSessionState(id dispatch.GatewayID, sessionID demand.ID, state demand.SessionState) {
 	receiver := s.cluster.gateways[id]
 	s.SendMessage(receiver.Loop, func() { receiver.sessionStates.SetState(sessionID, state) })
 }
@@ -96,18 +96,18 @@ func computeTickPhase(index, count int) time.Duration {
 }
 
 // sendInput applies input to the core after the network delay.
-func (s *shard) sendInput(sender *simulator.Loop, input func(now time.Duration)) {
+func (s *scheduler) sendInput(sender *simulator.Loop, input func(now time.Duration)) {
 	sender.SendMessage(s.Loop, func() { s.applyInput(input) })
 }
 
-func (s *shard) applyInput(input func(now time.Duration)) {
+func (s *scheduler) applyInput(input func(now time.Duration)) {
 	if !s.isDead {
 		input(s.Now())
 		s.core.Flush(s.Now())
 	}
 }
 
-func (s *shard) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
+func (s *scheduler) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
 	receiver := s.cluster.workers[id]
 	s.SendMessage(receiver.machine.Loop, func() {
 		receiver.machine.Execute(func() {
@@ -119,9 +119,9 @@ func (s *shard) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment
 }
 
 // SendFailure does nothing: a simulated viewer would repeat the failed request, so it stays held.
-func (*shard) SendFailure(dispatch.GatewayID, segment.Key, error) {}
+func (*scheduler) SendFailure(dispatch.GatewayID, segment.Key, error) {}
 
-func (s *shard) Subscribe(version segment.TitleVersion) {
+func (s *scheduler) Subscribe(version segment.TitleVersion) {
 	subscribed, simulation := s.cluster.titlesByVersion[version], s.cluster.simulation
 	s.RunAfter(simulation.RoundTrip, func() {
 		snapshot := model.Event{Kind: model.EventSnapshot, Title: version, Ready: map[segment.Track]segment.IndexSet{}}
@@ -135,14 +135,14 @@ func (s *shard) Subscribe(version segment.TitleVersion) {
 	})
 }
 
-func (s *shard) Unsubscribe(version segment.TitleVersion) {
+func (s *scheduler) Unsubscribe(version segment.TitleVersion) {
 	delete(s.subscriptions, s.cluster.titlesByVersion[version])
 }
 
 func (c *cluster) HandleReady(id trace.SegmentID) {
 	changed := c.titles[id.TitleIndex]
 	entry := model.Entry{Key: changed.Key(id.Track, id.Index), Size: simulator.ComputeSegmentSize(id.Track)}
-	for _, receiver := range c.shards {
+	for _, receiver := range c.schedulers {
 		c.simulation.SendMessage(receiver.Loop, func() {
 			if receiver.subscriptions[changed] {
 				receiver.applyInput(func(now time.Duration) {

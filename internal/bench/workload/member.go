@@ -51,8 +51,8 @@ var (
 	skipMix     = []float64{-30, -10, -10, 10, 10, 10, 30, 30}
 )
 
-// slot generates the consecutive viewers of one member of the population.
-type slot struct {
+// member generates the consecutive viewers at one index of the population.
+type member struct {
 	config   Config
 	behavior behavior
 	catalog  catalog
@@ -63,7 +63,7 @@ type slot struct {
 	usualRendition                int
 	usualRate                     float64
 	seekInterval, medianWatchTime float64
-	// stormAt is infinite if the slot has no storm ahead.
+	// stormAt is infinite if the member has no storm ahead.
 	stormAt, endAt float64
 
 	viewerID int64
@@ -82,11 +82,11 @@ type playback struct {
 	isPaused                bool
 }
 
-func newSlot(config Config, behavior behavior, catalog catalog, index int) *slot {
+func newMember(config Config, behavior behavior, catalog catalog, index int) *member {
 	// Attributes follow low-discrepancy sequences, so that every population size has the stated mix.
 	computeQuantile := func(prime float64) float64 { return math.Mod(0.5+float64(index)*math.Sqrt(prime), 1) }
 	duration := config.Duration.Seconds()
-	s := &slot{
+	s := &member{
 		config: config, behavior: behavior, catalog: catalog,
 		random:          rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		usualRendition:  renditionMix[int(computeQuantile(2)*float64(len(renditionMix)))],
@@ -119,7 +119,7 @@ func newSlot(config Config, behavior behavior, catalog catalog, index int) *slot
 	return s
 }
 
-func (s *slot) generateLines() []trace.Line {
+func (s *member) generateLines() []trace.Line {
 	for {
 		s.generatePlay()
 		if s.now >= s.endAt {
@@ -138,7 +138,7 @@ func (s *slot) generateLines() []trace.Line {
 }
 
 // generatePlay emits the lines of one play and advances s.now to its end.
-func (s *slot) generatePlay() {
+func (s *member) generatePlay() {
 	seekAt := s.now + s.timeToSeek
 	if s.now >= s.stormAt {
 		// These viewers came for one moment, and watch on from it without seeking.
@@ -173,7 +173,7 @@ func (s *slot) generatePlay() {
 }
 
 // advanceTo plays until the given time, or until the playhead reaches maxPosition.
-func (s *slot) advanceTo(at float64) {
+func (s *member) advanceTo(at float64) {
 	if !s.isPaused {
 		at = min(at, s.now+max(s.maxPosition-s.position, 0)/s.rate)
 		s.position += (at - s.now) * s.rate
@@ -181,7 +181,7 @@ func (s *slot) advanceTo(at float64) {
 	s.now = at
 }
 
-func (s *slot) startPlay(number int, choosePosition func() float64) {
+func (s *member) startPlay(number int, choosePosition func() float64) {
 	title := GetTitle(s.config.Titles, number)
 	length := title.Duration
 	if number < PopularTitleCount {
@@ -198,14 +198,14 @@ func (s *slot) startPlay(number int, choosePosition func() float64) {
 	})
 }
 
-func (s *slot) drawTitle() int {
+func (s *member) drawTitle() int {
 	if s.isPopular {
 		return drawZipfRank(s.random, PopularTitleCount, popularZipfExponent)
 	}
 	return s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent)
 }
 
-func (s *slot) drawStartPosition() float64 {
+func (s *member) drawStartPosition() float64 {
 	if s.random.Float64() < s.behavior.openingShare {
 		return 0
 	}
@@ -215,9 +215,9 @@ func (s *slot) drawStartPosition() float64 {
 // drawSeekInterval is uniform. Many viewers together still seek as a Poisson process
 // over a few seconds, but the 30 s load varies less than with exponential intervals.
 // The lower of two draws is the remaining time of an interval in steady state.
-func (s *slot) drawSeekInterval() float64 { return s.drawUniform(0, 2*s.seekInterval) }
+func (s *member) drawSeekInterval() float64 { return s.drawUniform(0, 2*s.seekInterval) }
 
-func (s *slot) emitSeek() {
+func (s *member) emitSeek() {
 	skip := skipMix[s.random.IntN(len(skipMix))]
 	if s.random.Float64() < skipShare && s.position+skip < s.maxPosition {
 		s.position = max(s.position+skip, 0)
@@ -229,7 +229,7 @@ func (s *slot) emitSeek() {
 }
 
 // togglePause pauses or resumes, and returns the time until the next toggle.
-func (s *slot) togglePause() float64 {
+func (s *member) togglePause() float64 {
 	if s.isPaused = !s.isPaused; s.isPaused {
 		s.emit(trace.Line{Rate: new(0.0)})
 		return s.drawLogNormal(medianPauseSeconds, pauseSigma)
@@ -239,7 +239,7 @@ func (s *slot) togglePause() float64 {
 }
 
 // toggleSwitch leaves or restores the usual rate and rendition, and returns the time until the next toggle.
-func (s *slot) toggleSwitch() float64 {
+func (s *member) toggleSwitch() float64 {
 	switch {
 	case s.rendition != s.usualRendition || s.rate != s.usualRate:
 		s.setRendition(s.usualRendition)
@@ -253,37 +253,37 @@ func (s *slot) toggleSwitch() float64 {
 	return s.drawExponential(switchSeconds)
 }
 
-func (s *slot) setRendition(ordinal int) {
+func (s *member) setRendition(ordinal int) {
 	if ordinal != s.rendition {
 		s.emit(trace.Line{Rendition: s.getRenditionName(ordinal)})
 	}
 	s.rendition = ordinal
 }
 
-func (s *slot) getRenditionName(ordinal int) string {
+func (s *member) getRenditionName(ordinal int) string {
 	if s.playsOriginals {
 		return segment.TrackOriginal.String()
 	}
 	return segment.Renditions[min(ordinal, s.maxRendition)].Name
 }
 
-func (s *slot) setRate(rate float64) {
+func (s *member) setRate(rate float64) {
 	if rate != s.rate && !s.isPaused {
 		s.emit(trace.Line{Rate: &rate})
 	}
 	s.rate = rate
 }
 
-func (s *slot) emit(line trace.Line) {
+func (s *member) emit(line trace.Line) {
 	line.AtSeconds, line.Viewer = new(roundToMillisecond(s.now)), new(float64(s.viewerID))
 	s.lines = append(s.lines, line)
 }
 
-func (s *slot) drawUniform(low, high float64) float64 { return low + (high-low)*s.random.Float64() }
+func (s *member) drawUniform(low, high float64) float64 { return low + (high-low)*s.random.Float64() }
 
-func (s *slot) drawExponential(mean float64) float64 { return mean * s.random.ExpFloat64() }
+func (s *member) drawExponential(mean float64) float64 { return mean * s.random.ExpFloat64() }
 
-func (s *slot) drawLogNormal(median, sigma float64) float64 {
+func (s *member) drawLogNormal(median, sigma float64) float64 {
 	return median * math.Exp(sigma*s.random.NormFloat64())
 }
 

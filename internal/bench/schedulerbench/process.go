@@ -27,8 +27,8 @@ const (
 	readyBatchInterval = 2 * time.Millisecond
 )
 
-// shardProcess is a child that prints its address, and reads the keys of ready segments from its standard input.
-type shardProcess struct {
+// schedulerProcess is a child that prints its address, and reads the keys of ready segments from its standard input.
+type schedulerProcess struct {
 	command    *exec.Cmd
 	input      io.WriteCloser
 	address    string
@@ -37,20 +37,20 @@ type shardProcess struct {
 	cpuSeconds float64
 }
 
-func startShard(ctx context.Context, settings config, number int) (*shardProcess, error) {
+func startScheduler(ctx context.Context, settings config, number int) (*schedulerProcess, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	name := fmt.Sprint("scheduler-", number)
-	command := exec.CommandContext(ctx, "taskset", "--cpu-list", fmt.Sprint("0-", settings.shardCoreCount-1),
-		executable, "scheduler", "shard", "--name", name)
-	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(settings.shardCoreCount/settings.shardCount, 1)))
+	command := exec.CommandContext(ctx, "taskset", "--cpu-list", fmt.Sprint("0-", settings.schedulerCoreCount-1),
+		executable, "scheduler", "child", "--name", name)
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(settings.schedulerCoreCount/settings.schedulerCount, 1)))
 	command.Stderr = os.Stderr
-	shard := &shardProcess{
+	scheduler := &schedulerProcess{
 		command: command, nameHash: segment.HashTitle(name), readyKeys: make(chan segment.Key, maxQueuedReadyKeys),
 	}
-	if shard.input, err = command.StdinPipe(); err != nil {
+	if scheduler.input, err = command.StdinPipe(); err != nil {
 		return nil, err
 	}
 	output, err := command.StdoutPipe()
@@ -60,23 +60,23 @@ func startShard(ctx context.Context, settings config, number int) (*shardProcess
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
-	if _, err := fmt.Fscanln(output, &shard.address); err != nil {
+	if _, err := fmt.Fscanln(output, &scheduler.address); err != nil {
 		return nil, fmt.Errorf("read the address of %s: %w", name, err)
 	}
-	return shard, nil
+	return scheduler, nil
 }
 
-func findOwner(shards []*shardProcess, title segment.TitleVersion) *shardProcess {
-	computeWeight := func(shard *shardProcess) uint64 {
-		return schedulerclient.ComputeShardWeight(shard.nameHash, title.TitleHash)
+func findOwner(schedulers []*schedulerProcess, title segment.TitleVersion) *schedulerProcess {
+	computeWeight := func(scheduler *schedulerProcess) uint64 {
+		return schedulerclient.ComputeSchedulerWeight(scheduler.nameHash, title.TitleHash)
 	}
-	return slices.MaxFunc(shards, func(left, right *shardProcess) int {
+	return slices.MaxFunc(schedulers, func(left, right *schedulerProcess) int {
 		return cmp.Compare(computeWeight(left), computeWeight(right))
 	})
 }
 
 // forwardReadyKeys returns when ctx is done and the child has exited.
-func (s *shardProcess) forwardReadyKeys(ctx context.Context) error {
+func (s *schedulerProcess) forwardReadyKeys(ctx context.Context) error {
 	// The exit status carries no information: cancelling ctx kills the child.
 	defer func() { _ = s.command.Wait() }()
 	for batch := []byte(nil); ctx.Err() == nil; batch = batch[:0] {
@@ -85,14 +85,14 @@ func (s *shardProcess) forwardReadyKeys(ctx context.Context) error {
 			batch = (<-s.readyKeys).AppendTo(batch)
 		}
 		if _, err := s.input.Write(batch); err != nil && ctx.Err() == nil {
-			return fmt.Errorf("the shard at %s has exited: %w", s.address, err)
+			return fmt.Errorf("the scheduler at %s has exited: %w", s.address, err)
 		}
 	}
 	return nil
 }
 
 // takeUsage returns the child's CPU time since the previous call, and its memory.
-func (s *shardProcess) takeUsage() (cpuSeconds float64, residentBytes int, err error) {
+func (s *schedulerProcess) takeUsage() (cpuSeconds float64, residentBytes int, err error) {
 	process, err := procfs.NewProc(s.command.Process.Pid)
 	if err != nil {
 		return 0, 0, err
@@ -102,19 +102,19 @@ func (s *shardProcess) takeUsage() (cpuSeconds float64, residentBytes int, err e
 	return cpuSeconds, usage.ResidentMemory(), err
 }
 
-func newShardCommand() *cobra.Command {
+func newSchedulerCommand() *cobra.Command {
 	var settings node.Config
 	command := &cobra.Command{
-		Use: "shard", Hidden: true, Args: cobra.NoArgs,
+		Use: "child", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return node.Run(command.Context(), "scheduler", settings, runShard)
+			return node.Run(command.Context(), "scheduler", settings, runScheduler)
 		},
 	}
 	settings.AddFlags(command.Flags())
 	return command
 }
 
-func runShard(ctx context.Context, self *node.Node) error {
+func runScheduler(ctx context.Context, self *node.Node) error {
 	listener, err := self.Listen(ctx, "127.0.0.1:0")
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ import (
 const (
 	heartbeatInterval = 100 * time.Millisecond
 	// maxMissedHeartbeats is counted in ticks, not in elapsed time, so that a
-	// gateway that was itself paused does not mark every shard unreachable.
+	// gateway that was itself paused does not mark every scheduler unreachable.
 	maxMissedHeartbeats     = 6
 	maxMissedWhileCongested = 30
 	// A heartbeat and its answer wait for the CPU in queuesPerRoundTrip goroutines of the gateway.
@@ -32,8 +32,8 @@ const (
 	maxBatchChanges    = 256
 )
 
-// availability ranks shards for routing. A refusing shard still owns titles when no
-// shard accepts, so that an outage of all workers or of the store loses no queue.
+// availability ranks schedulers for routing. A refusing scheduler still owns titles when no
+// scheduler accepts, so that an outage of all workers or of the store loses no queue.
 type availability int
 
 const (
@@ -44,8 +44,8 @@ const (
 
 type demandStream = schedulerpb.DemandService_StreamDemandClient
 
-// shard is the router's link to one scheduler.
-type shard struct {
+// scheduler is the router's link to one scheduler.
+type scheduler struct {
 	router     *Router
 	address    string
 	connection *grpc.ClientConn
@@ -64,7 +64,7 @@ type shard struct {
 	slotCount               uint32
 	nameHash                uint64
 	availability            availability
-	admission               demand.Admission
+	backpressure            demand.Backpressure
 	workerAddresses         map[string]bool
 	balance                 []byte
 	ramp                    ramp.Ramp
@@ -75,20 +75,20 @@ type shard struct {
 	changedIDs  map[demand.ID]bool
 }
 
-// markChangedLocked queues the state of demand id for sending. A nil shard ignores it.
-func (s *shard) markChangedLocked(id demand.ID) {
+// markChangedLocked queues the state of demand id for sending. A nil scheduler ignores it.
+func (s *scheduler) markChangedLocked(id demand.ID) {
 	if s != nil && !s.changedIDs[id] {
 		s.changedIDs[id], s.changeQueue = true, append(s.changeQueue, id)
 		s.hasChanges.Notify()
 	}
 }
 
-// isCongestedLocked is false for a nil shard.
-func (s *shard) isCongestedLocked() bool {
+// isCongestedLocked is false for a nil scheduler.
+func (s *scheduler) isCongestedLocked() bool {
 	return s != nil && (s.isSaturated || s.roundTrip-s.minRoundTrip > ramp.MaxDelay)
 }
 
-func (s *shard) run(ctx context.Context) {
+func (s *scheduler) run(ctx context.Context) {
 	defer s.connection.Close()
 	for ctx.Err() == nil {
 		err := s.runStream(ctx)
@@ -104,7 +104,7 @@ func (s *shard) run(ctx context.Context) {
 	}
 }
 
-func (s *shard) runStream(ctx context.Context) error {
+func (s *scheduler) runStream(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -119,7 +119,7 @@ func (s *shard) runStream(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *shard) monitorHeartbeats(ctx context.Context) error {
+func (s *scheduler) monitorHeartbeats(ctx context.Context) error {
 	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= s.computeHeartbeatLimit(); {
 		s.router.mutex.Lock()
 		s.ramp.AddSample(s.isCongestedLocked())
@@ -136,7 +136,7 @@ func (s *shard) monitorHeartbeats(ctx context.Context) error {
 }
 
 // computeHeartbeatLimit allows for a known backlog at either end. A false failover would add a restatement of all demand to it.
-func (s *shard) computeHeartbeatLimit() int32 {
+func (s *scheduler) computeHeartbeatLimit() int32 {
 	limit := int32(maxMissedHeartbeats)
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
@@ -149,12 +149,12 @@ func (s *shard) computeHeartbeatLimit() int32 {
 	return limit
 }
 
-// computeRateLocked returns the sessions per second that this gateway could add if every shard were like this one.
-func (s *shard) computeRateLocked() float64 {
+// computeRateLocked returns the sessions per second that this gateway could add if every scheduler were like this one.
+func (s *scheduler) computeRateLocked() float64 {
 	return s.ramp.ComputeRate(len(s.router.sessions) - len(s.router.waitStarts))
 }
 
-func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
+func (s *scheduler) sendBatches(ctx context.Context, stream demandStream) error {
 	for batch := (&schedulerpb.DemandBatch{GatewayName: s.router.config.GatewayName}); ; batch = s.takeBatch() {
 		batch.Node, batch.UptimeUs = s.router.nodeState.Load(), time.Since(s.router.createdAt).Microseconds()
 		if err := stream.Send(batch); err != nil {
@@ -168,7 +168,7 @@ func (s *shard) sendBatches(ctx context.Context, stream demandStream) error {
 	}
 }
 
-func (s *shard) takeBatch() *schedulerpb.DemandBatch {
+func (s *scheduler) takeBatch() *schedulerpb.DemandBatch {
 	batch := &schedulerpb.DemandBatch{}
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
@@ -194,9 +194,9 @@ func (s *shard) takeBatch() *schedulerpb.DemandBatch {
 	return batch
 }
 
-func (s *shard) buildStateLocked() *schedulerpb.GatewayState {
+func (s *scheduler) buildStateLocked() *schedulerpb.GatewayState {
 	state := &schedulerpb.GatewayState{}
-	for _, other := range s.router.shards {
+	for _, other := range s.router.schedulers {
 		if other != s && other.availability != unreachable {
 			state.Balances = append(state.Balances, other.balance)
 		}
@@ -209,7 +209,7 @@ func (s *shard) buildStateLocked() *schedulerpb.GatewayState {
 	return state
 }
 
-func (s *shard) receiveReplies(stream demandStream) error {
+func (s *scheduler) receiveReplies(stream demandStream) error {
 	for {
 		reply, err := stream.Recv()
 		if err != nil {
@@ -229,27 +229,27 @@ func (s *shard) receiveReplies(stream demandStream) error {
 	}
 }
 
-func (s *shard) applyState(state *schedulerpb.ShardState) {
+func (s *scheduler) applyState(state *schedulerpb.SchedulerState) {
 	s.missedHeartbeats.Store(0)
-	admission := demand.Admission{
+	backpressure := demand.Backpressure{
 		RetryAfter:            schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
 		WaitingTitles:         demand.TitleHashRange{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
 		FittingRenditionCount: int(state.GetFittingRenditionCount()),
 	}
 	for _, tier := range state.GetBusyTiers() {
-		admission.IsBusy[min(tier, demand.TierCount-1)] = true
+		backpressure.IsBusy[min(tier, demand.TierCount-1)] = true
 	}
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	s.name, s.nameHash, s.admission = state.GetName(), segment.HashTitle(state.GetName()), admission
+	s.name, s.nameHash, s.backpressure = state.GetName(), segment.HashTitle(state.GetName()), backpressure
 	s.slotCount, s.balance = state.GetSlotCount(), state.GetBalance()
 	s.isSaturated = state.GetIsSaturated()
 	if echoed := state.GetEchoedUptimeUs(); echoed > 0 {
 		s.roundTrip = time.Since(s.router.createdAt) - schedulerpb.DecodeDuration(echoed)
 		s.minRoundTrip = min(cmp.Or(s.minRoundTrip, s.roundTrip), s.roundTrip)
 	}
-	// A partition that leaves a shard only a few workers must not confine its titles to them.
-	hasFewSlots := slices.ContainsFunc(s.router.shards, func(other *shard) bool {
+	// A partition that leaves a scheduler only a few workers must not confine its titles to them.
+	hasFewSlots := slices.ContainsFunc(s.router.schedulers, func(other *scheduler) bool {
 		return other.availability == accepting && other.slotCount > 2*s.slotCount
 	})
 	if state.GetIsRefusing() || hasFewSlots {
