@@ -8,6 +8,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - funlen
     - gocognit
@@ -21,6 +22,28 @@ linters:
     - unparam
     - usetesting
   settings:
+    # docs/architecture.md explains these rules. A trailing $ leaves out subpackages.
+    depguard:
+      rules:
+        media:
+          list-mode: lax
+          files: ["**/internal/media/**"]
+          deny:
+            - pkg: github.com/dimora/playhead/internal/encoder
+        messages:
+          list-mode: lax
+          files: ["**/api/**", "**/internal/claim/**"]
+          deny:
+            - pkg: github.com/dimora/playhead/internal/encoder
+            - pkg: github.com/dimora/playhead/internal/source
+        roles:
+          list-mode: lax
+          files: ["**/internal/gateway/**", "**/internal/scheduler/**", "**/internal/store/**", "**/internal/worker/**", "!$test", "!**/schedulertest/**"]
+          deny:
+            - pkg: github.com/dimora/playhead/internal/gateway$
+            - pkg: github.com/dimora/playhead/internal/scheduler$
+            - pkg: github.com/dimora/playhead/internal/store$
+            - pkg: github.com/dimora/playhead/internal/worker$
     funlen:
       lines: 70
       statements: -1

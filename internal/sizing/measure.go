@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
@@ -141,7 +142,7 @@ func buildSegments(ctx context.Context, tool *ffmpeg.Encoder, job encoder.Job, e
 		data, err := tool.Remux(source.LimitReadAhead(ctx, 0), job)
 		if err == nil {
 			err = emit(index, data)
-		} else if errors.Is(err, encoder.ErrNeedsEncode) {
+		} else if errors.Is(err, media.ErrNeedsEncode) {
 			err = tool.Encode(ctx, job, emit)
 		}
 		if err != nil {

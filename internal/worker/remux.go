@@ -13,7 +13,7 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -66,7 +66,7 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 	} else if err != nil {
 		s.node.Logger.Warn("remux failed", "title", request.GetTitle().GetId(),
 			"track", segment.Track(request.GetTrack()).String(), "index", request.GetIndex(), "error", err)
-		if errors.Is(err, encoder.ErrNeedsEncode) && request.GetShouldPublish() {
+		if errors.Is(err, media.ErrNeedsEncode) && request.GetShouldPublish() {
 			return &workerpb.RemuxResponse{NeedsEncode: true}, nil
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.GetCode(err)), Message: err.Error()}}, nil

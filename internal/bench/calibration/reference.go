@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -91,7 +91,7 @@ func (r *probeReport) computeLongestGOPSeconds() float64 {
 // listEncodeArguments returns the output options of each rendition, lowest first.
 func (r *probeReport) listEncodeArguments() (arguments []string) {
 	stream, frameStep := r.Streams[0], max(int(math.Round(r.getFrameRate()/targetFrameRate)), 1)
-	video := probe.Video{Width: stream.Width, Height: stream.Height, PixelAspectRatio: parseRatio(stream.PixelAspectRatio, 1)}
+	video := media.Video{Width: stream.Width, Height: stream.Height, PixelAspectRatio: parseRatio(stream.PixelAspectRatio, 1)}
 	for _, track := range transcode.ListRenditions(&video) {
 		arguments = append(arguments,
 			fmt.Sprintf(encodeArguments, frameStep, track.Width, track.Height, track.BitsPerSecond, 2*track.BitsPerSecond))

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 )
 
 // produceAudio emits the segments of job.
@@ -22,7 +22,7 @@ func (r *titleReader) produceAudio(ctx context.Context, job *transcode.Job) erro
 			// A player stops at a damaged frame, which an encode conceals.
 			err = transcode.CheckAudioDecodes(ctx, job, slices.Concat(track.InitSegment, data))
 		}
-		if errors.Is(err, encoder.ErrNeedsEncode) || isDecodingFailure(err) {
+		if errors.Is(err, media.ErrNeedsEncode) || isDecodingFailure(err) {
 			err = r.encodeAudio(ctx, job)
 		} else if err == nil {
 			err = job.EmitNextSegment(data)

@@ -14,8 +14,8 @@ import (
 	"github.com/Eyevinn/mp4ff/aac"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
@@ -26,9 +26,9 @@ var fixedFrameCodecs = map[string]string{"aac": "A_AAC", "ac3": "A_AC3", "eac3":
 
 // repairAudio returns the frames of a time range of audio whose timestamps jitter, or whose AAC frames have other
 // channels than its configuration. ffmpeg would drop those frames. The result is nil for any other time range.
-func (r *titleReader) repairAudio(ctx context.Context, timeRange input.TimeRange) (*audioRepair, error) {
+func (r *titleReader) repairAudio(ctx context.Context, timeRange media.TimeRange) (*audioRepair, error) {
 	index, streams := r.data.getIndex(), r.data.Description.Audio
-	ordinal := slices.IndexFunc(streams, func(audio *probe.Audio) bool { return &audio.Stream == timeRange.Stream })
+	ordinal := slices.IndexFunc(streams, func(audio *media.Audio) bool { return &audio.Stream == timeRange.Stream })
 	if ordinal < 0 || fixedFrameCodecs[timeRange.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 ||
 		!index.HasStream(timeRange.Stream.Index) {
 		return nil, nil
@@ -65,7 +65,7 @@ func ignoreUnsupported(err error) error {
 
 // audioRepair holds the frames of one time range.
 type audioRepair struct {
-	audio  *probe.Audio
+	audio  *media.Audio
 	record []byte
 	frames []audioframes.Frame
 	// channels holds the channel configuration of each AAC frame. It is nil if all have that of record.
@@ -123,5 +123,5 @@ func (r *audioRepair) buildInput() (input.Input, *container.Excerpt) {
 	}
 	reader := container.NewReader(io.NewSectionReader(bytes.NewReader(packets), 0, int64(len(packets))))
 	excerpt := matroska.NewAudioExcerpt(fixedFrameCodecs[r.audio.Codec], r.record, r.audio.SampleRate, samples)
-	return excerpt.BuildInput(reader, input.TimeRange{Stream: &r.audio.Stream}, keepEveryPacket), excerpt
+	return input.NewExcerptInput(excerpt, reader, media.TimeRange{Stream: &r.audio.Stream}, keepEveryPacket), excerpt
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 )
 
 // padMatroska returns data as Matroska that is too large for the probe to read all of its packets.
@@ -40,7 +40,7 @@ func generateChannelChange(t *testing.T, filter, changedFilter string) []byte {
 func (title *testTitle) copyAudio(t *testing.T) (track []byte, replacedIndexes []uint32) {
 	segments := title.buildTrack(t, firstAudioTrack.ToCopied(), func(index uint32) ([]byte, error) {
 		data, err := title.encoder.Remux(t.Context(), title.newJob(firstAudioTrack.ToCopied(), index, index+1))
-		if !errors.Is(err, encoder.ErrNeedsEncode) {
+		if !errors.Is(err, media.ErrNeedsEncode) {
 			return data, err
 		}
 		replacedIndexes = append(replacedIndexes, index)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
@@ -30,10 +30,10 @@ func FuzzContainers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 		const firstLPCMStreamID = 0xA0
-		_, lpcmErr := mpeg.BuildLPCMInput(container.NewReader(source), input.TimeRange{Stream: &probe.Stream{ID: firstLPCMStreamID}})
+		_, lpcmErr := input.BuildLPCMInput(container.NewReader(source), media.TimeRange{Stream: &media.Stream{ID: firstLPCMStreamID}})
 		for _, err := range []error{
 			lpcmErr, feedIndexedVideo(container.NewReader(source)),
-			readMPEGVideo(t, source, probe.FormatMPEGTS, 0x100), readMPEGVideo(t, source, probe.FormatMPEGPS, 0x1E0),
+			readMPEGVideo(t, source, media.FormatMPEGTS, 0x100), readMPEGVideo(t, source, media.FormatMPEGPS, 0x1E0),
 		} {
 			require.True(t, err == nil || isDamage(err), "%v", err)
 		}
@@ -41,17 +41,17 @@ func FuzzContainers(f *testing.F) {
 }
 
 func readMPEGVideo(t *testing.T, source *io.SectionReader, format string, streamID int64) error {
-	description := &probe.Description{Format: format, Video: &probe.Video{Stream: probe.Stream{ID: streamID, End: time.Minute}}}
+	description := &media.Description{Format: format, Video: &media.Video{Stream: media.Stream{ID: streamID, End: time.Minute}}}
 	program := mpeg.SelectStreams(source, []int64{streamID})
 	layout, _, err := mpeg.ScanLayout(program, description)
 	require.NoError(t, err)
 	shifted, err := io.ReadAll(mpeg.ApplySpans(program, layout.Spans))
 	require.NoError(t, err)
 	require.Len(t, shifted, int(source.Size()))
-	timeRange := input.TimeRange{
+	timeRange := media.TimeRange{
 		Stream: &description.Video.Stream, Kind: segment.KindVideo, Start: 2 * time.Second, End: time.Minute,
 	}
-	_, readErr := io.ReadAll(layout.ListSeekingInputs(source, description, timeRange)[0].Command.Source)
+	_, readErr := io.ReadAll(input.ListSectionInputs(layout, source, description, timeRange)[0].Command.Source)
 	_, _, err = mpeg.FindVideoExcerpt(source, description, timeRange)
 	return cmp.Or(readErr, err)
 }
@@ -64,7 +64,7 @@ func FuzzBitstream(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, configuration, packet []byte) {
 		for _, codec := range []string{"h264", "hevc", "mpeg2video"} {
-			video := &probe.Video{Stream: probe.Stream{Codec: codec}, PixelAspectRatio: -1}
+			video := &media.Video{Stream: media.Stream{Codec: codec}, PixelAspectRatio: -1}
 			require.False(t, container.HasBitstreamAspectRatio(video, configuration, packet))
 			require.True(t, container.MayChangeFormat(codec, configuration, packet) || len(configuration) > 0)
 		}
@@ -73,7 +73,7 @@ func FuzzBitstream(f *testing.F) {
 
 func feedIndexedVideo(reader *container.Reader) (err error) {
 	const firstPacketOffset = 44
-	description := &probe.Description{Video: &probe.Video{Stream: probe.Stream{ID: 1, FirstPacketOffset: firstPacketOffset}}}
+	description := &media.Description{Video: &media.Video{Stream: media.Stream{ID: 1, FirstPacketOffset: firstPacketOffset}}}
 	var pages container.Pages
 	var index container.Index
 	if tables, tablesErr := mp4.ReadTables(reader); tablesErr == nil {
@@ -88,7 +88,7 @@ func feedIndexedVideo(reader *container.Reader) (err error) {
 	if err != nil || !index.HasStream(0) {
 		return err
 	}
-	timeRange := input.TimeRange{
+	timeRange := media.TimeRange{
 		Stream: &description.Video.Stream, Kind: segment.KindVideo, Start: 2 * time.Second, End: time.Minute,
 	}
 	excerpt, err := index.FindExcerpt(reader, pages.LoadPage, timeRange)
@@ -96,5 +96,5 @@ func feedIndexedVideo(reader *container.Reader) (err error) {
 		return err
 	}
 	isDisposable := func(payload []byte) bool { return container.IsDisposableH264(payload, 4) }
-	return excerpt.BuildInput(reader, timeRange, isDisposable).Command.Feed(io.Discard)
+	return excerpt.WritePackets(io.Discard, reader, timeRange, isDisposable)
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/remux"
@@ -65,7 +65,7 @@ func (r *titleReader) newParameterSearch(reader *container.Reader) *parameterSea
 
 func (s *parameterSearch) findExcerpt(start, end time.Duration) (*container.Excerpt, error) {
 	return s.data.getIndex().FindExcerpt(s.reader, s.loadPage,
-		input.TimeRange{Stream: &s.data.Description.Video.Stream, Kind: segment.KindVideo, Start: start, End: end})
+		media.TimeRange{Stream: &s.data.Description.Video.Stream, Kind: segment.KindVideo, Start: start, End: end})
 }
 
 // readKeyframe returns the last keyframe at or before instant.

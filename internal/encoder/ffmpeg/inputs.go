@@ -10,9 +10,9 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
@@ -20,7 +20,7 @@ import (
 )
 
 // tryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
-func (r *titleReader) tryInputs(ctx context.Context, timeRange input.TimeRange, attempt func(input.Input) error) (err error) {
+func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) (err error) {
 	repaired, err := r.repairAudio(ctx, timeRange)
 	if repaired != nil {
 		in, _ := repaired.buildInput()
@@ -59,7 +59,7 @@ var matrixRemovers = map[string]string{
 }
 
 // attemptInput repeats attempt if ffmpeg 7 or later has rejected the reserved matrix 3, which it does before any filter.
-func (r *titleReader) attemptInput(in input.Input, timeRange input.TimeRange, attempt func(input.Input) error) error {
+func (r *titleReader) attemptInput(in input.Input, timeRange media.TimeRange, attempt func(input.Input) error) error {
 	in = r.addDecoderOptions(in, timeRange)
 	err := attempt(in)
 	if exit, hasExited := errors.AsType[*process.ExitError](err); !hasExited || !strings.Contains(exit.Log, "Invalid color space") {
@@ -71,7 +71,7 @@ func (r *titleReader) attemptInput(in input.Input, timeRange input.TimeRange, at
 }
 
 // selectDemultiplexer returns nil if only ffmpeg can find the packets of timeRange.
-func (r *titleReader) selectDemultiplexer(timeRange input.TimeRange) func(input.TimeRange) (input.Input, error) {
+func (r *titleReader) selectDemultiplexer(timeRange media.TimeRange) func(media.TimeRange) (input.Input, error) {
 	switch description, video, isVideo := r.data.Description, r.data.Description.Video, timeRange.Kind == segment.KindVideo; {
 	case isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes):
 		return nil
@@ -80,27 +80,27 @@ func (r *titleReader) selectDemultiplexer(timeRange input.TimeRange) func(input.
 	case isVideo && mpeg.CanDemultiplexVideo(description):
 		return r.buildProgramStreamInput
 	case isVideo && mpeg.HasHEVCVideo(description):
-		return func(timeRange input.TimeRange) (input.Input, error) {
-			return r.data.BuildHEVCInput(r.source, description, timeRange)
+		return func(timeRange media.TimeRange) (input.Input, error) {
+			return input.BuildHEVCInput(r.data.Layout, r.source, description, timeRange)
 		}
-	case description.Format == probe.FormatMPEGPS && timeRange.Stream.Codec == probe.CodecDVDLPCM:
-		return func(timeRange input.TimeRange) (input.Input, error) {
-			return mpeg.BuildLPCMInput(container.NewReader(r.source), timeRange)
+	case description.Format == media.FormatMPEGPS && timeRange.Stream.Codec == media.CodecDVDLPCM:
+		return func(timeRange media.TimeRange) (input.Input, error) {
+			return input.BuildLPCMInput(container.NewReader(r.source), timeRange)
 		}
 	default:
 		return nil
 	}
 }
 
-func (r *titleReader) listSeekingInputs(timeRange input.TimeRange) []input.Input {
+func (r *titleReader) listSeekingInputs(timeRange media.TimeRange) []input.Input {
 	if r.data.Description.IsMPEG() {
-		return r.data.ListSeekingInputs(r.source, r.data.Description, timeRange)
+		return input.ListSectionInputs(r.data.Layout, r.source, r.data.Description, timeRange)
 	}
 	return input.ListSeekingInputs(r.source, 0, r.data.Description, timeRange)
 }
 
 // addDecoderOptions adds the input options that unusual video needs.
-func (r *titleReader) addDecoderOptions(in input.Input, timeRange input.TimeRange) input.Input {
+func (r *titleReader) addDecoderOptions(in input.Input, timeRange media.TimeRange) input.Input {
 	if timeRange.Kind != segment.KindVideo {
 		return in
 	}
@@ -124,20 +124,20 @@ func isBroadcastCodec(codec string) bool {
 	return codec == "mpeg2video" || codec == "h264" || codec == "hevc"
 }
 
-func (r *titleReader) buildProgramStreamInput(timeRange input.TimeRange) (input.Input, error) {
+func (r *titleReader) buildProgramStreamInput(timeRange media.TimeRange) (input.Input, error) {
 	detector := &mpeg.ZeroRunDetector{Source: r.source}
 	excerpt, reader, err := mpeg.FindVideoExcerpt(io.NewSectionReader(detector, 0, r.source.Size()), r.data.Description, timeRange)
 	if err != nil {
 		return input.Input{}, err
 	}
-	in := excerpt.BuildInput(reader, timeRange, keepEveryPacket)
+	in := input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket)
 	in.MayLosePackets = !detector.HasZeroRun // Zeros are padding only if every frame decodes.
 	return in, nil
 }
 
 func keepEveryPacket([]byte) (isDisposable bool) { return false }
 
-func (r *titleReader) buildIndexedInput(timeRange input.TimeRange) (input.Input, error) {
+func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input, error) {
 	reader, video, isVideo := container.NewReader(r.source), r.data.Description.Video, timeRange.Kind == segment.KindVideo
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
@@ -157,7 +157,7 @@ func (r *titleReader) buildIndexedInput(timeRange input.TimeRange) (input.Input,
 		return input.NewEmptyAudioInput(), nil
 	}
 	if !isVideo {
-		return excerpt.BuildInput(reader, timeRange, keepEveryPacket), nil
+		return input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket), nil
 	}
 	if excerpt.RepairPacket, err = r.newPacketRepair(reader, excerpt); err != nil {
 		return input.Input{}, err
@@ -167,7 +167,7 @@ func (r *titleReader) buildIndexedInput(timeRange input.TimeRange) (input.Input,
 
 // buildVideoInput omits the frames that are neither shown nor referred to.
 func (r *titleReader) buildVideoInput(
-	reader *container.Reader, excerpt *container.Excerpt, timeRange input.TimeRange,
+	reader *container.Reader, excerpt *container.Excerpt, timeRange media.TimeRange,
 ) input.Input {
 	video := r.data.Description.Video
 	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
@@ -179,7 +179,7 @@ func (r *titleReader) buildVideoInput(
 	if omitsHEVCPictures {
 		isDisposable = container.NewHEVCDisposalCheck(configuration)
 	}
-	in := excerpt.BuildInput(reader, timeRange, isDisposable)
+	in := input.NewExcerptInput(excerpt, reader, timeRange, isDisposable)
 	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
 	return in
 }

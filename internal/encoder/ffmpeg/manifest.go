@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -18,7 +18,7 @@ const (
 )
 
 // listMediaTracks returns the video tracks and the audio tracks.
-func listMediaTracks(description *probe.Description, usesBFrames bool) (tracks []segment.TrackInfo, err error) {
+func listMediaTracks(description *media.Description, usesBFrames bool) (tracks []segment.TrackInfo, err error) {
 	if description.Video != nil {
 		tracks = transcode.ListRenditions(description.Video)
 	}
@@ -41,11 +41,11 @@ func listMediaTracks(description *probe.Description, usesBFrames bool) (tracks [
 
 // findDefaultAudio returns the ordinal of the default track. Roles count for more than
 // the default flag, which ffmpeg sets on the first stream and mkvmerge on all.
-func findDefaultAudio(tracks [][]*probe.Audio) int {
-	isFlagged := func(streams []*probe.Audio) bool { return streams[0].IsDefault }
-	isMain := func(streams []*probe.Audio) bool { return streams[0].Roles == segment.Roles{} }
-	isFlaggedMain := func(streams []*probe.Audio) bool { return isFlagged(streams) && isMain(streams) }
-	for _, isPreferred := range []func([]*probe.Audio) bool{isFlaggedMain, isMain, isFlagged} {
+func findDefaultAudio(tracks [][]*media.Audio) int {
+	isFlagged := func(streams []*media.Audio) bool { return streams[0].IsDefault }
+	isMain := func(streams []*media.Audio) bool { return streams[0].Roles == segment.Roles{} }
+	isFlaggedMain := func(streams []*media.Audio) bool { return isFlagged(streams) && isMain(streams) }
+	for _, isPreferred := range []func([]*media.Audio) bool{isFlaggedMain, isMain, isFlagged} {
 		if ordinal := slices.IndexFunc(tracks, isPreferred); ordinal >= 0 {
 			return ordinal
 		}
@@ -54,7 +54,7 @@ func findDefaultAudio(tracks [][]*probe.Audio) int {
 }
 
 // computeDuration returns the media time of a title, such that the last segment of each track has a frame.
-func computeDuration(description *probe.Description, tracks []segment.TrackInfo) (time.Duration, error) {
+func computeDuration(description *media.Description, tracks []segment.TrackInfo) (time.Duration, error) {
 	streams := description.ListMediaStreams()
 	end := streams[0].End
 	for _, stream := range streams {

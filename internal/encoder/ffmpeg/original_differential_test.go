@@ -15,7 +15,7 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/mediatest"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
@@ -28,7 +28,7 @@ func (title *testTitle) buildOriginal(t *testing.T) (segments [][]byte, isReplac
 	isReplaced = map[int]bool{}
 	return title.buildTrack(t, segment.TrackOriginal, func(index uint32) ([]byte, error) {
 		data, err := title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, index, index+1))
-		if !errors.Is(err, encoder.ErrNeedsEncode) {
+		if !errors.Is(err, media.ErrNeedsEncode) {
 			return data, err
 		}
 		isReplaced[int(index)] = true

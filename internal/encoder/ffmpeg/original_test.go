@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -230,7 +230,7 @@ func TestFaultsThatTheProbeDoesNotRead(t *testing.T) {
 	clear(damaged[100:200])
 	title.file.data = bytes.ReplaceAll(data, frames[7].Data, damaged)
 	_, err = remuxSegment(segment.TrackOriginal)
-	require.ErrorIs(t, err, encoder.ErrNeedsEncode)
+	require.ErrorIs(t, err, media.ErrNeedsEncode)
 	_, err = title.encodeRun(t, segment.TrackOriginal, 10, 11)
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
 }

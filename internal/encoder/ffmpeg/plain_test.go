@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 )
 
 // compareWithFFprobe reports whether data is a plain file, and then requires that both ways of describing it agree.
@@ -23,7 +24,7 @@ func compareWithFFprobe(t *testing.T, data []byte) (isPlain bool) {
 	}
 	expected, err := probe.Describe(t.Context(), runner, source)
 	require.NoError(t, err)
-	if file.Format == probe.FormatMatroska {
+	if file.Format == media.FormatMatroska {
 		normalizeMatroska(t, expected, actual)
 	}
 	require.Equal(t, expected.Video, actual.Video)
@@ -36,7 +37,7 @@ func compareWithFFprobe(t *testing.T, data []byte) (isPlain bool) {
 }
 
 // normalizeMatroska clears the fields that a Matroska index replaces or ignores, and allows for rounded timestamps.
-func normalizeMatroska(t *testing.T, expected, actual *probe.Description) {
+func normalizeMatroska(t *testing.T, expected, actual *media.Description) {
 	const samplesPerMillisecond = 48
 	require.Equal(t, expected.DeclaredDuration, actual.DeclaredDuration)
 	for index, audio := range expected.Audio {
@@ -46,7 +47,7 @@ func normalizeMatroska(t *testing.T, expected, actual *probe.Description) {
 		audio.FramePhase, audio.Start = actual.Audio[index].FramePhase, actual.Audio[index].Start
 		expected.Start = min(expected.Start, audio.Start)
 	}
-	for _, description := range []*probe.Description{expected, actual} {
+	for _, description := range []*media.Description{expected, actual} {
 		for _, stream := range description.Subtitles {
 			stream.Start, stream.FirstPacketPTS = 0, 0
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
@@ -64,7 +65,7 @@ func (p *titleProbe) preloadEnds() {
 }
 
 // readContainer sets p.tables or p.metadata, if either applies.
-func (p *titleProbe) readContainer() (plain *probe.PlainFile, err error) {
+func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
 	reader := container.NewReader(p.source)
 	if p.tables, err = mp4.ReadTables(reader); err == nil {
 		return p.tables.DescribePlainFile(reader), nil
@@ -100,7 +101,7 @@ func (p *titleProbe) describeSource(ctx context.Context) error {
 // indexSource builds the index, if the container has one, and finds the end of each stream.
 func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 	switch description := p.data.Description; {
-	case description.Format == probe.FormatMP4 && p.tables != nil:
+	case description.Format == media.FormatMP4 && p.tables != nil:
 		if video := description.Video; video != nil && p.tables.IsVideoProtected(video.ID) {
 			return problem.Errorf(problem.UnsupportedMedia, "the video is protected by DRM (Common Encryption)")
 		}
@@ -109,7 +110,7 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 	case description.IsMPEG():
 		description.Warnings = append(description.Warnings, mpeg.ListLayoutWarnings(p.source)...)
 		return p.measureMPEGEnds(ctx)
-	case description.Format == probe.FormatMatroska && p.metadata != nil:
+	case description.Format == media.FormatMatroska && p.metadata != nil:
 		p.data.Matroska, err = matroska.BuildIndex(p.metadata, container.NewReader(p.source), description, &p.pages)
 		if !errors.Is(err, container.ErrUnsupported) {
 			return err

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 )
 
@@ -30,7 +30,8 @@ func (p *titleProbe) scanMPEG(ctx context.Context) error {
 		}
 		for _, late := range lateStreams {
 			section := layout.FindSection(p.source, late.StartOffset, 0, 0)
-			err := p.data.Description.AddLateStream(ctx, p.runner, late.ID, section.Source, late.StartOffset, section.TimestampOffset)
+			err := probe.AddLateStream(ctx, p.runner, p.data.Description, late.ID, section.Source, late.StartOffset,
+				section.TimestampOffset)
 			if err != nil {
 				return err
 			}
@@ -64,7 +65,7 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 		return nil
 	}
 	video := &description.Video.Stream
-	timeRange := input.TimeRange{Stream: video, Start: video.End, End: video.End + input.MaxInterleaveError}
+	timeRange := media.TimeRange{Stream: video, Start: video.End, End: video.End + media.MaxInterleaveError}
 	excerpt, _, err := mpeg.FindVideoExcerpt(p.source, description, timeRange)
 	if isDamage(err) {
 		return nil

@@ -36,8 +36,8 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 	if order := p.data.MP4.FindFieldOrder(p.pages, video.Index); order != "" && !video.MayBeInterlaced {
 		video.FieldOrder, video.MayBeInterlaced = order, true
 	}
-	if video.CanHaveFasterPassages() {
-		video.RaiseFrameRate(p.data.MP4.ListFrameIntervals(p.pages, video.Index))
+	if probe.CanHaveFasterPassages(video) {
+		probe.RaiseFrameRate(video, p.data.MP4.ListFrameIntervals(p.pages, video.Index))
 	}
 	return nil
 }

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -100,7 +100,7 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, e
 
 func (r *review) compareStreams(context.Context) error {
 	stored, current := r.stored.data.Description, r.current.data.Description
-	isSameStream := func(a, b *probe.Stream) bool { return a.Index == b.Index }
+	isSameStream := func(a, b *media.Stream) bool { return a.Index == b.Index }
 	if !slices.EqualFunc(stored.ListMediaStreams(), current.ListMediaStreams(), isSameStream) ||
 		!slices.EqualFunc(stored.Subtitles, current.Subtitles, isSameStream) || (stored.Video == nil) != (current.Video == nil) {
 		return newDefect("other streams of the source are played now")

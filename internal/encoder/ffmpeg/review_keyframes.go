@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 )
@@ -26,7 +27,7 @@ const (
 // checkZeroRuns finds zero-filled ranges that a demuxer has skipped. Zeros can be padding, so the video must also fail to encode.
 func (r *review) checkZeroRuns(ctx context.Context) error {
 	description, size := r.current.data.Description, r.current.source.Size()
-	skipsDamage := slices.Contains([]string{"flv", "ogg", "asf", "mxf", "nut", "rm", probe.FormatMPEGPS}, description.Format)
+	skipsDamage := slices.Contains([]string{"flv", "ogg", "asf", "mxf", "nut", "rm", media.FormatMPEGPS}, description.Format)
 	if description.Video == nil || size > maxFullReviewBytes || !skipsDamage {
 		return nil
 	}
@@ -63,7 +64,7 @@ func (r *review) checkKeyframes(ctx context.Context) error {
 	if err != nil {
 		return classifyReviewError(err)
 	}
-	if description.Format == probe.FormatMPEGPS && scan.SharedPacketCount > len(scan.PacketTimes)/4 {
+	if description.Format == media.FormatMPEGPS && scan.SharedPacketCount > len(scan.PacketTimes)/4 {
 		return newDefect("the times of frames that share a packet were inferred wrongly")
 	}
 	if slices.Contains([]string{"vp8", "vp9", "av1"}, video.Codec) {
@@ -72,7 +73,7 @@ func (r *review) checkKeyframes(ctx context.Context) error {
 	return checkKeyframeScan(video, scan, indexedTimes)
 }
 
-func checkKeyframeScan(video *probe.Video, scan probe.KeyframeScan, indexedTimes []time.Duration) error {
+func checkKeyframeScan(video *media.Video, scan probe.KeyframeScan, indexedTimes []time.Duration) error {
 	var decodedTimes []time.Duration
 	for _, keyframe := range scan.Keyframes {
 		change := math.Abs(keyframe.DisplayAspectRatio/video.ComputeAspectRatio() - 1)
@@ -123,7 +124,7 @@ func (r *review) inspectExcerpt(firstFrame, lastFrame int64) (keyframeTimes []ti
 		hasPadding = container.AbsorbPadding(payload, video.NALLengthSize) || hasPadding
 		return payload
 	}
-	if err := excerpt.BuildInput(reader, timeRange, keepEveryPacket).Command.Feed(io.Discard); err != nil {
+	if err := excerpt.WritePackets(io.Discard, reader, timeRange, keepEveryPacket); err != nil {
 		return nil, classifyReviewError(err)
 	} else if hasPadding {
 		return nil, newDefect("padded packets were not decoded")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -34,7 +35,7 @@ func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []b
 		digest = segment.ComputeDigest(stored)
 	}
 	switch rebuilt, err := e.Remux(ctx, job); {
-	case errors.Is(err, encoder.ErrNeedsEncode) || problem.GetCode(err) == problem.UnsupportedMedia:
+	case errors.Is(err, media.ErrNeedsEncode) || problem.GetCode(err) == problem.UnsupportedMedia:
 		return newDefect("%v", err)
 	case err == nil && segment.ComputeDigest(rebuilt) != digest:
 		return newDefect("segment %d of track %s has other packets or times now", job.Segments.Start, job.Track)

@@ -6,8 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
@@ -47,7 +46,7 @@ func (r *review) checkAudioFrames(ctx context.Context) error {
 	}
 	r.current.runner = r.runner
 	for _, audio := range r.current.data.Description.Audio {
-		repair, err := r.current.repairAudio(ctx, input.TimeRange{Stream: &audio.Stream, Start: audio.Start, End: audio.End})
+		repair, err := r.current.repairAudio(ctx, media.TimeRange{Stream: &audio.Stream, Start: audio.Start, End: audio.End})
 		if err != nil && !isDamage(err) {
 			return err
 		}
@@ -77,9 +76,9 @@ func (r *review) checkMatroskaSubtitles(context.Context) error {
 	return nil
 }
 
-func (r *review) checkSubtitleBlocks(stream *probe.Stream) error {
+func (r *review) checkSubtitleBlocks(stream *media.Stream) error {
 	reader, origin := container.NewReader(r.current.source), r.current.data.Description.Origin
-	timeRange := input.TimeRange{
+	timeRange := media.TimeRange{
 		Stream: stream, Kind: segment.KindSubtitles, Start: origin, End: origin + r.currentManifest.Duration,
 	}
 	excerpt, err := r.current.data.Matroska.FindExcerpt(reader, r.current.loadPage, timeRange)
@@ -96,7 +95,7 @@ func (r *review) checkSubtitleBlocks(stream *probe.Stream) error {
 	return r.checkCueDurations(stream, excerpt.Samples)
 }
 
-func (r *review) checkSubtitleCuePoints(stream *probe.Stream) error {
+func (r *review) checkSubtitleCuePoints(stream *media.Stream) error {
 	cuePage := r.current.data.Matroska.Tracks[stream.Index].Subtitles.CuePage
 	if stream.Codec == "webvtt" {
 		return newDefect("subtitle stream %d may have shown cue identifiers or settings as text", stream.Index)
@@ -110,7 +109,7 @@ func (r *review) checkSubtitleCuePoints(stream *probe.Stream) error {
 	return r.checkCueDurations(stream, slices.Collect(container.DecodeSamples(page)))
 }
 
-func (r *review) checkCueDurations(stream *probe.Stream, cues []container.Sample) error {
+func (r *review) checkCueDurations(stream *media.Stream, cues []container.Sample) error {
 	for _, cue := range cues {
 		if duration := r.current.data.Matroska.Timescale.ConvertToDuration(cue.Duration); duration > storedSubtitleLookBehind {
 			return newDefect("a cue of subtitle stream %d lasts %s, and its end was missing", stream.Index, duration)

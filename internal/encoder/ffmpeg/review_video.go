@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/segment"
@@ -24,7 +24,7 @@ func (r *review) compareVideo(context.Context) error {
 		return newDefect("a jump of the timestamps was missed")
 	case video == nil:
 		return nil
-	case video.Crop != probe.Crop{} || video.FieldOrder != "":
+	case video.Crop != media.Crop{} || video.FieldOrder != "":
 		return newDefect("the container's crop or field order was ignored")
 	case video.HasUnorderedTimestamps || r.current.data.Matroska != nil && r.current.data.Matroska.HasVFWPresentationTimes:
 		return newDefect("frames were timed in decoding order")
@@ -55,12 +55,12 @@ func (r *review) checkDecoderSettings(context.Context) error {
 
 // checkFirstGOP finds segments that were one frame early. If a segment was decoded from
 // the start of the stream, its start time was rounded to microseconds, and then down to a frame.
-func (r *review) checkFirstGOP(video *probe.Video) error {
+func (r *review) checkFirstGOP(video *media.Video) error {
 	for index := uint32(1); index < r.currentManifest.SegmentCount(); index++ {
 		frameNumber := video.FrameRate.FirstFrame(index)
 		if index > 1 || !r.current.data.Description.IsMPEG() {
 			excerpt, timeRange, err := r.findExcerpt(frameNumber, frameNumber)
-			if excerpt == nil || excerpt.BuildInput(nil, timeRange, nil).MayStartLate {
+			if excerpt == nil || excerpt.MayStartLate(timeRange) {
 				return err
 			}
 		}
@@ -73,11 +73,11 @@ func (r *review) checkFirstGOP(video *probe.Video) error {
 }
 
 // findExcerpt returns the packets of the output frames from first up to and including last, or nil if none is indexed.
-func (r *review) findExcerpt(first, last int64) (*container.Excerpt, input.TimeRange, error) {
+func (r *review) findExcerpt(first, last int64) (*container.Excerpt, media.TimeRange, error) {
 	description, index := r.current.data.Description, r.current.data.getIndex()
 	video := description.Video
 	origin := description.Origin + video.SourceFrameDuration/2
-	timeRange := input.TimeRange{
+	timeRange := media.TimeRange{
 		Stream: &video.Stream, Kind: segment.KindVideo,
 		Start: origin + transcode.ComputeFrameTime(video.FrameRate, first),
 		End:   origin + transcode.ComputeFrameTime(video.FrameRate, last),
@@ -106,7 +106,7 @@ func (r *review) findLastFrame() int64 {
 	return r.current.data.Description.Video.FrameRate.FindFrameFrom(r.currentManifest.Duration) - 1
 }
 
-// checkLastGOPs finds segments that lost frames as probe.Video.ComputeRecoveryDuration describes.
+// checkLastGOPs finds segments that lost frames as media.Video.ComputeRecoveryDuration describes.
 func (r *review) checkLastGOPs(ctx context.Context) error {
 	const checkedSegmentCount = 3
 	video, reader, count := r.current.data.Description.Video, container.NewReader(r.current.source), r.currentManifest.SegmentCount()
@@ -119,7 +119,7 @@ func (r *review) checkLastGOPs(ctx context.Context) error {
 			startsWithIDR(reader, excerpt, video.NALLengthSize) {
 			continue
 		}
-		command := excerpt.BuildInput(reader, timeRange, keepEveryPacket).Command
+		command := input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket).Command
 		command.Arguments = slices.Concat(
 			[]string{"-threads", "1"}, command.Arguments, []string{"-fps_mode", "passthrough", "-f", "framecrc", "-"})
 		checksums, err := r.runner.ReadOutput(ctx, command, maxChecksumBytes)
@@ -143,7 +143,7 @@ func (r *review) checkHEVCSeeks(context.Context) error {
 		return nil
 	}
 	video := &description.Video.Stream
-	keyframe, err := r.current.data.FindHEVCKeyframe(r.current.source, input.TimeRange{
+	keyframe, err := r.current.data.FindHEVCKeyframe(r.current.source, media.TimeRange{
 		Stream: video, Start: video.End, End: video.End,
 	})
 	if keyframe != nil && keyframe.IsOpenGOP {

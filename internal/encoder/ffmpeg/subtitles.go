@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/problem"
@@ -67,7 +68,7 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	if ordinal >= len(streams) {
 		return r.readSidecarCues(ordinal - len(streams))
 	}
-	timeRange := input.TimeRange{
+	timeRange := media.TimeRange{
 		Stream: streams[ordinal], Kind: segment.KindSubtitles,
 		Start: job.Origin + segment.GetStart(job.Segments.Start), End: job.Origin + segment.GetStart(job.Segments.End),
 	}
@@ -77,7 +78,7 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	return r.decodeTextPackets(timeRange)
 }
 
-func (r *titleReader) decodeTextPackets(timeRange input.TimeRange) (cues []subtitles.Cue, err error) {
+func (r *titleReader) decodeTextPackets(timeRange media.TimeRange) (cues []subtitles.Cue, err error) {
 	reader, origin := container.NewReader(r.source), r.data.Description.Origin
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	if err != nil {
@@ -102,7 +103,7 @@ func (r *titleReader) decodeTextPackets(timeRange input.TimeRange) (cues []subti
 }
 
 func (r *titleReader) decodeCaptions(
-	ctx context.Context, runner *process.Runner, timeRange input.TimeRange,
+	ctx context.Context, runner *process.Runner, timeRange media.TimeRange,
 ) ([]subtitles.Cue, error) {
 	timeRange.Start, timeRange.End = timeRange.Start-captionMargin, timeRange.End+captionMargin
 	reader := container.NewReader(r.source)
@@ -110,7 +111,7 @@ func (r *titleReader) decodeCaptions(
 	if err != nil || len(excerpt.Samples) == 0 {
 		return nil, err
 	}
-	in := excerpt.BuildInput(reader, timeRange, func([]byte) bool { return false })
+	in := input.NewExcerptInput(excerpt, reader, timeRange, func([]byte) bool { return false })
 	command := process.Command{
 		Arguments: slices.Concat([]string{"-copyts"}, in.Command.Arguments, []string{"-f", "srt", "pipe:1"}), Feed: in.Command.Feed,
 	}

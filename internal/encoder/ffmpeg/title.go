@@ -7,8 +7,8 @@ import (
 	"log/slog"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
@@ -27,7 +27,7 @@ const readAheadBytes = 1 << 20
 // titleData is stored as Manifest.EncoderData.
 type titleData struct {
 	Format      int
-	Description *probe.Description
+	Description *media.Description
 	// At most one of MP4, Matroska and Layout is set.
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
@@ -101,7 +101,7 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 // adaptToRunner prepares for the ways in which newer versions of ffmpeg differ.
 func (r *titleReader) adaptToRunner(runner *process.Runner) {
 	r.runner = runner
-	if r.freezesAspectRatio = runner.IsFFmpeg6OrLater(); r.freezesAspectRatio && r.data.Description.Format == probe.FormatMPEGVideo {
+	if r.freezesAspectRatio = runner.IsFFmpeg6OrLater(); r.freezesAspectRatio && r.data.Description.Format == media.FormatMPEGVideo {
 		video := r.data.Description.Video // A seek would restart the timestamps at 0.
 		video.UntimedFrameCount = int((video.End - video.Start) / video.SourceFrameDuration)
 	}

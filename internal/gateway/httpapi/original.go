@@ -12,11 +12,11 @@ import (
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -66,7 +66,7 @@ func (s *server) newRemux(
 				ShouldPublish: shouldPublish, ShouldEncode: shouldEncode,
 			}, timeline.GetStart(key.Index))
 		}
-		if built, isCommitted, err := sendRequest(false); !errors.Is(err, encoder.ErrNeedsEncode) {
+		if built, isCommitted, err := sendRequest(false); !errors.Is(err, media.ErrNeedsEncode) {
 			return built, isCommitted, err
 		}
 		onReplacement(title)

@@ -9,8 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -34,7 +33,7 @@ func (f Frame) GetNumber(step int64) int64 {
 
 // Stream is an audio stream whose frames all have Audio.FrameStep samples.
 type Stream struct {
-	Audio    *probe.Audio
+	Audio    *media.Audio
 	Content  *io.SectionReader
 	Index    container.Index
 	LoadPage container.PageLoader
@@ -58,7 +57,7 @@ func (s Stream) ReadFrames(first, last int64) ([]Frame, error) {
 
 func (s Stream) readUncorrected(first, last int64) (frames []Frame, err error) {
 	reader, step, timescale := container.NewReader(s.Content), s.Audio.FrameStep, container.Timescale(s.Audio.SampleRate)
-	excerpt, err := s.Index.FindExcerpt(reader, s.LoadPage, input.TimeRange{
+	excerpt, err := s.Index.FindExcerpt(reader, s.LoadPage, media.TimeRange{
 		Stream: &s.Audio.Stream, Kind: segment.KindAudio,
 		Start: s.GridOrigin + timescale.ConvertToDuration(first*step),
 		End:   s.GridOrigin + timescale.ConvertToDuration(last*step+step/2),

@@ -9,7 +9,7 @@ import (
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/hevc"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/h264"
 )
 
@@ -96,7 +96,7 @@ func AbsorbPadding(packet []byte, lengthSize int) bool {
 
 // HasBitstreamAspectRatio reports whether the bitstream is known to state the pixel aspect ratio
 // of video, as opposed to the container. prefix is the start of the first packet.
-func HasBitstreamAspectRatio(video *probe.Video, configuration, prefix []byte) bool {
+func HasBitstreamAspectRatio(video *media.Video, configuration, prefix []byte) bool {
 	var width, height uint
 	switch video.Codec {
 	case "h264":

@@ -11,8 +11,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -28,11 +27,11 @@ type Index interface {
 	// HasStream reports whether the stream with that ffmpeg index is indexed.
 	HasStream(streamIndex int) bool
 	// FindExcerpt returns the packets needed to decode timeRange.
-	FindExcerpt(reader *Reader, loadPage PageLoader, timeRange input.TimeRange) (*Excerpt, error)
+	FindExcerpt(reader *Reader, loadPage PageLoader, timeRange media.TimeRange) (*Excerpt, error)
 	// ListPages returns the pages that FindExcerpt loads first for a time range of a stream that starts at the timestamp start.
 	ListPages(streamIndex int, start time.Duration) []uint32
 	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
-	ListExtents(pages Pages, stream *probe.Stream, sourceSize int64) iter.Seq[Extent]
+	ListExtents(pages Pages, stream *media.Stream, sourceSize int64) iter.Seq[Extent]
 	// ReadCodecConfiguration returns the AVC or HEVC decoder configuration record, or the AudioSpecificConfig
 	// of a stream. It fails with ErrUnsupported if the packets are compressed or encrypted.
 	ReadCodecConfiguration(loadPage PageLoader, streamIndex int) ([]byte, error)
@@ -122,43 +121,43 @@ func (e *Excerpt) ReadPayload(reader *Reader, sample Sample) ([]byte, error) {
 	return e.Decompress(payload)
 }
 
-// BuildInput returns an input that pipes the excerpt to ffmpeg. Of the packets
+// WritePackets writes the excerpt as a file with one stream. Of the packets
 // that timeRange does not show, it leaves out those for which isDisposable is true.
-func (e *Excerpt) BuildInput(reader *Reader, timeRange input.TimeRange, isDisposable func(payload []byte) bool) input.Input {
+func (e *Excerpt) WritePackets(
+	writer io.Writer, reader *Reader, timeRange media.TimeRange, isDisposable func(payload []byte) bool,
+) error {
 	isHidden := e.findHiddenSamples(timeRange)
-	feed := func(stdin io.Writer) error {
-		buffer := e.Muxer.BuildHeader()
-		for index, sample := range e.Samples {
-			data, err := reader.ReadRange(sample.Offset, sample.Size)
-			if err != nil {
-				return err
-			}
-			if IsZeroFilled(timeRange.Stream.Codec, data[e.PayloadOffset:]) {
-				return fmt.Errorf("%w: the packet at offset %d is zero-filled", ErrOverwritten, sample.Offset)
-			}
-			if isHidden[sample.PTS] && isDisposable(data[e.PayloadOffset:]) {
+	buffer := e.Muxer.BuildHeader()
+	for index, sample := range e.Samples {
+		data, err := reader.ReadRange(sample.Offset, sample.Size)
+		if err != nil {
+			return err
+		}
+		if IsZeroFilled(timeRange.Stream.Codec, data[e.PayloadOffset:]) {
+			return fmt.Errorf("%w: the packet at offset %d is zero-filled", ErrOverwritten, sample.Offset)
+		}
+		if isHidden[sample.PTS] && isDisposable(data[e.PayloadOffset:]) {
+			continue
+		}
+		framing, payload := data[:e.PayloadOffset], data[e.PayloadOffset:]
+		if e.RepairPacket != nil {
+			if payload = e.RepairPacket(payload); payload == nil {
 				continue
 			}
-			framing, payload := data[:e.PayloadOffset], data[e.PayloadOffset:]
-			if e.RepairPacket != nil {
-				if payload = e.RepairPacket(payload); payload == nil {
-					continue
-				}
-			}
-			header := e.Muxer.BuildSampleHeader(index, int64(len(framing)+len(payload)))
-			buffer = append(append(append(buffer, header...), framing...), payload...)
-			if _, err := stdin.Write(buffer); err != nil {
-				return err
-			}
-			buffer = buffer[:0]
 		}
-		return nil
+		header := e.Muxer.BuildSampleHeader(index, int64(len(framing)+len(payload)))
+		buffer = append(append(append(buffer, header...), framing...), payload...)
+		if _, err := writer.Write(buffer); err != nil {
+			return err
+		}
+		buffer = buffer[:0]
 	}
-	return input.Input{
-		Command:         input.NewPipedCommand(feed),
-		TimestampOffset: e.Timescale.ConvertToDuration(e.TickOffset),
-		// A keyframe can be a recovery point, after which the decoder withholds frames.
-		MayStartLate: timeRange.Kind == segment.KindVideo && len(e.Samples) > 0 &&
-			e.Timescale.ConvertToDuration(e.Samples[0].PTS) > timeRange.Stream.Start,
-	}
+	return nil
+}
+
+// MayStartLate reports whether the first decoded frame can follow the start of timeRange.
+// A keyframe can be a recovery point, after which the decoder withholds frames.
+func (e *Excerpt) MayStartLate(timeRange media.TimeRange) bool {
+	return timeRange.Kind == segment.KindVideo && len(e.Samples) > 0 &&
+		e.Timescale.ConvertToDuration(e.Samples[0].PTS) > timeRange.Stream.Start
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/media"
 )
 
 func TestPageRoundTrip(t *testing.T) {
@@ -59,7 +59,7 @@ func TestHiddenSamplesAreThoseThatNoSamplingTimeShows(t *testing.T) {
 	for _, pts := range []int64{0, 40, 20, 10, 30, 80, 60, 50, 70} {
 		excerpt.Samples = append(excerpt.Samples, Sample{PTS: pts})
 	}
-	timeRange := input.TimeRange{Start: 25 * time.Millisecond}
+	timeRange := media.TimeRange{Start: 25 * time.Millisecond}
 	require.Equal(t, map[int64]bool{0: true, 10: true}, excerpt.findHiddenSamples(timeRange))
 	timeRange.SamplingTimes = []time.Duration{timeRange.Start, 45 * time.Millisecond, 60 * time.Millisecond}
 	require.Equal(t, map[int64]bool{0: true, 10: true, 30: true}, excerpt.findHiddenSamples(timeRange), "rounding can select 50")

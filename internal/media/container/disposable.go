@@ -7,7 +7,7 @@ import (
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/hevc"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/h264"
 )
 
@@ -15,7 +15,7 @@ import (
 const samplingTolerance = 3 * time.Microsecond
 
 // findHiddenSamples returns the set of the PTS whose frames are replaced by a later one before timeRange shows them.
-func (e *Excerpt) findHiddenSamples(timeRange input.TimeRange) map[int64]bool {
+func (e *Excerpt) findHiddenSamples(timeRange media.TimeRange) map[int64]bool {
 	times := make([]int64, len(e.Samples))
 	for index, sample := range e.Samples {
 		times[index] = sample.PTS

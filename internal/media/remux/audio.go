@@ -7,8 +7,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
-	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
@@ -34,21 +33,21 @@ var silentFrames = map[byte][]byte{1: {0, 0, 0, 0x07}, 2: {0x20, 0, 0, 0, 0, 0, 
 type audioPlan struct {
 	Phase        int64
 	ChannelCount byte
-	// CodecDelay is probe.Audio.CodecDelay.
+	// CodecDelay is media.Audio.CodecDelay.
 	CodecDelay time.Duration `json:",omitempty"`
 }
 
-func getAudioFrameRate(audio *probe.Audio) segment.FrameRate {
+func getAudioFrameRate(audio *media.Audio) segment.FrameRate {
 	return segment.FrameRate{Frames: audio.SampleRate, Seconds: samplesPerFrame}
 }
 
 // getGridOrigin returns the container's timestamp of frame 0.
-func (p audioPlan) getGridOrigin(source *Source, audio *probe.Audio) time.Duration {
+func (p audioPlan) getGridOrigin(source *Source, audio *media.Audio) time.Duration {
 	return source.Description.Origin + p.CodecDelay + container.Timescale(audio.SampleRate).ConvertToDuration(p.Phase)
 }
 
-// readFrames returns the frames with the numbers [first, end). It fails with encoder.ErrNeedsEncode if they would not play.
-func (p audioPlan) readFrames(source *Source, audio *probe.Audio, first, end int64) ([]audioframes.Frame, error) {
+// readFrames returns the frames with the numbers [first, end). It fails with media.ErrNeedsEncode if they would not play.
+func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int64) ([]audioframes.Frame, error) {
 	frames, err := audioframes.Stream{
 		Audio: audio, Content: source.Content, Index: source.Index, LoadPage: source.LoadPage,
 		GridOrigin: p.getGridOrigin(source, audio),
@@ -57,11 +56,11 @@ func (p audioPlan) readFrames(source *Source, audio *probe.Audio, first, end int
 		return frame.GetNumber(samplesPerFrame) < first || frame.GetNumber(samplesPerFrame) >= end
 	})
 	if count := audioframes.CountDiscontinuities(frames, samplesPerFrame); count > maxDiscontinuityCount {
-		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", encoder.ErrNeedsEncode, count, first)
+		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", media.ErrNeedsEncode, count, first)
 	}
 	for _, frame := range frames {
 		if audioframes.InferChannelConfiguration(frame.Data, p.ChannelCount) != p.ChannelCount {
-			return nil, newRefusal("%w: the channels change at audio frame %d", encoder.ErrNeedsEncode, frame.GetNumber(samplesPerFrame))
+			return nil, newRefusal("%w: the channels change at audio frame %d", media.ErrNeedsEncode, frame.GetNumber(samplesPerFrame))
 		}
 	}
 	return frames, err

@@ -9,7 +9,7 @@ import (
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/mp4"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/media/h264"
 )
@@ -29,7 +29,7 @@ const (
 
 // buildInit returns the init segment and the codec string. It sets DisplaySPS if the SPS does not say how the encoded renditions
 // interpret the pictures. Firefox reads that only from the SPS, and other players can prefer the boxes of the sample entry.
-func (p *videoPlan) buildInit(video *probe.Video, sps *avc.SPS) (data []byte, codec string, err error) {
+func (p *videoPlan) buildInit(video *media.Video, sps *avc.SPS) (data []byte, codec string, err error) {
 	var boxes []mp4.Box
 	color, aspect, spsUnit := findMissingColor(video, sps), findPixelAspectRatio(video, sps), p.ParameterSets[0]
 	if color != nil {
@@ -52,7 +52,7 @@ func (p *videoPlan) buildInit(video *probe.Video, sps *avc.SPS) (data []byte, co
 func isSquare(pixelAspectRatio float64) bool { return math.Abs(pixelAspectRatio-1) <= maxAspectError }
 
 // computeDisplayWidth returns the width in square pixels, before any rotation.
-func computeDisplayWidth(video *probe.Video) int {
+func computeDisplayWidth(video *media.Video) int {
 	if isSquare(video.PixelAspectRatio) {
 		return video.Width
 	}
@@ -60,7 +60,7 @@ func computeDisplayWidth(video *probe.Video) int {
 }
 
 // findPixelAspectRatio returns nil if both the SPS and the container state square pixels.
-func findPixelAspectRatio(video *probe.Video, sps *avc.SPS) *mp4.PaspBox {
+func findPixelAspectRatio(video *media.Video, sps *avc.SPS) *mp4.PaspBox {
 	vui := cmp.Or(sps.VUI, &avc.VUIParameters{})
 	if isSquare(video.PixelAspectRatio) &&
 		(vui.SampleAspectRatioHeight == 0 || isSquare(float64(vui.SampleAspectRatioWidth)/float64(vui.SampleAspectRatioHeight))) {
@@ -76,7 +76,7 @@ func findPixelAspectRatio(video *probe.Video, sps *avc.SPS) *mp4.PaspBox {
 }
 
 // buildRotationMatrix returns the matrix of a tkhd box, which displays the point (x, y) at (a*x + c*y + tx, b*x + d*y + ty).
-func buildRotationMatrix(video *probe.Video) [9]int32 {
+func buildRotationMatrix(video *media.Video) [9]int32 {
 	const a, b, c, d, tx, ty, one = 0, 1, 3, 4, 6, 7, 1 << 16
 	horizontal, vertical, width, height := a, d, int32(computeDisplayWidth(video)), int32(video.Height)
 	if video.IsTransposed {
@@ -93,7 +93,7 @@ func buildRotationMatrix(video *probe.Video) [9]int32 {
 }
 
 // findMissingColor returns nil if the SPS has a colour description, or browsers guess the right one: limited-range BT.709.
-func findMissingColor(video *probe.Video, sps *avc.SPS) *mp4.ColrBox {
+func findMissingColor(video *media.Video, sps *avc.SPS) *mp4.ColrBox {
 	color := &mp4.ColrBox{
 		ColorType: mp4.ColorTypeOnScreenColors, ColorPrimaries: colorBT709, TransferCharacteristics: colorBT709,
 		MatrixCoefficients: colorBT709, FullRangeFlag: video.IsFullRange,

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -90,7 +90,7 @@ func recordRefusal(original *segment.Original, track segment.Track, cause error)
 }
 
 // planSwitching sets the fields of original that say how players can switch between it and the renditions.
-func planSwitching(original *segment.Original, timeline segment.Timeline, video *probe.Video) {
+func planSwitching(original *segment.Original, timeline segment.Timeline, video *media.Video) {
 	// Firefox applies the rotation of the first init segment to all, and a longer aligned segment would wait for too many encodes.
 	original.IsRotated = video.IsFlippedHorizontally || video.IsFlippedVertically
 	original.IsStandalone = original.IsRotated ||
@@ -109,7 +109,7 @@ func needsAlignment(timeline segment.Timeline, rate segment.FrameRate) bool {
 }
 
 // readCodecConfiguration fails unless stream has the codec with ffmpeg's name expectedCodec.
-func (s *Source) readCodecConfiguration(stream *probe.Stream, expectedCodec string) ([]byte, error) {
+func (s *Source) readCodecConfiguration(stream *media.Stream, expectedCodec string) ([]byte, error) {
 	switch {
 	case stream.Codec != expectedCodec:
 		return nil, newRefusal("the codec is %.40s, expected %s", stream.Codec, expectedCodec)

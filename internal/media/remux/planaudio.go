@@ -8,7 +8,7 @@ import (
 	"github.com/Eyevinn/mp4ff/aac"
 	"github.com/Eyevinn/mp4ff/mp4"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	mp4index "github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -36,7 +36,7 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 		return track, plan, err
 	}
 	track.BitsPerSecond, track.IsMono = track.PeakBitsPerSecond, plan.ChannelCount == 1
-	if source.Description.Format != probe.FormatMP4 {
+	if source.Description.Format != media.FormatMP4 {
 		track.PeakBitsPerSecond = 0 // Only an MP4 index states the size of every frame.
 	}
 	init := mp4.CreateEmptyInit()
@@ -59,7 +59,7 @@ func (p *Plan) AdoptAudioPlan(stored *Plan, ordinal int) bool {
 	return current == p.Audio[ordinal] && distance <= maxPhaseError
 }
 
-func readAudioConfiguration(source *Source, audio *probe.Audio) (*aac.AudioSpecificConfig, error) {
+func readAudioConfiguration(source *Source, audio *media.Audio) (*aac.AudioSpecificConfig, error) {
 	record, err := source.readCodecConfiguration(&audio.Stream, "aac")
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func readAudioConfiguration(source *Source, audio *probe.Audio) (*aac.AudioSpeci
 }
 
 // inspectFrames estimates the bit rate, or returns the reason that the first frames cannot be copied.
-func (p audioPlan) inspectFrames(source *Source, audio *probe.Audio, titleDuration time.Duration) (bitsPerSecond int, _ error) {
+func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDuration time.Duration) (bitsPerSecond int, _ error) {
 	end, minBitsPerSecond := titleDuration, 0
 	if source.Content.Size() > MaxFullyInspectedBytes {
 		end, minBitsPerSecond = inspectedAudioDuration, usualAudioBitsPerSecond // A title can start with silence.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/avc"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -107,7 +107,7 @@ func (p *videoPlan) parseConfiguration(configuration []byte) (*avc.SPS, error) {
 }
 
 // checkPicture fails unless every player decodes the stream and shows what an encoded rendition shows.
-func checkPicture(video *probe.Video, sps *avc.SPS) error {
+func checkPicture(video *media.Video, sps *avc.SPS) error {
 	const constraintSet1 = 0x40 // Constrained Baseline
 	switch {
 	case sps.BitDepthLumaMinus8 != 0 || sps.BitDepthChromaMinus8 != 0 || sps.ChromaFormatIDC != 1:
@@ -163,7 +163,7 @@ func (p *videoPlan) inspectPackets(source *Source, segments []span, byteCount in
 			starts, offset = append(starts, inspected.start), offset+inspected.bytes
 		}
 	}
-	if source.Description.Format == probe.FormatMatroska {
+	if source.Description.Format == media.FormatMatroska {
 		starts = append(starts, last.start) // Its index has read the last GOP.
 	}
 	return inspectConcurrently(len(starts), func(index int) error {

@@ -13,8 +13,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -27,7 +26,7 @@ const timestampTolerance = 1100 * time.Microsecond
 // Source is one probed title. It is safe for concurrent use.
 type Source struct {
 	Content     *io.SectionReader
-	Description *probe.Description
+	Description *media.Description
 	Index       container.Index
 	LoadPage    container.PageLoader
 	// Pages is needed only by NewPlan.
@@ -46,7 +45,7 @@ type Plan struct {
 }
 
 // BuildSegment returns the segment at index of a copied track of manifest. It
-// fails with encoder.ErrNeedsEncode if those packets would not play correctly.
+// fails with media.ErrNeedsEncode if those packets would not play correctly.
 func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) ([]byte, error) {
 	source = new(*source)
 	source.packetBuffer = packetBuffers.Get().(*[]byte)
@@ -65,10 +64,10 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 }
 
 // findExcerpt returns the packets of stream that cover media time start up to and including end.
-func (s *Source) findExcerpt(stream *probe.Stream, kind segment.TrackKind, start, end time.Duration) (*container.Excerpt, error) {
+func (s *Source) findExcerpt(stream *media.Stream, kind segment.TrackKind, start, end time.Duration) (*container.Excerpt, error) {
 	origin := s.Description.Origin
 	return s.Index.FindExcerpt(container.NewReader(s.Content), s.LoadPage,
-		input.TimeRange{Stream: stream, Kind: kind, Start: origin + start, End: origin + end})
+		media.TimeRange{Stream: stream, Kind: kind, Start: origin + start, End: origin + end})
 }
 
 // readFrames returns the codec frames of each of samples. It reads their bytes only, into one buffer.

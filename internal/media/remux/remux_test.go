@@ -9,8 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/problem"
@@ -24,7 +23,7 @@ type fixedIndex struct {
 	samples []container.Sample
 }
 
-func (i fixedIndex) FindExcerpt(*container.Reader, container.PageLoader, input.TimeRange) (*container.Excerpt, error) {
+func (i fixedIndex) FindExcerpt(*container.Reader, container.PageLoader, media.TimeRange) (*container.Excerpt, error) {
 	return &container.Excerpt{Samples: slices.Clone(i.samples), Timescale: 1000}, nil
 }
 
@@ -39,9 +38,9 @@ func newFixedSource(packet []byte, milliseconds ...int64) *Source {
 	}
 	return &Source{
 		Content: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), Index: index,
-		Description: &probe.Description{
-			Video: &probe.Video{Stream: probe.Stream{End: 2300 * time.Millisecond}},
-			Audio: []*probe.Audio{{SampleRate: 44100, FrameStep: samplesPerFrame}},
+		Description: &media.Description{
+			Video: &media.Video{Stream: media.Stream{End: 2300 * time.Millisecond}},
+			Audio: []*media.Audio{{SampleRate: 44100, FrameStep: samplesPerFrame}},
 		},
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -79,12 +79,12 @@ func (p *videoPlan) findBounds(source *Source, starts segment.StartTimes, index 
 	return convertToTicks(starts[index], videoTimescale), end
 }
 
-// readSegment returns the samples of the segment at index. It fails with encoder.ErrNeedsEncode if they would not play.
+// readSegment returns the samples of the segment at index. It fails with media.ErrNeedsEncode if they would not play.
 func (p *videoPlan) readSegment(source *Source, starts segment.StartTimes, index int) ([]mp4.FullSample, error) {
 	start, end := p.findBounds(source, starts, index)
 	pictures, err := p.readPictures(source, start, end)
 	if isRefusal(err) {
-		return nil, fmt.Errorf("%w: %w", encoder.ErrNeedsEncode, err)
+		return nil, fmt.Errorf("%w: %w", media.ErrNeedsEncode, err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -38,7 +39,7 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		}
 		defer e.remuxBudget.Release(weight)
 		response.Data, err = e.buildCopiedSegment(ctx, job, request.GetShouldEncode())
-		if !request.GetShouldPublish() && job.Manifest.ReviewIndex > 0 && (err == nil || errors.Is(err, encoder.ErrNeedsEncode)) {
+		if !request.GetShouldPublish() && job.Manifest.ReviewIndex > 0 && (err == nil || errors.Is(err, media.ErrNeedsEncode)) {
 			err = cmp.Or(e.checkDigestRecord(ctx, task.Title.Key(task.Track, index), response.GetData()), err)
 		}
 		if err != nil {

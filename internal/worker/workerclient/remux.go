@@ -6,7 +6,7 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
-	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -24,7 +24,7 @@ const (
 
 // Remux returns the segment of request, which starts at position, and whether this call made it ready.
 // It tries other workers while they are slow or unreachable, until ctx is done.
-// After encoder.ErrNeedsEncode, the caller repeats the request with ShouldEncode.
+// After media.ErrNeedsEncode, the caller repeats the request with ShouldEncode.
 func (p *Pool) Remux(
 	ctx context.Context, request *workerpb.RemuxRequest, position time.Duration,
 ) (built storeclient.Object, isCommitted bool, err error) {
@@ -36,7 +36,7 @@ func (p *Pool) Remux(
 	for err == nil {
 		var response *workerpb.RemuxResponse
 		if response, err = p.sendHedged(ctx, request, key, routingHash); response.GetNeedsEncode() {
-			return built, false, encoder.ErrNeedsEncode
+			return built, false, media.ErrNeedsEncode
 		} else if response != nil {
 			built, err = p.openResponse(key, response)
 			return built, response.GetIsCommitted(), err

@@ -7,21 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
-
-// TimeRange is the part of a stream that is presented from timestamp Start up to and including End.
-type TimeRange struct {
-	Stream     *probe.Stream
-	Kind       segment.TrackKind
-	Start, End time.Duration
-	// SamplingTimes, if set, holds the only timestamps whose frames are shown, in ascending order.
-	SamplingTimes []time.Duration
-}
 
 // Input delivers the packets of a TimeRange, and possibly more.
 type Input struct {
@@ -51,13 +43,21 @@ func NewPipedCommand(feed func(io.Writer) error) process.Command {
 	return process.Command{Arguments: arguments, Feed: feed, FeedsExcerpt: true}
 }
 
+// NewExcerptInput returns an input that pipes the output of Excerpt.WritePackets to ffmpeg.
+func NewExcerptInput(
+	excerpt *container.Excerpt, reader *container.Reader, timeRange media.TimeRange, isDisposable func(payload []byte) bool,
+) Input {
+	feed := func(stdin io.Writer) error { return excerpt.WritePackets(stdin, reader, timeRange, isDisposable) }
+	return Input{
+		Command:         NewPipedCommand(feed),
+		TimestampOffset: excerpt.Timescale.ConvertToDuration(excerpt.TickOffset), MayStartLate: excerpt.MayStartLate(timeRange),
+	}
+}
+
 // NewEmptyAudioInput returns an audio input without samples.
 func NewEmptyAudioInput() Input {
 	return Input{Command: process.Command{Arguments: []string{"-f", "f32le", "-i", "pipe:0"}}}
 }
-
-// MaxInterleaveError is how far from the other streams' packets of the same time a packet is searched for.
-const MaxInterleaveError = time.Minute
 
 // seekMarginFactor is the growth of the seek margin from one input to the next.
 const seekMarginFactor = 4
@@ -66,7 +66,7 @@ const seekMarginFactor = 4
 // Each seeks further back than the one before, and the last cannot start late.
 // timestampOffset converts the timestamps in source to those of timeRange.
 func ListSeekingInputs(
-	source *io.SectionReader, timestampOffset time.Duration, description *probe.Description, timeRange TimeRange,
+	source *io.SectionReader, timestampOffset time.Duration, description *media.Description, timeRange media.TimeRange,
 ) []Input {
 	const minAnalysisBytes = 16_000_000
 	analysisBytes, analysisDuration := minAnalysisBytes+timeRange.Stream.StartOffset,
@@ -99,7 +99,7 @@ func ListSeekingInputs(
 	for ; target-margin > earliestTarget; margin = max(margin*seekMarginFactor, time.Second) {
 		position := fmt.Sprint((target - margin - timestampOffset).Microseconds(), "us")
 		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", position))
-		if timeRange.Kind == segment.KindAudio && margin > MaxInterleaveError {
+		if timeRange.Kind == segment.KindAudio && margin > media.MaxInterleaveError {
 			inputs[len(inputs)-1].MayStartLate = false // The time range starts in a gap.
 			return inputs
 		}

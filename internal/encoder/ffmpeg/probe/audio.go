@@ -5,7 +5,8 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
+
+	"github.com/dimora/playhead/internal/media"
 )
 
 const (
@@ -17,24 +18,8 @@ const (
 	trueHDSyncFrameCount = 8
 )
 
-// MoveStart sets Start, and moves the frame grid by the same distance.
-func (a *Audio) MoveStart(start time.Duration) {
-	a.FramePhase += int64(math.Round((start - a.Start).Seconds() * float64(a.SampleRate)))
-	a.Start = start
-}
-
-// AlignFrameGrid makes a frame begin at Start, unless one does within the precision of timestamps.
-// It is for frames whose timestamps ffprobe has guessed.
-func (a *Audio) AlignFrameGrid() {
-	start := math.Round(a.Start.Seconds() * float64(a.SampleRate))
-	distance := math.Abs(math.Remainder(start-float64(a.FramePhase), float64(max(a.FrameStep, 1))))
-	if distance > timestampPrecision.Seconds()*float64(a.SampleRate) {
-		a.FramePhase = int64(start)
-	}
-}
-
-func describeAudio(report *streamReport) *Audio {
-	audio := &Audio{
+func describeAudio(report *streamReport) *media.Audio {
+	audio := &media.Audio{
 		Stream: describeStream(report), SampleRate: report.SampleRate,
 		ChannelCount: report.ChannelCount, ChannelLayout: report.ChannelLayout,
 	}
@@ -46,7 +31,7 @@ func describeAudio(report *streamReport) *Audio {
 	}
 	samplesPerTick := report.TimeBase.getValue() * float64(report.SampleRate)
 	// A seek in PCM with exact timestamps can start a frame at any sample.
-	if len(report.frames) < minGridFrameCount || report.Codec == CodecDVDLPCM ||
+	if len(report.frames) < minGridFrameCount || report.Codec == media.CodecDVDLPCM ||
 		strings.HasPrefix(report.Codec, "pcm_") && math.Round(samplesPerTick) <= 1 {
 		return audio
 	}

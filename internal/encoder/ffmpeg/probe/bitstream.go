@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -29,13 +30,6 @@ var (
 	proprietaryDolbyVisionProfiles = []int{1, 3, 5, 10, 20}
 )
 
-// ComputeRecoveryDuration returns how much H.264 must follow an open-GOP keyframe at which decoding
-// starts. At the end of its input, ffmpeg drops the frames that it has decoded before it output that keyframe.
-func (v *Video) ComputeRecoveryDuration() time.Duration {
-	const maxReorderDepth = 16
-	return 2 * maxReorderDepth * v.SourceFrameDuration
-}
-
 // examineBitstream finds the properties of the video stream that break its decoding, or its decoding after a seek.
 func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) error {
 	for _, sideData := range report.SideData {
@@ -50,8 +44,8 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 		}
 	}
 	isMPEGVideo := report.Codec == "mpeg1video" || report.Codec == "mpeg2video"
-	if s.Description.Format == FormatMPEGPS && !isMPEGVideo && s.hasSharedPackets(report) {
-		s.Description.Video.setFrameRate(cmp.Or(report.AverageFrameRate, report.BaseFrameRate)) // The bitstream states the former.
+	if s.Description.Format == media.FormatMPEGPS && !isMPEGVideo && s.hasSharedPackets(report) {
+		setFrameRate(s.Description.Video, cmp.Or(report.AverageFrameRate, report.BaseFrameRate)) // The bitstream states the former.
 		return s.countFrames(ctx)
 	}
 	if mayHaveUnorderedTimestamps(report) && (!isMPEGVideo || !s.Description.IsMPEG()) {
@@ -110,6 +104,6 @@ func (s Scanner) checkTimestampOrder(ctx context.Context) error {
 			}
 		}
 		times = append(times, presentationTime)
-	}, "-read_intervals", fmt.Sprint("%+#", headPacketCount/2), "-skip_loop_filter", "all", "-fflags", "+nofillin",
+	}, "-read_intervals", fmt.Sprint("%+#", media.HeadPacketCount/2), "-skip_loop_filter", "all", "-fflags", "+nofillin",
 		"-show_entries", "frame=pts_time,pkt_dts_time")
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -33,14 +34,12 @@ const (
 	minPassageFrameCount = 4
 	// rateScanPacketCount is the number of packets that are read at each position of a large source.
 	rateScanPacketCount = 48
-	// timestampPrecision is the coarsest usual time base.
-	timestampPrecision = time.Millisecond
 )
 
 var standardFrameRates = []ratio{{24000, 1001}, {24, 1}, {25, 1}, {30000, 1001}, {30, 1}, {50, 1}, {60000, 1001}, {60, 1}}
 
 // constantRateFormats have one nominal frame duration as their time base, so no passage can be faster.
-var constantRateFormats = []string{"avi", "mxf", "ogg", "dv", "gxf", "yuv4mpegpipe", FormatMPEGVideo, FormatMPEGPS}
+var constantRateFormats = []string{"avi", "mxf", "ogg", "dv", "gxf", "yuv4mpegpipe", media.FormatMPEGVideo, media.FormatMPEGPS}
 
 // chooseFrameRate returns the output rate and Video.SourceFrameDuration.
 func chooseFrameRate(base, average ratio) (segment.FrameRate, time.Duration) {
@@ -77,17 +76,17 @@ func findNominalFrameRate(base, average ratio) ratio {
 }
 
 // CanHaveFasterPassages reports whether RaiseFrameRate can have an effect. Interlaced video can have a packet for each field.
-func (v *Video) CanHaveFasterPassages() bool {
-	return v.SourceFrameDuration.Seconds() > maxRateExcess/targetFrameRate && !v.MayBeInterlaced
+func CanHaveFasterPassages(video *media.Video) bool {
+	return video.SourceFrameDuration.Seconds() > maxRateExcess/targetFrameRate && !video.MayBeInterlaced
 }
 
 // RaiseFrameRate raises the output rate to that of the fastest passage, if that
 // exceeds the nominal rate. intervals are the distances of consecutive frames.
-func (v *Video) RaiseFrameRate(intervals iter.Seq[time.Duration]) {
-	nominalRate := 1 / v.SourceFrameDuration.Seconds()
-	passage := slices.Repeat([]time.Duration{v.SourceFrameDuration}, max(int(nominalRate), minPassageFrameCount))
-	nominalDuration := time.Duration(len(passage)) * v.SourceFrameDuration
-	duration, shortestDuration, shortestInterval, index := nominalDuration, nominalDuration, v.SourceFrameDuration, 0
+func RaiseFrameRate(video *media.Video, intervals iter.Seq[time.Duration]) {
+	nominalRate := 1 / video.SourceFrameDuration.Seconds()
+	passage := slices.Repeat([]time.Duration{video.SourceFrameDuration}, max(int(nominalRate), minPassageFrameCount))
+	nominalDuration := time.Duration(len(passage)) * video.SourceFrameDuration
+	duration, shortestDuration, shortestInterval, index := nominalDuration, nominalDuration, video.SourceFrameDuration, 0
 	for interval := range intervals {
 		if interval <= 0 {
 			continue
@@ -99,17 +98,19 @@ func (v *Video) RaiseFrameRate(intervals iter.Seq[time.Duration]) {
 	peakRate := float64(len(passage)) / shortestDuration.Seconds()
 	isDecimated := nominalRate >= minCinemaFrameRate && math.Round(peakRate/targetFrameRate) > 1
 	if peakRate > maxRateExcess*nominalRate && !isDecimated {
-		v.setFrameRate(ratio{min(int64(math.Ceil(1/(shortestInterval+timestampPrecision).Seconds())), targetFrameRate), 1})
+		setFrameRate(video, ratio{min(int64(math.Ceil(1/(shortestInterval+media.TimestampPrecision).Seconds())), targetFrameRate), 1})
 	}
 }
 
-func (v *Video) setFrameRate(rate ratio) {
-	v.FrameRate, v.SourceFrameDuration = chooseFrameRate(rate, rate)
+func setFrameRate(video *media.Video, rate ratio) {
+	video.FrameRate, video.SourceFrameDuration = chooseFrameRate(rate, rate)
 }
 
 // mayExceedFrameRate reports whether the header or the first packets give reason to scan for faster passages.
-func mayExceedFrameRate(report *streamReport, video *Video) bool {
-	isTooShort := func(interval time.Duration) bool { return interval < video.SourceFrameDuration-2*timestampPrecision }
+func mayExceedFrameRate(report *streamReport, video *media.Video) bool {
+	isTooShort := func(interval time.Duration) bool {
+		return interval < video.SourceFrameDuration-2*media.TimestampPrecision
+	}
 	return video.SourceFrameDuration.Seconds() > 1/minCinemaFrameRate || slices.ContainsFunc(report.listIntervals(), isTooShort) ||
 		report.getDeclaredFrameCount() > int64(report.getDeclaredDuration()/video.SourceFrameDuration)+minPassageFrameCount
 }
@@ -164,11 +165,11 @@ func listIntervals(times []time.Duration) (intervals []time.Duration) {
 	return intervals
 }
 
-// CorrectFrameRate applies Video.RaiseFrameRate to a source without a sample table, if its nominal rate is in doubt.
+// CorrectFrameRate applies RaiseFrameRate to a source without a sample table, if its nominal rate is in doubt.
 func (s Scanner) CorrectFrameRate(ctx context.Context) error {
 	video, format := s.Description.Video, s.Description.Format
-	if !video.CanHaveFasterPassages() || slices.Contains(constantRateFormats, format) ||
-		!video.mayExceedFrameRate && (format == FormatMatroska || !s.isComplete()) {
+	if !CanHaveFasterPassages(video) || slices.Contains(constantRateFormats, format) ||
+		!video.MayExceedFrameRate && (format == media.FormatMatroska || !s.isComplete()) {
 		return nil
 	}
 	readIntervals := wholeSource
@@ -184,9 +185,9 @@ func (s Scanner) CorrectFrameRate(ctx context.Context) error {
 			times = append(times, instant)
 		}
 	}, "-read_intervals", readIntervals, "-show_entries", "packet=pts_time,dts_time")
-	video.RaiseFrameRate(slices.Values(append(intervals, listIntervals(times)...)))
+	RaiseFrameRate(video, slices.Values(append(intervals, listIntervals(times)...)))
 	if rate := video.FrameRate; !s.isComplete() && rate.Frames < minMotionFrameRate*rate.Seconds {
-		video.setFrameRate(ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})
+		setFrameRate(video, ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})
 	}
 	if rate := 1 / video.SourceFrameDuration.Seconds(); !s.isComplete() && rate < minCinemaFrameRate {
 		s.Description.Warnings = append(s.Description.Warnings, fmt.Sprintf(

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -36,22 +37,14 @@ func lacksDeclaredFLVStream(source *io.SectionReader, head *report) (bool, error
 	return flags[0]&videoFlag != 0 && lacksPackets("video") || flags[0]&audioFlag != 0 && lacksPackets("audio"), err
 }
 
-// IsStreamKnown reports whether Describe has seen enough of the MPEG stream with id to play or to reject it.
-func (d *Description) IsStreamKnown(id int64) bool {
-	return slices.ContainsFunc(d.reports, func(stream streamReport) bool {
-		isOtherKind := stream.Codec != "" && stream.Type != "audio" && (stream.Type != "video" || d.Video != nil)
-		return stream.getID() == id && (stream.Width > 0 || stream.SampleRate > 0 || isOtherKind)
-	})
-}
-
 // AddLateStream adds the MPEG stream with id, if it is decodable. section starts at startOffset
 // of the source, just before the stream, and its timestamps are timestampOffset too low.
-func (d *Description) AddLateStream(
-	ctx context.Context, runner *process.Runner, id int64,
+func AddLateStream(
+	ctx context.Context, runner *process.Runner, description *media.Description, id int64,
 	section *io.SectionReader, startOffset int64, timestampOffset time.Duration,
 ) error {
-	arguments := []string{"-f", d.Format, "-select_streams", d.FormatSelector(&Stream{ID: id})}
-	var late *Description
+	arguments := []string{"-f", description.Format, "-select_streams", description.FormatSelector(&media.Stream{ID: id})}
+	var late *media.Description
 	head, err := readHead(ctx, runner, section, arguments...)
 	if err == nil {
 		head.Programs = nil
@@ -64,16 +57,17 @@ func (d *Description) AddLateStream(
 	}
 	stream := late.ListMediaStreams()[0]
 	stream.Index, stream.StartOffset = firstUnlistedIndex+int(id), startOffset
-	if listed := slices.IndexFunc(d.reports, func(report streamReport) bool { return report.getID() == id }); listed >= 0 {
-		stream.Index = d.reports[listed].Index
+	hasID := func(listed media.ListedStream) bool { return listed.ID == id }
+	if listed := slices.IndexFunc(description.Listed, hasID); listed >= 0 {
+		stream.Index = description.Listed[listed].Index
 	}
 	if late.Video != nil {
 		late.Video.Start += timestampOffset
 	} else {
 		late.Audio[0].MoveStart(stream.Start + timestampOffset)
 	}
-	d.Video, d.Audio = cmp.Or(d.Video, late.Video), append(d.Audio, late.Audio...)
-	d.Warnings = listIgnoredStreams(d.reports, d)
-	d.SetOrigin()
+	description.Video, description.Audio = cmp.Or(description.Video, late.Video), append(description.Audio, late.Audio...)
+	description.Warnings = listIgnoredStreams(description)
+	description.SetOrigin()
 	return nil
 }

@@ -10,59 +10,19 @@ import (
 	"time"
 
 	"github.com/Eyevinn/mp4ff/aac"
-	"github.com/Eyevinn/mp4ff/avc"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
-)
-
-const (
-	// HeadPacketCount is the number of packets of all streams from which a source is described.
-	HeadPacketCount = headPacketCount
-	// AACFrameSamples is the length of a frame of plain audio.
-	AACFrameSamples = 1024
+	"github.com/dimora/playhead/internal/media"
 )
 
 // plainColorNames maps the code points of ITU-T H.273 that mean the same for primaries, transfer and matrix to ffmpeg's names.
 var plainColorNames = map[uint]string{1: "bt709", 2: "", 6: "smpte170m"}
 
-// PlainFile is an MP4 or Matroska file whose container adds nothing to the codec configurations.
-type PlainFile struct {
-	Format string
-	// Duration is zero if the tracks state it.
-	Duration time.Duration
-	// Tracks starts with the only video track.
-	Tracks []PlainTrack
-}
-
-// PlainTrack is one track of a PlainFile.
-type PlainTrack struct {
-	ID, Timescale, StartTicks int64
-	// MediaTicks is the duration of all SampleCount samples, and PresentedTicks what the edit list leaves of it. Matroska has none.
-	SampleCount, MediaTicks, PresentedTicks int64
-	// Tags and Disposition use ffmpeg's names.
-	Tags        map[string]string
-	Disposition map[string]int
-	// Exactly one of SPS, AAC and SubtitleCodec is set.
-	SPS           *avc.SPS
-	AAC           *aac.AudioSpecificConfig
-	SubtitleCodec string
-	// FrameDuration is the declared duration of a video frame.
-	FrameDuration time.Duration
-	// Packets are the first ones.
-	Packets []PlainPacket
-}
-
-// PlainPacket locates one packet of a PlainTrack.
-type PlainPacket struct {
-	PTS, Offset int64
-	IsKeyframe  bool
-}
-
 // DescribePlainFile returns what Describe would for the most common kinds of source, without the 200 ms of CPU
 // that ffprobe takes. It returns nil if file is nil, or if only decoding can tell a property of one of its tracks.
 func DescribePlainFile(
-	ctx context.Context, runner *process.Runner, source *io.SectionReader, file *PlainFile,
-) (*Description, error) {
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, file *media.PlainFile,
+) (*media.Description, error) {
 	if file == nil {
 		return nil, nil
 	}
@@ -85,7 +45,7 @@ func DescribePlainFile(
 			}
 			if head.Entries = append(head.Entries, entry); packet.IsKeyframe && packet.PTS >= track.StartTicks {
 				head.Entries = append(head.Entries,
-					entryReport{Type: "frame", StreamIndex: index, Timestamp: &packet.PTS, SampleCount: AACFrameSamples})
+					entryReport{Type: "frame", StreamIndex: index, Timestamp: &packet.PTS, SampleCount: media.AACFrameSamples})
 			}
 		}
 	}
@@ -93,7 +53,7 @@ func DescribePlainFile(
 }
 
 // setPlainVideo reports whether track is progressive, limited-range 8-bit 4:2:0 H.264 with square pixels and a usual frame rate.
-func (s *streamReport) setPlainVideo(track *PlainTrack) bool {
+func (s *streamReport) setPlainVideo(track *media.PlainTrack) bool {
 	sps, rateIndex := track.SPS, slices.IndexFunc(standardFrameRates, func(rate ratio) bool {
 		return (convertSeconds(1/rate.getValue()) - track.FrameDuration).Abs() <= time.Nanosecond
 	})
@@ -101,7 +61,7 @@ func (s *streamReport) setPlainVideo(track *PlainTrack) bool {
 		sps.VUI.SampleAspectRatioWidth != sps.VUI.SampleAspectRatioHeight || !sps.FrameMbsOnlyFlag || sps.PicStructPresent() ||
 		sps.ChromaFormatIDC != 1 || sps.BitDepthLumaMinus8 != 0 || sps.QPPrimeYZeroTransformBypassFlag ||
 		rateIndex < 0 || len(track.Packets) == 0 || track.Packets[0].PTS != track.StartTicks || !track.Packets[0].IsKeyframe ||
-		slices.ContainsFunc(track.Packets, func(packet PlainPacket) bool { return packet.PTS < track.StartTicks }) {
+		slices.ContainsFunc(track.Packets, func(packet media.PlainPacket) bool { return packet.PTS < track.StartTicks }) {
 		return false
 	}
 	if vui := sps.VUI; vui.ColourDescriptionFlag {
@@ -122,7 +82,7 @@ func (s *streamReport) setPlainVideo(track *PlainTrack) bool {
 }
 
 // setPlainAudio reports whether track is mono or stereo AAC-LC, at a sample rate too high for undeclared HE-AAC.
-func (s *streamReport) setPlainAudio(track *PlainTrack) bool {
+func (s *streamReport) setPlainAudio(track *media.PlainTrack) bool {
 	if track.AAC == nil || len(track.Packets) < minGridFrameCount {
 		return false
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -23,15 +24,11 @@ const (
 	maxReportBytes = 4 << 20
 	// maxStreamsPerKind is the number of audio streams, and of subtitle streams, that become tracks.
 	maxStreamsPerKind = 64
-	// headPacketCount is the number of packets that one run of ffprobe decodes.
-	headPacketCount = 100
-	// maxDiscardedAudio is the longest audio before the first video frame that is not played.
-	maxDiscardedAudio = 5 * time.Second
 )
 
 // Describe reads the start of source. It sets Stream.End to the declared value,
 // which is reliable only for MP4: see MeasureEnds.
-func Describe(ctx context.Context, runner *process.Runner, source *io.SectionReader) (*Description, error) {
+func Describe(ctx context.Context, runner *process.Runner, source *io.SectionReader) (*media.Description, error) {
 	head, err := readHead(ctx, runner, source)
 	if err != nil {
 		return nil, err
@@ -64,14 +61,22 @@ func lacksDecodeTimes(head *report) bool {
 // describeHead completes head, which ffprobe has reported when given arguments.
 func describeHead(
 	ctx context.Context, runner *process.Runner, source *io.SectionReader, head *report, arguments []string,
-) (*Description, error) {
-	description := &Description{Start: time.Duration(head.Format.StartTime), DeclaredDuration: time.Duration(head.Format.Duration)}
+) (*media.Description, error) {
+	description := &media.Description{
+		Start: time.Duration(head.Format.StartTime), DeclaredDuration: time.Duration(head.Format.Duration),
+	}
 	description.Format, _, _ = strings.Cut(head.Format.Name, ",")
 	for index := range head.Streams {
 		head.Streams[index].setEntries(head.Entries)
 	}
-	description.selectProgram(head)
-	for _, stream := range selectStreams(description.reports) {
+	reports := selectProgram(description, head)
+	for _, stream := range reports {
+		description.Listed = append(description.Listed, media.ListedStream{
+			Index: stream.Index, ID: stream.getID(), Type: stream.Type, Codec: stream.Codec, CodecTag: stream.CodecTag,
+			ChannelCount: stream.ChannelCount, HasParameters: stream.Width > 0 || stream.SampleRate > 0,
+		})
+	}
+	for _, stream := range selectStreams(reports) {
 		if needsMorePackets(&stream, description.Format) {
 			selection := []string{"-select_streams", strconv.Itoa(stream.Index)}
 			streamHead, err := readHead(ctx, runner, source, slices.Concat(arguments, selection)...)
@@ -102,7 +107,7 @@ func describeHead(
 		}
 	}
 	assignChannels(description)
-	description.Warnings = listIgnoredStreams(description.reports, description)
+	description.Warnings = listIgnoredStreams(description)
 	description.SetOrigin()
 	return description, nil
 }
@@ -115,7 +120,7 @@ func needsMorePackets(stream *streamReport, format string) bool {
 	case "audio":
 		return len(stream.frames) < minGridFrameCount
 	default:
-		return len(stream.packets) == 0 && format == FormatMP4
+		return len(stream.packets) == 0 && format == media.FormatMP4
 	}
 }
 
@@ -132,7 +137,7 @@ func newHeadCommand(source *io.SectionReader, arguments ...string) process.Comma
 		// Without real_time, ffprobe 5.1 prints a CEA-608 caption that is still shown at the end in an endless loop.
 		"-real_time", "1",
 		"-of", "json", "-skip_loop_filter", "all",
-		"-read_intervals", fmt.Sprint("%+#", headPacketCount), "-show_entries",
+		"-read_intervals", fmt.Sprint("%+#", media.HeadPacketCount), "-show_entries",
 		"format=format_name,start_time,duration:program=program_id:stream:packet=stream_index,pts,dts,pos,flags:"+
 			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
 }
@@ -149,8 +154,8 @@ func readHead(ctx context.Context, runner *process.Runner, source *io.SectionRea
 	return &head, nil
 }
 
-func describeStream(report *streamReport) Stream {
-	stream := Stream{
+func describeStream(report *streamReport) media.Stream {
+	stream := media.Stream{
 		Index: report.Index, ID: report.getID(), Codec: report.Codec, IsDefault: report.Disposition["default"] != 0,
 		Language: normalizeLanguage(report.Tags["language"]),
 		Label:    fmt.Sprintf("%.100s", cmp.Or(report.Tags["title"], report.Tags["name"])), Roles: describeRoles(report),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 )
 
 const (
@@ -45,7 +46,7 @@ func (r scanRecord) getTime(names ...string) (instant time.Duration, isKnown boo
 type Scanner struct {
 	Runner      *process.Runner
 	Source      *io.SectionReader
-	Description *Description
+	Description *media.Description
 }
 
 func (s Scanner) isComplete() bool {

@@ -3,6 +3,8 @@ package probe
 import (
 	"cmp"
 	"slices"
+
+	"github.com/dimora/playhead/internal/media"
 )
 
 // maxStillFrameCount is the number of frames up to which a stream is a picture, if another stream has many more.
@@ -56,24 +58,24 @@ func (s *streamReport) isStillBeside(other *streamReport) bool {
 	return countFrames(s) <= maxStillFrameCount && countFrames(other) > 2*maxStillFrameCount
 }
 
-// selectProgram sets reports and ProgramStreamIDs. Each program of a transport stream is a
-// separate channel with its own clock, so only that of the main stream is played.
-func (d *Description) selectProgram(head *report) {
-	d.reports = head.Streams
+// selectProgram sets ProgramStreamIDs and returns the streams of the played program. Each program of a
+// transport stream is a separate channel with its own clock, so only that of the main stream is played.
+func selectProgram(description *media.Description, head *report) []streamReport {
 	selected := selectStreams(head.Streams)
 	if len(head.Programs) < 2 || len(selected) == 0 {
-		return
+		return head.Streams
 	}
 	for _, program := range head.Programs {
 		isOutside := func(stream streamReport) bool {
 			return !slices.ContainsFunc(program.Streams, func(member streamReport) bool { return member.Index == stream.Index })
 		}
 		if !isOutside(selected[0]) && slices.ContainsFunc(head.Streams, isOutside) {
-			d.reports = slices.DeleteFunc(slices.Clone(head.Streams), isOutside)
-			for _, stream := range d.reports {
-				d.ProgramStreamIDs = append(d.ProgramStreamIDs, stream.getID())
+			reports := slices.DeleteFunc(slices.Clone(head.Streams), isOutside)
+			for _, stream := range reports {
+				description.ProgramStreamIDs = append(description.ProgramStreamIDs, stream.getID())
 			}
-			return
+			return reports
 		}
 	}
+	return head.Streams
 }

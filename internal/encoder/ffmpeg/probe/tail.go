@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -24,7 +25,7 @@ const maxEndShortfall = 250 * time.Millisecond
 
 // MeasureEnds sets Stream.End of the video and audio streams from the last
 // packets of source. A stream that has none among them ends with the others.
-func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.SectionReader, description *Description) error {
+func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.SectionReader, description *media.Description) error {
 	var intervals []string
 	for _, length := range tailLengths {
 		if description.DeclaredDuration > length {
@@ -37,7 +38,7 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 		if err != nil && !hasSeekFailed(err) {
 			return err
 		}
-		if err != nil || !SetEnds(streams, ends) {
+		if err != nil || !media.SetEnds(streams, ends) {
 			continue
 		}
 		// At a low frame rate, reordering can put the packet of the last frame before the shortest tail.
@@ -61,26 +62,8 @@ func hasSeekFailed(err error) bool {
 	return hasExited
 }
 
-// SetEnds applies ends, which maps stream indexes to measured ends, and reports
-// whether it covers any of streams. The others get the latest end.
-func SetEnds(streams []*Stream, ends map[int]time.Duration) bool {
-	maps.DeleteFunc(ends, func(index int, _ time.Duration) bool {
-		return !slices.ContainsFunc(streams, func(stream *Stream) bool { return stream.Index == index })
-	})
-	if len(ends) == 0 {
-		return false
-	}
-	for _, stream := range streams {
-		var isMeasured bool
-		if stream.End, isMeasured = ends[stream.Index]; !isMeasured {
-			stream.End = slices.Max(slices.Collect(maps.Values(ends)))
-		}
-	}
-	return true
-}
-
 func scanEnds(
-	ctx context.Context, runner *process.Runner, source *io.SectionReader, video *Video, interval string,
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, video *media.Video, interval string,
 ) (map[int]time.Duration, error) {
 	command := newCommand(source,
 		"-of", "csv=p=0", "-read_intervals", interval, "-show_entries", "packet=stream_index,pts_time,dts_time,duration_time")
@@ -99,7 +82,7 @@ func scanEnds(
 			}
 			_ = duration.UnmarshalText([]byte(fields[3])) // An unknown duration counts as 0.
 			if video != nil && index == video.Index && !video.MayBeInterlaced {
-				duration = max(duration, seconds(video.SourceFrameDuration-timestampPrecision))
+				duration = max(duration, seconds(video.SourceFrameDuration-media.TimestampPrecision))
 			}
 			if end, exists := ends[index]; !exists || time.Duration(timestamp+duration) > end {
 				ends[index] = time.Duration(timestamp + duration)

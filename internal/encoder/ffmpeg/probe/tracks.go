@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -24,11 +25,11 @@ func describeRoles(stream *streamReport) segment.Roles {
 }
 
 // listIgnoredStreams returns a warning for each audio or subtitle stream that description lacks.
-func listIgnoredStreams(streams []streamReport, description *Description) (warnings []string) {
+func listIgnoredStreams(description *media.Description) (warnings []string) {
 	described := append(description.ListMediaStreams(), description.Subtitles...)
-	for _, stream := range streams {
+	for _, stream := range description.Listed {
 		switch codec := cmp.Or(stream.Codec, stream.CodecTag); {
-		case slices.ContainsFunc(described, func(other *Stream) bool { return other.Index == stream.Index }):
+		case slices.ContainsFunc(described, func(other *media.Stream) bool { return other.Index == stream.Index }):
 		case stream.Type == "audio":
 			warnings = append(warnings, fmt.Sprintf(
 				"audio stream %d (%s, %d channels) has no track: only the first %d decodable streams of up to %d channels are played",

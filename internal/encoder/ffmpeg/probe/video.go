@@ -7,43 +7,23 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/dimora/playhead/internal/media"
 )
 
 // formatASF stores only the DTS of H.264.
 const formatASF = "asf"
 
-// minInterlacedSize is the smallest picture that the deinterlacer accepts.
-const minInterlacedSize = 16
-
-// Codecs whose frames can become interlaced, or change their size or aspect ratio, within a stream.
-var (
-	interlaceableCodecs = []string{"h264", "mpeg2video", "mpeg4", "vc1", "dvvideo", "prores", "dnxhd", "ffv1"}
-	resizableCodecs     = []string{
-		"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "vc1", "dvvideo", "vp8", "vp9", "av1", "h263", "flv1", "mjpeg",
-	}
-)
+// resizableCodecs can change the size or aspect ratio of frames within a stream.
+var resizableCodecs = []string{
+	"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "vc1", "dvvideo", "vp8", "vp9", "av1", "h263", "flv1", "mjpeg",
+}
 
 // blockSkippingCodecs copy blocks from the previous frame, and their decoders report every frame as a keyframe.
 var blockSkippingCodecs = []string{"rpza", "smc", "msvideo1", "msrle", "cinepak"}
 
-// UseDecodeTimes sets DecoderDelay for a container without PTS, in which a
-// frame gets the DTS of the packet that flushes it from the reorder buffer.
-func (v *Video) UseDecodeTimes() {
-	v.DecoderDelay = time.Duration(v.reorderDepth) * v.SourceFrameDuration
-}
-
-// ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
-func (v *Video) ComputeAspectRatio() float64 {
-	return float64(v.Width) * v.PixelAspectRatio / float64(v.Height)
-}
-
-// CanBecomeInterlaced reports whether interlaced frames can follow progressive ones.
-func (v *Video) CanBecomeInterlaced() bool {
-	return slices.Contains(interlaceableCodecs, v.Codec) && min(v.Width, v.Height) >= minInterlacedSize
-}
-
-func describeVideo(report *streamReport, format string, duration time.Duration) *Video {
-	video := &Video{
+func describeVideo(report *streamReport, format string, duration time.Duration) *media.Video {
+	video := &media.Video{
 		Stream: describeStream(report), Width: report.Width, Height: report.Height, PixelFormat: report.PixelFormat,
 		PixelAspectRatio: cmp.Or(report.SampleAspectRatio.getValue(), 1), NALLengthSize: report.NALLengthSize,
 		ColorSpace: report.ColorSpace, ColorPrimaries: report.ColorPrimaries, ColorTransfer: report.ColorTransfer,
@@ -56,7 +36,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 				packet.PTS = cmp.Or(packet.PTS, packet.DTS)
 			}
 			// An edit list can hide the keyframe. Otherwise a later start is one that ffprobe has taken from another stream.
-			if packet.PTS != nil && (report.convertTimestamp(*packet.PTS) > video.Start || *packet.PTS >= 0 && format != FormatMP4) {
+			if packet.PTS != nil && (report.convertTimestamp(*packet.PTS) > video.Start || *packet.PTS >= 0 && format != media.FormatMP4) {
 				video.Start = report.convertTimestamp(*packet.PTS)
 			}
 			break
@@ -69,9 +49,9 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		report.BaseFrameRate = report.AverageFrameRate // The latter is the edit rate, the former a guess from repeated DTS.
 	}
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
-	video.reorderDepth = report.ReorderDepth
-	video.mayExceedFrameRate = mayExceedFrameRate(report, video)
-	if format == "avi" || format == FormatMPEGVideo || format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
+	video.ReorderDepth = report.ReorderDepth
+	video.MayExceedFrameRate = mayExceedFrameRate(report, video)
+	if format == "avi" || format == media.FormatMPEGVideo || format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
 		video.UseDecodeTimes()
 	}
 	for _, sideData := range report.SideData {
@@ -92,12 +72,12 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 // firstFields maps ffprobe's field orders to the field that is displayed first.
 var firstFields = map[string]string{"tt": "tff", "tb": "tff", "bb": "bff", "bt": "bff"}
 
-func describeInterlacing(report *streamReport, format string, video *Video) {
+func describeInterlacing(report *streamReport, format string, video *media.Video) {
 	hasFlaggedFrames := report.Codec == "mpeg2video" ||
 		slices.ContainsFunc(report.frames, func(frame entryReport) bool { return frame.IsInterlaced != 0 })
 	video.MayBeInterlaced = hasFlaggedFrames || firstFields[report.FieldOrder] != ""
 	// MPEG streams have no field order of their own.
-	if !hasFlaggedFrames && format != FormatMPEGTS && format != FormatMPEGPS {
+	if !hasFlaggedFrames && format != media.FormatMPEGTS && format != media.FormatMPEGPS {
 		video.FieldOrder = firstFields[report.FieldOrder]
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -36,7 +36,7 @@ func DescribeAudioTrack() (segment.TrackInfo, error) {
 
 // EncodeAudio encodes the segments of an audio track. Time in which the source has no audio is silent.
 // The track states its sample rate and channels, and its packet 0 starts at sample phase of the media time.
-func EncodeAudio(ctx context.Context, job *Job, streams []*probe.Audio, phase int64) error {
+func EncodeAudio(ctx context.Context, job *Job, streams []*media.Audio, phase int64) error {
 	track := job.getTrackInfo()
 	origin := job.Origin + ComputeFrameTime(segment.FrameRate{Frames: track.FrameRate.Frames, Seconds: 1}, phase)
 	firstPacket, endPacket := job.computeFirstFrame(job.Segments.Start), job.computeFirstFrame(job.Segments.End)

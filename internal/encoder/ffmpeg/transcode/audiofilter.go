@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -28,7 +28,7 @@ const (
 
 // audioSpan is the audio that one process encodes.
 type audioSpan struct {
-	audio      *probe.Audio
+	audio      *media.Audio
 	outputRate int64
 	isMono     bool
 	// sourceStart is the source timestamp, in source samples, at which resampling
@@ -38,7 +38,7 @@ type audioSpan struct {
 	outputStart, outputEnd int64
 }
 
-func newAudioSpan(audio *probe.Audio, track *segment.TrackInfo, origin time.Duration, firstPacket, endPacket int64) audioSpan {
+func newAudioSpan(audio *media.Audio, track *segment.TrackInfo, origin time.Duration, firstPacket, endPacket int64) audioSpan {
 	period := big.NewRat(audio.SampleRate, track.FrameRate.Frames)
 	sourcePeriod, outputPeriod := period.Num().Int64(), period.Denom().Int64()
 	periodCount := int64(math.Floor(float64(firstPacket*samplesPerPacket) / float64(outputPeriod)))
@@ -55,10 +55,10 @@ func (s audioSpan) countSamples(duration time.Duration) int64 {
 	return int64(math.Round(duration.Seconds() * float64(s.audio.SampleRate)))
 }
 
-func (s audioSpan) getTimeRange() input.TimeRange {
+func (s audioSpan) getTimeRange() media.TimeRange {
 	start := ComputeFrameTime(segment.FrameRate{Frames: s.audio.SampleRate, Seconds: 1}, s.sourceStart)
 	length := time.Duration(s.outputEnd) * time.Second / time.Duration(s.outputRate)
-	return input.TimeRange{
+	return media.TimeRange{
 		Stream: &s.audio.Stream, Kind: segment.KindAudio, Start: start - decoderPreRoll, End: start + length + maxCodecDelay,
 	}
 }

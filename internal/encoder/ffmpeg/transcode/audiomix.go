@@ -9,12 +9,12 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 )
 
-// buildPanFilter returns the filter that applies probe.Audio.Gains.
-func buildPanFilter(gains []probe.StereoGain) string {
+// buildPanFilter returns the filter that applies media.Audio.Gains.
+func buildPanFilter(gains []media.StereoGain) string {
 	var left, right []string
 	for channel, gain := range gains {
 		left = append(left, fmt.Sprintf("%f*c%d", gain[0], channel))

@@ -3,7 +3,7 @@ package transcode
 import (
 	"math"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -13,7 +13,7 @@ const sizeTolerance = 1.02
 // ListRenditions returns the video tracks of a source, without codec and init
 // segment. Each fits the displayed picture, without enlarging it, into the box
 // of a ladder step, which is turned for a portrait picture.
-func ListRenditions(video *probe.Video) []segment.TrackInfo {
+func ListRenditions(video *media.Video) []segment.TrackInfo {
 	width, height := float64(video.Width)*video.PixelAspectRatio, float64(video.Height)
 	if video.IsTransposed {
 		width, height = height, width

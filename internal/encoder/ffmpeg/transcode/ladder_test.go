@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 )
 
 func TestListRenditions(t *testing.T) {
-	for expected, video := range map[string]probe.Video{
+	for expected, video := range map[string]media.Video{
 		"[640x360 1280x720 1920x1080]": {Width: 3840, Height: 2160, PixelAspectRatio: 1},
 		"[640x266 1280x534 1920x800]":  {Width: 1920, Height: 800, PixelAspectRatio: 1},
 		"[640x360 1280x718 1916x1076]": {Width: 1916, Height: 1076, PixelAspectRatio: 1},

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
@@ -26,7 +26,7 @@ func TestInitSegmentMatchesX264(t *testing.T) {
 	defer runner.Close()
 	random := rand.New(rand.NewPCG(1, 1))
 	for range *formatCount {
-		video := &probe.Video{
+		video := &media.Video{
 			Width: 16 + random.IntN(2500), Height: 16 + random.IntN(1200), PixelAspectRatio: 1,
 			FrameRate: segment.FrameRate{Frames: 1000 * (1 + random.Int64N(44)), Seconds: 1000 + random.Int64N(2)},
 		}

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -15,7 +15,7 @@ var replacementProfiles = map[string]string{"avc1.42": ":8x8dct=0:cabac=0:weight
 
 // EncodeReplacement is EncodeVideo for segments of segment.TrackOriginal. The frames have the stored size, colours and
 // nominal rate of the source, and carry an SPS and a PPS with parameterID.
-func EncodeReplacement(ctx context.Context, job *Job, video probe.Video, parameterID int) error {
+func EncodeReplacement(ctx context.Context, job *Job, video media.Video, parameterID int) error {
 	manifest, track := *job.Manifest, *job.getTrackInfo()
 	track.BitsPerSecond = track.PeakBitsPerSecond
 	for _, rendition := range ListRenditions(&video) {
@@ -28,7 +28,7 @@ func EncodeReplacement(ctx context.Context, job *Job, video probe.Video, paramet
 }
 
 // buildReplacementFilter is buildPictureFilter without the conversions that the init segment leaves to the player.
-func buildReplacementFilter(video *probe.Video, in input.Input) string {
+func buildReplacementFilter(video *media.Video, in input.Input) string {
 	colorRange := "tv"
 	if video.IsFullRange {
 		colorRange = "pc"

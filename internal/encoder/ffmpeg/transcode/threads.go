@@ -3,7 +3,7 @@ package transcode
 import (
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -44,7 +44,7 @@ func (j *Job) countEncoderThreads() int {
 }
 
 // checkEncoderBound returns Job.isEncoderBound.
-func (j *Job) checkEncoderBound(video *probe.Video) bool {
+func (j *Job) checkEncoderBound(video *media.Video) bool {
 	costs := j.Manifest.SourceCosts
 	return video.Codec == "h264" && video.Width*video.Height <= maxEncoderBoundPixels &&
 		j.Segments.Start < costs.Len() && costs.Get(j.Segments.Start).Preroll <= maxEncoderBoundPreroll

@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -27,7 +28,7 @@ type Job struct {
 	Origin time.Duration
 	// TryInputs calls attempt with one input for timeRange after another, for as
 	// long as it fails with ErrWrongFrames or a process.ExitError.
-	TryInputs func(ctx context.Context, timeRange input.TimeRange, attempt func(input.Input) error) error
+	TryInputs func(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error
 	Emit      func(index uint32, data []byte) error
 	Headers   *HeaderCache
 	// PrefersQuality rules out resident.Video.RateControl and SkipsDeblocking.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
@@ -18,7 +18,7 @@ import (
 
 // EncodeVideo encodes the segments of a video rendition in one process, so that each source frame is decoded once.
 // For a part it emits a fragment with the frames of that part, or no bytes if the part has no frame.
-func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
+func EncodeVideo(ctx context.Context, job *Job, video *media.Video) error {
 	firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
 	if firstFrame == endFrame {
 		return job.EmitNextSegment(nil)
@@ -56,12 +56,12 @@ func EncodeVideo(ctx context.Context, job *Job, video *probe.Video) error {
 }
 
 // buildVideoTimeRange returns the part of the source that the output frames from firstFrame up to endFrame show.
-func (j *Job) buildVideoTimeRange(video *probe.Video, firstFrame, endFrame int64) input.TimeRange {
+func (j *Job) buildVideoTimeRange(video *media.Video, firstFrame, endFrame int64) media.TimeRange {
 	var times []time.Duration
 	for number := firstFrame; number < endFrame; number++ {
 		times = append(times, j.Origin+computeSamplingTime(video, number))
 	}
-	timeRange := input.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
+	timeRange := media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
 	// A packet of interlaced video can hold one field, which is shown together with the other.
 	if isRateDivided := ComputeFrameTime(video.FrameRate, 2) > 3*video.SourceFrameDuration; isRateDivided && !video.MayBeInterlaced {
 		timeRange.SamplingTimes = times

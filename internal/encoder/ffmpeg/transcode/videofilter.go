@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -25,14 +25,14 @@ const samplingBias = 7 * time.Microsecond
 // computeSamplingTime returns the media time whose picture an output frame
 // shows: the middle of the first source frame that it covers, so that rounded
 // source timestamps select the same frame as exact ones.
-func computeSamplingTime(video *probe.Video, frameNumber int64) time.Duration {
+func computeSamplingTime(video *media.Video, frameNumber int64) time.Duration {
 	return ComputeFrameTime(video.FrameRate, frameNumber) + video.SourceFrameDuration/2 + samplingBias
 }
 
 // buildTimingFilter selects the output frames [firstFrame, endFrame) and gives
 // the first one timestamp 0. The last source frame is repeated as needed. If
 // the input starts late, the first frames are missing instead of wrong.
-func buildTimingFilter(video *probe.Video, in input.Input, origin time.Duration, firstFrame, endFrame int64) string {
+func buildTimingFilter(video *media.Video, in input.Input, origin time.Duration, firstFrame, endFrame int64) string {
 	// Output frame n of the fps filter is the last input frame before time n+1.
 	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
 	// Earlier frames all get the first microsecond, so that the last of them is output even if no frame follows.
@@ -45,7 +45,7 @@ func buildTimingFilter(video *probe.Video, in input.Input, origin time.Duration,
 }
 
 // buildInputFilter drops the frames that a seek has left without references or a true timestamp. Its time base is 1 µs.
-func buildInputFilter(video *probe.Video, in input.Input) string {
+func buildInputFilter(video *media.Video, in input.Input) string {
 	filter := buildStartFilter("1")
 	if in.MayStartLate {
 		// Containers flag keyframes wrongly, so the decoder decides, unless it reports no picture types.
@@ -71,7 +71,7 @@ func buildInputFilter(video *probe.Video, in input.Input) string {
 const MaxAspectChange = 0.025
 
 // listGeometryFilters make frames progressive, and give them the shape of the first ones.
-func listGeometryFilters(video *probe.Video, in input.Input) (filters []string) {
+func listGeometryFilters(video *media.Video, in input.Input) (filters []string) {
 	crop := video.Crop
 	fullWidth, fullHeight := video.Width+crop.Left+crop.Right, video.Height+crop.Top+crop.Bottom
 	if video.FieldOrder != "" {
@@ -79,7 +79,7 @@ func listGeometryFilters(video *probe.Video, in input.Input) (filters []string) 
 	}
 	needsDeinterlacing := video.MayBeInterlaced || !in.HasConstantFormat && video.CanBecomeInterlaced()
 	// yadif and crop cannot follow a change of resolution. The scaler passes other frames through.
-	if isCropped := crop != (probe.Crop{}); video.FollowsAspectChanges && !in.HasConstantFormat && !isCropped {
+	if isCropped := crop != (media.Crop{}); video.FollowsAspectChanges && !in.HasConstantFormat && !isCropped {
 		filters = append(filters, buildLetterboxFilter(video))
 	} else if needsDeinterlacing || isCropped {
 		filters = append(filters, fmt.Sprintf("scale=%d:%d:interl=-1", fullWidth, fullHeight))
@@ -87,14 +87,14 @@ func listGeometryFilters(video *probe.Video, in input.Input) (filters []string) 
 	if needsDeinterlacing {
 		filters = append(filters, "yadif=deint=interlaced")
 	}
-	if crop != (probe.Crop{}) {
+	if crop != (media.Crop{}) {
 		filters = append(filters, fmt.Sprintf("crop=%d:%d:%d:%d:exact=1", video.Width, video.Height, crop.Left, crop.Top))
 	}
 	return filters
 }
 
 // buildLetterboxFilter fits frames of any size and aspect ratio into those of the first ones.
-func buildLetterboxFilter(video *probe.Video) string {
+func buildLetterboxFilter(video *media.Video) string {
 	change := fmt.Sprintf("st(0,dar/%f);", video.ComputeAspectRatio())
 	return fmt.Sprintf("scale=eval=frame:interl=-1:w='%[1]sif(lt(ld(0),1-%[2]g),2*ceil(%[3]d*ld(0)/2),%[3]d)':"+
 		"h='%[1]sif(gt(ld(0),1+%[2]g),2*ceil(%[4]d/ld(0)/2),%[4]d)',pad=%[3]d:%[4]d:-1:-1:eval=frame",
@@ -102,7 +102,7 @@ func buildLetterboxFilter(video *probe.Video) string {
 }
 
 // buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.
-func buildPictureFilter(video *probe.Video, in input.Input, track *segment.TrackInfo, hasZscale bool) string {
+func buildPictureFilter(video *media.Video, in input.Input, track *segment.TrackInfo, hasZscale bool) string {
 	if track.Track.IsCopied() {
 		return buildReplacementFilter(video, in)
 	}
@@ -146,7 +146,7 @@ var hdrLuminance = map[string]string{
 const toneCurve = "pow(if(lt(ld(1),0.5),ld(1),1-0.25/ld(1)),1/2.4)"
 
 // buildScaleFilter resizes frames and converts them to limited-range BT.709.
-func buildScaleFilter(video *probe.Video, width, height int, hasZscale bool) string {
+func buildScaleFilter(video *media.Video, width, height int, hasZscale bool) string {
 	luminance, isHDR := hdrLuminance[video.ColorTransfer]
 	defaultMatrix, primaries := "bt709", video.ColorPrimaries
 	if isHDR {

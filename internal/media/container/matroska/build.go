@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -29,10 +29,10 @@ type Metadata struct {
 	elements                              map[uint64]element
 }
 
-// BuildIndex indexes the streams of description and sets their probe.Stream.End.
+// BuildIndex indexes the streams of description and sets their media.Stream.End.
 // It corrects negative starts. It reads the first and last clusters.
 func BuildIndex(
-	file *Metadata, reader *container.Reader, description *probe.Description, pages *container.Pages,
+	file *Metadata, reader *container.Reader, description *media.Description, pages *container.Pages,
 ) (_ *Index, err error) {
 	scale := cmp.Or(file.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale)
 	index := &Index{
@@ -159,7 +159,7 @@ func (m *Metadata) encodeCues(trackNumber int64) []byte {
 
 // correctNegativeStarts sets the start of each stream whose first keyframe has
 // a negative timestamp, which ffmpeg discards. entries holds the TrackEntry of each stream.
-func (i *Index) correctNegativeStarts(reader *container.Reader, description *probe.Description, entries []element) error {
+func (i *Index) correctNegativeStarts(reader *container.Reader, description *media.Description, entries []element) error {
 	video, starts := description.Video, map[int64]time.Duration{}
 	nonNegativeCount := 0
 	err := scanBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
@@ -188,7 +188,7 @@ func (i *Index) correctNegativeStarts(reader *container.Reader, description *pro
 }
 
 // measureEnds scans the last clusters. The declared duration can be missing, or exceed an interrupted recording.
-func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoader, description *probe.Description) error {
+func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoader, description *media.Description) error {
 	offset, err := i.findCluster(reader, loadPage, math.MaxInt64)
 	if err != nil {
 		return err
@@ -224,7 +224,7 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 		}
 		ends[stream.Index] = start + duration
 	}
-	if !probe.SetEnds(streams, ends) {
+	if !media.SetEnds(streams, ends) {
 		return fmt.Errorf("%w: no video or audio block after offset %d", container.ErrUnsupported, offset)
 	}
 	return nil

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
 // NewVideoExcerpt returns an excerpt that multiplexes packets from another container, with times in microseconds.
 // samples is not empty.
-func NewVideoExcerpt(codecID string, video *probe.Video, samples []container.Sample) *container.Excerpt {
+func NewVideoExcerpt(codecID string, video *media.Video, samples []container.Sample) *container.Excerpt {
 	size := append(
 		buildElement(idPixelWidth, buildInteger(int64(video.Width))), buildElement(idPixelHeight, buildInteger(int64(video.Height)))...)
 	return newExcerpt(trackTypeVideo, codecID, removeGeometry(buildElement(idVideo, size)), samples)

@@ -5,12 +5,12 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
 // ListExtents implements container.Index with one extent for each cue. The sizes include the other tracks.
-func (i *Index) ListExtents(pages container.Pages, stream *probe.Stream, sourceSize int64) iter.Seq[container.Extent] {
+func (i *Index) ListExtents(pages container.Pages, stream *media.Stream, sourceSize int64) iter.Seq[container.Extent] {
 	var extents []container.Extent
 	if i.CuePage != nil {
 		cues := slices.SortedFunc(container.DecodeSamples(pages[*i.CuePage]),

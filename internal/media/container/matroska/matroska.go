@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -46,7 +46,7 @@ func (i *Index) ListPages(streamIndex int, _ time.Duration) []uint32 {
 
 // FindExcerpt implements container.Index.
 func (i *Index) FindExcerpt(
-	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
+	reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange,
 ) (*container.Excerpt, error) {
 	track := i.Tracks[timeRange.Stream.Index]
 	if timeRange.Kind == segment.KindSubtitles {
@@ -83,7 +83,7 @@ func (i *Index) FindExcerpt(
 
 // findSamples scans from further and further before timeRange until it finds a keyframe in time.
 func (i *Index) findSamples(
-	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
+	reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange,
 ) ([]container.Sample, error) {
 	for margin := time.Duration(0); ; margin = max(4*margin, time.Second) {
 		offset, err := i.findCluster(reader, loadPage, i.Timescale.ConvertToTicks(timeRange.Start-margin))
@@ -96,8 +96,8 @@ func (i *Index) findSamples(
 			return nil, err
 		}
 		startsInTime := len(samples) > 0 && samples[0].PTS <= i.Timescale.ConvertToTicks(timeRange.Start)
-		isExhausted := offset == i.FirstCluster || timeRange.Start-margin < -input.MaxInterleaveError ||
-			timeRange.Kind == segment.KindAudio && margin > input.MaxInterleaveError
+		isExhausted := offset == i.FirstCluster || timeRange.Start-margin < -media.MaxInterleaveError ||
+			timeRange.Kind == segment.KindAudio && margin > media.MaxInterleaveError
 		if startsInTime || isExhausted {
 			return samples, nil
 		}
@@ -121,7 +121,7 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 }
 
 // estimateScanEnd interpolates between the cues the offset at which selectSamples stops. It returns 0 without cues.
-func (i *Index) estimateScanEnd(loadPage container.PageLoader, timeRange input.TimeRange, fileSize int64) int64 {
+func (i *Index) estimateScanEnd(loadPage container.PageLoader, timeRange media.TimeRange, fileSize int64) int64 {
 	// scanMargin covers container.MaxReorderDistance frames, and keyframeShare is a keyframe's share of the bytes of a GOP.
 	const scanMargin, keyframeShare = 800 * time.Millisecond, 0.25
 	if i.CuePage == nil {
@@ -139,11 +139,11 @@ func (i *Index) estimateScanEnd(loadPage container.PageLoader, timeRange input.T
 	return fileSize
 }
 
-func (i *Index) selectSamples(reader *container.Reader, offset int64, timeRange input.TimeRange) ([]container.Sample, error) {
+func (i *Index) selectSamples(reader *container.Reader, offset int64, timeRange media.TimeRange) ([]container.Sample, error) {
 	selection := container.Selection{
 		Start: i.Timescale.ConvertToTicks(timeRange.Start), End: i.Timescale.ConvertToTicks(timeRange.End),
 	}
-	scanEnd := i.Timescale.ConvertToTicks(timeRange.End + input.MaxInterleaveError)
+	scanEnd := i.Timescale.ConvertToTicks(timeRange.End + media.MaxInterleaveError)
 	expectedNumber := i.Tracks[timeRange.Stream.Index].Number
 	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
 		// Not all muxers flag audio blocks, and only TrueHD cannot start at any of them.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -27,7 +27,7 @@ type PCMTrack struct {
 }
 
 // describePCMTrack returns nil unless audio, whose TrackEntry is entry, is such PCM.
-func describePCMTrack(audio *probe.Audio, entry element, pages *container.Pages) *PCMTrack {
+func describePCMTrack(audio *media.Audio, entry element, pages *container.Pages) *PCMTrack {
 	format := entry.findChild(idAudio)
 	bytesPerSecond := max(format.getInteger(idChannels), 1) * format.getInteger(idBitDepth) / 8 * audio.SampleRate
 	if !strings.HasPrefix(audio.Codec, "pcm_") || audio.FrameStep > 0 || bytesPerSecond <= 0 ||

@@ -11,7 +11,7 @@ import (
 	"github.com/Eyevinn/mp4ff/aac"
 	"github.com/Eyevinn/mp4ff/avc"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -54,7 +54,7 @@ const plainTimescale = 1000
 func (e element) getText(id uint64) string { return strings.TrimRight(string(e.findChild(id)), "\x00") }
 
 // DescribePlainFile returns nil unless the file has one plain video track, followed only by AAC and text tracks.
-func (m *Metadata) DescribePlainFile(reader *container.Reader) *probe.PlainFile {
+func (m *Metadata) DescribePlainFile(reader *container.Reader) *media.PlainFile {
 	info, entries := m.elements[idInfo], m.listStreamEntries()
 	if len(entries) == 0 || entries[0].getText(idCodecID) != "V_MPEG4/ISO/AVC" ||
 		cmp.Or(info.getInteger(idTimestampScale), defaultTimestampScale) != defaultTimestampScale {
@@ -64,7 +64,7 @@ func (m *Metadata) DescribePlainFile(reader *container.Reader) *probe.PlainFile 
 	if len(info.findChild(idDuration)) == 4 {
 		milliseconds = float64(math.Float32frombits(uint32(info.getInteger(idDuration))))
 	}
-	file := &probe.PlainFile{Format: probe.FormatMatroska, Duration: time.Duration(milliseconds*1000) * time.Microsecond}
+	file := &media.PlainFile{Format: media.FormatMatroska, Duration: time.Duration(milliseconds*1000) * time.Microsecond}
 	for _, entry := range entries {
 		if len(entry.removeChildren(idContentEncodings, idTrackTimestampScale, idBlockAdditionMapping)) != len(entry) {
 			return nil
@@ -86,8 +86,8 @@ func (m *Metadata) DescribePlainFile(reader *container.Reader) *probe.PlainFile 
 	return file
 }
 
-func (m *Metadata) describePlainTrack(entry element) probe.PlainTrack {
-	track := probe.PlainTrack{
+func (m *Metadata) describePlainTrack(entry element) media.PlainTrack {
+	track := media.PlainTrack{
 		Timescale: plainTimescale, FrameDuration: time.Duration(entry.getInteger(idDefaultDuration)),
 		Tags:        map[string]string{"language": cmp.Or(entry.getText(idLanguage), "eng"), "title": entry.getText(idName)},
 		Disposition: map[string]int{"default": 1}, SubtitleCodec: plainSubtitleCodecs[entry.getText(idCodecID)],
@@ -113,7 +113,7 @@ func (m *Metadata) describePlainTrack(entry element) probe.PlainTrack {
 
 // addFirstPackets sets the packets and the start of each of tracks, which have the TrackEntry
 // elements entries. It reports whether they are readable and have no negative timestamp.
-func (m *Metadata) addFirstPackets(reader *container.Reader, entries []element, tracks []probe.PlainTrack) bool {
+func (m *Metadata) addFirstPackets(reader *container.Reader, entries []element, tracks []media.PlainTrack) bool {
 	packetCount, isPlain := 0, true
 	err := scanBlocks(reader, m.firstCluster, func(trackNumber int64, sample container.Sample) bool {
 		index := slices.IndexFunc(entries, func(entry element) bool { return entry.getInteger(idTrackNumber) == trackNumber })
@@ -126,16 +126,16 @@ func (m *Metadata) addFirstPackets(reader *container.Reader, entries []element, 
 		for frame := range len(sizes) + 1 {
 			offset := -delay
 			if track.AAC != nil {
-				offset += container.Timescale(track.AAC.SamplingFrequency).ConvertToDuration(int64(frame) * probe.AACFrameSamples)
+				offset += container.Timescale(track.AAC.SamplingFrequency).ConvertToDuration(int64(frame) * media.AACFrameSamples)
 			}
-			track.Packets = append(track.Packets, probe.PlainPacket{
+			track.Packets = append(track.Packets, media.PlainPacket{
 				PTS: sample.PTS + offset.Round(time.Millisecond).Milliseconds(), Offset: sample.Offset + flagsBytes,
 				IsKeyframe: sample.IsKeyframe || index > 0,
 			})
 		}
 		track.StartTicks = track.Packets[0].PTS
 		packetCount += len(sizes) + 1
-		return packetCount < probe.HeadPacketCount
+		return packetCount < media.HeadPacketCount
 	})
 	return isPlain && err == nil
 }

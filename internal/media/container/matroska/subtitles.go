@@ -10,8 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
 )
@@ -41,7 +40,7 @@ type SubtitleTrack struct {
 }
 
 // describeSubtitleTrack also corrects stream.Codec from the TrackEntry entry.
-func (m *Metadata) describeSubtitleTrack(stream *probe.Stream, entry element, pages *container.Pages) (track SubtitleTrack) {
+func (m *Metadata) describeSubtitleTrack(stream *media.Stream, entry element, pages *container.Pages) (track SubtitleTrack) {
 	if bytes.HasPrefix(entry.findChild(idCodecID), []byte("S_TEXT/WEBVTT")) {
 		stream.Codec = subtitles.CodecText
 	}
@@ -85,7 +84,7 @@ func (t SubtitleTrack) decompressPayload(payload []byte) (packet []byte, err err
 
 // findSubtitleExcerpt returns the blocks that start in timeRange, and the earlier ones that can last into it.
 func (i *Index) findSubtitleExcerpt(
-	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
+	reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange,
 ) (*container.Excerpt, error) {
 	track := i.Tracks[timeRange.Stream.Index]
 	search := subtitleSearch{index: i, reader: reader, loadPage: loadPage, trackNumber: track.Number}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -17,7 +17,7 @@ const (
 
 // correctVFWTrack returns the TrackEntry with which excerpts of a video track decode rightly. ffmpeg takes the
 // timestamps of a Video for Windows track for decode times. They are that only if the track comes from an AVI file.
-func (i *Index) correctVFWTrack(reader *container.Reader, video *probe.Video, entry element) (element, error) {
+func (i *Index) correctVFWTrack(reader *container.Reader, video *media.Video, entry element) (element, error) {
 	if !bytes.HasPrefix(entry.findChild(idCodecID), []byte("V_MS/VFW/FOURCC")) {
 		return entry, nil
 	}

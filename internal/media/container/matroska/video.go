@@ -3,15 +3,15 @@ package matroska
 import (
 	"cmp"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 )
 
 const unknownDisplayUnit = 4
 
 // applyCrop applies the PixelCrop elements of the Video element settings. The display size then refers to the cropped picture.
-func applyCrop(video *probe.Video, settings element) {
+func applyCrop(video *media.Video, settings element) {
 	getPixels := func(id uint64) int { return int(uint16(settings.getInteger(id))) }
-	crop := probe.Crop{
+	crop := media.Crop{
 		Left: getPixels(idPixelCropLeft), Top: getPixels(idPixelCropTop),
 		Right: getPixels(idPixelCropRight), Bottom: getPixels(idPixelCropBottom),
 	}
@@ -19,7 +19,7 @@ func applyCrop(video *probe.Video, settings element) {
 	width, height := fullWidth-crop.Left-crop.Right, fullHeight-crop.Top-crop.Bottom
 	isCroppedByCodec := width == video.Width && height == video.Height
 	isFullSize := fullWidth == video.Width && fullHeight == video.Height
-	if crop == (probe.Crop{}) || min(width, height) <= 0 || !isCroppedByCodec && !isFullSize {
+	if crop == (media.Crop{}) || min(width, height) <= 0 || !isCroppedByCodec && !isFullSize {
 		return
 	}
 	displayWidth, displayHeight := cmp.Or(getPixels(idDisplayWidth), width), cmp.Or(getPixels(idDisplayHeight), height)

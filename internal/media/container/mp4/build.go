@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -146,8 +146,8 @@ func (t *Tables) addFragment(fragment box, offset int64) {
 // BuildIndex indexes each stream of description whose timeline is a shifted
 // copy of its track's. The shift is taken from ffmpeg's first packet, so edit
 // lists mean exactly what they mean to ffmpeg. For a fragmented file, whose
-// declared durations are unreliable, BuildIndex also sets probe.Stream.End.
-func (t *Tables) BuildIndex(description *probe.Description, pages *container.Pages) Index {
+// declared durations are unreliable, BuildIndex also sets media.Stream.End.
+func (t *Tables) BuildIndex(description *media.Description, pages *container.Pages) Index {
 	index := Index{}
 	for _, stream := range append(description.ListMediaStreams(), description.Subtitles...) {
 		builder := t.builders[stream.ID]

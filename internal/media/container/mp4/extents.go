@@ -5,12 +5,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
 // ListExtents implements container.Index with one extent for each packet.
-func (i Index) ListExtents(pages container.Pages, stream *probe.Stream, _ int64) iter.Seq[container.Extent] {
+func (i Index) ListExtents(pages container.Pages, stream *media.Stream, _ int64) iter.Seq[container.Extent] {
 	return func(yield func(container.Extent) bool) {
 		track := i[stream.Index]
 		nanosecondsPerTick := float64(time.Second) / float64(track.Timescale)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -31,7 +31,7 @@ func (i Index) HasStream(streamIndex int) bool { return len(i[streamIndex].PageS
 
 // FindExcerpt implements container.Index.
 func (i Index) FindExcerpt(
-	reader *container.Reader, loadPage container.PageLoader, timeRange input.TimeRange,
+	reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange,
 ) (*container.Excerpt, error) {
 	track := i[timeRange.Stream.Index]
 	header, err := loadPage(track.HeaderPage)
@@ -59,7 +59,7 @@ func (t Track) findPage(instant time.Duration) int {
 	return max(laterPage-1, 0)
 }
 
-func (t Track) selectSamples(loadPage container.PageLoader, timeRange input.TimeRange) ([]container.Sample, error) {
+func (t Track) selectSamples(loadPage container.PageLoader, timeRange media.TimeRange) ([]container.Sample, error) {
 	selection := container.Selection{
 		Start: t.Timescale.ConvertToTicks(timeRange.Start), End: t.Timescale.ConvertToTicks(timeRange.End),
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/Eyevinn/mp4ff/avc"
 	mp4ff "github.com/Eyevinn/mp4ff/mp4"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -22,12 +22,12 @@ func (b box) hasOnlyChildren(types ...string) bool {
 	return true
 }
 
-// plainPacketCount is the length of probe.PlainTrack.Packets.
-const plainPacketCount = probe.HeadPacketCount / 2
+// plainPacketCount is the length of media.PlainTrack.Packets.
+const plainPacketCount = media.HeadPacketCount / 2
 
 // DescribePlainFile returns nil unless the file has one plain video track, followed only by plain audio tracks.
-func (t *Tables) DescribePlainFile(reader *container.Reader) *probe.PlainFile {
-	file := &probe.PlainFile{Format: probe.FormatMP4}
+func (t *Tables) DescribePlainFile(reader *container.Reader) *media.PlainFile {
+	file := &media.PlainFile{Format: media.FormatMP4}
 	movie := t.movie
 	if !movie.hasOnlyChildren("mvhd", "iods", "trak", "udta") || bytes.Contains(movie.findBox("udta"), []byte("covr")) ||
 		!bytes.Contains(movie.findBox("mvhd"), identityMatrix) {
@@ -49,20 +49,20 @@ func (t *Tables) DescribePlainFile(reader *container.Reader) *probe.PlainFile {
 }
 
 // describePlainTiming requires a track without labels, whose edit list only shifts or shortens it.
-func (t *Tables) describePlainTiming(track box, movieTimescale int64, isAudio bool) (plain probe.PlainTrack, isPlain bool) {
+func (t *Tables) describePlainTiming(track box, movieTimescale int64, isAudio bool) (plain media.PlainTrack, isPlain bool) {
 	// Lower language codes are Macintosh ones.
 	const enabledFlag, minISOLanguage, maxISOLanguage, normalRate = 1, 0x421, 0x6b5a, 1 << 16
-	header, media, edits := track.findBox("tkhd"), track.findBox("mdia", "mdhd"), track.findBox("edts", "elst")
-	builder, language := t.builders[header.getWordAfterTimes()], media.getWord(5)>>16
+	header, mediaHeader, edits := track.findBox("tkhd"), track.findBox("mdia", "mdhd"), track.findBox("edts", "elst")
+	builder, language := t.builders[header.getWordAfterTimes()], mediaHeader.getWord(5)>>16
 	if builder.isInvalid || len(builder.encoders) == 0 || builder.encoders[0].SampleCount < plainPacketCount ||
 		!track.hasOnlyChildren("tkhd", "edts", "mdia") || movieTimescale == 0 ||
-		media.getVersion() != 0 || media.getWord(3) == 0 || language < minISOLanguage || language > maxISOLanguage {
+		mediaHeader.getVersion() != 0 || mediaHeader.getWord(3) == 0 || language < minISOLanguage || language > maxISOLanguage {
 		return plain, false
 	}
-	plain = probe.PlainTrack{
-		ID: header.getWordAfterTimes(), Timescale: media.getWord(3),
+	plain = media.PlainTrack{
+		ID: header.getWordAfterTimes(), Timescale: mediaHeader.getWord(3),
 		SampleCount: track.findBox("mdia", "minf", "stbl", "stsz").getWord(2),
-		MediaTicks:  builder.decodeTime, PresentedTicks: min(builder.decodeTime, media.getWord(4)),
+		MediaTicks:  builder.decodeTime, PresentedTicks: min(builder.decodeTime, mediaHeader.getWord(4)),
 		Tags:        map[string]string{"language": (&mp4ff.MdhdBox{Language: uint16(language)}).GetLanguage()},
 		Disposition: map[string]int{"default": int(header.getWord(0) & enabledFlag)},
 	}
@@ -75,7 +75,7 @@ func (t *Tables) describePlainTiming(track box, movieTimescale int64, isAudio bo
 	}
 	var packetTicks, tolerance int64
 	if isAudio {
-		packetTicks, tolerance = probe.AACFrameSamples, probe.AACFrameSamples/8 // Its timestamps can have been rounded.
+		packetTicks, tolerance = media.AACFrameSamples, media.AACFrameSamples/8 // Its timestamps can have been rounded.
 	}
 	for sample := range container.DecodeSamples(builder.encoders[0].Page) {
 		packetTicks = cmp.Or(packetTicks, sample.Duration)
@@ -83,7 +83,7 @@ func (t *Tables) describePlainTiming(track box, movieTimescale int64, isAudio bo
 			sample.Duration <= 0 || len(plain.Packets) == plainPacketCount {
 			break
 		}
-		packet := probe.PlainPacket{PTS: sample.PTS - start, Offset: sample.Offset, IsKeyframe: sample.IsKeyframe}
+		packet := media.PlainPacket{PTS: sample.PTS - start, Offset: sample.Offset, IsKeyframe: sample.IsKeyframe}
 		plain.Packets = append(plain.Packets, packet)
 	}
 	plain.FrameDuration = container.Timescale(plain.Timescale).ConvertToDuration(packetTicks)

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -26,9 +26,9 @@ var zeroRun = make([]byte, zeroRunBytes)
 
 // CheckContinuity returns a view of source whose sequential reads fail at a backward jump
 // of the timestamps, or at a zero-filled range, that affects the timestamps from start to end.
-func CheckContinuity(source *io.SectionReader, description *probe.Description, start, end time.Duration) *io.SectionReader {
+func CheckContinuity(source *io.SectionReader, description *media.Description, start, end time.Duration) *io.SectionReader {
 	checker := &continuityChecker{
-		source: source, isTransport: description.Format == probe.FormatMPEGTS, streamID: description.ListMediaStreams()[0].ID,
+		source: source, isTransport: description.Format == media.FormatMPEGTS, streamID: description.ListMediaStreams()[0].ID,
 		startTicks: timescale.ConvertToTicks(start), length: end - start,
 	}
 	return io.NewSectionReader(checker, 0, source.Size())

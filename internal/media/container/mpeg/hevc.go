@@ -2,15 +2,13 @@ package mpeg
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/hevc"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -21,20 +19,20 @@ type HEVCKeyframe struct {
 
 	section Section
 	offset  int64
-	// time is a timestamp of section.
-	time time.Duration
+	// Time is a timestamp of section.
+	Time time.Duration
 }
 
 // HasHEVCVideo reports whether FindHEVCKeyframe supports a source.
-func HasHEVCVideo(description *probe.Description) bool {
-	return description.Format == probe.FormatMPEGTS && description.Video != nil && description.Video.Codec == "hevc"
+func HasHEVCVideo(description *media.Description) bool {
+	return description.Format == media.FormatMPEGTS && description.Video != nil && description.Video.Codec == "hevc"
 }
 
 // FindHEVCKeyframe returns the last keyframe at or before the start of timeRange, or nil if there is none.
-func (l Layout) FindHEVCKeyframe(source *io.SectionReader, timeRange input.TimeRange) (*HEVCKeyframe, error) {
-	section, earliestTime := l.findTimeRangeSection(source, timeRange), time.Duration(0)
+func (l Layout) FindHEVCKeyframe(source *io.SectionReader, timeRange media.TimeRange) (*HEVCKeyframe, error) {
+	section, earliestTime := l.FindTimeRangeSection(source, timeRange), time.Duration(0)
 	if section.TimestampOffset == 0 {
-		earliestTime = timeRange.Stream.Start.Truncate(time.Second) - input.MaxInterleaveError
+		earliestTime = timeRange.Stream.Start.Truncate(time.Second) - media.MaxInterleaveError
 	}
 	getTime := func(h header) time.Duration {
 		ticks := (parseTimestamp(h.fields) - timescale.ConvertToTicks(earliestTime)) & (1<<timestampBits - 1)
@@ -62,7 +60,7 @@ func (l Layout) FindHEVCKeyframe(source *io.SectionReader, timeRange input.TimeR
 		for _, h := range slices.Backward(slices.DeleteFunc(headers, s.isOtherStream)) {
 			unitType := findHEVCPictureType(data[h.offset-start:])
 			if data = data[:h.offset-start]; isEarly(h) && unitType >= hevc.NALU_BLA_W_LP {
-				return &HEVCKeyframe{IsOpenGOP: unitType == hevc.NALU_CRA, section: section, offset: h.offset, time: getTime(h)}, nil
+				return &HEVCKeyframe{IsOpenGOP: unitType == hevc.NALU_CRA, section: section, offset: h.offset, Time: getTime(h)}, nil
 			}
 		}
 	}
@@ -79,31 +77,16 @@ func findHEVCPictureType(data []byte) hevc.NaluType {
 	return 0
 }
 
-// BuildHEVCInput returns an input whose video starts with the keyframe that timeRange needs.
-func (l Layout) BuildHEVCInput(
-	source *io.SectionReader, description *probe.Description, timeRange input.TimeRange,
-) (input.Input, error) {
-	inputs := l.ListSeekingInputs(source, description, timeRange)
-	in := inputs[len(inputs)-1]
-	if len(inputs) == 1 {
-		return in, nil
-	}
-	keyframe, err := l.FindHEVCKeyframe(source, timeRange)
-	if err != nil {
-		return in, err
-	} else if keyframe == nil {
-		return in, fmt.Errorf("%w: no keyframe before %v", container.ErrUnsupported, timeRange.Start)
-	}
+// OpenView returns a transport stream whose video starts with the keyframe. Its timestamps are lower by shift.
+func (k *HEVCKeyframe) OpenView() (view *io.SectionReader, shift time.Duration) {
 	// The bytes before the keyframe hold the program tables. The shift keeps a wraparound out of the input.
-	start, shift := max(keyframe.offset-scanBytes, 0), keyframe.time.Truncate(time.Second)-time.Hour
-	view := io.NewSectionReader(keyframe.section.Source, start, keyframe.section.Source.Size()-start)
+	start, shift := max(k.offset-scanBytes, 0), k.Time.Truncate(time.Second)-time.Hour
+	view = io.NewSectionReader(k.section.Source, start, k.section.Source.Size()-start)
 	view = rewriteHeaders(view, func(h header, data []byte, position int) {
-		if start+h.offset < keyframe.offset {
+		if start+h.offset < k.offset {
 			eraseHeader(data[position:])
 		}
 	})
 	view = ApplySpans(view, []Span{{Shift: -timescale.ConvertToTicks(shift)}})
-	in.TimestampOffset, in.MayStartLate = in.TimestampOffset+shift, true
-	in.Command.Source = CheckContinuity(view, description, keyframe.time-shift, timeRange.End-in.TimestampOffset)
-	return in, nil
+	return view, shift
 }

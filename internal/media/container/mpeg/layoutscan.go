@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 )
 
 // maxLateStreamCount bounds the searches and processes for streams that the start of a source lacks.
@@ -14,13 +14,13 @@ const maxLateStreamCount = 8
 
 // LateStream is a stream that starts after the part of the source that ffmpeg analyses.
 type LateStream struct {
-	// ID and StartOffset are those of probe.Stream.
+	// ID and StartOffset are those of media.Stream.
 	ID, StartOffset int64
 }
 
 // ScanLayout returns the layout of source, and the streams that description lacks.
-func ScanLayout(source *io.SectionReader, description *probe.Description) (layout Layout, lateStreams []LateStream, err error) {
-	s := &search{source: source, isTransport: description.Format == probe.FormatMPEGTS, firstOffsets: map[int64]int64{}}
+func ScanLayout(source *io.SectionReader, description *media.Description) (layout Layout, lateStreams []LateStream, err error) {
+	s := &search{source: source, isTransport: description.Format == media.FormatMPEGTS, firstOffsets: map[int64]int64{}}
 	bounds, err := s.findSpans()
 	if len(bounds) == 0 || err != nil {
 		return layout, nil, err
@@ -37,7 +37,7 @@ func ScanLayout(source *io.SectionReader, description *probe.Description) (layou
 	return layout, lateStreams, nil
 }
 
-// ListLayoutWarnings returns the elements of probe.Description.Warnings for what ScanLayout can have missed.
+// ListLayoutWarnings returns the elements of media.Description.Warnings for what ScanLayout can have missed.
 func ListLayoutWarnings(source *io.SectionReader) []string {
 	if source.Size() <= maxFullScanBytes {
 		return nil

@@ -3,13 +3,11 @@ package mpeg
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -41,20 +39,22 @@ func (p lpcmPacket) getFormat() (blockBytes int, bytesPerSecond float64) {
 	return samplesPerBlock * channelCount * bitDepth / 8, float64(sampleRate*channelCount*bitDepth) / 8
 }
 
-// BuildLPCMInput returns an input for a time range of DVD LPCM in a program stream.
+// BuildLPCMStream returns a program stream with a time range of DVD LPCM.
 // A PTS belongs to the first audio frame that starts in its packet, and a packet
 // can start inside a block of samples. ffmpeg allows for neither after a seek, so
-// the input has packets of whole blocks with the PTS of their first sample.
-func BuildLPCMInput(reader *container.Reader, timeRange input.TimeRange) (input.Input, error) {
+// the result has packets of whole blocks with the PTS of their first sample.
+func BuildLPCMStream(
+	reader *container.Reader, timeRange media.TimeRange,
+) (stream []byte, timestampOffset time.Duration, err error) {
 	// A whole second is a whole number of both ticks and samples.
 	reference := timeRange.Start.Truncate(time.Second)
 	packets, err := readLPCMPackets(reader, byte(timeRange.Stream.ID), int64(reference/time.Second)*ticksPerSecond,
 		-lpcmMargin.Seconds(), (timeRange.End - reference + lpcmMargin).Seconds())
 	if err != nil {
-		return input.Input{}, err
+		return nil, 0, err
 	}
 	if len(packets) == 0 {
-		return input.Input{}, fmt.Errorf("%w: no LPCM packet near %v", container.ErrUnsupported, timeRange.Start)
+		return nil, 0, fmt.Errorf("%w: no LPCM packet near %v", container.ErrUnsupported, timeRange.Start)
 	}
 	var residuals []float64
 	var elapsedSeconds, maxPacketSeconds float64
@@ -64,20 +64,10 @@ func BuildLPCMInput(reader *container.Reader, timeRange input.TimeRange) (input.
 		packetSeconds := float64(len(packet.samples)) / bytesPerSecond
 		elapsedSeconds, maxPacketSeconds = elapsedSeconds+packetSeconds, max(maxPacketSeconds, packetSeconds)
 	}
-	var stream []byte
 	for run := range container.ListPCMRuns(residuals, maxPacketSeconds+time.Millisecond.Seconds()) {
 		stream = appendAlignedPackets(stream, packets[run.Start:run.End], run.MinIndex-run.Start)
 	}
-	return input.Input{
-		TimestampOffset: reference - outputDelay,
-		Command: process.Command{
-			Arguments: []string{"-f", "mpeg", "-protocol_whitelist", "pipe", "-i", "pipe:0", "-map", "0:0"},
-			Feed: func(stdin io.Writer) error {
-				_, err := stdin.Write(stream)
-				return err
-			},
-		},
-	}, nil
+	return stream, reference - outputDelay, nil
 }
 
 // startsInsideMonoPair reports whether 24-bit mono samples start in the middle of

@@ -4,8 +4,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -60,21 +59,8 @@ func (l Layout) FindSection(source *io.SectionReader, minOffset int64, start, en
 	return section
 }
 
-// ListSeekingInputs is input.ListSeekingInputs within the section of timeRange, if the source needs sections.
-func (l Layout) ListSeekingInputs(
-	source *io.SectionReader, description *probe.Description, timeRange input.TimeRange,
-) []input.Input {
-	section := l.findTimeRangeSection(source, timeRange)
-	inputs := input.ListSeekingInputs(section.Source, section.TimestampOffset, description, timeRange)
-	for index := range inputs {
-		in := &inputs[index]
-		in.Command.Source = CheckContinuity(section.Source, description,
-			timeRange.Start-in.SeekMargin-section.TimestampOffset, timeRange.End-section.TimestampOffset)
-	}
-	return inputs
-}
-
-func (l Layout) findTimeRangeSection(source *io.SectionReader, timeRange input.TimeRange) Section {
+// FindTimeRangeSection returns the section that holds timeRange, or all of a source without checkpoints.
+func (l Layout) FindTimeRangeSection(source *io.SectionReader, timeRange media.TimeRange) Section {
 	if len(l.Checkpoints) == 0 {
 		return Section{Source: source}
 	}

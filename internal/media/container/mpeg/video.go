@@ -7,8 +7,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 )
@@ -20,20 +19,20 @@ const videoMargin = time.Second
 var videoCodecIDs = map[string]string{"mpeg1video": "V_MPEG1", "mpeg2video": "V_MPEG2"}
 
 // CanDemultiplexVideo reports whether FindVideoExcerpt supports the video of a source.
-func CanDemultiplexVideo(description *probe.Description) bool {
+func CanDemultiplexVideo(description *media.Description) bool {
 	video := description.Video
 	// The bisection of packets compares timestamps, which works within half of their period.
-	return description.Format == probe.FormatMPEGPS && video != nil && videoCodecIDs[video.Codec] != "" &&
+	return description.Format == media.FormatMPEGPS && video != nil && videoCodecIDs[video.Codec] != "" &&
 		video.End-video.Start < maxSectionDuration/2
 }
 
 // FindVideoExcerpt returns the pictures of a program stream that timeRange needs, and the reader of their bytes.
 // Only one picture in each packet has a timestamp, and ffmpeg infers those of the others wrongly after a seek.
 func FindVideoExcerpt(
-	source *io.SectionReader, description *probe.Description, timeRange input.TimeRange,
+	source *io.SectionReader, description *media.Description, timeRange media.TimeRange,
 ) (*container.Excerpt, *container.Reader, error) {
 	video, start := description.Video, min(timeRange.Start, timeRange.Stream.End)
-	end := max(min(timeRange.End, video.End+input.MaxInterleaveError), video.Start) + videoMargin
+	end := max(min(timeRange.End, video.End+media.MaxInterleaveError), video.Start) + videoMargin
 	for margin := videoMargin; ; margin *= 4 {
 		reference := (start - margin).Truncate(time.Second)
 		offset, err := bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0)
@@ -49,7 +48,7 @@ func FindVideoExcerpt(
 		for _, sample := range stream.listSamples(reference) {
 			selection.AddSample(sample)
 		}
-		samples, isAtStart := selection.GetSamples(), offset == 0 || reference < video.Start-input.MaxInterleaveError
+		samples, isAtStart := selection.GetSamples(), offset == 0 || reference < video.Start-media.MaxInterleaveError
 		if len(samples) > 0 && (samples[0].PTS <= selection.Start || isAtStart) {
 			data := io.NewSectionReader(bytes.NewReader(stream.data), 0, int64(len(stream.data)))
 			return matroska.NewVideoExcerpt(videoCodecIDs[video.Codec], video, samples), container.NewReader(data), nil
@@ -64,7 +63,7 @@ func readElementaryStream(
 	reader *container.Reader, offset int64, streamID byte, reference, end time.Duration,
 ) (stream elementaryStream, err error) {
 	err = scanPackets(reader, offset, timescale.ConvertToTicks(reference), func(packet []byte, seconds float64) bool {
-		limit := end - reference + input.MaxInterleaveError
+		limit := end - reference + media.MaxInterleaveError
 		if packet[3] == streamID {
 			if limit = end - reference; !math.IsNaN(seconds) {
 				stream.timestamps = append(stream.timestamps, packetTimestamp{offset: len(stream.data), seconds: seconds})

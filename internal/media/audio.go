@@ -1,0 +1,45 @@
+package media
+
+import (
+	"math"
+	"time"
+)
+
+// Audio describes an audio stream.
+type Audio struct {
+	Stream
+	SampleRate int64
+	// The first frame decoded after a seek ends at sample FramePhase + n*FrameStep,
+	// for an integer n. FrameStep is 0 if frames follow no such grid.
+	FrameStep, FramePhase int64
+	// CodecDelay is how much earlier than its timestamp in the index a frame is presented.
+	CodecDelay time.Duration `json:",omitempty"`
+	// FrameDuration is that of the shortest of the first frames.
+	FrameDuration time.Duration `json:"-"`
+	// ChannelLayout is ffprobe's description, such as "5.1" or "1 channels (FL)". It is empty if unknown.
+	ChannelCount  int    `json:"-"`
+	ChannelLayout string `json:"-"`
+	// Gains holds the stereo mix of each channel. It is nil if ffmpeg's downmix is right.
+	Gains []StereoGain `json:",omitempty"`
+	// JoinsPrevious means that the stream holds a further channel of the track of the stream before it.
+	JoinsPrevious bool `json:",omitempty"`
+}
+
+// StereoGain holds the weights of one source channel in the left and the right output channel.
+type StereoGain [2]float64
+
+// MoveStart sets Start, and moves the frame grid by the same distance.
+func (a *Audio) MoveStart(start time.Duration) {
+	a.FramePhase += int64(math.Round((start - a.Start).Seconds() * float64(a.SampleRate)))
+	a.Start = start
+}
+
+// AlignFrameGrid makes a frame begin at Start, unless one does within the precision of timestamps.
+// It is for frames whose timestamps ffprobe has guessed.
+func (a *Audio) AlignFrameGrid() {
+	start := math.Round(a.Start.Seconds() * float64(a.SampleRate))
+	distance := math.Abs(math.Remainder(start-float64(a.FramePhase), float64(max(a.FrameStep, 1))))
+	if distance > TimestampPrecision.Seconds()*float64(a.SampleRate) {
+		a.FramePhase = int64(start)
+	}
+}

@@ -1,0 +1,100 @@
+package media
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// minInterlacedSize is the smallest picture that the deinterlacer accepts.
+const minInterlacedSize = 16
+
+// interlaceableCodecs can change from progressive to interlaced frames within a stream.
+var interlaceableCodecs = []string{"h264", "mpeg2video", "mpeg4", "vc1", "dvvideo", "prores", "dnxhd", "ffv1"}
+
+// Video describes a video stream.
+type Video struct {
+	Stream
+	// Width and Height are the stored dimensions, without Crop.
+	Width, Height int
+	Crop          Crop `json:",omitzero"`
+	// PixelAspectRatio is the width of a stored pixel divided by its height.
+	PixelAspectRatio float64
+	// FollowsAspectChanges means that each decoded frame states its own ratio, which the container does not override.
+	FollowsAspectChanges bool `json:",omitempty"`
+	// The displayed picture is the stored one transposed, then flipped, as these fields say.
+	IsTransposed, IsFlippedHorizontally, IsFlippedVertically bool
+	// MayBeInterlaced means that some frames can carry the interlaced flag.
+	MayBeInterlaced bool
+	// FieldOrder is "tff" or "bff" if the container marks the video as interlaced, but the frames do not.
+	FieldOrder string `json:",omitempty"`
+	// HasUnorderedTimestamps means that the container stamps reordered frames in decoding order.
+	HasUnorderedTimestamps bool `json:",omitempty"`
+	// UntimedFrameCount is the number of frames, if their times are known only by counting from the first.
+	UntimedFrameCount int `json:",omitempty"`
+	// HasUnknownKeyframes means that neither the container nor the decoder identifies keyframes, so no seek is safe.
+	HasUnknownKeyframes bool `json:",omitempty"`
+	// HasInheritedParameterSets means that the probe has seen an H.264 keyframe that needs the SPS or PPS of an earlier packet.
+	HasInheritedParameterSets bool `json:",omitempty"`
+	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
+	X264Build int `json:",omitempty"`
+	// FrameRate is the constant output rate.
+	FrameRate segment.FrameRate
+	// SourceFrameDuration is the nominal duration of a source frame, at most that of an output frame.
+	SourceFrameDuration time.Duration
+	// NALLengthSize is the size of the length prefix of H.264 NAL units, or 0.
+	NALLengthSize int
+	// PixelFormat is that of the first frames, such as "yuv420p".
+	PixelFormat string
+	// The colour properties use ffmpeg's names and are empty if unknown.
+	ColorSpace, ColorPrimaries, ColorTransfer string
+	IsFullRange                               bool `json:",omitempty"`
+
+	// MayExceedFrameRate means that the header or the first packets suggest passages above the nominal rate.
+	MayExceedFrameRate bool `json:"-"`
+	ReorderDepth       int  `json:"-"`
+}
+
+// Crop counts the pixels at each edge of a decoded frame that the container hides.
+type Crop struct{ Left, Top, Right, Bottom int }
+
+// GetSDRMatrix returns ColorSpace or, if the source states none, the usual one for SDR video of its size.
+func (v *Video) GetSDRMatrix() string {
+	switch {
+	case v.ColorSpace != "" && v.ColorSpace != "unknown":
+		return v.ColorSpace
+	case v.IsStandardDefinition():
+		return "smpte170m"
+	default:
+		return "bt709"
+	}
+}
+
+// IsStandardDefinition reports whether video of this size without a colour description uses the matrix of BT.601.
+func (v *Video) IsStandardDefinition() bool {
+	return min(v.Width, v.Height) <= 576 && max(v.Width, v.Height) < 1280
+}
+
+// UseDecodeTimes sets DecoderDelay for a container without PTS, in which a
+// frame gets the DTS of the packet that flushes it from the reorder buffer.
+func (v *Video) UseDecodeTimes() {
+	v.DecoderDelay = time.Duration(v.ReorderDepth) * v.SourceFrameDuration
+}
+
+// ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
+func (v *Video) ComputeAspectRatio() float64 {
+	return float64(v.Width) * v.PixelAspectRatio / float64(v.Height)
+}
+
+// CanBecomeInterlaced reports whether interlaced frames can follow progressive ones.
+func (v *Video) CanBecomeInterlaced() bool {
+	return slices.Contains(interlaceableCodecs, v.Codec) && min(v.Width, v.Height) >= minInterlacedSize
+}
+
+// ComputeRecoveryDuration returns how much H.264 must follow an open-GOP keyframe at which decoding
+// starts. At the end of its input, ffmpeg drops the frames that it has decoded before it output that keyframe.
+func (v *Video) ComputeRecoveryDuration() time.Duration {
+	const maxReorderDepth = 16
+	return 2 * maxReorderDepth * v.SourceFrameDuration
+}
