@@ -17,7 +17,7 @@ import (
 
 const (
 	// measurementsFormat is the version of the file that Measurements.Write produces.
-	measurementsFormat   = 1
+	measurementsFormat   = 2
 	maxViolationMessages = 20
 )
 
@@ -55,6 +55,8 @@ type Measurements struct {
 	Played    trace.SegmentSet
 	// SlowestWaits holds the longest waits that are scored or late, longest first.
 	SlowestWaits []viewer.Wait
+	// LateStarts holds the trace time at which each late wait began.
+	LateStarts []time.Duration
 
 	// Versions holds a prefix of the first digest that was received for each segment.
 	Versions       map[trace.SegmentID]uint32
@@ -135,6 +137,7 @@ func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 	m.Cluster.ReadyAtStart.AddAll(part.Cluster.ReadyAtStart)
 	m.Cluster.ReadyAtEnd.AddAll(part.Cluster.ReadyAtEnd)
 	m.Scored.Merge(part.Scored)
+	m.LateStarts = append(m.LateStarts, part.LateStarts...)
 	for _, wait := range part.SlowestWaits {
 		m.addSlowWait(wait)
 	}

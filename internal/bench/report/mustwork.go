@@ -5,15 +5,12 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/histogram"
 )
 
 const (
 	peakInterval = 30 * time.Second
-	// promisedLoad is the load below which no must segment may be late.
-	promisedLoad = 0.9
-	// workResolution is the time resolution of MustWork.
+	// workResolution is the time resolution of loads.
 	workResolution = 20 * time.Millisecond
 )
 
@@ -28,6 +25,8 @@ type MustWork struct {
 	cluster    Cluster
 	counted    trace.SegmentSet
 	longestJob time.Duration
+	arrivals   []workArrival
+	bursts     bursts
 	// cumulative[step] is the work that entered before step*workResolution.
 	cumulative []time.Duration
 }
@@ -43,6 +42,7 @@ func ComputeMustWork(replayed *trace.Trace, subset trace.Subset, cluster Cluster
 	for step := 1; step < len(work.cumulative); step++ {
 		work.cumulative[step] += work.cumulative[step-1]
 	}
+	work.bursts = findBursts(work.arrivals, cluster.WorkerSlots, work.longestJob)
 	return work
 }
 
@@ -67,20 +67,9 @@ func (w *MustWork) ComputePeakLoad() (peak float64) {
 	return peak
 }
 
-// ComputeBurstOverload returns the scored time during which the work of the
-// last t seconds exceeds slots * (0.9*t + 3 s - longest job) for some t. The
-// highest excess over 0.9*t*slots is the backlog of a queue that drains at that rate.
-func (w *MustWork) ComputeBurstOverload() (overload time.Duration) {
-	slots := time.Duration(w.cluster.WorkerSlots)
-	drainPerStep := time.Duration(promisedLoad * float64(slots*workResolution))
-	var backlog time.Duration
-	for step := range w.trace.Duration / workResolution {
-		backlog = max(backlog-drainPerStep, 0) + w.cumulative[step+1] - w.cumulative[step]
-		if backlog > slots*(demand.MustDeadline-w.longestJob) && step*workResolution >= w.trace.ScoreStart() {
-			overload += workResolution
-		}
-	}
-	return overload
+// ComputeBurstOverload returns the scored time in burst overload.
+func (w *MustWork) ComputeBurstOverload() time.Duration {
+	return w.bursts.sumDuration(w.trace.ScoreStart(), w.trace.Duration)
 }
 
 type workRecorder struct{ *MustWork }
@@ -92,6 +81,7 @@ func (r workRecorder) RecordWait(wait viewer.Wait) {
 	r.counted.Add(wait.Segment)
 	cost := r.cluster.ComputeCost(r.trace, wait.Segment)
 	r.cumulative[wait.EnteredAt/workResolution+1] += cost
+	r.arrivals = append(r.arrivals, workArrival{wait.EnteredAt, cost})
 	r.longestJob = max(r.longestJob, r.cluster.computeLongestPartCost(r.trace, wait.Segment))
 	if wait.EnteredAt >= r.trace.ScoreStart() {
 		r.EncodeTime.Add(cost)

@@ -105,7 +105,11 @@ func (r *Recorder) RecordWait(wait viewer.Wait) {
 	if isScored {
 		r.Scored.addWait(wait)
 	}
-	if wait.Duration > demand.MustDeadline || isScored && !wait.IsAbandoned {
+	isLate := wait.Duration > demand.MustDeadline
+	if isLate {
+		r.LateStarts = append(r.LateStarts, wait.EnteredAt)
+	}
+	if isLate || isScored && !wait.IsAbandoned {
 		r.addSlowWait(wait)
 	}
 }

@@ -13,8 +13,10 @@ import (
 // Report is the result of a run. docs/benchmarks.md defines each field.
 type Report struct {
 	Experience
-	UnscoredLateCount int64               `json:"unscored_late_count"`
-	TitleWait         client.Distribution `json:"title_wait_s"`
+	UnscoredLateCount int64 `json:"unscored_late_count"`
+	// LateOutsideBurstCount counts the late waits, scored or not, that did not begin during burst overload.
+	LateOutsideBurstCount int64               `json:"late_outside_burst_count"`
+	TitleWait             client.Distribution `json:"title_wait_s"`
 	// Work is nil if the encode costs are unknown, as they are for real video without a calibration.
 	*Work
 	// PlayedEncodeRatio is nil if Work is, or if the cluster reported no encode time.
@@ -60,13 +62,16 @@ type Work struct {
 	Load                 float64             `json:"load"`
 	PeakLoad             float64             `json:"peak_load"`
 	BurstOverloadSeconds float64             `json:"burst_overload_s"`
+	LongestJobSeconds    float64             `json:"longest_job_s"`
 	EncodeTime           client.Distribution `json:"encode_time_s"`
 }
 
 // Interval describes IntervalLength of the run.
 type Interval struct {
-	StartSeconds float64 `json:"start_s"`
-	Load         float64 `json:"load"`
+	StartSeconds          float64 `json:"start_s"`
+	Load                  float64 `json:"load"`
+	BurstOverloadSeconds  float64 `json:"burst_overload_s"`
+	LateOutsideBurstCount int64   `json:"late_outside_burst_count"`
 	Experience
 }
 
@@ -82,7 +87,7 @@ func (c *Counters) Summarize() Experience {
 // Summarize returns the report fields of the must work.
 func (w *MustWork) Summarize() *Work {
 	return &Work{
-		Load: w.ComputeMeanLoad(), PeakLoad: w.ComputePeakLoad(),
+		Load: w.ComputeMeanLoad(), PeakLoad: w.ComputePeakLoad(), LongestJobSeconds: w.longestJob.Seconds(),
 		BurstOverloadSeconds: w.ComputeBurstOverload().Seconds(), EncodeTime: w.EncodeTime.Summarize(),
 	}
 }
@@ -96,7 +101,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 			Background: encodeTime[demand.Background].Seconds(),
 		},
 		Experience: measured.Scored.Summarize(), DownloadedCount: measured.DownloadedCount,
-		ViewerCount: len(replayed.ViewerIDs), SlowestWaits: describeWaits(replayed, measured.SlowestWaits),
+		ViewerCount: len(replayed.ViewerIDs),
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
 		UnscoredLateCount: -measured.Scored.LateCount, FetchedSourceBytes: measured.sumFetchedSourceBytes(replayed),
@@ -106,14 +111,23 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		report.ReadRatio = float64(measured.Cluster.SourceReadBytes) / report.FetchedSourceBytes
 	}
 	var work *MustWork
+	var overloads bursts
 	if measured.Cluster.WorkerSlots > 0 && replayed.CheckCosts() == nil {
 		work = ComputeMustWork(replayed, measured.Subset, measured.Cluster)
-		report.Work = work.Summarize()
+		report.Work, overloads = work.Summarize(), work.bursts
 		encodedCost := measured.Cluster.sumCosts(replayed, measured.Cluster.ReadyAtEnd)
 		report.EncodedCostSeconds, report.SlotTimeRatio = encodedCost.Seconds(), computeRatio(encodeTime.Sum(), encodedCost)
 		playedCost := measured.ComputePlayedCost(replayed)
 		if report.PlayedCostSeconds = playedCost.Seconds(); encodeTime.Sum() > 0 {
 			report.PlayedEncodeRatio = new(computeRatio(playedCost, encodeTime.Sum()))
+		}
+	}
+	report.SlowestWaits = describeWaits(replayed, measured.SlowestWaits, overloads)
+	lateOutsideBurstCounts := make([]int64, len(measured.Intervals))
+	for _, start := range measured.LateStarts {
+		if !overloads.containsTime(start) {
+			report.LateOutsideBurstCount++
+			lateOutsideBurstCounts[start/IntervalLength]++
 		}
 	}
 	for index, counters := range measured.Intervals {
@@ -122,7 +136,10 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		if start == replayed.Duration {
 			break
 		}
-		interval := Interval{StartSeconds: start.Seconds(), Experience: counters.Summarize()}
+		interval := Interval{
+			StartSeconds: start.Seconds(), Experience: counters.Summarize(), LateOutsideBurstCount: lateOutsideBurstCounts[index],
+			BurstOverloadSeconds: overloads.sumDuration(start, min(start+IntervalLength, replayed.Duration)).Seconds(),
+		}
 		if work != nil {
 			interval.Load = work.ComputeLoad(start, start+IntervalLength)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/demand"
 )
 
 const maxSlowestWaits = 100
@@ -21,6 +22,8 @@ type SlowWait struct {
 	Index       uint32  `json:"index"`
 	IsFirst     bool    `json:"first,omitempty"`
 	IsAbandoned bool    `json:"abandoned,omitempty"`
+	// IsLateOutsideBurst marks the waits that Report.LateOutsideBurstCount counts.
+	IsLateOutsideBurst bool `json:"late_outside_burst,omitempty"`
 	// These are the fields of viewer.Latencies.
 	TitleSeconds float64 `json:"title_s,omitempty"`
 	VideoSeconds float64 `json:"video_s,omitempty"`
@@ -39,13 +42,14 @@ func (m *Measurements) addSlowWait(wait viewer.Wait) {
 	m.SlowestWaits = m.SlowestWaits[:min(len(m.SlowestWaits), maxSlowestWaits)]
 }
 
-func describeWaits(replayed *trace.Trace, waits []viewer.Wait) (described []SlowWait) {
+func describeWaits(replayed *trace.Trace, waits []viewer.Wait, overloads bursts) (described []SlowWait) {
 	for _, wait := range waits {
 		described = append(described, SlowWait{
 			WaitSeconds: wait.Duration.Seconds(), AtSeconds: wait.EnteredAt.Seconds(), Cause: wait.Cause.String(),
 			Title: replayed.Titles[wait.Segment.TitleIndex].ID, Rendition: wait.Segment.Track.String(), Index: wait.Segment.Index,
 			IsFirst: wait.IsSeek, IsAbandoned: wait.IsAbandoned, TitleSeconds: wait.Latencies.Title.Seconds(),
 			VideoSeconds: wait.Latencies.Video.Seconds(), AudioSeconds: wait.Latencies.Audio.Seconds(),
+			IsLateOutsideBurst: wait.Duration > demand.MustDeadline && !overloads.containsTime(wait.EnteredAt),
 		})
 	}
 	return described
