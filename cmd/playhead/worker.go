@@ -129,7 +129,9 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		return err
 	}
 	var sliceServer workerpb.SliceServiceServer
+	urgency := &worker.UrgencyMonitor{CoreCount: max(o.cores, o.slots)}
 	if titles, isArchive := catalog.(*archive.Catalog); isArchive {
+		titles.GetSliceHolder().IsBusy = urgency.IsBusy
 		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder(), Client: sliceClient}
 		go memory.PaceCollector(ctx, titles.CountCacheBytes)
 	}
@@ -153,13 +155,14 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	}
 	tasks := executor.New(config)
 	defer tasks.Close()
+	urgency.Executor = tasks
 	return o.runAfterKeyCheck(ctx, self, store, catalog, func(ctx context.Context) error {
 		listener, err := o.openListener(ctx, self)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		return worker.Run(ctx, self, worker.Config{
-			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: tasks,
+			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: urgency,
 			Listener: listener, Remuxer: tasks, Peers: peers,
 			Slices: sliceServer, OnPeers: sliceClient.SetPeers, FindNextHop: sliceClient.FindNextHop,
 		})

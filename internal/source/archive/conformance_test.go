@@ -22,7 +22,7 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"ExistingChunks": testExistingChunks, "IdentityRotation": testIdentityRotation, "Listing": testListing,
 	"Sidecars": testSidecars, "Rekey": testRekey, "SharedChunkReads": testSharedChunkReads,
 	"ChangeAfterAuthentication": testChangeAfterAuthentication, "SharedManifest": testSharedManifest,
-	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted,
+	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted, "UncachedCiphertext": testUncachedCiphertext,
 }
 
 func TestDirectoryConformance(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +45,7 @@ type testWorker struct {
 	*Catalog
 	client  *slicerpc.Client
 	address string
+	isBusy  atomic.Bool
 }
 
 // listenSilently returns the address of a paused worker.
@@ -64,9 +66,11 @@ func startWorker(t testing.TB, config Config) *testWorker {
 	config.Peers, config.PeerReadShare = client, 1
 	catalog, err := Open(config)
 	require.NoError(t, err)
+	worker := &testWorker{Catalog: catalog, client: client, address: listener.Addr().String()}
+	catalog.sliceHolder.IsBusy = worker.isBusy.Load
 	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.GetSliceHolder(), Client: client})
 	go func() { _ = server.Serve(listener) }()
-	return &testWorker{Catalog: catalog, client: client, address: listener.Addr().String()}
+	return worker
 }
 
 // connectWorkers lists workers and addresses as the peers of each worker.
@@ -102,7 +106,7 @@ func readFilm(ctx context.Context, t *testing.T, catalog *Catalog, plaintext []b
 		return err
 	}
 	buffer := make([]byte, 100)
-	count, err := opened.ReadAt(source.LimitReadAhead(ctx, 0), buffer, offset)
+	count, err := opened.ReadAt(source.LimitReadAhead(ctx, min(source.GetReadAheadLimit(ctx), 1)), buffer, offset)
 	assert.Equal(t, plaintext[offset:][:count], buffer[:count])
 	return err
 }
@@ -126,6 +130,25 @@ func testSharedChunkReads(t *testing.T, f *fixture) {
 	if f.writer.Store.IsRemote() {
 		require.Less(t, countReadBytes(workers)-urgentBytes, blockcache.BlockBytes, "deferrable reads use the owner's memory")
 	}
+}
+
+func testUncachedCiphertext(t *testing.T, f *fixture) {
+	plaintext, reader, owner := generateBytes(2, 3*sharedChunkBytes), startWorker(t, f.config), startWorker(t, f.config)
+	f.writeGCMTitle(plaintext, sharedChunkBytes)
+	reader.client.SilenceTimeout = time.Minute
+	reader.client.SetPeers(reader.address, []string{owner.address})
+	require.NoError(t, readFilm(source.LimitReadAhead(t.Context(), 0), t, reader.Catalog, plaintext, 0))
+	owner.isBusy.Store(true)
+	require.NoError(t, readFilm(t.Context(), t, reader.Catalog, plaintext, sharedChunkBytes))
+	require.EqualValues(t, 2*sharedChunkBytes, owner.sliceHolder.ReadBytes.Load())
+	require.Zero(t, owner.sliceHolder.GetUsedBytes(), "for a reader without read-ahead, and on a busy owner")
+
+	owner.isBusy.Store(false)
+	require.NoError(t, readFilm(t.Context(), t, reader.Catalog, plaintext, 2*sharedChunkBytes))
+	owner.isBusy.Store(true)
+	previousBytes := countReadBytes([]*testWorker{reader})
+	require.NoError(t, readFilm(source.MarkDeferrable(t.Context()), t, reader.Catalog, plaintext, 3*sharedChunkBytes-100))
+	require.Greater(t, countReadBytes([]*testWorker{reader})-previousBytes, blockcache.BlockBytes/2, "a busy owner serves nothing")
 }
 
 func testSharedManifest(t *testing.T, f *fixture) {

@@ -3,6 +3,8 @@ package objectstore
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/dimora/playhead/internal/source"
 )
 
 // CountingStore counts the bytes that are read from a Store.
@@ -18,6 +20,15 @@ func (s *CountingStore) ReadRange(ctx context.Context, object Object, buffer []b
 		s.ReadBytes.Add(int64(len(buffer)))
 	}
 	return err
+}
+
+// ScanRange implements Store.
+func (s *CountingStore) ScanRange(ctx context.Context, object Object, within source.Range, scan ScanFunc) ([]byte, error) {
+	summary, err := s.Store.ScanRange(ctx, object, within, scan)
+	if err == nil {
+		s.ReadBytes.Add(within.Length())
+	}
+	return summary, err
 }
 
 // ReadHead implements Store.

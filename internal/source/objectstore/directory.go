@@ -59,18 +59,29 @@ func (s *directoryStore) ReadHead(_ context.Context, name string, maxBytes int64
 	return object, head, err
 }
 
-// ReadRange checks the revision after the read. A write updates the file's times
+func (s *directoryStore) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	within := source.Range{Start: offset, End: offset + int64(len(buffer))}
+	_, err := s.ScanRange(ctx, object, within, func(content io.Reader) ([]byte, error) {
+		_, err := io.ReadFull(content, buffer)
+		return nil, err
+	})
+	return err
+}
+
+// ScanRange checks the revision after the read. A write updates the file's times
 // before it changes any byte, so a read that saw new bytes fails the check.
-func (s *directoryStore) ReadRange(_ context.Context, object Object, buffer []byte, offset int64) error {
+func (s *directoryStore) ScanRange(
+	_ context.Context, object Object, within source.Range, scan ScanFunc,
+) (summary []byte, _ error) {
 	current := object
 	var readErr error
 	err := s.useFile(object, func(_ sourceRoot, file *os.File) (err error) {
-		if _, readErr = file.ReadAt(buffer, offset); object.Revision != "" {
+		if summary, readErr = scan(io.NewSectionReader(file, within.Start, within.Length())); object.Revision != "" {
 			current, err = s.describeFile(file, object.Name)
 		}
 		return err
 	})
-	return cmp.Or(err, checkUnchanged(object, current), convertFileError(object, readErr))
+	return summary, cmp.Or(err, checkUnchanged(object, current), convertFileError(object, readErr))
 }
 
 // useFile calls use with the open file of object, and attaches a problem.Code to any error.
@@ -152,7 +163,7 @@ func convertFileError(object Object, err error) error {
 		return nil
 	case errno == syscall.ENOENT, errno == syscall.ENOTDIR, errno == syscall.ENAMETOOLONG, errno == syscall.ELOOP:
 		return newMissingError(object)
-	case isErrno, errors.Is(err, io.EOF):
+	case isErrno, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return problem.Errorf(problem.SourceUnavailable, "read %q: %w", object.Name, err)
 	default: // errNotRegular, or a path that escapes from the root.
 		return fmt.Errorf("%w: %w", newMissingError(object), err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 )
 
 const (
@@ -88,15 +89,36 @@ func (s *s3Store) ReadRange(ctx context.Context, object Object, buffer []byte, o
 	return requests.Wait()
 }
 
-// fetchRange checks the response headers too, because some servers ignore If-Match or Range.
 func (s *s3Store) fetchRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
-	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(buffer))-1)
+	within := source.Range{Start: offset, End: offset + int64(len(buffer))}
+	hedgeBuffer, err := s.requestRange(ctx, object, within, func(body io.Reader, isHedge bool) ([]byte, error) {
+		if isHedge {
+			hedgeBuffer := make([]byte, len(buffer))
+			_, err := io.ReadFull(body, hedgeBuffer)
+			return hedgeBuffer, err
+		}
+		_, err := io.ReadFull(body, buffer)
+		return nil, err
+	})
+	copy(buffer, hedgeBuffer)
+	return err
+}
+
+func (s *s3Store) ScanRange(ctx context.Context, object Object, within source.Range, scan ScanFunc) ([]byte, error) {
+	return s.requestRange(ctx, object, within, func(body io.Reader, _ bool) ([]byte, error) { return scan(body) })
+}
+
+// requestRange checks the response headers too, because some servers ignore If-Match or Range.
+func (s *s3Store) requestRange(
+	ctx context.Context, object Object, within source.Range, readBody func(body io.Reader, isHedge bool) ([]byte, error),
+) ([]byte, error) {
+	byteRange := fmt.Sprintf("%d-%d", within.Start, within.End-1)
 	var options minio.GetObjectOptions
 	options.Set("Range", "bytes="+byteRange)
 	if object.Revision != "" {
 		options.Set("If-Match", `"`+object.Revision+`"`)
 	}
-	hedgeBuffer, err := retryRequest(ctx, s, object, len(buffer), func(ctx context.Context, client attemptClient) ([]byte, error) {
+	return retryRequest(ctx, s, object, int(within.Length()), func(ctx context.Context, client attemptClient) ([]byte, error) {
 		body, info, header, err := client.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
 		if err != nil {
 			return nil, err
@@ -105,20 +127,12 @@ func (s *s3Store) fetchRange(ctx context.Context, object Object, buffer []byte, 
 		if object.Revision != "" && info.ETag != object.Revision {
 			return nil, newGoneError(object.Name)
 		}
-		if received := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(received, "bytes "+byteRange+"/") {
+		if received := header.Get("Content-Range"); within.Start > 0 && !strings.HasPrefix(received, "bytes "+byteRange+"/") {
 			return nil, problem.Errorf(problem.SourceUnavailable,
 				"read %q: Content-Range is %.80q, expected bytes %s", object.Name, received, byteRange)
 		}
-		if client.isHedge {
-			hedgeBuffer := make([]byte, len(buffer))
-			_, err = io.ReadFull(body, hedgeBuffer)
-			return hedgeBuffer, err
-		}
-		_, err = io.ReadFull(body, buffer)
-		return nil, err
+		return readBody(body, client.isHedge)
 	})
-	copy(buffer, hedgeBuffer)
-	return err
 }
 
 // ListDirectory resumes from a continuation token and not with start-after, because

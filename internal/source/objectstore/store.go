@@ -26,6 +26,8 @@ type Store interface {
 	Stat(ctx context.Context, name string) (Object, error)
 	// ReadHead is Stat, and also returns the first maxBytes of that revision, in one round trip.
 	ReadHead(ctx context.Context, name string, maxBytes int64) (Object, []byte, error)
+	// ScanRange is ReadRange without a buffer, in one request. It returns the result of scan.
+	ScanRange(ctx context.Context, object Object, within source.Range, scan ScanFunc) ([]byte, error)
 	// ListDirectory yields the entries of directory ("" for the root) that follow
 	// after, which is zero or an entry yielded earlier. Its cost follows the
 	// number of entries consumed. A missing directory is empty.
@@ -41,6 +43,9 @@ type Store interface {
 	// IsRemote reports whether each call costs a network round trip.
 	IsRemote() bool
 }
+
+// ScanFunc reads a whole range and returns a summary of it. A retry or hedge calls it again, possibly concurrently.
+type ScanFunc func(io.Reader) ([]byte, error)
 
 // RangeReader is the part of a Store that reads known objects.
 type RangeReader interface {

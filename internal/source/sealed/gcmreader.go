@@ -40,7 +40,7 @@ type GCMReader struct {
 // authenticChunk holds digests that match the tag of a chunk.
 type authenticChunk struct {
 	digests, nonce []byte
-	// addresses holds, for each slice, the other worker that has read it.
+	// addresses holds, for each slice, the other worker that has cached it, if any.
 	addresses []string
 }
 
@@ -61,18 +61,24 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 		return nil, err
 	}
 	chunkSlices, sliceIndex := chunk.listSlices(), blocks.Start/chunk.computeSliceBytes()
-	slice := chunkSlices[sliceIndex]
+	slice, chunkID := chunkSlices[sliceIndex], chunkSlices[0].computeID()
 	id, within := slice.computeID(), source.Range{Start: blocks.Start - slice.Start, End: blocks.End - slice.Start}
 	readArchive := sync.OnceValues(func() ([]byte, error) {
 		return objectstore.ReadBytes(ctx, r.holder.store, chunk.getObject(), chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
 	})
-	prefersPeer := source.IsDeferrable(ctx) && float64(id[len(id)-1]) < 256*r.peerReadShare
-	if !prefersPeer && r.isShared(chunk) && r.peers.HasOtherOwner(id) {
+	// Readers without read-ahead are so numerous that cached ciphertext would be evicted before its use.
+	hasReadAhead, mayUsePeer := source.GetReadAheadLimit(ctx) > 0, float64(chunkID[len(chunkID)-1]) < 256*r.peerReadShare
+	isOwner := !r.isShared(chunk) || !r.peers.HasOtherOwner(id)
+	options := readOptions{
+		ShouldKeep: hasReadAhead && (isOwner || mayUsePeer) || len(chunkSlices) == 1, PrefersFewRequests: !hasReadAhead,
+	}
+	prefersPeer := mayUsePeer && source.IsDeferrable(ctx)
+	if !prefersPeer && (!isOwner || !options.ShouldKeep) {
 		go func() { _, _ = readArchive() }()
 	}
-	authentic, err := r.chunks.Get(ctx, chunkSlices[0].computeID(), otter.LoaderFunc[SliceID, authenticChunk](
+	authentic, err := r.chunks.Get(ctx, chunkID, otter.LoaderFunc[SliceID, authenticChunk](
 		func(ctx context.Context, _ SliceID) (authenticChunk, error) {
-			return r.authenticateChunk(ctx, identity, key, chunk)
+			return r.authenticateChunk(ctx, identity, key, chunk, options)
 		}))
 	if err != nil {
 		return nil, err
@@ -95,17 +101,17 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 
 // authenticateChunk fails only after this worker has read the chunk, because cached digests can be those of a damaged copy.
 func (r *GCMReader) authenticateChunk(
-	ctx context.Context, identity Identity, key gcmrange.Key, chunk *Chunk,
+	ctx context.Context, identity Identity, key gcmrange.Key, chunk *Chunk, options readOptions,
 ) (authenticChunk, error) {
 	authentic, err := combineDigests(key, chunk, func(slice chunkSlice) (digests sliceDigests, _ string, err error) {
 		if r.isShared(chunk) {
-			request := identity.sealMessage(ownerRequest{Slice: slice}, nil)
+			request := identity.sealMessage(ownerRequest{Slice: slice, Options: options}, nil)
 			response, address := r.peers.AskOwner(ctx, slice.computeID(), request)
 			if identity.openMessage(&digests, response, request) {
 				return digests, address, nil
 			}
 		}
-		digests, err = r.holder.getDigests(ctx, slice)
+		digests, err = r.holder.getDigests(ctx, slice, options)
 		return digests, "", err
 	})
 	if !errors.Is(err, errAuthentication) {
@@ -113,7 +119,7 @@ func (r *GCMReader) authenticateChunk(
 	}
 	return combineDigests(key, chunk, func(slice chunkSlice) (sliceDigests, string, error) {
 		r.holder.digests.Invalidate(slice.computeID())
-		digests, err := r.holder.getDigests(ctx, slice)
+		digests, err := r.holder.getDigests(ctx, slice, options)
 		return digests, "", err
 	})
 }
@@ -134,7 +140,10 @@ func combineDigests(
 	if err := requests.Wait(); err != nil {
 		return authenticChunk{}, err
 	}
-	for _, result := range results {
+	for index, result := range results {
+		if !result.IsKept {
+			combined.addresses[index] = ""
+		}
 		combined.digests = append(combined.digests, result.Digests...)
 	}
 	message := gcmrange.Message{Size: chunk.Size, Nonce: chunk.Nonce, AssociatedData: chunk.AssociatedData, Tag: chunk.Tag}

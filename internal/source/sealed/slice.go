@@ -36,7 +36,16 @@ type chunkSlice struct {
 // ownerRequest asks for the sliceDigests of Slice, or for the ManifestFile of Manifest.
 type ownerRequest struct {
 	Slice    chunkSlice
+	Options  readOptions
 	Manifest *objectstore.Object
+}
+
+// readOptions apply if a request is the first for its slice.
+type readOptions struct {
+	// ShouldKeep asks the owner to cache the ciphertext.
+	ShouldKeep bool
+	// PrefersFewRequests trades the latency of the read for CPU time.
+	PrefersFewRequests bool
 }
 
 // sliceDigests is what a slice adds to the authentication of its chunk.
@@ -46,11 +55,18 @@ type sliceDigests struct {
 	StoredTag []byte
 	// StoredNonce is the start of the object, and is set for the first slice of a chunk with an ETag.
 	StoredNonce []byte
+	// IsKept means that the owner has cached the ciphertext.
+	IsKept bool
+}
+
+// divideIntoPieces returns size over count, rounded up to whole pieces.
+func divideIntoPieces(size, count int64) int64 {
+	step := count * gcmrange.PieceBytes
+	return (size + step - 1) / step * gcmrange.PieceBytes
 }
 
 func (c *Chunk) computeSliceBytes() int64 {
-	const step = maxSliceCount * gcmrange.PieceBytes
-	return max((c.Size+step-1)/step*gcmrange.PieceBytes, minSliceBytes)
+	return max(divideIntoPieces(c.Size, maxSliceCount), minSliceBytes)
 }
 
 func (c *Chunk) listSlices() (list []chunkSlice) {

@@ -26,11 +26,14 @@ const (
 	digestLifetime = 10 * time.Minute
 )
 
-// SliceHolder reads slices of GCM chunks, for this worker and others, and keeps their ciphertext and digests.
-// It also keeps the chunk manifests that this worker owns.
+// SliceHolder reads slices of GCM chunks, for this worker and others, and keeps their digests.
+// It also keeps ciphertext on request, and the chunk manifests that this worker owns.
 type SliceHolder struct {
 	// ReadBytes is the size of all slices that were read.
 	ReadBytes atomic.Int64
+	// IsBusy reports whether urgent work needs all cores. The holder then neither caches nor serves ciphertext for
+	// other workers. It may be replaced only before the first call.
+	IsBusy func() bool
 
 	store      objectstore.Store
 	identities []Identity
@@ -52,7 +55,7 @@ type cachedSlice struct{ buffer, ciphertext []byte }
 func NewSliceHolder(store objectstore.Store, identities []Identity, cacheBytes int64) *SliceHolder {
 	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
-		manifests:    newManifestCache(),
+		manifests: newManifestCache(), IsBusy: func() bool { return false },
 		loadingBytes: semaphore.NewWeighted(max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
 	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(len(cached.buffer)) },
@@ -97,7 +100,8 @@ func (h *SliceHolder) AnswerRequest(ctx context.Context, request []byte) ([]byte
 	if opened.Manifest != nil {
 		answer, err = h.getManifest(ctx, *opened.Manifest)
 	} else if err = opened.Slice.validate(); err == nil {
-		answer, err = h.getDigests(ctx, opened.Slice)
+		opened.Options.ShouldKeep = opened.Options.ShouldKeep && !h.IsBusy()
+		answer, err = h.getDigests(ctx, opened.Slice, opened.Options)
 	}
 	if err != nil {
 		return nil, err
@@ -106,42 +110,53 @@ func (h *SliceHolder) AnswerRequest(ctx context.Context, request []byte) ([]byte
 }
 
 // getDigests shares one read among its callers, so it ignores the cancellation of ctx.
-func (h *SliceHolder) getDigests(ctx context.Context, slice chunkSlice) (sliceDigests, error) {
+func (h *SliceHolder) getDigests(ctx context.Context, slice chunkSlice, options readOptions) (sliceDigests, error) {
 	return h.digests.Get(context.WithoutCancel(ctx), slice.computeID(), otter.LoaderFunc[SliceID, sliceDigests](
-		func(ctx context.Context, id SliceID) (sliceDigests, error) { return h.readSlice(ctx, id, slice) }))
+		func(ctx context.Context, id SliceID) (sliceDigests, error) {
+			return h.readSlice(ctx, id, slice, options)
+		}))
 }
 
-func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlice) (sliceDigests, error) {
-	chunk, length := slice.Chunk, slice.Length()
-	key, err := gcmrange.NewKey(chunk.Key)
+func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlice, options readOptions) (sliceDigests, error) {
+	key, err := gcmrange.NewKey(slice.Chunk.Key)
 	if err != nil {
 		return sliceDigests{}, err
 	}
-	_ = h.loadingBytes.Acquire(ctx, length) // ctx is never cancelled.
-	defer h.loadingBytes.Release(length)
-	stored := source.Range{Start: chunk.computeHeaderBytes() + slice.Start, End: chunk.computeHeaderBytes() + slice.End}
-	if slice.End == chunk.Size {
-		stored.End = chunk.StoredSize
+	var summary []byte
+	if options.ShouldKeep {
+		summary, err = h.cacheSlice(ctx, id, slice, key)
+	} else {
+		summary, err = slice.scanRanges(ctx, h.store, key, options.PrefersFewRequests)
 	}
-	var nonceBytes int64
-	if slice.Start == 0 && chunk.ETag != "" {
-		nonceBytes, stored.Start = stored.Start, 0
-	}
-	cached := h.takeBuffer(int(gcmNonceBytes + length + tagBytes))
-	data := cached.buffer[:stored.Length()]
-	if err := h.store.ReadRange(ctx, chunk.getObject(), data, stored.Start); err != nil {
+	if err != nil {
 		return sliceDigests{}, err
 	}
-	h.ReadBytes.Add(length)
-	cached.ciphertext = data[nonceBytes:][:length]
-	digests := sliceDigests{
-		Digests: key.ComputeDigests(cached.ciphertext), StoredNonce: bytes.Clone(data[:nonceBytes]),
-		StoredTag: bytes.Clone(data[nonceBytes+length:]),
+	h.ReadBytes.Add(slice.Length())
+	_, nonceLength, tagLength := slice.locateStored()
+	tagOffset := len(summary) - tagLength
+	return sliceDigests{
+		StoredNonce: summary[:nonceLength], Digests: summary[nonceLength:tagOffset], StoredTag: summary[tagOffset:],
+		IsKept: options.ShouldKeep,
+	}, nil
+}
+
+// cacheSlice reads slice into the cache, and returns the same as chunkSlice.scanRanges.
+func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSlice, key gcmrange.Key) ([]byte, error) {
+	length := slice.Length()
+	_ = h.loadingBytes.Acquire(ctx, length) // ctx is never cancelled.
+	defer h.loadingBytes.Release(length)
+	stored, nonceLength, tagLength := slice.locateStored()
+	cached := h.takeBuffer(int(gcmNonceBytes + length + tagBytes))
+	data := cached.buffer[:stored.Length()]
+	if err := h.store.ReadRange(ctx, slice.Chunk.getObject(), data, stored.Start); err != nil {
+		return nil, err
 	}
+	cached.ciphertext = data[nonceLength:][:length]
+	summary := slices.Concat(data[:nonceLength], key.ComputeDigests(cached.ciphertext), data[len(data)-tagLength:])
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.ciphertexts.Add(id, cached)
-	return digests, nil
+	return summary, nil
 }
 
 func (h *SliceHolder) takeBuffer(minBytes int) *cachedSlice {

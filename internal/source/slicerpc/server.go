@@ -66,6 +66,9 @@ func (s Server) GetCiphertext(ctx context.Context, request *workerpb.CiphertextR
 		request.OwnerAddress = ""
 		return s.Client.callGetCiphertext(ctx, address, request)
 	}
+	if s.Holder.IsBusy() {
+		return &workerpb.Ciphertext{}, nil
+	}
 	var id sealed.SliceID
 	copy(id[:], request.GetSliceId())
 	within := source.Range{Start: request.GetStart(), End: request.GetEnd()}
