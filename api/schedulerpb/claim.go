@@ -82,6 +82,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		PartStart: uint32(encoded.Part.Start), PartEnd: uint32(encoded.Part.End),
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
 		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(), IsInputBound: encoded.IsInputBound,
+		AudioTrack: uint32(encoded.AudioTrack), AudioStart: encoded.AudioSegments.Start, AudioEnd: encoded.AudioSegments.End,
 	}
 	for _, next := range encoded.Continuations {
 		message.ContinuationsUs = append(message.ContinuationsUs, next.Cost.Microseconds(), next.Interval.Microseconds())
@@ -107,6 +108,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 		Part: segment.Part{Start: uint8(x.GetPartStart()), End: uint8(x.GetPartEnd())}, IsBlocking: x.GetIsBlocking(),
 		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()), OtherParts: decodeLocations(x.GetOtherParts()),
 		Age: DecodeDuration(x.GetAgeUs()), IsInputBound: x.GetIsInputBound(),
+		AudioTrack: segment.Track(x.GetAudioTrack()), AudioSegments: segment.Range{Start: x.GetAudioStart(), End: x.GetAudioEnd()},
 	}
 	switch segments := decoded.Segments; {
 	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:

@@ -39,6 +39,9 @@ type Claim struct {
 	OtherParts      []*PartLocation `protobuf:"bytes,13,rep,name=other_parts,json=otherParts,proto3" json:"other_parts,omitempty"`
 	AgeUs           int64           `protobuf:"zigzag64,14,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	IsInputBound    bool            `protobuf:"varint,15,opt,name=is_input_bound,json=isInputBound,proto3" json:"is_input_bound,omitempty"`
+	AudioTrack      uint32          `protobuf:"varint,16,opt,name=audio_track,json=audioTrack,proto3" json:"audio_track,omitempty"`
+	AudioStart      uint32          `protobuf:"varint,17,opt,name=audio_start,json=audioStart,proto3" json:"audio_start,omitempty"`
+	AudioEnd        uint32          `protobuf:"varint,18,opt,name=audio_end,json=audioEnd,proto3" json:"audio_end,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -176,6 +179,27 @@ func (x *Claim) GetIsInputBound() bool {
 		return x.IsInputBound
 	}
 	return false
+}
+
+func (x *Claim) GetAudioTrack() uint32 {
+	if x != nil {
+		return x.AudioTrack
+	}
+	return 0
+}
+
+func (x *Claim) GetAudioStart() uint32 {
+	if x != nil {
+		return x.AudioStart
+	}
+	return 0
+}
+
+func (x *Claim) GetAudioEnd() uint32 {
+	if x != nil {
+		return x.AudioEnd
+	}
+	return 0
 }
 
 type PartLocation struct {
@@ -820,7 +844,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xdd\x03\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xbc\x04\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -840,7 +864,12 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vother_parts\x18\r \x03(\v2#.playhead.scheduler.v1.PartLocationR\n" +
 	"otherParts\x12\x15\n" +
 	"\x06age_us\x18\x0e \x01(\x12R\x05ageUs\x12$\n" +
-	"\x0eis_input_bound\x18\x0f \x01(\bR\fisInputBound\"8\n" +
+	"\x0eis_input_bound\x18\x0f \x01(\bR\fisInputBound\x12\x1f\n" +
+	"\vaudio_track\x18\x10 \x01(\rR\n" +
+	"audioTrack\x12\x1f\n" +
+	"\vaudio_start\x18\x11 \x01(\rR\n" +
+	"audioStart\x12\x1b\n" +
+	"\taudio_end\x18\x12 \x01(\rR\baudioEnd\"8\n" +
 	"\fPartLocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +

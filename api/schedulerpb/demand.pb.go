@@ -116,6 +116,7 @@ type Demand struct {
 	Stage         uint32   `protobuf:"varint,13,opt,name=stage,proto3" json:"stage,omitempty"`
 	SessionState  uint32   `protobuf:"varint,14,opt,name=session_state,json=sessionState,proto3" json:"session_state,omitempty"`
 	SegmentCount  uint32   `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	CopiesAudio   bool     `protobuf:"varint,16,opt,name=copies_audio,json=copiesAudio,proto3" json:"copies_audio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +247,13 @@ func (x *Demand) GetSegmentCount() uint32 {
 		return x.SegmentCount
 	}
 	return 0
+}
+
+func (x *Demand) GetCopiesAudio() bool {
+	if x != nil {
+		return x.CopiesAudio
+	}
+	return false
 }
 
 // NodeState is what a gateway or worker says about itself for the cluster status.
@@ -740,7 +748,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\xb1\x03\n" +
+	"generation\"\xd4\x03\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x16\n" +
@@ -758,7 +766,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x06client\x18\f \x01(\x06R\x06client\x12\x14\n" +
 	"\x05stage\x18\r \x01(\rR\x05stage\x12#\n" +
 	"\rsession_state\x18\x0e \x01(\rR\fsessionState\x12#\n" +
-	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCountJ\x04\b\t\x10\n" +
+	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCount\x12!\n" +
+	"\fcopies_audio\x18\x10 \x01(\bR\vcopiesAudioJ\x04\b\t\x10\n" +
 	"\"\\\n" +
 	"\tNodeState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +

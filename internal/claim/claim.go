@@ -46,6 +46,9 @@ type Claim struct {
 	IsBlocking bool
 	// IsInputBound means that the claim mostly waits for its source, so it runs without a slot.
 	IsInputBound bool
+	// AudioSegments of the copied AudioTrack lie within Segments. The worker also publishes them, and reports no Outcome.
+	AudioTrack    segment.Track
+	AudioSegments segment.Range
 	// OtherParts is set for the last part that is claimed. Its worker prefetches them, and gets the Join.
 	OtherParts []PartLocation
 }

@@ -63,6 +63,8 @@ type Demand struct {
 	Windows []Window
 	// SourceCosts describes the source from the segment at Position on. It is empty if the keyframes are unknown.
 	SourceCosts segment.SourceCosts
+	// CopiesAudio means that the audio track in Tracks has segment.TrackInfo.CopiesPackets, and may wait for its video.
+	CopiesAudio bool
 	// Age is the time since the demand was stated. It is nonzero when demand is
 	// restated to another scheduler, so that a failover keeps the deadlines.
 	Age time.Duration

@@ -36,6 +36,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	}
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part,
+		AudioTrack: started.AudioTrack, AudioSegments: started.AudioSegments,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		IsDue:    started.Slack < segment.Duration,
 		Slack:    started.Slack,

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -95,5 +96,6 @@ func (p *playhead) buildDemand(
 		Title: title.TitleRef, Tracks: tracks, Position: position, Rate: p.rate, Windows: windows,
 		SinceSeek: now - p.seekAt, SourceCosts: demand.SelectSourceCosts(title.SourceCosts, position),
 		SegmentCount: segment.CountSegments(title.Duration),
+		CopiesAudio:  slices.ContainsFunc(tracks, func(track segment.Track) bool { return slices.Contains(title.CopiedAudio, track) }),
 	}
 }

@@ -43,11 +43,19 @@ type Title struct {
 	segment.TitleRef
 	Duration    time.Duration
 	SourceCosts segment.SourceCosts
+	// CopiedAudio lists the tracks that have segment.TrackInfo.CopiesPackets.
+	CopiedAudio []segment.Track
 }
 
 // NewTitle returns the Title of a probed version.
 func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
-	return Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts}
+	title := Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts}
+	for index := range manifest.Tracks {
+		if track := &manifest.Tracks[index]; track.CopiesPackets {
+			title.CopiedAudio = append(title.CopiedAudio, track.Track)
+		}
+	}
+	return title
 }
 
 // Viewer is the state of one session. It is not safe for concurrent use.

@@ -138,7 +138,8 @@ func (q *workQueue) findBackgroundSegment(next *title) *cursor {
 				continue
 			}
 			for _, candidate := range current.cursors {
-				if index := q.findBackgroundIndex(candidate.track, window); index < window.End && (first == nil || index < first.index) {
+				index := q.findBackgroundIndex(candidate.track, window)
+				if index < window.End && (first == nil || index < first.index) && !candidate.awaitsVideo(index) {
 					first = &cursor{viewer: current, track: candidate.track, index: index}
 					first.entersAt = first.computeEntry(index)
 				}

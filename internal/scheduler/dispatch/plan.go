@@ -33,5 +33,6 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 		planned.Continuations = p.planContinuations(first, holder, slack, planned.Cost)
 	}
 	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}
+	addCopiedAudio(&planned, first.viewer)
 	return planned
 }

@@ -63,7 +63,7 @@ func (q *workQueue) updateCursor(current *cursor) {
 			continue
 		}
 		index := q.findClaimable(current.track, window, current)
-		if index >= window.End {
+		if index >= window.End || current.awaitsVideo(index) {
 			continue
 		}
 		if entersAt := current.computeEntry(index); !isFound || entersAt < current.entersAt {

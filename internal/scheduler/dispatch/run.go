@@ -65,7 +65,7 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 			break
 		}
 		if tier := first.viewer.findTier(index); tier == demand.TierCount || backpressure.IsBusy[tier] ||
-			!first.track.isUntried(index) {
+			!first.track.isUntried(index) || first.awaitsVideo(index) {
 			break
 		}
 		next := claim.Continuation{

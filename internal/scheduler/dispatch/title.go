@@ -55,6 +55,8 @@ type track struct {
 	title *title
 	id    segment.Track
 	ready segment.IndexSet
+	// isCopiedAudio is demand.Demand.CopiesAudio, for an audio track.
+	isCopiedAudio bool
 	// initiallyReady holds the segments of the first snapshot, and counted those that have been counted as must work.
 	initiallyReady, counted segment.IndexSet
 	// unclaimable holds the segments that a search for background work has passed since the last rescan.
@@ -225,6 +227,7 @@ func (d *Dispatcher) applySnapshot(changed *title, ready map[segment.Track]segme
 
 func (t *leaseTable) markReady(current *track, index uint32) {
 	current.ready.Add(index)
+	t.titles.requeueAudio(current, index)
 	pending := current.pending[index]
 	if pending == nil {
 		return

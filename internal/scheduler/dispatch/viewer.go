@@ -145,6 +145,7 @@ func (d *Dispatcher) attachViewer(current *viewer) {
 	for _, id := range current.Tracks {
 		added := &cursor{viewer: current, track: attached.ensureTrack(id)}
 		added.node.Value = added
+		added.track.isCopiedAudio = added.track.isCopiedAudio || current.CopiesAudio && id.Kind() == segment.KindAudio
 		current.cursors = append(current.cursors, added)
 	}
 }

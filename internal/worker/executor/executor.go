@@ -49,6 +49,9 @@ type Task struct {
 	Title    segment.TitleRef
 	Track    segment.Track
 	Segments segment.Range
+	// AudioTrack and AudioSegments are those of claim.Claim.
+	AudioTrack    segment.Track
+	AudioSegments segment.Range
 	// PartsToJoin, if set, holds the result of each part of the one segment, which then needs no encode.
 	PartsToJoin [][]byte
 	// Part, Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.
@@ -177,11 +180,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 		return err
 	}
 	task.reportOpened()
-	publish := func(index uint32, data []byte) error {
-		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
-			return e.publishObject(ctx, task, task.Track, index, data)
-		})
-	}
+	publish := e.newPublisher(ctx, task)
 	switch {
 	case task.PartsToJoin != nil:
 		joined, err := e.joinParts(ctx, job, task.file, task.PartsToJoin)
@@ -190,7 +189,13 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 		}
 		return publish(task.Segments.Start, joined)
 	case task.Part.IsWhole():
-		return e.config.Encoder.Encode(ctx, job, publish)
+		audio := e.startAudioCopier(ctx, task, name)
+		defer audio.waitForCopies()
+		audio.copySegment(task.Segments.Start)
+		return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
+			defer audio.copySegment(index + 1)
+			return publish(index, data)
+		})
 	default:
 		return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
 			packed, err := e.packPart(ctx, job, task.file, data)
@@ -198,6 +203,15 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 				task.OnEncoded(index, packed)
 			}
 			return err
+		})
+	}
+}
+
+// newPublisher returns the function that takes the whole segments of task.
+func (e *Executor) newPublisher(ctx context.Context, task Task) func(index uint32, data []byte) error {
+	return func(index uint32, data []byte) error {
+		return e.enqueuePublish(ctx, task, index, len(data), func(ctx context.Context) error {
+			return e.publishObject(ctx, task, task.Track, index, data)
 		})
 	}
 }
