@@ -70,7 +70,7 @@ func (c *Client) PutDemand(ctx context.Context, sessionID string, demand Demand)
 
 // DeleteSession withdraws the demand of a session.
 func (c *Client) DeleteSession(ctx context.Context, sessionID string) error {
-	response, err := c.sendRequest(ctx, http.MethodDelete, "/v1/sessions/"+url.PathEscape(sessionID), nil)
+	response, err := c.sendRequest(ctx, http.MethodDelete, "/v1/sessions/"+url.PathEscape(sessionID), nil, "")
 	if err != nil {
 		return err
 	}
@@ -89,13 +89,16 @@ func (c *Client) ExplainPosition(ctx context.Context, id string, positionSeconds
 }
 
 // sendRequest returns a successful response, whose body the caller closes.
-func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, byteRange string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.BaseURL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
+	}
+	if byteRange != "" {
+		request.Header.Set("Range", byteRange)
 	}
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
@@ -112,7 +115,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 }
 
 func fetchJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (*Document, error) {
-	response, err := c.sendRequest(ctx, method, path, body)
+	response, err := c.sendRequest(ctx, method, path, body, "")
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -29,6 +30,8 @@ type SegmentRequest struct {
 	SessionID string
 	// CMCD, if set, is a CTA-5004 key list such as "bl=12000,su".
 	CMCD string
+	// PrefixBytes, if positive, requests only that many first bytes. Segment.Digest is then the ETag, which cannot be verified.
+	PrefixBytes int
 	// Buffer is optional memory for Segment.Data to reuse.
 	Buffer []byte
 }
@@ -52,7 +55,11 @@ func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segmen
 	if request.CMCD != "" {
 		query.Set("CMCD", request.CMCD)
 	}
-	response, err := c.sendRequest(ctx, http.MethodGet, strings.TrimSuffix(request.URL+"?"+query.Encode(), "?"), nil)
+	var byteRange string
+	if request.PrefixBytes > 0 {
+		byteRange = "bytes=0-" + strconv.Itoa(request.PrefixBytes-1)
+	}
+	response, err := c.sendRequest(ctx, http.MethodGet, strings.TrimSuffix(request.URL+"?"+query.Encode(), "?"), nil, byteRange)
 	if err != nil {
 		return Segment{}, err
 	}
@@ -62,9 +69,15 @@ func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segmen
 	if _, err := body.ReadFrom(response.Body); err != nil {
 		return Segment{}, fmt.Errorf("read segment %s: %w", request.URL, err)
 	}
-	segment := Segment{Data: body.Bytes(), Digest: sha256.Sum256(body.Bytes())}
-	if tag, digest := response.Header.Get("ETag"), hex.EncodeToString(segment.Digest[:]); strings.Trim(tag, `"`) != digest {
-		return Segment{}, fmt.Errorf("%w: %s has SHA-256 %s and ETag %s", ErrDigestMismatch, request.URL, digest, tag)
+	segment, tag := Segment{Data: body.Bytes()}, response.Header.Get("ETag")
+	statedDigest, err := hex.DecodeString(strings.Trim(tag, `"`))
+	if request.PrefixBytes > 0 && len(segment.Data) == request.PrefixBytes {
+		copy(segment.Digest[:], statedDigest)
+	} else {
+		segment.Digest = sha256.Sum256(segment.Data)
+	}
+	if err != nil || !bytes.Equal(statedDigest, segment.Digest[:]) {
+		return Segment{}, fmt.Errorf("%w: %s has SHA-256 %x and ETag %s", ErrDigestMismatch, request.URL, segment.Digest, tag)
 	}
 	if milliseconds, isCold := strings.CutPrefix(response.Header.Get("Server-Timing"), "encode-wait;dur="); isCold {
 		segment.WasCold = true
@@ -75,7 +88,7 @@ func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segmen
 
 // GetSegmentDurations returns the duration of each segment of track, from its media playlist.
 func (c *Client) GetSegmentDurations(ctx context.Context, track Track) ([]time.Duration, error) {
-	response, err := c.sendRequest(ctx, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil)
+	response, err := c.sendRequest(ctx, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil, "")
 	if err != nil {
 		return nil, err
 	}

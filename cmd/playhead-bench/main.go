@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newCompareCommand())
 	root.AddCommand(newSweepCommand())
-	root.AddCommand(newAuditCommand())
+	root.AddCommand(newAuditCommand(), newAuditLoadCommand())
 	root.AddCommand(newCheckCommand())
 	root.AddCommand(newChaosCommand(), newChaosSandboxCommand())
 	return root

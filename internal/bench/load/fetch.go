@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net/http"
 	"sync"
@@ -48,7 +47,7 @@ func (r *replay) StartFetch(fetch *viewer.Fetch) {
 		latencies := viewer.Latencies{Title: time.Since(start)}
 		var audioRequest sync.WaitGroup
 		var wasAudioCold bool
-		if audio := findTrack(audioTracks, func(track client.Track) bool { return track.IsDefault }); audio != nil {
+		if audio := findDefaultTrack(audioTracks); audio != nil {
 			audioRequest.Go(func() {
 				audioID := id
 				audioID.Track, _ = segment.ParseTrack(audio.Name)
@@ -99,6 +98,9 @@ func (r *replay) fetchSegment(
 	defer bodyBuffers.Put(buffer)
 	state, titleID := &r.titles[id.TitleIndex], r.Trace.Titles[id.TitleIndex].ID
 	request := client.SegmentRequest{URL: track.FormatSegmentURL(int(id.Index)), SessionID: session.id, CMCD: cmcd, Buffer: *buffer}
+	if session.requestsPrefixes && !id.Track.IsCopied() {
+		request.PrefixBytes = prefixBytes
+	}
 	exchange := Exchange{
 		Method: http.MethodGet, Title: state.document, SegmentID: id, FirstStart: time.Now(), IsStock: r.Player.IsStock,
 	}
@@ -106,25 +108,15 @@ func (r *replay) fetchSegment(
 		if exchange.Segment, err = gateway.GetSegment(ctx, request); err != nil {
 			return err
 		}
-		if track.InitURL == "" {
-			return VerifyContent(titleID, track.Name, id.Index, exchange.Segment.Data)
+		if len(exchange.Segment.Data) == request.PrefixBytes && request.PrefixBytes > 0 {
+			return nil
 		}
-		initSegment, err := state.fetchInitSegment(ctx, gateway, track.InitURL)
-		if err != nil {
-			return err
-		}
-		expected := newGridExtent(id.Index, int(id.Index)+1 == track.SegmentCount)
-		if expected.hasPhase = id.Track.IsCopied() && id.Track.Kind() == segment.KindAudio; id.Track == segment.TrackOriginal {
-			expected.start, expected.end = state.originalTimeline.GetStart(id.Index), state.originalTimeline.GetStart(id.Index+1)
-		}
-		if err := verifyMedia(initSegment, exchange.Segment.Data, expected); err != nil {
-			return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, track.Name, id.Index, err)
-		}
-		return nil
+		return state.verifySegment(ctx, gateway, titleID, id, track, exchange.Segment.Data)
 	})
 	if exchange.Err == nil {
 		*buffer = exchange.Segment.Data
-		r.results <- func() { r.recorder.AddVersion(r.Trace, id, binary.BigEndian.Uint32(exchange.Segment.Digest[:])) }
+		version := computeVersion(exchange.Segment)
+		r.results <- func() { r.recorder.AddVersion(r.Trace, id, version) }
 	}
 	return exchange.Segment.WasCold || wasRefused
 }

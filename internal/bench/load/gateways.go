@@ -81,6 +81,17 @@ func (g *Gateways) GetStatus(ctx context.Context) (status *client.Status, err er
 	return status, nil
 }
 
+func (g *Gateways) getTitle(ctx context.Context, title *trace.Title) (document *client.Title, err error) {
+	err = g.callAny(ctx, int(title.Index), func(ctx context.Context, gateway *client.Client) (err error) {
+		document, err = gateway.GetTitle(ctx, title.ID)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("resolve title %.80q: %w", title.ID, err)
+	}
+	return document, nil
+}
+
 // callAny tries each gateway once, from the one that firstIndex selects, until call succeeds.
 func (g *Gateways) callAny(ctx context.Context, firstIndex int, call func(context.Context, *client.Client) error) (err error) {
 	for attempt := range g.clients {

@@ -40,6 +40,10 @@ type Config struct {
 	PrefersOriginals bool
 	// ReadyAtStart holds the ready segments of calibrated titles, which cannot be looked up without a probe.
 	ReadyAtStart trace.SegmentSet
+	// UsesWarmRanges makes a session that starts within ReadyAtStart request only the first 4 KiB of each segment, which
+	// cuts delivery by 98%. It is off because no player does that. Turn it on where the network cannot carry
+	// whole segments. See journal/workloads.md.
+	UsesWarmRanges bool
 	// DemandTimeout is the time without an answer to its demand after which a viewer
 	// leaves a gateway. Zero is DefaultDemandTimeout.
 	DemandTimeout time.Duration
@@ -134,6 +138,9 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		return nil, err
 	}
 	r.requests.Go(func() {
+		if r.Subset.Index != 0 {
+			return // The status describes the whole cluster, so one generator polls it.
+		}
 		encodeTime, err := r.Gateways.measureEncodeTime(requestCtx, initialStatus, r.start.Add(r.Trace.Duration))
 		if err != nil && ctx.Err() == nil {
 			r.Logger.Warn("played_encode_ratio is unknown", "error", err)

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -31,6 +33,9 @@ type testCluster struct {
 	// editHeader and editBody, if set, change a segment before its ETag is computed.
 	editHeader func(*fake.Header, *http.Request)
 	editBody   func([]byte)
+	// corruptsRanges changes a range response after its ETag is computed.
+	corruptsRanges bool
+	isAllReady     bool
 }
 
 func (c testCluster) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -69,17 +74,20 @@ func (c testCluster) writeSegment(response http.ResponseWriter, request *http.Re
 	if c.editHeader != nil {
 		c.editHeader(&header, request)
 	}
-	body, err := fake.BuildBody(header, 256)
+	body, err := fake.BuildBody(header, 2*prefixBytes)
 	if c.editBody != nil {
 		c.editBody(body)
 	}
-	if index >= 5 {
+	if index >= 5 && !c.isAllReady {
 		time.Sleep(time.Second)
 		response.Header().Set("Server-Timing", "encode-wait;dur=1000")
 	}
 	response.Header().Set("ETag", `"`+segment.ComputeDigest(body).String()+`"`)
-	_, writeErr := response.Write(body)
-	return errors.Join(err, writeErr)
+	if c.corruptsRanges && request.Header.Get("Range") != "" {
+		body[prefixBytes-1]++
+	}
+	http.ServeContent(response, request, "", time.Time{}, bytes.NewReader(body))
+	return err
 }
 
 func (c testCluster) openGateways(t *testing.T) *Gateways {
@@ -227,7 +235,8 @@ func TestWarmRequestsEveryPopularSegmentAndRetriesBusyOnes(t *testing.T) {
 				return true, writeBusy(response)
 			},
 		}
-		require.NoError(t, WarmPopularStretches(t.Context(), cluster.openGateways(t), nil, slog.New(slog.DiscardHandler)))
-		require.EqualValues(t, 48*450, servedCount.Load())
+		titles := workload.ListPopularTitles(nil)[:4]
+		require.NoError(t, WarmPopularStretches(t.Context(), cluster.openGateways(t), titles, true, slog.New(slog.DiscardHandler)))
+		require.EqualValues(t, 4*450*(1+2), servedCount.Load(), "once for the encode, and once for each gateway")
 	})
 }

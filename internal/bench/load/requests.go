@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -33,7 +35,8 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 		if title == nil {
 			return
 		}
-		stated.Rendition = r.selectTrack(title, track).String()
+		track := r.selectTrack(title, track)
+		stated.Rendition = track.String()
 		if session.isDeferred(stated) {
 			return
 		}
@@ -45,12 +48,29 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 		if session.updateWait(&exchange); exchange.Err != nil {
 			return
 		}
-		for _, window := range exchange.DemandResult.Windows {
-			if window.Status == client.StatusBusy {
-				r.results <- func() { r.recorder.BusyWindowCount++ }
-			}
-		}
+		r.results <- func() { r.recordDemandResult(title, trace.Stream{TitleIndex: titleIndex, Track: track}, &exchange) }
 	})
+}
+
+func (r *replay) recordDemandResult(title *client.Title, stream trace.Stream, statement *Exchange) {
+	for _, window := range statement.DemandResult.Windows {
+		if window.Status == client.StatusBusy {
+			r.recorder.BusyWindowCount++
+		}
+	}
+	start, end := statement.Demand.PositionSeconds, statement.DemandResult.ReadyUntilSeconds
+	if end <= start || stream.Track.IsCopied() {
+		return
+	}
+	ready := segment.Range{
+		Start: segment.ToIndex(trace.ConvertSeconds(start)), End: segment.CountSegments(trace.ConvertSeconds(end)),
+	}
+	r.recorder.ReportedReady.AddRange(stream, ready)
+	if audio := findDefaultTrack(title.AudioTracks); audio != nil {
+		stream.Track, _ = segment.ParseTrack(audio.Name)
+		ready.End = min(ready.End, uint32(audio.SegmentCount))
+		r.recorder.ReportedReady.AddRange(stream, ready)
+	}
 }
 
 // CloseSession implements viewer.Service.
@@ -122,7 +142,7 @@ func (r *replay) recordExchange(exchange *Exchange) {
 	}
 	switch err := exchange.Err; {
 	case err == nil || errors.Is(err, context.Canceled):
-	case errors.Is(err, client.ErrDigestMismatch) || errors.Is(err, ErrWrongContent):
+	case isViolation(err):
 		r.results <- func() { r.recorder.AddViolation(err.Error()) }
 	default:
 		r.results <- func() { r.recorder.ErrorCounts[classifyError(err)]++ }

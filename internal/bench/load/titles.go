@@ -49,12 +49,9 @@ func (r *replay) resolveTitles(ctx context.Context) error {
 
 func (r *replay) resolveTitle(ctx context.Context, title *trace.Title, tracks []segment.Track) error {
 	state := &r.titles[title.Index]
-	err := r.Gateways.callAny(ctx, int(title.Index), func(ctx context.Context, gateway *client.Client) (err error) {
-		state.document, err = gateway.GetTitle(ctx, title.ID)
+	var err error
+	if state.document, err = r.Gateways.getTitle(ctx, title); err != nil {
 		return err
-	})
-	if err != nil {
-		return fmt.Errorf("resolve title %.80q: %w", title.ID, err)
 	}
 	title.Duration = trace.ConvertSeconds(state.document.DurationSeconds)
 	for _, track := range tracks {
@@ -142,4 +139,8 @@ func findTrack(tracks []client.Track, isMatch func(client.Track) bool) *client.T
 		return &tracks[index]
 	}
 	return nil
+}
+
+func findDefaultTrack(tracks []client.Track) *client.Track {
+	return findTrack(tracks, func(track client.Track) bool { return track.IsDefault })
 }

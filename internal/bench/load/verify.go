@@ -3,8 +3,11 @@ package load
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -13,12 +16,51 @@ import (
 	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/Eyevinn/mp4ff/mp4"
 
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // ErrWrongContent means that a segment has the right digest, but is not the segment that was requested.
 var ErrWrongContent = errors.New("wrong segment content")
+
+func isViolation(err error) bool {
+	return errors.Is(err, client.ErrDigestMismatch) || errors.Is(err, ErrWrongContent)
+}
+
+// prefixBytes is the length of a range request.
+const prefixBytes = 4 << 10
+
+// computeVersion gives the same result for a whole segment and for its prefix.
+func computeVersion(received client.Segment) report.Version {
+	return report.Version{
+		DigestPrefix:   binary.BigEndian.Uint32(received.Digest[:]),
+		PrefixChecksum: crc32.ChecksumIEEE(received.Data[:min(len(received.Data), prefixBytes)]),
+	}
+}
+
+// verifySegment returns ErrWrongContent unless the whole segment in body has the time of id.
+func (s *titleState) verifySegment(
+	ctx context.Context, gateway *client.Client, titleID string, id trace.SegmentID, track *client.Track, body []byte,
+) error {
+	if track.InitURL == "" {
+		return VerifyContent(titleID, track.Name, id.Index, body)
+	}
+	initSegment, err := s.fetchInitSegment(ctx, gateway, track.InitURL)
+	if err != nil {
+		return err
+	}
+	expected := newGridExtent(id.Index, int(id.Index)+1 == track.SegmentCount)
+	if expected.hasPhase = id.Track.IsCopied() && id.Track.Kind() == segment.KindAudio; id.Track == segment.TrackOriginal {
+		expected.start, expected.end = s.originalTimeline.GetStart(id.Index), s.originalTimeline.GetStart(id.Index+1)
+	}
+	if err := verifyMedia(initSegment, body, expected); err != nil {
+		return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, track.Name, id.Index, err)
+	}
+	return nil
+}
 
 // VerifyContent checks the header and the filler of a synthetic segment. Real video has neither.
 func VerifyContent(titleID, trackName string, index uint32, body []byte) error {

@@ -42,13 +42,9 @@ func (c *Cluster) computeLongestPartCost(replayed *trace.Trace, id trace.Segment
 
 // sumCosts returns the cost of those segments that were not ready at the start.
 func (c *Cluster) sumCosts(replayed *trace.Trace, segments trace.SegmentSet) (cost time.Duration) {
-	for stream, ranges := range segments {
-		for _, indexes := range ranges {
-			for index := indexes.Start; index < indexes.End; index++ {
-				if id := (trace.SegmentID{Stream: stream, Index: index}); !c.ReadyAtStart.Contains(id) {
-					cost += c.ComputeCost(replayed, id)
-				}
-			}
+	for _, id := range segments.ListSegments() {
+		if !c.ReadyAtStart.Contains(id) {
+			cost += c.ComputeCost(replayed, id)
 		}
 	}
 	return cost

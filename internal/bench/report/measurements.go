@@ -17,7 +17,7 @@ import (
 
 const (
 	// measurementsFormat is the version of the file that Measurements.Write produces.
-	measurementsFormat   = 2
+	measurementsFormat   = 3
 	maxViolationMessages = 20
 )
 
@@ -42,6 +42,13 @@ type Cluster struct {
 	SourceReadBytes int64
 }
 
+// Version identifies the bytes of a segment.
+type Version struct {
+	DigestPrefix uint32
+	// PrefixChecksum covers the bytes that a range request receives.
+	PrefixChecksum uint32
+}
+
 // Measurements is the raw result of a replay. Those of all subsets merge without loss.
 type Measurements struct {
 	Format           int
@@ -58,8 +65,11 @@ type Measurements struct {
 	// LateStarts holds the trace time at which each late wait began.
 	LateStarts []time.Duration
 
-	// Versions holds a prefix of the first digest that was received for each segment.
-	Versions       map[trace.SegmentID]uint32
+	// ReportedReady holds the segments that answers to demand called ready, and Audited those that an audit has received.
+	ReportedReady, Audited trace.SegmentSet
+
+	// Versions holds the first version that was received of each segment.
+	Versions       map[trace.SegmentID]Version
 	ViolationCount int64
 	// Violations describes the first violations.
 	Violations []string
@@ -73,18 +83,30 @@ type Measurements struct {
 	GeneratorLag histogram.Histogram
 }
 
-func newMeasurements(replayed *trace.Trace, subset trace.Subset) *Measurements {
+func computeFingerprint(replayed *trace.Trace) uint64 {
 	fingerprint := fnv.New64a()
 	fmt.Fprintln(fingerprint, len(replayed.Events), len(replayed.ViewerIDs), replayed.Duration)
 	for _, title := range replayed.Titles {
 		fmt.Fprintln(fingerprint, title.ID)
 	}
+	return fingerprint.Sum64()
+}
+
+// CheckTrace returns an error unless the measurements come from a replay of replayed.
+func (m *Measurements) CheckTrace(replayed *trace.Trace) error {
+	if m.TraceFingerprint != computeFingerprint(replayed) {
+		return fmt.Errorf("subset %s replayed a different trace", m.Subset)
+	}
+	return nil
+}
+
+func newMeasurements(replayed *trace.Trace, subset trace.Subset) *Measurements {
 	return &Measurements{
-		Format: measurementsFormat, TraceFingerprint: fingerprint.Sum64(), Subset: subset,
+		Format: measurementsFormat, TraceFingerprint: computeFingerprint(replayed), Subset: subset,
 		Cluster:   Cluster{ReadyAtStart: trace.SegmentSet{}, ReadyAtEnd: trace.SegmentSet{}},
 		Intervals: make([]Counters, replayed.Duration/IntervalLength+1),
-		Played:    trace.SegmentSet{},
-		Versions:  map[trace.SegmentID]uint32{}, ErrorCounts: map[string]int64{},
+		Played:    trace.SegmentSet{}, ReportedReady: trace.SegmentSet{}, Audited: trace.SegmentSet{},
+		Versions: map[trace.SegmentID]Version{}, ErrorCounts: map[string]int64{},
 	}
 }
 
@@ -96,14 +118,25 @@ func (m *Measurements) AddViolation(message string) {
 	}
 }
 
-// AddVersion counts a violation if segment id was received with another digest before.
-func (m *Measurements) AddVersion(replayed *trace.Trace, id trace.SegmentID, digestPrefix uint32) {
+// AddVersion counts a violation if another version of segment id was received before.
+func (m *Measurements) AddVersion(replayed *trace.Trace, id trace.SegmentID, version Version) {
 	if first, isKnown := m.Versions[id]; !isKnown {
-		m.Versions[id] = digestPrefix
-	} else if first != digestPrefix {
-		m.AddViolation(fmt.Sprintf("second version: segment %s/%s/%d has digests %08x... and %08x...",
-			replayed.Titles[id.TitleIndex].ID, id.Track, id.Index, first, digestPrefix))
+		m.Versions[id] = version
+	} else if first != version {
+		m.AddViolation(fmt.Sprintf("second version: segment %s/%s/%d has the digest prefixes and checksums %08x and %08x",
+			replayed.Titles[id.TitleIndex].ID, id.Track, id.Index, first, version))
 	}
+}
+
+// ListReadySegments returns every segment that was received, or that a gateway called ready.
+func (m *Measurements) ListReadySegments() trace.SegmentSet {
+	ready := trace.SegmentSet{}
+	ready.AddAll(m.ReportedReady)
+	ready.AddAll(m.Cluster.ReadyAtEnd)
+	for id := range m.Versions {
+		ready.Add(id)
+	}
+	return ready
 }
 
 // Merge combines the measurements of every subset of one run of replayed.
@@ -111,9 +144,9 @@ func Merge(replayed *trace.Trace, parts []*Measurements) (*Measurements, error) 
 	merged := newMeasurements(replayed, trace.Subset{})
 	isMerged := map[int]bool{}
 	for _, part := range parts {
-		switch {
-		case part.TraceFingerprint != merged.TraceFingerprint:
-			return nil, fmt.Errorf("subset %s replayed a different trace", part.Subset)
+		switch err := part.CheckTrace(replayed); {
+		case err != nil:
+			return nil, err
 		case max(part.Subset.Count, 1) != len(parts):
 			return nil, fmt.Errorf("got %d files with subset %s, expected one file for each subset", len(parts), part.Subset)
 		case isMerged[part.Subset.Index]:
@@ -129,7 +162,7 @@ func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 	if part.Cluster.WorkerSlots > m.Cluster.WorkerSlots {
 		m.Cluster.WorkerSlots, m.Cluster.Encoder = part.Cluster.WorkerSlots, part.Cluster.Encoder
 	}
-	// Every subset observes the encode time of the whole cluster.
+	// A subset observes the encode time of the whole cluster.
 	if part.Cluster.EncodeTime.Sum() > m.Cluster.EncodeTime.Sum() {
 		m.Cluster.EncodeTime = part.Cluster.EncodeTime
 	}
@@ -145,6 +178,8 @@ func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 		m.Intervals[index].Merge(interval)
 	}
 	m.Played.AddAll(part.Played)
+	m.ReportedReady.AddAll(part.ReportedReady)
+	m.Audited.AddAll(part.Audited)
 	m.ViolationCount += part.ViolationCount - int64(len(part.Violations))
 	for _, message := range part.Violations {
 		m.AddViolation(message)

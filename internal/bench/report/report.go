@@ -2,6 +2,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/client"
@@ -33,6 +34,10 @@ type Report struct {
 
 	ViewerCount int `json:"viewer_count"`
 	WorkerSlots int `json:"worker_slots"`
+
+	// AuditedCount is the number of the ReadyCount ready segments that an audit has received.
+	ReadyCount   int `json:"ready_count,omitempty"`
+	AuditedCount int `json:"audited_count,omitempty"`
 
 	ViolationCount  int64               `json:"violation_count"`
 	Violations      []string            `json:"violations,omitempty"`
@@ -110,6 +115,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 	if report.FetchedSourceBytes > 0 {
 		report.ReadRatio = float64(measured.Cluster.SourceReadBytes) / report.FetchedSourceBytes
 	}
+	report.ReadyCount, report.AuditedCount = measured.countReadySegments()
 	var work *MustWork
 	var overloads bursts
 	if measured.Cluster.WorkerSlots > 0 && replayed.CheckCosts() == nil {
@@ -151,6 +157,11 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 // ComputePlayedCost returns the cost of one encode of each segment that was played and not ready at the start.
 func (m *Measurements) ComputePlayedCost(replayed *trace.Trace) time.Duration {
 	return m.Cluster.sumCosts(replayed, m.Played)
+}
+
+func (m *Measurements) countReadySegments() (readyCount, auditedCount int) {
+	ready := m.ListReadySegments().ListSegments()
+	return len(ready), len(ready) - len(slices.DeleteFunc(ready, m.Audited.Contains))
 }
 
 // sumFetchedSourceBytes counts each 2 s of a title once, however many tracks and viewers fetched it.

@@ -82,7 +82,7 @@ func TestReportCountsUnscoredLateWaitsAndSourceReads(t *testing.T) {
 	}
 	for _, track := range []segment.Track{segment.Track360p, segment.Track720p} {
 		for index := range uint32(2) {
-			recorder.AddVersion(replayed, trace.SegmentID{Stream: trace.Stream{Track: track}, Index: index}, 1)
+			recorder.AddVersion(replayed, trace.SegmentID{Stream: trace.Stream{Track: track}, Index: index}, Version{})
 		}
 	}
 	recorder.Cluster.SourceReadBytes = 6000
@@ -139,8 +139,8 @@ func TestMergeAddsSubsetsAndFindsSecondVersions(t *testing.T) {
 		recorder := NewRecorder(replayed, trace.Subset{Index: index, Count: 2}, nil)
 		recorder.RecordWait(viewer.Wait{EnteredAt: time.Minute, Duration: time.Duration(index+3) * time.Second})
 		recorder.RecordStall(index, trace.SegmentID{}, time.Minute, time.Minute+time.Second)
-		recorder.AddVersion(replayed, trace.SegmentID{Stream: testStream, Index: 1}, 7)
-		recorder.AddVersion(replayed, trace.SegmentID{Stream: testStream, Index: 2}, uint32(index))
+		recorder.AddVersion(replayed, trace.SegmentID{Stream: testStream, Index: 1}, Version{DigestPrefix: 7})
+		recorder.AddVersion(replayed, trace.SegmentID{Stream: testStream, Index: 2}, Version{DigestPrefix: uint32(index)})
 		var file bytes.Buffer
 		require.NoError(t, recorder.Write(&file))
 		part, err := ReadMeasurements(&file)

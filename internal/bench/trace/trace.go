@@ -117,6 +117,18 @@ func (s SegmentSet) AddAll(other SegmentSet) {
 	}
 }
 
+// ListSegments returns the elements of the set, in no order.
+func (s SegmentSet) ListSegments() (ids []SegmentID) {
+	for stream, ranges := range s {
+		for _, indexes := range ranges {
+			for index := indexes.Start; index < indexes.End; index++ {
+				ids = append(ids, SegmentID{Stream: stream, Index: index})
+			}
+		}
+	}
+	return ids
+}
+
 // Event is a validated Line.
 type Event struct {
 	At time.Duration

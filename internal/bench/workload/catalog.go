@@ -83,11 +83,24 @@ func drawZipfRank(random *rand.Rand, count int, exponent float64) int {
 // GetStormTitleID returns the synthetic title that viewers jump to in a storm with the given seed.
 func GetStormTitleID(seed uint64) string { return fake.FormatTitleID(newCatalog(seed, nil).stormTitle) }
 
+// IsPopular reports whether title has a popular stretch.
+func IsPopular(title *trace.Title) bool {
+	return title.HasKnownCost() && title.Number < PopularTitleCount
+}
+
+// ListPopularTitles returns the popular ones of titles, or the synthetic ones if titles is nil.
+func ListPopularTitles(titles *calibration.Catalog) (popular []*trace.Title) {
+	for number := range PopularTitleCount {
+		popular = append(popular, GetTitle(titles, number))
+	}
+	return popular
+}
+
 // ListPopularSegments returns the segments of the popular stretches among the titles of replayed.
 func ListPopularSegments(replayed *trace.Trace) trace.SegmentSet {
 	segments := trace.SegmentSet{}
 	for _, title := range replayed.Titles {
-		if !title.HasKnownCost() || title.Number >= PopularTitleCount {
+		if !IsPopular(title) {
 			continue
 		}
 		for _, rendition := range segment.Renditions {

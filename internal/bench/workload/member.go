@@ -97,6 +97,10 @@ func newMember(config Config, behavior behavior, catalog catalog, index int) *me
 		medianWatchTime: medianWatchSeconds,
 		stormAt:         math.Inf(1), endAt: duration, viewerID: int64(index),
 	}
+	joinsStorm := index%10 < stormShare*10
+	if behavior.isolatesColdViewers {
+		s.isPopular = joinsStorm || computeQuantile(5) < (behavior.popularShare-stormShare)/(1-stormShare)
+	}
 	if behavior.popularShare > 0 && !s.isPopular {
 		s.medianWatchTime = medianLongTailWatchSeconds
 	}
@@ -112,7 +116,7 @@ func newMember(config Config, behavior behavior, catalog catalog, index int) *me
 	if behavior.hasArrivals && index%6 != 0 {
 		s.now = min(s.drawUniform(arrivalsStart, arrivalsEnd), duration/2)
 	}
-	if config.StormAt > 0 && index%10 < stormShare*10 {
+	if config.StormAt > 0 && joinsStorm {
 		s.stormAt = config.StormAt.Seconds() + stormSeconds*computeQuantile(7)
 		s.now = min(s.now, s.stormAt)
 	}
@@ -200,9 +204,17 @@ func (s *member) startPlay(number int, choosePosition func() float64) {
 
 func (s *member) drawTitle() int {
 	if s.isPopular {
-		return drawZipfRank(s.random, PopularTitleCount, popularZipfExponent)
+		return drawZipfRank(s.random, s.behavior.popularTitleCount, popularZipfExponent)
 	}
-	return s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent)
+	return s.avoidPopularTitles(s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent))
+}
+
+// avoidPopularTitles moves a cold title's number on if it wraps around to a popular real title.
+func (s *member) avoidPopularTitles(number int) int {
+	if s.behavior.isolatesColdViewers && IsPopular(GetTitle(s.config.Titles, number)) {
+		return number + PopularTitleCount
+	}
+	return number
 }
 
 func (s *member) drawStartPosition() float64 {

@@ -51,7 +51,8 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
 	video.ReorderDepth = report.ReorderDepth
 	video.MayExceedFrameRate = mayExceedFrameRate(report, video)
-	if format == "avi" || format == media.FormatMPEGVideo || format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
+	if format == "avi" || format == media.FormatMPEGVideo ||
+		format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
 		video.UseDecodeTimes()
 	}
 	for _, sideData := range report.SideData {
