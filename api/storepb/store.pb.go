@@ -344,8 +344,10 @@ type RequestBatch struct {
 	NeedsState bool `protobuf:"varint,3,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	// The shortest round trip of a heartbeat while the node had no queue, or zero.
 	MinRoundTripMicroseconds uint32 `protobuf:"varint,4,opt,name=min_round_trip_microseconds,json=minRoundTripMicroseconds,proto3" json:"min_round_trip_microseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The sender is a store node, which gets the state after each refresh.
+	NeedsEveryState bool `protobuf:"varint,5,opt,name=needs_every_state,json=needsEveryState,proto3" json:"needs_every_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -404,6 +406,13 @@ func (x *RequestBatch) GetMinRoundTripMicroseconds() uint32 {
 		return x.MinRoundTripMicroseconds
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetNeedsEveryState() bool {
+	if x != nil {
+		return x.NeedsEveryState
+	}
+	return false
 }
 
 type ResponseBatch struct {
@@ -1112,7 +1121,7 @@ func (x *NodeState) GetIsDrainSuspended() bool {
 	return false
 }
 
-// NodeLoad holds moving averages over about a second. They leave repairs out.
+// NodeLoad holds moving averages over less than a second. They leave repairs out.
 type NodeLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The object bytes that the whole store commits.
@@ -1121,14 +1130,16 @@ type NodeLoad struct {
 	IngestBytesPerSecond float32 `protobuf:"fixed32,2,opt,name=ingest_bytes_per_second,json=ingestBytesPerSecond,proto3" json:"ingest_bytes_per_second,omitempty"`
 	// The ingest when publishes last queued at this node. Zero if no limit is known.
 	MaxIngestBytesPerSecond float32 `protobuf:"fixed32,3,opt,name=max_ingest_bytes_per_second,json=maxIngestBytesPerSecond,proto3" json:"max_ingest_bytes_per_second,omitempty"`
-	// The speed of one shard write, from the request for its grant to its receipt.
-	WriteBytesPerSecond float32 `protobuf:"fixed32,4,opt,name=write_bytes_per_second,json=writeBytesPerSecond,proto3" json:"write_bytes_per_second,omitempty"`
-	// The mean duration of such a write.
+	// The ingest of which the node is capable, as estimated from its latest writes.
+	SpeedBytesPerSecond float32 `protobuf:"fixed32,4,opt,name=speed_bytes_per_second,json=speedBytesPerSecond,proto3" json:"speed_bytes_per_second,omitempty"`
+	// The mean duration of a shard write, from the request for its grant to its receipt.
 	WriteSeconds float32 `protobuf:"fixed32,5,opt,name=write_seconds,json=writeSeconds,proto3" json:"write_seconds,omitempty"`
 	// The current wait of the publish that has waited longest for a grant.
-	QueueSeconds  float32 `protobuf:"fixed32,6,opt,name=queue_seconds,json=queueSeconds,proto3" json:"queue_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueSeconds float32 `protobuf:"fixed32,6,opt,name=queue_seconds,json=queueSeconds,proto3" json:"queue_seconds,omitempty"`
+	// The bytes of the consensus messages that this node receives.
+	ConsensusBytesPerSecond float32 `protobuf:"fixed32,7,opt,name=consensus_bytes_per_second,json=consensusBytesPerSecond,proto3" json:"consensus_bytes_per_second,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -1182,9 +1193,9 @@ func (x *NodeLoad) GetMaxIngestBytesPerSecond() float32 {
 	return 0
 }
 
-func (x *NodeLoad) GetWriteBytesPerSecond() float32 {
+func (x *NodeLoad) GetSpeedBytesPerSecond() float32 {
 	if x != nil {
-		return x.WriteBytesPerSecond
+		return x.SpeedBytesPerSecond
 	}
 	return 0
 }
@@ -1199,6 +1210,13 @@ func (x *NodeLoad) GetWriteSeconds() float32 {
 func (x *NodeLoad) GetQueueSeconds() float32 {
 	if x != nil {
 		return x.QueueSeconds
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetConsensusBytesPerSecond() float32 {
+	if x != nil {
+		return x.ConsensusBytesPerSecond
 	}
 	return 0
 }
@@ -1580,13 +1598,14 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\xdb\x01\n" +
+	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\x87\x02\n" +
 	"\fRequestBatch\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.playhead.store.v1.RequestR\brequests\x123\n" +
 	"\x15heartbeat_nanoseconds\x18\x02 \x01(\x03R\x14heartbeatNanoseconds\x12\x1f\n" +
 	"\vneeds_state\x18\x03 \x01(\bR\n" +
 	"needsState\x12=\n" +
-	"\x1bmin_round_trip_microseconds\x18\x04 \x01(\rR\x18minRoundTripMicroseconds\"\xba\x02\n" +
+	"\x1bmin_round_trip_microseconds\x18\x04 \x01(\rR\x18minRoundTripMicroseconds\x12*\n" +
+	"\x11needs_every_state\x18\x05 \x01(\bR\x0fneedsEveryState\"\xba\x02\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\x12'\n" +
@@ -1672,14 +1691,15 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0emax_copy_bytes\x18\x18 \x01(\x04R\fmaxCopyBytes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x19 \x01(\x06R\tprocessId\x12,\n" +
-	"\x12is_drain_suspended\x18\x1a \x01(\bR\x10isDrainSuspended\"\xbb\x02\n" +
+	"\x12is_drain_suspended\x18\x1a \x01(\bR\x10isDrainSuspended\"\xf8\x02\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
 	"\x1bmax_ingest_bytes_per_second\x18\x03 \x01(\x02R\x17maxIngestBytesPerSecond\x123\n" +
-	"\x16write_bytes_per_second\x18\x04 \x01(\x02R\x13writeBytesPerSecond\x12#\n" +
+	"\x16speed_bytes_per_second\x18\x04 \x01(\x02R\x13speedBytesPerSecond\x12#\n" +
 	"\rwrite_seconds\x18\x05 \x01(\x02R\fwriteSeconds\x12#\n" +
-	"\rqueue_seconds\x18\x06 \x01(\x02R\fqueueSeconds\"\xa8\x01\n" +
+	"\rqueue_seconds\x18\x06 \x01(\x02R\fqueueSeconds\x12;\n" +
+	"\x1aconsensus_bytes_per_second\x18\a \x01(\x02R\x17consensusBytesPerSecond\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +

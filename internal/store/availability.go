@@ -2,13 +2,13 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/store/transport"
-	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -16,11 +16,12 @@ const (
 	reconnectGracePeriod = time.Second
 	// maxPromptWriteSeconds is the duration of shard writes up to which no node counts as slow.
 	maxPromptWriteSeconds = 0.15
-	// A node is left out once that has promised minGain times the goodput for minGainDuration, or largeGain times
-	// for largeGainDuration. It is included again after inclusionDuration without such a promise.
-	minGain, minGainDuration     = 1.5, 3 * time.Second
-	largeGain, largeGainDuration = 3, 400 * time.Millisecond
-	inclusionDuration            = time.Second
+	// A node costs the store time while its state is overdue, or while the goodput would be over minGain times as
+	// high without it. Leaving it out repeats every upload in progress, so that happens once it has cost maxLostTime.
+	// It is included again after inclusionDuration without such a cost.
+	minGain           = 1.5
+	maxLostTime       = 7 * stateRefreshInterval
+	inclusionDuration = time.Second
 	// idleBytesPerSecond is added to each speed, so that all nodes of an idle store are equally fast.
 	idleBytesPerSecond = 100e3
 )
@@ -30,24 +31,31 @@ type availabilityTracker struct {
 	current model.Availability
 	// isolationTime is the latest time at which this node reached no majority.
 	isolationTime time.Time
-	// suspicions holds for each node ID the progress from included (0) to left out (1).
-	suspicions [model.MaxNodeCount + 1]float64
-	// leader is the latest known leader, which replaced another at successionTime.
-	leader         model.NodeID
-	successionTime time.Time
+	// nodes is indexed by node ID.
+	nodes [model.MaxNodeCount + 1]nodeHistory
+}
+
+type nodeHistory struct {
+	lastState *storepb.NodeState
+	// stateAge grows with each vote, so that a pause of this process does not count.
+	stateAge time.Duration
+	// lostTime is the cost of the node's low speed, from 0 to maxLostTime.
+	lostTime time.Duration
 }
 
 // updateVote takes own in place of the state that members hold for this node, which is older.
 func (t *availabilityTracker) updateVote(
 	own *storepb.NodeState, members []transport.Member, replicated *model.State,
 ) model.Availability {
-	t.observeLeader(model.NodeID(own.GetLeaderId()))
 	var reachable, live, silent, unmeasured model.NodeSet
-	var speeds []placement.NodeSpeed
 	for _, member := range members {
 		state := member.GetReachableState()
 		if uint32(member.ID) == own.Id {
 			state = own
+		}
+		history := &t.nodes[member.ID]
+		if history.stateAge += stateRefreshInterval; state != history.lastState {
+			history.lastState, history.stateAge = state, 0
 		}
 		if state != nil {
 			reachable |= model.NewNodeSet(member.ID)
@@ -59,9 +67,7 @@ func (t *availabilityTracker) updateVote(
 			continue
 		}
 		live |= model.NewNodeSet(member.ID)
-		if replicated.GetActiveNodes().Contains(member.ID) && state.DiskLevel != storepb.DiskLevel_DISK_FULL {
-			speeds = append(speeds, t.estimateSpeed(member.ID, state.Load))
-		} else {
+		if !replicated.GetActiveNodes().Contains(member.ID) || state.DiskLevel == storepb.DiskLevel_DISK_FULL {
 			unmeasured |= model.NewNodeSet(member.ID)
 		}
 	}
@@ -72,66 +78,71 @@ func (t *availabilityTracker) updateVote(
 		// The silence of most peers is no evidence against any one of them.
 		t.current.Live = live | t.current.Live&^reachable
 	} else {
-		t.current = model.Availability{Live: live, Slow: t.updateSuspicions(speeds, silent, replicated.GetFaultTolerance())}
-		t.current.Slow &^= unmeasured
+		slow := t.updateSlowNodes(live&^unmeasured, silent, replicated.GetFaultTolerance())
+		t.current = model.Availability{Live: live, Slow: slow &^ unmeasured}
 	}
 	return t.current
 }
 
-func (t *availabilityTracker) observeLeader(leader model.NodeID) {
-	if leader == 0 || leader == t.leader {
-		return
-	}
-	if t.leader != 0 {
-		t.successionTime = time.Now()
-	}
-	t.leader = leader
-}
-
-// updateSuspicions returns the slow nodes. A node that is missing from speeds keeps its suspicion.
-func (t *availabilityTracker) updateSuspicions(
-	speeds []placement.NodeSpeed, silent model.NodeSet, faultTolerance int,
-) model.NodeSet {
+// updateSlowNodes returns the slow nodes. A node that is neither in measured nor in silent keeps its lostTime.
+func (t *availabilityTracker) updateSlowNodes(measured, silent model.NodeSet, faultTolerance int) model.NodeSet {
 	// The queue of a slow link makes its node silent at times. It must show its speed before it is flooded again.
 	slow := t.current.Slow | silent
 	for _, node := range silent.ListIDs() {
-		t.suspicions[node] = 1
+		t.nodes[node].lostTime = maxLostTime
 	}
-	slower := placement.FindSlowNodes(speeds, faultTolerance, minGain)
-	farSlower := placement.FindSlowNodes(speeds, faultTolerance, largeGain)
-	for _, speed := range speeds {
-		duration, suspicion := -inclusionDuration, &t.suspicions[speed.Node]
-		// A new leader looks slow while it replicates the commits that have waited for the election.
-		isNewLeader := speed.Node == t.leader && time.Since(t.successionTime) < minGainDuration
-		if farSlower.Contains(speed.Node) && !isNewLeader {
-			duration = largeGainDuration
-		} else if slower.Contains(speed.Node) {
-			duration = minGainDuration
+	var speeds []placement.NodeSpeed
+	var stateAges []time.Duration
+	for _, node := range measured.ListIDs() {
+		speeds, stateAges = append(speeds, t.estimateSpeed(node)), append(stateAges, t.nodes[node].stateAge)
+	}
+	slices.Sort(stateAges)
+	slower, gain := placement.FindSlowNodes(speeds, faultTolerance, minGain)
+	for _, node := range measured.ListIDs() {
+		history := &t.nodes[node]
+		lostRatio := -float64(maxLostTime) / float64(inclusionDuration)
+		if slower.Contains(node) {
+			lostRatio = 1 - minGain/gain
 		}
-		switch *suspicion = min(max(*suspicion+float64(stateRefreshInterval)/float64(duration), 0), 1); *suspicion {
-		case 0:
-			slow &^= model.NewNodeSet(speed.Node)
-		case 1:
-			slow |= model.NewNodeSet(speed.Node)
+		history.lostTime = max(history.lostTime+time.Duration(lostRatio*float64(stateRefreshInterval)), 0)
+		// A commit needs f+1 nodes, so a delay that one of the first f+1 has too is congestion.
+		overdueTime := max(history.stateAge-stateAges[min(faultTolerance, len(stateAges)-1)], 0)
+		if history.lostTime+overdueTime >= maxLostTime {
+			history.lostTime, slow = maxLostTime, slow|model.NewNodeSet(node)
+		} else if history.lostTime == 0 {
+			slow &^= model.NewNodeSet(node)
 		}
 	}
 	return slow
 }
 
-// runLeadershipCheck keeps a slow node from leading, since every commit passes through the leader's link.
-func (s *server) runLeadershipCheck(ctx context.Context) {
-	for wait.Sleep(ctx, transport.TickInterval) == nil {
-		if view := s.writer.Pool.GetView(); view.Slow.Contains(s.config.ID) {
-			s.consensus.TransferLeadership(ctx, view.GetAvailable())
+// estimateSpeed counts what all nodes receive for the consensus toward the leader, whose link carries it.
+func (t *availabilityTracker) estimateSpeed(node model.NodeID) placement.NodeSpeed {
+	state := t.nodes[node].lastState
+	bytesPerSecond := state.GetLoad().GetSpeedBytesPerSecond() + idleBytesPerSecond
+	for _, receiver := range t.nodes {
+		if receiver.lastState == state || state.LeaderId == state.Id {
+			bytesPerSecond += receiver.lastState.GetLoad().GetConsensusBytesPerSecond()
 		}
 	}
+	// Uploads cancel their writes to a slow node, so those look short.
+	isDelaying := state.GetLoad().GetWriteSeconds() > maxPromptWriteSeconds || t.nodes[node].lostTime > 0
+	return placement.NodeSpeed{Node: node, BytesPerSecond: float64(bytesPerSecond), IsDelaying: isDelaying}
 }
 
-// estimateSpeed uses that under processor sharing, the speed of one write equals the spare capacity.
-func (t *availabilityTracker) estimateSpeed(node model.NodeID, load *storepb.NodeLoad) placement.NodeSpeed {
-	return placement.NodeSpeed{
-		Node: node, BytesPerSecond: float64(load.GetIngestBytesPerSecond()+load.GetWriteBytesPerSecond()) + idleBytesPerSecond,
-		// Uploads cancel their writes to a slow node, so those look short.
-		IsDelaying: load.GetWriteSeconds() > maxPromptWriteSeconds || t.suspicions[node] > 0,
+// runLeadershipCheck keeps a slow node from leading, since every commit passes through the leader's link.
+func (s *server) runLeadershipCheck(ctx context.Context) {
+	for ctx.Err() == nil {
+		view := s.writer.Pool.GetView()
+		var retryTimeout <-chan time.Time
+		if view.Slow.Contains(s.consensus.GetStatus().Leader) {
+			s.consensus.ReplaceSlowLeader(ctx, view.Availability)
+			retryTimeout = time.After(stateRefreshInterval)
+		}
+		select {
+		case <-view.Outdated:
+		case <-retryTimeout:
+		case <-ctx.Done():
+		}
 	}
 }

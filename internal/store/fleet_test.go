@@ -40,6 +40,7 @@ type fleet struct {
 	workers        []*simulatedWorker
 	workerHosts    []*simulatedHost
 	committedBytes atomic.Int64
+	pendingBytes   atomic.Int64
 	titleCount     int
 	publishContext context.Context
 	stopLoad       func()
@@ -117,6 +118,8 @@ func (f *fleet) offerLoad(bytesPerSecond float64) {
 
 func (f *fleet) publishSegment(ctx context.Context, worker *simulatedWorker, titleID string, content storeclient.Content) {
 	defer worker.addPublish()()
+	f.pendingBytes.Add(int64(len(content.Data)))
+	defer f.pendingBytes.Add(-int64(len(content.Data)))
 	startTime := time.Now()
 	entry, _, err := worker.client.PublishContent(ctx, newKey(titleID, 0), content)
 	if ctx.Err() != nil || !assert.NoError(f.t, err) {

@@ -23,8 +23,8 @@ const (
 	normalLoadRatio  = 0.3
 	minRooflineRatio = 0.85
 	maxNormalLatency = 250 * time.Millisecond
-	// recoveryLoadRatio is the highest load at which minRooflineRatio drains the workers' largest backlog within recoveryTimeout.
-	recoveryLoadRatio = minRooflineRatio - overloadRatio*float64(workerMaxPublishAge)/float64(recoveryTimeout)
+	// maxPausedLatency is what a segment at the p99 wait of 2.2 s has left of its 3 s.
+	maxPausedLatency = 800 * time.Millisecond
 	// maxBufferedBytes bounds the data that a node holds or that is queued on its link. Workers hold over 100 MB.
 	maxBufferedBytes = 4e6
 )
@@ -47,9 +47,13 @@ func (f *fleet) startOverload(roofline float64) {
 	f.measurePhase("onset", 2*time.Second)
 }
 
-// checkRecovery ends the excess, and requires normal service after recoveryTimeout.
+// checkRecovery ends the excess, and requires normal service after recoveryTimeout. Until then the load is
+// normalLoadRatio, or the most at which minRooflineRatio can also carry the publishes that the workers hold.
 func (f *fleet) checkRecovery(roofline float64) {
-	f.offerLoad(recoveryLoadRatio * roofline)
+	backlogSeconds := min(float64(f.pendingBytes.Load())/roofline, overloadRatio*workerMaxPublishAge.Seconds())
+	loadRatio := min(normalLoadRatio, minRooflineRatio-backlogSeconds/recoveryTimeout.Seconds())
+	f.t.Logf("backlog of %.1f s, load ratio %.2f", float64(f.pendingBytes.Load())/roofline, loadRatio)
+	f.offerLoad(loadRatio * roofline)
 	f.measurePhase("recovery", recoveryTimeout)
 	f.offerLoad(normalLoadRatio * roofline)
 	phase := f.measurePhase("normal", 2*time.Second)
@@ -180,13 +184,24 @@ func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
 		f.measurePhase("healthy", 2*time.Second)
 		host := f.listLeaderFirst()[1].port.host
 		host.setRate(fleetLinkBytesPerSecond / 10)
-		assert.Less(t, f.measurePhase("slow", 3*time.Second).getLatency(100), 1500*time.Millisecond)
+		assert.Less(t, f.measurePhase("slow", 3*time.Second).getLatency(100), time.Second)
 		assert.Less(t, f.measurePhase("left out", 4*time.Second).getLatency(100), maxNormalLatency)
 		host.setRate(fleetLinkBytesPerSecond)
 		f.measurePhase("restored", 4*time.Second)
 		assert.Zero(t, f.measurePhase("included", time.Second).commitCounts[fullDataShardCount-1])
 		host.pauseLinks()
-		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), time.Second)
+		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxPausedLatency)
+	})
+}
+
+func TestPausedLeaderDelaysPublishesBriefly(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount = 100
+		f.startWorkers()
+		f.offerLoad(normalLoadRatio * fullRoofline)
+		f.measurePhase("healthy", time.Second+rand.N(time.Second))
+		f.listLeaderFirst()[0].port.host.pauseLinks()
+		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxPausedLatency)
 	})
 }
 

@@ -146,7 +146,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	s.consensus, err = consensus.Open(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Directory: filepath.Join(config.DataDirectory, consensusDirectoryName),
 		CacheBytes: int64(config.IndexCacheBytes), Transport: environment.Transport,
-		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges,
+		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges, OnReceive: s.exchange.RecordConsensusBytes,
 	})
 	if err != nil {
 		return err

@@ -16,14 +16,16 @@ type NodeSpeed struct {
 }
 
 // FindSlowNodes returns the nodes without which the store commits minGain times the bytes. Each of w nodes takes 1/k
-// of an object, so the goodput is k = w-f times the speed of the slowest. It reorders speeds.
-func FindSlowNodes(speeds []NodeSpeed, faultTolerance int, minGain float64) (slow model.NodeSet) {
+// of an object, so the goodput is k = w-f times the speed of the slowest.
+// gain is the goodput without slow over that with them. It reorders speeds.
+func FindSlowNodes(speeds []NodeSpeed, faultTolerance int, minGain float64) (slow model.NodeSet, gain float64) {
 	if len(speeds) <= faultTolerance {
-		return 0
+		return 0, 1
 	}
 	slices.SortFunc(speeds, func(left, right NodeSpeed) int { return cmp.Compare(left.BytesPerSecond, right.BytesPerSecond) })
 	dataShardCount := len(speeds) - faultTolerance
-	bestGoodput := float64(dataShardCount) * speeds[0].BytesPerSecond
+	fullGoodput := float64(dataShardCount) * speeds[0].BytesPerSecond
+	bestGoodput := fullGoodput
 	var excluded model.NodeSet
 	for count := 1; count < dataShardCount && speeds[count-1].IsDelaying; count++ {
 		excluded |= model.NewNodeSet(speeds[count-1].Node)
@@ -31,5 +33,5 @@ func FindSlowNodes(speeds []NodeSpeed, faultTolerance int, minGain float64) (slo
 			slow, bestGoodput = excluded, goodput
 		}
 	}
-	return slow
+	return slow, bestGoodput / fullGoodput
 }

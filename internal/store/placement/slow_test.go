@@ -25,7 +25,9 @@ func TestNodesAreLeftOutOnlyIfThatRaisesGoodput(t *testing.T) {
 		for index, speed := range test.speeds {
 			speeds = append(speeds, NodeSpeed{Node: model.NodeID(index + 1), BytesPerSecond: speed, IsDelaying: test.isDelaying})
 		}
-		assert.Equal(t, test.expectedIDs, FindSlowNodes(speeds, 4, 1.25).ListIDs(), name)
+		slow, gain := FindSlowNodes(speeds, 4, 1.25)
+		assert.Equal(t, test.expectedIDs, slow.ListIDs(), name)
+		assert.Equal(t, slow != 0, gain > 1.25, name)
 	}
 }
 

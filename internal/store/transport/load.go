@@ -13,8 +13,9 @@ import (
 const (
 	// StateInterval is the interval at which a node refreshes its state.
 	StateInterval = 40 * time.Millisecond
-	// loadSpan is the span of the moving averages, in samples.
-	loadSpan = float64(500*time.Millisecond) / float64(StateInterval)
+	// These are the spans of the moving averages, in samples. The speed needs little smoothing, because its users integrate it.
+	loadSpan  = float64(500*time.Millisecond) / float64(StateInterval)
+	speedSpan = float64(120*time.Millisecond) / float64(StateInterval)
 	// A queue that lasts fewer than minSaturatedSamples comes from a stall or a burst, and shows no capacity.
 	minSaturatedSamples = int(time.Second / StateInterval)
 	// After maxIngestLifetime without a queue, the estimate grows by 2% a second, so that the schedulers
@@ -30,7 +31,7 @@ const (
 // loadMeter measures a storepb.NodeLoad. It derives the duration of shard writes from
 // their concurrency by Little's law, so writes that never end count too. The zero value is ready.
 type loadMeter struct {
-	committedBytes, ingestBytes atomic.Int64
+	committedBytes, ingestBytes, consensusBytes atomic.Int64
 
 	mutex                  sync.Mutex
 	sampleTime, changeTime time.Time
@@ -39,7 +40,8 @@ type loadMeter struct {
 	writeDuration          time.Duration
 	writeCount, writeBytes int
 
-	commitByteRate, ingestByteRate, writeRate, writeByteRate, writeConcurrency average.Moving
+	commitByteRate, ingestByteRate                                                      average.Moving
+	recentIngestByteRate, consensusByteRate, writeRate, writeByteRate, writeConcurrency average.Moving
 
 	maxIngestByteRate    float64
 	saturationTime       time.Time
@@ -89,19 +91,25 @@ func (m *loadMeter) takeSample(queueDelay time.Duration) *storepb.NodeLoad {
 	m.addUnfinishedLocked(0)
 	seconds := max(time.Since(m.sampleTime), StateInterval).Seconds()
 	m.commitByteRate.AddSample(float64(m.committedBytes.Swap(0))/seconds, loadSpan)
-	m.ingestByteRate.AddSample(float64(m.ingestBytes.Swap(0))/seconds, loadSpan)
-	m.writeRate.AddSample(float64(m.writeCount)/seconds, loadSpan)
-	m.writeByteRate.AddSample(float64(m.writeBytes)/seconds, loadSpan)
-	m.writeConcurrency.AddSample(m.writeDuration.Seconds()/seconds, loadSpan)
+	ingestByteRate := float64(m.ingestBytes.Swap(0)) / seconds
+	m.ingestByteRate.AddSample(ingestByteRate, loadSpan)
+	m.recentIngestByteRate.AddSample(ingestByteRate, speedSpan)
+	m.consensusByteRate.AddSample(float64(m.consensusBytes.Swap(0))/seconds, speedSpan)
+	m.writeRate.AddSample(float64(m.writeCount)/seconds, speedSpan)
+	m.writeByteRate.AddSample(float64(m.writeBytes)/seconds, speedSpan)
+	m.writeConcurrency.AddSample(m.writeDuration.Seconds()/seconds, speedSpan)
 	m.sampleTime, m.writeDuration, m.writeCount, m.writeBytes = time.Now(), 0, 0, 0
 	m.updateMaxIngestLocked(queueDelay)
 	// The current count ends the effect of a stall as soon as the node has caught up.
 	writeConcurrency := min(m.writeConcurrency.Mean, float64(m.unfinishedCount))
+	// Under processor sharing, the speed of one write equals the spare capacity.
+	spareByteRate := m.writeByteRate.Mean / max(m.writeConcurrency.Mean, minWriteConcurrency)
 	return &storepb.NodeLoad{
 		CommittedBytesPerSecond: float32(m.commitByteRate.Mean),
 		IngestBytesPerSecond:    float32(m.ingestByteRate.Mean),
 		MaxIngestBytesPerSecond: float32(m.maxIngestByteRate),
-		WriteBytesPerSecond:     float32(m.writeByteRate.Mean / max(m.writeConcurrency.Mean, minWriteConcurrency)),
+		SpeedBytesPerSecond:     float32(m.recentIngestByteRate.Mean + spareByteRate),
+		ConsensusBytesPerSecond: float32(m.consensusByteRate.Mean),
 		WriteSeconds:            float32(writeConcurrency / max(m.writeRate.Mean, minWriteRate)),
 		QueueSeconds:            float32(queueDelay.Seconds()),
 	}

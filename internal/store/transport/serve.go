@@ -28,6 +28,7 @@ type serverStream struct {
 	pendingRequests      *semaphore.Weighted
 	heartbeatNanoseconds atomic.Int64
 	isStateDue           atomic.Bool
+	needsEveryState      atomic.Bool
 	sender, receiver     *grant.Peer
 
 	mutex sync.Mutex
@@ -56,10 +57,17 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 		defer served.cancelTransfers()
 		receiveError <- served.receiveRequests()
 	}()
+	var stateRefreshed <-chan struct{}
 	for {
+		if stateRefreshed == nil && served.needsEveryState.Load() {
+			stateRefreshed = s.stateRefreshes.GetChannel()
+		}
 		select {
 		case err := <-receiveError:
 			return err
+		case <-stateRefreshed:
+			stateRefreshed = nil
+			served.isStateDue.Store(true)
 		case <-stateChanged:
 			stateChanged = s.stateChanges.GetChannel()
 			served.isStateDue.Store(true)
@@ -99,7 +107,7 @@ func (s *serverStream) receiveRequests() error {
 		s.sender.RecordContact(minRoundTrip)
 		s.receiver.RecordContact(minRoundTrip)
 		if batch.HeartbeatNanoseconds != 0 {
-			s.isStateDue.CompareAndSwap(false, batch.NeedsState)
+			s.isStateDue.CompareAndSwap(false, batch.NeedsState && !s.needsEveryState.Swap(batch.NeedsEveryState))
 			s.heartbeatNanoseconds.Store(batch.HeartbeatNanoseconds)
 			s.responses.nonEmpty.Notify()
 		}

@@ -37,6 +37,7 @@ type Server struct {
 	extraAllowanceBytes atomic.Uint32
 	statistics          atomic.Pointer[LinkStatistics]
 	stateChanges        wait.Broadcast
+	stateRefreshes      wait.Broadcast
 	// lastSummary belongs to the caller of AnnounceState.
 	lastSummary stateSummary
 }
@@ -54,6 +55,9 @@ func (s *Server) GetQueues() (inbound, outbound *grant.Queue) { return s.inbound
 
 // RecordCommit adds an object that the index has committed to the load.
 func (s *Server) RecordCommit(byteCount int) { s.meter.committedBytes.Add(int64(byteCount)) }
+
+// RecordConsensusBytes adds received consensus messages to the load.
+func (s *Server) RecordConsensusBytes(byteCount int) { s.meter.consensusBytes.Add(int64(byteCount)) }
 
 // MeasureLoad expires overdue grants, and returns the current load.
 // linkDelay is Pool.GetLinkDelay of the node's connections to the other nodes.
@@ -73,8 +77,9 @@ func (s *Server) GetStreamCount() int { return int(s.streamCount.Load()) }
 func (s *Server) GetStatistics() *LinkStatistics { return s.statistics.Load() }
 
 // AnnounceState sends the handler's state on all streams if it has changed in a way that redirects
-// publishes. So clients need not poll a store that is in trouble.
+// publishes. So clients need not poll a store that is in trouble. The other store nodes get every state.
 func (s *Server) AnnounceState() {
+	s.stateRefreshes.Notify()
 	if summary := summarizeState(s.handler.GetState()); summary != s.lastSummary {
 		s.lastSummary = summary
 		s.stateChanges.Notify()

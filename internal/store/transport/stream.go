@@ -21,7 +21,6 @@ const (
 	infrequentHeartbeatTicks = 10
 	probeTicks               = 3
 	silentTicks              = 4
-	idleNodeSilentTicks      = 2
 	disconnectTicks          = 20
 	infrequentStateInterval  = 5 * time.Second
 	minReconnectDelay        = 25 * time.Millisecond
@@ -35,9 +34,9 @@ type clientStream struct {
 	stream         storepb.StoreService_ExchangeClient
 	requests       *sendQueue[*storepb.Request]
 	isHeartbeatDue atomic.Bool
-	// unansweredTicks counts the ticks since the first heartbeat that no batch has followed.
+	// unansweredTicks counts the ticks since the first heartbeat that no answer has followed.
 	unansweredTicks atomic.Int32
-	// idleTicks counts the ticks since the latest batch.
+	// idleTicks counts the ticks since the latest answer.
 	idleTicks                atomic.Int32
 	creationTime             time.Time
 	minRoundTripMicroseconds atomic.Uint32
@@ -104,7 +103,7 @@ func (s *clientStream) sendRequests(ctx context.Context) error {
 			continue
 		}
 		if isHeartbeat && (s.pool.hasFrequentHeartbeats.Load() || time.Since(stateTime) >= infrequentStateInterval) {
-			batch.NeedsState, stateTime = true, time.Now()
+			batch.NeedsState, batch.NeedsEveryState, stateTime = true, s.pool.config.Local != nil, time.Now()
 		}
 		if isHeartbeat {
 			batch.HeartbeatNanoseconds = max(int64(time.Since(s.creationTime)), 1)
@@ -122,8 +121,6 @@ func (s *clientStream) receiveResponses() error {
 		if err != nil {
 			return err
 		}
-		s.unansweredTicks.Store(0)
-		s.idleTicks.Store(0)
 		if batch.HeartbeatNanoseconds != 0 {
 			s.recordRoundTrip(batch)
 		}
@@ -142,17 +139,26 @@ func (s *clientStream) receiveResponses() error {
 			s.connection.lastState.Store(batch.State)
 			s.pool.UpdateMembers()
 		}
-		s.setSilent(false)
-		for _, response := range batch.Responses {
-			if response.NeedsAcknowledgement {
-				s.requests.push(&storepb.Request{Id: response.Id, Operation: storepb.Operation_ACKNOWLEDGE})
-			}
-			if response.Code == storepb.Code_GRANTED {
-				s.connection.sendGrantedWrite(response.Id)
-			} else {
-				s.connection.completeCall(response.Id, response)
-			}
+		// A node that receives nothing still sends its states, so those are no answers.
+		if batch.HeartbeatNanoseconds != 0 || len(batch.Responses) > 0 {
+			s.unansweredTicks.Store(0)
+			s.idleTicks.Store(0)
+			s.setSilent(false)
 		}
+		for _, response := range batch.Responses {
+			s.handleResponse(response)
+		}
+	}
+}
+
+func (s *clientStream) handleResponse(response *storepb.Response) {
+	if response.NeedsAcknowledgement {
+		s.requests.push(&storepb.Request{Id: response.Id, Operation: storepb.Operation_ACKNOWLEDGE})
+	}
+	if response.Code == storepb.Code_GRANTED {
+		s.connection.sendGrantedWrite(response.Id)
+	} else {
+		s.connection.completeCall(response.Id, response)
 	}
 }
 
@@ -164,17 +170,6 @@ func (s *clientStream) recordRoundTrip(batch *storepb.ResponseBatch) {
 		s.minRoundTripMicroseconds.Store(min(cmp.Or(s.minRoundTripMicroseconds.Load(), microseconds), microseconds))
 	}
 	s.connection.roundTrip.Store(int64(roundTrip))
-}
-
-// getSilentTicks is lowest on a store node with less than one write in progress on average.
-// Leaving a peer out repeats the uploads in progress, which then costs less than waiting.
-func (s *clientStream) getSilentTicks() int32 {
-	if local := s.pool.config.Local; local != nil {
-		if load := local.GetState().GetLoad(); load.GetIngestBytesPerSecond() <= load.GetWriteBytesPerSecond() {
-			return idleNodeSilentTicks
-		}
-	}
-	return silentTicks
 }
 
 func (s *clientStream) setSilent(isSilent bool) {
@@ -193,7 +188,7 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 		if ticks >= disconnectTicks {
 			return fmt.Errorf("no heartbeat response for %v", disconnectTicks*TickInterval)
 		}
-		s.setSilent(ticks >= s.getSilentTicks() || (ticks > 0 && s.connection.isSilent.Load()))
+		s.setSilent(ticks >= silentTicks || (ticks > 0 && s.connection.isSilent.Load()))
 		if ticks > 0 {
 			s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
 		}

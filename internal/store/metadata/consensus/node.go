@@ -50,6 +50,8 @@ type Config struct {
 	// OnChanges is optional. It is called after each change of the index, in order,
 	// and before the proposer gets its results. It delays all commits while it runs.
 	OnChanges func(index.Changes)
+	// OnReceive is optional. It is called with the size of each batch of messages from a peer.
+	OnReceive func(byteCount int)
 	// CacheBytes is the size of the index's block cache. 0 selects index.DefaultCacheBytes.
 	CacheBytes int64
 	// CheckpointBytes is the log growth between compactions. 0 selects 64 MiB.

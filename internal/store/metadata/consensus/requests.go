@@ -111,10 +111,10 @@ func (n *Node) ListUnappliedCommands(ctx context.Context) ([]index.Command, erro
 	return response.commands, errors.Join(response.err, err)
 }
 
-// TransferLeadership calls replica.Replica.TransferLeadership. It does not wait for the result.
-func (n *Node) TransferLeadership(ctx context.Context, successors model.NodeSet) {
+// ReplaceSlowLeader calls replica.Replica.ReplaceSlowLeader. It does not wait for the result.
+func (n *Node) ReplaceSlowLeader(ctx context.Context, availability model.Availability) {
 	current := n.driver.Load()
-	current.postEvent(ctx, func() { current.replica.TransferLeadership(successors) })
+	current.postEvent(ctx, func() { current.replica.ReplaceSlowLeader(availability) })
 }
 
 // ListAddresses returns the address of each node that this node knows, member or not.

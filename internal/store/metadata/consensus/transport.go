@@ -124,6 +124,9 @@ func (r receiver) StreamMessages(stream consensuspb.ConsensusService_StreamMessa
 			current.postEvent(context.Background(), func() { current.replica.ReportDisconnect(from) })
 			return err
 		}
+		if onReceive := r.node.config.OnReceive; onReceive != nil {
+			onReceive(proto.Size(batch))
+		}
 		for _, message := range batch.GetMessages() {
 			from = model.NodeID(message.GetFrom())
 		}

@@ -17,10 +17,9 @@ import (
 const (
 	// The limit on the bytes in transit settles where the network queues a message for targetDelay,
 	// or where a whole transfer takes its target duration, which also shows packet loss.
-	targetDelay       = 40 * time.Millisecond
-	minLimitBytes     = 256 << 10
-	initialLimitBytes = 1 << 20
-	maxLimitBytes     = 32 << 20
+	targetDelay   = 40 * time.Millisecond
+	minLimitBytes = 256 << 10
+	maxLimitBytes = 32 << 20
 	// While the node's own link has no queue, delays are those of the peers. Only a
 	// transfer that takes peerDelayFactor times its target then counts, as a sign of packet loss.
 	peerDelayFactor = 5
@@ -104,7 +103,7 @@ type Queue struct {
 // targetDurationPerByte is the inverse of the lowest speed that is expected of a peer.
 func NewQueue(targetDurationPerByte time.Duration) *Queue {
 	q := &Queue{
-		targetDurationPerByte: targetDurationPerByte, limitBytes: initialLimitBytes, repairLimitBytes: minLimitBytes,
+		targetDurationPerByte: targetDurationPerByte, limitBytes: minLimitBytes, repairLimitBytes: minLimitBytes,
 		transfersInTransit: map[*Transfer]struct{}{}, waitingPeers: map[*Peer]struct{}{},
 	}
 	q.localPeer = q.NewPeer()
@@ -236,7 +235,8 @@ func (q *Queue) Tick(linkDelay time.Duration) Statistics {
 	}
 	q.grantTransfersLocked()
 	statistics := Statistics{GrantedBytes: q.grantedBytes, LimitBytes: int(q.limitBytes), HeldBytes: q.heldBytes}
-	if q.hasRoomLocked(nil, storepb.Priority_URGENT) && (len(q.waitingPeers) < 2 || float64(q.transitBytes) < q.limitBytes/2) {
+	isBlocking := len(q.eligiblePeers) > 0 && !q.hasRoomLocked(nil, storepb.Priority_URGENT)
+	if !isBlocking && (len(q.waitingPeers) < 2 || float64(q.transitBytes) < q.limitBytes/2) {
 		return statistics
 	}
 	for peer := range q.waitingPeers {

@@ -20,7 +20,7 @@ func addTransfer(peer *Peer, byteCount int, priority storepb.Priority, age time.
 func TestGrantsFollowPriorityAndThenAge(t *testing.T) {
 	q := NewQueue(200 * time.Nanosecond)
 	add := func(priority storepb.Priority, age time.Duration) *Transfer {
-		return addTransfer(q.NewPeer(), initialLimitBytes, priority, age)
+		return addTransfer(q.NewPeer(), minLimitBytes, priority, age)
 	}
 	first := add(storepb.Priority_URGENT, 0)
 	repair, deferrable := add(storepb.Priority_REPAIR, time.Hour), add(storepb.Priority_DEFERRABLE, time.Minute)

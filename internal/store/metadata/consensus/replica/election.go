@@ -149,15 +149,20 @@ func (v *voter) transferLeadershipIfNeeded() {
 	})
 }
 
-// TransferLeadership makes a slow leader hand over to the most current of successors. Raft would wait for the successor's
+// ReplaceSlowLeader acts if the leader is among the slow nodes of availability. A follower halves its timeout.
+//
+// The leader hands over to the most current available node. Raft would wait for the successor's
 // acknowledgement of the last entry, which on a slow link arrives after the transfer has timed out. So the successor is told
 // to campaign at once. If it lacks entries, it loses that election, and another node wins the next.
-func (r *Replica) TransferLeadership(successors model.NodeSet) {
+func (r *Replica) ReplaceSlowLeader(availability model.Availability) {
 	v := r.voter
-	if v == nil || v.raft.BasicStatus().LeadTransferee != raft.None {
+	if v == nil || !availability.Slow.Contains(v.getLeader()) || v.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	v.transferLeadership((successors &^ model.NewNodeSet(r.ID)).Contains)
+	if v.getLeader() != r.ID && v.tick-v.election.contactTick >= leaderTimeoutTicks/2 {
+		v.suspectLeader()
+	}
+	v.transferLeadership(availability.GetAvailable().Contains)
 	if status := v.raft.BasicStatus(); status.LeadTransferee != raft.None {
 		v.processReady()
 		v.routeMessage(&raftpb.Message{

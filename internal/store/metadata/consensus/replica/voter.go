@@ -104,6 +104,9 @@ func (v *voter) handleMessage(encoded []byte) {
 	if message.GetType() == raftpb.MsgPreVote && !v.arbitratePreVote(message) {
 		return
 	}
+	if message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() && v.election.rivals != 0 {
+		return // This node has yielded, and a second candidate would split the votes.
+	}
 	_ = v.raft.Step(message) // Senders repeat dropped proposals and messages.
 	v.observeMessage(message)
 }
