@@ -134,7 +134,8 @@ type DemandResult struct {
 	// ReadyUntilSeconds is the end of the media that is ready from the position on, in every demanded track.
 	ReadyUntilSeconds float64        `json:"ready_until_s"`
 	Windows           []WindowStatus `json:"windows"`
-	// Version is the title version that the demand and ReadyUntilSeconds apply to.
+	// Version is the title version that the demand and ReadyUntilSeconds apply to. It is empty if a saturated gateway
+	// has deferred the statement.
 	Version string `json:"version"`
 	// IsStale reports that the statement was ignored because of its sequence. Windows is then empty.
 	IsStale bool `json:"stale,omitempty"`

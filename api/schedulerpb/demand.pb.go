@@ -552,7 +552,7 @@ type SchedulerState struct {
 	Balance []byte `protobuf:"bytes,17,opt,name=balance,proto3" json:"balance,omitempty"`
 	// DemandBatch.uptime_us of the batch that this state answers. The round trip shows the scheduler's backlog.
 	EchoedUptimeUs int64 `protobuf:"varint,18,opt,name=echoed_uptime_us,json=echoedUptimeUs,proto3" json:"echoed_uptime_us,omitempty"`
-	// Must work queues although slots are idle.
+	// Work queues while slots wait for the scheduler.
 	IsSaturated   bool `protobuf:"varint,19,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -147,7 +147,7 @@ func startSessions(
 	components.Go(func() { router.Run(ctx) })
 	components.Go(func() { table.Run(ctx) })
 	components.Go(func() {
-		probe.sampleDelays(ctx, func(delay time.Duration) { table.AddDelaySample(max(delay, view.GetReadDelay())) })
+		probe.sampleDelays(ctx, func(delay time.Duration) { table.AddDelaySample(delay, view.GetReadDelay()) })
 	})
 	return router, table, nil
 }

@@ -15,7 +15,9 @@ const (
 	// MinSessionCount sessions fit on any node, so a delay with fewer has another cause.
 	MinSessionCount = 100
 
-	// doublingSampleCount samples below MaxDelay double the rate. One sample above it halves the rate.
+	// standingSampleCount consecutive samples above MaxDelay are a queue. Fewer are a pause of the process, or a burst that it has absorbed.
+	standingSampleCount = 3
+	// doublingSampleCount samples below MaxDelay double the rate. One sample of a queue halves the rate.
 	doublingSampleCount = 10
 	maxHalvingCount     = 6
 )
@@ -25,12 +27,16 @@ const (
 type Ramp struct {
 	// remainingCount is the number of samples below MaxDelay after which the limit ends.
 	remainingCount int
-	isCongested    bool
+	// highCount is the number of consecutive samples above MaxDelay.
+	highCount int
 }
 
-// AddSample records whether the node is behind, as with a queueing delay above MaxDelay.
-func (r *Ramp) AddSample(isCongested bool) {
-	if r.isCongested = isCongested; isCongested {
+// AddSample records the node's queueing delay.
+func (r *Ramp) AddSample(delay time.Duration) {
+	if r.highCount++; delay <= MaxDelay {
+		r.highCount = 0
+	}
+	if r.highCount >= standingSampleCount {
 		r.remainingCount = min(r.remainingCount+doublingSampleCount, maxHalvingCount*doublingSampleCount)
 	} else {
 		r.remainingCount = max(r.remainingCount-1, 0)
@@ -42,7 +48,7 @@ func (r *Ramp) ComputeRate(sessionCount int) float64 {
 	switch {
 	case r.remainingCount == 0 || sessionCount < MinSessionCount:
 		return math.Inf(1)
-	case r.isCongested:
+	case r.highCount >= standingSampleCount:
 		return 0
 	default:
 		return float64(sessionCount) * math.Exp2(-float64(r.remainingCount)/doublingSampleCount)

@@ -129,6 +129,7 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 		time.AfterFunc(drainPeriod, stopServing)
 	})()
 	go scheduler.applyInputs()
+	go scheduler.sampleInputDelays()
 	go stream.RunTicker(lifetime, scheduler.tick)
 	return rpc.Serve(lifetime, grpcServer, config.Listener)
 }
@@ -165,6 +166,14 @@ func (s *server) applyInputs() {
 		case <-s.lifetime.Done():
 			return
 		}
+	}
+}
+
+func (s *server) sampleInputDelays() {
+	for s.lifetime.Err() == nil {
+		dueAt := time.Since(s.startedAt) + claim.TickInterval
+		time.Sleep(claim.TickInterval)
+		s.enqueueInput(func(now time.Duration) { s.dispatcher.AddDelaySample(max(now-dueAt, 0)) })
 	}
 }
 

@@ -32,6 +32,9 @@ func (s *server) putDemand(c *call) error {
 	if err := cmp.Or(err, c.selectTitle(document.Title), c.selectSession(c.request.PathValue("session_id"))); err != nil {
 		return err
 	}
+	if retryDelay, isStarted := s.Sessions.StartSession(c.session); !isStarted {
+		return s.deferStatement(c, &document, retryDelay)
+	}
 	title, manifest, err := s.resolveCurrentVersion(c)
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
 		return err
@@ -52,13 +55,7 @@ func (s *server) putDemand(c *call) error {
 		}
 	}
 	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: title.Version.String()}
-	if retryDelay, isStarted := s.Sessions.StartSession(c.session); isStarted {
-		s.applyStatement(c, statement, manifest.Manifest, tracks, &result)
-	} else {
-		s.counters.deferredStarts.Add(1)
-		result.Waiting = &client.Waiting{RetryAfterSeconds: retryDelay.Seconds()}
-		result.Windows = s.reportWindows(&statement, viewer.CapStatement(statement))
-	}
+	s.applyStatement(c, statement, manifest.Manifest, tracks, &result)
 	if result.Waiting.GetRetryDelay() > 0 {
 		closeAfterResponse(c.writer, c.request)
 	}
@@ -99,7 +96,7 @@ func (s *server) deleteSession(c *call) error {
 	if err := c.selectSession(c.request.PathValue("session_id")); err != nil {
 		return err
 	}
-	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) { v.WithdrawDemand(now) })
+	s.Sessions.EndSession(c.session)
 	c.writer.WriteHeader(http.StatusNoContent)
 	return nil
 }

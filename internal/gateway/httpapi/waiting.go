@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
@@ -38,10 +40,23 @@ func closeAfterResponse(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
+// deferStatement answers the statement of a session for which the gateway has no capacity.
+// It does not look up the title, which would cost more than the rest of the request.
+func (s *server) deferStatement(c *call, document *client.Demand, retryDelay time.Duration) error {
+	s.counters.deferredStarts.Add(1)
+	closeAfterResponse(c.writer, c.request)
+	start := document.PositionSeconds
+	must := client.Window{Tier: client.TierMust, StartSeconds: start, EndSeconds: start + demand.MustHorizon.Seconds()}
+	return c.writeJSON(&client.DemandResult{
+		TTLSeconds: viewer.TTL.Seconds(), ReadyUntilSeconds: start, Waiting: &client.Waiting{RetryAfterSeconds: retryDelay.Seconds()},
+		Windows: []client.WindowStatus{{Window: must, Status: client.StatusAccepted}},
+	})
+}
+
 // requireStartedSession fails while the gateway has no capacity for the call's session.
 // A stock player is held instead, because it may stop at the first refusal.
 func (s *server) requireStartedSession(c *call) error {
-	for c.session.Name != "" && !c.hasPlayed {
+	for c.session.Name != "" {
 		retryDelay, isStarted := s.Sessions.StartSession(c.session)
 		if isStarted {
 			break

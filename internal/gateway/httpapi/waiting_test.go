@@ -58,10 +58,10 @@ func TestSaturatedGatewayServesOnlyStartedSessions(t *testing.T) {
 		h.publishSegment(7)
 		url := formatTrackURL(film, "7.m4s?session=")
 		for number := range ramp.MinSessionCount {
-			h.Sessions.AddDelaySample(time.Second)
+			h.Sessions.AddDelaySample(0, time.Second)
 			require.Equal(h, http.StatusOK, h.sendGet(url+strconv.Itoa(number)).Code)
 		}
-		h.Sessions.AddDelaySample(time.Second)
+		h.Sessions.AddDelaySample(0, time.Second)
 		require.Equal(h, http.StatusOK, h.sendGet(url+"0").Code)
 		require.Zero(h, h.measureTimeToRefusal(url+"s"))
 		require.Equal(h, time.Second, h.requireRetryDelay())
@@ -69,13 +69,13 @@ func TestSaturatedGatewayServesOnlyStartedSessions(t *testing.T) {
 			h.sendGet(url + "new" + strconv.Itoa(number))
 		}
 		waitForStockResponse := h.startHeldGet(url + "minted_a")
-		time.Sleep(20 * time.Second)
 		require.Greater(h, h.requireRetryDelay(), 10*time.Second, "a long queue retries less often")
+		time.Sleep(20 * time.Second)
 		require.Empty(h, h.schedulers.listDemands())
 		require.EqualValues(h, 1, h.Sessions.CountHeldRequests())
 
 		for range time.Second / ramp.UpdateInterval * 6 {
-			h.Sessions.AddDelaySample(0)
+			h.Sessions.AddDelaySample(0, 0)
 		}
 		require.Nil(h, decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 14`)).Waiting)
 		require.Equal(h, http.StatusOK, waitForStockResponse().Code)

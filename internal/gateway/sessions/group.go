@@ -44,16 +44,15 @@ type Group struct {
 	sessionsByID     map[ID]*session
 	sessionlessHolds map[sessionlessKey]*sessionlessHold
 	// retentions holds the references to sessionlessHolds that outlive their requests.
-	retentions   []retention
-	startedCount int
+	retentions []retention
 }
 
 type session struct {
 	*viewer.Viewer
-	id                ID
-	createdAt, usedAt time.Duration
-	// isStarted is the result of Table.StartSession.
-	isStarted bool
+	id     ID
+	usedAt time.Duration
+	// grant is set by Table.StartSession.
+	grant *startGrant
 }
 
 // NewGroup returns an empty group whose viewers send their demand to sink.
@@ -69,11 +68,15 @@ func (g *Group) GetViewer(now time.Duration, id ID) *viewer.Viewer {
 	return g.getSession(now, id).Viewer
 }
 
+func (g *Group) findSession(id ID) *session {
+	return g.sessionsByID[ID{Scope: id.Scope, Name: id.Name}]
+}
+
 func (g *Group) getSession(now time.Duration, id ID) *session {
-	current := g.sessionsByID[ID{Scope: id.Scope, Name: id.Name}]
+	current := g.findSession(id)
 	if current == nil {
 		// The name is usually a substring of a request's URL, which must not be retained.
-		current = &session{id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}, createdAt: now}
+		current = &session{id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}}
 		current.Viewer = viewer.New(g.sink, g.allocateDemandIDs(), id.ComputeHash(), id.Client)
 		if strings.HasPrefix(id.Name, MintedPrefix) {
 			current.ObservePlaylist()
@@ -116,8 +119,6 @@ func (g *Group) endUnlessHolding(now time.Duration, ended *session) bool {
 	}
 	ended.WithdrawDemand(now)
 	delete(g.sessionsByID, ended.id)
-	if ended.isStarted {
-		g.startedCount--
-	}
+	ended.grant.release()
 	return true
 }

@@ -41,7 +41,6 @@ type Table struct {
 
 	lastDemandID atomic.Uint64
 	sessionCount atomic.Int64
-	startedCount atomic.Int64
 	heldCount    atomic.Int64
 	// playingUpdateCount counts the periodic updates that found a session playing.
 	playingUpdateCount atomic.Int64
@@ -159,12 +158,9 @@ func (t *Table) useGroup(hash uint64, use func(now time.Duration, g *Group)) {
 	owner := &t.stripes[hash%stripeCount]
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
-	now, previousCount, previousStartedCount := time.Since(t.createdAt), len(owner.group.sessions), owner.group.startedCount
+	now, previousCount := time.Since(t.createdAt), len(owner.group.sessions)
 	use(now, owner.group)
 	if owner.group.evictSessions(now, maxSessionsPerStripe); len(owner.group.sessions) != previousCount {
 		t.sessionCount.Add(int64(len(owner.group.sessions) - previousCount))
-	}
-	if owner.group.startedCount != previousStartedCount {
-		t.startedCount.Add(int64(owner.group.startedCount - previousStartedCount))
 	}
 }

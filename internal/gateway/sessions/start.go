@@ -1,20 +1,26 @@
 package sessions
 
 import (
+	"container/list"
 	"hash/maphash"
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/ramp"
 )
 
+// journal/saturation.md has the measurements behind these values.
 const (
-	// The waiting sessions together retry once per retryPeriod for each started one, which bounds the cost of any queue.
-	retryPeriod = 8 * time.Second
-	// maxRetryDelay is below idleTimeout.
-	minRetryDelay, maxRetryDelay = time.Second, 25 * time.Second
+	// The refused sessions together retry once per retryPeriod for each started one, which bounds the cost of refusals.
+	retryPeriod                  = 12 * time.Second
+	minRetryDelay, maxRetryDelay = time.Second, 30 * time.Second
+	// A CPU delay above suspensionDelay for suspensionPeriod suspends suspendedShare of the sessions.
+	suspensionDelay  = 500 * time.Millisecond
+	suspensionPeriod = 2 * time.Second
+	suspendedShare   = 0.08
 )
 
 // startLimiter grants the gateway's own capacity. A scheduler cannot: a
@@ -24,24 +30,72 @@ type startLimiter struct {
 	ramp  ramp.Ramp
 	// credit is the number of sessions that may start before the next sample.
 	credit float64
+	// grants holds a *startGrant for each started session, the oldest first.
+	grants list.List
+	// lastRetryAt is the latest time for which a retry is scheduled.
+	lastRetryAt time.Duration
+	// excessTime is the time for which the CPU delay has exceeded suspensionDelay since the last suspension.
+	excessTime time.Duration
 }
 
-func (l *startLimiter) takeCredit() bool {
+// startGrant is a session's share of the gateway. A nil grant is not valid.
+type startGrant struct {
+	limiter    *startLimiter
+	element    *list.Element
+	isReleased atomic.Bool
+}
+
+func (g *startGrant) isValid() bool { return g != nil && !g.isReleased.Load() }
+
+func (g *startGrant) release() {
+	if g.isValid() {
+		g.limiter.mutex.Lock()
+		defer g.limiter.mutex.Unlock()
+		g.releaseLocked()
+	}
+}
+
+func (g *startGrant) releaseLocked() {
+	g.isReleased.Store(true)
+	g.limiter.grants.Remove(g.element)
+}
+
+// requestGrant returns either a grant or the time after which to ask again.
+func (l *startLimiter) requestGrant(now time.Duration) (_ *startGrant, retryDelay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.credit < 1 {
-		return false
+	if l.credit >= 1 || l.grants.Len() < ramp.MinSessionCount {
+		grant := &startGrant{limiter: l}
+		l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
+		return grant, 0
 	}
-	l.credit--
-	return true
+	retryAt := max(l.lastRetryAt+retryPeriod/time.Duration(l.grants.Len()), now+minRetryDelay)
+	if retryAt > now+maxRetryDelay {
+		return nil, (maxRetryDelay - rand.N(maxRetryDelay*2/3)).Round(time.Millisecond)
+	}
+	l.lastRetryAt = retryAt
+	return nil, (retryAt - now).Round(time.Millisecond)
 }
 
-// AddDelaySample records the gateway's queueing delay. The owner calls it every ramp.UpdateInterval.
-func (t *Table) AddDelaySample(delay time.Duration) {
+// suspendExcessLocked ends the latest grants before the delay reaches the clients' timeouts, whose retries would add load.
+func (l *startLimiter) suspendExcessLocked(cpuDelay time.Duration) {
+	if l.excessTime += ramp.UpdateInterval; cpuDelay <= suspensionDelay {
+		l.excessTime = 0
+	} else if l.excessTime >= suspensionPeriod {
+		l.excessTime = 0
+		for range min(int(suspendedShare*float64(l.grants.Len())), l.grants.Len()-ramp.MinSessionCount) {
+			l.grants.Back().Value.(*startGrant).releaseLocked()
+		}
+	}
+}
+
+// AddDelaySample records how long requests wait for the CPU and for a read. The owner calls it every ramp.UpdateInterval.
+func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	t.starts.ramp.AddSample(delay > ramp.MaxDelay)
-	added := t.starts.ramp.ComputeRate(int(t.startedCount.Load())) * ramp.UpdateInterval.Seconds()
+	t.starts.suspendExcessLocked(cpuDelay)
+	t.starts.ramp.AddSample(max(cpuDelay, readDelay))
+	added := t.starts.ramp.ComputeRate(t.starts.grants.Len()) * ramp.UpdateInterval.Seconds()
 	t.starts.credit = min(t.starts.credit+added, math.Ceil(2*added))
 }
 
@@ -49,26 +103,32 @@ func (t *Table) AddDelaySample(delay time.Duration) {
 func (t *Table) GetStartRate() float64 {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	return t.starts.ramp.ComputeRate(int(t.startedCount.Load()))
+	return t.starts.ramp.ComputeRate(t.starts.grants.Len())
 }
 
-// StartSession reports whether the gateway serves session id, which it then does until the
-// session expires. If not, the client should try again after retryDelay.
+// StartSession reports whether the gateway serves session id, which it then does until the session
+// ends or is suspended. If not, the client should try again after retryDelay. A refusal leaves no state.
 func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
-	var wait time.Duration
 	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) {
-		current := g.getSession(now, id)
-		if !current.isStarted && t.starts.takeCredit() {
-			current.isStarted = true
-			g.startedCount++
+		if current := g.findSession(id); current != nil && current.grant.isValid() {
+			return
 		}
-		wait, isStarted = now-current.createdAt, current.isStarted
+		var grant *startGrant
+		if grant, retryDelay = t.starts.requestGrant(now); grant != nil {
+			g.getSession(now, id).grant = grant
+		}
 	})
-	if isStarted {
-		return 0, true
-	}
-	waitingRatio := float64(t.sessionCount.Load())/float64(max(t.startedCount.Load(), 1)) - 1
-	return ComputeRetryDelay(wait, min(time.Duration(waitingRatio*float64(retryPeriod)), maxRetryDelay)), false
+	return retryDelay, retryDelay == 0
+}
+
+// EndSession withdraws the demand of session id, and frees its share of the gateway.
+func (t *Table) EndSession(id ID) {
+	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) {
+		if current := g.findSession(id); current != nil {
+			current.WithdrawDemand(now)
+			current.grant.release()
+		}
+	})
 }
 
 // ComputeRetryDelay doubles the wait so far. Its jitter spreads the sessions that arrived together.

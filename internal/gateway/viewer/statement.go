@@ -52,13 +52,6 @@ func (v *Viewer) StateDemand(now time.Duration, statement Statement) (capped []I
 	return v.capIntervals(now), false
 }
 
-// CapStatement returns the intervals that StateDemand would return for a new session, and states nothing.
-func CapStatement(statement Statement) []Interval {
-	v := Viewer{statement: statement}
-	v.stated.moveTo(0, statement.Title.TitleVersion, statement.Position, statement.Rate, true)
-	return v.capIntervals(0)
-}
-
 // HasStatement reports whether stated demand is in force.
 func (v *Viewer) HasStatement(now time.Duration) bool { return now < v.statementExpiresAt }
 

@@ -48,7 +48,8 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
 	var continuations []claim.Continuation
 	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
-	if first.track.id.Kind() != segment.KindVideo {
+	// On a saturated scheduler, shorter runs for less slack would add claims, and so lengthen the queue.
+	if first.track.id.Kind() != segment.KindVideo || p.ledger.IsSchedulerSaturated() {
 		minLength = amortizedRunLength
 	}
 	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure

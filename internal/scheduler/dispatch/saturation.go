@@ -1,25 +1,34 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
-	// saturationSpan is the number of ticks over which slot time is averaged, and the
-	// number of encodes that must work has queued for before that average is precise.
-	saturationSpan = 10
+	// saturationSpan is the number of ticks over which the detector averages.
+	saturationSpan = 5
 	// minSlotUtilization is the utilization below which the slots are not the cause of a queue.
 	minSlotUtilization = 0.75
+	// timerSlack is the input delay of an idle scheduler.
+	timerSlack = 2 * time.Millisecond
 )
 
-// saturationDetector notices that must work queues while slots are idle. Each worker
+// saturationDetector notices that work queues while slots wait for the scheduler. Each worker
 // waits for its answer, so a scheduler that lacks CPU has no long queue of messages.
 type saturationDetector struct {
 	encodeTime, checkedAt time.Duration
-	busySlots             average.Moving
-	isSaturated           bool
+	// queuedShare is the share of the ticks at which work was queued. inputDelay is in nanoseconds.
+	busySlots, queuedShare, inputDelay average.Moving
+}
+
+// AddDelaySample records the time for which an input has waited for the scheduler's CPU.
+func (d *Dispatcher) AddDelaySample(delay time.Duration) {
+	d.saturation.inputDelay.AddExponentialSample(float64(delay), saturationSpan)
 }
 
 func (d *Dispatcher) detectSaturation() {
@@ -27,12 +36,18 @@ func (d *Dispatcher) detectSaturation() {
 	for _, tierTime := range d.statistics.EncodeTime {
 		encodeTime += tierTime
 	}
+	var queued float64
+	if slices.ContainsFunc(d.queue.queues[classSeeking:], func(queue timeheap.Heap[*cursor]) bool { return len(queue) > 0 }) {
+		queued = 1
+	}
 	s := &d.saturation
 	s.busySlots.AddSample(float64(encodeTime-s.encodeTime)/float64(max(d.now-s.checkedAt, 1)), saturationSpan)
+	s.queuedShare.AddExponentialSample(queued, saturationSpan)
+	isSaturated := s.queuedShare.Mean > 0.5 && s.inputDelay.Mean > max(float64(timerSlack), (1-minSlotUtilization)*d.costs.getUnitCost()) &&
+		s.busySlots.Mean*float64(d.ledger.CountSchedulers()) < minSlotUtilization*float64(d.slotCount)
+	d.ledger.MeasureThroughput(d.now-s.checkedAt, isSaturated, amortizedRunLength*d.costs.estimateSize(segment.Track720p))
 	s.encodeTime, s.checkedAt = encodeTime, d.now
-	s.isSaturated = s.busySlots.Mean*float64(d.ledger.CountSchedulers()) < minSlotUtilization*float64(d.slotCount) &&
-		d.queue.hasQueuedLongerThan(max(2*preemptionDelay, saturationSpan*time.Duration(d.costs.getUnitCost())))
 }
 
-// IsSaturated reports whether the scheduler hands out work more slowly than its sessions need and the slots could take.
-func (d *Dispatcher) IsSaturated() bool { return d.saturation.isSaturated }
+// IsSaturated reports whether the scheduler hands out work more slowly than the slots could take it.
+func (d *Dispatcher) IsSaturated() bool { return d.ledger.IsSchedulerSaturated() }

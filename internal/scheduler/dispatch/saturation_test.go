@@ -12,8 +12,10 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 )
 
-func TestQueueMeansSaturationOnlyWhileSlotsAreIdle(t *testing.T) {
-	for encodeTime, expected := range map[time.Duration]bool{claim.TickInterval / 2: true, claim.TickInterval: false} {
+func TestQueueMeansSaturationOnlyWhileSlotsWaitForTheScheduler(t *testing.T) {
+	type timing struct{ encodeTime, inputDelay time.Duration }
+	const tick = claim.TickInterval
+	for given, expected := range map[timing]bool{{tick / 2, tick}: true, {tick, tick}: false, {tick / 2, time.Millisecond}: false} {
 		h := newSerialHarness(dispatch.Config{})
 		for id := range demand.ID(100) {
 			stated := newDemand(strconv.Itoa(int(id)), 0, 1)
@@ -21,9 +23,10 @@ func TestQueueMeansSaturationOnlyWhileSlotsAreIdle(t *testing.T) {
 			h.stateDemand(id, stated)
 		}
 		for range 50 {
-			h.completeClaim(h.requestClaims(1)[0], encodeTime)
+			h.completeClaim(h.requestClaims(1)[0], given.encodeTime)
+			h.AddDelaySample(given.inputDelay)
 			h.advanceTime(claim.TickInterval, func() []claim.Claim { return h.reportSlots(1, claim.ReservedSlack) })
 		}
-		require.Equal(t, expected, h.IsSaturated(), "one encode of %s in each tick", encodeTime)
+		require.Equal(t, expected, h.IsSaturated(), "one encode in each tick: %+v", given)
 	}
 }

@@ -30,13 +30,13 @@ type gateway struct {
 	waiting timeheap.Heap[*Account]
 }
 
-func (g *gateway) hasCredit() bool { return g.credit >= 1 || math.IsInf(g.AdmissionRate, 1) }
+func (g *gateway) hasCredit() bool { return g.credit >= 1 }
 
-func (g *gateway) accrueCredit() {
-	if math.IsInf(g.AdmissionRate, 1) || g.AdmissionRate == 0 {
+func (g *gateway) accrueCredit(maxRate float64) {
+	if rate := min(g.AdmissionRate, maxRate); rate == 0 {
 		g.credit = 0
 	} else {
-		g.credit = min(g.credit, 1) + g.AdmissionRate*claim.TickInterval.Seconds()
+		g.credit = min(g.credit, 1) + rate*claim.TickInterval.Seconds()
 	}
 }
 
@@ -44,7 +44,7 @@ func (l *Ledger) tickGateways() {
 	l.gateways = slices.DeleteFunc(l.gateways,
 		func(listed *gateway) bool { return !listed.isConnected && len(listed.waiting) == 0 })
 	for _, listed := range l.gateways {
-		listed.accrueCredit()
+		listed.accrueCredit(l.computeGatewayRate())
 	}
 }
 
@@ -56,6 +56,7 @@ func (l *Ledger) ensureGateway(id GatewayID) *gateway {
 	}
 	added := &gateway{id: id, GatewayState: GatewayState{AdmissionRate: math.Inf(1)}}
 	l.gateways = append(l.gateways, added)
+	added.accrueCredit(l.computeGatewayRate())
 	return added
 }
 
@@ -63,6 +64,7 @@ func (l *Ledger) ensureGateway(id GatewayID) *gateway {
 func (l *Ledger) SetGatewayState(id GatewayID, state GatewayState) {
 	reporter := l.ensureGateway(id)
 	reporter.GatewayState, reporter.isConnected = state, true
+	reporter.credit = min(reporter.credit, math.Ceil(state.AdmissionRate))
 	l.updatePeers(state.Balances)
 }
 

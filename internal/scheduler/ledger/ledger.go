@@ -60,6 +60,7 @@ type Ledger struct {
 	isOutputBlocked bool
 	// storeQueueTicks counts down from holdTicks after publishes have queued.
 	storeQueueTicks int
+	throughput      throughput
 
 	// ticketHolder has had own.Ticket since tick number ticketTick.
 	ticketHolder *Account

@@ -37,7 +37,10 @@ func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
 }
 
 // RecordOutput counts the bytes that a claim will publish. byteCount is negative for those that it no longer will.
-func (l *Ledger) RecordOutput(byteCount float64) { l.outputCredit -= byteCount }
+func (l *Ledger) RecordOutput(byteCount float64) {
+	l.outputCredit -= byteCount
+	l.throughput.claimedBytes += byteCount
+}
 
 // HasOutputCredit reports whether the cluster can take the output of work that is not urgent.
 // If no gateway takes newcomers, either all of them or this scheduler are saturated.

@@ -26,7 +26,9 @@ const (
 	// gateway that was itself paused does not mark every scheduler unreachable.
 	maxMissedHeartbeats     = 6
 	maxMissedWhileCongested = 30
-	// A heartbeat and its answer wait for the CPU in queuesPerRoundTrip goroutines of the gateway.
+	// congestionRetention is the time for which maxMissedWhileCongested outlasts its cause.
+	congestionRetention = 6 * time.Second
+	// A heartbeat and its answer wait for the CPU in queuesPerRoundTrip goroutines at each end.
 	queuesPerRoundTrip = 4
 	reconnectDelay     = 50 * time.Millisecond
 	maxBatchChanges    = 256
@@ -70,6 +72,7 @@ type scheduler struct {
 	ramp                    ramp.Ramp
 	roundTrip, minRoundTrip time.Duration
 	isSaturated             bool
+	congestedAt             time.Time
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
@@ -122,7 +125,11 @@ func (s *scheduler) runStream(ctx context.Context) error {
 func (s *scheduler) monitorHeartbeats(ctx context.Context) error {
 	for ticks := time.Tick(heartbeatInterval); s.missedHeartbeats.Add(1) <= s.computeHeartbeatLimit(); {
 		s.router.mutex.Lock()
-		s.ramp.AddSample(s.isCongestedLocked())
+		delay := s.roundTrip - s.minRoundTrip
+		if s.isSaturated {
+			delay /= queuesPerRoundTrip // Look-ahead work keeps it busy, and it limits admissions by itself.
+		}
+		s.ramp.AddSample(delay)
 		s.router.mutex.Unlock()
 		s.isStateDue.Store(true)
 		s.hasChanges.Notify()
@@ -140,7 +147,10 @@ func (s *scheduler) computeHeartbeatLimit() int32 {
 	limit := int32(maxMissedHeartbeats)
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	if !math.IsInf(s.computeRateLocked(), 1) {
+	if s.isSaturated || !math.IsInf(s.computeRateLocked(), 1) {
+		s.congestedAt = time.Now()
+	}
+	if time.Since(s.congestedAt) < congestionRetention {
 		limit = maxMissedWhileCongested
 	}
 	if getDelay := s.router.config.GetOwnDelay; getDelay != nil {
