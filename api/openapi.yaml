@@ -347,7 +347,7 @@ components:
 
     DemandResult:
       type: object
-      required: [ttl_s, ready_until_s, windows, version]
+      required: [ttl_s, ready_until_s, windows]
       properties:
         ttl_s: {type: number}
         ready_until_s: {type: number, description: Equal to position_s if the segment at the position is missing.}

@@ -136,7 +136,7 @@ type DemandResult struct {
 	Windows           []WindowStatus `json:"windows"`
 	// Version is the title version that the demand and ReadyUntilSeconds apply to. It is empty if a saturated gateway
 	// has deferred the statement.
-	Version string `json:"version"`
+	Version string `json:"version,omitempty"`
 	// IsStale reports that the statement was ignored because of its sequence. Windows is then empty.
 	IsStale bool `json:"stale,omitempty"`
 	// Waiting is set while the session gets no encodes because the cluster is full. Restating the demand keeps its turn.

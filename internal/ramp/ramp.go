@@ -15,7 +15,7 @@ const (
 	// MinSessionCount sessions fit on any node, so a delay with fewer has another cause.
 	MinSessionCount = 100
 
-	// standingSampleCount consecutive samples above MaxDelay are a queue. Fewer are a pause of the process, or a burst that it has absorbed.
+	// standingSampleCount consecutive samples above MaxDelay are a queue. Fewer are a pause of the process or a short burst.
 	standingSampleCount = 3
 	// doublingSampleCount samples below MaxDelay double the rate. One sample of a queue halves the rate.
 	doublingSampleCount = 10

@@ -64,7 +64,7 @@ func TestSaturatedGatewayServesOnlyStartedSessions(t *testing.T) {
 		h.Sessions.AddDelaySample(0, time.Second)
 		require.Equal(h, http.StatusOK, h.sendGet(url+"0").Code)
 		require.Zero(h, h.measureTimeToRefusal(url+"s"))
-		require.Equal(h, time.Second, h.requireRetryDelay())
+		require.Equal(h, 1120*time.Millisecond, h.requireRetryDelay(), "the second retry")
 		for number := range 2 * ramp.MinSessionCount {
 			h.sendGet(url + "new" + strconv.Itoa(number))
 		}

@@ -43,7 +43,8 @@ func (d *Dispatcher) detectSaturation() {
 	s := &d.saturation
 	s.busySlots.AddSample(float64(encodeTime-s.encodeTime)/float64(max(d.now-s.checkedAt, 1)), saturationSpan)
 	s.queuedShare.AddExponentialSample(queued, saturationSpan)
-	isSaturated := s.queuedShare.Mean > 0.5 && s.inputDelay.Mean > max(float64(timerSlack), (1-minSlotUtilization)*d.costs.getUnitCost()) &&
+	isSaturated := s.queuedShare.Mean > 0.5 &&
+		s.inputDelay.Mean > max(float64(timerSlack), (1-minSlotUtilization)*d.costs.getUnitCost()) &&
 		s.busySlots.Mean*float64(d.ledger.CountSchedulers()) < minSlotUtilization*float64(d.slotCount)
 	d.ledger.MeasureThroughput(d.now-s.checkedAt, isSaturated, amortizedRunLength*d.costs.estimateSize(segment.Track720p))
 	s.encodeTime, s.checkedAt = encodeTime, d.now

@@ -18,7 +18,7 @@ type throughput struct {
 	// claimedBytes counts the output since the last tick.
 	claimedBytes   float64
 	bytesPerSecond average.Moving
-	// admissionRate, in sessions per second, applies for limitTicks more ticks at which no session waits for it.
+	// admissionRate, in sessions per second, applies for limitTicks more ticks.
 	admissionRate float64
 	limitTicks    int
 	// excessTicks counts the consecutive ticks at which the admitted sessions needed more, and had no look-ahead left.
@@ -31,14 +31,12 @@ func (l *Ledger) MeasureThroughput(elapsed time.Duration, isSaturated bool, star
 	t.bytesPerSecond.AddExponentialSample(t.claimedBytes/seconds, max(1/seconds, 1))
 	t.claimedBytes, t.isSaturated = 0, isSaturated
 	spareRate := t.bytesPerSecond.Mean - l.own.Charged[Store]
-	switch {
-	case isSaturated:
+	if isSaturated {
 		t.admissionRate, t.limitTicks = max(spareRate, 0)/max(startBytes, 1), holdTicks
-	case t.admissionRate < float64(l.own.WaitingCount):
+	} else if t.limitTicks > 0 {
 		// The rate doubles in 0.4 s. Without any limit, one tick without a queue would admit all waiting sessions.
 		t.admissionRate += max(2*t.admissionRate*claim.TickInterval.Seconds(), 1)
-	default:
-		t.limitTicks = max(t.limitTicks-1, 0)
+		t.limitTicks--
 	}
 	if t.excessTicks++; !isSaturated || spareRate >= 0 || !l.own.IsLagging {
 		t.excessTicks = 0

@@ -33,5 +33,5 @@ func TestASaturatedSchedulerAdmitsOnlyItsThroughput(t *testing.T) {
 
 	c.isLagging = false
 	claimBytes(4*time.Second, 600, false)
-	require.Len(t, c.sessions, countAdmitted(c.sessions))
+	require.Equal(t, 3100, countAdmitted(c.sessions))
 }
