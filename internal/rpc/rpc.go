@@ -47,8 +47,8 @@ func (t Transport) getCredentials() credentials.TransportCredentials {
 }
 
 // NewServer returns a server without services.
-func (t Transport) NewServer() *grpc.Server {
-	return grpc.NewServer(
+func (t Transport) NewServer(options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append(options,
 		grpc.Creds(t.getCredentials()),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
@@ -56,7 +56,7 @@ func (t Transport) NewServer() *grpc.Server {
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}),
-	)
+	)...)
 }
 
 // Dial returns a connection to address that connects on first use and

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
@@ -91,7 +92,7 @@ func (s *remuxServer) encodeReplacement(ctx context.Context, request *workerpb.R
 			return s.remuxer.Remux(ctx, request)
 		})
 		if response, _ := result.(*workerpb.RemuxResponse); !errors.Is(err, errRequestEnded) || ctx.Err() != nil {
-			return response, err
+			return proto.CloneOf(response), err // remuxCodec consumes each response.
 		}
 	}
 }

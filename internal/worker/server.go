@@ -1,14 +1,27 @@
 package worker
 
 import (
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc"
 )
 
+const (
+	// writeBufferBytes sends a segment in an eighth of the default's system calls, and in full packets.
+	writeBufferBytes = 256 << 10
+	// handlerGoroutineCount goroutines keep their grown stacks between calls. Further calls get new goroutines.
+	handlerGoroutineCount = 16
+)
+
 // serveNodes answers gateways and other workers on config.Listener for the worker's lifetime.
 func (w *worker) serveNodes(config Config) {
-	server := w.node.Transport.NewServer()
+	server := w.node.Transport.NewServer(
+		grpc.ForceServerCodecV2(remuxCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.WriteBufferSize(writeBufferBytes), grpc.NumStreamWorkers(handlerGoroutineCount))
 	remuxes := newRemuxServer(w.lifetime, w.node, config.Remuxer)
 	if config.Settings.Name != profile.NameFake { // The fake encoder runs in this process.
 		w.goroutines.Go(func() { w.measureRemuxShare(remuxes, config) })

@@ -19,6 +19,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -71,7 +72,7 @@ func ReadKeyID(ciphertext []byte) string {
 
 // Seal implements storeclient.Sealer.
 func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
-	header := make([]byte, headerBytes, headerBytes+len(plaintext)+tagBytes)
+	header := bufferpool.Get(headerBytes + len(plaintext) + tagBytes)[:headerBytes]
 	header[0] = formatVersion
 	copy(header[1:], k.activeID)
 	_, _ = rand.Read(header[saltOffset:])

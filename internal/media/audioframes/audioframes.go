@@ -2,7 +2,6 @@
 package audioframes
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"math"
@@ -71,11 +70,11 @@ func (s Stream) readUncorrected(first, last int64) (frames []Frame, err error) {
 			return nil, fmt.Errorf("%w: audio frames %d to %d exceed %d bytes",
 				container.ErrUnsupported, first, last, container.MaxRangeBytes)
 		}
-		packet, err := reader.ReadRange(sample.Offset, sample.Size)
+		packet, err := reader.CopyRange(sample.Offset, sample.Size)
 		if err != nil {
 			return nil, err
 		}
-		payloads, err := s.Index.SplitFrames(bytes.Clone(packet))
+		payloads, err := s.Index.SplitFrames(packet)
 		if err != nil {
 			return nil, err
 		}

@@ -49,11 +49,15 @@ func DecodeSamples(page []byte) iter.Seq[Sample] {
 		for rest := page; ; {
 			var values [4]int64
 			for index := range values {
+				var zigzag uint64
 				var length int
-				if values[index], length = binary.Varint(rest); length <= 0 {
+				if len(rest) > 1 && rest[0]&rest[1] < 0x80 { // It has one or two bytes, which a branch would mispredict.
+					continuation := uint64(rest[0] >> 7)
+					zigzag, length = uint64(rest[0]&0x7F)|continuation*uint64(rest[1])<<7, 1+int(continuation)
+				} else if zigzag, length = binary.Uvarint(rest); length <= 0 {
 					return
 				}
-				rest = rest[length:]
+				values[index], rest = int64(zigzag>>1)^-int64(zigzag&1), rest[length:]
 			}
 			sample = Sample{
 				Offset: sample.Offset + sample.Size + values[0], Size: values[1] >> 1, IsKeyframe: values[1]&1 == 1,

@@ -60,15 +60,35 @@ func (r *Reader) ReadAtMost(offset, size int64) ([]byte, error) {
 	return r.ReadRange(offset, min(size, r.Size()-offset))
 }
 
-// ReadRange returns size bytes at offset. They are valid until the next read.
-func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
+func (r *Reader) checkRange(offset, size int64) error {
 	switch {
 	case offset < 0 || size < 0 || size > MaxRangeBytes:
-		return nil, fmt.Errorf("%w: %d bytes at offset %d", ErrUnsupported, size, offset)
+		return fmt.Errorf("%w: %d bytes at offset %d", ErrUnsupported, size, offset)
 	case offset > r.Size()-size:
-		return nil, problem.Errorf(problem.SourceDamaged,
+		return problem.Errorf(problem.SourceDamaged,
 			"the source is truncated: it has %d bytes, but refers to %d bytes at offset %d", r.Size(), size, offset)
-	case offset < r.bufferOffset || offset+size > r.bufferOffset+int64(len(r.buffer)):
+	}
+	return nil
+}
+
+// CopyRange returns size bytes at offset in new memory. It bypasses the buffer, so it suits packets that lie far apart.
+func (r *Reader) CopyRange(offset, size int64) ([]byte, error) {
+	if err := r.checkRange(offset, size); err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if count, err := r.source.ReadAt(data, offset); count < len(data) {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ReadRange returns size bytes at offset. They are valid until the next read.
+func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
+	if err := r.checkRange(offset, size); err != nil {
+		return nil, err
+	}
+	if offset < r.bufferOffset || offset+size > r.bufferOffset+int64(len(r.buffer)) {
 		end := min(offset+size+readAheadBytes, r.Size())
 		if planned := r.plan.FindRemaining(offset); planned != nil {
 			end = min(end, planned[0].End)
@@ -83,13 +103,6 @@ func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
 		}
 	}
 	return r.buffer[offset-r.bufferOffset:][:size], nil
-}
-
-// TakeRange is ReadRange for bytes that stay valid.
-func (r *Reader) TakeRange(offset, size int64) ([]byte, error) {
-	data, err := r.ReadRange(offset, size)
-	r.buffer = nil
-	return data, err
 }
 
 func (r *Reader) fillBuffer(offset, size int64) error {

@@ -2,6 +2,7 @@ package remux
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/Eyevinn/mp4ff/avc"
@@ -66,18 +67,28 @@ func removePadding(packet []byte) (data []byte, isValid bool) {
 	for _, unit := range units {
 		size += h264.LengthSize + len(unit)
 	}
-	if err != nil || size == len(packet) && !bytes.Contains(packet, zeroFill) {
+	if err != nil || size == len(packet) && !containsZeroFill(packet) {
 		return packet, err == nil
 	}
 	var keptUnits [][]byte
 	for _, unit := range units {
-		if unit = h264.TrimPadding(unit); !bytes.Contains(unit, zeroFill) {
+		if unit = h264.TrimPadding(unit); !containsZeroFill(unit) {
 			keptUnits = append(keptUnits, unit)
 		} else if avc.GetNaluType(unit[0]) != avc.NALU_SEI && avc.GetNaluType(unit[0]) != avc.NALU_FILL {
 			return nil, false
 		}
 	}
 	return h264.JoinUnits(keptUnits), true
+}
+
+// containsZeroFill is several times as fast as bytes.Contains: every occurrence of zeroFill covers an aligned word.
+func containsZeroFill(data []byte) bool {
+	for rest := data; len(rest) >= 8; rest = rest[8:] {
+		if binary.LittleEndian.Uint64(rest) == 0 {
+			return bytes.Contains(data, zeroFill)
+		}
+	}
+	return false
 }
 
 // hasDataAt distinguishes padding that ends at offset from a lost range, whose zeros continue past the end of a packet.

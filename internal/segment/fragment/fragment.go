@@ -11,6 +11,7 @@ import (
 	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/Eyevinn/mp4ff/mp4"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -22,15 +23,18 @@ func Build(index uint32, samples []mp4.FullSample) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := make([][]byte, 1, 1+len(samples))
+	dataBytes := 0
 	for _, sample := range samples {
 		built.AddSample(sample.Sample, sample.DecodeTime)
-		parts = append(parts, sample.Data)
+		dataBytes += len(sample.Data)
 	}
 	var header bytes.Buffer
 	err = built.Encode(&header)
-	parts[0] = header.Bytes()
-	return bytes.Join(parts, nil), err
+	encoded := append(bufferpool.Get(header.Len() + dataBytes)[:0], header.Bytes()...)
+	for _, sample := range samples {
+		encoded = append(encoded, sample.Data...)
+	}
+	return encoded, err
 }
 
 // Cut selects the frames of one segment of an aligned track from the segments of its encoded track.

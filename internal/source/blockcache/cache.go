@@ -3,14 +3,15 @@
 package blockcache
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -31,6 +32,7 @@ type Content interface {
 	// LocateExtent returns the extent that holds offset, which is in [0, Size).
 	LocateExtent(offset int64) source.Range
 	// LoadBlocks reads and authenticates whole blocks of one extent. It must end without cancellation.
+	// The caller owns the result.
 	LoadBlocks(ctx context.Context, blocks source.Range) ([]byte, error)
 }
 
@@ -45,6 +47,31 @@ type entry struct {
 	isLoaded chan struct{}
 	data     []byte
 	err      error
+	// referenceCount counts the cache, the load and each read in progress.
+	referenceCount atomic.Int32
+}
+
+func (e *entry) releaseReference() {
+	if e.referenceCount.Add(-1) == 0 {
+		bufferpool.Put(e.data)
+	}
+}
+
+// copyAndRelease waits for the load unless buffer is empty, and copies the bytes from offset on.
+func (e *entry) copyAndRelease(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	defer e.releaseReference()
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	select {
+	case <-e.isLoaded:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if e.err != nil {
+		return 0, e.err
+	}
+	return copy(buffer, e.data[offset-e.Start:]), nil
 }
 
 // Cache holds the most recently used blocks.
@@ -69,6 +96,7 @@ func New(maxBytes, readAheadBytes int64) *Cache {
 		for ; key.start < removed.End; key.start += BlockBytes {
 			delete(cache.entryByBlock, key)
 		}
+		removed.releaseReference()
 	})
 	return cache
 }
@@ -95,19 +123,9 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 	view, count := contentView{c, contentID, content}, 0
 	for position := offset; position < content.Size(); position = offset + int64(count) {
 		loading := view.startLoads(ctx, source.Range{Start: position, End: offset + int64(len(buffer))})
-		if len(buffer) == 0 {
-			return 0, nil
-		}
-		select {
-		case <-loading.isLoaded:
-		case <-ctx.Done():
-			return count, ctx.Err()
-		}
-		if loading.err != nil {
-			return count, loading.err
-		}
-		if count += copy(buffer[count:], loading.data[position-loading.Start:]); count == len(buffer) {
-			return count, nil
+		copied, err := loading.copyAndRelease(ctx, buffer[count:], position)
+		if count += copied; count == len(buffer) || err != nil {
+			return count, err
 		}
 	}
 	if len(buffer) == 0 {
@@ -116,7 +134,7 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 	return count, io.EOF
 }
 
-// startLoads starts to load read and its read-ahead, and returns the entry that holds read.Start.
+// startLoads starts to load read and its read-ahead, and returns a reference to the entry that holds read.Start.
 func (v contentView) startLoads(ctx context.Context, read source.Range) (first *entry) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -139,7 +157,11 @@ func (v contentView) startLoads(ctx context.Context, read source.Range) (first *
 	for ; len(ranges) > 0 && ranges[0].Start < aheadEnd; ranges = ranges[1:] {
 		for position, end := max(ranges[0].Start, read.Start), min(ranges[0].End, aheadEnd); position < end; {
 			loading := v.ensureEntryLocked(ctx, position, end)
-			first, position = cmp.Or(first, loading), loading.End
+			if position = loading.End; first == nil {
+				first = loading
+			} else {
+				loading.releaseReference()
+			}
 		}
 	}
 	return first
@@ -158,11 +180,12 @@ func (v contentView) findEntryLocked(offset int64) *entry {
 	return v.entryByBlock[blockKey{v.contentID, v.content.LocateExtent(offset).LocatePiece(offset, BlockBytes).Start}]
 }
 
-// ensureEntryLocked returns the entry that holds offset. A new one also holds the missing blocks that follow, up
+// ensureEntryLocked returns a reference to the entry that holds offset. A new one also holds the missing blocks that follow, up
 // to end. All readers share its load, which therefore outlives the cancellation of the reader that started it.
 func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *entry {
 	if existing := v.findEntryLocked(offset); existing != nil {
 		v.entries.Get(blockKey{v.contentID, existing.Start})
+		existing.referenceCount.Add(1)
 		return existing
 	}
 	extent := v.content.LocateExtent(offset)
@@ -172,6 +195,7 @@ func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *
 		v.entryByBlock[blockKey{v.contentID, created.End}] = created
 		created.End = min(created.End+BlockBytes, extent.End)
 	}
+	created.referenceCount.Store(3)
 	v.entries.Add(blockKey{v.contentID, start}, created)
 	go v.loadEntry(context.WithoutCancel(ctx), created)
 	return created

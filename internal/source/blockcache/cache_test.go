@@ -8,14 +8,17 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -43,7 +46,7 @@ func (f *testFile) LoadBlocks(_ context.Context, blocks source.Range) ([]byte, e
 	}
 	f.loadedBytes.Add(blocks.Length())
 	time.Sleep(f.latency)
-	return f.data[blocks.Start:blocks.End], nil
+	return append(bufferpool.Get(int(blocks.Length()))[:0], f.data[blocks.Start:blocks.End]...), nil
 }
 
 func (f *testFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
@@ -92,6 +95,23 @@ func TestLoadsGrowAfterAPlanThatWasTooShort(t *testing.T) {
 			require.Equal(t, roundTripCount*file.latency, time.Since(startTime))
 		}
 	})
+}
+
+func TestEvictionRecyclesNoBlockThatIsBeingRead(t *testing.T) {
+	file := &testFile{cache: New(1<<20, 1<<20), data: make([]byte, 8<<20), extentBytes: 4 << 20}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(file.data)
+	var readers sync.WaitGroup
+	for seed := range uint64(16) {
+		readers.Go(func() {
+			random, buffer := rand.New(rand.NewPCG(seed, 0)), make([]byte, 200_000)
+			for range 100 {
+				offset := random.Int64N(7 << 20)
+				_, err := file.ReadAt(t.Context(), buffer, offset)
+				assert.True(t, bytes.Equal(file.data[offset:][:len(buffer)], buffer), err)
+			}
+		})
+	}
+	readers.Wait()
 }
 
 func TestReadsAreRightUnderAnyPlan(t *testing.T) {

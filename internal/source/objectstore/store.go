@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -158,8 +159,11 @@ func ReadBytes(ctx context.Context, store RangeReader, object Object, offset, le
 	if length == 0 {
 		return nil, nil
 	}
-	buffer := make([]byte, length)
-	return buffer, store.ReadRange(ctx, object, buffer, offset)
+	buffer := bufferpool.Get(int(length))
+	if err := store.ReadRange(ctx, object, buffer, offset); err != nil {
+		return nil, err
+	}
+	return buffer, nil
 }
 
 // StatRevision is Store.Stat for one revision. It fails as CheckRevision does.

@@ -1,7 +1,6 @@
 package sealed
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/gcmrange"
@@ -41,8 +41,6 @@ type SliceHolder struct {
 	digests    *otter.Cache[SliceID, sliceDigests]
 	// loadingBytes bounds the memory of reads in progress.
 	loadingBytes *semaphore.Weighted
-	// buffers holds the *cachedSlice values that were evicted. Fresh memory would cost more CPU time than reading into it.
-	buffers sync.Pool
 
 	mutex       sync.Mutex
 	ciphertexts *blockcache.LRU[SliceID, *cachedSlice]
@@ -58,8 +56,8 @@ func NewSliceHolder(store objectstore.Store, identities []Identity, cacheBytes i
 		manifests: newManifestCache(), IsBusy: func() bool { return false },
 		loadingBytes: semaphore.NewWeighted(max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
-	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(len(cached.buffer)) },
-		func(_ SliceID, evicted *cachedSlice) { holder.buffers.Put(evicted) })
+	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(cap(cached.buffer)) },
+		func(_ SliceID, evicted *cachedSlice) { bufferpool.Put(evicted.buffer) })
 	return holder
 }
 
@@ -85,7 +83,7 @@ func (h *SliceHolder) FindCiphertext(id SliceID, within source.Range) []byte {
 	if !isCached || within.Start < 0 || within.Start > within.End || within.End > int64(len(cached.ciphertext)) {
 		return nil
 	}
-	return bytes.Clone(cached.ciphertext[within.Start:within.End])
+	return append(bufferpool.Get(int(within.Length()))[:0], cached.ciphertext[within.Start:within.End]...)
 }
 
 // AnswerRequest returns the response to a request of Peers.AskOwner.
@@ -146,8 +144,8 @@ func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSli
 	_ = h.loadingBytes.Acquire(ctx, length) // ctx is never cancelled.
 	defer h.loadingBytes.Release(length)
 	stored, nonceLength, tagLength := slice.locateStored()
-	cached := h.takeBuffer(int(gcmNonceBytes + length + tagBytes))
-	data := cached.buffer[:stored.Length()]
+	cached := &cachedSlice{buffer: bufferpool.Get(int(stored.Length()))}
+	data := cached.buffer
 	if err := h.store.ReadRange(ctx, slice.Chunk.getObject(), data, stored.Start); err != nil {
 		return nil, err
 	}
@@ -157,14 +155,4 @@ func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSli
 	defer h.mutex.Unlock()
 	h.ciphertexts.Add(id, cached)
 	return summary, nil
-}
-
-func (h *SliceHolder) takeBuffer(minBytes int) *cachedSlice {
-	if reused, _ := h.buffers.Get().(*cachedSlice); reused != nil && len(reused.buffer) >= minBytes {
-		if len(reused.buffer) <= maxSliceCount*minBytes {
-			return reused
-		}
-		h.buffers.Put(reused)
-	}
-	return &cachedSlice{buffer: make([]byte, minBytes)}
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"io"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/gcmrange"
 	"github.com/dimora/playhead/internal/source/objectstore"
@@ -18,12 +18,9 @@ const (
 	maxScanRequests, minScanBytes = 4, 1 << 20
 	// largeScanBytes replaces minScanBytes under readOptions.PrefersFewRequests.
 	largeScanBytes = 4 << 20
+	// scanBufferBytes fits a core's L2 cache, so a scan causes neither page faults nor memory traffic.
+	scanBufferBytes = 2 * gcmrange.PieceBytes
 )
-
-// scanBuffer fits a core's L2 cache, so a scan causes neither page faults nor memory traffic.
-type scanBuffer [2 * gcmrange.PieceBytes]byte
-
-var scanBuffers = sync.Pool{New: func() any { return new(scanBuffer) }}
 
 // locateStored returns the bytes of the object that s needs: nonceLength bytes, its ciphertext, and tagLength bytes.
 func (s chunkSlice) locateStored() (stored source.Range, nonceLength, tagLength int) {
@@ -63,8 +60,8 @@ func (s chunkSlice) scanRanges(
 }
 
 func (s chunkSlice) summarizeStored(content io.Reader, key gcmrange.Key) ([]byte, error) {
-	buffer := scanBuffers.Get().(*scanBuffer)
-	defer scanBuffers.Put(buffer)
+	buffer := bufferpool.Get(scanBufferBytes)
+	defer bufferpool.Put(buffer)
 	_, nonceLength, tagLength := s.locateStored()
 	summary := make([]byte, nonceLength)
 	_, err := io.ReadFull(content, summary)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
@@ -54,6 +55,7 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 			}
 		}
 		if response.IsSealed = job.File.IsEncrypted(); response.IsSealed {
+			defer bufferpool.Put(response.Data) // The publish has sealed its own copy.
 			response.Data, err = e.config.Sealer.Seal(task.Title.Key(task.Track, index), response.Data)
 		}
 		return err

@@ -85,7 +85,7 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 		var payload box
 		if boxType == "moov" && tables.builders == nil {
 			reader.PlanReads(container.Sample{Offset: offset, Size: size + firstPacketsBytes})
-			payload, err = reader.TakeRange(offset+headerSize, size-headerSize)
+			payload, err = reader.CopyRange(offset+headerSize, size-headerSize)
 			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
 			tables.addMovie(payload)
 		} else if boxType == "moof" {
