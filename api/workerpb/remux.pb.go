@@ -30,7 +30,9 @@ type RemuxRequest struct {
 	// Make the segment ready before the response. It is false if the store already holds its digest.
 	ShouldPublish bool `protobuf:"varint,4,opt,name=should_publish,json=shouldPublish,proto3" json:"should_publish,omitempty"`
 	// Encode a replacement for the segment. The store then holds its bytes, never only its digest.
-	ShouldEncode  bool `protobuf:"varint,5,opt,name=should_encode,json=shouldEncode,proto3" json:"should_encode,omitempty"`
+	ShouldEncode bool `protobuf:"varint,5,opt,name=should_encode,json=shouldEncode,proto3" json:"should_encode,omitempty"`
+	// The caller has another worker to ask.
+	MayDecline    bool `protobuf:"varint,6,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *RemuxRequest) GetShouldEncode() bool {
 	return false
 }
 
+func (x *RemuxRequest) GetMayDecline() bool {
+	if x != nil {
+		return x.MayDecline
+	}
+	return false
+}
+
 type RemuxResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -110,7 +119,9 @@ type RemuxResponse struct {
 	// If it is set, no other field is.
 	Failure *schedulerpb.Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The segment cannot be copied, and needs a request with should_encode. If it is set, no other field is.
-	NeedsEncode   bool `protobuf:"varint,5,opt,name=needs_encode,json=needsEncode,proto3" json:"needs_encode,omitempty"`
+	NeedsEncode bool `protobuf:"varint,5,opt,name=needs_encode,json=needsEncode,proto3" json:"needs_encode,omitempty"`
+	// The request had may_decline, and urgent encodes need all cores. If it is set, no other field is.
+	IsDeclined    bool `protobuf:"varint,6,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +191,13 @@ func (x *RemuxResponse) GetNeedsEncode() bool {
 	return false
 }
 
+func (x *RemuxResponse) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -220,19 +238,23 @@ var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xbd\x01\n" +
+	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xde\x01\n" +
 	"\fRemuxRequest\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12%\n" +
 	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\x12#\n" +
-	"\rshould_encode\x18\x05 \x01(\bR\fshouldEncode\"\xc0\x01\n" +
+	"\rshould_encode\x18\x05 \x01(\bR\fshouldEncode\x12\x1f\n" +
+	"\vmay_decline\x18\x06 \x01(\bR\n" +
+	"mayDecline\"\xe1\x01\n" +
 	"\rRemuxResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
 	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x128\n" +
 	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\x12!\n" +
-	"\fneeds_encode\x18\x05 \x01(\bR\vneedsEncode\"\x0f\n" +
+	"\fneeds_encode\x18\x05 \x01(\bR\vneedsEncode\x12\x1f\n" +
+	"\vis_declined\x18\x06 \x01(\bR\n" +
+	"isDeclined\"\x0f\n" +
 	"\rProbeResponse2\xa9\x01\n" +
 	"\fRemuxService\x12L\n" +
 	"\x05Remux\x12 .playhead.worker.v1.RemuxRequest\x1a!.playhead.worker.v1.RemuxResponse\x12K\n" +

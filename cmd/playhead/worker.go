@@ -163,7 +163,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		}
 		return worker.Run(ctx, self, worker.Config{
 			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: urgency,
-			Listener: listener, Remuxer: tasks, Peers: peers,
+			Listener: listener, Remuxer: tasks, IsBusy: urgency.IsBusy, Peers: peers,
 			Slices: sliceServer, OnPeers: sliceClient.SetPeers, FindNextHop: sliceClient.FindNextHop,
 		})
 	})

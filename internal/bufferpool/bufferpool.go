@@ -3,43 +3,58 @@
 package bufferpool
 
 import (
-	"math/bits"
+	"slices"
 	"sync"
 )
 
 const (
-	minBytes, maxBytes = 16 << 10, 64 << 20
-	// A capacity has at most precisionBits significant bits, so it exceeds the length by less than an eighth.
-	precisionBits = 4
+	minBufferBytes = 16 << 10
+	// Beyond these limits the oldest free buffers are dropped.
+	maxFreeBytes, maxFreeCount = 32 << 20, 256
 )
 
-var pools [bits.UintSize << precisionBits]sync.Pool
+// A sync.Pool for each size missed half of the time, because each collection empties it: see journal/remux-cost.md.
+var (
+	mutex sync.Mutex
+	// freeBuffers is ordered by the time of Put.
+	freeBuffers [][]byte
+	freeBytes   int
+)
 
-// findClass returns the smallest capacity of at least size, and its pool.
-func findClass(size int) (capacity int, _ *sync.Pool) {
-	shift := bits.Len(uint(size-1)) - precisionBits
-	mantissa := (size - 1) >> shift
-	return (mantissa + 1) << shift, &pools[shift<<precisionBits|mantissa]
+// Get returns size bytes with arbitrary content, possibly plaintext of another title. The caller must
+// overwrite all of them. The capacity is at most a quarter larger.
+func Get(size int) []byte {
+	if reused := takeFreeBuffer(size); reused != nil {
+		return reused[:size]
+	}
+	return make([]byte, size)
 }
 
-// Get returns size bytes with arbitrary content, possibly plaintext of another title. The caller must overwrite all of them.
-func Get(size int) []byte {
-	if size < minBytes || size > maxBytes {
-		return make([]byte, size)
+func takeFreeBuffer(size int) []byte {
+	if size < minBufferBytes {
+		return nil
 	}
-	capacity, pool := findClass(size)
-	if reused, _ := pool.Get().(*[]byte); reused != nil {
-		return (*reused)[:size]
+	mutex.Lock()
+	defer mutex.Unlock()
+	for index, buffer := range slices.Backward(freeBuffers) {
+		if cap(buffer) >= size && cap(buffer) <= size+size/4 {
+			freeBuffers, freeBytes = slices.Delete(freeBuffers, index, index+1), freeBytes-cap(buffer)
+			return buffer
+		}
 	}
-	return make([]byte, size, capacity)
+	return nil
 }
 
 // Put optionally recycles a buffer, to whose whole capacity nothing else may refer.
 func Put(buffer []byte) {
-	if cap(buffer) < minBytes || cap(buffer) > maxBytes {
+	if cap(buffer) < minBufferBytes {
 		return
 	}
-	if capacity, pool := findClass(cap(buffer)); capacity == cap(buffer) {
-		pool.Put(&buffer)
+	mutex.Lock()
+	defer mutex.Unlock()
+	freeBuffers, freeBytes = append(freeBuffers, buffer), freeBytes+cap(buffer)
+	for freeBytes > maxFreeBytes || len(freeBuffers) > maxFreeCount {
+		freeBytes -= cap(freeBuffers[0])
+		freeBuffers = slices.Delete(freeBuffers, 0, 1)
 	}
 }

@@ -13,7 +13,7 @@ func TestCapacityIsBoundedAfterAnyPut(t *testing.T) {
 		Put(make([]byte, max(size-1, 0)))
 		buffer := Get(size)
 		require.Equal(t, size, len(buffer))
-		require.LessOrEqual(t, cap(buffer), size+size/8)
+		require.LessOrEqual(t, cap(buffer), size+size/4)
 		Put(buffer)
 	})
 }

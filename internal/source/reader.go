@@ -83,6 +83,16 @@ func MarkDeferrable(ctx context.Context) context.Context {
 // IsDeferrable reports whether ctx derives from a result of MarkDeferrable.
 func IsDeferrable(ctx context.Context) bool { return ctx.Value(deferrableKey{}) != nil }
 
+type singleUseKey struct{}
+
+// MarkSingleUse returns a context for reads whose neighboring bytes no other worker is expected to need soon.
+func MarkSingleUse(ctx context.Context) context.Context {
+	return context.WithValue(ctx, singleUseKey{}, true)
+}
+
+// IsSingleUse reports whether ctx derives from a result of MarkSingleUse.
+func IsSingleUse(ctx context.Context) bool { return ctx.Value(singleUseKey{}) != nil }
+
 type readAheadKey struct{}
 
 // LimitReadAhead returns a context whose reads outside a ReadPlan load at most maxBytes beyond what they need. It is

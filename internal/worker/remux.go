@@ -39,23 +39,31 @@ type remuxServer struct {
 	probeSlot       *semaphore.Weighted
 	replacementSlot *semaphore.Weighted
 	replacements    singleflight.Group
+	isBusy          func() bool
 	// hasRemuxed is set by each request, and reset by measureRemuxShare.
-	hasRemuxed             atomic.Bool
-	remuxCount, remuxBytes prometheus.Counter
+	hasRemuxed                           atomic.Bool
+	remuxCount, remuxBytes, declineCount prometheus.Counter
 }
 
-func newRemuxServer(ctx context.Context, self *node.Node, remuxer Remuxer) *remuxServer {
+func newRemuxServer(ctx context.Context, self *node.Node, config Config) *remuxServer {
 	metrics := promauto.With(self.Metrics)
 	return &remuxServer{
-		node: self, remuxer: remuxer, probeSlot: semaphore.NewWeighted(1),
+		node: self, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
 		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
 		remuxCount: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
+		declineCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "playhead_remuxes_declined_total", Help: "Remuxes left to another worker during urgent encodes.",
+		}),
 	}
 }
 
 // Remux implements workerpb.RemuxServiceServer.
 func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	if request.GetMayDecline() && s.isBusy() {
+		s.declineCount.Inc()
+		return &workerpb.RemuxResponse{IsDeclined: true}, nil
+	}
 	s.hasRemuxed.Store(true)
 	buildSegment := s.remuxer.Remux
 	if request.GetShouldEncode() {

@@ -22,7 +22,7 @@ func (w *worker) serveNodes(config Config) {
 	server := w.node.Transport.NewServer(
 		grpc.ForceServerCodecV2(remuxCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.WriteBufferSize(writeBufferBytes), grpc.NumStreamWorkers(handlerGoroutineCount))
-	remuxes := newRemuxServer(w.lifetime, w.node, config.Remuxer)
+	remuxes := newRemuxServer(w.lifetime, w.node, config)
 	if config.Settings.Name != profile.NameFake { // The fake encoder runs in this process.
 		w.goroutines.Go(func() { w.measureRemuxShare(remuxes, config) })
 	}

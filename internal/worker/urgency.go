@@ -2,28 +2,64 @@ package worker
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
-// UrgencyMonitor is an Executor that counts its must work. It is safe for concurrent use.
+// UrgencyMonitor is an Executor that tracks the slack of its video encodes. They run at a low priority, so all other work
+// of the worker delays them. It is safe for concurrent use.
 type UrgencyMonitor struct {
 	Executor
 	CoreCount int
 
-	threadCount atomic.Int64
+	mutex   sync.Mutex
+	encodes map[*monitoredEncode]struct{}
+}
+
+type monitoredEncode struct {
+	threadCount int
+	// urgentAt is the time from which the slack of the current segment is below segment.Duration.
+	urgentAt time.Time
 }
 
 // Execute implements Executor.
 func (m *UrgencyMonitor) Execute(ctx context.Context, task executor.Task) error {
-	if threadCount := int64(max(task.Threads, 1)); task.Tier == demand.Must {
-		m.threadCount.Add(threadCount)
-		defer m.threadCount.Add(-threadCount)
+	if task.Track.Kind() != segment.KindVideo || task.Tier == demand.Background {
+		return m.Executor.Execute(ctx, task)
+	}
+	encode := &monitoredEncode{threadCount: max(task.Threads, 1), urgentAt: time.Now().Add(task.Slack - segment.Duration)}
+	m.updateEncodes(func() { m.encodes[encode] = struct{}{} })
+	defer m.updateEncodes(func() { delete(m.encodes, encode) })
+	onEncoded := task.OnEncoded
+	task.OnEncoded = func(index uint32, encodedPart []byte) {
+		m.updateEncodes(func() { encode.urgentAt = encode.urgentAt.Add(segment.Duration) })
+		onEncoded(index, encodedPart)
 	}
 	return m.Executor.Execute(ctx, task)
 }
 
-// IsBusy reports whether must work needs all cores.
-func (m *UrgencyMonitor) IsBusy() bool { return m.threadCount.Load() >= int64(m.CoreCount) }
+func (m *UrgencyMonitor) updateEncodes(update func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.encodes == nil {
+		m.encodes = map[*monitoredEncode]struct{}{}
+	}
+	update()
+}
+
+// IsBusy reports whether urgent encodes need all cores.
+func (m *UrgencyMonitor) IsBusy() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	threadCount := 0
+	for encode := range m.encodes {
+		if time.Now().After(encode.urgentAt) {
+			threadCount += encode.threadCount
+		}
+	}
+	return threadCount >= m.CoreCount
+}

@@ -51,6 +51,8 @@ type Config struct {
 	// Listener, if set, accepts gateways for Remuxer, and other workers. Run closes it.
 	Listener net.Listener
 	Remuxer  Remuxer
+	// IsBusy is UrgencyMonitor.IsBusy. Listener requires it.
+	IsBusy func() bool
 	// Slices, if set, is served to other workers.
 	Slices workerpb.SliceServiceServer
 	// Peers holds the connections to other workers.

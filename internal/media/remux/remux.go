@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
@@ -31,11 +30,9 @@ type Source struct {
 	LoadPage    container.PageLoader
 	// Pages is needed only by NewPlan.
 	Pages container.Pages
-	// packetBuffer, if set, is the memory that the one call of readFrames uses.
+	// packetBuffer, if set, receives the memory of the one call of readFrames.
 	packetBuffer *[]byte
 }
-
-var packetBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Plan holds the decisions of the probe that the bytes of segments depend on. Its JSON form is stored.
 type Plan struct {
@@ -48,8 +45,8 @@ type Plan struct {
 // fails with media.ErrNeedsEncode if those packets would not play correctly.
 func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) ([]byte, error) {
 	source = new(*source)
-	source.packetBuffer = packetBuffers.Get().(*[]byte)
-	defer packetBuffers.Put(source.packetBuffer)
+	source.packetBuffer = new([]byte)
+	defer func() { bufferpool.Put(*source.packetBuffer) }()
 	var samples []mp4.FullSample
 	var err error
 	if ordinal := track.Track.ToEncoded().Ordinal(); track.Track == segment.TrackOriginal {
@@ -81,8 +78,8 @@ func (s *Source) readFrames(samples []container.Sample) ([][][]byte, error) {
 		}
 	}
 	memory := cmp.Or(s.packetBuffer, new([]byte))
-	*memory = slices.Grow((*memory)[:0], int(totalBytes))
-	buffer, frames := (*memory)[:totalBytes], make([][][]byte, len(samples))
+	*memory = bufferpool.Get(int(totalBytes))
+	buffer, frames := *memory, make([][][]byte, len(samples))
 	for index, sample := range samples {
 		count, err := s.Content.ReadAt(buffer[:sample.Size], sample.Offset)
 		if int64(count) == sample.Size {

@@ -137,11 +137,11 @@ func testUncachedCiphertext(t *testing.T, f *fixture) {
 	f.writeGCMTitle(plaintext, sharedChunkBytes)
 	reader.client.SilenceTimeout = time.Minute
 	reader.client.SetPeers(reader.address, []string{owner.address})
-	require.NoError(t, readFilm(source.LimitReadAhead(t.Context(), 0), t, reader.Catalog, plaintext, 0))
+	require.NoError(t, readFilm(source.MarkSingleUse(source.LimitReadAhead(t.Context(), 0)), t, reader.Catalog, plaintext, 0))
 	owner.isBusy.Store(true)
 	require.NoError(t, readFilm(t.Context(), t, reader.Catalog, plaintext, sharedChunkBytes))
 	require.EqualValues(t, 2*sharedChunkBytes, owner.sliceHolder.ReadBytes.Load())
-	require.Zero(t, owner.sliceHolder.GetUsedBytes(), "for a reader without read-ahead, and on a busy owner")
+	require.Zero(t, owner.sliceHolder.GetUsedBytes(), "for a single use, and on a busy owner")
 
 	owner.isBusy.Store(false)
 	require.NoError(t, readFilm(t.Context(), t, reader.Catalog, plaintext, 2*sharedChunkBytes))

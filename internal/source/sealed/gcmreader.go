@@ -66,11 +66,11 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 	readArchive := sync.OnceValues(func() ([]byte, error) {
 		return objectstore.ReadBytes(ctx, r.holder.store, chunk.getObject(), chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
 	})
-	// Readers without read-ahead are so numerous that cached ciphertext would be evicted before its use.
-	hasReadAhead, mayUsePeer := source.GetReadAheadLimit(ctx) > 0, float64(chunkID[len(chunkID)-1]) < 256*r.peerReadShare
+	mayUsePeer := float64(chunkID[len(chunkID)-1]) < 256*r.peerReadShare
 	isOwner := !r.isShared(chunk) || !r.peers.HasOtherOwner(id)
 	options := readOptions{
-		ShouldKeep: hasReadAhead && (isOwner || mayUsePeer) || len(chunkSlices) == 1, PrefersFewRequests: !hasReadAhead,
+		ShouldKeep:         !source.IsSingleUse(ctx) && (isOwner || mayUsePeer) || len(chunkSlices) == 1,
+		PrefersFewRequests: source.GetReadAheadLimit(ctx) == 0,
 	}
 	prefersPeer := mayUsePeer && source.IsDeferrable(ctx)
 	if !prefersPeer && (!isOwner || !options.ShouldKeep) {

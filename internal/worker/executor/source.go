@@ -39,7 +39,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	task.reportOpened()
 	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
 	go func() { _, _ = waitForEndChunks() }()
-	probe, probeErr := examineSource(ctx, task, name)
+	probe, probeErr := examineSource(source.MarkSingleUse(ctx), task, name)
 	endChunks, err := waitForEndChunks()
 	if err := cmp.Or(err, probeErr); err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
@@ -37,9 +39,11 @@ type remuxCall struct {
 
 	mutex sync.Mutex
 	// asked and failed include the workers that failed in earlier calls.
-	asked, failed []*worker
-	failureCount  int
-	lastFailure   error
+	asked, failed              []*worker
+	failureCount, declineCount int
+	lastFailure                error
+	// declined is asked again if no other worker is left.
+	declined *worker
 }
 
 // sendHedged returns neither a response nor an error if no worker answers.
@@ -75,6 +79,8 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 			if response, err := c.sendRequest(ctx, member); response.GetFailure() != nil {
 				failure := response.GetFailure()
 				c.recordFailure(member, problem.Errorf(problem.Code(failure.GetCode()), "%s", failure.GetMessage()))
+			} else if response.GetIsDeclined() {
+				c.recordDecline(member)
 			} else if err == nil {
 				return response, nil
 			}
@@ -87,17 +93,34 @@ func (c *remuxCall) takeNextWorker() (next *worker) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.failureCount < maxFailureCount {
-		next = c.pool.selectWorker(c.routingHash, c.asked)
+		if next = c.pool.selectWorker(c.routingHash, c.asked); next == nil {
+			next, c.declined = c.declined, nil
+		}
 		c.asked = append(c.asked, next)
 	}
 	return next
 }
 
-// isUnhedged reports whether only one worker was asked, although another is reachable.
+// isUnhedged reports whether only one request is in progress, although another worker is reachable.
 func (c *remuxCall) isUnhedged() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.asked) == len(c.failed)+1 && c.pool.selectWorker(c.routingHash, c.asked) != nil
+	return len(c.asked) == len(c.failed)+c.declineCount+1 && c.pool.selectWorker(c.routingHash, c.asked) != nil
+}
+
+// buildRequest lets only the first worker decline, so a remux waits for at most one further round trip.
+func (c *remuxCall) buildRequest() *workerpb.RemuxRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	request := proto.CloneOf(c.request)
+	request.MayDecline = len(c.asked) == 1 && c.pool.selectWorker(c.routingHash, c.asked) != nil
+	return request
+}
+
+func (c *remuxCall) recordDecline(member *worker) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.declined, c.declineCount = member, c.declineCount+1
 }
 
 func (c *remuxCall) recordFailure(member *worker, failure error) {
@@ -111,12 +134,16 @@ func (c *remuxCall) recordFailure(member *worker, failure error) {
 	}
 }
 
-func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (*workerpb.RemuxResponse, error) {
+func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *workerpb.RemuxResponse, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// An encode must neither delay copies nor count as their latency.
 	if startTime := time.Now(); !c.request.GetShouldEncode() {
-		defer func() { c.pool.recordLatency(member, time.Since(startTime)) }()
+		defer func() {
+			if !response.GetIsDeclined() {
+				c.pool.recordLatency(member, time.Since(startTime))
+			}
+		}()
 		timeout := max(timeoutLatencyRatio*time.Duration(c.pool.meanLatency.Load()), minRequestTimeout)
 		defer time.AfterFunc(timeout, func() {
 			if c.isUnhedged() {
@@ -128,5 +155,5 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (*workerpb.
 		}
 		defer member.callPermits.Release(1)
 	}
-	return workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.request)
+	return workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest())
 }

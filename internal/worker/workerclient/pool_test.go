@@ -20,8 +20,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// noAnswer makes a call last until it is cancelled.
-const noAnswer problem.Code = ""
+// noAnswer makes a call last until it is cancelled, and declined declines it if it allows that.
+const noAnswer, declined problem.Code = "", "declined"
 
 // failingWorkers fails the first calls, on whichever worker they arrive, with codes.
 type failingWorkers struct {
@@ -30,10 +30,12 @@ type failingWorkers struct {
 	callCount atomic.Int32
 }
 
-func (w *failingWorkers) Remux(ctx context.Context, _ *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
 	if index := int(w.callCount.Add(1)) - 1; index < len(w.codes) {
 		if w.codes[index] == noAnswer {
 			<-ctx.Done()
+		} else if w.codes[index] == declined {
+			return &workerpb.RemuxResponse{IsDeclined: request.GetMayDecline(), Data: []byte{byte(index)}}, nil
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(w.codes[index])}}, nil
 	}
@@ -71,6 +73,22 @@ func TestPermanentFailureOfOneWorkerMovesToAnother(t *testing.T) {
 	for _, code := range []problem.Code{problem.VersionGone, problem.SourceDamaged, problem.WrongKey, problem.UnsupportedMedia} {
 		_, _, err := startPool(t, 2, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.NoError(t, err, code)
+	}
+}
+
+func TestOnlyTheFirstOfSeveralWorkersMayDecline(t *testing.T) {
+	for workerCount, expectedCall := range map[int]byte{1: 0, 3: 1} {
+		built, _, err := startPool(t, workerCount, declined, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		require.NoError(t, err)
+		require.Equal(t, []byte{expectedCall}, built.Data)
+	}
+}
+
+func TestWorkerThatDeclinedIsAskedAgainIfTheOthersFail(t *testing.T) {
+	for _, code := range []problem.Code{problem.WrongKey, noAnswer} {
+		built, _, err := startPool(t, 2, declined, code, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		require.NoError(t, err)
+		require.Equal(t, []byte{2}, built.Data)
 	}
 }
 
