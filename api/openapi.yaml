@@ -512,7 +512,15 @@ components:
         waiting_for: {type: string}
         advice: {type: array, items: {type: string}}
         segment_count: {type: integer}
-        time_until_full_s: {type: number, description: From the growth of up to an hour. Absent if no member is growing.}
+        time_until_full_s: {type: number, description: From the growth of up to an hour. Absent if no member is growing or the cold tier is writable.}
+        cold_tier:
+          type: object
+          description: Absent if the store has none.
+          properties:
+            writable: {type: boolean}
+            segment_count: {type: integer}
+            pack_count: {type: integer}
+            stored_bytes: {type: integer}
         fault_tolerance: {type: integer}
         members:
           type: array

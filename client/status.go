@@ -134,11 +134,23 @@ type StoreStatus struct {
 	// Advice names each fault of a writable store that needs an operator, and the command that resolves it.
 	Advice       []string `json:"advice,omitempty"`
 	SegmentCount int64    `json:"segment_count"`
-	// SecondsUntilFull extrapolates the publishes of up to an hour. It is nil if there were none.
+	// SecondsUntilFull extrapolates the publishes of up to an hour. It is nil if there were none, or ColdTier is writable.
 	SecondsUntilFull *float64 `json:"time_until_full_s,omitempty"`
 	// FaultTolerance is the number of members whose loss destroys no ready segment.
 	FaultTolerance int           `json:"fault_tolerance"`
 	Members        []StoreMember `json:"members"`
+	// ColdTier is nil if the store has none.
+	ColdTier *ColdTierStatus `json:"cold_tier,omitempty"`
+}
+
+// ColdTierStatus describes the cold tier of the store.
+type ColdTierStatus struct {
+	// IsWritable reports whether the store nodes can move segments to the tier.
+	IsWritable bool `json:"writable"`
+	// SegmentCount is part of StoreStatus.SegmentCount.
+	SegmentCount int64 `json:"segment_count"`
+	PackCount    int64 `json:"pack_count"`
+	StoredBytes  int64 `json:"stored_bytes"`
 }
 
 // StoreMember describes one store node.

@@ -312,8 +312,10 @@ type TitleSelector struct {
 	WatchedBeforeUnixUs int64 `protobuf:"varint,3,opt,name=watched_before_unix_us,json=watchedBeforeUnixUs,proto3" json:"watched_before_unix_us,omitempty"`
 	// Unless empty, the recorded title ID must start with one of these, or be unknown.
 	TitleIdPrefixes []string `protobuf:"bytes,4,rep,name=title_id_prefixes,json=titleIdPrefixes,proto3" json:"title_id_prefixes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// ListEntries completes packed entries from the tables in the cold tier.
+	NeedsCompleteEntries bool `protobuf:"varint,5,opt,name=needs_complete_entries,json=needsCompleteEntries,proto3" json:"needs_complete_entries,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TitleSelector) Reset() {
@@ -372,6 +374,13 @@ func (x *TitleSelector) GetTitleIdPrefixes() []string {
 		return x.TitleIdPrefixes
 	}
 	return nil
+}
+
+func (x *TitleSelector) GetNeedsCompleteEntries() bool {
+	if x != nil {
+		return x.NeedsCompleteEntries
+	}
+	return false
 }
 
 // RetentionPolicy lets the store purge titles by itself. The index holds it in this encoding.
@@ -457,8 +466,10 @@ type TitleUsage struct {
 	ShardBytes int64 `protobuf:"varint,4,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
 	// Zero if it is unknown.
 	WatchedAtUnixS int64 `protobuf:"varint,5,opt,name=watched_at_unix_s,json=watchedAtUnixS,proto3" json:"watched_at_unix_s,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The size of the packs in the cold tier.
+	PackBytes     int64 `protobuf:"varint,6,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TitleUsage) Reset() {
@@ -522,6 +533,13 @@ func (x *TitleUsage) GetShardBytes() int64 {
 func (x *TitleUsage) GetWatchedAtUnixS() int64 {
 	if x != nil {
 		return x.WatchedAtUnixS
+	}
+	return 0
+}
+
+func (x *TitleUsage) GetPackBytes() int64 {
+	if x != nil {
+		return x.PackBytes
 	}
 	return 0
 }
@@ -637,18 +655,19 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\tNodeClock\x12 \n" +
 	"\funix_time_us\x18\x01 \x01(\x03R\n" +
 	"unixTimeUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xb7\x01\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xed\x01\n" +
 	"\rTitleSelector\x12\x1b\n" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
 	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +
 	"\x16watched_before_unix_us\x18\x03 \x01(\x03R\x13watchedBeforeUnixUs\x12*\n" +
-	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\"\xa0\x01\n" +
+	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\x124\n" +
+	"\x16needs_complete_entries\x18\x05 \x01(\bR\x14needsCompleteEntries\"\xa0\x01\n" +
 	"\x0fRetentionPolicy\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x10min_free_percent\x18\x02 \x01(\rR\x0eminFreePercent\x12(\n" +
 	"\x10min_unwatched_us\x18\x03 \x01(\x03R\x0eminUnwatchedUs\x12\x1d\n" +
 	"\n" +
-	"pinned_ids\x18\x04 \x03(\tR\tpinnedIds\"\xaa\x01\n" +
+	"pinned_ids\x18\x04 \x03(\tR\tpinnedIds\"\xc9\x01\n" +
 	"\n" +
 	"TitleUsage\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
@@ -657,7 +676,9 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"entryCount\x12\x1f\n" +
 	"\vshard_bytes\x18\x04 \x01(\x03R\n" +
 	"shardBytes\x12)\n" +
-	"\x11watched_at_unix_s\x18\x05 \x01(\x03R\x0ewatchedAtUnixS\"$\n" +
+	"\x11watched_at_unix_s\x18\x05 \x01(\x03R\x0ewatchedAtUnixS\x12\x1d\n" +
+	"\n" +
+	"pack_bytes\x18\x06 \x01(\x03R\tpackBytes\"$\n" +
 	"\fEncodedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\"-\n" +
 	"\x13RetireTitlesRequest\x12\x16\n" +

@@ -45,6 +45,8 @@ const (
 	Operation_CANCEL Operation = 9
 	// The response with this id has arrived. For GRANTED, the data follows in a later batch.
 	Operation_ACKNOWLEDGE Operation = 10
+	// Return the complete entry and the data of a packed entry. At priority REPAIR, the node uses no cached table.
+	Operation_READ_PACKED Operation = 20
 )
 
 // Enum value maps for Operation.
@@ -61,6 +63,7 @@ var (
 		8:  "COMMIT",
 		9:  "CANCEL",
 		10: "ACKNOWLEDGE",
+		20: "READ_PACKED",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
@@ -74,6 +77,7 @@ var (
 		"COMMIT":                8,
 		"CANCEL":                9,
 		"ACKNOWLEDGE":           10,
+		"READ_PACKED":           20,
 	}
 )
 
@@ -528,6 +532,7 @@ type Request struct {
 	Commit []byte `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The NodeState.process_id that the receiver had before the first shard of commit was written.
 	ProcessId     uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	PackedEntry   []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +677,13 @@ func (x *Request) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *Request) GetPackedEntry() []byte {
+	if x != nil {
+		return x.PackedEntry
+	}
+	return nil
 }
 
 type Response struct {
@@ -905,8 +917,10 @@ type NodeState struct {
 	// A random number for each start of the node.
 	ProcessId        uint64 `protobuf:"fixed64,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	IsDrainSuspended bool   `protobuf:"varint,26,opt,name=is_drain_suspended,json=isDrainSuspended,proto3" json:"is_drain_suspended,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent if the node has no cold tier and the store has no pack.
+	ColdTier      *ColdTierState `protobuf:"bytes,30,opt,name=cold_tier,json=coldTier,proto3" json:"cold_tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -1121,6 +1135,92 @@ func (x *NodeState) GetIsDrainSuspended() bool {
 	return false
 }
 
+func (x *NodeState) GetColdTier() *ColdTierState {
+	if x != nil {
+		return x.ColdTier
+	}
+	return nil
+}
+
+type ColdTierState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node has found the marker of the store's cold tier.
+	IsReachable bool `protobuf:"varint,1,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
+	// The tier is reachable, and has not refused the node's latest upload.
+	IsWritable bool `protobuf:"varint,2,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
+	// These fields are those of model.ColdTierState.
+	PackCount     uint64 `protobuf:"varint,3,opt,name=pack_count,json=packCount,proto3" json:"pack_count,omitempty"`
+	EntryCount    uint64 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	PackBytes     uint64 `protobuf:"varint,5,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColdTierState) Reset() {
+	*x = ColdTierState{}
+	mi := &file_storepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColdTierState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColdTierState) ProtoMessage() {}
+
+func (x *ColdTierState) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColdTierState.ProtoReflect.Descriptor instead.
+func (*ColdTierState) Descriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ColdTierState) GetIsReachable() bool {
+	if x != nil {
+		return x.IsReachable
+	}
+	return false
+}
+
+func (x *ColdTierState) GetIsWritable() bool {
+	if x != nil {
+		return x.IsWritable
+	}
+	return false
+}
+
+func (x *ColdTierState) GetPackCount() uint64 {
+	if x != nil {
+		return x.PackCount
+	}
+	return 0
+}
+
+func (x *ColdTierState) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *ColdTierState) GetPackBytes() uint64 {
+	if x != nil {
+		return x.PackBytes
+	}
+	return 0
+}
+
 // NodeLoad holds moving averages over less than a second. They leave repairs out.
 type NodeLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1144,7 +1244,7 @@ type NodeLoad struct {
 
 func (x *NodeLoad) Reset() {
 	*x = NodeLoad{}
-	mi := &file_storepb_store_proto_msgTypes[6]
+	mi := &file_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1256,7 @@ func (x *NodeLoad) String() string {
 func (*NodeLoad) ProtoMessage() {}
 
 func (x *NodeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[6]
+	mi := &file_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1269,7 @@ func (x *NodeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
 func (*NodeLoad) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeLoad) GetCommittedBytesPerSecond() float32 {
@@ -1238,7 +1338,7 @@ type RepairState struct {
 
 func (x *RepairState) Reset() {
 	*x = RepairState{}
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1350,7 @@ func (x *RepairState) String() string {
 func (*RepairState) ProtoMessage() {}
 
 func (x *RepairState) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1363,7 @@ func (x *RepairState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
 func (*RepairState) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RepairState) GetIsComplete() bool {
@@ -1305,7 +1405,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1417,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1430,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Subscription) GetTitle() []byte {
@@ -1358,7 +1458,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1470,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1483,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Position) GetAppliedIndex() uint64 {
@@ -1413,7 +1513,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1525,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1538,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRequest) GetSubscriptions() []*Subscription {
@@ -1478,7 +1578,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1590,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1603,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchResponse) GetSnapshots() []*TitleSnapshot {
@@ -1552,7 +1652,7 @@ type TitleSnapshot struct {
 
 func (x *TitleSnapshot) Reset() {
 	*x = TitleSnapshot{}
-	mi := &file_storepb_store_proto_msgTypes[12]
+	mi := &file_storepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1664,7 @@ func (x *TitleSnapshot) String() string {
 func (*TitleSnapshot) ProtoMessage() {}
 
 func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[12]
+	mi := &file_storepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1677,7 @@ func (x *TitleSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSnapshot.ProtoReflect.Descriptor instead.
 func (*TitleSnapshot) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{12}
+	return file_storepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TitleSnapshot) GetTitle() []byte {
@@ -1612,7 +1712,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0frequires_grants\x18\x03 \x01(\bR\x0erequiresGrants\x12(\n" +
 	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
 	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x123\n" +
-	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\"\xfe\x03\n" +
+	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\"\xa1\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1633,7 +1733,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x10age_milliseconds\x18\x10 \x01(\x11R\x0fageMilliseconds\x12\x16\n" +
 	"\x06commit\x18\x11 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x12 \x01(\x06R\tprocessIdJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xcb\x02\n" +
+	"process_id\x18\x12 \x01(\x06R\tprocessId\x12!\n" +
+	"\fpacked_entry\x18\x1e \x01(\fR\vpackedEntryJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xcb\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +
@@ -1654,7 +1755,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDraining\"\xd5\a\n" +
+	"isDraining\"\x94\b\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1691,7 +1792,18 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0emax_copy_bytes\x18\x18 \x01(\x04R\fmaxCopyBytes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x19 \x01(\x06R\tprocessId\x12,\n" +
-	"\x12is_drain_suspended\x18\x1a \x01(\bR\x10isDrainSuspended\"\xf8\x02\n" +
+	"\x12is_drain_suspended\x18\x1a \x01(\bR\x10isDrainSuspended\x12=\n" +
+	"\tcold_tier\x18\x1e \x01(\v2 .playhead.store.v1.ColdTierStateR\bcoldTier\"\xb2\x01\n" +
+	"\rColdTierState\x12!\n" +
+	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
+	"\vis_writable\x18\x02 \x01(\bR\n" +
+	"isWritable\x12\x1d\n" +
+	"\n" +
+	"pack_count\x18\x03 \x01(\x04R\tpackCount\x12\x1f\n" +
+	"\ventry_count\x18\x04 \x01(\x04R\n" +
+	"entryCount\x12\x1d\n" +
+	"\n" +
+	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\"\xf8\x02\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
@@ -1725,7 +1837,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xaa\x01\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xbb\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPUBLISH\x10\x01\x12\n" +
@@ -1742,7 +1854,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"\x06CANCEL\x10\t\x12\x0f\n" +
 	"\vACKNOWLEDGE\x10\n" +
-	"*?\n" +
+	"\x12\x0f\n" +
+	"\vREAD_PACKED\x10\x14*?\n" +
 	"\bPriority\x12\v\n" +
 	"\aSTARTED\x10\x00\x12\n" +
 	"\n" +
@@ -1788,7 +1901,7 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_storepb_store_proto_goTypes = []any{
 	(Operation)(0),        // 0: playhead.store.v1.Operation
 	(Priority)(0),         // 1: playhead.store.v1.Priority
@@ -1801,13 +1914,14 @@ var file_storepb_store_proto_goTypes = []any{
 	(*Response)(nil),      // 8: playhead.store.v1.Response
 	(*Member)(nil),        // 9: playhead.store.v1.Member
 	(*NodeState)(nil),     // 10: playhead.store.v1.NodeState
-	(*NodeLoad)(nil),      // 11: playhead.store.v1.NodeLoad
-	(*RepairState)(nil),   // 12: playhead.store.v1.RepairState
-	(*Subscription)(nil),  // 13: playhead.store.v1.Subscription
-	(*Position)(nil),      // 14: playhead.store.v1.Position
-	(*WatchRequest)(nil),  // 15: playhead.store.v1.WatchRequest
-	(*WatchResponse)(nil), // 16: playhead.store.v1.WatchResponse
-	(*TitleSnapshot)(nil), // 17: playhead.store.v1.TitleSnapshot
+	(*ColdTierState)(nil), // 11: playhead.store.v1.ColdTierState
+	(*NodeLoad)(nil),      // 12: playhead.store.v1.NodeLoad
+	(*RepairState)(nil),   // 13: playhead.store.v1.RepairState
+	(*Subscription)(nil),  // 14: playhead.store.v1.Subscription
+	(*Position)(nil),      // 15: playhead.store.v1.Position
+	(*WatchRequest)(nil),  // 16: playhead.store.v1.WatchRequest
+	(*WatchResponse)(nil), // 17: playhead.store.v1.WatchResponse
+	(*TitleSnapshot)(nil), // 18: playhead.store.v1.TitleSnapshot
 }
 var file_storepb_store_proto_depIdxs = []int32{
 	7,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
@@ -1818,22 +1932,23 @@ var file_storepb_store_proto_depIdxs = []int32{
 	2,  // 5: playhead.store.v1.Response.code:type_name -> playhead.store.v1.Code
 	9,  // 6: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
 	3,  // 7: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
-	12, // 8: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
+	13, // 8: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
 	4,  // 9: playhead.store.v1.NodeState.blocker:type_name -> playhead.store.v1.Blocker
-	11, // 10: playhead.store.v1.NodeState.load:type_name -> playhead.store.v1.NodeLoad
-	13, // 11: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
-	14, // 12: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
-	17, // 13: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
-	14, // 14: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
-	5,  // 15: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
-	15, // 16: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
-	6,  // 17: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
-	16, // 18: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 10: playhead.store.v1.NodeState.load:type_name -> playhead.store.v1.NodeLoad
+	11, // 11: playhead.store.v1.NodeState.cold_tier:type_name -> playhead.store.v1.ColdTierState
+	14, // 12: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
+	15, // 13: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
+	18, // 14: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
+	15, // 15: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
+	5,  // 16: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
+	16, // 17: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
+	6,  // 18: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
+	17, // 19: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -1847,7 +1962,7 @@ func file_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -138,7 +138,7 @@ func printTitleUsage(output io.Writer, titles []*storepb.TitleUsage) (summary st
 	if len(titles) > 0 {
 		fmt.Fprintln(table, "TITLE\tVERSION\tSEGMENTS\tDISK")
 	}
-	var entryCount, shardBytes int64
+	var entryCount, shardBytes, packBytes int64
 	for _, usage := range titles {
 		title, err := segment.DecodeTitleVersion(usage.Title)
 		if err != nil {
@@ -146,8 +146,12 @@ func printTitleUsage(output io.Writer, titles []*storepb.TitleUsage) (summary st
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", cmp.Or(usage.TitleId, fmt.Sprintf("(hash %016x)", title.TitleHash)),
 			title.Version, usage.EntryCount, humanize.Bytes(uint64(usage.ShardBytes)))
-		entryCount, shardBytes = entryCount+usage.EntryCount, shardBytes+usage.ShardBytes
+		entryCount, shardBytes, packBytes = entryCount+usage.EntryCount, shardBytes+usage.ShardBytes, packBytes+usage.PackBytes
 	}
-	return fmt.Sprintf("%s: %s, %s on disk", english.Plural(len(titles), "title version", ""),
-		english.Plural(int(entryCount), "segment", ""), humanize.Bytes(uint64(shardBytes))), table.Flush()
+	summary = fmt.Sprintf("%s: %s, %s on disk", english.Plural(len(titles), "title version", ""),
+		english.Plural(int(entryCount), "segment", ""), humanize.Bytes(uint64(shardBytes)))
+	if packBytes > 0 {
+		summary += fmt.Sprintf(", %s in the cold tier", humanize.Bytes(uint64(packBytes)))
+	}
+	return summary, table.Flush()
 }

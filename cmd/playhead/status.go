@@ -67,6 +67,10 @@ func describeStatus(text *report, status *client.Status) {
 	} else {
 		text.addRow("Store", unknownValue)
 	}
+	if tier := store.ColdTier; tier != nil {
+		text.addRow("Cold tier", fmt.Sprintf("%s segments in %s packs, %s, writable: %t",
+			humanize.Comma(tier.SegmentCount), humanize.Comma(tier.PackCount), humanize.Bytes(uint64(tier.StoredBytes)), tier.IsWritable))
+	}
 	if status.HasSchedulerData {
 		describeScheduling(text, status)
 	} else {

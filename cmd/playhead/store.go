@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store"
+	"github.com/dimora/playhead/internal/store/cold"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -47,6 +48,9 @@ func newStoreCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "", "address to listen on (default: this node's address in --peers)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the index and the shards")
 	flags.Var((*byteCountFlag)(&config.CapacityBytes), "capacity", "limit of the space for shards, such as 500GB (default: none)")
+	flags.Var((*coldTierFlag)(&config.ColdTier), "cold-tier",
+		"s3://BUCKET[/PREFIX] or shared directory that takes the least recently watched segments as the disks fill")
+	_ = command.MarkFlagDirname("cold-tier") // It fails only for an unknown flag.
 	flags.Var((*byteCountFlag)(&config.MaxCopyBytes), "max-copy-size",
 		"largest segment stored as whole copies instead of erasure-coded; the same on all nodes")
 	flags.Var((*byteCountFlag)(&config.RepairBytesPerSecond), "repair-rate", "segment bytes repaired per second")
@@ -85,6 +89,18 @@ func parsePeers(pairs []string) (map[model.NodeID]string, error) {
 		peers[id] = address
 	}
 	return peers, nil
+}
+
+// coldTierFlag is a pflag.Value for the location of a cold tier.
+type coldTierFlag string
+
+func (f *coldTierFlag) Type() string { return "location" }
+
+func (f *coldTierFlag) String() string { return string(*f) }
+
+func (f *coldTierFlag) Set(location string) error {
+	*f = coldTierFlag(location)
+	return cold.CheckLocation(location)
 }
 
 // byteCountFlag is a pflag.Value for sizes such as 64KiB and 2TB.

@@ -33,6 +33,7 @@ func newStoreRetentionCommand() *cobra.Command {
 		Use:   "retention",
 		Short: "Show or change the policy by which the store purges titles to keep disk space free",
 		Long: "With a --min-free-percent above 0, the store purges superseded versions and then the longest unwatched titles.\n" +
+			"With a cold tier it purges nothing: it moves titles there to keep that share free, pinned ones last.\n" +
 			"Each flag changes one part of the policy, which the store remembers. Without flags, the policy is shown.",
 		Args: cobra.NoArgs,
 	}
@@ -57,7 +58,7 @@ func newStoreRetentionCommand() *cobra.Command {
 				return err
 			}
 		}
-		printRetentionPolicy(command.OutOrStdout(), policy)
+		printRetentionPolicy(command.OutOrStdout(), policy, store.HasColdTier())
 		return reportUnmatchedPins(command, store, policy.PinnedIds)
 	})
 }
@@ -112,10 +113,14 @@ func (o *retentionOptions) updatePolicy(policy *storepb.RetentionPolicy, flags *
 	return nil
 }
 
-func printRetentionPolicy(output io.Writer, policy *storepb.RetentionPolicy) {
-	if policy.MinFreePercent == 0 {
+func printRetentionPolicy(output io.Writer, policy *storepb.RetentionPolicy, hasColdTier bool) {
+	switch {
+	case policy.MinFreePercent == 0:
 		fmt.Fprintln(output, "Retention is off: the store purges nothing by itself.")
-	} else {
+	case hasColdTier:
+		fmt.Fprintf(output, "The store keeps at least %d%% of its capacity free, by moving titles to the cold tier.\n",
+			policy.MinFreePercent)
+	default:
 		fmt.Fprintf(output, "The store keeps %d%% of its capacity free, by purging titles unwatched for at least %s.\n",
 			policy.MinFreePercent, time.Duration(policy.MinUnwatchedUs)*time.Microsecond)
 	}

@@ -54,6 +54,9 @@ func describeAudit(text *report, audit verifyResult) {
 	text.addRow("Checked", fmt.Sprintf("%d segments, %s", audit.CheckedCount, humanize.Bytes(uint64(audit.CheckedBytes))))
 	text.addRow("Durable", fmt.Sprintf("%d survive the loss of any %d of %d nodes",
 		audit.CheckedCount-audit.AtRiskCount-audit.UnreadableCount, audit.FaultTolerance, audit.NodeCount))
+	if audit.ColdCount > 0 {
+		text.addRow("Cold tier", fmt.Sprintf("%d of those are intact in the cold tier", audit.ColdCount))
+	}
 	text.addRow("At risk", audit.AtRiskCount)
 	text.addRow("Unreadable", audit.UnreadableCount)
 	describeKeys(text, audit.SegmentKeys)
@@ -61,6 +64,10 @@ func describeAudit(text *report, audit verifyResult) {
 		text.startTable("SEGMENT", "READABLE", "INTACT ON NODES", "NODES REQUIRED")
 	}
 	for _, finding := range audit.Findings {
-		text.addRow(finding.Key, finding.IsReadable, finding.IntactNodes, finding.RequiredCount)
+		if finding.IsCold {
+			text.addRow(finding.Key, finding.IsReadable, "(in the cold tier)", "-")
+		} else {
+			text.addRow(finding.Key, finding.IsReadable, finding.IntactNodes, finding.RequiredCount)
+		}
 	}
 }

@@ -26,6 +26,13 @@ const (
 	PartHook Hook = "part-hook"
 	// JoinHook is between the join of a segment's parts and its publish.
 	JoinHook Hook = "join-hook"
+	// The hooks of a move to the cold tier: before the upload, before its end, before the commit, and before a shard is freed.
+	PackBeginHook  Hook = "pack-begin-hook"
+	PackUploadHook Hook = "pack-upload-hook"
+	PackCommitHook Hook = "pack-commit-hook"
+	PackFreeHook   Hook = "pack-free-hook"
+	// PackDeleteHook is between the abort of a pack and its deletion.
+	PackDeleteHook Hook = "pack-delete-hook"
 )
 
 // Failpoints under which the program is still correct.
@@ -44,6 +51,7 @@ const (
 	IndexOffByOne         Name = "index-off-by-one"
 	ReadyOffByOne         Name = "ready-off-by-one"
 	PurgeOfAllTitles      Name = "purge-of-all-titles"
+	CommitBeforeUpload    Name = "commit-before-upload"
 )
 
 // Further bugs that the simulation of the store must report.

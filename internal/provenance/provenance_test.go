@@ -55,7 +55,10 @@ func (s *fakeStore) PublishContent(_ context.Context, key segment.Key, content s
 	return model.Entry{Key: key}, !isTaken, nil
 }
 
-func (s *fakeStore) ListEntries(context.Context, string) (entries []model.Entry, err error) {
+// ListEntries returns no provenance, as for entries in a cold tier.
+func (s *fakeStore) ListEntries(context.Context, string) ([]model.Entry, error) { return nil, nil }
+
+func (s *fakeStore) ListCompleteEntries(context.Context, string) (entries []model.Entry, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.listCount++

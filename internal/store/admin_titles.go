@@ -46,16 +46,21 @@ func (s *server) WaitReclaimed(ctx context.Context, _ *storepb.Empty) (*storepb.
 		return nil, err
 	}
 	s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // Retention must not purge titles to make up for failed uploads.
-	return &storepb.Empty{}, s.reclaimQueue.WaitReclaimed(ctx)
+	return &storepb.Empty{}, cmp.Or(s.reclaimQueue.WaitReclaimed(ctx), s.coldTier.WaitUntilPurged(ctx))
 }
 
 // ListTitles implements storepb.AdminServiceServer.
 func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.AdminService_ListTitlesServer) error {
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
 		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID, WatchedAtUnixS: max(title.WatchedAt.Unix(), 0)}
+		var lastPack *model.Pack
 		err := s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
-			usage.EntryCount++
-			usage.ShardBytes += int64(len(entry.Placement.Holders) * erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount)))
+			if usage.EntryCount++; entry.Pack == nil {
+				shardSize := erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount))
+				usage.ShardBytes += int64(len(entry.Placement.Holders) * shardSize)
+			} else if entry.Pack != lastPack {
+				usage.PackBytes, lastPack = usage.PackBytes+int64(entry.Pack.Size), entry.Pack
+			}
 			return nil
 		})
 		if err != nil {
@@ -81,7 +86,12 @@ func (s *server) FindPurgedTitles(_ context.Context, selector *storepb.TitleSele
 // ListEntries implements storepb.AdminServiceServer.
 func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.AdminService_ListEntriesServer) error {
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
-		return s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
+		return s.visitEntries(title.TitleVersion, func(entry model.Entry) (err error) {
+			if entry.Pack != nil && selector.NeedsCompleteEntries {
+				if entry, err = s.coldTier.CompleteEntry(stream.Context(), entry); err != nil {
+					return fmt.Errorf("read from the cold tier: %w", err)
+				}
+			}
 			return stream.Send(&storepb.EncodedEntry{Entry: entry.AppendTo(nil)})
 		})
 	})
@@ -186,14 +196,24 @@ func (s *server) visitVersions(id string, unapplied unappliedTitles, visit func(
 	return nil
 }
 
+// visitEntries visits each entry of title once, even during a move. Packed entries come last.
 func (s *server) visitEntries(title segment.TitleVersion, visit func(model.Entry) error) error {
-	for entry, err := range s.index.ScanEntries(segment.Key{Title: title}) {
-		if err != nil || entry.Key.Title != title {
-			return err
+	visited := map[segment.Key]bool{}
+	for entry, err := range s.index.ScanTitleEntries(title) {
+		if err == nil {
+			visited[entry.Key], err = true, visit(entry)
 		}
-		if err := visit(entry); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	records, err := s.index.ListPacks(title)
+	for _, record := range records {
+		for _, key := range record.ListKeys() {
+			if err == nil && !visited[key] {
+				err = visit(record.NewEntry(key))
+			}
+		}
+	}
+	return err
 }

@@ -67,6 +67,8 @@ func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.R
 		go func() { complete(s.readShard(key, request)) }()
 	case storepb.Operation_LOOKUP, storepb.Operation_GET, storepb.Operation_REFRESH:
 		go func() { complete(s.lookupEntry(key, request.Operation)) }()
+	case storepb.Operation_READ_PACKED:
+		go func() { complete(s.readPackedObject(request)) }()
 	case storepb.Operation_RELAY:
 		go func() { complete(s.relayObject(key)) }()
 	default:

@@ -52,11 +52,13 @@ func (s *server) SetRetentionPolicy(ctx context.Context, policy *storepb.Retenti
 }
 
 // runRetention makes the leader apply the retention policy, as a client of its own store.
+// With a cold tier, the policy causes moves instead of purges.
 func (s *server) runRetention(ctx context.Context, transport rpc.Transport) {
 	for wait.Sleep(ctx, retentionCheckInterval) == nil {
 		policy, err := s.loadRetentionPolicy()
 		members := s.writer.Pool.GetMembers()
-		if err != nil || s.consensus.GetStatus().Leader != s.config.ID || admin.ComputeExcessBytes(policy, members, 0) <= 0 {
+		if err != nil || s.consensus.GetStatus().Leader != s.config.ID || s.coldTier.IsInUse() ||
+			admin.ComputeExcessBytes(policy, members, 0) <= 0 {
 			continue
 		}
 		config := storeclient.Config{Transport: transport, Logger: s.logger}

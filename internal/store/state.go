@@ -72,8 +72,9 @@ func (s *server) refreshState() {
 		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),
 			"shard_bytes", state.ShardBytes, "capacity_bytes", state.CapacityBytes)
 	}
-	if state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired {
-		s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // The repair may need the space of failed uploads.
+	if state.DiskLevel == storepb.DiskLevel_DISK_FULL && (!state.IsRepaired || state.ColdTier != nil) {
+		// The repair, or the publishes that wait for moves, may need the space of failed uploads.
+		s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...)
 	}
 	s.writer.Pool.UpdateMembers()
 	s.exchange.AnnounceState()
@@ -90,7 +91,7 @@ func (s *server) collectState() *storepb.NodeState {
 		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(), IsDrainSuspended: replicated.IsDrainSuspended,
 		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
 		Load:         s.exchange.MeasureLoad(s.writer.Pool.GetLinkDelay()),
-		MaxCopyBytes: uint64(s.config.MaxCopyBytes), ProcessId: s.processID,
+		MaxCopyBytes: uint64(s.config.MaxCopyBytes), ProcessId: s.processID, ColdTier: s.coldTier.GetState(),
 	}
 	state.CapacityBytes = s.measureCapacity(state.ShardBytes)
 	state.DiskLevel = computeDiskLevel(state.ShardBytes, state.CapacityBytes)
@@ -102,7 +103,7 @@ func (s *server) collectState() *storepb.NodeState {
 	if state.DiskLevel >= storepb.DiskLevel_DISK_REFUSES_SOON && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
 		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
 	}
-	state.Advice = s.describeUnaddedPeers(replicated, status.Lost)
+	state.Advice = append(s.describeUnaddedPeers(replicated, status.Lost), s.coldTier.ListAdvice()...)
 	members := replicated.Members
 	if len(members) == 0 {
 		// Without members, a client could not show what a new cluster waits for.

@@ -23,11 +23,13 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/store/cold"
 	"github.com/dimora/playhead/internal/store/data/reclaim"
 	"github.com/dimora/playhead/internal/store/data/repair"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
+	"github.com/dimora/playhead/internal/store/metadata/database"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/metadata/watch"
 	"github.com/dimora/playhead/internal/store/model"
@@ -53,6 +55,8 @@ type Config struct {
 	DataDirectory string
 	// CapacityBytes limits the space for shards. Zero means the free space of the file system.
 	CapacityBytes int
+	// ColdTier is cold.Config.Location.
+	ColdTier string
 	// MaxCopyBytes is placement.Policy.MaxCopyBytes. All nodes must have the same value.
 	MaxCopyBytes         int
 	IndexCacheBytes      int
@@ -103,6 +107,7 @@ type server struct {
 	availability     availabilityTracker
 	hub              *watch.Hub
 	repairer         *repair.Repairer
+	coldTier         *cold.Tier
 	reclaimQueue     reclaim.Queue
 	state            atomic.Pointer[storepb.NodeState]
 	lastWriteFailure atomic.Pointer[time.Time]
@@ -152,7 +157,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		return err
 	}
 	defer func() { err = errors.Join(err, s.consensus.Close()) }()
-	if err := syncAncestors(config.DataDirectory); err != nil {
+	if err := database.SyncAncestors(config.DataDirectory); err != nil {
 		return err
 	}
 	s.index = s.consensus.GetIndex()
@@ -181,6 +186,14 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		ID: config.ID, Consensus: s.consensus, Log: s.shards, Writer: &s.writer, Exchange: s.exchange,
 		BytesPerSecond: config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
 	})
+	s.coldTier, err = cold.New(cold.Config{
+		Location: config.ColdTier, ID: config.ID, Consensus: s.consensus, Pool: s.writer.Pool, Exchange: s.exchange,
+		RecordWatchedTitles: s.hub.RecordAllTitles, LoadRetentionPolicy: s.loadRetentionPolicy,
+		Logger: s.logger, Metrics: environment.Metrics,
+	})
+	if err != nil {
+		return err
+	}
 	s.startIndex = s.index.GetState().AppliedIndex
 	s.refreshState()
 	s.metrics = newMetrics(environment.Metrics, s.GetState, s.exchange)
@@ -209,7 +222,8 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	})
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
-		s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run,
+		s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run, s.coldTier.Run,
+		func(ctx context.Context) { s.reclaimQueue.FreePackedRecords(ctx, s.shards) },
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {
 		group.Go(func() error { task(ctx); return nil })
@@ -233,6 +247,11 @@ func (s *server) observeChanges(changes index.Changes) {
 	}
 	for _, entry := range changes.Removed {
 		s.scheduleReclamation(entry)
+	}
+	for _, entry := range changes.Packed {
+		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
+			s.reclaimQueue.AddPackedRecord(record)
+		}
 	}
 	for _, replacement := range changes.Replaced {
 		if replacement.New.Placement.Upload != replacement.Old.Placement.Upload {

@@ -59,7 +59,7 @@ func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 		l.addFault(client.HealthDegraded, "%s", advice)
 	}
 	fullHealth := client.HealthFailing
-	if hasSpaceForPublishes(store.Members) {
+	if hasSpaceForPublishes(store.Members) || hasWritableColdTier(store) {
 		fullHealth = client.HealthDegraded
 	}
 	for _, member := range store.Members {
@@ -76,6 +76,10 @@ func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 			l.addFault(client.HealthDegraded, "%s is %.0f%% full: %s", name, 100*ratio, advice)
 		}
 	}
+}
+
+func hasWritableColdTier(store *client.StoreStatus) bool {
+	return store.ColdTier != nil && store.ColdTier.IsWritable
 }
 
 // hasSpaceForPublishes reports whether more members take new segments than the store must be able to lose.

@@ -51,7 +51,7 @@ func (f *DiskForecast) AddSamples(now time.Time, store client.StoreStatus) (seco
 	}
 	for _, member := range store.Members {
 		history := f.historiesByID[member.ID]
-		if member.DiskTotalBytes == 0 {
+		if member.DiskTotalBytes == 0 || hasWritableColdTier(&store) {
 			delete(f.historiesByID, member.ID)
 			continue
 		}

@@ -196,3 +196,7 @@ func (c *fakeCatalog) GetRevision(ctx context.Context, name string) (string, err
 	}
 	return revision, nil
 }
+
+func (s *fakeStore) ListCompleteEntries(ctx context.Context, titleID string) ([]model.Entry, error) {
+	return s.ListEntries(ctx, titleID)
+}

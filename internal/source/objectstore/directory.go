@@ -176,10 +176,14 @@ func (s *directoryStore) Delete(_ context.Context, name string) error {
 		return err
 	}
 	defer root.Close()
-	if err := root.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+	if err := cmp.Or(root.Remove(name), root.syncParent(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
+}
+
+func formatTemporaryPrefix(baseName string) string {
+	return fmt.Sprintf(".tmp-%.8x-", sha256.Sum256([]byte(baseName)))
 }
 
 func (s *directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
@@ -192,7 +196,7 @@ func (s *directoryStore) Put(_ context.Context, name string, content io.Reader, 
 		return err
 	}
 	// The temporary file is hidden, so it is never listed as a title.
-	temporaryName := path.Join(path.Dir(name), ".tmp-"+rand.Text())
+	temporaryName := path.Join(path.Dir(name), formatTemporaryPrefix(path.Base(name))+rand.Text())
 	file, err := root.Create(temporaryName)
 	if err != nil {
 		return err
@@ -208,7 +212,15 @@ func (s *directoryStore) Put(_ context.Context, name string, content io.Reader, 
 	if err := root.Rename(temporaryName, name); err != nil {
 		return err
 	}
-	directory, err := root.Open(path.Dir(name))
+	// Any directory on the path may be new.
+	for ; name != "." && err == nil; name = path.Dir(name) {
+		err = root.syncParent(name)
+	}
+	return err
+}
+
+func (r sourceRoot) syncParent(name string) error {
+	directory, err := r.Open(path.Dir(name))
 	if err != nil {
 		return err
 	}

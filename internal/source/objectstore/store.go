@@ -102,6 +102,11 @@ func (e Entry) IsHidden() bool {
 	return strings.HasPrefix(e.Name, ".") || strings.Trim(e.Name, "/") == ""
 }
 
+// BelongsTo reports whether the entry is the object baseName, or what an interrupted Put of it has left.
+func (e Entry) BelongsTo(baseName string) bool {
+	return e.Name == baseName || strings.HasPrefix(e.Name, formatTemporaryPrefix(baseName))
+}
+
 // Config selects a store.
 type Config struct {
 	// Location is a directory or s3://BUCKET[/PREFIX].

@@ -32,6 +32,8 @@ type Audit struct {
 	FaultTolerance int   `json:"fault_tolerance"`
 	CheckedCount   int64 `json:"checked_count"`
 	CheckedBytes   int64 `json:"checked_bytes"`
+	// ColdCount objects are intact in the cold tier.
+	ColdCount int64 `json:"cold_count,omitempty"`
 	// AtRiskCount objects are readable, but the loss of some minority would destroy them.
 	AtRiskCount     int64 `json:"at_risk_count"`
 	UnreadableCount int64 `json:"unreadable_count"`
@@ -50,9 +52,13 @@ type Finding struct {
 	// IntactNodes lists the nodes that returned a correct shard. There must be RequiredCount of them.
 	IntactNodes   []int `json:"intact_nodes"`
 	RequiredCount int   `json:"required_count"`
-	isDestroyed   bool
-	keyID         string
+	// IsCold means that the object is in the cold tier, and has no shards.
+	IsCold      bool `json:"cold,omitempty"`
+	isDestroyed bool
+	keyID       string
 }
+
+func (f Finding) isDurable() bool { return f.IsReadable && len(f.IntactNodes) >= f.RequiredCount }
 
 // Verify checks that each selected object survives the loss of any minority. It
 // trusts no node's own account: it fetches every shard, and compares it with the
@@ -84,9 +90,14 @@ type verifier struct {
 }
 
 func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
-	finding := v.inspectShards(ctx, entry)
-	if len(finding.IntactNodes) < finding.RequiredCount {
-		// A recode or a purge may have freed the shards since the entry was listed.
+	var finding Finding
+	if entry.Pack == nil {
+		finding = v.inspectShards(ctx, entry)
+	} else {
+		finding, entry.Size = v.inspectPackedObject(ctx, entry)
+	}
+	if !finding.isDurable() {
+		// A recode, a move or a purge may have freed the shards since the entry was listed.
 		current, err := v.client.RefreshEntry(ctx, entry.Key)
 		switch {
 		case errors.Is(err, model.ErrRetired):
@@ -108,7 +119,10 @@ func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
 		v.audit.SealedCounts[finding.keyID][entry.Key.Title]++
 	}
 	switch {
-	case len(finding.IntactNodes) >= finding.RequiredCount:
+	case finding.isDurable():
+		if finding.IsCold {
+			v.audit.ColdCount++
+		}
 		return nil
 	case finding.IsReadable:
 		v.audit.AtRiskCount++
@@ -122,6 +136,20 @@ func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
 		v.audit.Findings = append(v.audit.Findings, finding)
 	}
 	return nil
+}
+
+func (v *verifier) inspectPackedObject(ctx context.Context, packed model.Entry) (finding Finding, size int) {
+	ctx, cancel := context.WithTimeout(ctx, shardReadTimeout)
+	defer cancel()
+	entry, data, err := v.client.pool.ReadPackedObject(ctx, packed, storepb.Priority_REPAIR)
+	finding = Finding{
+		Key: packed.Key.String(), IsReadable: err == nil, IntactNodes: []int{}, IsCold: true,
+		isDestroyed: errors.Is(err, model.ErrDestroyed),
+	}
+	if entry.IsSealed {
+		finding.keyID = keyring.ReadKeyID(data)
+	}
+	return finding, entry.Size
 }
 
 func (v *verifier) inspectShards(ctx context.Context, entry model.Entry) Finding {

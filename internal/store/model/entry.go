@@ -58,7 +58,7 @@ func (p Placement) GetNodes() (nodes NodeSet) {
 	return nodes
 }
 
-// Entry is the record of a ready object. Only Placement and Revision ever change.
+// Entry is the record of a ready object. Only Placement, Revision and Pack ever change.
 type Entry struct {
 	Key segment.Key
 	// Digest and Size describe the stored bytes, which are ciphertext if IsSealed.
@@ -70,15 +70,26 @@ type Entry struct {
 	// Revision counts the replacements of Placement.
 	Revision  uint32
 	Placement Placement
+	// Pack is set once the object is in the cold tier. It then has no placement, and the fields from
+	// Digest to Provenance are zero until they are read from the table of the pack.
+	Pack *Pack
 }
 
 // AppendTo appends the binary encoding of the entry, for use on the wire.
-func (e Entry) AppendTo(buffer []byte) []byte { return e.AppendValue(e.Key.AppendTo(buffer)) }
+func (e Entry) AppendTo(buffer []byte) []byte {
+	if buffer = e.AppendValue(e.Key.AppendTo(buffer)); e.Pack != nil {
+		buffer = e.Pack.AppendValue(binary.BigEndian.AppendUint64(buffer, e.Pack.ID))
+	}
+	return buffer
+}
 
 // DecodeEntry reverses Entry.AppendTo. The result does not alias encoded.
 func DecodeEntry(encoded []byte) (Entry, error) {
 	input := codec.NewDecoder(encoded)
 	entry := readEntry(input, input.ReadKey())
+	if input.Len() > 0 {
+		entry.Pack = new(ReadPackValue(input, PackName{Title: entry.Key.Title, ID: input.ReadFixed64()}))
+	}
 	return entry, input.Finish("entry")
 }
 

@@ -59,6 +59,7 @@ type State struct {
 	AbortIndex uint64
 	// EntryCount is the number of ready objects.
 	EntryCount uint64
+	ColdTier   ColdTierState
 }
 
 // FindMember returns the member with the given id.
@@ -143,10 +144,10 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	for _, id := range s.RemovedNodes.ListIDs() {
 		buffer = codec.AppendString(buffer, s.RemovedAddresses[id])
 	}
-	if s.IsDrainSuspended {
-		buffer = append(buffer, 1)
+	if buffer = append(buffer, 0); s.IsDrainSuspended {
+		buffer[len(buffer)-1] = 1
 	}
-	return buffer
+	return s.ColdTier.appendTo(buffer)
 }
 
 // DecodeState reverses State.AppendTo.
@@ -170,6 +171,7 @@ func DecodeState(encoded []byte) (*State, error) {
 				}
 			}
 			state.IsDrainSuspended = input.Len() > 0 && input.ReadAtMost(1) == 1 // Since format 5.
+			state.ColdTier = readColdTierState(input)
 			break
 		}
 		state.Members = append(state.Members, Member{

@@ -9,8 +9,17 @@ import (
 )
 
 // ListEntries returns the entries of all versions of a title that were committed before the call.
-func (c *Client) ListEntries(ctx context.Context, titleID string) (entries []model.Entry, err error) {
-	selector := &storepb.TitleSelector{TitleIds: []string{titleID}}
+// It does not need the cold tier, so packed entries are incomplete.
+func (c *Client) ListEntries(ctx context.Context, titleID string) ([]model.Entry, error) {
+	return c.collectEntries(ctx, &storepb.TitleSelector{TitleIds: []string{titleID}})
+}
+
+// ListCompleteEntries is ListEntries with all fields of packed entries.
+func (c *Client) ListCompleteEntries(ctx context.Context, titleID string) ([]model.Entry, error) {
+	return c.collectEntries(ctx, &storepb.TitleSelector{TitleIds: []string{titleID}, NeedsCompleteEntries: true})
+}
+
+func (c *Client) collectEntries(ctx context.Context, selector *storepb.TitleSelector) (entries []model.Entry, err error) {
 	err = c.VisitEntries(ctx, selector, func(entry model.Entry) { entries = append(entries, entry) })
 	return entries, err
 }

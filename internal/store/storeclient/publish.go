@@ -92,7 +92,8 @@ func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
 		switch response := sendAttempt(ctx); {
 		case response == nil:
 		// NOT_FOUND follows KEY_TAKEN if the store was restored in between.
-		case response.Code == storepb.Code_UNAVAILABLE || response.Code == storepb.Code_NOT_FOUND:
+		case response.Code == storepb.Code_UNAVAILABLE || response.Code == storepb.Code_NOT_FOUND,
+			response.Code == storepb.Code_FULL && p.isFreeingSpace():
 			lastFailure = response.Message
 		default:
 			return decodeResponse(p.object.Key, response)

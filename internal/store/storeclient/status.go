@@ -73,11 +73,14 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	newest := c.pool.GetNewestState()
-	status := Status{IsWritable: true, FaultTolerance: int(newest.RepairedTolerance)}
+	status := Status{IsWritable: true, FaultTolerance: int(newest.RepairedTolerance), ColdTier: c.describeColdTier()}
 	if err := c.CheckReadiness(); err != nil {
 		status.IsWritable, status.WaitingFor = false, err.Error()
 	} else {
 		status.Advice = listAdvice(members)
+	}
+	if c.isFreeingSpace() {
+		status.Advice = slices.DeleteFunc(status.Advice, func(advice string) bool { return advice == model.ErrFull.Error() })
 	}
 	for _, member := range members {
 		state := member.GetReachableState()

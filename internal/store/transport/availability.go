@@ -9,12 +9,13 @@ import (
 
 // stateSummary holds the parts of a storepb.NodeState that decide where publishes go.
 type stateSummary struct {
-	isReachable, canCommit, acceptsShards bool
-	availability                          model.Availability
-	diskLevel                             storepb.DiskLevel
-	blocker                               storepb.Blocker
-	leaderID                              uint32
-	clusterID, membershipIndex            uint64
+	isReachable, canCommit, acceptsShards   bool
+	isColdTierReachable, isColdTierWritable bool
+	availability                            model.Availability
+	diskLevel                               storepb.DiskLevel
+	blocker                                 storepb.Blocker
+	leaderID                                uint32
+	clusterID, membershipIndex              uint64
 }
 
 func summarizeState(state *storepb.NodeState) stateSummary {
@@ -25,6 +26,7 @@ func summarizeState(state *storepb.NodeState) stateSummary {
 		isReachable: true, canCommit: state.WaitingFor == "", acceptsShards: state.AcceptsShards, blocker: state.Blocker,
 		availability: model.Availability{Live: model.NodeSet(state.LiveNodes), Slow: model.NodeSet(state.SlowNodes)},
 		diskLevel:    state.DiskLevel, leaderID: state.LeaderId, membershipIndex: state.MembershipIndex, clusterID: state.ClusterId,
+		isColdTierReachable: state.ColdTier.GetIsReachable(), isColdTierWritable: state.ColdTier.GetIsWritable(),
 	}
 }
 

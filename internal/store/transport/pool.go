@@ -39,18 +39,18 @@ type Member struct {
 
 // Pool holds a connection to every member of the store.
 type Pool struct {
-	config                Config
-	creationTime          time.Time
-	heartbeatPhase        int
-	ctx                   context.Context
-	cancel                context.CancelFunc
-	goroutines            sync.WaitGroup
-	hasFrequentHeartbeats atomic.Bool
-	members               atomic.Pointer[[]Member]
-	newestState           atomic.Pointer[storepb.NodeState]
-	lastStreamError       atomic.Pointer[error]
-	view                  atomic.Pointer[View]
-	readLatency           LatencyEstimator
+	config                     Config
+	creationTime               time.Time
+	heartbeatPhase             int
+	ctx                        context.Context
+	cancel                     context.CancelFunc
+	goroutines                 sync.WaitGroup
+	hasFrequentHeartbeats      atomic.Bool
+	members                    atomic.Pointer[[]Member]
+	newestState                atomic.Pointer[storepb.NodeState]
+	lastStreamError            atomic.Pointer[error]
+	view                       atomic.Pointer[View]
+	readLatency, packedLatency LatencyEstimator
 
 	mutex        sync.Mutex
 	minRoundTrip time.Duration

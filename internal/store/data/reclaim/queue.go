@@ -23,6 +23,8 @@ type Queue struct {
 	files map[shardlog.FileID]struct{}
 	// addedCount counts the calls of AddFiles, and reclaimedCount those whose files were reclaimed since.
 	addedCount, reclaimedCount uint64
+	packedRecords              []shardlog.Record
+	packedRecordAdded          wait.Broadcast
 }
 
 // AddFiles schedules files for the next round. It does not block.

@@ -104,6 +104,7 @@ func (p *pass) checkKeys(ctx context.Context, keys keySet) {
 		switch entry, err := p.Consensus.GetIndex().Lookup(key); {
 		case ctx.Err() != nil:
 			return
+		case entry.Pack != nil: // It has no shards any more.
 		case err == nil:
 			p.checkEntry(ctx, entry, p.isIntact)
 		case !errors.Is(err, model.ErrNotFound) && !errors.Is(err, model.ErrRetired):
@@ -182,7 +183,7 @@ func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found def
 	data, err := r.Writer.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
 	releaseGrant()
 	if err != nil && r.isOutdated(entry) {
-		r.deferRepair(entry.Key, found) // A recode or a purge freed the shards, so they are not destroyed.
+		r.deferRepair(entry.Key, found) // A recode, a move or a purge freed the shards, so they are not destroyed.
 		return nil
 	} else if err != nil {
 		return err

@@ -206,7 +206,8 @@ func (r *Repairer) runPass(ctx context.Context) error {
 
 // auditIndex checks every entry against the sizes of the local files. It reads no shard that is present.
 func (r *Repairer) auditIndex(ctx context.Context, p *pass) error {
-	entryCount, scannedCount := r.Consensus.GetIndex().GetState().EntryCount, uint64(0)
+	state := r.Consensus.GetIndex().GetState()
+	entryCount, scannedCount := state.EntryCount-state.ColdTier.EntryCount, uint64(0)
 	for entry, err := range r.Consensus.GetIndex().ScanEntries(segment.Key{}) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err

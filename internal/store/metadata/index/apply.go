@@ -19,7 +19,12 @@ func (c Commit) apply(tx *transaction) Result {
 		return Result{Outcome: Retired}
 	}
 	if known.bitmap&bit != 0 && !failpoint.IsActive(failpoint.LastWriteWins) {
-		winner, _ := tx.getEntry(c.Key)
+		winner, isHot := tx.getEntry(c.Key)
+		if !isHot {
+			packed, _, err := findPackedEntry(tx.batch, c.Key)
+			tx.recordError(err)
+			return Result{Outcome: Conflict, Entry: packed}
+		}
 		if winner.Placement.Upload == c.Upload.ID && winner.Digest == c.Digest {
 			return Result{Outcome: Applied, Entry: winner}
 		}
@@ -108,18 +113,19 @@ func (c RetireTitle) apply(tx *transaction) Result {
 		return Result{Outcome: Applied}
 	}
 	tx.recordError(useIterator(tx.batch, nil, func(iterator *pebble.Iterator) error {
-		for iterator.SeekPrefixGE(encodeTombstoneKey(c.Title)); iterator.Valid(); iterator.Next() {
+		for iterator.SeekPrefixGE(encodeTombstoneKey(c.Title)); isAtEntry(iterator); iterator.Next() {
 			entry, err := decodeCurrentEntry(iterator)
 			if err != nil {
 				return err
 			}
 			tx.state.EntryCount--
 			tx.changes.Removed = append(tx.changes.Removed, entry)
-			tx.recordError(tx.batch.Delete(encodeEntryKey(entry.Key), nil))
+			tx.delete(encodeEntryKey(entry.Key))
 		}
 		return nil
 	}))
-	tx.recordError(tx.batch.Delete(encodeWatchedKey(c.Title), nil))
+	tx.retirePacks(c.Title)
+	tx.delete(encodeWatchedKey(c.Title))
 	if !failpoint.IsActive(failpoint.NoTombstone) {
 		tx.put(encodeTombstoneKey(c.Title), nil)
 	}

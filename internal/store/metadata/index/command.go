@@ -105,6 +105,8 @@ type Changes struct {
 	Retired   []segment.TitleVersion
 	// Removed holds the entries of the title versions in Retired.
 	Removed []model.Entry
+	// Packed holds the former entries of the objects that have moved to the cold tier.
+	Packed []model.Entry
 	// IsReset means that a snapshot replaced the whole index, so earlier changes
 	// were skipped and watchers must read their ready sets again.
 	IsReset bool

@@ -24,6 +24,11 @@ const (
 	tagRemoveMember
 	tagSetRetention
 	tagSuspendDrain
+	tagSetColdTier
+	tagBeginPack
+	tagCommitPack
+	tagAbortPack
+	tagForgetPack
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -78,6 +83,16 @@ func readCommand(input *codec.Decoder) Command {
 		return readRetention(input)
 	case tagSuspendDrain:
 		return SuspendDrain{IsSuspended: input.ReadAtMost(1) == 1}
+	case tagSetColdTier:
+		return SetColdTier{ID: input.ReadUvarint(), PreviousID: input.ReadUvarint()}
+	case tagBeginPack:
+		return readBeginPack(input)
+	case tagCommitPack:
+		return CommitPack{PackRecord: readPackRecord(input, model.ReadPackName(input)), TierID: input.ReadUvarint()}
+	case tagAbortPack:
+		return AbortPack{PackName: model.ReadPackName(input), Node: model.NodeID(input.ReadUint8())}
+	case tagForgetPack:
+		return ForgetPack{PackName: model.ReadPackName(input)}
 	default:
 		input.Fail()
 		return nil

@@ -49,6 +49,8 @@ type Config struct {
 type Index struct {
 	config Config
 	state  atomic.Pointer[model.State]
+	// hasColdTier spares other stores the search for packs. Unlike state, it is set before a pack becomes visible.
+	hasColdTier atomic.Bool
 
 	// mutex is held exclusively only to close or replace db.
 	mutex sync.RWMutex
@@ -106,6 +108,7 @@ func (x *Index) openLocked() (err error) {
 		return current.DescribeDamage(err)
 	}
 	x.state.Store(state)
+	x.hasColdTier.Store(state.ColdTier.ID != 0)
 	return nil
 }
 

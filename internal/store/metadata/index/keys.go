@@ -1,9 +1,12 @@
 package index
 
 import (
+	"encoding/binary"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // The first byte of a database key. The values are part of the on-disk format.
@@ -14,11 +17,14 @@ const (
 	prefixState
 	// prefixEntry and a segment key hold an Entry. prefixEntry and only a title
 	// version are the tombstone of a retired version, which has no entries.
+	// The pack records of a version follow its entries: see encodePackKey.
 	prefixEntry
 	// prefixEpoch and a log index hold the ID of the epoch that starts there.
 	prefixEpoch
 	// prefixRetention alone holds the fields of the latest SetRetention.
 	prefixRetention
+	// prefixPending and a pack name hold the fields of BeginPack, until the pack is committed or deleted.
+	prefixPending
 )
 
 const titleKeySize = 1 + segment.TitleVersionSize
@@ -49,7 +55,25 @@ func encodeWatchedKey(title segment.TitleVersion) []byte {
 
 // encodeTitleEnd returns a key that is greater than those of title and less than those of later titles.
 func encodeTitleEnd(title segment.TitleVersion) []byte {
-	return append(encodeEntryKey(title.Key(^segment.Track(0), ^uint32(0))), 0)
+	return append(encodeLastEntryKey(title), 1)
+}
+
+func encodeLastEntryKey(title segment.TitleVersion) []byte {
+	return encodeEntryKey(title.Key(^segment.Track(0), ^uint32(0)))
+}
+
+func encodePackKey(name model.PackName) []byte {
+	return binary.BigEndian.AppendUint64(append(encodeLastEntryKey(name.Title), 0), name.ID)
+}
+
+func decodeCurrentPackID(iterator *pebble.Iterator) uint64 {
+	return binary.BigEndian.Uint64(iterator.Key()[1+segment.KeySize+1:])
+}
+
+func encodePendingKey(name model.PackName) []byte { return name.AppendTo([]byte{prefixPending}) }
+
+func isAtEntry(iterator *pebble.Iterator) bool {
+	return iterator.Valid() && len(iterator.Key()) == 1+segment.KeySize
 }
 
 func isAtTombstone(iterator *pebble.Iterator) bool { return len(iterator.Key()) == titleKeySize }

@@ -89,6 +89,20 @@ func TestIndexAgreesWithModel(t *testing.T) {
 					require.Equal(t, index.Result{Outcome: outcome, Entry: entry, LogIndex: x.GetState().AppliedIndex}, results[offset])
 				}
 			},
+			"pack": func(t *rapid.T) {
+				title := rapid.SampledFrom(titles).Draw(t, "packed title")
+				entries := slices.DeleteFunc(collectRecords(t, x.ScanTitleEntries(title)),
+					func(model.Entry) bool { return rapid.Bool().Draw(t, "stays hot") })
+				if len(entries) == 0 {
+					return
+				}
+				begin, commit := newMove(x.GetState().AppliedIndex, entries...)
+				_, changes := x.applyAll(index.SetColdTier{ID: testTierID}, begin, commit)
+				require.Equal(t, entries, changes.Packed)
+				for _, entry := range entries {
+					m.entries[entry.Key] = commit.NewEntry(entry.Key)
+				}
+			},
 			"reopen": func(t *rapid.T) {
 				require.NoError(t, x.Flush())
 				require.NoError(t, x.Close())
@@ -96,7 +110,14 @@ func TestIndexAgreesWithModel(t *testing.T) {
 			},
 			"": func(t *rapid.T) { m.checkTitle(t, x, rapid.SampledFrom(titles).Draw(t, "checked title")) },
 		})
-		require.ElementsMatch(t, slices.Collect(maps.Values(m.entries)), collectRecords(t, x.ScanEntries(segment.Key{})))
+		hot := slices.DeleteFunc(slices.Collect(maps.Values(m.entries)), func(entry model.Entry) bool { return entry.Pack != nil })
+		require.ElementsMatch(t, hot, collectRecords(t, x.ScanEntries(segment.Key{})))
+		require.EqualValues(t, len(m.entries)-len(hot), x.GetState().ColdTier.EntryCount)
+		storedTitles := map[index.Title]bool{}
+		for key := range m.entries {
+			storedTitles[index.Title{TitleVersion: key.Title}] = true
+		}
+		require.ElementsMatch(t, slices.Collect(maps.Keys(storedTitles)), collectRecords(t, x.ScanTitles(segment.TitleVersion{})))
 		require.EqualValues(t, len(m.entries), x.GetState().EntryCount)
 	})
 }
@@ -107,6 +128,9 @@ func FuzzDecode(f *testing.F) {
 		index.RetireTitle{}, index.TouchTitle{TitleID: "film"}, index.StartIncarnation{}, index.AddMember{},
 		index.DeclareLost{}, index.SetDraining{IsDraining: true}, index.CompleteRepair{}, index.RemoveMember{},
 		index.SuspendDrain{IsSuspended: true}, index.SetRetention{Policy: "policy"}, index.Commit{Provenance: []byte("ranges")}))
+	begin, commit := newMove(1, model.Entry{Key: testKey})
+	f.Add(index.AppendCommands(nil, index.SetColdTier{}, begin, commit, index.AbortPack{}, index.ForgetPack{}))
+	f.Add(commit.NewEntry(testKey).AppendTo(nil))
 	f.Add(model.Entry{Placement: model.Placement{Holders: []model.Holder{{Address: 1 << 40}}}}.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if commands, err := index.DecodeCommands(encoded); err == nil {

@@ -45,7 +45,7 @@ func locateInBlock(key segment.Key) (block segment.Key, bit uint64) {
 }
 
 // loadBlocks puts the blocks of all Commit commands in entries into the current generation.
-func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
+func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry, hasPacks bool) error {
 	maxLength := failpoint.ChooseValue(failpoint.SmallBuffers, generationLength, 100)
 	if c.current == nil || len(c.retired) >= maxLength {
 		*c = presenceCache{current: map[segment.Key]presence{}, retired: map[segment.TitleVersion]bool{}}
@@ -62,7 +62,7 @@ func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
 			}
 			var isCached bool
 			if c.current[block], isCached = c.previous[block]; !isCached {
-				misses = append(misses, blockRead{block: block, firstKey: encodeEntryKey(block)})
+				misses = append(misses, blockRead{block: block, firstKey: encodeEntryKey(block), hasPacks: hasPacks})
 			}
 		}
 	}
@@ -76,6 +76,7 @@ func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry) error {
 type blockRead struct {
 	block    segment.Key
 	firstKey []byte
+	hasPacks bool
 	presence
 }
 
@@ -108,13 +109,26 @@ func (r *blockRead) readPresence(iterator *pebble.Iterator) error {
 	if bytes.Compare(iterator.Key(), r.firstKey) < 0 {
 		iterator.SeekPrefixGE(r.firstKey)
 	}
-	for ; iterator.Valid(); iterator.Next() {
+	for ; isAtEntry(iterator); iterator.Next() {
 		key, err := decodeCurrentKey(iterator)
-		block, bit := locateInBlock(key)
-		if err != nil || block != r.block {
+		if err != nil {
 			return err
+		}
+		block, bit := locateInBlock(key)
+		if block != r.block {
+			break
 		}
 		r.bitmap |= bit
 	}
-	return iterator.Error()
+	if !r.hasPacks || iterator.Error() != nil {
+		return iterator.Error()
+	}
+	records, err := readPacks(iterator, r.block.Title)
+	for offset := range uint32(blockLength) {
+		key := r.block.Title.Key(r.block.Track, r.block.Index+offset)
+		if slices.ContainsFunc(records, func(record PackRecord) bool { return record.containsKey(key) }) {
+			r.bitmap |= 1 << offset
+		}
+	}
+	return err
 }

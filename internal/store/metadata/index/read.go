@@ -33,6 +33,11 @@ func (x *Index) Lookup(key segment.Key) (entry model.Entry, err error) {
 		if entry, isFound, err = getEntry(db, key); isFound || err != nil {
 			return err
 		}
+		if x.hasColdTier.Load() {
+			if entry, isFound, err = findPackedEntry(db, key); isFound || err != nil {
+				return err
+			}
+		}
 		if err := checkNotRetired(db, key.Title); err != nil {
 			return err
 		}
@@ -70,52 +75,83 @@ func (x *Index) HasRetiredVersion(titleHash uint64) (isFound bool, err error) {
 // GetReadySets returns the committed indexes of each track of title, or ErrRetired.
 func (x *Index) GetReadySets(title segment.TitleVersion) (map[segment.Track]segment.IndexSet, error) {
 	readySets := map[segment.Track]segment.IndexSet{}
+	addRun := func(run keyRun) {
+		readySet := readySets[run.track]
+		readySet.AddRange(segment.Range{Start: run.start, End: run.start + run.length})
+		readySets[run.track] = readySet
+	}
 	return readySets, x.read(func(db *pebble.DB) error {
 		return useIterator(db, titleIterOptions, func(iterator *pebble.Iterator) error {
 			if iterator.SeekPrefixGE(encodeTombstoneKey(title)) && isAtTombstone(iterator) {
 				return model.ErrRetired
 			}
-			for ; iterator.Valid(); iterator.Next() {
+			for ; isAtEntry(iterator); iterator.Next() {
 				key, err := decodeCurrentKey(iterator)
 				if err != nil {
 					return err
 				}
-				readySet := readySets[key.Track]
-				readySet.Add(key.Index)
-				readySets[key.Track] = readySet
+				addRun(keyRun{track: key.Track, start: key.Index, length: 1})
 			}
-			return nil
+			if !iterator.Valid() {
+				return nil
+			}
+			records, err := readPacks(iterator, title)
+			for _, record := range records {
+				for _, run := range record.runs {
+					addRun(run)
+				}
+			}
+			return err
 		})
 	})
 }
 
-// ScanEntries yields the entries at and after from in key order. It includes
+// ScanEntries yields the entries at and after from in key order, without those in packs. It includes
 // every entry that exists throughout the scan, and holds no resources while the
 // loop body runs. An error ends the sequence.
 func (x *Index) ScanEntries(from segment.Key) iter.Seq2[model.Entry, error] {
-	return scanPages(x, encodeEntryKey(from), func(_ *pebble.DB, iterator *pebble.Iterator) (model.Entry, error) {
-		defer iterator.Next()
-		return decodeCurrentEntry(iterator)
-	})
+	return scanPages(x, encodeEntryKey(from), []byte{prefixEntry + 1}, readEntryRecord)
 }
 
-// ScanTitles yields the title versions at and after from, under the contract of ScanEntries.
+func readEntryRecord(_ *pebble.DB, iterator *pebble.Iterator) (model.Entry, bool, error) {
+	if !isAtEntry(iterator) {
+		_, err := skipTitle(iterator)
+		return model.Entry{}, false, err
+	}
+	defer iterator.Next()
+	entry, err := decodeCurrentEntry(iterator)
+	return entry, true, err
+}
+
+// ScanTitles yields the title versions at and after from that have entries or packs, under the contract of ScanEntries.
 func (x *Index) ScanTitles(from segment.TitleVersion) iter.Seq2[Title, error] {
-	return scanPages(x, encodeTombstoneKey(from), func(db *pebble.DB, iterator *pebble.Iterator) (Title, error) {
-		key, err := decodeCurrentKey(iterator)
-		if err != nil {
-			return Title{}, err
+	readRecord := func(db *pebble.DB, iterator *pebble.Iterator) (Title, bool, error) {
+		isRetired := isAtTombstone(iterator)
+		version, err := skipTitle(iterator)
+		if err != nil || isRetired {
+			return Title{}, false, err
 		}
-		iterator.SeekGE(encodeTitleEnd(key.Title))
-		return getTitle(db, key.Title)
-	})
+		title, err := getTitle(db, version)
+		return title, true, err
+	}
+	return scanPages(x, encodeTombstoneKey(from), []byte{prefixEntry + 1}, readRecord)
 }
 
-// scanPages iterates over the entry keys from start. readRecord must advance the iterator.
-func scanPages[T any](x *Index, start []byte, readRecord func(*pebble.DB, *pebble.Iterator) (T, error)) iter.Seq2[T, error] {
+// skipTitle returns the current title version, and advances iterator to the next one.
+func skipTitle(iterator *pebble.Iterator) (segment.TitleVersion, error) {
+	title, err := segment.DecodeTitleVersion(iterator.Key()[1:titleKeySize])
+	iterator.SeekGE(encodeTitleEnd(title))
+	return title, err
+}
+
+// recordReader must advance iterator. isFound is false if it has only skipped keys.
+type recordReader[T any] func(db *pebble.DB, iterator *pebble.Iterator) (record T, isFound bool, err error)
+
+// scanPages iterates over the keys from start to end.
+func scanPages[T any](x *Index, start, end []byte, readRecord recordReader[T]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for cursor := start; cursor != nil; {
-			page, next, err := readPage(x, cursor, readRecord)
+			page, next, err := readPage(x, &pebble.IterOptions{LowerBound: cursor, UpperBound: end}, readRecord)
 			if err != nil {
 				var zero T
 				yield(zero, err)
@@ -131,22 +167,15 @@ func scanPages[T any](x *Index, start []byte, readRecord func(*pebble.DB, *pebbl
 	}
 }
 
-func readPage[T any](
-	x *Index, cursor []byte, readRecord func(*pebble.DB, *pebble.Iterator) (T, error),
-) (page []T, next []byte, err error) {
-	bounds := &pebble.IterOptions{LowerBound: cursor, UpperBound: []byte{prefixEntry + 1}}
+func readPage[T any](x *Index, bounds *pebble.IterOptions, readRecord recordReader[T]) (page []T, next []byte, err error) {
 	err = x.read(func(db *pebble.DB) error {
 		return useIterator(db, bounds, func(iterator *pebble.Iterator) error {
 			for iterator.First(); iterator.Valid() && len(page) < scanPageLength; {
-				if isAtTombstone(iterator) {
-					iterator.Next()
-					continue
-				}
-				record, err := readRecord(db, iterator)
-				if err != nil {
+				if record, isFound, err := readRecord(db, iterator); err != nil {
 					return err
+				} else if isFound {
+					page = append(page, record)
 				}
-				page = append(page, record)
 			}
 			if iterator.Valid() {
 				next = slices.Clone(iterator.Key())
@@ -199,8 +228,13 @@ func getTitle(reader pebble.Reader, version segment.TitleVersion) (Title, error)
 	return title, err
 }
 
+func hasKey(reader pebble.Reader, key []byte) (bool, error) {
+	_, isFound, err := database.Get(reader, key, func([]byte) (any, error) { return nil, nil })
+	return isFound, err
+}
+
 func checkNotRetired(reader pebble.Reader, title segment.TitleVersion) error {
-	_, isRetired, err := database.Get(reader, encodeTombstoneKey(title), func([]byte) (any, error) { return nil, nil })
+	isRetired, err := hasKey(reader, encodeTombstoneKey(title))
 	if isRetired {
 		return model.ErrRetired
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/store/metadata/index"
 )
 
-func installSnapshot(t *testing.T, snapshot *index.Snapshot, target *testIndex) {
+func installSnapshot(t require.TestingT, snapshot *index.Snapshot, target *testIndex) {
 	writer, err := target.NewSnapshotWriter()
 	require.NoError(t, err)
 	for cursor := []byte{}; cursor != nil; {

@@ -25,7 +25,7 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 				x.presence = presenceCache{}
 			}
 		}()
-		if err := x.presence.loadBlocks(db, entries); err != nil {
+		if err := x.presence.loadBlocks(db, entries, x.GetState().ColdTier.PackCount > 0); err != nil {
 			return err
 		}
 		tx := &transaction{batch: db.NewIndexedBatch(), state: *x.GetState(), presence: &x.presence}
@@ -37,6 +37,7 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 		if tx.err != nil {
 			return tx.err
 		}
+		x.hasColdTier.Store(tx.state.ColdTier.ID != 0)
 		if err := tx.batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
@@ -77,6 +78,8 @@ func (tx *transaction) recordError(err error) { tx.err = cmp.Or(tx.err, err) }
 func (tx *transaction) put(key, value []byte) {
 	tx.recordError(tx.batch.Set(key, value, nil))
 }
+
+func (tx *transaction) delete(key []byte) { tx.recordError(tx.batch.Delete(key, nil)) }
 
 func (tx *transaction) putEntry(entry model.Entry) {
 	tx.put(encodeEntryKey(entry.Key), entry.AppendValue(make([]byte, 0, 256)))

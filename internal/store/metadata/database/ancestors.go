@@ -1,4 +1,4 @@
-package store
+package database
 
 import (
 	"errors"
@@ -8,19 +8,17 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/dimora/playhead/internal/store/metadata/database"
 )
 
-// syncAncestors makes every name on the path to directory durable. If one of them
+// SyncAncestors makes every name on the path to directory durable. If one of them
 // is new, a power loss could otherwise unlink everything below it, synced or not.
-func syncAncestors(directory string) error {
+func SyncAncestors(directory string) error {
 	path, err := filepath.Abs(directory)
 	if err != nil {
 		return err
 	}
 	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
-		err := database.SyncParent(vfs.Default, path)
+		err := SyncParent(vfs.Default, path)
 		// EINVAL comes from a read-only file system. Neither that nor an unreadable directory has a name that this user added.
 		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return fmt.Errorf("sync the parent of %s: %w", path, err)

@@ -1,0 +1,243 @@
+package cold
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
+	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// The limit of the table keeps its read, which precedes the first read of an object, to about one round trip.
+	packBytes, packTableBytes = 128 << 20, 64 << 10
+	// A move streams its pack, and holds one batch of objects in memory.
+	batchBytes, batchTableBytes = 2 << 20, 2 << 10
+	maxConcurrentMoves          = 16
+	// An upload may take minUploadTimeout, and uploadTimeoutPerByte for each byte.
+	minUploadTimeout     = 30 * time.Second
+	uploadTimeoutPerByte = 4 * time.Microsecond
+	// reportDelay exceeds the time in which all nodes see a change of one node's disk use.
+	reportDelay         = 2 * transport.TickInterval
+	watchRecordInterval = 10 * time.Second
+	// A title leaves a plan, which can take hours, once its watch time has risen by maxWatchTimeChange.
+	maxWatchTimeChange = time.Minute
+)
+
+// mover is the state of the goroutine that starts moves.
+type mover struct {
+	*Tier
+	watchRecords  rate.Sometimes
+	movesMetadata bool
+}
+
+func newMover(tier *Tier) *mover {
+	return &mover{Tier: tier, watchRecords: rate.Sometimes{Interval: watchRecordInterval}}
+}
+
+// moveExcess moves this node's share of the titles that must leave the store nodes.
+func (m *mover) moveExcess(ctx context.Context) error {
+	policy, err := m.LoadRetentionPolicy()
+	worst := m.findShortage(policy)
+	if err != nil || !m.isReachable() || m.Pool.GetColdTierNodes().Reachable == 0 {
+		return err
+	} else if !worst.exceedsMargin() {
+		m.uploadFailure.Store(nil)
+		return nil
+	}
+	m.watchRecords.Do(func() {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = m.RecordWatchedTitles(ctx)   // Outdated watch times only change the order of the moves.
+		_ = wait.Sleep(ctx, reportDelay) // The other nodes record theirs meanwhile.
+	})
+	startTime := time.Now()
+	candidates, err := m.planMoves(ctx, policy, worst)
+	if err != nil {
+		return err
+	}
+	// The delay keeps the scans of a node that has nothing to move to half of a core.
+	delay := max(time.Since(startTime), reportDelay)
+	return cmp.Or(m.moveTitles(ctx, policy, candidates), wait.Sleep(ctx, delay))
+}
+
+func (t *Tier) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, candidates []candidate) error {
+	var moves errgroup.Group
+	moves.SetLimit(maxConcurrentMoves)
+	for _, planned := range candidates {
+		if !t.ownsTitle(planned.title, t.Pool.GetColdTierNodes().Writable) {
+			continue
+		}
+		entries, err := t.listEntriesToMove(planned)
+		if err != nil {
+			return errors.Join(err, moves.Wait())
+		}
+		for _, packed := range splitEntries(entries, packBytes, packTableBytes) {
+			if ctx.Err() != nil || !t.isReachable() || t.findShortage(policy).excessBytes <= 0 {
+				return moves.Wait()
+			}
+			moves.Go(func() error { return t.movePack(ctx, packed) })
+		}
+	}
+	return moves.Wait()
+}
+
+// ownsTitle divides the titles among the live ones of nodes. It counts this node in any case,
+// so a node whose upload has failed tries again. Two owners of one title only waste an upload.
+func (t *Tier) ownsTitle(title segment.TitleVersion, nodes model.NodeSet) bool {
+	owners := nodes&t.Pool.GetView().Writable | model.NewNodeSet(t.ID)
+	return placement.RotateByKey(owners.ListIDs(), segment.Key{Title: title})[0] == t.ID
+}
+
+func (t *Tier) listEntriesToMove(planned candidate) (entries []model.Entry, err error) {
+	title, err := t.index.GetTitle(planned.title)
+	if err != nil || title.WatchedAt.Sub(time.Unix(planned.watchedAt, 0)) > maxWatchTimeChange {
+		return nil, err
+	}
+	for entry, err := range t.index.ScanTitleEntries(planned.title) {
+		if err != nil {
+			return nil, err
+		} else if planned.includesEntry(entry) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, nil
+}
+
+// movePack returns nil too if a purge or another move came first.
+func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
+	pack, encodedTable := encodeTable(model.PackName{Title: entries[0].Key.Title, ID: rand.Uint64() | 1}, entries)
+	t.movingPacks.Store(pack.PackName, nil)
+	defer t.movingPacks.Delete(pack.PackName)
+	state := t.index.GetState()
+	self, _ := state.FindMember(t.ID)
+	begin := index.BeginPack{PackName: pack.PackName, Node: t.ID, Nonce: self.Nonce, ForgetIndex: state.ColdTier.ForgetIndex}
+	if !t.proposeCommand(ctx, begin) {
+		return nil
+	}
+	failpoint.PauseIfArmed(failpoint.PackBeginHook)
+	commit := index.CommitPack{PackRecord: index.NewPackRecord(pack, entries), TierID: state.ColdTier.ID}
+	timeout := minUploadTimeout + time.Duration(pack.Size)*uploadTimeoutPerByte
+	err := t.callWhileReachable(ctx, timeout, func(ctx context.Context) error {
+		return t.uploadPack(ctx, commit, encodedTable, entries)
+	})
+	if err == nil {
+		failpoint.PauseIfArmed(failpoint.PackCommitHook)
+		if t.proposeCommand(ctx, commit) {
+			t.metrics.movedBytes.Add(float64(pack.Size))
+			return nil
+		}
+	} else {
+		t.metrics.moveFailures.Inc()
+	}
+	// Only the end of ctx leaves the outcome of the commit unknown. While this node was paused,
+	// the others may have declared it lost and forgotten the pack, so it cannot leave the deletion to them.
+	if ctx.Err() == nil {
+		_ = t.deleteObjects(ctx, pack.PackName)
+	}
+	return err
+}
+
+// proposeCommand reports whether command was applied. It retries until ctx is done.
+func (t *Tier) proposeCommand(ctx context.Context, command index.Command) bool {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+		if results, err := t.Consensus.Propose(ctx, command); err == nil {
+			return results[0].Outcome == index.Applied
+		}
+	}
+	return false
+}
+
+// uploadPack returns nil once the pack is durable, and readable, in the store's tier.
+func (t *Tier) uploadPack(ctx context.Context, commit index.CommitPack, encodedTable []byte, entries []model.Entry) error {
+	reader, writer := io.Pipe()
+	defer context.AfterFunc(ctx, func() { _ = reader.Close() })()
+	writeResult := make(chan error, 1)
+	go func() {
+		err := t.writeObjects(ctx, writer, entries)
+		if err == nil && failpoint.IsActive(failpoint.CommitBeforeUpload) {
+			t.proposeCommand(ctx, commit)
+		}
+		failpoint.PauseIfArmed(failpoint.PackUploadHook)
+		writeResult <- err
+		_ = writer.CloseWithError(err)
+	}()
+	name := t.formatPackName(commit.PackName)
+	err := t.objects.Put(ctx, name, io.MultiReader(bytes.NewReader(encodedTable), reader), int64(commit.Size))
+	_ = reader.Close()
+	if writeError := <-writeResult; writeError != nil && !errors.Is(writeError, io.ErrClosedPipe) {
+		return writeError // The store nodes have failed, and not the tier.
+	}
+	if err == nil {
+		object, head, readError := t.objects.ReadHead(ctx, name, int64(commit.TableSize))
+		if err = readError; err == nil && (object.Size != int64(commit.Size) || !bytes.Equal(head, encodedTable)) {
+			err = fmt.Errorf("%s has another table or size after its upload: %d bytes, expected %d", name, object.Size, commit.Size)
+		}
+	}
+	recordResult(&t.uploadFailure, err)
+	return cmp.Or(err, t.checkMarker(ctx, commit.TierID))
+}
+
+// writeObjects writes the verified bytes of entries. Both directions of this node's link grant them as a repair.
+func (t *Tier) writeObjects(ctx context.Context, writer io.Writer, entries []model.Entry) error {
+	_, outbound := t.Exchange.GetQueues()
+	for _, batch := range splitEntries(entries, batchBytes, batchTableBytes) {
+		objects := make([][]byte, len(batch))
+		var reads errgroup.Group
+		for offset, entry := range batch {
+			reads.Go(func() (err error) {
+				objects[offset], err = t.readShards(ctx, entry)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		for _, data := range objects {
+			releaseGrant, err := outbound.AcquireForRepair(ctx, len(data))
+			if err == nil {
+				_, err = writer.Write(data)
+				releaseGrant()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Tier) readShards(ctx context.Context, entry model.Entry) ([]byte, error) {
+	inbound, _ := t.Exchange.GetQueues()
+	releaseGrant, err := inbound.AcquireForRepair(ctx, entry.Size)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseGrant()
+	for {
+		data, err := t.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
+		if err == nil {
+			return data, nil
+		}
+		current, _ := t.index.Lookup(entry.Key)
+		if current.Pack != nil || current.Revision <= entry.Revision {
+			return nil, err
+		}
+		entry = current // A repair has replaced the shards.
+	}
+}

@@ -1,0 +1,73 @@
+package cold
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/model/codec"
+)
+
+// A pack is a table, followed by the stored bytes of its objects in the same order.
+// The table is packMagic, and for each object its key, digest, size and attributes.
+const packMagic = "playhead-pack-1\n" // It ends with the version of the format.
+
+// tableRow locates one object in its pack.
+type tableRow struct {
+	entry  model.Entry
+	offset int
+}
+
+// table is the decoded table of a pack.
+type table map[segment.Key]tableRow
+
+func appendRow(buffer []byte, entry model.Entry) []byte {
+	buffer = binary.AppendUvarint(append(entry.Key.AppendTo(buffer), entry.Digest[:]...), uint64(entry.Size))
+	return model.AppendAttributes(buffer, entry.IsSealed, entry.Provenance)
+}
+
+// encodeTable returns the description and the table of a pack that holds entries.
+func encodeTable(name model.PackName, entries []model.Entry) (model.Pack, []byte) {
+	encoded, dataBytes := []byte(packMagic), 0
+	for _, entry := range entries {
+		encoded, dataBytes = appendRow(encoded, entry), dataBytes+entry.Size
+	}
+	return model.Pack{
+		PackName: name, Size: len(encoded) + dataBytes, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded),
+	}, encoded
+}
+
+// decodeTable reverses encodeTable.
+func decodeTable(pack model.Pack, encoded []byte) (table, error) {
+	if segment.ComputeDigest(encoded) != pack.TableDigest {
+		return nil, fmt.Errorf("%w: its table does not match digest %s", ErrDamaged, pack.TableDigest)
+	}
+	input := codec.NewDecoder(encoded)
+	if magic := string(input.ReadFixed(len(packMagic))); magic != packMagic {
+		return nil, fmt.Errorf("the pack starts with %q, expected %q", magic, packMagic)
+	}
+	rows := table{}
+	for offset := pack.TableSize; input.Len() > 0; {
+		entry := pack.NewEntry(input.ReadKey())
+		entry.Digest, entry.Size = input.ReadDigest(), int(input.ReadAtMost(uint64(max(pack.Size-offset, 0))))
+		entry.IsSealed, entry.Provenance = model.ReadAttributes(input)
+		rows[entry.Key] = tableRow{entry: entry, offset: offset}
+		offset += entry.Size
+	}
+	return rows, input.Finish("pack table")
+}
+
+// splitEntries divides entries into groups, each of which ends once it has dataBytes of objects or tableBytes of rows.
+func splitEntries(entries []model.Entry, dataBytes, tableBytes int) (groups [][]model.Entry) {
+	var rows []byte
+	start, groupBytes := 0, 0
+	for offset, entry := range entries {
+		rows, groupBytes = appendRow(rows, entry), groupBytes+entry.Size
+		if groupBytes >= dataBytes || len(rows) >= tableBytes || offset == len(entries)-1 {
+			groups = append(groups, entries[start:offset+1])
+			start, groupBytes, rows = offset+1, 0, rows[:0]
+		}
+	}
+	return groups
+}

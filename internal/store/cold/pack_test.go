@@ -1,0 +1,55 @@
+package cold
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+var testEntries = []model.Entry{
+	{Key: segment.Key{Index: 1}, Digest: segment.Digest{7}, Size: 300, IsSealed: true},
+	{Key: segment.Key{Index: 2}, Size: 5, Provenance: []byte("p")},
+}
+
+func TestTableHasFormat1(t *testing.T) {
+	pack, encoded := encodeTable(model.PackName{}, testEntries)
+	require.Equal(t, slices.Concat([]byte("playhead-pack-1\n"),
+		make([]byte, 21), []byte{1, 7}, make([]byte, 31), []byte{0xac, 2, 1},
+		make([]byte, 21), []byte{2}, make([]byte, 32), []byte{5, 2, 1, 'p'}), encoded)
+	rows, err := decodeTable(pack, encoded)
+	require.NoError(t, err)
+	require.Equal(t, pack.Size-5, rows[testEntries[1].Key].offset)
+	require.True(t, rows[testEntries[0].Key].entry.IsSealed)
+
+	laterFormat := bytes.Replace(encoded, []byte("pack-1"), []byte("pack-2"), 1)
+	_, err = decodeTable(pack, laterFormat)
+	require.ErrorIs(t, err, ErrDamaged)
+	pack.TableDigest = segment.ComputeDigest(laterFormat)
+	_, err = decodeTable(pack, laterFormat)
+	require.ErrorContains(t, err, "pack-2")
+	require.NotErrorIs(t, err, ErrDamaged)
+}
+
+func FuzzDecodeTable(f *testing.F) {
+	_, seed := encodeTable(model.PackName{}, testEntries)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		pack := model.Pack{Size: len(encoded) + 305, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded)}
+		rows, _ := decodeTable(pack, encoded)
+		for _, row := range rows {
+			require.LessOrEqual(t, row.offset+row.entry.Size, pack.Size)
+		}
+	})
+}
+
+func TestCheckLocationRejectsFilesAndOtherURLs(t *testing.T) {
+	for _, location := range []string{"pack_test.go", "gs://bucket", "s3:/bucket", "s3://", "s3://key:secret@bucket"} {
+		require.Error(t, CheckLocation(location), location)
+	}
+	require.NoError(t, CheckLocation("a new directory"))
+}

@@ -1,0 +1,129 @@
+package cold
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/data/shardlog"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+const (
+	// Moves start below minFreePercent, which is far from the first watermark, and free marginPercent more.
+	minFreePercent = 30
+	marginPercent  = 5
+	// planBatchLength is the number of titles after which a scan drops those that the plan cannot need.
+	planBatchLength = 1 << 16
+)
+
+// shortage describes the node that has the lowest share of free space.
+type shortage struct {
+	node          model.NodeID
+	capacityBytes int64
+	// excessBytes is the size of the node's shards that must be freed, with the margin.
+	excessBytes int64
+}
+
+func (s shortage) exceedsMargin() bool { return s.excessBytes > s.capacityBytes/100*marginPercent }
+
+func (t *Tier) findShortage(policy *storepb.RetentionPolicy) (worst shortage) {
+	targetPercent := 100 - int64(max(policy.MinFreePercent, minFreePercent)) - marginPercent
+	active, maxRatio := t.index.GetState().GetActiveNodes(), 0.0
+	for _, member := range t.Pool.GetMembers() {
+		state := member.GetReachableState()
+		if ratio := float64(state.GetShardBytes()) / float64(state.GetCapacityBytes()); active.Contains(member.ID) &&
+			state.GetCapacityBytes() > 0 && ratio > maxRatio {
+			maxRatio, worst = ratio, shortage{member.ID, state.CapacityBytes, state.ShardBytes - state.CapacityBytes/100*targetPercent}
+		}
+	}
+	return worst
+}
+
+// candidate is a title version that has objects to move.
+type candidate struct {
+	title segment.TitleVersion
+	// watchedAt is a Unix time.
+	watchedAt, shardBytes int64
+	isPinned              bool
+	includesMetadata      bool
+}
+
+func (c candidate) includesEntry(entry model.Entry) bool {
+	return c.includesMetadata || entry.Key.Track.Kind() != segment.KindMetadata
+}
+
+func (c candidate) getRank() int64 {
+	if c.isPinned {
+		return c.watchedAt + math.MaxInt64/2
+	}
+	return c.watchedAt
+}
+
+// selectCandidates returns the longest unwatched of candidates that cover excessBytes. Pinned titles come last.
+func selectCandidates(candidates []candidate, excessBytes int64) []candidate {
+	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getRank(), right.getRank()) })
+	count := 0
+	for ; count < len(candidates) && excessBytes > 0; count++ {
+		excessBytes -= candidates[count].shardBytes
+	}
+	return candidates[:count]
+}
+
+// titleUsage is the size of the shards of one title version on one node.
+type titleUsage struct {
+	title                       segment.TitleVersion
+	segmentBytes, metadataBytes int64
+}
+
+// planMoves returns the titles that end the shortage. All nodes derive about the same plan.
+//
+// Manifests and source indexes stay on the nodes, so playlists and new encodes need no cold tier,
+// unless the previous plan found that they take half of the capacity. Key records have no title ID, and always stay.
+func (m *mover) planMoves(ctx context.Context, policy *storepb.RetentionPolicy, worst shortage) ([]candidate, error) {
+	var candidates []candidate
+	pins, titleCount, metadataBytes := admin.NewPinSet(policy), 0, int64(0)
+	err := m.visitTitleUsages(ctx, worst.node, func(usage titleUsage) error {
+		if metadataBytes += usage.metadataBytes; usage.segmentBytes == 0 && !m.movesMetadata {
+			return nil
+		}
+		title, err := m.index.GetTitle(usage.title)
+		added := candidate{
+			title: usage.title, watchedAt: title.WatchedAt.Unix(), shardBytes: usage.segmentBytes,
+			isPinned: title.ID != "" && pins.Contains(title.ID), includesMetadata: m.movesMetadata && title.ID != "",
+		}
+		if added.includesMetadata {
+			added.shardBytes += usage.metadataBytes
+		}
+		candidates = append(candidates, added)
+		if titleCount++; titleCount%planBatchLength == 0 {
+			candidates = selectCandidates(candidates, worst.excessBytes)
+		}
+		return err
+	})
+	m.movesMetadata = 2*metadataBytes > worst.capacityBytes
+	return selectCandidates(candidates, worst.excessBytes), err
+}
+
+// visitTitleUsages passes to visit the usage on node of each title version that has unpacked entries.
+func (t *Tier) visitTitleUsages(ctx context.Context, node model.NodeID, visit func(titleUsage) error) error {
+	var usage titleUsage
+	for entry, err := range t.index.ScanEntries(segment.Key{}) {
+		if err == nil && entry.Key.Title != usage.title {
+			err, usage = cmp.Or(ctx.Err(), visit(usage)), titleUsage{title: entry.Key.Title}
+		}
+		if err != nil {
+			return err
+		}
+		if record, _ := shardlog.FindRecord(entry, node); entry.Key.Track.Kind() == segment.KindMetadata {
+			usage.metadataBytes += record.GetMaxAllocatedBytes()
+		} else {
+			usage.segmentBytes += int64(record.Size)
+		}
+	}
+	return visit(usage)
+}

@@ -1,0 +1,155 @@
+package cold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// maxConcurrentReads fills a link of 10 Gbit/s with 750 KB segments at 75 ms each.
+	maxConcurrentReads = 128
+	maxCachedRows      = 100_000
+	readTimeout        = 6 * time.Second
+)
+
+// ErrDamaged means that the tier is reachable, and lacks bytes of a pack.
+var ErrDamaged = errors.New("the pack is damaged")
+
+func newTableCache() *otter.Cache[model.Pack, table] {
+	return otter.Must(&otter.Options[model.Pack, table]{
+		MaximumWeight: maxCachedRows, Weigher: func(_ model.Pack, rows table) uint32 { return uint32(len(rows)) },
+	})
+}
+
+// CompleteEntry returns a packed entry with the fields from the table of its pack.
+func (t *Tier) CompleteEntry(ctx context.Context, packed model.Entry) (complete model.Entry, err error) {
+	err = t.readPack(ctx, packed, false, func(_ context.Context, row tableRow) error {
+		complete = row.entry
+		return nil
+	})
+	return complete, err
+}
+
+// ReadObject is CompleteEntry, and also returns the verified bytes. An audit sets skipsCache.
+func (t *Tier) ReadObject(
+	ctx context.Context, packed model.Entry, skipsCache bool,
+) (complete model.Entry, data []byte, err error) {
+	startTime := time.Now()
+	err = t.readPack(ctx, packed, skipsCache, func(ctx context.Context, row tableRow) (err error) {
+		complete = row.entry
+		if data, err = t.readRange(ctx, packed.Pack.PackName, row.offset, complete.Size); err == nil &&
+			segment.ComputeDigest(data) != complete.Digest {
+			return fmt.Errorf("%w: %s does not match digest %s", ErrDamaged, packed.Key, complete.Digest)
+		}
+		return err
+	})
+	if err != nil {
+		t.metrics.readFailures.Inc()
+		return model.Entry{}, nil, err
+	}
+	t.metrics.readBytes.Add(float64(len(data)))
+	t.metrics.readSeconds.Observe(time.Since(startTime).Seconds())
+	return complete, data, nil
+}
+
+// readPack passes the row of packed to useRow, and tells damage from an unavailable tier.
+func (t *Tier) readPack(
+	ctx context.Context, packed model.Entry, skipsCache bool, useRow func(context.Context, tableRow) error,
+) error {
+	err := t.callWhileReachable(ctx, readTimeout, func(ctx context.Context) error {
+		if err := t.concurrentReads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer t.concurrentReads.Release(1)
+		row, err := t.findRow(ctx, packed, skipsCache)
+		if err == nil {
+			err = useRow(ctx, row)
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) && t.isMissingOrTruncated(ctx, *packed.Pack) {
+			return fmt.Errorf("%w: it is missing or truncated", ErrDamaged)
+		}
+		return err
+	})
+	if errors.Is(err, ErrDamaged) && t.isReferenced(packed) {
+		t.recordDamage(packed)
+	}
+	return err
+}
+
+func (t *Tier) findRow(ctx context.Context, packed model.Entry, skipsCache bool) (row tableRow, err error) {
+	var rows table
+	if skipsCache {
+		rows, err = t.readTable(ctx, *packed.Pack)
+	} else {
+		rows, err = t.tables.Get(ctx, *packed.Pack, otter.LoaderFunc[model.Pack, table](t.readTable))
+	}
+	row, isFound := rows[packed.Key]
+	if err == nil && !isFound {
+		err = fmt.Errorf("pack %016x does not hold %s", packed.Pack.ID, packed.Key)
+	}
+	return row, err
+}
+
+func (t *Tier) readTable(ctx context.Context, pack model.Pack) (table, error) {
+	encoded, err := t.readRange(ctx, pack.PackName, 0, pack.TableSize)
+	if err != nil {
+		return nil, err
+	}
+	return decodeTable(pack, encoded)
+}
+
+func (t *Tier) readRange(ctx context.Context, name model.PackName, offset, length int) ([]byte, error) {
+	return objectstore.ReadBytes(ctx, t.objects, objectstore.Object{Name: t.formatPackName(name)}, int64(offset), int64(length))
+}
+
+// isMissingOrTruncated checks the marker before and after the pack, because an unmounted directory lacks every pack.
+func (t *Tier) isMissingOrTruncated(ctx context.Context, pack model.Pack) bool {
+	tierID := t.index.GetState().ColdTier.ID
+	if t.checkMarker(ctx, tierID) != nil {
+		return false
+	}
+	object, err := t.objects.Stat(ctx, t.formatPackName(pack.PackName))
+	isIncomplete := problem.GetCode(err) == problem.TitleNotFound || (err == nil && object.Size < int64(pack.Size))
+	return isIncomplete && t.checkMarker(ctx, tierID) == nil
+}
+
+// isReferenced is false for the entry of a reader that a purge has overtaken.
+func (t *Tier) isReferenced(packed model.Entry) bool {
+	current, _ := t.index.Lookup(packed.Key)
+	return current.Pack != nil && *current.Pack == *packed.Pack
+}
+
+type damagedEntry struct {
+	model.Entry
+	advice string
+}
+
+func (t *Tier) recordDamage(packed model.Entry) {
+	command := "playhead purge --unreadable"
+	if title, _ := t.index.GetTitle(packed.Key.Title); title.ID != "" {
+		command += " --ids -- " + title.ID // Without a title, the command reads the whole tier.
+	}
+	t.damagedEntry.Store(&damagedEntry{packed, fmt.Sprintf(
+		"%s is missing or damaged in the cold tier: restore it, or run `%s`", t.formatPackName(packed.Pack.PackName), command)})
+}
+
+// runDamageChecks clears damagedEntry once its pack is restored or purged.
+func (t *Tier) runDamageChecks(ctx context.Context) {
+	for wait.Sleep(ctx, checkInterval) == nil {
+		if damaged := t.damagedEntry.Load(); damaged != nil {
+			if _, _, err := t.ReadObject(ctx, damaged.Entry, true); err == nil || !t.isReferenced(damaged.Entry) {
+				t.damagedEntry.CompareAndSwap(damaged, nil)
+			}
+		}
+	}
+}

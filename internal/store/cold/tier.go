@@ -1,0 +1,234 @@
+// Package cold moves the least recently watched objects from the store nodes to packs in object storage, and reads them back.
+//
+// A move commits index.BeginPack, uploads the pack, and commits index.CommitPack. Only that commit frees shards, and only
+// a committed index.AbortPack or a purge deletes from the tier. So a node may crash or pause at any step.
+package cold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/store/metadata/consensus"
+	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	// The marker is checked after each checkInterval. Requests to the tier fail at once after a check has taken checkTimeout.
+	checkInterval = time.Second
+	checkTimeout  = 2 * time.Second
+	maxRetryDelay = 2 * time.Second
+	markerText    = "This object marks the cold tier of a playhead store. The packs beside it are the only copy of their segments.\n"
+)
+
+var (
+	errNotConfigured = errors.New("it runs without --cold-tier, which all store nodes need")
+	errNoMarker      = errors.New("it is not mounted, not shared by all store nodes, or another location")
+)
+
+// Config configures a Tier.
+type Config struct {
+	// Location is a directory or s3://BUCKET[/PREFIX]. If it is empty, the node has no access to a cold tier.
+	Location  string
+	ID        model.NodeID
+	Consensus *consensus.Node
+	Pool      *transport.Pool
+	Exchange  *transport.Server
+	// RecordWatchedTitles commits the current time for each title that is watched on this node.
+	RecordWatchedTitles func(context.Context) error
+	LoadRetentionPolicy func() (*storepb.RetentionPolicy, error)
+	Logger              *slog.Logger
+	Metrics             prometheus.Registerer
+}
+
+// Tier is one node's access to the cold tier. It is safe for concurrent use.
+type Tier struct {
+	Config
+	index           *index.Index
+	objects         objectstore.Store
+	tables          *otter.Cache[model.Pack, table]
+	concurrentReads *semaphore.Weighted
+	metrics         metrics
+
+	reachability atomic.Pointer[reachability]
+	// uploadFailure and deletionFailure are the errors of the latest attempts, or nil.
+	uploadFailure, deletionFailure atomic.Pointer[error]
+	// damagedEntry is the latest entry that a read found damaged, or nil.
+	damagedEntry atomic.Pointer[damagedEntry]
+	// movingPacks is the set of the model.PackName values whose moves are in progress.
+	movingPacks sync.Map
+}
+
+// reachability is a context that is cancelled, with the cause, when a check of the marker fails.
+type reachability struct {
+	context.Context
+	cancel context.CancelCauseFunc
+	// tierID is that of the latest check, or 0.
+	tierID uint64
+}
+
+func newReachability(tierID uint64) *reachability {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &reachability{Context: ctx, cancel: cancel, tierID: tierID}
+}
+
+// CheckLocation rejects a Config.Location that can never be a cold tier. It sends no request.
+func CheckLocation(location string) error {
+	info, err := os.Stat(location)
+	if (err == nil && !info.IsDir()) || (strings.Contains(location, ":/") && !strings.HasPrefix(location, "s3://")) {
+		return fmt.Errorf("%q is neither a directory nor s3://BUCKET[/PREFIX]", location)
+	}
+	_, err = objectstore.Open(objectstore.Config{Location: location})
+	return err
+}
+
+// New returns a Tier that moves nothing until Run is called.
+func New(config Config) (*Tier, error) {
+	objects, err := objectstore.Open(objectstore.Config{Location: config.Location, MayBeEmpty: true})
+	t := &Tier{
+		Config: config, index: config.Consensus.GetIndex(), objects: objects, tables: newTableCache(),
+		concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
+	}
+	if t.reachability.Store(newReachability(0)); config.Location == "" {
+		t.reachability.Load().cancel(errNotConfigured)
+	}
+	t.registerMetrics()
+	return t, err
+}
+
+// Run checks the tier, moves objects and deletes unreferenced packs until ctx is done.
+func (t *Tier) Run(ctx context.Context) {
+	if t.Location == "" {
+		return
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { t.runChecks(ctx) })
+	tasks.Go(func() { t.runRounds(ctx, "could not create the cold tier", t.registerTier) })
+	tasks.Go(func() { t.runRounds(ctx, "could not move segments to the cold tier", newMover(t).moveExcess) })
+	tasks.Go(func() { t.runRounds(ctx, "could not delete packs from the cold tier", t.deleteAbortedPacks) })
+	tasks.Go(func() { t.runDamageChecks(ctx) })
+	tasks.Wait()
+}
+
+// runRounds calls runRound while the node can commit.
+func (t *Tier) runRounds(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
+	for backoff := wait.NewBackoff(pollInterval, maxRetryDelay); backoff.Sleep(ctx) == nil; {
+		if t.Consensus.GetStatus().Reason != "" {
+			backoff.Reset()
+		} else if err := runRound(ctx); err == nil {
+			backoff.Reset()
+		} else if ctx.Err() == nil {
+			t.Logger.Warn(failureMessage, "error", err)
+		}
+	}
+}
+
+func (t *Tier) runChecks(ctx context.Context) {
+	var checkedID uint64
+	for checkTime := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+		tierID := t.index.GetState().ColdTier.ID
+		if tierID == 0 || (tierID == checkedID && time.Since(checkTime) < checkInterval) {
+			continue
+		}
+		current := t.reachability.Load()
+		// A file system call ignores its context.
+		timer := time.AfterFunc(checkTimeout, func() { current.cancel(fmt.Errorf("it has not answered within %s", checkTimeout)) })
+		err := t.checkMarker(ctx, tierID)
+		timer.Stop()
+		if err != nil || current.Err() != nil || current.tierID != tierID {
+			next := newReachability(tierID)
+			if err != nil {
+				current.cancel(err)
+				next.cancel(err)
+			}
+			t.reachability.Store(next)
+		}
+		checkedID, checkTime = tierID, time.Now()
+	}
+}
+
+// checkMarker fails unless Config.Location holds the tier with tierID.
+func (t *Tier) checkMarker(ctx context.Context, tierID uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	_, err := t.objects.Stat(ctx, t.formatMarkerName(tierID))
+	if problem.GetCode(err) == problem.TitleNotFound {
+		return fmt.Errorf("the marker %s is missing, so %w", t.formatMarkerName(tierID), errNoMarker)
+	}
+	return err
+}
+
+// registerTier makes the leader's location the store's tier, if the current one is empty and most nodes cannot reach it.
+// Only one node writes each marker, so the nodes that find it share the location.
+func (t *Tier) registerTier(ctx context.Context) (err error) {
+	current, checked := t.index.GetState().ColdTier, t.reachability.Load()
+	isMissing := current.ID == 0 || (checked.tierID == current.ID && checked.Err() != nil)
+	if !isMissing || !current.IsEmpty() || t.Consensus.GetStatus().Leader != t.ID || t.Pool.GetColdTierNodes().Reachable != 0 {
+		return nil
+	}
+	defer func() { recordResult(&t.uploadFailure, err) }()
+	ctx, cancel := context.WithTimeout(ctx, minUploadTimeout)
+	defer cancel()
+	if !t.objects.IsRemote() {
+		if err := errors.Join(os.MkdirAll(t.Location, 0o700), database.SyncAncestors(t.Location)); err != nil {
+			return err
+		}
+	}
+	command := index.SetColdTier{ID: rand.Uint64() | 1, PreviousID: current.ID}
+	err = t.objects.Put(ctx, t.formatMarkerName(command.ID), strings.NewReader(markerText), int64(len(markerText)))
+	if err == nil {
+		_, err = t.Consensus.Propose(ctx, command)
+	}
+	return err
+}
+
+func (t *Tier) isReachable() bool {
+	current := t.reachability.Load()
+	return current.Err() == nil && current.tierID != 0 && current.tierID == t.index.GetState().ColdTier.ID
+}
+
+// callWhileReachable passes to call a context that also ends after timeout, and when a check of the marker fails.
+func (t *Tier) callWhileReachable(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	current := t.reachability.Load()
+	if current.Err() != nil {
+		return context.Cause(current)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(current, cancel)()
+	return call(ctx)
+}
+
+// formatMarkerName starts with the cluster ID, as all names do, so stores can share a location.
+func (t *Tier) formatMarkerName(tierID uint64) string {
+	return fmt.Sprintf("store-%016x/tier-%016x", t.index.GetState().ClusterID, tierID)
+}
+
+func (t *Tier) formatTitleDirectory(title segment.TitleVersion) string {
+	return fmt.Sprintf("store-%016x/%03x/%016x-%s",
+		t.index.GetState().ClusterID, title.TitleHash>>52, title.TitleHash, title.Version)
+}
+
+func (t *Tier) formatPackName(name model.PackName) string {
+	return fmt.Sprintf("%s/%016x.pack", t.formatTitleDirectory(name.Title), name.ID)
+}

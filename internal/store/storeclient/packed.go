@@ -1,0 +1,44 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// readPackedObject asks each node at most once. The nodes have retried already,
+// and waiting for an unavailable tier would occupy the gateway's slots for other reads.
+func (c *Client) readPackedObject(ctx context.Context, packed model.Entry) (Object, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	entry, data, err := c.pool.ReadPackedObject(ctx, packed, storepb.Priority_URGENT)
+	if err == nil {
+		return c.openObject(entry, data)
+	}
+	if errors.Is(err, model.ErrDestroyed) {
+		if _, refreshError := c.RefreshEntry(ctx, packed.Key); refreshError != nil {
+			return Object{}, refreshError // A purge may have deleted the pack.
+		}
+	}
+	return Object{}, err
+}
+
+// isFreeingSpace reports whether full nodes move segments to the cold tier, so that a publish only has to wait.
+func (c *Client) isFreeingSpace() bool { return c.pool.GetColdTierNodes().Writable != 0 }
+
+// HasColdTier does not block.
+func (c *Client) HasColdTier() bool { return c.describeColdTier() != nil }
+
+func (c *Client) describeColdTier() *client.ColdTierStatus {
+	state := c.pool.GetNewestState().GetColdTier()
+	if state == nil {
+		return nil
+	}
+	return &client.ColdTierStatus{
+		IsWritable: c.isFreeingSpace(), SegmentCount: int64(state.EntryCount),
+		PackCount: int64(state.PackCount), StoredBytes: int64(state.PackBytes),
+	}
+}
