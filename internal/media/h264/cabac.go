@@ -71,19 +71,36 @@ var statesAfterLPS = [63]uint8{
 
 // arithmeticDecoder implements section 9.3.3.2. It reads zeros past the end of data.
 type arithmeticDecoder struct {
-	// data has two zero bytes of spare capacity.
-	data                   []byte
-	bitOffset              int
-	codeRange, rangeOffset uint16
-	contexts               [contextCount]struct{ state, mostProbable uint8 }
+	// data has refillBytes zero bytes of spare capacity, and readOffset is that of its first byte that is not in window.
+	data       []byte
+	readOffset int
+	// window is codIOffset, followed by the next spareBits of data, at least 8.
+	codeRange, window uint64
+	spareBits         int
+	// contexts holds 2*pStateIdx + valMPS.
+	contexts [contextCount]uint8
 }
 
+const refillBytes = 4
+
+// nextContexts holds the successors of each element of arithmeticDecoder.contexts, after the most and the least probable bin.
+var nextContexts = func() (table [256][2]uint8) {
+	for context := range uint8(2 * len(lpsRanges)) {
+		state, mostProbable := context/2, context%2
+		table[context] = [2]uint8{2*min(state+1, uint8(len(lpsRanges)-1)) + mostProbable, 2*statesAfterLPS[state] + mostProbable}
+		if state == 0 {
+			table[context][1] ^= 1
+		}
+	}
+	return table
+}()
+
 func newArithmeticDecoder(data []byte, sliceQP int) *arithmeticDecoder {
-	d := &arithmeticDecoder{data: slices.Concat(data, []byte{0, 0})[:len(data)]}
+	d := &arithmeticDecoder{data: slices.Concat(data, make([]byte, refillBytes))[:len(data)]}
 	for first, pairs := range contextParameters {
 		for offset := range len(pairs) / 2 {
-			context, value := &d.contexts[first+offset], min(max(int(pairs[2*offset])*sliceQP>>4+int(pairs[2*offset+1]), 1), 126)
-			context.state, context.mostProbable = uint8(max(63-value, value-64)), uint8(value/64)
+			value := min(max(int(pairs[2*offset])*sliceQP>>4+int(pairs[2*offset+1]), 1), 126)
+			d.contexts[first+offset] = uint8(2*max(63-value, value-64) + value/64)
 		}
 	}
 	d.startAt(0)
@@ -91,53 +108,54 @@ func newArithmeticDecoder(data []byte, sliceQP int) *arithmeticDecoder {
 }
 
 func (d *arithmeticDecoder) startAt(byteOffset int) {
-	d.bitOffset, d.codeRange, d.rangeOffset = 8*byteOffset, 510, 0
+	d.readOffset, d.codeRange, d.window, d.spareBits = byteOffset, 510, 0, 0
 	d.shiftBits(9)
 }
 
+func (d *arithmeticDecoder) getBitOffset() int { return 8*d.readOffset - d.spareBits }
+
+// isOutOfRange reports whether codIOffset is at least codIRange.
+func (d *arithmeticDecoder) isOutOfRange() bool { return d.window >= d.codeRange<<(d.spareBits&63) }
+
 // shiftBits reads at most 9 bits.
 func (d *arithmeticDecoder) shiftBits(count int) {
-	index := min(d.bitOffset>>3, len(d.data))
-	window := binary.BigEndian.Uint16(d.data[index : index+2])
-	d.rangeOffset, d.bitOffset = d.rangeOffset<<count|window<<(d.bitOffset&7)>>(16-count), d.bitOffset+count
-}
-
-func (d *arithmeticDecoder) renormalize() {
-	count := 9 - bits.Len16(d.codeRange)
-	d.codeRange <<= count
-	d.shiftBits(count)
-}
-
-// decodeBin returns 0 or 1.
-func (d *arithmeticDecoder) decodeBin(contextIndex int) int {
-	context := &d.contexts[contextIndex]
-	bin, lpsRange := context.mostProbable, uint16(lpsRanges[context.state][d.codeRange>>6&3])
-	if d.codeRange -= lpsRange; d.rangeOffset < d.codeRange {
-		context.state = min(context.state+1, uint8(len(lpsRanges)-1))
-	} else {
-		if bin, d.rangeOffset, d.codeRange = bin^1, d.rangeOffset-d.codeRange, lpsRange; context.state == 0 {
-			context.mostProbable = bin
-		}
-		context.state = statesAfterLPS[context.state]
+	if d.spareBits -= count; d.spareBits < 8 {
+		d.window = d.window<<(8*refillBytes) | uint64(binary.BigEndian.Uint32(d.data[min(d.readOffset, len(d.data)):][:refillBytes]))
+		d.readOffset, d.spareBits = d.readOffset+refillBytes, d.spareBits+8*refillBytes
 	}
-	d.renormalize()
-	return int(bin)
+}
+
+// decodeBin returns 0 or 1. It has no branch on the bin, which is unpredictable.
+func (d *arithmeticDecoder) decodeBin(contextIndex int) int {
+	context := d.contexts[contextIndex]
+	lpsRange := uint64(lpsRanges[context/2][d.codeRange>>6&3])
+	codeRange := d.codeRange - lpsRange
+	scaledRange := codeRange << (d.spareBits & 63)
+	isLPS := (scaledRange - 1 - d.window) >> 63
+	d.window -= scaledRange & -isLPS
+	codeRange ^= (codeRange ^ lpsRange) & -isLPS
+	d.contexts[contextIndex] = nextContexts[context][isLPS]
+	count := 9 - bits.Len32(uint32(codeRange))
+	d.codeRange = codeRange << (count & 63)
+	d.shiftBits(count)
+	return int(uint64(context)&1 ^ isLPS)
 }
 
 func (d *arithmeticDecoder) decodeBypass() bool {
 	d.shiftBits(1)
-	isSet := d.rangeOffset >= d.codeRange
-	if isSet {
-		d.rangeOffset -= d.codeRange
-	}
-	return isSet
+	scaledRange := d.codeRange << (d.spareBits & 63)
+	isSet := (scaledRange - 1 - d.window) >> 63
+	d.window -= scaledRange & -isSet
+	return isSet == 1
 }
 
 // decodeTerminate ends the decoding if it returns true.
 func (d *arithmeticDecoder) decodeTerminate() bool {
-	if d.codeRange -= 2; d.rangeOffset >= d.codeRange {
+	if d.codeRange -= 2; d.isOutOfRange() {
 		return true
+	} else if d.codeRange < 256 {
+		d.codeRange <<= 1
+		d.shiftBits(1)
 	}
-	d.renormalize()
 	return false
 }

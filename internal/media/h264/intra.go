@@ -40,8 +40,10 @@ type macroblock struct {
 type blockGrid [4][4]uint8
 
 func (g *blockGrid) fillSquare(x, y, size int, value uint8) {
-	for index := range size * size {
-		g[y+index/size][x+index%size] = value
+	for row := range size {
+		for column := range size {
+			g[y+row][x+column] = value
+		}
 	}
 }
 
@@ -85,13 +87,13 @@ func (p *intraParser) checkMacroblocks(width, height, maxBytes int) bool {
 		if index < width {
 			p.above = unavailable
 		}
-		if p.parseMacroblock(); p.isInvalid || p.rangeOffset >= p.codeRange || p.bitOffset > 8*len(p.data) {
+		if p.parseMacroblock(); p.isInvalid || p.isOutOfRange() || p.getBitOffset() > 8*len(p.data) {
 			return false
-		} else if p.bitOffset > 8*maxBytes {
+		} else if p.getBitOffset() > 8*maxBytes {
 			return true
 		} else if p.decodeTerminate() {
 			const maxTrailingBytes = 2
-			return len(p.data)-p.bitOffset/8 <= maxTrailingBytes
+			return len(p.data)-p.getBitOffset()/8 <= maxTrailingBytes
 		}
 	}
 	return false
@@ -132,7 +134,7 @@ func (p *intraParser) skipPCMSamples() {
 	*p.current = *unavailable // All blocks count as coded.
 	p.current.isIntra16x16, p.current.chromaPattern, p.previousHasQPDelta = 1, 2, 0
 	p.current.modes.fillSquare(0, 0, 4, modeDC)
-	p.startAt((p.bitOffset+7)/8 + sampleCount)
+	p.startAt((p.getBitOffset()+7)/8 + sampleCount)
 }
 
 // checkMode sets isInvalid if the block at x, y is predicted from outside the picture.
