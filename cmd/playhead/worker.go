@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"runtime"
 	"slices"
 
@@ -81,7 +82,6 @@ func newWorkerCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.addFlags(flags)
-	defaultCacheBytes := max(memory.ReadLimit().FitSize(archive.DefaultCacheBytes, sourceCacheLimitDivisor), archive.MinCacheBytes)
 	flags.IntVar(&options.slots, "slots", computeDefaultSlots(), "number of concurrent encodes")
 	flags.IntVar(&options.cores, "encode-threads", countCores(), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
@@ -100,9 +100,9 @@ func newWorkerCommand() *cobra.Command {
 	flags.BoolVar(&options.trustsSourceCopies, "trust-source-copies", false,
 		"compare only samples of this machine's own copy of a plain file with those of other workers")
 	flags.StringArrayVar(&options.archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
-	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", defaultCacheBytes,
+	flags.Int64Var(&options.archive.CacheBytes, "source-cache-bytes", fitCacheBytes(archive.DefaultCacheBytes),
 		"size of a worker's cache of source bytes")
-	flags.Int64Var(&options.archive.ChunkCacheBytes, "chunk-cache-bytes", defaultCacheBytes,
+	flags.Int64Var(&options.archive.ChunkCacheBytes, "chunk-cache-bytes", fitCacheBytes(archive.DefaultChunkCacheBytes),
 		"size of a worker's cache of AES-256-GCM chunks")
 	flags.IntVar(&options.maxDirectPeers, "max-direct-peers", slicerpc.DefaultMaxDirectCount,
 		"number of workers above which they share chunks through relays: fewer connections, twice the traffic")
@@ -112,13 +112,19 @@ func newWorkerCommand() *cobra.Command {
 	return command
 }
 
+func fitCacheBytes(size int64) int64 {
+	return max(memory.ReadLimit().FitSize(size, sourceCacheLimitDivisor), archive.MinCacheBytes)
+}
+
 // computeDefaultSlots returns the number of encodes that the cores and the memory limit allow.
 func computeDefaultSlots() int {
 	return max(int(memory.ReadLimit().FitSize(int64(countCores()), bytesPerSlot)), 1)
 }
 
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
-	runtime.GOMAXPROCS(o.slots + controlThreads)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(o.slots + controlThreads)
+	}
 	peers := self.Transport.NewConnectionPool()
 	defer peers.Close()
 	sliceClient := slicerpc.NewClient(peers, self.Metrics)

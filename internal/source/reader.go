@@ -93,6 +93,16 @@ func MarkSingleUse(ctx context.Context) context.Context {
 // IsSingleUse reports whether ctx derives from a result of MarkSingleUse.
 func IsSingleUse(ctx context.Context) bool { return ctx.Value(singleUseKey{}) != nil }
 
+type fewRequestsKey struct{}
+
+// PreferFewRequests returns a context whose reads use larger requests, which cost less CPU time and more latency.
+func PreferFewRequests(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fewRequestsKey{}, true)
+}
+
+// PrefersFewRequests reports whether ctx derives from a result of PreferFewRequests.
+func PrefersFewRequests(ctx context.Context) bool { return ctx.Value(fewRequestsKey{}) != nil }
+
 type readAheadKey struct{}
 
 // LimitReadAhead returns a context whose reads outside a ReadPlan load at most maxBytes beyond what they need. It is

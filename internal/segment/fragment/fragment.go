@@ -30,7 +30,8 @@ func Build(index uint32, samples []mp4.FullSample) ([]byte, error) {
 	}
 	var header bytes.Buffer
 	err = built.Encode(&header)
-	encoded := append(bufferpool.Get(header.Len() + dataBytes)[:0], header.Bytes()...)
+	encoded := bufferpool.Get(header.Len() + dataBytes)[:0]
+	encoded = append(encoded, header.Bytes()...)
 	for _, sample := range samples {
 		encoded = append(encoded, sample.Data...)
 	}

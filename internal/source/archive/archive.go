@@ -25,8 +25,9 @@ import (
 
 // Values of Config.CacheBytes and Config.ChunkCacheBytes. The minimum holds the largest slice of a chunk.
 const (
-	DefaultCacheBytes = 128 << 20
-	MinCacheBytes     = 20 << 20
+	DefaultCacheBytes      = 256 << 20
+	DefaultChunkCacheBytes = 128 << 20
+	MinCacheBytes          = 20 << 20
 )
 
 const (
@@ -110,7 +111,7 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 		config.PeerReadShare = 0
 	}
 	counted := &objectstore.CountingStore{Store: store}
-	holder := sealed.NewSliceHolder(counted, identities, cmp.Or(config.ChunkCacheBytes, DefaultCacheBytes))
+	holder := sealed.NewSliceHolder(counted, identities, cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes))
 	catalog := &Catalog{
 		store: counted, manifests: manifests, identities: identities, identityUses: make(chan IdentityUse, len(identities)),
 		blocks:      blockcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes), readAheadBytes),

@@ -137,7 +137,7 @@ func testUncachedCiphertext(t *testing.T, f *fixture) {
 	f.writeGCMTitle(plaintext, sharedChunkBytes)
 	reader.client.SilenceTimeout = time.Minute
 	reader.client.SetPeers(reader.address, []string{owner.address})
-	require.NoError(t, readFilm(source.MarkSingleUse(source.LimitReadAhead(t.Context(), 0)), t, reader.Catalog, plaintext, 0))
+	require.NoError(t, readFilm(source.MarkSingleUse(source.PreferFewRequests(t.Context())), t, reader.Catalog, plaintext, 0))
 	owner.isBusy.Store(true)
 	require.NoError(t, readFilm(t.Context(), t, reader.Catalog, plaintext, sharedChunkBytes))
 	require.EqualValues(t, 2*sharedChunkBytes, owner.sliceHolder.ReadBytes.Load())

@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,6 +23,8 @@ const (
 	// Adjacent blocks are loaded together, up to maxLoadBytes. A miss outside a source.ReadPlan loads at least minLoadBytes.
 	minLoadBytes = 4 * BlockBytes
 	maxLoadBytes = 16 * BlockBytes
+	// A load reuses the memory of blocks that were not read for maxIdleTime, which exceeds a GOP. New memory costs page faults.
+	maxIdleTime = 12 * time.Second
 )
 
 // Content is immutable plaintext that is divided into extents, each of which is divided
@@ -47,6 +50,8 @@ type entry struct {
 	isLoaded chan struct{}
 	data     []byte
 	err      error
+	// usedAt is guarded by Cache.mutex.
+	usedAt time.Time
 	// referenceCount counts the cache, the load and each read in progress.
 	referenceCount atomic.Int32
 }
@@ -185,17 +190,23 @@ func (v contentView) findEntryLocked(offset int64) *entry {
 func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *entry {
 	if existing := v.findEntryLocked(offset); existing != nil {
 		v.entries.Get(blockKey{v.contentID, existing.Start})
+		existing.usedAt = time.Now()
 		existing.referenceCount.Add(1)
 		return existing
 	}
 	extent := v.content.LocateExtent(offset)
 	start := extent.LocatePiece(offset, BlockBytes).Start
+	if source.PrefersFewRequests(ctx) {
+		end = extent.End
+	}
 	created := &entry{Range: source.Range{Start: start, End: start}, isLoaded: make(chan struct{})}
 	for created.End < min(end, extent.End, start+maxLoadBytes) && v.entryByBlock[blockKey{v.contentID, created.End}] == nil {
 		v.entryByBlock[blockKey{v.contentID, created.End}] = created
 		created.End = min(created.End+BlockBytes, extent.End)
 	}
 	created.referenceCount.Store(3)
+	created.usedAt = time.Now()
+	v.entries.RemoveOldest(func(oldest *entry) bool { return created.usedAt.Sub(oldest.usedAt) > maxIdleTime })
 	v.entries.Add(blockKey{v.contentID, start}, created)
 	go v.loadEntry(context.WithoutCancel(ctx), created)
 	return created

@@ -97,6 +97,19 @@ func TestLoadsGrowAfterAPlanThatWasTooShort(t *testing.T) {
 	})
 }
 
+func TestALoadEvictsIdleBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newRemoteFile()
+		for _, offset := range []int64{0, 4 << 20, 0, 8 << 20} {
+			_, err := file.ReadAt(source.PreferFewRequests(source.LimitReadAhead(t.Context(), 0)), make([]byte, 100), offset)
+			require.NoError(t, err)
+			time.Sleep(maxIdleTime * 2 / 3)
+		}
+		require.EqualValues(t, 3*maxLoadBytes, file.loadedBytes.Load())
+		require.EqualValues(t, 2*(maxLoadBytes+entryOverheadBytes), file.cache.GetUsedBytes())
+	})
+}
+
 func TestEvictionRecyclesNoBlockThatIsBeingRead(t *testing.T) {
 	file := &testFile{cache: New(1<<20, 1<<20), data: make([]byte, 8<<20), extentBytes: 4 << 20}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(file.data)

@@ -40,8 +40,18 @@ func (c *LRU[Key, Value]) Get(key Key) (value Value, isFound bool) {
 func (c *LRU[Key, Value]) Add(key Key, value Value) {
 	c.Remove(key)
 	c.elementsByKey[key] = c.items.PushBack(lruItem[Key, Value]{key, value})
-	for c.usedBytes += c.getSize(value) + entryOverheadBytes; c.usedBytes > c.maxBytes; {
-		c.Remove(c.items.Front().Value.(lruItem[Key, Value]).key)
+	c.usedBytes += c.getSize(value) + entryOverheadBytes
+	c.RemoveOldest(func(Value) bool { return c.usedBytes > c.maxBytes })
+}
+
+// RemoveOldest removes the least recently used values while shouldRemove holds for them.
+func (c *LRU[Key, Value]) RemoveOldest(shouldRemove func(Value) bool) {
+	for c.items.Len() > 0 {
+		oldest := c.items.Front().Value.(lruItem[Key, Value])
+		if !shouldRemove(oldest.value) {
+			return
+		}
+		c.Remove(oldest.key)
 	}
 }
 

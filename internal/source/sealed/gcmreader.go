@@ -70,7 +70,7 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 	isOwner := !r.isShared(chunk) || !r.peers.HasOtherOwner(id)
 	options := readOptions{
 		ShouldKeep:         !source.IsSingleUse(ctx) && (isOwner || mayUsePeer) || len(chunkSlices) == 1,
-		PrefersFewRequests: source.GetReadAheadLimit(ctx) == 0,
+		PrefersFewRequests: source.PrefersFewRequests(ctx),
 	}
 	prefersPeer := mayUsePeer && source.IsDeferrable(ctx)
 	if !prefersPeer && (!isOwner || !options.ShouldKeep) {

@@ -27,7 +27,7 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
 	}
 	if !request.GetShouldEncode() {
-		ctx = source.MarkSingleUse(source.LimitReadAhead(ctx, 0))
+		ctx = source.MarkSingleUse(source.PreferFewRequests(source.LimitReadAhead(ctx, 0)))
 	}
 	return response, e.useSource(ctx, task, func(ctx context.Context, task Task, name string) error {
 		job, err := e.buildJob(ctx, task, name)

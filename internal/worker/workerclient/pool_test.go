@@ -32,9 +32,10 @@ type failingWorkers struct {
 
 func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
 	if index := int(w.callCount.Add(1)) - 1; index < len(w.codes) {
-		if w.codes[index] == noAnswer {
+		switch w.codes[index] {
+		case noAnswer:
 			<-ctx.Done()
-		} else if w.codes[index] == declined {
+		case declined:
 			return &workerpb.RemuxResponse{IsDeclined: request.GetMayDecline(), Data: []byte{byte(index)}}, nil
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(w.codes[index])}}, nil
