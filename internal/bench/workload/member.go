@@ -16,8 +16,6 @@ const (
 
 	// Watch time is log-normal: mean 185 s, 99th percentile 24 minutes.
 	medianWatchSeconds, watchSigma = 90, 1.2
-	// In the archive workload, viewers leave cold titles sooner than popular ones.
-	medianLongTailWatchSeconds     = 50
 	medianPauseSeconds, pauseSigma = 4, 0.7
 	pauseIntervalSeconds           = 120
 	// A switch changes the rate or the rendition for switchSeconds on average.
@@ -102,7 +100,7 @@ func newMember(config Config, behavior behavior, catalog catalog, index int) *me
 		s.isPopular = joinsStorm || computeQuantile(5) < (behavior.popularShare-stormShare)/(1-stormShare)
 	}
 	if behavior.popularShare > 0 && !s.isPopular {
-		s.medianWatchTime = medianLongTailWatchSeconds
+		s.medianWatchTime = behavior.medianColdWatchSeconds
 	}
 	s.timeToSeek = min(s.drawSeekInterval(), s.drawSeekInterval())
 	s.now = math.Mod(s.drawExponential(arrivalSeconds), duration/2)

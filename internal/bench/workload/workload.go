@@ -59,6 +59,8 @@ type behavior struct {
 	popularShare float64
 	// popularTitleCount is the number of popular titles that they play.
 	popularTitleCount int
+	// medianColdWatchSeconds applies to the other viewers, who leave their titles sooner.
+	medianColdWatchSeconds float64
 	// isolatesColdViewers keeps the other viewers out of the popular titles and out of a storm, so their load stays constant.
 	isolatesColdViewers bool
 	hasStorm            bool
@@ -75,11 +77,11 @@ var behaviors = []behavior{
 	{name: "scatter", seekIntervalSeconds: 60, zipfExponent: 0.6},
 	{
 		name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.9764,
-		popularTitleCount: PopularTitleCount,
+		popularTitleCount: PopularTitleCount, medianColdWatchSeconds: 50,
 	},
 	{
 		name: "real-archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.984,
-		popularTitleCount: 10, isolatesColdViewers: true,
+		popularTitleCount: 10, medianColdWatchSeconds: 70, isolatesColdViewers: true,
 	},
 	{name: "storm", seekIntervalSeconds: 60, zipfExponent: 0.6, hasStorm: true},
 	{name: "overload", seekIntervalSeconds: 60, zipfExponent: 0.8, openingShare: 0.5, hasSurge: true},
