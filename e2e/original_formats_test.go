@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,14 +31,14 @@ type formatTitle struct {
 // The probe reads neither of the changed GOPs of a large clip.
 const firstChangedGOP, changedGOPCount = 6, 2
 
-func (f *formatTitle) writeSource(t *testing.T, directory string) {
+func (f *formatTitle) writeSource(t *testing.T, path string) {
 	f.FrameRate, f.AspectRatio = cmp.Or(f.FrameRate, 12), cmp.Or(f.AspectRatio, 160.0/96)
 	f.clip.FrameRate, f.clip.GOPFrames = strconv.Itoa(f.FrameRate), cmp.Or(f.clip.GOPFrames, 2*f.FrameRate)
 	clip := f.clip.Encode(t)
 	if clip.IsLarge = f.change != nil; clip.IsLarge {
 		f.change(t, clip, firstChangedGOP, firstChangedGOP+changedGOPCount)
 	}
-	clip.WriteFile(t, filepath.Join(directory, f.Name), f.muxerOptions)
+	clip.WriteFile(t, path, f.muxerOptions)
 	for offset, gop := range []int{firstChangedGOP, 1, firstChangedGOP + 1, 10, firstChangedGOP} {
 		f.SeekFrames = append(f.SeekFrames, gop*clip.GOPFrames+offset-1)
 	}
@@ -49,9 +50,9 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 	requirePrograms(t, "firefox-esr")
 	const fullRange = "scale=out_range=pc,setparams=range=unknown"
 	openGOP := mediatest.UncopyableChanges["open_gop"]
-	titles, source := []*formatTitle{
+	titles, archive := []*formatTitle{
 		{Name: "open-gop.mkv", change: openGOP},
-		{Name: "inherited-pps.mp4", change: mediatest.UncopyableChanges["inherited_quantization"]},
+		{Name: "inherited-pps.playhead", change: mediatest.UncopyableChanges["inherited_quantization"]},
 		{Name: "baseline-size.mp4", change: mediatest.UncopyableChanges["temporary_size"],
 			clip: mediatest.Clip{X264Parameters: "cabac=0:8x8dct=0:bframes=0:weightp=0"}},
 		{Name: "padded.mp4", change: mediatest.CopyableChanges["padded_slices"]},
@@ -74,13 +75,16 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 		{Name: "slides.mp4", FrameRate: 2, clip: mediatest.Clip{GOPFrames: 80, X264Parameters: "bframes=0"}},
 		{Name: "container-709.mkv", clip: mediatest.Clip{Filter: "colormatrix=bt601:bt709,setparams=colorspace=unknown"},
 			muxerOptions: "-colorspace bt709"},
-	}, t.TempDir()
+	}, writeSampleArchive(t)
 	for _, title := range titles {
-		title.writeSource(t, source)
+		title.writeSource(t, archive.getPath(strings.Replace(title.Name, "inherited-pps.playhead", "clear.mp4", 1)))
 	}
+	// In any other source, the probe would find the change and offer no original.
+	runProgram(t, playheadPath, "manifest", "--identity", archive.identityFile,
+		"--aes-keys", writeGCMChunks(t, archive, "inherited-pps"), archive.getPath("inherited-pps.playhead"))
 	encoded, err := json.Marshal(titles)
 	require.NoError(t, err)
-	gatewayURL := startCluster(t, source).Gateways[0]
+	gatewayURL := startCluster(t, archive.getPath(""), "--identity", archive.identityFile).Gateways[0]
 	require.NoError(t, newBrowserTest(t, "formats", gatewayURL, "TITLES="+string(encoded)).Run())
 
 	for userAgent, expectedTrack := range map[string]string{
@@ -95,7 +99,7 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 func TestReplacementsAreStoredInDigestOnlyMode(t *testing.T) {
 	t.Parallel()
 	title, source := formatTitle{Name: "film.mkv", change: mediatest.UncopyableChanges["open_gop"]}, t.TempDir()
-	title.writeSource(t, source)
+	title.writeSource(t, filepath.Join(source, title.Name))
 	cluster := startCluster(t, source, "--original-digest-only")
 	require.Equal(t, mediatest.GOPCount*title.clip.GOPFrames,
 		countDecodedFrames(t, cluster.Gateways[0]+"/v1/titles/film.mkv/original.m3u8"))

@@ -143,7 +143,7 @@ func TestPurgeOfUnwatchedTitlesKeepsPinnedOnes(t *testing.T) {
 	}
 	runProgram(t, playheadPath, "purge", location, "--unwatched-for=1h")
 	time.Sleep(1500 * time.Millisecond) // Watch times have a resolution of 1 s.
-	require.Regexp(t, `s~2F1.mp4 .*\nPurged 1 title`, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms"))
+	require.Regexp(t, `s~2F1.mp4 .*s/1.mp4\nPurged 1 title`, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms"))
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms", "kept.mp4"), "Purged 0 title")
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "kept.mp4"), "Purged 1 title")
 }

@@ -136,7 +136,7 @@ func listMissingTitles(ids []string, titles []*storepb.TitleUsage) string {
 func printTitleUsage(output io.Writer, titles []*storepb.TitleUsage) (summary string, err error) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(titles) > 0 {
-		fmt.Fprintln(table, "TITLE\tVERSION\tSEGMENTS\tDISK")
+		fmt.Fprintln(table, "ID\tVERSION\tSEGMENTS\tDISK\tTITLE")
 	}
 	var entryCount, shardBytes, packBytes int64
 	for _, usage := range titles {
@@ -144,8 +144,9 @@ func printTitleUsage(output io.Writer, titles []*storepb.TitleUsage) (summary st
 		if err != nil {
 			return "", err
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", cmp.Or(usage.TitleId, fmt.Sprintf("(hash %016x)", title.TitleHash)),
-			title.Version, usage.EntryCount, humanize.Bytes(uint64(usage.ShardBytes)))
+		name, _ := segment.DecodeTitleID(usage.TitleId) // The store can lack the ID.
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", cmp.Or(usage.TitleId, fmt.Sprintf("(hash %016x)", title.TitleHash)),
+			title.Version, usage.EntryCount, humanize.Bytes(uint64(usage.ShardBytes)), formatCell(name))
 		entryCount, shardBytes, packBytes = entryCount+usage.EntryCount, shardBytes+usage.ShardBytes, packBytes+usage.PackBytes
 	}
 	summary = fmt.Sprintf("%s: %s, %s on disk", english.Plural(len(titles), "title version", ""),

@@ -14,11 +14,15 @@ type report struct {
 	lines []string
 }
 
-// addRow replaces control characters, because cells can hold title names and text from source files.
+// formatCell replaces control characters, because cells can hold title names and text from source files.
+func formatCell(cell any) string {
+	return strings.Join(strings.FieldsFunc(fmt.Sprint(cell), unicode.IsControl), " ")
+}
+
 func (r *report) addRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		texts[index] = strings.Join(strings.FieldsFunc(fmt.Sprint(cell), unicode.IsControl), " ")
+		texts[index] = formatCell(cell)
 	}
 	r.lines = append(r.lines, strings.Join(texts, "\t"))
 }

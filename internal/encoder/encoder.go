@@ -42,6 +42,8 @@ type Probe struct {
 	IndexPages [][]byte
 	// HasStaleSidecars means that a review has kept stored subtitle tracks, which differ from those of the current sidecars.
 	HasStaleSidecars bool
+	// NeedsAudit means that Auditor.Audit must follow.
+	NeedsAudit bool
 }
 
 // LoadIndexPage is Job.LoadIndexPage for a probe that is not published.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -35,8 +36,9 @@ type Video struct {
 	UntimedFrameCount int `json:",omitempty"`
 	// HasUnknownKeyframes means that neither the container nor the decoder identifies keyframes, so no seek is safe.
 	HasUnknownKeyframes bool `json:",omitempty"`
-	// HasInheritedParameterSets means that the probe has seen an H.264 keyframe that needs the SPS or PPS of an earlier packet.
-	HasInheritedParameterSets bool `json:",omitempty"`
+	// InheritedSets holds what the probe has found. Only with HasAllInheritedSets has it read every packet.
+	InheritedSets       inheritance.Table `json:",omitempty"`
+	HasAllInheritedSets bool              `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
 	// FrameRate is the constant output rate.

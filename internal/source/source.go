@@ -4,6 +4,7 @@ package source
 
 import (
 	"context"
+	"io"
 	"iter"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -37,6 +38,9 @@ type File interface {
 	// ReadAt follows io.ReaderAt. It never returns bytes of another revision or
 	// bytes that failed authentication. A read of no bytes only starts the read-ahead.
 	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
+	// NewSparseReader returns a reader for many scattered ranges of a few KiB, which bypasses
+	// the cache. It is nil if those would cost a large share of a read of the whole file.
+	NewSparseReader(ctx context.Context) *io.SectionReader
 	// Size returns the plaintext length in bytes.
 	Size() int64
 	// IsEncrypted reports whether everything derived from the file must be sealed before it is stored.

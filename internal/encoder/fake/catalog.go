@@ -144,3 +144,5 @@ func (emptyFile) Size() int64                                            { retur
 func (emptyFile) IsEncrypted() bool                                      { return false }
 func (emptyFile) ReadSidecars(context.Context) ([]source.Sidecar, error) { return nil, nil }
 func (emptyFile) Close() error                                           { return nil }
+
+func (emptyFile) NewSparseReader(context.Context) *io.SectionReader { return nil }

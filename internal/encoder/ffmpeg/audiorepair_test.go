@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
@@ -11,12 +12,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/remux"
 )
 
-// padMatroska returns data as Matroska that is too large for the probe to read all of its packets.
-func padMatroska(t *testing.T, data []byte, options string) []byte {
-	return generateFile(t, "mkv", "-i %s -c copy %s -attach %s -metadata:s:t mimetype=a/b",
-		writeTemporaryFile(t, "input", data), options, writeTemporaryFile(t, "padding", make([]byte, 9<<20)))
+// probePaddedMatroska probes data as Matroska that is too large for the probe to read all of its packets.
+func probePaddedMatroska(t *testing.T, data []byte, options string) *testTitle {
+	const voidHeader, voidBytes = "\xEC\x10\x90\x00\x00", 0x900000
+	file := generateFile(t, "mkv", "-i %s -c copy %s", writeTemporaryFile(t, "input", data), options)
+	file = slices.Concat(file, []byte(voidHeader), make([]byte, voidBytes))
+	return probeWithLimits(t, file, remux.Limits{VideoBitsPerSecond: math.MaxInt32})
 }
 
 // generateChannelChange returns the test signal, whose audio from 2.13 to 2.77 s has changedFilter instead of filter.
@@ -60,7 +64,7 @@ func TestAudioContinuesAcrossAChangeOfChannels(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			title := probeWithOriginal(t, padMatroska(t, generateChannelChange(t, filters[0], filters[1]), ""))
+			title := probePaddedMatroska(t, generateChannelChange(t, filters[0], filters[1]), "")
 			tracks := [][]byte{title.encodeTrack(t, firstAudioTrack, 1), title.encodeTrack(t, firstAudioTrack, 4)}
 			if filters[0] != surround {
 				copied, replacedIndexes := title.copyAudio(t)
@@ -92,10 +96,10 @@ func TestAudioWithIrregularTimestampsIsContinuous(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			regular := signal{extension: "mkv", options: h264Options + testCase.codecOptions}.generateSource(t)
-			title := probeWithOriginal(t, padMatroska(t, regular, "-bsf:a setts=ts="+testCase.timestamps))
+			title := probePaddedMatroska(t, regular, "-bsf:a setts=ts="+testCase.timestamps)
 			require.NoError(t, primedAudio.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))))
 			if testCase.codecOptions == aacOptions {
-				expected, _ := probeWithOriginal(t, padMatroska(t, regular, "")).copyAudio(t)
+				expected, _ := probePaddedMatroska(t, regular, "").copyAudio(t)
 				actual, _ := title.copyAudio(t)
 				require.True(t, slices.Equal(expected, actual), "the copy differs from that of regular timestamps")
 			}

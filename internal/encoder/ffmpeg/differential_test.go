@@ -154,3 +154,12 @@ func TestMXFIsTimedByItsEditRate(t *testing.T) {
 		require.Equal(t, 2*index, frameNumber)
 	}
 }
+
+// ffprobe reports the tick rates of these bitstreams, 25 and 49.
+func TestSlowMPEG4ShowsEachFrameOnce(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []segment.FrameRate{{Frames: 25, Seconds: 2}, {Frames: 49, Seconds: 4}} {
+		source := signal{extension: "ts", frameRate: float64(rate.Frames) / float64(rate.Seconds), options: "-c:v mpeg4 -bf 2 -an"}
+		require.Equal(t, rate, probeTitle(t, source.generateSource(t)).Manifest.Tracks[0].FrameRate)
+	}
+}

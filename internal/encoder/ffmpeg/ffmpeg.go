@@ -57,6 +57,8 @@ type Encoder struct {
 	logger      *slog.Logger
 	runner      *process.Runner
 	usesBFrames bool
+	// readsEveryPacket is set only in the copy that ProbeFully uses.
+	readsEveryPacket bool
 
 	copyLimits     remux.Limits
 	prefersQuality bool
@@ -113,6 +115,13 @@ func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source
 	return result, err
 }
 
+// ProbeFully implements encoder.Auditor.
+func (e *Encoder) ProbeFully(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+	prober := *e
+	prober.readsEveryPacket = true
+	return prober.Probe(ctx, title, file)
+}
+
 func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {
 	if job.Manifest.FindTrack(job.Track).CopiesPackets {
 		ctx = source.MarkDeferrable(ctx) // The video reads the same bytes, and takes longer.
@@ -126,8 +135,14 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	}
 	reader.adaptToRunner(e.runner)
 	transcodeJob := &transcode.Job{
-		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs, Emit: emit,
+		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs,
 		Headers: e.headers, PrefersQuality: e.prefersQuality,
+		Emit: func(index uint32, data []byte) error {
+			if wait := reader.waitForSeekCheck.Load(); wait != nil && (*wait)() != nil {
+				return (*wait)()
+			}
+			return emit(index, data)
+		},
 	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
 	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -64,6 +65,8 @@ type memoryFile struct {
 	sidecars    []source.Sidecar
 	isEncrypted bool
 	readBytes   atomic.Int64
+	// sparseReader is nil for a file that behaves like sealed chunks.
+	sparseReader *io.SectionReader
 	// fault, if set, fails the reads that include the middle byte.
 	fault atomic.Pointer[error]
 }
@@ -81,6 +84,8 @@ func (f *memoryFile) IsEncrypted() bool { return f.isEncrypted }
 func (f *memoryFile) Close() error      { return nil }
 
 func (f *memoryFile) ReadSidecars(context.Context) ([]source.Sidecar, error) { return f.sidecars, nil }
+
+func (f *memoryFile) NewSparseReader(context.Context) *io.SectionReader { return f.sparseReader }
 
 // testTitle is a probed source.
 type testTitle struct {

@@ -2,7 +2,6 @@ package ffmpeg
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/h264"
+	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -22,13 +22,14 @@ const (
 	checkedPacketCount = 32
 )
 
-// parameterSearch finds inherited parameter sets of indexed H.264: an SPS or PPS
-// in a packet stays in effect for all later packets, so a seek must not skip it.
+// parameterSearch finds the parameter sets that GOPs of indexed video inherit.
 type parameterSearch struct {
 	*titleReader
+	*inheritance.Stream
+	video  *media.Video
 	reader *container.Reader
-	// configured holds the parameter sets of the container.
-	configured [][]byte
+	// isMismatchKnown makes findInheritedSets bisect although the slices parse.
+	isMismatchKnown bool
 }
 
 // keyframe is a packet at which decoding can start.
@@ -50,27 +51,45 @@ func (k keyframe) fitsSets(sets *h264.ParameterSets, usesOwnSets bool) bool {
 	})
 }
 
-// newParameterSearch returns nil unless the video is indexed H.264.
+// newParameterSearch returns nil unless the video is indexed H.264 or HEVC.
 func (r *titleReader) newParameterSearch(reader *container.Reader) *parameterSearch {
 	video, index := r.data.Description.Video, r.data.getIndex()
-	if video.Codec != "h264" || !index.HasStream(video.Index) {
+	if !index.HasStream(video.Index) {
 		return nil
 	}
-	configuration, readErr := index.ReadCodecConfiguration(r.loadPage, video.Index)
-	if sets, err := h264.ParseConfiguration(configuration); cmp.Or(readErr, err) == nil {
-		return &parameterSearch{titleReader: r, reader: reader, configured: sets.ListUnits()}
+	configuration, _ := index.ReadCodecConfiguration(r.loadPage, video.Index) // Most codecs have none.
+	if stream := inheritance.ParseStream(video.Codec, configuration); stream != nil {
+		return &parameterSearch{titleReader: r, Stream: stream, video: video, reader: reader}
 	}
 	return nil
 }
 
+func (s *parameterSearch) withReader(reader *container.Reader) *parameterSearch {
+	return &parameterSearch{titleReader: s.titleReader, Stream: s.Stream, video: s.video, reader: reader}
+}
+
 func (s *parameterSearch) findExcerpt(start, end time.Duration) (*container.Excerpt, error) {
-	return s.data.getIndex().FindExcerpt(s.reader, s.loadPage,
-		media.TimeRange{Stream: &s.data.Description.Video.Stream, Kind: segment.KindVideo, Start: start, End: end})
+	excerpt, err := s.data.getIndex().FindExcerpt(s.reader, s.loadPage,
+		media.TimeRange{Stream: &s.video.Stream, Kind: segment.KindVideo, Start: start, End: end})
+	if err == nil && len(excerpt.Samples) == 0 {
+		return nil, container.ErrUnsupported
+	}
+	return excerpt, err
+}
+
+// getSampleTime adds a microsecond, which keeps the conversion back to ticks from rounding down.
+func getSampleTime(excerpt *container.Excerpt, index int) time.Duration {
+	return excerpt.Timescale.ConvertToDuration(excerpt.Samples[index].PTS) + time.Microsecond
+}
+
+// findFirstPackets returns about packetCount packets from the last keyframe at or before instant on.
+func (s *parameterSearch) findFirstPackets(instant time.Duration, packetCount int) (*container.Excerpt, error) {
+	return s.findExcerpt(instant, instant+time.Duration(packetCount-1)*s.video.SourceFrameDuration)
 }
 
 // readKeyframe returns the last keyframe at or before instant.
 func (s *parameterSearch) readKeyframe(instant time.Duration, packetCount int) (keyframe, error) {
-	excerpt, err := s.findExcerpt(instant, instant+time.Duration(packetCount-1)*s.data.Description.Video.SourceFrameDuration)
+	excerpt, err := s.findFirstPackets(instant, packetCount)
 	if err != nil {
 		return keyframe{}, err
 	}
@@ -78,12 +97,7 @@ func (s *parameterSearch) readKeyframe(instant time.Duration, packetCount int) (
 }
 
 func (s *parameterSearch) readFirstPackets(excerpt *container.Excerpt, packetCount int) (keyframe, error) {
-	if len(excerpt.Samples) == 0 {
-		return keyframe{}, container.ErrUnsupported
-	}
-	first := keyframe{offset: excerpt.Samples[0].Offset}
-	// The microsecond keeps the conversion back to ticks from rounding down.
-	first.time = excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS) + time.Microsecond
+	first := keyframe{offset: excerpt.Samples[0].Offset, time: getSampleTime(excerpt, 0)}
 	for _, sample := range excerpt.Samples[:min(len(excerpt.Samples), packetCount)] {
 		payload, err := excerpt.ReadPayload(s.reader, sample)
 		if err != nil {
@@ -94,38 +108,25 @@ func (s *parameterSearch) readFirstPackets(excerpt *container.Excerpt, packetCou
 	return first, nil
 }
 
-// applyPackets adds the parameter sets from first up to and including last to sets. It
-// reports whether a keyframe among those packets decodes differently if the earlier ones are skipped.
-func (s *parameterSearch) applyPackets(sets *h264.ParameterSets, first, last keyframe) (isInherited bool, err error) {
-	excerpt, err := s.findExcerpt(first.time, last.time)
-	if err != nil {
-		return false, err
-	}
-	for _, sample := range excerpt.Samples {
-		payload, err := excerpt.ReadPayload(s.reader, sample)
-		if err != nil {
-			return false, err
-		}
-		if sets.AddPacket(payload); sample.IsKeyframe {
-			afterSeek := h264.NewParameterSets(s.configured)
-			afterSeek.AddPacket(payload)
-			isInherited = isInherited || !slices.EqualFunc(sets.ListUnits(), afterSeek.ListUnits(), bytes.Equal)
-		}
-	}
-	return isInherited, nil
-}
-
-// findInheritedSets returns the parameter sets in effect at the start of excerpt, or nil if they are the container's and its own.
+// findInheritedSets returns the parameter sets in effect at the start of excerpt, or nil if they are the container's and
+// its own. If H.264 slices do not parse with those that the probe has found, it bisects the keyframes for later changes.
 func (s *parameterSearch) findInheritedSets(excerpt *container.Excerpt) ([][]byte, error) {
-	video, sets := s.data.Description.Video, h264.NewParameterSets(s.configured)
+	known := s.video.InheritedSets.FindChange(getSampleTime(excerpt, 0))
+	if s.video.HasAllInheritedSets || s.video.Codec != "h264" {
+		return known.Sets, nil
+	}
+	sets := h264.NewParameterSets(slices.Concat(s.ConfiguredSets, known.Sets))
 	target, err := s.readFirstPackets(excerpt, checkedPacketCount/4)
-	if err != nil || !video.HasInheritedParameterSets && target.fitsSets(sets, true) {
-		return nil, err
+	if err != nil || !s.isMismatchKnown && target.fitsSets(sets, true) {
+		return known.Sets, err
 	}
 	if target, err = s.readKeyframe(target.time, checkedPacketCount); err != nil {
-		return nil, err
+		return known.Sets, err
 	}
-	reached, err := s.readKeyframe(video.Start, 1)
+	if known.Sets == nil {
+		known.Time = s.video.Start
+	}
+	reached, err := s.readKeyframe(known.Time, 1)
 	for count := 0; err == nil && reached.offset < target.offset && count < maxParameterChangeCount; count++ {
 		if reached, err = s.applyNextChange(sets, reached, target); target.fitsSets(sets, true) {
 			break
@@ -147,62 +148,53 @@ func (s *parameterSearch) applyNextChange(sets *h264.ParameterSets, low, high ke
 			high = middle
 		}
 	}
-	_, err := s.applyPackets(sets, low, high)
+	excerpt, err := s.findExcerpt(low.time, high.time)
+	for index := 0; err == nil && index < len(excerpt.Samples); index++ {
+		var payload []byte
+		payload, err = excerpt.ReadPayload(s.reader, excerpt.Samples[index])
+		sets.AddPacket(payload)
+	}
 	return high, err
-}
-
-// detectInheritedSets sets probe.Video.HasInheritedParameterSets.
-func (p *titleProbe) detectInheritedSets() error {
-	title := &titleReader{data: p.data, loadPage: p.pages.LoadPage}
-	video, search := p.data.Description.Video, title.newParameterSearch(container.NewReader(p.source))
-	if search == nil {
-		return nil
-	}
-	var indexedBytes int64
-	for extent := range p.data.getIndex().ListExtents(p.pages, &video.Stream, p.source.Size()) {
-		if indexedBytes += extent.Bytes; indexedBytes > 2*remux.MaxFullyInspectedBytes {
-			return nil // A read of the last keyframe can cost the download of a chunk.
-		}
-	}
-	first, firstErr := search.readKeyframe(video.Start, 1)
-	last, err := search.readKeyframe(video.End, 1)
-	if err = cmp.Or(firstErr, err); err == nil && last.offset-first.offset <= remux.MaxFullyInspectedBytes {
-		video.HasInheritedParameterSets, err = search.applyPackets(h264.NewParameterSets(search.configured), first, last)
-	}
-	if isDamage(err) {
-		return nil // The encodes of the damaged segments report it.
-	}
-	return err
 }
 
 // retryWithInheritedSets repeats encode with a search for inherited parameter sets, if only the decoder has noticed a mismatch.
 func (r *titleReader) retryWithInheritedSets(encode func() error) error {
 	err, video := encode(), r.data.Description.Video
-	if !errors.Is(err, transcode.ErrDamagedFrame) || video.HasInheritedParameterSets || r.newParameterSearch(nil) == nil {
+	if !errors.Is(err, transcode.ErrDamagedFrame) || r.hasDecoderFailed || video.HasAllInheritedSets || video.Codec != "h264" {
 		return err
 	}
-	video.HasInheritedParameterSets = true
+	r.hasDecoderFailed = true
 	return encode()
 }
 
-// newPacketRepair returns container.Excerpt.RepairPacket for a video excerpt.
-func (r *titleReader) newPacketRepair(reader *container.Reader, excerpt *container.Excerpt) (func([]byte) []byte, error) {
-	var pendingSets [][]byte
-	var err error
-	search := r.newParameterSearch(reader)
-	if search != nil {
+// addPacketRepair sets RepairPacket of a video excerpt, and reports whether that inserts inherited parameter sets.
+func (r *titleReader) addPacketRepair(reader *container.Reader, excerpt *container.Excerpt) (inheritsSets bool, err error) {
+	var pendingSets, initialSets [][]byte
+	video, search := r.data.Description.Video, r.newParameterSearch(reader)
+	if search != nil && len(excerpt.Samples) > 0 {
+		search.isMismatchKnown = r.hasDecoderFailed
 		if pendingSets, err = search.findInheritedSets(excerpt); isDamage(err) {
 			err = nil // The decoder reports it, if it affects these packets.
 		}
+		if initialSets = pendingSets; pendingSets == nil {
+			initialSets = search.ConfiguredSets
+		}
 	}
-	return func(payload []byte) []byte {
-		if container.AbsorbPadding(payload, r.data.Description.Video.NALLengthSize); search == nil {
+	needsSeekCheck := !video.HasAllInheritedSets
+	excerpt.RepairPacket = func(payload []byte) []byte {
+		if container.AbsorbPadding(payload, video.NALLengthSize); search == nil {
 			return payload
 		}
-		if pendingSets != nil {
-			payload, pendingSets = h264.InsertParameterSets(payload, pendingSets), nil
+		if needsSeekCheck && search.SummarizePacket(payload, 0, false).HasOtherSets(initialSets) {
+			needsSeekCheck = false
+			search.startSeekCheck(getSampleTime(excerpt, 0), getSampleTime(excerpt, len(excerpt.Samples)-1))
 		}
-		if !h264.IsSliceless(payload) {
+		if pendingSets != nil && video.Codec == "h264" {
+			payload = h264.InsertParameterSets(payload, pendingSets)
+		} else if pendingSets != nil {
+			payload = append(h264.JoinUnits(pendingSets), payload...)
+		}
+		if pendingSets = nil; video.Codec != "h264" || !h264.IsSliceless(payload) {
 			return payload
 		}
 		// ffmpeg reports a packet without a picture as a decoding error.
@@ -210,5 +202,6 @@ func (r *titleReader) newPacketRepair(reader *container.Reader, excerpt *contain
 		sets.AddPacket(payload)
 		pendingSets = sets.ListUnits()
 		return nil
-	}, err
+	}
+	return pendingSets != nil, err
 }

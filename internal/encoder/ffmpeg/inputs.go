@@ -159,19 +159,20 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 	if !isVideo {
 		return input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket), nil
 	}
-	if excerpt.RepairPacket, err = r.newPacketRepair(reader, excerpt); err != nil {
+	inheritsSets, err := r.addPacketRepair(reader, excerpt)
+	if err != nil {
 		return input.Input{}, err
 	}
-	return r.buildVideoInput(reader, excerpt, timeRange), nil
+	return r.buildVideoInput(reader, excerpt, timeRange, inheritsSets), nil
 }
 
 // buildVideoInput omits the frames that are neither shown nor referred to.
 func (r *titleReader) buildVideoInput(
-	reader *container.Reader, excerpt *container.Excerpt, timeRange media.TimeRange,
+	reader *container.Reader, excerpt *container.Excerpt, timeRange media.TimeRange, inheritsSets bool,
 ) input.Input {
 	video := r.data.Description.Video
 	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
-	isConstant := err == nil && hasConstantFormat(reader, excerpt, video.Codec, configuration)
+	isConstant := err == nil && !inheritsSets && hasConstantFormat(reader, excerpt, video.Codec, configuration)
 	isDisposable := func(payload []byte) bool {
 		return video.Codec == "h264" && container.IsDisposableH264(payload, video.NALLengthSize)
 	}

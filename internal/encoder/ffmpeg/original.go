@@ -12,8 +12,10 @@ import (
 
 // planCopies adds the copied tracks to manifest, or the reasons that there are none.
 func (p *titleProbe) planCopies(content *io.SectionReader, manifest *segment.Manifest, limits remux.Limits) (err error) {
+	video := p.data.Description.Video
 	source := &remux.Source{
 		Content: content, Description: p.data.Description, Index: p.data.getIndex(), LoadPage: p.pages.LoadPage, Pages: p.pages,
+		IsCached: video != nil && video.HasAllInheritedSets && !p.readsEveryPacket,
 	}
 	p.data.Remux, err = remux.NewPlan(source, manifest, limits)
 	return err

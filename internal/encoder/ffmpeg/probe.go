@@ -24,10 +24,12 @@ import (
 
 // titleProbe is the state of one call of Encoder.Probe.
 type titleProbe struct {
-	runner      *process.Runner
-	usesBFrames bool
-	logger      *slog.Logger
-	source      *io.SectionReader
+	runner                       *process.Runner
+	usesBFrames                  bool
+	logger                       *slog.Logger
+	source                       *io.SectionReader
+	file                         source.File
+	readsEveryPacket, needsAudit bool
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata
@@ -39,6 +41,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
+		file: file, readsEveryPacket: e.readsEveryPacket,
 	}
 	p.preloadEnds()
 	if err := p.describeSource(ctx); isDecodingFailure(err) {
@@ -53,7 +56,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	if err == nil {
 		manifest.EncoderData, err = json.Marshal(p.data)
 	}
-	return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
+	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: p.needsAudit}, err
 }
 
 // preloadEnds starts to read the end of the source, where most indexes are, together with its start.

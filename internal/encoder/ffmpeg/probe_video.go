@@ -13,7 +13,7 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 	if video == nil {
 		return nil
 	}
-	if err := p.detectInheritedSets(); err != nil {
+	if err := p.scanInheritedSets(ctx); err != nil {
 		return err
 	}
 	if index.HasStream(video.Index) && video.FollowsAspectChanges {

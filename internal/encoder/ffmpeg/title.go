@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -72,14 +73,20 @@ func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
 
 // titleReader reads the source of one job.
 type titleReader struct {
-	data     titleData
-	source   *io.SectionReader
-	loadPage container.PageLoader
-	logger   *slog.Logger
+	data   titleData
+	source *io.SectionReader
+	// openSource returns another reader of an indexed source, with its own read plan.
+	openSource func() *io.SectionReader
+	loadPage   container.PageLoader
+	logger     *slog.Logger
 	// runner is set by adaptToRunner.
 	runner *process.Runner
 	// freezesAspectRatio means that ffmpeg gives every frame the pixel aspect ratio that its stream analysis has found.
 	freezesAspectRatio bool
+	// hasDecoderFailed is set by retryWithInheritedSets.
+	hasDecoderFailed bool
+	// waitForSeekCheck is set by startSeekCheck.
+	waitForSeekCheck atomic.Pointer[func() error]
 }
 
 func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titleReader, error) {
@@ -93,8 +100,9 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 	program := mpeg.SelectStreams(source.NewReader(ctx, job.File), data.Description.ProgramStreamIDs)
 	return &titleReader{
 		data: data, source: mpeg.ApplySpans(program, data.Spans),
-		loadPage: func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
-		logger:   logger.With("title", job.Title.ID, "track", job.Track),
+		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
+		loadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
+		logger:     logger.With("title", job.Title.ID, "track", job.Track),
 	}, nil
 }
 

@@ -13,8 +13,10 @@ import (
 const (
 	// reviewWaitTimeout bounds the time for which a review delays the viewers of a title.
 	reviewWaitTimeout = 2 * time.Second
-	// reviewTimeout is the time for which a review is demanded, and after which it can be demanded again.
-	reviewTimeout = time.Minute
+	// reviewTimeout is the time for which a review is demanded. It rebuilds every stored segment of an original.
+	reviewTimeout = 15 * time.Minute
+	// reviewRetryInterval is the time after which it can be demanded again.
+	reviewRetryInterval = time.Minute
 	// reviewLifetime is the idle time after which a title whose review failed delays a viewer again.
 	reviewLifetime = time.Hour
 	maxReviewCount = 100_000
@@ -42,7 +44,7 @@ func (r *Resolver) WaitForReview(
 		return // The source is unreachable.
 	}
 	attempt, _ := r.reviews.Compute(title.TitleVersion, func(attempt reviewAttempt, _ bool) (reviewAttempt, otter.ComputeOp) {
-		if time.Since(attempt.startedAt) < reviewTimeout {
+		if time.Since(attempt.startedAt) < reviewRetryInterval {
 			return attempt, otter.CancelOp
 		}
 		waiting, release := context.WithTimeout(r.lifetime, reviewWaitTimeout)

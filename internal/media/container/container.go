@@ -32,6 +32,8 @@ type Index interface {
 	ListPages(streamIndex int, start time.Duration) []uint32
 	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
 	ListExtents(pages Pages, stream *media.Stream, sourceSize int64) iter.Seq[Extent]
+	// FindExtentStart returns the first packet of an extent of the video stream, without a Muxer. It reads only headers.
+	FindExtentStart(reader *Reader, streamIndex int, extent Extent) (*Excerpt, error)
 	// ReadCodecConfiguration returns the AVC or HEVC decoder configuration record, or the AudioSpecificConfig
 	// of a stream. It fails with ErrUnsupported if the packets are compressed or encrypted.
 	ReadCodecConfiguration(loadPage PageLoader, streamIndex int) ([]byte, error)

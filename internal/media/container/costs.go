@@ -11,7 +11,7 @@ import (
 // Extent is one or more consecutive video packets, which are presented from Start up to End.
 type Extent struct {
 	Start, End         time.Duration
-	Bytes              int64
+	Offset, Bytes      int64
 	StartsWithKeyframe bool
 }
 

@@ -24,10 +24,18 @@ type Reader struct {
 	buffer       []byte
 	bufferOffset int64
 	plan         source.ReadPlan
+	aheadBytes   int64
 }
 
 // NewReader returns a reader of source.
-func NewReader(source *io.SectionReader) *Reader { return &Reader{source: source} }
+func NewReader(source *io.SectionReader) *Reader {
+	return &Reader{source: source, aheadBytes: readAheadBytes}
+}
+
+// NewSparseReader is NewReader for a few headers and the prefix of one packet.
+func NewSparseReader(source *io.SectionReader) *Reader {
+	return &Reader{source: source, aheadBytes: 2 * PacketPrefixBytes}
+}
 
 // Size returns the length of the source in bytes.
 func (r *Reader) Size() int64 { return r.source.Size() }
@@ -89,7 +97,7 @@ func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
 		return nil, err
 	}
 	if offset < r.bufferOffset || offset+size > r.bufferOffset+int64(len(r.buffer)) {
-		end := min(offset+size+readAheadBytes, r.Size())
+		end := min(offset+size+r.aheadBytes, r.Size())
 		if planned := r.plan.FindRemaining(offset); planned != nil {
 			end = min(end, planned[0].End)
 		}

@@ -2,6 +2,7 @@ package remux
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,24 +47,32 @@ func (p audioPlan) getGridOrigin(source *Source, audio *media.Audio) time.Durati
 	return source.Description.Origin + p.CodecDelay + container.Timescale(audio.SampleRate).ConvertToDuration(p.Phase)
 }
 
-// readFrames returns the frames with the numbers [first, end). It fails with media.ErrNeedsEncode if they would not play.
-func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int64) ([]audioframes.Frame, error) {
-	frames, err := audioframes.Stream{
+func (p audioPlan) newStream(source *Source, audio *media.Audio) audioframes.Stream {
+	return audioframes.Stream{
 		Audio: audio, Content: source.Content, Index: source.Index, LoadPage: source.LoadPage,
 		GridOrigin: p.getGridOrigin(source, audio),
-	}.ReadFrames(first, end-1)
+	}
+}
+
+// readFrames returns the frames with the numbers [first, end). It fails with media.ErrNeedsEncode if they would not play.
+func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int64) ([]audioframes.Frame, error) {
+	frames, err := p.newStream(source, audio).ReadFrames(first, end-1)
 	frames = slices.DeleteFunc(frames, func(frame audioframes.Frame) bool {
 		return frame.GetNumber(samplesPerFrame) < first || frame.GetNumber(samplesPerFrame) >= end
 	})
 	if count := audioframes.CountDiscontinuities(frames, samplesPerFrame); count > maxDiscontinuityCount {
 		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", media.ErrNeedsEncode, count, first)
 	}
+	return frames, cmp.Or(p.checkChannels(frames), err)
+}
+
+func (p audioPlan) checkChannels(frames []audioframes.Frame) error {
 	for _, frame := range frames {
 		if audioframes.InferChannelConfiguration(frame.Data, p.ChannelCount) != p.ChannelCount {
-			return nil, newRefusal("%w: the channels change at audio frame %d", media.ErrNeedsEncode, frame.GetNumber(samplesPerFrame))
+			return newRefusal("%w: the channels change at audio frame %d", media.ErrNeedsEncode, frame.GetNumber(samplesPerFrame))
 		}
 	}
-	return frames, err
+	return nil
 }
 
 // readSegment returns the samples of the segment at index. A gap becomes silence, and an overlap drops the earlier frame.

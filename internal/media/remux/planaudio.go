@@ -2,6 +2,7 @@ package remux
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"time"
 
@@ -85,6 +86,12 @@ func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDurati
 	end, minBitsPerSecond := titleDuration, 0
 	if source.Content.Size() > MaxFullyInspectedBytes {
 		end, minBitsPerSecond = inspectedAudioDuration, usualAudioBitsPerSecond // A title can start with silence.
+		if source.IsCached {
+			frames, err := p.newStream(source, audio).ReadFrames(0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
+			if err := cmp.Or(err, p.checkChannels(frames)); err != nil {
+				return 0, err
+			}
+		}
 	}
 	frames, err := p.readFrames(source, audio, 0, getAudioFrameRate(audio).FindFrameFrom(end)+1)
 	var frameBytes int64

@@ -123,6 +123,8 @@ func checkPicture(video *media.Video, sps *avc.SPS) error {
 		return newRefusal("the video is interlaced")
 	case video.X264Build != 0:
 		return newRefusal("the video decodes only with a workaround for x264 build %d", video.X264Build)
+	case len(video.InheritedSets) > 0:
+		return newRefusal("the H.264 parameter sets change before timestamp %s", video.InheritedSets[0].Time.Round(time.Millisecond))
 	case video.HasUnorderedTimestamps:
 		return newRefusal("the container stamps frames in decoding order")
 	case video.IsTransposed != (video.IsFlippedHorizontally != video.IsFlippedVertically):

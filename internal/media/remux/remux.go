@@ -30,6 +30,8 @@ type Source struct {
 	LoadPage    container.PageLoader
 	// Pages is needed only by NewPlan.
 	Pages container.Pages
+	// IsCached tells NewPlan that the probe has just read every packet.
+	IsCached bool
 	// packetBuffer, if set, receives the memory of the one call of readFrames.
 	packetBuffer *[]byte
 }

@@ -95,6 +95,7 @@ type Executor struct {
 	indexPages *otter.Cache[segment.Key, []byte]
 
 	remuxBudget     *semaphore.Weighted
+	audits          *semaphore.Weighted
 	publishQueue    *semaphore.Weighted
 	publishes       sync.WaitGroup
 	publishContext  context.Context
@@ -108,7 +109,7 @@ func New(config Config) *Executor {
 		config: config, manifests: newManifestCache(config.MemoryLimit), indexPages: newIndexPageCache(config.MemoryLimit),
 		remuxBudget:    semaphore.NewWeighted(scaleBudget(remuxBytes, config.MemoryLimit)),
 		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
-		publishContext: publishContext, cancelPublishes: cancel,
+		publishContext: publishContext, cancelPublishes: cancel, audits: semaphore.NewWeighted(maxAuditCount),
 		guard: provenance.NewGuard(provenance.Config{
 			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
 		}),

@@ -2,23 +2,26 @@ package executor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
-	// A review checks up to maxReviewedSegments evenly spaced stored segments of each track. For a copied track of a source
-	// with more than maxFullReviewBytes it checks maxSampledSegments, because each can cost the download of a chunk.
-	maxReviewedSegments, maxSampledSegments = 512, 16
-	maxFullReviewBytes                      = 256 << 20
-	reviewConcurrency                       = 4
+	// The review of a source with more than maxFullReviewBytes leaves digest records to checkDigestRecord.
+	maxFullReviewBytes = 256 << 20
+	// maxDigestRecordBytes includes a seal, and is less than the size of any fragment.
+	maxDigestRecordBytes = 100
+	reviewConcurrency    = 4
 )
 
 // reviewSource returns the probe that replaces the outdated manifest of the task's title.
@@ -58,44 +61,45 @@ func (e *Executor) reviewStoredSegments(
 	if err != nil {
 		return err
 	}
-	storedIndexes := map[segment.Track][]uint32{}
-	for _, entry := range entries {
-		if key := entry.Key; key.Title == task.Title.TitleVersion && probe.Manifest.FindTrack(key.Track) != nil &&
-			(key.Track.IsCopied() || key.Track.Kind() == segment.KindSubtitles) {
-			storedIndexes[key.Track] = append(storedIndexes[key.Track], key.Index)
-		}
-	}
+	entries = slices.DeleteFunc(entries, func(entry model.Entry) bool {
+		key := entry.Key
+		return key.Title != task.Title.TitleVersion || probe.Manifest.FindTrack(key.Track) == nil ||
+			!key.Track.IsCopied() && key.Track.Kind() != segment.KindSubtitles
+	})
 	// A track that nobody has played can get another initialization segment, so its title stays warm.
-	for track := range storedIndexes {
+	for _, entry := range entries {
+		track := entry.Key.Track
 		if info := stored.FindTrack(track); info != nil && !bytes.Equal(info.InitSegment, probe.Manifest.FindTrack(track).InitSegment) {
 			return fmt.Errorf("%w: track %s has another initialization segment now", segment.ErrSuperseded, track)
 		}
 	}
+	getStart := func(key segment.Key) time.Duration {
+		return probe.Manifest.GetTimeline(probe.Manifest.FindTrack(key.Track)).GetStart(key.Index)
+	}
+	// In this order, the tracks share their reads of the source.
+	slices.SortFunc(entries, func(a, b model.Entry) int { return cmp.Compare(getStart(a.Key), getStart(b.Key)) })
 	group, ctx := errgroup.WithContext(source.LimitReadAhead(ctx, 0))
 	group.SetLimit(reviewConcurrency)
-	for track, indexes := range storedIndexes {
-		count := min(len(indexes), maxReviewedSegments)
-		if slices.Sort(indexes); track.IsCopied() && task.file.Size() > maxFullReviewBytes {
-			count = min(count, maxSampledSegments)
+	for _, entry := range entries {
+		key := entry.Key
+		if key.Track.IsCopied() && entry.Size <= maxDigestRecordBytes && task.file.Size() > maxFullReviewBytes {
+			continue
 		}
-		for number := range count {
-			group.Go(func() error {
-				index := indexes[number*len(indexes)/count]
-				object, err := e.config.Store.Get(ctx, task.Title.Key(track, index))
-				if err != nil {
-					return err
-				}
-				return reviewer.ReviewSegment(ctx, encoder.Job{
-					Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
-					Track: track, Segments: segment.Range{Start: index, End: index + 1}, Threads: 1,
-				}, object.Data)
-			})
-		}
+		group.Go(func() error {
+			object, err := e.config.Store.Get(ctx, key)
+			if err != nil {
+				return err
+			}
+			return reviewer.ReviewSegment(ctx, encoder.Job{
+				Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
+				Track: key.Track, Segments: segment.Range{Start: key.Index, End: key.Index + 1}, Threads: 1,
+			}, object.Data)
+		})
 	}
 	return group.Wait()
 }
 
-// checkDigestRecord finds a wrong segment of an earlier release among those that its review has not sampled.
+// checkDigestRecord finds a wrong segment of an earlier release among those that its review has skipped.
 // rebuilt is nil if the segment at key cannot be copied.
 func (e *Executor) checkDigestRecord(ctx context.Context, key segment.Key, rebuilt []byte) error {
 	object, err := e.config.Store.Get(ctx, key)

@@ -25,7 +25,7 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 	if _, err := task.file.GetProvenance(ctx); err != nil || !isDefect {
 		return cmp.Or(err, failure)
 	}
-	return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, []byte("encoder")), failure)
+	return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, formatSupersessionCause(failure)), failure)
 }
 
 func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
@@ -45,12 +45,17 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return err
 	}
 	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
+	if probe.NeedsAudit {
+		if err := e.startAudit(ctx, task.Title, probe); err != nil {
+			return err
+		}
+	}
 	return e.publishProbe(ctx, task, probe)
 }
 
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
 	return e.probeWithOrigin(ctx, task, name, func(file source.File) (encoder.Probe, error) {
-		return e.config.Encoder.Probe(ctx, task.Title, file)
+		return e.probeFile(ctx, task.Title, file)
 	})
 }
 

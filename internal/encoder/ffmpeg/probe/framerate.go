@@ -117,7 +117,7 @@ func mayExceedFrameRate(report *streamReport, video *media.Video) bool {
 
 // chooseStreamFrameRate is chooseFrameRate for a stream. ffprobe rounds a rate to a common one,
 // so the first timestamps take precedence if they are evenly spaced and the error would add up to a frame.
-func chooseStreamFrameRate(report *streamReport, duration time.Duration) (segment.FrameRate, time.Duration) {
+func chooseStreamFrameRate(report *streamReport, format string, duration time.Duration) (segment.FrameRate, time.Duration) {
 	const minIntervalCount, denominator = 8, 10_000
 	rate, frameDuration := chooseFrameRate(report.BaseFrameRate, report.AverageFrameRate)
 	tolerance, intervals := report.convertTimestamp(3)/2, report.listIntervals()
@@ -135,6 +135,13 @@ func chooseStreamFrameRate(report *streamReport, duration time.Duration) (segmen
 	measured := float64(count) / total.Seconds()
 	if report.Codec == "mpeg4" && math.Abs(measured*float64(rate.Seconds)/float64(rate.Frames)-1) < 0.001 {
 		return rate, total / count // ffprobe has reported the bitstream's tick rate, a multiple of the frame rate.
+	}
+	// Below 24 fps the output rate is a multiple too. In a constant rate format, a faster passage would then go unnoticed.
+	if ticks := report.BaseFrameRate; report.Codec == "mpeg4" && !slices.Contains(constantRateFormats, format) {
+		exact := ratio{ticks.numerator, ticks.denominator * int64(math.Round(ticks.getValue()/measured))}
+		if exact.denominator > ticks.denominator && (total-count*convertSeconds(1/exact.getValue())).Abs() <= tolerance {
+			return chooseFrameRate(exact, exact)
+		}
 	}
 	rateError := math.Abs(measured - 1/frameDuration.Seconds())
 	if rateError*duration.Seconds() < 0.5 || rateError > maxRoundingError*measured {

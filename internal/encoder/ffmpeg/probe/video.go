@@ -48,7 +48,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	if format == "mxf" && report.BaseFrameRate.getValue() < report.AverageFrameRate.getValue() {
 		report.BaseFrameRate = report.AverageFrameRate // The latter is the edit rate, the former a guess from repeated DTS.
 	}
-	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, duration)
+	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, format, duration)
 	video.ReorderDepth = report.ReorderDepth
 	video.MayExceedFrameRate = mayExceedFrameRate(report, video)
 	if format == "avi" || format == media.FormatMPEGVideo ||

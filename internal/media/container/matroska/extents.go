@@ -18,10 +18,24 @@ func (i *Index) ListExtents(pages container.Pages, stream *media.Stream, sourceS
 		end, endOffset := stream.End, sourceSize
 		for _, cue := range cues {
 			start := i.Timescale.ConvertToDuration(cue.PTS)
-			extents = append(extents, container.Extent{Start: start, End: end, Bytes: endOffset - cue.Offset, StartsWithKeyframe: true})
+			extents = append(extents, container.Extent{
+				Start: start, End: end, Offset: cue.Offset, Bytes: endOffset - cue.Offset, StartsWithKeyframe: true,
+			})
 			end, endOffset = start, cue.Offset
 		}
 	}
 	slices.Reverse(extents)
 	return slices.Values(extents)
+}
+
+// FindExtentStart implements container.Index.
+func (i *Index) FindExtentStart(reader *container.Reader, streamIndex int, extent container.Extent) (*container.Excerpt, error) {
+	excerpt := &container.Excerpt{Timescale: i.Timescale, PayloadOffset: flagsBytes}
+	return excerpt, scanBlocks(reader, extent.Offset, func(trackNumber int64, sample container.Sample) bool {
+		instant := i.Timescale.ConvertToDuration(sample.PTS)
+		if trackNumber == i.Tracks[streamIndex].Number && sample.IsKeyframe && instant >= extent.Start {
+			excerpt.Samples = []container.Sample{sample}
+		}
+		return excerpt.Samples == nil && instant <= extent.Start+media.MaxInterleaveError
+	})
 }

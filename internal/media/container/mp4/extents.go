@@ -16,11 +16,22 @@ func (i Index) ListExtents(pages container.Pages, stream *media.Stream, _ int64)
 		nanosecondsPerTick := float64(time.Second) / float64(track.Timescale)
 		for sample := range track.ListSamples(pages) {
 			start := time.Duration(math.RoundToEven(float64(sample.PTS+track.Shift) * nanosecondsPerTick))
-			if !yield(container.Extent{Start: start, End: start, Bytes: sample.Size, StartsWithKeyframe: sample.IsKeyframe}) {
+			if !yield(container.Extent{
+				Start: start, End: start, Offset: sample.Offset, Bytes: sample.Size, StartsWithKeyframe: sample.IsKeyframe,
+			}) {
 				return
 			}
 		}
 	}
+}
+
+// FindExtentStart implements container.Index.
+func (i Index) FindExtentStart(_ *container.Reader, streamIndex int, extent container.Extent) (*container.Excerpt, error) {
+	timescale := i[streamIndex].Timescale
+	return &container.Excerpt{Timescale: timescale, Samples: []container.Sample{{
+		Offset: extent.Offset, Size: extent.Bytes, PTS: timescale.ConvertToTicks(extent.Start + 1),
+		IsKeyframe: extent.StartsWithKeyframe,
+	}}}, nil
 }
 
 // ListFrameIntervals iterates over the sample durations of a stream.

@@ -1,0 +1,265 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/inheritance"
+	"github.com/dimora/playhead/internal/media/remux"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// journal/inherited-parameter-sets.md has the measurements behind these values.
+const (
+	// maxCheapScanBytes replaces remux.MaxFullyInspectedBytes for a source that has a sparse reader.
+	maxCheapScanBytes = 64 << 20
+	// maxSetPacketBytes covers a packet that holds only parameter sets.
+	maxSetPacketBytes = 1 << 10
+	// A scan reads the heads of headBatchSize packets, or rangeConcurrency ranges of whole packets, at a time.
+	headBatchSize, rangeConcurrency = 64, 4
+	// headScanTimeout is the longest expected time for which a probe waits for the heads after the first batch.
+	headScanTimeout = 300 * time.Millisecond
+	// maxInheritedSetBytes bounds what a manifest holds.
+	maxInheritedSetBytes = 1 << 20
+)
+
+var errScanTimeout = errors.New("the scan of the keyframes would exceed its timeout")
+
+// summarizeSamples returns the packets of excerpt that are not damaged. It reads prefixBytes of each, if those reach a slice.
+func (s *parameterSearch) summarizeSamples(excerpt *container.Excerpt, prefixBytes int64) ([]inheritance.Packet, error) {
+	var packets []inheritance.Packet
+	for index, sample := range excerpt.Samples {
+		var packet inheritance.Packet
+		for _, sample.Size = range slices.Compact([]int64{min(sample.Size, prefixBytes), sample.Size}) {
+			payload, err := excerpt.ReadPayload(s.reader, sample)
+			if err != nil {
+				return packets, ignoreDamage(err)
+			} else if packet = s.SummarizePacket(payload, getSampleTime(excerpt, index), sample.IsKeyframe); packet.HasSlice() {
+				break
+			}
+		}
+		packets = append(packets, packet)
+	}
+	return packets, nil
+}
+
+// ignoreDamage leaves damage to the encodes of the segments that need those packets.
+func ignoreDamage(err error) error {
+	if isDamage(err) {
+		return nil
+	}
+	return err
+}
+
+// summarizeRanges returns every packet of the timestamps from each element of bounds to the next.
+func (s *parameterSearch) summarizeRanges(bounds ...time.Duration) (packets []inheritance.Packet, _ error) {
+	var group errgroup.Group
+	group.SetLimit(rangeConcurrency)
+	ranges := make([][]inheritance.Packet, len(bounds)-1)
+	for index := range ranges {
+		group.Go(func() error {
+			search := s.withReader(container.NewReader(s.openSource()))
+			excerpt, err := search.findExcerpt(bounds[index], bounds[index+1])
+			if err == nil {
+				ranges[index], err = search.summarizeSamples(excerpt, math.MaxInt64)
+			}
+			return ignoreDamage(err)
+		})
+	}
+	err := group.Wait()
+	for _, next := range ranges {
+		for index, packet := range slices.Backward(packets) { // Each range repeats the start of its first GOP.
+			if len(next) > 0 && packet.IsKeyframe && packet.Time == next[0].Time {
+				packets = packets[:index]
+				break
+			}
+		}
+		packets = append(packets, next...)
+	}
+	return packets, err
+}
+
+// summarizeHeads returns the first packet of each extent. It fails with errScanTimeout instead of taking longer than timeout.
+func (s *parameterSearch) summarizeHeads(
+	content *io.SectionReader, extents []container.Extent, timeout time.Duration,
+) ([]inheritance.Packet, error) {
+	heads, startTime := make([][]inheritance.Packet, len(extents)), time.Now()
+	for first := 0; first < len(extents); first += headBatchSize {
+		if first > 0 && time.Since(startTime)/time.Duration(first)*time.Duration(len(extents)-first) > timeout {
+			return slices.Concat(heads...), errScanTimeout
+		}
+		var group errgroup.Group
+		for index := first; index < min(first+headBatchSize, len(extents)); index++ {
+			group.Go(func() error {
+				search := s.withReader(container.NewSparseReader(content))
+				excerpt, err := s.data.getIndex().FindExtentStart(search.reader, s.video.Index, extents[index])
+				if err == nil {
+					heads[index], err = search.summarizeSamples(excerpt, container.PacketPrefixBytes)
+				}
+				return ignoreDamage(err)
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Concat(heads...), nil
+}
+
+// listHeadExtents returns the keyframes and the small packets before them, up to the first that is over maxBytes from the start.
+func (s *parameterSearch) listHeadExtents(pages container.Pages, maxBytes int64) (extents []container.Extent) {
+	previous := container.Extent{StartsWithKeyframe: true}
+	for extent := range s.data.getIndex().ListExtents(pages, &s.video.Stream, s.source.Size()) {
+		if extent.StartsWithKeyframe {
+			if !previous.StartsWithKeyframe && previous.Bytes <= maxSetPacketBytes {
+				extents = append(extents, previous)
+			}
+			if extents = append(extents, extent); extent.Offset-extents[0].Offset > maxBytes {
+				break
+			}
+		}
+		previous = extent
+	}
+	return extents
+}
+
+// summarizeForProbe returns as many packets as a probe can afford to read.
+func (p *titleProbe) summarizeForProbe(search *parameterSearch, sparseSource *io.SectionReader) ([]inheritance.Packet, error) {
+	maxFullScanBytes, maxListedBytes := int64(remux.MaxFullyInspectedBytes), int64(remux.MaxFullyInspectedBytes)
+	if p.readsEveryPacket {
+		maxFullScanBytes, maxListedBytes = math.MaxInt64, math.MaxInt64
+	} else if sparseSource != nil {
+		maxFullScanBytes, maxListedBytes = maxCheapScanBytes, math.MaxInt64
+	}
+	video, extents, scanBytes := search.video, search.listHeadExtents(p.pages, maxListedBytes), p.source.Size()
+	end, margin := video.End, checkedPacketCount*video.SourceFrameDuration
+	if len(extents) > 0 {
+		last := extents[len(extents)-1]
+		end, scanBytes = last.End+margin, last.Offset+last.Bytes-extents[0].Offset
+	}
+	switch {
+	case scanBytes <= maxFullScanBytes:
+		bounds := make([]time.Duration, 2+max(scanBytes, 0)/remux.MaxFullyInspectedBytes)
+		for index := range bounds {
+			bounds[index] = video.Start + (end-video.Start)/time.Duration(len(bounds)-1)*time.Duration(index)
+		}
+		video.HasAllInheritedSets = true
+		return search.summarizeRanges(bounds...)
+	case sparseSource != nil:
+		packets, err := search.summarizeHeads(sparseSource, extents, headScanTimeout)
+		if p.needsAudit = errors.Is(err, errScanTimeout); p.needsAudit {
+			return packets, nil
+		}
+		return packets, err
+	case len(extents) > 1:
+		// Some encoders replace the container's parameter sets in their first packet, which the probe has read anyway.
+		first, err := search.summarizeHeads(p.source, extents[:1], 0)
+		if err != nil || len(first) == 0 || !first[0].HasOtherSets(search.ConfiguredSets) {
+			return nil, err
+		}
+		return search.summarizeRanges(video.Start, extents[min(len(extents)-1, 2)].Start+margin)
+	default:
+		return nil, nil
+	}
+}
+
+// scanInheritedSets sets InheritedSets and HasAllInheritedSets of the video.
+func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
+	search := (&titleReader{
+		data: p.data, source: p.source, loadPage: p.pages.LoadPage,
+		openSource: func() *io.SectionReader { return source.NewReader(ctx, p.file) },
+	}).newParameterSearch(nil)
+	if search == nil {
+		return nil
+	}
+	packets, err := p.summarizeForProbe(search, p.file.NewSparseReader(ctx))
+	search.video.InheritedSets = search.FindChanges(nil, packets)
+	if search.video.InheritedSets.CountBytes() > maxInheritedSetBytes {
+		return problem.Errorf(problem.UnsupportedMedia,
+			"the keyframes inherit more than %d bytes of parameter sets from earlier packets", maxInheritedSetBytes)
+	}
+	return err
+}
+
+// Audit implements encoder.Auditor.
+func (e *Encoder) Audit(ctx context.Context, title segment.TitleRef, file source.File, result encoder.Probe) error {
+	job := encoder.Job{Title: title, Manifest: result.Manifest, File: file, LoadIndexPage: result.LoadIndexPage}
+	reader, err := openTitle(ctx, job, e.logger)
+	if err != nil {
+		return err
+	}
+	search := reader.newParameterSearch(container.NewReader(reader.source))
+	extents := search.listHeadExtents(result.IndexPages, math.MaxInt64)
+	packets, err := search.summarizeHeads(file.NewSparseReader(ctx), extents, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	return search.checkSeeks(packets)
+}
+
+// checkSeeks fails with encoder.ErrNeedsFullProbe if a job would not find the parameter sets that one of packets inherits.
+func (s *parameterSearch) checkSeeks(packets []inheritance.Packet) error {
+	for _, change := range s.FindChanges(s.video.InheritedSets, packets) {
+		excerpt, err := s.findFirstPackets(change.Time, checkedPacketCount/4)
+		if err != nil {
+			return ignoreDamage(err)
+		}
+		found, err := s.findInheritedSets(excerpt)
+		if err != nil {
+			return ignoreDamage(err)
+		} else if found == nil {
+			found = s.ConfiguredSets
+		}
+		if !slices.EqualFunc(found, change.Sets, bytes.Equal) {
+			return fmt.Errorf("%w: the keyframe at timestamp %s inherits parameter sets", encoder.ErrNeedsFullProbe, change.Time)
+		}
+	}
+	return nil
+}
+
+// startSeekCheck applies checkSeeks to the timestamps from start to end, in which an encode has met new parameter
+// sets, and to the next keyframe. The encode goes on, but its segments wait for the result.
+func (s *parameterSearch) startSeekCheck(start, end time.Duration) {
+	search := s.withReader(container.NewReader(s.openSource()))
+	wait := sync.OnceValue(func() error {
+		nextKeyframeTime, err := search.findNextKeyframe(end)
+		if err != nil {
+			return ignoreDamage(err)
+		}
+		packets, err := search.summarizeRanges(start, nextKeyframeTime+checkedPacketCount/4*search.video.SourceFrameDuration)
+		if err != nil {
+			return err
+		}
+		return search.checkSeeks(packets)
+	})
+	s.waitForSeekCheck.Store(&wait)
+	go func() { _ = wait() }()
+}
+
+// findNextKeyframe returns the timestamp of the first keyframe after instant, or instant if there is none.
+func (s *parameterSearch) findNextKeyframe(instant time.Duration) (time.Duration, error) {
+	for distance := time.Second; ; distance *= 2 {
+		excerpt, err := s.findExcerpt(instant, instant+distance)
+		for index := 0; err == nil && index < len(excerpt.Samples); index++ {
+			if sampleTime := getSampleTime(excerpt, index); excerpt.Samples[index].IsKeyframe && sampleTime > instant {
+				return sampleTime, nil
+			}
+		}
+		if err != nil || instant+distance >= s.video.End {
+			return instant, err
+		}
+	}
+}
