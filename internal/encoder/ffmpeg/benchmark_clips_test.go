@@ -31,7 +31,7 @@ func BenchmarkClips(b *testing.B) {
 			for _, shape := range []struct {
 				name                 string
 				runLength, partCount int
-			}{{"run", segmentCount, 1}, {"segments", 1, 1}, {"parts", 1, 4}} {
+			}{{"run", segmentCount, 1}, {"segments", 1, 1}, {"parts", 1, 4}, {"tenths", 1, 10}} {
 				b.Run(fmt.Sprintf("%s/%s/%s", track, shape.name, filepath.Base(path)), func(b *testing.B) {
 					data, err := os.ReadFile(path)
 					require.NoError(b, err)

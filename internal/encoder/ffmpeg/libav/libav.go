@@ -59,6 +59,9 @@ func Transcode(request *resident.Request, input, output *os.File) error {
 	defer encoder.close()
 	graph := &filterGraph{request: request, consumeFrame: encoder.encodeFrame}
 	defer graph.close()
+	if request.Video != nil && request.Video.OutputSize != nil {
+		graph.consumeFrame = (&frameResizer{output: *request.Video.OutputSize, consumeFrame: encoder.encodeFrame}).resizeFrame
+	}
 
 	var err error
 	for err == nil {

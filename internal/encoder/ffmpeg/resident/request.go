@@ -17,13 +17,14 @@ import (
 	"syscall"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/ratecontrol"
+	"github.com/dimora/playhead/internal/media/resize"
 )
 
 const (
 	// ProgramName is the file name of the child.
 	ProgramName = "playhead-encoder"
 	// ProtocolArgument is the only argument of the child. It changes with the protocol.
-	ProtocolArgument = "--protocol=2"
+	ProtocolArgument = "--protocol=3"
 	// SocketDescriptor is the child's end of the socket.
 	SocketDescriptor = 3
 )
@@ -81,6 +82,8 @@ type Video struct {
 	FrameCount  int64
 	// SkipsDeblocking applies to source frames that no other frame refers to. The ffmpeg program ignores it.
 	SkipsDeblocking bool
+	// OutputSize, if set, is the size to which package resize converts the result of Request.Filter.
+	OutputSize *resize.Size
 }
 
 // FindGOP returns the frames from the last keyframe at or before frameNumber up to the next one.

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/media/resize"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -29,16 +31,8 @@ func EncodeVideo(ctx context.Context, job *Job, video *media.Video) error {
 	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
 	attempt := func(in input.Input) error {
 		// An earlier attempt can have emitted segments.
-		firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
-		filter := buildTimingFilter(video, in, job.Origin, firstFrame, endFrame) + "," +
-			buildPictureFilter(video, in, job.getTrackInfo(), job.Runner.HasZscale())
-		if endFrame < job.computeFirstFrame(job.Segments.End) && !hasBFrames {
-			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
-			filter += ",tpad=stop=1:stop_mode=clone"
-		}
-		settings := job.buildVideoSettings(hasBFrames)
-		settings.SkipsDeblocking = video.Codec == "h264" && !job.PrefersQuality
-		command := job.buildEncodeCommand(in.Command, filter, settings)
+		firstFrame, _ := job.computeFrameRange(job.Segments.End)
+		command := job.buildVideoCommand(video, in, hasBFrames)
 		monitor := newDamageMonitor(in, video.End-job.Origin)
 		command.VisitLogLine = monitor.visitLine
 		return job.Runner.Run(ctx, command, func(output io.Reader) error {
@@ -53,6 +47,30 @@ func EncodeVideo(ctx context.Context, job *Job, video *media.Video) error {
 		}
 	}
 	return err
+}
+
+// buildVideoCommand returns the command that encodes the segments which the job still has.
+func (j *Job) buildVideoCommand(video *media.Video, in input.Input, hasBFrames bool) process.Command {
+	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
+	track := *j.getTrackInfo()
+	buildFilter := func() string {
+		filter := buildTimingFilter(video, in, j.Origin, firstFrame, endFrame) + "," +
+			buildPictureFilter(video, in, &track, j.Runner.HasZscale())
+		if endFrame < j.computeFirstFrame(j.Segments.End) && !hasBFrames {
+			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
+			filter += ",tpad=stop=1:stop_mode=clone"
+		}
+		return filter
+	}
+	settings := j.buildVideoSettings(hasBFrames)
+	settings.SkipsDeblocking = video.Codec == "h264" && !j.PrefersQuality
+	command := j.buildEncodeCommand(in.Command, buildFilter(), settings)
+	source, output := resize.Size{Width: video.Width, Height: video.Height}, resize.Size{Width: track.Width, Height: track.Height}
+	if !j.PrefersQuality && needsOnlyResizing(video) && !video.IsTransposed && source != output && resize.IsSupported(source, output) {
+		track.Width, track.Height = source.Width, source.Height
+		command.Request.Filter, settings.OutputSize = buildFilter(), &output
+	}
+	return command
 }
 
 // buildVideoTimeRange returns the part of the source that the output frames from firstFrame up to endFrame show.

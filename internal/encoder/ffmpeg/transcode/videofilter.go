@@ -145,18 +145,27 @@ var hdrLuminance = map[string]string{
 // reference white and approaches peak white hyperbolically above that.
 const toneCurve = "pow(if(lt(ld(1),0.5),ld(1),1-0.25/ld(1)),1/2.4)"
 
-// buildScaleFilter resizes frames and converts them to limited-range BT.709.
-func buildScaleFilter(video *media.Video, width, height int, hasZscale bool) string {
-	luminance, isHDR := hdrLuminance[video.ColorTransfer]
+// inferColors returns the source's matrix, by its name in scalerMatrices, and its primaries.
+func inferColors(video *media.Video) (matrix, primaries string) {
 	defaultMatrix, primaries := "bt709", video.ColorPrimaries
-	if isHDR {
+	if hdrLuminance[video.ColorTransfer] != "" {
 		defaultMatrix, primaries = "bt2020", cmp.Or(primaries, "bt2020")
 	} else if video.IsStandardDefinition() {
 		defaultMatrix = "bt601"
 	}
-	matrix, isWideGamut := cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix), slices.Contains(wideGamutPrimaries, primaries)
-	needsOnlyResizing := video.PixelFormat == "yuv420p" && matrix == "bt709" && !isHDR && !isWideGamut
-	if hasZscale && needsOnlyResizing && video.Width%2 == 0 && video.Height%2 == 0 {
+	return cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix), primaries
+}
+
+func needsOnlyResizing(video *media.Video) bool {
+	matrix, primaries := inferColors(video)
+	return video.PixelFormat == "yuv420p" && matrix == "bt709" && hdrLuminance[video.ColorTransfer] == "" &&
+		!slices.Contains(wideGamutPrimaries, primaries)
+}
+
+// buildScaleFilter resizes frames and converts them to limited-range BT.709.
+func buildScaleFilter(video *media.Video, width, height int, hasZscale bool) string {
+	matrix, primaries := inferColors(video)
+	if hasZscale && needsOnlyResizing(video) && video.Width%2 == 0 && video.Height%2 == 0 {
 		// zscale has the same bicubic kernel at a third of the cost, but cannot follow
 		// a change of size or pixel format. The scale filter passes unchanged frames through.
 		const kernel = "f=bicubic:param_a=0:param_b=0.6"
@@ -165,13 +174,13 @@ func buildScaleFilter(video *media.Video, width, height int, hasZscale bool) str
 	}
 	const toBT709 = "out_color_matrix=bt709:out_range=tv"
 	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, matrix)
-	if isHDR {
+	if luminance, isHDR := hdrLuminance[video.ColorTransfer]; isHDR {
 		curve := fmt.Sprintf("'st(0,min(val/1023,1));st(1,%s);1023*%s+0.5'", luminance, toneCurve)
 		filter += fmt.Sprintf(",format=gbrp10le,lutrgb=r=%[1]s:g=%[1]s:b=%[1]s,scale=%s", curve, toBT709)
 	} else {
 		filter += ":" + toBT709
 	}
-	if isWideGamut {
+	if slices.Contains(wideGamutPrimaries, primaries) {
 		filter += ",format=yuv420p10le,colorspace=all=bt709:range=tv:format=yuv420p:iall=bt709:irange=tv:iprimaries=" + primaries
 	}
 	return filter + ",format=yuv420p"

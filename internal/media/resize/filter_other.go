@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package resize
+
+func filterRows([]byte, *[maxTapCount]*byte, *[maxTapCount]int8, int) { panic("resize requires AVX2") }
+
+func filterColumns([]byte, []byte, []block, int) { panic("resize requires AVX2") }

@@ -1,0 +1,138 @@
+// Package resize shrinks planes of 8-bit samples with a bicubic kernel. It keeps 8 bits between
+// the vertical and the horizontal pass, which zscale and swscale widen: see journal/cheaper-encodes.md.
+package resize
+
+import (
+	"math"
+
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	// maxRatio lets one 16-byte load hold four taps of four outputs.
+	maxRatio     = 4
+	kernelRadius = 2
+	maxTapCount  = 2 * kernelRadius * maxRatio
+	// weightSum keeps the weighted sum of samples within 16 bits.
+	weightSum = 64
+	// minWidth is the size of a vector, and blockWidth the number of outputs of a block.
+	minWidth, blockWidth = 32, 16
+)
+
+// Size is that of a plane, in samples.
+type Size struct{ Width, Height int }
+
+// GetChromaSize returns the size of a 4:2:0 chroma plane.
+func (s Size) GetChromaSize() Size { return Size{s.Width / 2, s.Height / 2} }
+
+// IsSupported reports whether this processor has a Resizer for the sizes, and for their chroma sizes.
+func IsSupported(source, output Size) bool {
+	isInRange := func(source, output int) bool {
+		return (source|output)%2 == 0 && output <= source && source <= maxRatio*output
+	}
+	return cpu.X86.HasAVX2 && output.Width >= 2*minWidth && output.Height > 0 &&
+		isInRange(source.Width, output.Width) && isInRange(source.Height, output.Height)
+}
+
+// filter holds the weights of the source samples from index start on, for one output.
+type filter struct {
+	start   int
+	weights [maxTapCount]int8
+}
+
+// evaluateKernel is the cubic of Mitchell and Netravali with B = 0 and C = 0.6.
+func evaluateKernel(distance float64) float64 {
+	const c = 0.6
+	x := min(math.Abs(distance), kernelRadius)
+	if x < 1 {
+		return ((2-c)*x+c-3)*x*x + 1
+	}
+	return c * (1 - x) * (x - 2) * (x - 2)
+}
+
+// buildFilters returns the filter of each output. siting is the position of a sample within its cell, from 0 to 1.
+func buildFilters(sourceLength, outputLength int, siting float64) (filters []filter, tapCount int) {
+	ratio := float64(sourceLength) / float64(outputLength)
+	filters, tapCount = make([]filter, outputLength), int(math.Ceil(2*kernelRadius*ratio))
+	for index := range filters {
+		centre := (float64(index)+siting)*ratio - siting
+		start := int(math.Floor(centre-kernelRadius*ratio)) + 1
+		var sums [maxTapCount + 1]float64
+		for tap := range tapCount {
+			sums[tap+1] = sums[tap] + evaluateKernel((float64(start+tap)-centre)/ratio)
+		}
+		// Differences of rounded partial sums add up to exactly weightSum.
+		scale := weightSum / sums[tapCount]
+		for tap := range tapCount {
+			filters[index].weights[tap] = int8(math.Round(scale*sums[tap+1]) - math.Round(scale*sums[tap]))
+		}
+		filters[index].start = start
+	}
+	return filters, tapCount
+}
+
+// block describes blockWidth outputs of a row, as two vectors of two lanes with four outputs each.
+type block struct {
+	// shuffles selects, for each output of a lane, four consecutive samples of those at sourceOffsets.
+	shuffles      [4][4][4]uint8
+	sourceOffsets [4]int32
+	outputOffset  int32
+	_             [44]byte // No vector crosses a cache line.
+	weights       [maxTapCount / 4][4][4][4]int8
+}
+
+func buildBlock(filters []filter, outputOffset int) (built block) {
+	built.outputOffset = int32(outputOffset)
+	// VPHADDW interleaves the lanes of its two operands.
+	for lane, quarter := range [4]int{0, 2, 1, 3} {
+		laneFilters := filters[outputOffset+4*quarter:][:4]
+		built.sourceOffsets[lane] = int32(maxTapCount + laneFilters[0].start)
+		for index, current := range laneFilters {
+			for tap, weight := range current.weights {
+				built.shuffles[lane][index][tap%4] = uint8(current.start - laneFilters[0].start + tap%4)
+				built.weights[tap/4][lane][index][tap%4] = weight
+			}
+		}
+	}
+	return built
+}
+
+// Resizer converts planes of one size to another. It is not safe for concurrent use.
+type Resizer struct {
+	source, output              Size
+	rowFilters                  []filter
+	blocks                      []block
+	rowTapCount, columnTapCount int
+	// paddedRow is the result of the vertical pass, from index maxTapCount on.
+	paddedRow []byte
+}
+
+// New requires sizes that IsSupported has accepted. horizontalSiting is 0.5 for luma, and 0.25 for the chroma of H.264.
+func New(source, output Size, horizontalSiting float64) *Resizer {
+	r := &Resizer{source: source, output: output, paddedRow: make([]byte, source.Width+3*maxTapCount)}
+	var columnFilters []filter
+	r.rowFilters, r.rowTapCount = buildFilters(source.Height, output.Height, 0.5)
+	columnFilters, r.columnTapCount = buildFilters(source.Width, output.Width, horizontalSiting)
+	for offset := 0; offset < output.Width; offset += blockWidth {
+		r.blocks = append(r.blocks, buildBlock(columnFilters, min(offset, output.Width-blockWidth)))
+	}
+	return r
+}
+
+// ResizePlane fills each output row. Samples beyond an edge of the source repeat that edge.
+func (r *Resizer) ResizePlane(getOutputRow, getSourceRow func(index int) []byte) {
+	row := r.paddedRow[maxTapCount:][:r.source.Width]
+	var sourceRows [maxTapCount]*byte
+	pairCount := (r.rowTapCount + 1) / 2
+	for index := range r.rowFilters {
+		current := &r.rowFilters[index]
+		for tap := range 2 * pairCount {
+			sourceRows[tap] = &getSourceRow(min(max(current.start+tap, 0), r.source.Height-1))[:len(row)][0]
+		}
+		filterRows(row, &sourceRows, &current.weights, pairCount)
+		for offset := range maxTapCount {
+			r.paddedRow[offset], r.paddedRow[maxTapCount+len(row)+offset] = row[0], row[len(row)-1]
+		}
+		filterColumns(getOutputRow(index)[:r.output.Width], r.paddedRow, r.blocks, (r.columnTapCount+3)/4)
+	}
+}
