@@ -17,7 +17,8 @@ import (
 )
 
 // quantizerParameters turn off the rate control and look-ahead of x264. The ratios only widen the range of quantizers.
-const quantizerParameters = "qp=26:ipratio=10:pbratio=10:vbv-maxrate=0:vbv-bufsize=0:rc-lookahead=0:me=dia"
+// Weighted prediction would keep the analysis at half resolution.
+const quantizerParameters = "qp=26:ipratio=10:pbratio=10:vbv-maxrate=0:vbv-bufsize=0:rc-lookahead=0:me=dia:weightp=0"
 
 // videoEncoder implements frameEncoder.
 type videoEncoder struct {
@@ -37,6 +38,7 @@ func (e *videoEncoder) open(frame *C.AVFrame, parameterSuffix string) (err error
 	if e.x264, err = openX264(frame, e.settings.Preset, e.settings.Parameters+parameterSuffix); err != nil {
 		return err
 	}
+	e.x264.addsDefaultWeights = e.settings.RateControl != nil
 	configuration, err := e.x264.buildConfiguration()
 	if err != nil {
 		return err

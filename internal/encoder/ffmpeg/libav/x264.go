@@ -16,9 +16,8 @@ import (
 	"github.com/Eyevinn/mp4ff/avc"
 
 	"github.com/dimora/playhead/internal/media/flv"
+	"github.com/dimora/playhead/internal/media/h264"
 )
-
-const nalLengthBytes = 4
 
 // x264Encoder is one instance of x264. Unlike the wrapper in libavcodec, it takes a quantizer for each frame.
 type x264Encoder struct {
@@ -26,6 +25,8 @@ type x264Encoder struct {
 	width, height C.int
 	// frameDuration is the time base.
 	frameDuration C.AVRational
+	// addsDefaultWeights gives the output of weightp=0 the PPS of the init segment.
+	addsDefaultWeights bool
 }
 
 // openX264 returns an encoder for frames like frame. preset and overrides are as in resident.Video.
@@ -67,7 +68,7 @@ func (e *x264Encoder) buildConfiguration() ([]byte, error) {
 	}
 	headers := map[C.int][][]byte{}
 	for _, unit := range unsafe.Slice(units, unitCount) {
-		headers[unit.i_type] = append(headers[unit.i_type], getPayload(&unit)[nalLengthBytes:])
+		headers[unit.i_type] = append(headers[unit.i_type], e.convertUnit(&unit))
 	}
 	record, err := avc.CreateAVCDecConfRec(headers[C.NAL_SPS], headers[C.NAL_PPS], true)
 	if err != nil {
@@ -78,8 +79,13 @@ func (e *x264Encoder) buildConfiguration() ([]byte, error) {
 	return encoded.Bytes(), err
 }
 
-func getPayload(unit *C.x264_nal_t) []byte {
-	return unsafe.Slice((*byte)(unit.p_payload), unit.i_payload)
+// convertUnit returns a NAL unit without its length.
+func (e *x264Encoder) convertUnit(unit *C.x264_nal_t) []byte {
+	payload := unsafe.Slice((*byte)(unit.p_payload), unit.i_payload)[h264.LengthSize:]
+	if e.addsDefaultWeights {
+		return h264.AddDefaultWeights(payload)
+	}
+	return payload
 }
 
 // automaticQuantizer leaves the quantizer to the rate control of x264.
@@ -114,12 +120,13 @@ func (e *x264Encoder) encodePicture(picture *C.x264_picture_t) (packet flv.Packe
 	if C.x264_encoder_encode(e.handle, &units, &unitCount, picture, &encoded) < 0 {
 		return packet, errors.New("x264 cannot encode a frame")
 	}
+	var payloads [][]byte
 	for _, unit := range unsafe.Slice(units, unitCount) {
 		if unit.i_type != C.NAL_SEI {
-			packet.Data = append(packet.Data, getPayload(&unit)...)
+			payloads = append(payloads, e.convertUnit(&unit))
 		}
 	}
-	packet.IsKeyframe = encoded.b_keyframe != 0
+	packet.Data, packet.IsKeyframe = h264.JoinUnits(payloads), encoded.b_keyframe != 0
 	packet.PresentationTime = time.Duration(C.av_rescale_q(encoded.i_pts, e.frameDuration, C.AVRational{num: 1, den: 1e9}))
 	return packet, nil
 }
