@@ -48,11 +48,13 @@ pair:
 	VZEROUPPER
 	RET
 
-TEXT ·filterColumns(SB), NOSPLIT, $0-80
+TEXT ·filterColumns(SB), NOSPLIT, $0-96
 	LOAD_DIVISOR
 	MOVQ output_base+0(FP), DI
 	MOVQ blocks_base+48(FP), BX
 	MOVQ blocks_len+56(FP), DX
+	MOVQ upcoming+80(FP), R12
+	MOVQ prefetchStep+88(FP), R13
 
 block:
 	VMOVDQU block_shuffles(BX), Y6
@@ -68,6 +70,8 @@ block:
 	VPXOR   Y1, Y1, Y1
 
 group:
+	PREFETCHT1  (R12)
+	ADDQ        R13, R12
 	VMOVDQU     (SI)(R8*1), X2
 	VINSERTI128 $1, (SI)(R9*1), Y2, Y2
 	VMOVDQU     (SI)(R10*1), X3
@@ -89,6 +93,7 @@ group:
 	VPERMQ    $8, Y0, Y0
 	MOVL      block_outputOffset(BX), AX
 	VMOVDQU   X0, (DI)(AX*1)
+	PREFETCHT1 2048(DI)(AX*1)
 	ADDQ      $block__size, BX
 	DECQ      DX
 	JNZ       block

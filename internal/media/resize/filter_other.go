@@ -4,4 +4,4 @@ package resize
 
 func filterRows([]byte, *[maxTapCount]*byte, *[maxTapCount]int8, int) { panic("resize requires AVX2") }
 
-func filterColumns([]byte, []byte, []block, int) { panic("resize requires AVX2") }
+func filterColumns([]byte, []byte, []block, int, *byte, int) { panic("resize requires AVX2") }

@@ -123,7 +123,8 @@ func New(source, output Size, horizontalSiting float64) *Resizer {
 func (r *Resizer) ResizePlane(getOutputRow, getSourceRow func(index int) []byte) {
 	row := r.paddedRow[maxTapCount:][:r.source.Width]
 	var sourceRows [maxTapCount]*byte
-	pairCount := (r.rowTapCount + 1) / 2
+	pairCount, groupCount := (r.rowTapCount+1)/2, (r.columnTapCount+3)/4
+	prefetchStep := (r.rowTapCount + 3) / 4 * len(row) / (len(r.blocks) * groupCount)
 	for index := range r.rowFilters {
 		current := &r.rowFilters[index]
 		for tap := range 2 * pairCount {
@@ -133,6 +134,7 @@ func (r *Resizer) ResizePlane(getOutputRow, getSourceRow func(index int) []byte)
 		for offset := range maxTapCount {
 			r.paddedRow[offset], r.paddedRow[maxTapCount+len(row)+offset] = row[0], row[len(row)-1]
 		}
-		filterColumns(getOutputRow(index)[:r.output.Width], r.paddedRow, r.blocks, (r.columnTapCount+3)/4)
+		upcoming := &getSourceRow(min(current.start+r.rowTapCount, r.source.Height-1))[0]
+		filterColumns(getOutputRow(index)[:r.output.Width], r.paddedRow, r.blocks, groupCount, upcoming, prefetchStep)
 	}
 }
