@@ -2,6 +2,8 @@
 
 package resize
 
-func filterRows([]byte, *[maxTapCount]*byte, *[maxTapCount]int8, int) { panic("resize requires AVX2") }
+func filterRows([]byte, *[maxTapCount]*byte, *[maxTapCount]int8, int) {
+	panic("resize requires AVX-512")
+}
 
-func filterColumns([]byte, []byte, []block, int, *byte, int) { panic("resize requires AVX2") }
+func filterColumns([]byte, []byte, []block, int, *byte, int) { panic("resize requires AVX-512") }

@@ -9,15 +9,18 @@ import (
 )
 
 const (
-	// maxRatio lets one 16-byte load hold four taps of four outputs.
+	// maxRatio lets one vector hold four taps of each output of a block.
 	maxRatio     = 4
 	kernelRadius = 2
 	maxTapCount  = 2 * kernelRadius * maxRatio
 	// weightSum keeps the weighted sum of samples within 16 bits.
-	weightSum = 64
+	weightSum      = 1 << weightBitCount
+	weightBitCount = 6
 	// minWidth is the size of a vector, and blockWidth the number of outputs of a block.
-	minWidth, blockWidth = 32, 16
+	minWidth, blockWidth = 64, 16
 )
+
+var hasInstructions = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VNNI
 
 // Size is that of a plane, in samples.
 type Size struct{ Width, Height int }
@@ -30,7 +33,7 @@ func IsSupported(source, output Size) bool {
 	isInRange := func(source, output int) bool {
 		return (source|output)%2 == 0 && output <= source && source <= maxRatio*output
 	}
-	return cpu.X86.HasAVX2 && output.Width >= 2*minWidth && output.Height > 0 &&
+	return hasInstructions && output.Width >= 2*minWidth && output.Height > 0 &&
 		isInRange(source.Width, output.Width) && isInRange(source.Height, output.Height)
 }
 
@@ -71,27 +74,21 @@ func buildFilters(sourceLength, outputLength int, siting float64) (filters []fil
 	return filters, tapCount
 }
 
-// block describes blockWidth outputs of a row, as two vectors of two lanes with four outputs each.
+// block describes blockWidth outputs of a row. Their taps are in groups of four.
 type block struct {
-	// shuffles selects, for each output of a lane, four consecutive samples of those at sourceOffsets.
-	shuffles      [4][4][4]uint8
-	sourceOffsets [4]int32
-	outputOffset  int32
-	_             [44]byte // No vector crosses a cache line.
-	weights       [maxTapCount / 4][4][4][4]int8
+	// indexes selects the first group of each output, counted from sourceOffset.
+	indexes                    [blockWidth][4]uint8
+	weights                    [maxTapCount / 4][blockWidth][4]int8
+	sourceOffset, outputOffset int32
+	_                          [56]byte // No vector crosses a cache line.
 }
 
-func buildBlock(filters []filter, outputOffset int) (built block) {
-	built.outputOffset = int32(outputOffset)
-	// VPHADDW interleaves the lanes of its two operands.
-	for lane, quarter := range [4]int{0, 2, 1, 3} {
-		laneFilters := filters[outputOffset+4*quarter:][:4]
-		built.sourceOffsets[lane] = int32(maxTapCount + laneFilters[0].start)
-		for index, current := range laneFilters {
-			for tap, weight := range current.weights {
-				built.shuffles[lane][index][tap%4] = uint8(current.start - laneFilters[0].start + tap%4)
-				built.weights[tap/4][lane][index][tap%4] = weight
-			}
+func buildBlock(filters []filter, outputOffset int) block {
+	start := filters[outputOffset].start
+	built := block{sourceOffset: int32(maxTapCount + start), outputOffset: int32(outputOffset)}
+	for index, current := range filters[outputOffset:][:blockWidth] {
+		for tap, weight := range current.weights {
+			built.indexes[index][tap%4], built.weights[tap/4][index][tap%4] = uint8(current.start-start+tap%4), weight
 		}
 	}
 	return built
@@ -109,7 +106,7 @@ type Resizer struct {
 
 // New requires sizes that IsSupported has accepted. horizontalSiting is 0.5 for luma, and 0.25 for the chroma of H.264.
 func New(source, output Size, horizontalSiting float64) *Resizer {
-	r := &Resizer{source: source, output: output, paddedRow: make([]byte, source.Width+3*maxTapCount)}
+	r := &Resizer{source: source, output: output, paddedRow: make([]byte, source.Width+2*maxTapCount+minWidth)}
 	var columnFilters []filter
 	r.rowFilters, r.rowTapCount = buildFilters(source.Height, output.Height, 0.5)
 	columnFilters, r.columnTapCount = buildFilters(source.Width, output.Width, horizontalSiting)

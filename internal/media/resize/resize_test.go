@@ -6,13 +6,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/cpu"
 	"pgregory.net/rapid"
 )
 
-func requireAVX2(t testing.TB) {
-	if !cpu.X86.HasAVX2 {
-		t.Skip("the processor lacks AVX2")
+func requireInstructions(t testing.TB) {
+	if !hasInstructions {
+		t.Skip("the processor lacks AVX-512")
 	}
 }
 
@@ -37,7 +36,7 @@ func filterAndTranspose(samples []byte, size Size, outputHeight int, siting floa
 }
 
 func TestVectorCodeMatchesScalarCode(t *testing.T) {
-	requireAVX2(t)
+	requireInstructions(t)
 	rapid.Check(t, func(t *rapid.T) {
 		output := Size{rapid.IntRange(minWidth, 150).Draw(t, "width"), rapid.IntRange(1, 20).Draw(t, "height")}
 		source := Size{
@@ -61,7 +60,7 @@ func TestVectorCodeMatchesScalarCode(t *testing.T) {
 }
 
 func BenchmarkResizePlane(b *testing.B) {
-	requireAVX2(b)
+	requireInstructions(b)
 	for _, output := range []Size{{1280, 720}, {640, 360}} {
 		b.Run(fmt.Sprint(output.Height, "p"), func(b *testing.B) {
 			source := Size{1920, 1080}
