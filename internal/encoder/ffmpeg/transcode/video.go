@@ -66,7 +66,8 @@ func (j *Job) buildVideoCommand(video *media.Video, in input.Input, hasBFrames b
 	settings.SkipsDeblocking = video.Codec == "h264" && !j.PrefersQuality
 	command := j.buildEncodeCommand(in.Command, buildFilter(), settings)
 	source, output := resize.Size{Width: video.Width, Height: video.Height}, resize.Size{Width: track.Width, Height: track.Height}
-	if !j.PrefersQuality && needsOnlyResizing(video) && !video.IsTransposed && source != output && resize.IsSupported(source, output) {
+	if !j.PrefersQuality && needsOnlyResizing(video) && !video.IsTransposed &&
+		source != output && resize.IsSupported(source, output) {
 		track.Width, track.Height = source.Width, source.Height
 		command.Request.Filter, settings.OutputSize = buildFilter(), &output
 	}

@@ -17,9 +17,10 @@ const (
 	// speedParameters take a third off the time of the preset, at its size and quality and with
 	// its SPS and PPS. Weaker adaptive quantization regains what the cheaper analysis loses: see journal/encode-cost.md.
 	speedParameters = "partitions=i8x8:subme=1:aq-strength=0.9"
-	// minControlledDuration is the shortest job for a ratecontrol.Controller.
-	// The keyframe of a shorter part often overflows its buffer.
-	minControlledDuration = 400 * time.Millisecond
+	// In a part under shortPartDuration the keyframe needs more than its share of the buffer.
+	// It gets borrowedShare of the bytes of the later frames, which keeps the peak of the segment.
+	shortPartDuration = 400 * time.Millisecond
+	borrowedShare     = 0.75
 )
 
 // buildVideoSettings configures x264 for the segments that the job still has.
@@ -41,12 +42,16 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 		Preset: x264Preset, Parameters: parameters, Keyframes: j.listKeyframes(), FrameCount: endFrame - firstFrame,
 	}
 	// Frame threads and B-frames would delay the sizes that the controller reacts to.
-	if !j.PrefersQuality && j.countEncoderThreads() == 1 && !hasBFrames &&
-		ComputeFrameTime(track.FrameRate, settings.FrameCount) >= minControlledDuration {
-		settings.RateControl = &ratecontrol.Controller{
+	if !j.PrefersQuality && j.countEncoderThreads() == 1 && !hasBFrames {
+		control := &ratecontrol.Controller{
 			BytesPerFrame: float64(track.BitsPerSecond) / 8 * ComputeFrameTime(track.FrameRate, 1).Seconds(),
 			BufferBytes:   float64(bufferEnd-bufferStart) / 8,
 		}
+		if ComputeFrameTime(track.FrameRate, settings.FrameCount) < shortPartDuration {
+			control.BufferBytes += borrowedShare * control.BytesPerFrame * float64(settings.FrameCount)
+			control.BytesPerFrame *= 1 - borrowedShare
+		}
+		settings.RateControl = control
 	}
 	return settings
 }
