@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+var firstSeed = flag.Uint64("first-seed", 0, "seed of the first of those shapes")
 var seedCount = flag.Uint64("seeds", 8, "number of traffic shapes in TestNoSegmentIsLateBelowCapacity")
 
 // A shape's traffic starts on an idle cluster at the end of the unscored period, so all of it is scored.
@@ -88,7 +89,7 @@ func (c cohort) generateLines(random *rand.Rand, viewerIndex int) []trace.Line {
 }
 
 func TestNoSegmentIsLateBelowCapacity(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, math.MaxUint64))
