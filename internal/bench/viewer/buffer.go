@@ -20,6 +20,8 @@ type bufferEntry struct {
 	isSeekTarget           bool
 	cause                  Cause
 	enteredAt              time.Duration
+	// hadPlayed is Viewer.hasPlayed at enteredAt.
+	hadPlayed bool
 	// fetch is the outstanding request, if any.
 	fetch *Fetch
 }
@@ -101,7 +103,7 @@ func (v *Viewer) enterMustWindow(entry *bufferEntry) {
 	if entry.isInMustWindow {
 		return
 	}
-	entry.isInMustWindow, entry.enteredAt, entry.cause = true, v.population.now, v.cause
+	entry.isInMustWindow, entry.enteredAt, entry.cause, entry.hadPlayed = true, v.population.now, v.cause, v.hasPlayed
 	if v.population.config.Service == nil {
 		entry.markReceived()
 	}
@@ -119,7 +121,7 @@ func (v *Viewer) leaveMustWindow(entry *bufferEntry) {
 
 func (v *Viewer) recordWait(entry *bufferEntry, isCold bool, latencies Latencies) {
 	v.population.config.Recorder.RecordWait(Wait{
-		Segment: entry.segment, EnteredAt: entry.enteredAt, Duration: v.population.now - entry.enteredAt, HasPlayed: v.hasPlayed,
+		Segment: entry.segment, EnteredAt: entry.enteredAt, Duration: v.population.now - entry.enteredAt, HasPlayed: entry.hadPlayed,
 		IsCold: isCold, IsSeek: entry.isSeekTarget, IsAbandoned: !entry.isReceived, Cause: entry.cause, Latencies: latencies,
 	})
 }

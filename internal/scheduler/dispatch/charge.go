@@ -15,6 +15,8 @@ const (
 	chargeHorizon = 30 * time.Second
 	// Until settledSegmentCount segments of a track are published, it may cost reserveRatio times its estimate.
 	settledSegmentCount, reserveRatio = 5, 1.4
+	// A segment after a seek counts seekWeight of its work, because look-ahead yields to it, and the pre-roll of seekPartCount parts.
+	seekWeight, seekPartCount = 0.25, 3
 	// readyHorizon is the ready media time ahead from which a viewer needs no encode.
 	readyHorizon = 10 * time.Minute
 )
@@ -161,8 +163,13 @@ func (t *sessionTable) countMustWork(current *viewer) {
 		if !demanded.ready.Contains(index) && !t.isCalibrated() {
 			t.ledger.RecordUncalibratedWork(work[ledger.Workers])
 		} else if current.needsEncodeNear(demanded, index) && t.isCalibrated() {
-			t.ledger.RecordMustWork(work, t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 &&
-				!demanded.ready.Contains(index))
+			var seekWork ledger.Load
+			if t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 && !demanded.ready.Contains(index) {
+				startWork := ledger.Load{ledger.Workers: (t.costs.estimateCost(current, demanded, step{index: index}, nil) -
+					t.costs.estimateContinuation(current, demanded, index, nil)).Seconds()}
+				work, seekWork = work.Add(startWork), work.Scale(seekWeight).Add(startWork.Scale(seekPartCount))
+			}
+			t.ledger.RecordMustWork(work, seekWork)
 		}
 	}
 }

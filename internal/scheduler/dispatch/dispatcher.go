@@ -167,8 +167,13 @@ func (d *Dispatcher) RemoveGateway(now time.Duration, gateway GatewayID) {
 	}
 	delete(d.viewers, gateway)
 	d.ledger.RemoveGateway(gateway)
-	for _, other := range slices.Sorted(maps.Keys(d.viewers)) {
-		d.sessions.sendOrphanedAdmissions(other)
+	d.broadcastOrphanedAdmissions()
+}
+
+// broadcastOrphanedAdmissions is repeated, because a scheduler that sees such a session first reports that it waits.
+func (d *Dispatcher) broadcastOrphanedAdmissions() {
+	for _, gateway := range slices.Sorted(maps.Keys(d.viewers)) {
+		d.sessions.sendOrphanedAdmissions(gateway)
 	}
 }
 
@@ -218,6 +223,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.detectSaturation()
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {
+		d.broadcastOrphanedAdmissions()
 		d.queue.background.updateWaitingTitles(now, d.statistics.countBackgroundClaims(acceptedBuckets))
 	}
 }

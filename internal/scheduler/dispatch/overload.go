@@ -55,7 +55,7 @@ func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	case owner.findTier(current.index) != demand.Must:
 		return classLookAhead
 	// A viewer of a title that needs no encode waits only for its probe.
-	case owner.hasStarted || !current.isBlocking() || current.track.id == segment.TrackManifest:
+	case owner.hasStarted || !current.isBlocking() || current.track.id == segment.TrackManifest || current.isProtectedSeek():
 		return classPlaying
 	default:
 		return classSeeking
@@ -126,14 +126,30 @@ func (p *workerPool) countIdleSlots() (count int) {
 	return count
 }
 
-// isProtectedSeek reports whether a viewer who has played is stopped at the cursor's segment while newcomers wait.
+// isProtectedSeek reports whether a viewer who has played is stopped at the cursor's segment in an overload or a burst.
 // Such segments are few, and whatever they cost only delays an admission.
 func (c *cursor) isProtectedSeek() bool {
 	owner := c.viewer.session
-	return owner.stage == demand.Playing && owner.table.ledger.IsOverloaded() && c.isBlocking()
+	return owner.stage == demand.Playing && c.isBlocking() &&
+		(owner.table.ledger.IsOverloaded() || owner.table.ledger.ComputeBacklog() > overdueMargin)
 }
 
 // isLateNewcomer reports whether the viewer has already missed the deadline for its first video, by waiting for admission.
 func (v *viewer) isLateNewcomer() bool {
 	return v.session.stage != demand.Playing && v.startedAt-(v.statedAt-v.SinceSeek) > demand.MustDeadline
+}
+
+// computeOverloadGrace returns half of the time for which the cursor's segment is in the must window
+// before it plays, or zero without an overload. P4 does not apply then, and parts cost admissions.
+func (p *claimPlanner) computeOverloadGrace(waiting *cursor) time.Duration {
+	if !p.ledger.IsOverloaded() {
+		return 0
+	}
+	return (demand.MustHorizon + min(waiting.viewer.computeEntryDelay(waiting.index), 0)) / 2
+}
+
+// hasPreroll reports whether the cursor's segment or the next one starts between keyframes of the source.
+func (c *cursor) hasPreroll() bool {
+	source := describeSource(c.viewer, c.index)
+	return max(source.preroll, source.nextPreroll) > keyframeMargin
 }

@@ -48,8 +48,8 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
 	var continuations []claim.Continuation
 	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
-	// On a saturated scheduler, shorter runs for less slack would add claims, and so lengthen the queue.
-	if first.track.id.Kind() != segment.KindVideo || p.ledger.IsSchedulerSaturated() {
+	// Short runs repeat the pre-roll, which would keep a lagging queue lagging.
+	if first.track.id.Kind() != segment.KindVideo || p.ledger.IsOverloaded() && first.hasPreroll() {
 		minLength = amortizedRunLength
 	}
 	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure
@@ -91,10 +91,11 @@ func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bo
 		return false
 	}
 	planned := p.planPartition(&needed, nil, 1)
-	// While the queue lags, a new claim starts no earlier than its segment enters the must window.
-	newWait := max(planned.longestCost-timeLeft, min(planned.longestCost, -p.getQueueSlack()))
+	// A new claim lags as much as the queue.
+	newWait := max(planned.longestCost-timeLeft, -p.getQueueSlack())
 	overhead := planned.totalCost - p.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
-	return isLate && newWait < wait || p.computeWaitPenalty(&needed, wait)-p.computeWaitPenalty(&needed, newWait) > float64(overhead)
+	return isLate && newWait < min(wait, demand.MustDeadline-overdueMargin) ||
+		p.computeWaitPenalty(&needed, wait)-p.computeWaitPenalty(&needed, newWait) > float64(overhead)
 }
 
 // computeRunLead returns the time by which a run from index to the next keyframe

@@ -46,6 +46,7 @@ type Account struct {
 	charge     Charge
 	// isDisplaced means that the session has lost its admission while it played, and queues like a newcomer.
 	isDisplaced bool
+	wasAdmitted bool
 	// node is in a queue while the session waits, and in Ledger.provisional after an admission without a test.
 	node timeheap.Node[*Account]
 	// clientNode is in clientEntry.admitted.
@@ -62,10 +63,10 @@ func NewAccount(holder Holder, clientHash uint64, arrivedAt time.Duration) *Acco
 // GetState returns the ledger's decision about the session.
 func (a *Account) GetState() demand.SessionState { return a.state }
 
-// AdoptState applies the state that another scheduler has given to the session of a free account.
+// AdoptState applies the state that another scheduler has given to the session of an account that this one has never admitted.
 func (l *Ledger) AdoptState(account *Account, state demand.SessionState) {
 	switch {
-	case account.state != demand.Free:
+	case account.wasAdmitted:
 	case state == demand.Admitted:
 		l.setState(account, demand.Admitted)
 	case state == demand.Waiting && l.history.sampleCount < holdTicks && l.own.WaitingCount == 0:
@@ -104,7 +105,7 @@ func (l *Ledger) setState(account *Account, state demand.SessionState) {
 	}
 	l.own.add(account.charge.getSums(account.state), -1)
 	wasWaiting := account.state == demand.Waiting
-	account.state = state
+	account.state, account.wasAdmitted = state, account.wasAdmitted || state == demand.Admitted
 	l.own.add(account.charge.getSums(account.state), 1)
 	account.node.Remove()
 	l.updateClient(account, wasWaiting)

@@ -34,7 +34,7 @@ func (s *Sums) add(other Sums, sign float64) {
 
 // Totals holds counters, of which only differences have a meaning.
 type Totals struct {
-	// MustWork is the work that has entered must windows, and SeekWork the part that plays and seeks have caused.
+	// MustWork is the work that has entered must windows, and SeekWork what plays and seeks cost beyond the charges.
 	MustWork, SeekWork Load
 	// UncalibratedWork is in slot seconds, and not part of MustWork.
 	UncalibratedWork float64

@@ -23,8 +23,6 @@ const (
 	targetUtilization = 0.95
 	// promisedLoad is the load up to which promise P4 holds.
 	promisedLoad = 0.92
-	// seekWeight discounts the work after seeks, because look-ahead work yields to it.
-	seekWeight = 0.5
 	// maxPeakLoad bounds a short peak, which cannot be told from the start of an overload.
 	maxPeakLoad = 1.06
 	// errorSessionCount bounds the allowance for wrong estimates, which cancel out among many sessions.
@@ -51,6 +49,8 @@ type Ledger struct {
 	encodedWork float64
 	// overloadTicks rises up to holdTicks while the offered load is too high, and falls otherwise.
 	overloadTicks int
+	// cooldownTicks counts down from loadPeriod after overloadTicks was at holdTicks.
+	cooldownTicks int
 	isLoadUnknown bool
 	// excessTicks counts the consecutive ticks at which the admitted sessions alone were an overload.
 	excessTicks int
@@ -81,13 +81,9 @@ func New(schedulerID uint64) *Ledger {
 	}
 }
 
-// RecordMustWork counts work that enters a must window for the first time.
-func (l *Ledger) RecordMustWork(work Load, isSeek bool) {
-	added := Totals{MustWork: work}
-	if isSeek {
-		added.SeekWork = work
-	}
-	l.addToTotals(added)
+// RecordMustWork counts work that enters a must window for the first time. seekWork is what it costs beyond the charges.
+func (l *Ledger) RecordMustWork(work, seekWork Load) {
+	l.addToTotals(Totals{MustWork: work, SeekWork: seekWork})
 }
 
 // Conditions is what a scheduler measures of the cluster.
@@ -128,6 +124,9 @@ func (l *Ledger) Tick(conditions Conditions) {
 	} else {
 		l.overloadTicks = max(l.overloadTicks-1, 0)
 	}
+	if l.cooldownTicks = max(l.cooldownTicks-1, 0); l.overloadTicks == holdTicks {
+		l.cooldownTicks = int(loadPeriod / claim.TickInterval)
+	}
 	l.suspendExcess(sums.Charged)
 	l.admitWaitingAccounts()
 }
@@ -136,6 +135,10 @@ func (l *Ledger) Tick(conditions Conditions) {
 // or the must work so far is within the conditions of P4, and so may be a short peak.
 func (l *Ledger) canServeAll(sums Sums) bool {
 	offered := sums.Charged.Add(sums.Waiting)
+	// The must work of the last loadPeriod omits the sessions that have waited.
+	if l.cooldownTicks > 0 {
+		return l.capacity[Workers] > 0 && offered.isWithin(l.computeLimit())
+	}
 	maxError := min(errorSessionCount*float64(l.conditions.SegmentCost)/float64(segment.Duration), offered[Workers]/2)
 	if l.isWithinCapacity(offered.Add(Load{Workers: min(sums.Reserved[Workers]+sums.WaitingReserve[Workers], maxError)})) {
 		return true
@@ -157,7 +160,7 @@ func (l *Ledger) isWithinCapacity(sustained Load) bool {
 func (l *Ledger) computeSeekLoad() Load {
 	load, recent := l.history.computeRates(l.totals, loadPeriod).SeekWork, l.history.computeRates(l.totals, recentPeriod).SeekWork
 	for resource := range load {
-		load[resource] = seekWeight * min(load[resource], recent[resource])
+		load[resource] = min(load[resource], recent[resource])
 	}
 	return load
 }

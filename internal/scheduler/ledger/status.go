@@ -43,5 +43,5 @@ func (l *Ledger) sumEnteredWork() float64 {
 	return l.totals.MustWork[Workers] + l.totals.UncalibratedWork
 }
 
-// IsOverloaded reports whether sessions wait for capacity, on any scheduler.
-func (l *Ledger) IsOverloaded() bool { return l.overloadTicks > 0 }
+// IsOverloaded reports whether sessions wait for capacity or have within loadPeriod, on any scheduler.
+func (l *Ledger) IsOverloaded() bool { return l.overloadTicks > 0 || l.cooldownTicks > 0 }
