@@ -45,18 +45,18 @@ func (h *schedulerHarness) listServedTitles() (titleIDs []string) {
 	return slices.Compact(titleIDs)
 }
 
-// fillScheduler starts sessions 1 to 8 on 3 slots. Each needs half a slot and a reserve, so that 3 fit.
+// fillScheduler starts sessions 1 to 8 on 4 slots. Each needs half a slot and a reserve, so that 3 fit.
 func fillScheduler(t *testing.T) *schedulerHarness {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("timed", 0, 1))
-	h.completeClaim(h.requestClaims(1)[0], 1126*time.Millisecond)
+	h.completeClaim(h.requestClaims(1)[0], 1030*time.Millisecond)
 	h.WithdrawDemand(h.now, gatewayID, 1)
 	h.SetGatewayState(0, ledger.GatewayState{AdmissionRate: math.Inf(1)})
-	h.runWithSlots(5*time.Second, 3)
+	h.runWithSlots(5*time.Second, 4)
 	for id := demand.ID(1); id <= 8; id++ {
 		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
 	}
-	h.runWithSlots(5*time.Second, 3)
+	h.runWithSlots(5*time.Second, 4)
 	require.Equal(t, []string{"1", "2", "3"}, h.listServedTitles())
 	return h
 }
@@ -64,10 +64,10 @@ func fillScheduler(t *testing.T) *schedulerHarness {
 func TestNewcomersWaitInOrderUntilTheirCostFits(t *testing.T) {
 	h := fillScheduler(t)
 	require.Equal(t, [...]bool{false, true, true}, h.GetBackpressure().IsBusy, "the must window stays accepted")
-	h.runWithSlots(7*time.Second, 3)
+	h.runWithSlots(7*time.Second, 4)
 	require.Equal(t, 1, h.GetBackpressure().FittingRenditionCount)
 	h.WithdrawDemand(h.now, gatewayID, 2)
-	h.runWithSlots(4*time.Second, 3)
+	h.runWithSlots(4*time.Second, 4)
 	require.Equal(t, []string{"4"}, h.listServedTitles())
 	h.stateSession(1, "1", 100, demand.Newcomer)
 	require.Equal(t, []string{"1"}, h.listServedTitles(), "a seek keeps the admission")
@@ -77,13 +77,13 @@ func TestStatusCountsTheLoadOfWaitingSessions(t *testing.T) {
 	status, _ := fillScheduler(t).BuildStatus(func() {})
 	require.EqualValues(t, 5, status.WaitingSessionCount)
 	require.Equal(t, client.LimitWorkers, status.AdmissionLimit)
-	require.InDelta(t, 1.08*(4*3.0/10+5*0.5)/3, status.MustLoad, 0.1)
+	require.InDelta(t, (5*3.0/10+5*0.5)/4, status.MustLoad, 0.1)
 }
 
 func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
 	h := fillScheduler(t)
 	h.stateSession(8, "8", 0, demand.Playing)
-	h.runWithSlots(time.Second, 3)
+	h.runWithSlots(time.Second, 4)
 	require.Equal(t, waiting, h.sessionStates[8])
 }
 
@@ -118,7 +118,7 @@ func TestAdmissionsSurviveTheLossOfTheGateway(t *testing.T) {
 	clear(h.sessionStates)
 	for id := demand.ID(8); id >= 1; id-- {
 		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
-		h.runWithSlots(time.Second, 3)
+		h.runWithSlots(time.Second, 4)
 		require.Equal(t, id <= 3, h.sessionStates[id] == admitted, "session %d", id)
 	}
 }
@@ -133,10 +133,10 @@ func TestAdmissionsSurviveZeroCapacityAndAMoveAwayAndBack(t *testing.T) {
 	for id := range expected {
 		h.HandOverDemand(h.now, gatewayID, id)
 	}
-	h.runWithSlots(100*time.Millisecond, 3)
+	h.runWithSlots(100*time.Millisecond, 4)
 	for id := demand.ID(8); id >= 1; id-- {
 		h.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
-		h.runWithSlots(claim.TickInterval, 3)
+		h.runWithSlots(claim.TickInterval, 4)
 	}
 	require.Equal(t, expected, h.sessionStates)
 }
@@ -144,7 +144,7 @@ func TestAdmissionsSurviveZeroCapacityAndAMoveAwayAndBack(t *testing.T) {
 func TestAnEndedSessionLeavesNoCharge(t *testing.T) {
 	h := fillScheduler(t)
 	h.RemoveGateway(h.now, gatewayID)
-	h.runWithSlots(11*time.Second, 3)
+	h.runWithSlots(11*time.Second, 4)
 	require.InDelta(t, 0, h.GetSums().Charged[ledger.Workers], 1e-9)
 	require.Zero(t, h.GetSums().WaitingCount)
 }
@@ -152,11 +152,11 @@ func TestAnEndedSessionLeavesNoCharge(t *testing.T) {
 func TestTheSessionsOfADownloadToolKeepNoViewerWaiting(t *testing.T) {
 	h := fillScheduler(t)
 	h.RemoveGateway(h.now, gatewayID)
-	h.runWithSlots(time.Minute, 3)
+	h.runWithSlots(time.Minute, 4)
 	for id := demand.ID(100); id < 164; id++ {
 		h.stateSession(id, fmt.Sprint(id), 0, demand.RequestOnly)
 	}
-	h.runWithSlots(claim.TickInterval, 3)
+	h.runWithSlots(claim.TickInterval, 4)
 	h.stateSession(200, "viewer", 0, demand.Newcomer)
 	require.Equal(t, free, h.sessionStates[163])
 	require.Equal(t, "viewer", h.requestClaims(1)[0].Title.ID)
@@ -182,14 +182,14 @@ func TestBulkRequestsGetOnlyTheCapacityThatViewersDoNotNeed(t *testing.T) {
 
 func TestRemuxesReduceTheCapacityForSessions(t *testing.T) {
 	h := fillScheduler(t)
-	runWithSixSlots := func(remuxShare float64) []string {
+	runWithEightSlots := func(remuxShare float64) []string {
 		h.advanceTime(5*time.Second, func() []claim.Claim {
-			return h.sendReport(0, claim.Report{Slots: slices.Repeat(claim.Slots{claim.ReservedSlack}, 6), RemuxShare: remuxShare})
+			return h.sendReport(0, claim.Report{Slots: slices.Repeat(claim.Slots{claim.ReservedSlack}, 8), RemuxShare: remuxShare})
 		})
 		return h.listServedTitles()
 	}
-	require.NotContains(t, runWithSixSlots(0.5), "4")
-	require.Contains(t, runWithSixSlots(0), "4")
+	require.NotContains(t, runWithEightSlots(0.5), "4")
+	require.Contains(t, runWithEightSlots(0), "4")
 }
 
 func TestProbesOfOneClientAreBulkOnlyBeyondWhatTheWorkersRunAtOnce(t *testing.T) {

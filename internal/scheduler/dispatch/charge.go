@@ -15,7 +15,7 @@ const (
 	chargeHorizon = 30 * time.Second
 	// Until settledSegmentCount segments of a track are published, it may cost reserveRatio times its estimate.
 	settledSegmentCount, reserveRatio = 5, 1.4
-	// A segment after a seek counts seekWeight of its work, because look-ahead yields to it, and the pre-roll of seekPartCount parts.
+	// A segment after a seek counts seekWeight of its work, as look-ahead yields to it, and the pre-roll of seekPartCount parts.
 	seekWeight, seekPartCount = 0.25, 3
 	// readyHorizon is the ready media time ahead from which a viewer needs no encode.
 	readyHorizon = 10 * time.Minute

@@ -55,7 +55,7 @@ func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	case owner.findTier(current.index) != demand.Must:
 		return classLookAhead
 	// A viewer of a title that needs no encode waits only for its probe.
-	case owner.hasStarted || !current.isBlocking() || current.track.id == segment.TrackManifest || current.isProtectedSeek():
+	case owner.hasStarted || !current.isBlocking() || current.track.id == segment.TrackManifest:
 		return classPlaying
 	default:
 		return classSeeking
@@ -150,6 +150,7 @@ func (p *claimPlanner) computeOverloadGrace(waiting *cursor) time.Duration {
 
 // hasPreroll reports whether the cursor's segment or the next one starts between keyframes of the source.
 func (c *cursor) hasPreroll() bool {
-	source := describeSource(c.viewer, c.index)
-	return max(source.preroll, source.nextPreroll) > keyframeMargin
+	preroll, _ := c.viewer.findPreroll(c.index)
+	nextPreroll, isKnown := c.viewer.findPreroll(c.index + 1)
+	return isKnown && max(preroll, nextPreroll) > keyframeMargin
 }

@@ -87,8 +87,6 @@ func (q *workQueue) updateCursor(current *cursor) {
 	case class == classBulk && !current.viewer.session.isProbe:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
 		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)
-	case current.isProtectedSeek() && !current.viewer.hasStarted:
-		key -= demand.MustHorizon - demand.MustDeadline
 	case class == classSeeking && q.hasLateWork:
 		key -= computeViewerCredit(current.track.pending[current.index])
 	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:

@@ -48,8 +48,8 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
 	var continuations []claim.Continuation
 	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
-	// Short runs repeat the pre-roll, which would keep a lagging queue lagging.
-	if first.track.id.Kind() != segment.KindVideo || p.ledger.IsOverloaded() && first.hasPreroll() {
+	// Short runs repeat the pre-roll and add claims, which would keep a lagging queue lagging.
+	if first.track.id.Kind() != segment.KindVideo || first.hasPreroll() || p.ledger.IsSchedulerSaturated() {
 		minLength = amortizedRunLength
 	}
 	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure

@@ -25,8 +25,9 @@ const (
 	promisedLoad = 0.92
 	// maxPeakLoad bounds a short peak, which cannot be told from the start of an overload.
 	maxPeakLoad = 1.06
-	// errorSessionCount bounds the allowance for wrong estimates, which cancel out among many sessions.
-	errorSessionCount = 3
+	// Wrong estimates, seeks and switches cancel out among many sessions. A small cluster
+	// allows for the load of errorSessionCount sessions, up to maxErrorShare of its slots.
+	errorSessionCount, maxErrorShare = 3, 0.4
 	// maxBlockingShare is the share of the capacity that stays free for the first waiting session. Others overtake a larger one.
 	maxBlockingShare = 0.05
 )
@@ -135,12 +136,13 @@ func (l *Ledger) Tick(conditions Conditions) {
 // or the must work so far is within the conditions of P4, and so may be a short peak.
 func (l *Ledger) canServeAll(sums Sums) bool {
 	offered := sums.Charged.Add(sums.Waiting)
+	maxError := min(l.estimateError(), offered[Workers]/2)
+	possible := offered.Add(Load{Workers: min(sums.Reserved[Workers]+sums.WaitingReserve[Workers], maxError)})
 	// The must work of the last loadPeriod omits the sessions that have waited.
 	if l.cooldownTicks > 0 {
-		return l.capacity[Workers] > 0 && offered.isWithin(l.computeLimit())
+		return l.isWithinCapacity(possible.Add(Load{Workers: (1 - targetUtilization) * l.capacity[Workers]}))
 	}
-	maxError := min(errorSessionCount*float64(l.conditions.SegmentCost)/float64(segment.Duration), offered[Workers]/2)
-	if l.isWithinCapacity(offered.Add(Load{Workers: min(sums.Reserved[Workers]+sums.WaitingReserve[Workers], maxError)})) {
+	if l.isWithinCapacity(possible) {
 		return true
 	}
 	firstWindows := sums.Waiting.Scale((demand.MustHorizon + segment.Duration).Seconds())
@@ -150,6 +152,10 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 		offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
 		backlog.isWithin(l.capacity.Scale((demand.MustDeadline - l.conditions.SegmentCost/2).Seconds())) &&
 		mustLoad.isWithin(l.capacity.Scale(promisedLoad))
+}
+
+func (l *Ledger) estimateError() (slots float64) {
+	return errorSessionCount * float64(l.conditions.SegmentCost) / float64(segment.Duration)
 }
 
 func (l *Ledger) isWithinCapacity(sustained Load) bool {
@@ -188,7 +194,9 @@ func (l *Ledger) sumUsed() Load {
 
 // computeLimit returns the capacity for sustained charges under overload.
 func (l *Ledger) computeLimit() Load {
-	return l.capacity.Scale(targetUtilization).subtract(l.computeSeekLoad())
+	limit := l.capacity.Scale(targetUtilization).subtract(l.computeSeekLoad())
+	limit[Workers] = min(limit[Workers], l.capacity[Workers]-min(l.estimateError(), maxErrorShare*l.capacity[Workers]))
+	return limit
 }
 
 // admitOnArrival reports whether it has admitted a free account.
