@@ -214,6 +214,7 @@ func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *
 
 func (v contentView) loadEntry(ctx context.Context, target *entry) {
 	defer close(target.isLoaded)
+	defer target.releaseReference()
 	_ = v.loadingBytes.Acquire(ctx, target.Length()) // ctx is never cancelled.
 	defer v.loadingBytes.Release(target.Length())
 	if target.data, target.err = v.content.LoadBlocks(ctx, target.Range); target.err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -108,6 +109,16 @@ func TestALoadEvictsIdleBlocks(t *testing.T) {
 		require.EqualValues(t, 3*maxLoadBytes, file.loadedBytes.Load())
 		require.EqualValues(t, 2*(maxLoadBytes+entryOverheadBytes), file.cache.GetUsedBytes())
 	})
+}
+
+func TestLoadsReuseTheMemoryOfEvictedBlocks(t *testing.T) {
+	file := &testFile{cache: New(4<<20, 0), data: make([]byte, 64<<20), extentBytes: 4 << 20}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := io.Copy(io.Discard, source.NewReader(t.Context(), file))
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16<<20))
 }
 
 func TestEvictionRecyclesNoBlockThatIsBeingRead(t *testing.T) {
