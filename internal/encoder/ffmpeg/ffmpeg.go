@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"time"
+	"weak"
 
 	"github.com/maypok86/otter/v2"
 
@@ -65,6 +66,8 @@ type Encoder struct {
 	headers        *transcode.HeaderCache
 	// localProbes holds probes of titles whose stored data has another titleDataFormat.
 	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
+	// remuxedTitles holds the read-only results of decodeTitleData.
+	remuxedTitles *otter.Cache[weak.Pointer[segment.Manifest], titleData]
 }
 
 // New fails if ffmpeg is missing or unusable. The caller must Close the result.
@@ -81,7 +84,7 @@ func New(config Config) (*Encoder, error) {
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
 		copyLimits:     config.CopyLimits,
 		prefersQuality: config.PrefersQuality,
-		headers:        transcode.NewHeaderCache(), localProbes: newProbeCache(),
+		headers:        transcode.NewHeaderCache(), localProbes: newProbeCache(), remuxedTitles: newRemuxedTitleCache(),
 	}
 	// On a new virtual machine, the page faults of the first encode triple its time.
 	if count := min(config.IdleProcessCount, warmProcessCount); count > 0 {

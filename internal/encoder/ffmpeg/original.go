@@ -3,6 +3,9 @@ package ffmpeg
 import (
 	"context"
 	"io"
+	"weak"
+
+	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
@@ -21,13 +24,21 @@ func (p *titleProbe) planCopies(content *io.SectionReader, manifest *segment.Man
 	return err
 }
 
+func newRemuxedTitleCache() *otter.Cache[weak.Pointer[segment.Manifest], titleData] {
+	const maxTitleCount = 1024
+	return otter.Must(&otter.Options[weak.Pointer[segment.Manifest], titleData]{MaximumSize: maxTitleCount})
+}
+
 // Remux implements encoder.Encoder.
 func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
-	reader, err := openTitle(ctx, job, e.logger)
+	data, err := e.remuxedTitles.Get(ctx, weak.Make(job.Manifest), otter.LoaderFunc[weak.Pointer[segment.Manifest], titleData](
+		func(context.Context, weak.Pointer[segment.Manifest]) (titleData, error) {
+			return decodeTitleData(job.Manifest)
+		}))
 	if err != nil {
 		return nil, err
 	}
-	track := job.Manifest.FindTrack(job.Track)
+	reader, track := newTitleReader(ctx, job, data, e.logger), job.Manifest.FindTrack(job.Track)
 	return reader.data.Remux.BuildSegment(reader.newRemuxSource(), job.Manifest, track, job.Segments.Start)
 }
 

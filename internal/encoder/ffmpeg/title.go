@@ -94,6 +94,10 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 	if err != nil {
 		return nil, err
 	}
+	return newTitleReader(ctx, job, data, logger), nil
+}
+
+func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger *slog.Logger) *titleReader {
 	if len(data.MP4) > 0 {
 		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, job.Segments.Len()/2, 1)))
 	}
@@ -103,7 +107,7 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
 		loadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
 		logger:     logger.With("title", job.Title.ID, "track", job.Track),
-	}, nil
+	}
 }
 
 // adaptToRunner prepares for the ways in which newer versions of ffmpeg differ.
