@@ -15,17 +15,22 @@ const (
 	slowdownSpan = 32
 	// maxHedgeCount is above 1 because a hedge is as likely to stall or fail as any request.
 	maxHedgeCount = 3
-	// Each request earns creditPerRequest hedges, up to maxCredit, so a slow server gets at most a tenth more requests.
+	// Each request earns creditPerRequest hedges, so a slow server gets at most a tenth more requests.
 	creditPerRequest = 0.1
-	maxCredit        = 8
+	// MaxCredit is the largest burst of hedges.
+	MaxCredit = 8
 )
 
 // Policy holds the history of the requests to one server. The zero value is ready, and it is safe for concurrent use.
 type Policy struct {
+	// CreditPerSecond lets light traffic hedge every request. It suits servers that have few clients.
+	CreditPerSecond float64
+
 	mutex sync.Mutex
 	// slowdown is the duration of a request over its expected duration.
 	slowdown   average.Moving
 	usedCredit float64
+	refillTime time.Time
 }
 
 // Run calls attempt, and calls it again with isHedge while the first call is slow. Any success, or the failure of the
@@ -55,11 +60,11 @@ func Run[Result any](
 		select {
 		case first := <-outcomes:
 			if first.err == nil {
-				policy.recordSuccess(float64(time.Since(startTime)) / float64(expected))
+				policy.RecordSuccess(time.Since(startTime), expected)
 			}
 			return first.result, first.err
-		case <-time.After(policy.computeDelay(expected)):
-			if hedgeCount < maxHedgeCount && policy.takeCredit() {
+		case <-time.After(policy.ComputeDelay(expected)):
+			if hedgeCount < maxHedgeCount && policy.TakeCredit(1) > 0 {
 				hedgeCount++
 				startAttempt(true)
 			}
@@ -67,25 +72,27 @@ func Run[Result any](
 	}
 }
 
-func (p *Policy) computeDelay(expected time.Duration) time.Duration {
+// ComputeDelay returns the time after which a request of the expected duration is hedged.
+func (p *Policy) ComputeDelay(expected time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return time.Duration(delayRatio * max(p.slowdown.Mean, 1) * float64(expected))
 }
 
-func (p *Policy) takeCredit() bool {
+// TakeCredit returns how many of hedgeCount hedges may be sent now.
+func (p *Policy) TakeCredit(hedgeCount int) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.usedCredit+1 > maxCredit {
-		return false
-	}
-	p.usedCredit++
-	return true
+	p.usedCredit, p.refillTime = max(p.usedCredit-p.CreditPerSecond*time.Since(p.refillTime).Seconds(), 0), time.Now()
+	hedgeCount = min(hedgeCount, int(MaxCredit-p.usedCredit))
+	p.usedCredit += float64(hedgeCount)
+	return hedgeCount
 }
 
-func (p *Policy) recordSuccess(slowdown float64) {
+// RecordSuccess adds a request that took elapsed to the history.
+func (p *Policy) RecordSuccess(elapsed, expected time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.slowdown.AddSample(slowdown, slowdownSpan)
+	p.slowdown.AddSample(float64(elapsed)/float64(expected), slowdownSpan)
 	p.usedCredit = max(p.usedCredit-creditPerRequest, 0)
 }

@@ -64,7 +64,7 @@ func TestSlowServerGetsFewHedges(t *testing.T) {
 		// No hedge timer fires at duration, when the responses earn new credit.
 		const requestCount, duration = 100, 1050 * time.Millisecond
 		var policy Policy
-		for _, expectedHedgeCount := range []int32{maxCredit, 0} {
+		for _, expectedHedgeCount := range []int32{MaxCredit, 0} {
 			var total atomic.Int32
 			var requests sync.WaitGroup
 			for range requestCount {

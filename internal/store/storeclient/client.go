@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
@@ -47,7 +48,7 @@ type Client struct {
 	pool   *transport.Pool
 	writer upload.Writer
 
-	lookupLatency transport.LatencyEstimator
+	lookupHedging *hedge.Policy
 }
 
 // New returns a client that connects in the background.
@@ -65,7 +66,10 @@ func New(config Config) (*Client, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	pool := transport.NewPool(transport.Config{Addresses: config.Addresses, Transport: config.Transport, Logger: config.Logger})
-	return &Client{config: config, pool: pool, writer: upload.Writer{Pool: pool, GetState: pool.GetMembership}}, nil
+	return &Client{
+		config: config, pool: pool, writer: upload.Writer{Pool: pool, GetState: pool.GetMembership},
+		lookupHedging: transport.NewHedgePolicy(),
+	}, nil
 }
 
 // Close closes the connections. Watchers are closed separately.

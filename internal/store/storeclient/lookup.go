@@ -30,7 +30,7 @@ func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation sto
 	}
 	if err := retryWithBackoff(ctx, func() bool {
 		fanout.Members = placement.RotateByKey(c.pool.GetMembers(), key)
-		return fanout.SendHedged(ctx, &c.lookupLatency, 0)
+		return fanout.SendHedged(ctx, c.lookupHedging, 0)
 	}); err != nil {
 		return model.Entry{}, nil, newUnavailableError(lastResponse.GetMessage(), err)
 	}

@@ -2,48 +2,25 @@ package transport
 
 import (
 	"context"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/hedge"
 )
 
 const (
-	minHedgeDelay = 25 * time.Millisecond
-	maxHedgeDelay = time.Second
+	maxHedgeDelay   = time.Second
+	hedgesPerSecond = 2
 	// maxHedgeDoublings limits the backoff between the hedges of one request.
 	maxHedgeDoublings = 3
-	// transferTimePerByte allows for a link of 50 MB/s.
-	transferTimePerByte = 20 * time.Nanosecond
+	// A call is expected to take expectedCallDuration, and its bytes to cross a link of 1 Gbit/s.
+	expectedCallDuration    = 10 * time.Millisecond
+	expectedDurationPerByte = 8 * time.Nanosecond
 )
 
-// LatencyEstimator derives a hedge delay from the latencies of one kind of
-// request, as TCP derives its retransmission timeout. When all nodes slow down
-// the delay grows, and until it has, a budget limits the hedges. The zero value is ready.
-type LatencyEstimator struct {
-	mutex sync.Mutex
-	// mean and deviation are in nanoseconds.
-	mean, deviation average.Moving
-	budget          hedgeBudget
-}
-
-func (e *LatencyEstimator) recordLatency(latency time.Duration) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	const span = 16
-	e.deviation.AddExponentialSample(math.Abs(float64(latency)-e.mean.Mean), span)
-	e.mean.AddExponentialSample(float64(latency), span)
-}
-
-func (e *LatencyEstimator) getHedgeDelay(byteCount int) time.Duration {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	delay := minHedgeDelay + time.Duration(2*e.mean.Mean+4*e.deviation.Mean)
-	return min(delay, maxHedgeDelay) + time.Duration(byteCount)*transferTimePerByte
-}
+// NewHedgePolicy returns the policy for one kind of request.
+func NewHedgePolicy() *hedge.Policy { return &hedge.Policy{CreditPerSecond: hedgesPerSecond} }
 
 // Fanout describes one request to each of several members.
 type Fanout struct {
@@ -84,9 +61,9 @@ func (f *Fanout) hasReachableCall(calls []*Call, isAnswered bool) bool {
 }
 
 // countHedges returns how many of missingCount responses to request again. The
-// replacement of a call to a stalled member is free. Other hedges are taken from budget,
+// replacement of a call to a stalled member is free. Other hedges are taken from the credit of policy,
 // and go only to those of the members at unusedOffsets that have no queue.
-func (f *Fanout) countHedges(calls []*Call, unusedOffsets []int, missingCount int, budget *hedgeBudget) int {
+func (f *Fanout) countHedges(calls []*Call, unusedOffsets []int, missingCount int, policy *hedge.Policy) int {
 	freeCount := missingCount
 	for _, started := range calls {
 		if freeCount > 0 && !started.isAnswered && !f.Members[started.Offset].isStalled() {
@@ -100,7 +77,7 @@ func (f *Fanout) countHedges(calls []*Call, unusedOffsets []int, missingCount in
 		}
 	}
 	freeCount = min(freeCount, len(unusedOffsets))
-	return freeCount + budget.acquireHedges(max(min(missingCount, idleCount)-freeCount, 0))
+	return freeCount + policy.TakeCredit(max(min(missingCount, idleCount)-freeCount, 0))
 }
 
 // SendHedged calls RequiredCount members, one more after each rejected
@@ -108,7 +85,7 @@ func (f *Fanout) countHedges(calls []*Call, unusedOffsets []int, missingCount in
 // budget. byteCount is the payload of one call. It reports whether RequiredCount responses were
 // accepted before the members were exhausted or ctx ended. After a rejection it
 // does not wait for silent members, so that the caller can retry the others.
-func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byteCount int) bool {
+func (f *Fanout) SendHedged(ctx context.Context, policy *hedge.Policy, byteCount int) bool {
 	offsets := make([]int, len(f.Members))
 	for offset := range offsets {
 		offsets[offset] = offset
@@ -122,7 +99,8 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 			calls = append(calls, f.Members[offset].StartCall(f.NewRequest(offset), offset, completed))
 		}
 	}
-	hedgeDelay := latency.getHedgeDelay(byteCount)
+	expected := expectedCallDuration + time.Duration(byteCount)*expectedDurationPerByte
+	hedgeDelay := min(policy.ComputeDelay(expected), maxHedgeDelay+expected)
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	startCalls(f.RequiredCount)
@@ -135,7 +113,7 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 				return false
 			}
 			missingCount := f.RequiredCount - acceptedCount
-			allowedCount := f.countHedges(calls, offsets[len(calls):], missingCount, &latency.budget)
+			allowedCount := f.countHedges(calls, offsets[len(calls):], missingCount, policy)
 			startCalls(allowedCount)
 			hedgeCount++
 			delay := hedgeDelay << min(hedgeCount, maxHedgeDoublings)
@@ -152,8 +130,7 @@ func (f *Fanout) SendHedged(ctx context.Context, latency *LatencyEstimator, byte
 				continue
 			}
 			if acceptedCount++; acceptedCount == f.RequiredCount {
-				latency.budget.recordSuccess()
-				latency.recordLatency(time.Since(answered.startTime))
+				policy.RecordSuccess(time.Since(answered.startTime), expected)
 				f.markOverdueCalls(calls, answered.startTime.Add(-hedgeDelay/2))
 				return true
 			}

@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/hedge"
 )
+
+var minHedgeDelay = NewHedgePolicy().ComputeDelay(expectedCallDuration)
 
 // delayedNode answers each request after a fixed latency, like a node with a disk of that speed.
 type delayedNode struct {
@@ -42,11 +45,11 @@ func TestSlowNodeDelaysFewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fast := &delayedNode{latency: time.Millisecond}
 		fanout := newTestFanout(2, &delayedNode{latency: 500 * time.Millisecond}, fast, fast)
-		var latency LatencyEstimator
+		policy := NewHedgePolicy()
 		delayedCount := 0
 		for range 10_000 {
 			startTime := time.Now()
-			require.True(t, fanout.SendHedged(t.Context(), &latency, 0))
+			require.True(t, fanout.SendHedged(t.Context(), policy, 0))
 			require.Less(t, time.Since(startTime), 2*minHedgeDelay)
 			if time.Since(startTime) > fast.latency {
 				delayedCount++
@@ -60,9 +63,9 @@ func TestUniformSlowdownStopsHedging(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := &delayedNode{latency: 300 * time.Millisecond}
 		fanout := newTestFanout(1, slow, slow, slow)
-		var latency LatencyEstimator
+		policy := NewHedgePolicy()
 		for range 100 {
-			require.True(t, fanout.SendHedged(t.Context(), &latency, 0))
+			require.True(t, fanout.SendHedged(t.Context(), policy, 0))
 		}
 		require.Less(t, slow.requestCount.Load(), int32(110))
 	})
@@ -71,8 +74,8 @@ func TestUniformSlowdownStopsHedging(t *testing.T) {
 func TestRejectionMovesOnWithoutDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		failing, startTime := &delayedNode{code: storepb.Code_UNAVAILABLE}, time.Now()
-		require.True(t, newTestFanout(1, failing, failing, &delayedNode{}).SendHedged(t.Context(), &LatencyEstimator{}, 0))
-		require.False(t, newTestFanout(2, failing, failing, &delayedNode{}).SendHedged(t.Context(), &LatencyEstimator{}, 0))
+		require.True(t, newTestFanout(1, failing, failing, &delayedNode{}).SendHedged(t.Context(), NewHedgePolicy(), 0))
+		require.False(t, newTestFanout(2, failing, failing, &delayedNode{}).SendHedged(t.Context(), NewHedgePolicy(), 0))
 		require.Zero(t, time.Since(startTime))
 	})
 }
@@ -83,21 +86,21 @@ func TestSilentNodeComesAfterSlowOnesAndIsNotAwaitedAfterARejection(t *testing.T
 		fanout, startTime := newTestFanout(1, silent, slow), time.Now()
 		fanout.Members[0].overdueCount = 1
 		fanout.Members[1].penaltyEnd = startTime.Add(maxPenalty)
-		require.True(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 0))
+		require.True(t, fanout.SendHedged(t.Context(), NewHedgePolicy(), 0))
 		require.Zero(t, silent.requestCount.Load())
 
 		fanout.Members[0].isSilent.Store(true)
 		slow.code = storepb.Code_UNAVAILABLE
-		require.False(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 0))
+		require.False(t, fanout.SendHedged(t.Context(), NewHedgePolicy(), 0))
 		require.Equal(t, minHedgeDelay, time.Since(startTime))
 	})
 }
 
 func sendConcurrently(t *testing.T, fanout *Fanout, count int) {
-	var latency LatencyEstimator
+	policy := NewHedgePolicy()
 	var requests sync.WaitGroup
 	for range count {
-		requests.Go(func() { fanout.SendHedged(t.Context(), &latency, 0) })
+		requests.Go(func() { fanout.SendHedged(t.Context(), policy, 0) })
 	}
 	requests.Wait()
 }
@@ -106,7 +109,7 @@ func TestSuddenSlowdownOfAllNodesStaysWithinTheHedgeBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := &delayedNode{latency: 990 * time.Millisecond}
 		sendConcurrently(t, newTestFanout(1, slow, slow, slow, slow, slow), 200)
-		require.LessOrEqual(t, slow.requestCount.Load(), int32(200+maxHedgeBurst+hedgesPerSecond))
+		require.LessOrEqual(t, slow.requestCount.Load(), int32(200+hedge.MaxCredit+hedgesPerSecond))
 	})
 }
 
@@ -122,7 +125,7 @@ func TestLargeRequestPassesAStalledMinorityWithinTheHedgeBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stalled, startTime := &delayedNode{latency: time.Minute}, time.Now()
 		fanout := newTestFanout(1, stalled, stalled, stalled, stalled, &delayedNode{latency: time.Millisecond})
-		require.True(t, fanout.SendHedged(t.Context(), &LatencyEstimator{}, 750_000))
+		require.True(t, fanout.SendHedged(t.Context(), NewHedgePolicy(), 750_000))
 		require.Less(t, time.Since(startTime), time.Second)
 	})
 }

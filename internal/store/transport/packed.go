@@ -62,7 +62,7 @@ func (p *Pool) ReadPackedObject(
 			return err == nil && complete.Key == packed.Key && segment.ComputeDigest(data) == complete.Digest
 		},
 	}
-	if !fanout.SendHedged(ctx, &p.packedLatency, 0) {
+	if !fanout.SendHedged(ctx, p.packedHedging, 0) {
 		// Viewers see this text, so it leaves out the nodes' messages, which name locations. The status has those.
 		return model.Entry{}, nil, problem.Errorf(problem.Busy, "read %s: %w", packed.Key, cause)
 	}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -39,18 +40,19 @@ type Member struct {
 
 // Pool holds a connection to every member of the store.
 type Pool struct {
-	config                     Config
-	creationTime               time.Time
-	heartbeatPhase             int
-	ctx                        context.Context
-	cancel                     context.CancelFunc
-	goroutines                 sync.WaitGroup
-	hasFrequentHeartbeats      atomic.Bool
-	members                    atomic.Pointer[[]Member]
-	newestState                atomic.Pointer[storepb.NodeState]
-	lastStreamError            atomic.Pointer[error]
-	view                       atomic.Pointer[View]
-	readLatency, packedLatency LatencyEstimator
+	config                Config
+	creationTime          time.Time
+	heartbeatPhase        int
+	ctx                   context.Context
+	cancel                context.CancelFunc
+	goroutines            sync.WaitGroup
+	hasFrequentHeartbeats atomic.Bool
+	members               atomic.Pointer[[]Member]
+	newestState           atomic.Pointer[storepb.NodeState]
+	lastStreamError       atomic.Pointer[error]
+	view                  atomic.Pointer[View]
+	readHedging           *hedge.Policy
+	packedHedging         *hedge.Policy
 
 	mutex        sync.Mutex
 	minRoundTrip time.Duration
@@ -70,7 +72,10 @@ const (
 
 // NewPool starts to connect in the background.
 func NewPool(config Config) *Pool {
-	pool := &Pool{config: config, creationTime: time.Now(), connections: map[string]*Connection{}}
+	pool := &Pool{
+		config: config, creationTime: time.Now(), connections: map[string]*Connection{},
+		readHedging: NewHedgePolicy(), packedHedging: NewHedgePolicy(),
+	}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.heartbeatPhase = rand.IntN(infrequentHeartbeatTicks)
 	pool.members.Store(new([]Member))

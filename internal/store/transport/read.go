@@ -43,7 +43,7 @@ func (p *Pool) decodeObject(
 	ctx context.Context, entry model.Entry, holders []model.Holder, priority storepb.Priority,
 ) ([]byte, error) {
 	read := p.newShardRead(entry, holders, priority)
-	if !read.SendHedged(ctx, &p.readLatency, read.shardSize) {
+	if !read.SendHedged(ctx, p.readHedging, read.shardSize) {
 		if read.possibleCount < read.RequiredCount {
 			return nil, fmt.Errorf("read %s: %w: %s", entry.Key, model.ErrDestroyed, read.lastFailure)
 		}
