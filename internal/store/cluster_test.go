@@ -75,7 +75,7 @@ func (c *testCluster) startNewNodes(count int) []*testNode {
 }
 
 func (c *testCluster) newClient(sealer storeclient.Sealer) *admin.Client {
-	return c.newConfiguredClient(storeclient.Config{Sealer: sealer, Transport: c.network.addHost().getTransport()})
+	return c.newConfiguredClient(storeclient.Config{Sealer: sealer, Transport: c.network.addHost().getTransport(c.ctx)})
 }
 
 func (c *testCluster) newConfiguredClient(config storeclient.Config) *admin.Client {
@@ -150,7 +150,7 @@ func startNodes(nodes ...*testNode) {
 		ctx, cancel := context.WithCancel(context.Background())
 		n.cancel = cancel
 		n.environment = node.New(fmt.Sprint("store-", n.config.ID), n.cluster.logger)
-		n.environment.Transport = n.port.host.getTransport()
+		n.environment.Transport = n.port.host.getTransport(ctx)
 		listener := n.port.newListener()
 		n.running.Go(func() { assert.NoError(n.cluster.t, store.Serve(ctx, n.environment, n.config, listener)) })
 	}

@@ -66,6 +66,11 @@ func (p fleetPhase) getLatency(percentile int) time.Duration {
 	return slices.Sorted(slices.Values(p.urgentLatencies))[(len(p.urgentLatencies)-1)*percentile/100].Round(time.Millisecond)
 }
 
+func (p fleetPhase) checkDataShardCount(t *testing.T, minCount int) {
+	t.Helper()
+	assert.Equal(t, make([]int, minCount), p.commitCounts[:minCount], "commits with a lower k")
+}
+
 // runFleet passes test nine nodes with limited links, and no workers yet.
 func runFleet(t *testing.T, test func(*testing.T, *fleet)) {
 	runInVirtualTime(t, collapseNodeCount, func(config *store.Config) { *config = store.DefaultConfig }, func(c *testCluster) {
@@ -84,7 +89,7 @@ func (f *fleet) startWorkers() {
 	for index := range f.workers {
 		host := f.network.addHost()
 		f.workerHosts = append(f.workerHosts, host)
-		f.workers[index] = &simulatedWorker{client: f.newConfiguredClient(storeclient.Config{Transport: host.getTransport()})}
+		f.workers[index] = &simulatedWorker{client: f.newConfiguredClient(storeclient.Config{Transport: host.getTransport(f.ctx)})}
 	}
 	f.stopWorkers = func() {
 		f.stopLoad()

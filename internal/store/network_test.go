@@ -43,6 +43,7 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	// Tests in real time get the cores first.
 	command := exec.CommandContext(t.Context(), "nice", os.Args[0], "-test.v", "-test.timeout=15m", "-test.run="+pattern)
+	command.Args = append(command.Args, fmt.Sprint("-scale-divisor=", *scaleDivisor))
 	command.Env = append(os.Environ(), subprocessVariable+"=1", "GOGC=300", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))
 	command.Env = append(command.Env, "TMPDIR="+chooseDataDirectory(t))
 	command.Stdout, command.Stderr = t.Output(), t.Output()
@@ -140,14 +141,17 @@ func (h *simulatedHost) getQueuedBytes() float64 {
 	return max(time.Until(h.inbound.idleTime), 0).Seconds() / h.inbound.secondsPerByte
 }
 
-func (h *simulatedHost) getTransport() rpc.Transport {
+// getTransport returns the transport of a process whose connections close when processContext ends, as after SIGKILL.
+func (h *simulatedHost) getTransport(processContext context.Context) rpc.Transport {
 	if h == nil {
 		return rpc.Transport{}
 	}
-	return rpc.Transport{DialContext: h.dialHost}
+	return rpc.Transport{DialContext: func(ctx context.Context, address string) (net.Conn, error) {
+		return h.dialHost(ctx, processContext, address)
+	}}
 }
 
-func (h *simulatedHost) dialHost(ctx context.Context, address string) (net.Conn, error) {
+func (h *simulatedHost) dialHost(ctx, processContext context.Context, address string) (net.Conn, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
@@ -155,7 +159,7 @@ func (h *simulatedHost) dialHost(ctx context.Context, address string) (net.Conn,
 	h.network.mutex.Lock()
 	remote := h.network.hosts[resolved.Port]
 	h.network.mutex.Unlock()
-	closed, markClosed := context.WithCancel(context.Background())
+	closed, markClosed := context.WithCancel(processContext)
 	dialed := &simulatedConnection{host: h, closed: closed, markClosed: markClosed, hasPackets: wait.NewSignal()}
 	dialed.peer = &simulatedConnection{
 		host: remote, peer: dialed, closed: closed, markClosed: markClosed, hasPackets: wait.NewSignal(),

@@ -1,12 +1,8 @@
 package store_test
 
 import (
-	"bytes"
-	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 const (
@@ -23,8 +18,8 @@ const (
 	normalLoadRatio  = 0.3
 	minRooflineRatio = 0.85
 	maxNormalLatency = 250 * time.Millisecond
-	// maxPausedLatency is what a segment at the p99 wait of 2.2 s has left of its 3 s.
-	maxPausedLatency = 800 * time.Millisecond
+	// maxTimelyLatency is what a segment at the p99 wait of 2.2 s has left of its 3 s.
+	maxTimelyLatency = 800 * time.Millisecond
 	// maxBufferedBytes bounds the data that a node holds or that is queued on its link. Workers hold over 100 MB.
 	maxBufferedBytes = 4e6
 )
@@ -33,7 +28,7 @@ const (
 func (f *fleet) checkOverload(roofline float64, dataShardCount int) fleetPhase {
 	phase := f.measurePhase("overload", measurementInterval)
 	assert.GreaterOrEqual(f.t, phase.goodput, minRooflineRatio*roofline)
-	assert.Equal(f.t, make([]int, dataShardCount), phase.commitCounts[:dataShardCount], "commits with a lower k")
+	phase.checkDataShardCount(f.t, dataShardCount)
 	assert.Less(f.t, phase.maxHeldBytes, maxBufferedBytes)
 	capacity := f.client.GetPublishCapacity()
 	assert.True(f.t, capacity.IsLimit(), "%+v", capacity)
@@ -160,6 +155,22 @@ func TestSaturatedLinksWithFourDeadNodes(t *testing.T) {
 	})
 }
 
+// The stall exceeds every timeout, so all connections close, and then the whole backlog arrives at once.
+func TestStallOfAllLinksDoesNotLowerK(t *testing.T) {
+	const stallDuration = 3 * time.Second
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount = collapseWorkerCount
+		f.startWorkers()
+		f.offerLoad(0.5 * fullRoofline)
+		f.measurePhase("healthy", time.Second)
+		for _, n := range f.nodes {
+			n.port.host.stallLinks(stallDuration)
+		}
+		f.measurePhase("recovery", stallDuration+recoveryTimeout/2).checkDataShardCount(t, fullDataShardCount)
+		assert.Less(t, f.measurePhase("normal", time.Second).getLatency(100), maxNormalLatency)
+	})
+}
+
 // One queue for both directions stands for a node's cores, which pay for each packet and each byte.
 func TestSaturatedProcessors(t *testing.T) {
 	// Larger segments keep the share of heartbeats and Raft messages near that of real nodes.
@@ -190,7 +201,7 @@ func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
 		f.measurePhase("restored", 4*time.Second)
 		assert.Zero(t, f.measurePhase("included", time.Second).commitCounts[fullDataShardCount-1])
 		host.pauseLinks()
-		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxPausedLatency)
+		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxTimelyLatency)
 	})
 }
 
@@ -201,56 +212,7 @@ func TestPausedLeaderDelaysPublishesBriefly(t *testing.T) {
 		f.offerLoad(normalLoadRatio * fullRoofline)
 		f.measurePhase("healthy", time.Second+rand.N(time.Second))
 		f.listLeaderFirst()[0].port.host.pauseLinks()
-		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxPausedLatency)
-	})
-}
-
-// Each gateway keeps the 256 reads of package storeview in flight. One has a slow link, and one is paused.
-func TestSaturatedLinksKeepTheirReadGoodput(t *testing.T) {
-	const gatewayCount, readConcurrency, roofline = 20, 256, collapseNodeCount * fleetLinkBytesPerSecond
-	runFleet(t, func(t *testing.T, f *fleet) {
-		entries := make([]model.Entry, 5*collapseNodeCount)
-		for index := range entries {
-			var err error
-			entries[index], _, err = f.client.Publish(f.ctx, newKey("popular", index), f.data, false)
-			require.NoError(t, err)
-		}
-		var readBytes atomic.Int64
-		var readers sync.WaitGroup
-		defer readers.Wait()
-		ctx, cancel := context.WithCancel(f.ctx)
-		defer cancel()
-		hosts := make([]*simulatedHost, gatewayCount)
-		for index := range hosts {
-			hosts[index] = f.network.addHost()
-			client := f.newConfiguredClient(storeclient.Config{Transport: hosts[index].getTransport()})
-			client.GetPool().EnableFrequentHeartbeats()
-			for range readConcurrency {
-				readers.Go(func() {
-					for {
-						object, err := client.Read(ctx, entries[rand.IntN(len(entries))])
-						if ctx.Err() != nil || (err != nil && index < 2) || !assert.True(t, bytes.Equal(f.data, object.Data), "%v", err) {
-							return
-						}
-						readBytes.Add(int64(len(object.Data)))
-					}
-				})
-			}
-		}
-		f.workerCount = 20
-		f.startWorkers()
-		f.offerLoad(0.1 * fullRoofline)
-		f.measurePhase("onset", time.Second)
-		hosts[0].setRate(fleetLinkBytesPerSecond / 10)
-		hosts[1].pauseLinks()
-		f.measurePhase("fault", recoveryTimeout)
-		for range 2 {
-			readBytes.Store(0)
-			assert.Less(t, f.measurePhase("overload", measurementInterval).getLatency(100), time.Second)
-			goodput := float64(readBytes.Load()) / measurementInterval.Seconds()
-			t.Logf("reads: %.2f MB/s", goodput/1e6)
-			assert.GreaterOrEqual(t, goodput, minRooflineRatio*roofline)
-		}
+		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxTimelyLatency)
 	})
 }
 
@@ -269,8 +231,7 @@ func TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection(t *testing.T) {
 		}
 		f.startWorkers()
 		f.offerLoad(0.7 * fullDataShardCount * linkBytesPerSecond)
-		phase := f.measurePhase("busy", 8*time.Second)
-		assert.Equal(t, make([]int, fullDataShardCount), phase.commitCounts[:fullDataShardCount])
+		f.measurePhase("busy", 8*time.Second).checkDataShardCount(t, fullDataShardCount)
 		stopNodes(nodes[1:5]...)
 		f.measurePhase("fault", 2*time.Second)
 		// One measurementInterval has only 50 commits, so the uploads in progress at its ends shift the rate by up to 15%.

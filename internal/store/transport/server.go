@@ -13,6 +13,9 @@ const (
 	// A worker divides the link of a small machine among all store nodes. Gateways are larger.
 	senderTimePerByte   = 300 * time.Nanosecond
 	receiverTimePerByte = 100 * time.Nanosecond
+	// Grants wait in the queue that reads build, which would close the limit of the writes. Both have the same round
+	// trip, so writeBytesPerReadByte in transit assure the writes of that multiple of the reads' rate.
+	writeBytesPerReadByte = 1.5
 	// congestionDelay is the wait for a grant from which small writes need grants too.
 	congestionDelay = 50 * time.Millisecond
 	// The streams share an extra allowance of what the node currently stores in extraAllowanceSeconds.
@@ -64,6 +67,7 @@ func (s *Server) RecordConsensusBytes(byteCount int) { s.meter.consensusBytes.Ad
 func (s *Server) MeasureLoad(linkDelay time.Duration) *storepb.NodeLoad {
 	statistics := &LinkStatistics{Inbound: s.inbound.Tick(linkDelay), Outbound: s.outbound.Tick(linkDelay)}
 	s.statistics.Store(statistics)
+	s.inbound.ReserveBytes(writeBytesPerReadByte * float64(statistics.Outbound.TransitBytes))
 	s.requiresGrants.Store(statistics.Inbound.Delay > congestionDelay)
 	load := s.meter.takeSample(statistics.Inbound.Delay)
 	s.extraAllowanceBytes.Store(uint32(extraAllowanceSeconds * load.IngestBytesPerSecond / float32(max(s.streamCount.Load(), 1))))

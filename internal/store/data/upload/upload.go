@@ -69,7 +69,8 @@ func (u *Upload) runCalls(ctx context.Context, updatePlan func(*transport.View) 
 			return model.Upload{}, err
 		}
 		unreachable := u.required &^ u.stored &^ view.Reachable
-		if unreachable != 0 && time.Since(view.ReachableSince) > unreachableTimeout {
+		// Without a writable node there is no other path, and the first to return would get the objects of all clients.
+		if unreachable != 0 && view.Writable != 0 && time.Since(view.ReachableSince) > unreachableTimeout {
 			return model.Upload{}, fmt.Errorf("%w: nodes %d", ErrUnreachable, unreachable.ListIDs())
 		}
 		u.disconnected = unreachable

@@ -85,10 +85,12 @@ type Queue struct {
 	isLinkPrompt                 bool
 	repairTransitBytes           int
 	limitBytes, repairLimitBytes float64
-	transitBytes, heldBytes      int
-	grantedBytes                 int64
-	lastSequenceNumber           uint64
-	transfersInTransit           map[*Transfer]struct{}
+	// reservedBytes is a lower bound of limitBytes.
+	reservedBytes           float64
+	transitBytes, heldBytes int
+	grantedBytes            int64
+	lastSequenceNumber      uint64
+	transfersInTransit      map[*Transfer]struct{}
 	// waitingPeers have a waiting transfer. eligiblePeers are those that may get a grant, ordered by that transfer.
 	waitingPeers  map[*Peer]struct{}
 	eligiblePeers []*Peer
@@ -131,6 +133,14 @@ func (q *Queue) AddHeldBytes(byteCount int) {
 	defer q.mutex.Unlock()
 	q.heldBytes += byteCount
 	q.grantTransfersLocked()
+}
+
+// ReserveBytes keeps the limit on the bytes in transit at byteCount or more, until the next call.
+func (q *Queue) ReserveBytes(byteCount float64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.reservedBytes = min(byteCount, maxLimitBytes)
+	q.limitBytes = max(q.limitBytes, q.reservedBytes)
 }
 
 func (q *Queue) hasRoomLocked(peer *Peer, priority storepb.Priority) bool {
@@ -194,6 +204,7 @@ func (q *Queue) adjustLimitLocked(delivered *Transfer) {
 	if offTarget < 0 || hasDemand {
 		*limitBytes = min(max(*limitBytes+limitGain*offTarget*float64(delivered.ByteCount), scale*minLimitBytes), scale*maxLimitBytes)
 	}
+	q.limitBytes = max(q.limitBytes, q.reservedBytes)
 }
 
 func (q *Queue) addTransitBytesLocked(transfer *Transfer, byteCount int) {
@@ -216,6 +227,8 @@ type Statistics struct {
 	GrantedBytes int64
 	LimitBytes   int
 	HeldBytes    int
+	// TransitBytes leaves repairs out.
+	TransitBytes int
 	// Delay is the longest current wait of a transfer other than a repair. It is zero if only slow peers cause waits.
 	Delay time.Duration
 }
@@ -234,7 +247,9 @@ func (q *Queue) Tick(linkDelay time.Duration) Statistics {
 		}
 	}
 	q.grantTransfersLocked()
-	statistics := Statistics{GrantedBytes: q.grantedBytes, LimitBytes: int(q.limitBytes), HeldBytes: q.heldBytes}
+	statistics := Statistics{
+		GrantedBytes: q.grantedBytes, LimitBytes: int(q.limitBytes), HeldBytes: q.heldBytes, TransitBytes: q.transitBytes - q.repairTransitBytes,
+	}
 	isBlocking := len(q.eligiblePeers) > 0 && !q.hasRoomLocked(nil, storepb.Priority_URGENT)
 	if !isBlocking && (len(q.waitingPeers) < 2 || float64(q.transitBytes) < q.limitBytes/2) {
 		return statistics
