@@ -156,12 +156,16 @@ func startNodes(nodes ...*testNode) {
 	}
 }
 
-// stopNodes cuts the inbound connections first, so that the nodes cannot drain.
-func stopNodes(nodes ...*testNode) {
+// killNodes cuts the inbound connections first, so that the nodes cannot drain. It does not wait for their exit.
+func killNodes(nodes ...*testNode) {
 	for _, n := range nodes {
 		n.port.disconnect()
 		n.cancel()
 	}
+}
+
+func stopNodes(nodes ...*testNode) {
+	killNodes(nodes...)
 	for _, n := range nodes {
 		n.running.Wait()
 	}

@@ -21,7 +21,9 @@ import (
 const gatewayReadCount = 256
 
 // startGateways saturates the store with reads for duration. Only the first faultyCount gateways may see errors.
-func (f *fleet) startGateways(gatewayCount, faultyCount int, duration time.Duration) (hosts []*simulatedHost, readBytes *atomic.Int64) {
+func (f *fleet) startGateways(
+	gatewayCount, faultyCount int, duration time.Duration,
+) (hosts []*simulatedHost, readBytes *atomic.Int64) {
 	entries := make([]model.Entry, 5*collapseNodeCount)
 	for index := range entries {
 		var err error
@@ -39,7 +41,8 @@ func (f *fleet) startGateways(gatewayCount, faultyCount int, duration time.Durat
 			readers.Go(func() {
 				for {
 					object, err := client.Read(ctx, entries[rand.IntN(len(entries))])
-					if ctx.Err() != nil || (err != nil && index < faultyCount) || !assert.True(f.t, bytes.Equal(f.data, object.Data), "%v", err) {
+					if ctx.Err() != nil || (err != nil && index < faultyCount) ||
+						!assert.True(f.t, bytes.Equal(f.data, object.Data), "%v", err) {
 						return
 					}
 					readBytes.Add(int64(len(object.Data)))
@@ -109,10 +112,9 @@ func (f *fleet) checkReplacementDuringReads(bytesPerSecond float64) {
 	_, readBytes := f.startGateways(8, 0, 3*phaseDuration)
 	checkPhase("reads", maxTimelyLatency)
 	destroyed := f.listLeaderFirst()[:2]
-	var destruction sync.WaitGroup
-	destruction.Go(func() { destroyNodes(destroyed...) })
+	killNodes(destroyed...)
 	checkPhase("fault", maxTimelyLatency+electionDuration)
-	destruction.Wait()
+	destroyNodes(destroyed...)
 	startNodes(destroyed...)
 	checkPhase("recovery", maxTimelyLatency)
 	checkPhase("repair", maxTimelyLatency)

@@ -129,7 +129,7 @@ func TestSaturatedLinksDelayAnElectionByUnderASecond(t *testing.T) {
 		f.startOverload(fullRoofline / 2)
 		for range 4 {
 			nodes := f.listLeaderFirst()
-			stopNodes(nodes[:4]...)
+			killNodes(nodes[:4]...)
 			startTime := time.Now()
 			f.waitUntil(func() bool {
 				leaderID := model.NodeID(nodes[4].getCounter("playhead_consensus_leader_id"))
@@ -137,6 +137,7 @@ func TestSaturatedLinksDelayAnElectionByUnderASecond(t *testing.T) {
 			}, "a survivor leads")
 			t.Logf("election: %v", time.Since(startTime))
 			assert.Less(t, time.Since(startTime), time.Second)
+			stopNodes(nodes[:4]...)
 			startNodes(nodes[:4]...)
 			f.measurePhase("restart", 2*time.Second)
 		}
@@ -200,20 +201,25 @@ func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
 		host.setRate(fleetLinkBytesPerSecond)
 		f.measurePhase("restored", 4*time.Second)
 		assert.Zero(t, f.measurePhase("included", time.Second).commitCounts[fullDataShardCount-1])
-		host.pauseLinks()
-		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxTimelyLatency)
+		host.pauseLinks() // The recodes of the earlier phases are still running.
+		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), time.Second)
 	})
 }
 
-func TestPausedLeaderDelaysPublishesBriefly(t *testing.T) {
-	runFleet(t, func(t *testing.T, f *fleet) {
-		f.workerCount = 100
-		f.startWorkers()
-		f.offerLoad(normalLoadRatio * fullRoofline)
-		f.measurePhase("healthy", time.Second+rand.N(time.Second))
-		f.listLeaderFirst()[0].port.host.pauseLinks()
-		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxTimelyLatency)
-	})
+func TestPausedNodeCausesNoLatePublish(t *testing.T) {
+	t.Parallel()
+	for index, name := range []string{"leader", "follower"} {
+		t.Run(name, func(t *testing.T) {
+			runFleet(t, func(t *testing.T, f *fleet) {
+				f.workerCount = 100
+				f.startWorkers()
+				f.offerLoad(normalLoadRatio * fullRoofline)
+				f.measurePhase("healthy", time.Second+rand.N(time.Second))
+				f.listLeaderFirst()[index].port.host.pauseLinks()
+				assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxTimelyLatency)
+			})
+		})
+	}
 }
 
 // One 1080p shard takes 20 ms on these links, and one whole copy 100 ms.

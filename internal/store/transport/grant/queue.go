@@ -248,7 +248,8 @@ func (q *Queue) Tick(linkDelay time.Duration) Statistics {
 	}
 	q.grantTransfersLocked()
 	statistics := Statistics{
-		GrantedBytes: q.grantedBytes, LimitBytes: int(q.limitBytes), HeldBytes: q.heldBytes, TransitBytes: q.transitBytes - q.repairTransitBytes,
+		GrantedBytes: q.grantedBytes, LimitBytes: int(q.limitBytes), HeldBytes: q.heldBytes,
+		TransitBytes: q.transitBytes - q.repairTransitBytes,
 	}
 	isBlocking := len(q.eligiblePeers) > 0 && !q.hasRoomLocked(nil, storepb.Priority_URGENT)
 	if !isBlocking && (len(q.waitingPeers) < 2 || float64(q.transitBytes) < q.limitBytes/2) {
