@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -11,25 +10,13 @@ import (
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 )
 
-const (
-	// acceptBatchSize connections are accepted for each turn of the requests that wait for the CPU.
-	acceptBatchSize = 32
-	// A client that has closed its side within minAbandonedAge may still read the response.
-	minAbandonedAge = 250 * time.Millisecond
-)
+// A client that has closed its side within minAbandonedAge may still read the response.
+const minAbandonedAge = 250 * time.Millisecond
 
-// yieldingListener leaves a surge of connections in the kernel's queue, where they cost
-// nothing, until the established ones are served. journal/saturation.md has the measurements.
-type yieldingListener struct {
-	net.Listener
-	acceptedCount int
-}
+// filteringListener skips the connections whose clients timed out in the kernel's queue.
+type filteringListener struct{ net.Listener }
 
-// Accept skips the connections whose clients timed out in that queue.
-func (l *yieldingListener) Accept() (net.Conn, error) {
-	if l.acceptedCount++; l.acceptedCount%acceptBatchSize == 0 {
-		runtime.Gosched()
-	}
+func (l *filteringListener) Accept() (net.Conn, error) {
 	for {
 		accepted, err := l.Listener.Accept()
 		if err != nil {

@@ -23,7 +23,7 @@ func TestAcceptSkipsConnectionsThatTimedOutInTheQueue(t *testing.T) {
 	require.NoError(t, sendRequest().Close())
 	open := sendRequest()
 	time.Sleep(2 * minAbandonedAge)
-	accepted, err := (&yieldingListener{Listener: inner}).Accept()
+	accepted, err := (&filteringListener{Listener: inner}).Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
 	require.Equal(t, open.LocalAddr(), accepted.RemoteAddr())

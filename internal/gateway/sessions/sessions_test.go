@@ -74,4 +74,9 @@ func TestLastingCPUDelaySuspendsTheLatestSessionsAndSpacesTheirRetries(t *testin
 	require.Len(t, retryDelays, 920)
 	require.InDelta(t, minRetryDelay+retryPeriod, retryDelays[919], float64(time.Second))
 	require.EqualValues(t, 1000, table.CountSessions(), "a refusal leaves no state")
+
+	for number := range 920 {
+		table.EndSession(ID{Name: strconv.Itoa(number)})
+	}
+	require.Len(t, startSessions(920), 92, "ended sessions are replaced while the queue drains")
 }

@@ -21,6 +21,8 @@ const (
 	suspensionDelay  = 500 * time.Millisecond
 	suspensionPeriod = 2 * time.Second
 	suspendedShare   = 0.08
+	// Newcomers replace ended sessions at once, up to refillShare of a count that decays by refillDecay in each sample.
+	refillShare, refillDecay = 0.9, 0.995
 )
 
 // startLimiter grants the gateway's own capacity. A scheduler cannot: a
@@ -32,6 +34,8 @@ type startLimiter struct {
 	credit float64
 	// grants holds a *startGrant for each started session, the oldest first.
 	grants list.List
+	// refillCount is the number of grants below which a session starts without credit.
+	refillCount float64
 	// lastRetryAt is the latest time for which a retry is scheduled.
 	lastRetryAt time.Duration
 	// excessTime is the time for which the CPU delay has exceeded suspensionDelay since the last suspension.
@@ -64,7 +68,7 @@ func (g *startGrant) releaseLocked() {
 func (l *startLimiter) requestGrant(now time.Duration) (_ *startGrant, retryDelay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.credit >= 1 || l.grants.Len() < ramp.MinSessionCount {
+	if l.credit >= 1 || l.grants.Len() < max(ramp.MinSessionCount, int(l.refillCount)) {
 		grant := &startGrant{limiter: l}
 		l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
 		return grant, 0
@@ -82,7 +86,7 @@ func (l *startLimiter) suspendExcessLocked(cpuDelay time.Duration) {
 	if l.excessTime += ramp.UpdateInterval; cpuDelay <= suspensionDelay {
 		l.excessTime = 0
 	} else if l.excessTime >= suspensionPeriod {
-		l.excessTime = 0
+		l.excessTime, l.refillCount = 0, 0
 		for range min(int(suspendedShare*float64(l.grants.Len())), l.grants.Len()-ramp.MinSessionCount) {
 			l.grants.Back().Value.(*startGrant).releaseLocked()
 		}
@@ -94,6 +98,7 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	t.starts.suspendExcessLocked(cpuDelay)
+	t.starts.refillCount = max(refillDecay*t.starts.refillCount, refillShare*float64(t.starts.grants.Len()))
 	t.starts.ramp.AddSample(max(cpuDelay, readDelay))
 	added := t.starts.ramp.ComputeRate(t.starts.grants.Len()) * ramp.UpdateInterval.Seconds()
 	t.starts.credit = min(t.starts.credit+added, math.Ceil(2*added))

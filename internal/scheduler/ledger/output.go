@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
@@ -43,11 +42,7 @@ func (l *Ledger) RecordOutput(byteCount float64) {
 }
 
 // HasOutputCredit reports whether the cluster can take the output of work that is not urgent.
-// If no gateway takes newcomers, either all of them or this scheduler are saturated.
-func (l *Ledger) HasOutputCredit() bool {
-	takesNewcomers := func(listed *gateway) bool { return listed.AdmissionRate > 0 }
-	return l.outputCredit >= 0 && (len(l.gateways) == 0 || slices.ContainsFunc(l.gateways, takesNewcomers))
-}
+func (l *Ledger) HasOutputCredit() bool { return l.outputCredit >= 0 }
 
 // IsOutputBlocked reports whether urgent work waits too. It then stays in order, and can be cancelled.
 func (l *Ledger) IsOutputBlocked() bool { return l.isOutputBlocked }

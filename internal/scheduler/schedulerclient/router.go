@@ -53,13 +53,15 @@ type Router struct {
 	sessions SessionStates
 	// waitStarts has an entry for each session whose state is demand.Waiting.
 	waitStarts map[demand.ID]time.Time
+	deferred   deferredSessions
 }
 
 type routedDemand struct {
 	demand.Demand
 	statedAt time.Time
-	// owner is nil while no scheduler is reachable.
-	owner *scheduler
+	// owner is nil while no scheduler is reachable, and while isDeferred.
+	owner      *scheduler
+	isDeferred bool
 	// isRerouted means that the set of available schedulers has changed since the demand was stated.
 	isRerouted bool
 }
@@ -77,6 +79,7 @@ func NewRouter(config Config) (*Router, error) {
 	router := &Router{
 		config: config, createdAt: time.Now(),
 		demands: map[demand.ID]*routedDemand{}, sessions: SessionStates{}, waitStarts: map[demand.ID]time.Time{},
+		deferred: deferredSessions{demandIDs: map[demand.ID][]demand.ID{}},
 	}
 	for _, address := range config.Addresses {
 		connection, err := config.Transport.Dial(address)
@@ -129,6 +132,7 @@ func (r *Router) SetDemand(id demand.ID, stated demand.Demand) {
 		return // Demand does not expire on a scheduler, so waiting and stalled sessions need not cost it anything.
 	}
 	routed.Demand, routed.statedAt, routed.isRerouted = stated, now.Add(-stated.Age), false
+	routed.isDeferred = r.deferDemandLocked(id, routed)
 	routed.owner.markChangedLocked(id)
 	r.assignOwnerLocked(id, routed)
 }
@@ -140,6 +144,7 @@ func (r *Router) WithdrawDemand(id demand.ID) {
 	if routed := r.demands[id]; routed != nil {
 		routed.owner.markChangedLocked(id)
 		delete(r.demands, id)
+		r.deferred.removeDemand(routed.Session.ID, id)
 		r.sessions.AddDemands(routed.Session.ID, -1)
 		r.updateWaitStartLocked(routed.Session.ID)
 	}
@@ -172,6 +177,7 @@ func (r *Router) applySessionStates(states map[uint64]uint32) {
 	for sessionID, state := range states {
 		r.sessions.SetState(demand.ID(sessionID), demand.SessionState(state))
 		r.updateWaitStartLocked(demand.ID(sessionID))
+		r.forwardSessionLocked(demand.ID(sessionID))
 	}
 }
 
@@ -212,7 +218,7 @@ func (r *Router) findOwnerLocked(titleHash uint64) *scheduler {
 }
 
 func (r *Router) assignOwnerLocked(id demand.ID, routed *routedDemand) {
-	if owner := r.findOwnerLocked(routed.Title.TitleHash); owner != routed.owner {
+	if owner := r.findOwnerLocked(routed.Title.TitleHash); owner != routed.owner && !routed.isDeferred {
 		routed.owner.markChangedLocked(id)
 		owner.markChangedLocked(id)
 		routed.owner = owner

@@ -130,6 +130,7 @@ func (s *scheduler) monitorHeartbeats(ctx context.Context) error {
 			delay /= queuesPerRoundTrip // Look-ahead work keeps it busy, and it limits admissions by itself.
 		}
 		s.ramp.AddSample(delay)
+		s.router.forwardDeferredSessionsLocked()
 		s.router.mutex.Unlock()
 		s.isStateDue.Store(true)
 		s.hasChanges.Notify()
@@ -150,7 +151,7 @@ func (s *scheduler) computeHeartbeatLimit() int32 {
 	if s.isSaturated || !math.IsInf(s.computeRateLocked(), 1) {
 		s.congestedAt = time.Now()
 	}
-	if time.Since(s.congestedAt) < congestionRetention {
+	if s.wasCongestedLocked() {
 		limit = maxMissedWhileCongested
 	}
 	if getDelay := s.router.config.GetOwnDelay; getDelay != nil {
