@@ -107,5 +107,11 @@ func TestAlertRulesNameExistingMetricsAndDetectFaults(t *testing.T) {
 // Every command validates all keys of a configuration file, those of other commands too.
 func TestExampleConfigurationIsValid(t *testing.T) {
 	t.Parallel()
-	runProgram(t, playheadPath, "keygen", "--config", "../deploy/playhead.yaml", filepath.Join(t.TempDir(), "identity.key"))
+	text, path := strings.Replace(readDeployFile(t, "playhead.yaml"), "# manifests:", "manifests:", 1), t.TempDir()+"/playhead.yaml"
+	for _, key := range []string{"manifests", "trusted-proxies"} {
+		require.Regexp(t, "(?m)^ *"+key+":", text)
+		require.Contains(t, readDeployFile(t, "../docs/deployment.md"), "`"+key+"`")
+	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	runProgram(t, playheadPath, "keygen", "--config", path, filepath.Join(t.TempDir(), "identity.key"))
 }

@@ -60,3 +60,30 @@ The rows also differ in seek intervals and pauses, as the rows of the first tabl
 - **`--start-buffer` is off by default.** With 1 s, as in ExoPlayer, the rebuffer ratio of `browse` at
   89% falls from 0.036% to 0.0007%, and the p99 cold wait stays at 1.990 s. The report is defined for a
   playhead that stops only at a missing segment, so the default stays and the target counts as missed.
+
+## real-archive
+
+At the reference archive's cost, `archive` overloads 800 workers. Its warm set would be about 38 GB, which every gateway reads, and its
+storm removes 30% of the cold viewers, so later faults meet a load of 0.7. `real-archive` keeps 10 popular titles, one of each content,
+and takes the storm from the warm viewers. The warm share is fitted, because calibrations differ between machines.
+
+| Median cold watch time | Warm viewers | Warm plays, without the storm | Mean, peak load |
+|---|---|---|---|
+| 50 s, as in `archive` (240 s trace) | 98.42% | 97.84% | 0.865, 0.889 |
+| 70 s: chosen (200 s trace) | 98.40% | 98.22% | 0.866, 0.888 |
+
+- **Warming** requests single segments. I expected the repeated pre-roll to double its cost. On ten titles of 30 s it took 747 core-seconds
+  against a reference cost of 708, so it stays. Scaled to 900 s, that is 28 s of 800 workers and 7.9 GB.
+- **Ranges.** Whole segments for 50,000 viewers are about 15 GB/s. A rule by segment would send whole ones to the storm's 15,000 viewers, so
+  `--warm-ranges` is decided by where a session starts. A range cannot be checked against its digest. Viewers record the ETag and a
+  checksum of the 4 KiB, and the audit compares both with the verified whole segment.
+- **The audit** reads measurements, because a history of 76,000 requests a second would be gigabytes. Each generator audits its own
+  cold segments and a share of the warm ones, and `merge` checks that the shares cover everything.
+- **Cost.** With 2,000 warm viewers on a busy machine, a request took 0.28 ms of CPU in the generator and about 0.27 ms in the gateway.
+  That is 21 cores beside 800 workers, so the generator keeps the standard HTTP client.
+
+## Burst overload
+
+"Some interval of t seconds" is read as an interval that ends now, which excuses fewer waits than any interval that contains now. The backlog was
+first computed in steps of 20 ms, which overstated it by up to 18 ms of capacity. That matters on the reference archive: its longest job is
+2.89 s, so the limit is only 110 ms. It now uses exact times. With a longest job over 3 s the formula excuses nearly everything, so the report states it.

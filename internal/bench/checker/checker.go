@@ -55,7 +55,7 @@ type Result struct {
 	ReadyCount   int `json:"ready_count"`
 	AuditedCount int `json:"audited_count"`
 	history.Load
-	// RunQueueRatio is the mean number of threads of a node that waited for a CPU. From about 0.5 on, the
+	// RunQueueRatio is the mean number of threads of a node that waited for a CPU. From about 0.3 on, the
 	// machine was oversubscribed, so the workers were slower and the load higher than stated.
 	RunQueueRatio float64       `json:"run_queue_ratio"`
 	Faults        []FaultEffect `json:"faults,omitempty"`
