@@ -84,3 +84,12 @@ at two GETs. The first chunk is always read, to tell age from GCM, and a HEAD ch
 still cost two GETs each, since each has its own key.
 
 A partition must skip a directory without listing it, or N partitions would list everything N times. So it is chosen by leading path elements.
+
+## Onboarding 10,000 titles
+
+One run each at 8c268fb, on a busy machine. Listings are not counted.
+
+| Archive | Size | Read | Time |
+|---|---|---|---|
+| Directory: `create-looped-archive.sh DIR 10000 CLIP:60:chunked`, 3 hard-linked chunks a title | 378 GB | 8.2 MB, also by `/proc/PID/io` | 5 s |
+| SeaweedFS, 2 chunks and only 67 kB a title | 665 MB | 2.7 MB (0.41%) | 26 s |
