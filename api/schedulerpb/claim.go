@@ -84,6 +84,9 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(), IsInputBound: encoded.IsInputBound,
 		AudioTrack: uint32(encoded.AudioTrack), AudioStart: encoded.AudioSegments.Start, AudioEnd: encoded.AudioSegments.End,
 	}
+	for _, next := range encoded.NextParts {
+		message.NextPartEnds = append(message.NextPartEnds, uint32(next.End))
+	}
 	for _, next := range encoded.Continuations {
 		message.ContinuationsUs = append(message.ContinuationsUs, next.Cost.Microseconds(), next.Interval.Microseconds())
 	}
@@ -117,6 +120,14 @@ func (x *Claim) decode() (claim.Claim, error) {
 	case x.GetPartEnd() > segment.PartUnits || x.GetPartStart() >= max(x.GetPartEnd(), 1):
 		return decoded, fmt.Errorf("claim has a part from unit %d to %d, expected a range within 0 to %d",
 			x.GetPartStart(), x.GetPartEnd(), segment.PartUnits)
+	}
+	start := x.GetPartEnd()
+	for _, end := range x.GetNextPartEnds() {
+		if start == 0 || end <= start || end > segment.PartUnits {
+			return decoded, fmt.Errorf("claim has a next part from unit %d to %d, expected a range within 1 to %d",
+				start, end, segment.PartUnits)
+		}
+		decoded.NextParts, start = append(decoded.NextParts, segment.Part{Start: uint8(start), End: uint8(end)}), end
 	}
 	var values [2 * claim.MaxSegmentCount]int64
 	copy(values[:], x.GetContinuationsUs())

@@ -42,6 +42,7 @@ type Claim struct {
 	AudioTrack      uint32          `protobuf:"varint,16,opt,name=audio_track,json=audioTrack,proto3" json:"audio_track,omitempty"`
 	AudioStart      uint32          `protobuf:"varint,17,opt,name=audio_start,json=audioStart,proto3" json:"audio_start,omitempty"`
 	AudioEnd        uint32          `protobuf:"varint,18,opt,name=audio_end,json=audioEnd,proto3" json:"audio_end,omitempty"`
+	NextPartEnds    []uint32        `protobuf:"varint,19,rep,packed,name=next_part_ends,json=nextPartEnds,proto3" json:"next_part_ends,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -200,6 +201,13 @@ func (x *Claim) GetAudioEnd() uint32 {
 		return x.AudioEnd
 	}
 	return 0
+}
+
+func (x *Claim) GetNextPartEnds() []uint32 {
+	if x != nil {
+		return x.NextPartEnds
+	}
+	return nil
 }
 
 type PartLocation struct {
@@ -844,7 +852,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xbc\x04\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xe2\x04\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -869,7 +877,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"audioTrack\x12\x1f\n" +
 	"\vaudio_start\x18\x11 \x01(\rR\n" +
 	"audioStart\x12\x1b\n" +
-	"\taudio_end\x18\x12 \x01(\rR\baudioEnd\"8\n" +
+	"\taudio_end\x18\x12 \x01(\rR\baudioEnd\x12$\n" +
+	"\x0enext_part_ends\x18\x13 \x03(\rR\fnextPartEnds\"8\n" +
 	"\fPartLocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +

@@ -22,7 +22,7 @@ var (
 		Tier: demand.Soon, Slack: -time.Second, Cost: time.Millisecond, IsBlocking: true,
 		Continuations: []claim.Continuation{{Cost: time.Second, Interval: time.Minute}},
 	}, {
-		ID: 2, Segments: segment.Range{End: 1}, Part: segment.Part{Start: 2, End: 30},
+		ID: 2, Segments: segment.Range{End: 1}, Part: segment.Part{Start: 2, End: 30}, NextParts: []segment.Part{{Start: 30, End: 40}},
 	}}
 	sampleReport = claim.Report{
 		Registration: &claim.Registration{

@@ -42,6 +42,9 @@ type Claim struct {
 	Cost time.Duration
 	// Continuations has an element for each further segment.
 	Continuations []Continuation
+	// NextParts follow Part, and other claims cover them. The worker continues with them in case those are slow, which
+	// needs no second pre-roll. The result for NextParts[i] has the PartLocation.ID of ID + 1 + i.
+	NextParts []segment.Part
 	// IsBlocking means that a playhead is stopped at the first segment.
 	IsBlocking bool
 	// IsInputBound means that the claim mostly waits for its source, so it runs without a slot.

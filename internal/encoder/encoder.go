@@ -62,6 +62,8 @@ type Job struct {
 	Segments      segment.Range
 	// Part is whole unless Segments is one video segment. What is emitted for a part is only input to JoinParts.
 	Part segment.Part
+	// NextParts follow Part without a gap. Encode emits each of them too, with the same index.
+	NextParts []segment.Part
 	// Tier is the urgency at the start of the job. IsBlocking means that a viewer waits for its first segment.
 	Tier       demand.Tier
 	IsBlocking bool
@@ -69,4 +71,13 @@ type Job struct {
 	Threads int
 	// Suspension stops the job's use of CPU while more urgent work has its slot.
 	Suspension *Suspension
+}
+
+// Advance removes the first part from the job, or else its first segment.
+func (j *Job) Advance() {
+	if len(j.NextParts) > 0 {
+		j.Part, j.NextParts = j.NextParts[0], j.NextParts[1:]
+	} else {
+		j.Segments.Start++
+	}
 }

@@ -34,8 +34,9 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		w.partsStarted.Inc()
 		w.parts.PrefetchParts(started.OtherParts)
 	}
+	partID := started.ID
 	task := executor.Task{
-		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part,
+		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part, NextParts: started.NextParts,
 		AudioTrack: started.AudioTrack, AudioSegments: started.AudioSegments,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		IsDue:    started.Slack < segment.Duration,
@@ -50,14 +51,15 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		},
 		OnEncoded: func(_ uint32, encodedPart []byte) {
 			if encodedPart != nil {
-				w.parts.AddPart(started.ID, encodedPart)
+				w.parts.AddPart(partID, encodedPart)
+				partID++
 			}
 			w.update(func(now time.Duration) {
 				if encodedPart != nil {
 					w.reportStagesLocked(timer)
 				}
 				timer.advancePhase(stagePublish)
-				if w.manager.HandleEncoded(now, started.ID) {
+				if w.manager.HandleEncoded(now, started.ID) && encodedPart == nil {
 					w.encodesStarted[started.Tier].Inc()
 				}
 			})

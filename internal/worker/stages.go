@@ -93,7 +93,7 @@ func (w *worker) reportStagesLocked(timer *stageTimer) {
 	}
 	attributes := []any{
 		"title", timer.Title.ID, "track", timer.Track.String(), "index", timer.Segments.Start, "segment_count", timer.Segments.Len(),
-		"part", []int{int(timer.Part.Start), int(timer.Part.End)},
+		"part", []int{int(timer.Part.Start), int(timer.Part.End)}, "next_part_count", len(timer.NextParts),
 		"age_ms", timer.Age.Milliseconds(), "estimate_ms", timer.Cost.Milliseconds(),
 	}
 	for index, duration := range timer.durations {

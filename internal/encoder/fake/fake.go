@@ -31,9 +31,10 @@ func (e Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index ui
 	if err != nil {
 		return err
 	}
-	for index := job.Segments.Start; index < job.Segments.End; index++ {
+	for isContinuation := false; !job.Segments.IsEmpty(); isContinuation = true {
 		var body []byte
-		step := Step{Track: job.Track, Index: index, Part: job.Part, IsContinuation: index > job.Segments.Start}
+		index := job.Segments.Start
+		step := Step{Track: job.Track, Index: index, Part: job.Part, IsContinuation: isContinuation}
 		err := consumeCPU(ctx, ComputeStepCost(e.Settings, number, step), job.Suspension, func() (err error) {
 			body, err = e.buildSegment(number, job.Track, index, job.Part)
 			return err
@@ -44,6 +45,7 @@ func (e Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index ui
 		if err := emit(index, body); err != nil {
 			return err
 		}
+		job.Advance()
 	}
 	return nil
 }

@@ -17,8 +17,12 @@ import (
 // encodeParts returns what Encode emits for each of partCount parts of the 360p segment at index.
 func (title *testTitle) encodeParts(t testing.TB, index uint32, partCount int) (parts [][]byte) {
 	job := title.newJob(segment.Track360p, index, index+1)
-	for partIndex := range partCount {
-		job.Part = segment.NewEvenPart(partIndex, partCount)
+	for len(parts) < partCount {
+		// The first job has one part, the next two, then four.
+		job.Part, job.NextParts = segment.NewEvenPart(len(parts), partCount), nil
+		for next := len(parts) + 1; next < min(2*len(parts)+1, partCount); next++ {
+			job.NextParts = append(job.NextParts, segment.NewEvenPart(next, partCount))
+		}
 		require.NoError(t, title.encoder.Encode(t.Context(), job, func(emittedIndex uint32, data []byte) error {
 			require.Equal(t, index, emittedIndex)
 			parts = append(parts, data)

@@ -58,6 +58,7 @@ type clusterWorker struct {
 
 type clusterJob struct {
 	claim.Claim
+	partOffset  claim.ID
 	isSuspended bool
 }
 
@@ -257,14 +258,18 @@ func (w *clusterWorker) finishSegment(running *clusterJob) {
 		w.HandleFailed(c.now, running.ID, errInjected)
 		return
 	}
-	if running.Segments.Start++; running.Segments.IsEmpty() {
+	part := running.Part
+	if len(running.NextParts) > 0 {
+		running.Part, running.NextParts = running.NextParts[0], running.NextParts[1:]
+	} else if running.Segments.Start++; running.Segments.IsEmpty() {
 		delete(w.jobs, running.ID)
 	}
 	w.HandleEncoded(c.now, running.ID)
-	if running.Part.IsWhole() {
+	if part.IsWhole() {
 		w.queuePublish(running.ID, key)
 	} else {
-		c.parts[running.ID] = encodedPart{running.Part, key}
+		c.parts[running.ID+running.partOffset] = encodedPart{part, key}
+		running.partOffset++
 	}
 }
 

@@ -38,8 +38,10 @@ type lease struct {
 	// work is the result of computeWork for that segment.
 	work    float64
 	isHedge bool
-	// costRatio is the time that an encoded part took, over its estimate.
+	// costRatio is the time that the encoded parts took, over the estimate for the first.
 	costRatio float64
+	// partOffset is the number of parts that the holder has encoded before Part.
+	partOffset int
 }
 
 func (l *lease) isEncoding() bool { return l.nextIndex < l.Segments.End }
@@ -174,14 +176,14 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 
 // advanceLease applies an Encoded outcome.
 func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
-	if outcome.IsCostSample {
+	if outcome.IsCostSample && held.partOffset == 0 {
 		if !held.track.hasCostSample() {
 			t.titles.scheduleRescan(held.track.title, t.now)
 		}
 		t.costs.recordCost(held, outcome.BusyTime, outcome.ReadTime)
 	}
 	if !held.Part.IsWhole() {
-		held.costRatio = float64(outcome.BusyTime+outcome.ReadTime) / float64(max(held.Cost, 1))
+		held.costRatio += float64(outcome.BusyTime+outcome.ReadTime) / float64(max(held.Cost, 1))
 		t.recordPart(held)
 		return
 	}

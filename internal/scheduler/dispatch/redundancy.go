@@ -1,14 +1,16 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
-	// stragglerProbability is the chance that a given long part is the one that delays its segment.
-	stragglerProbability = 0.6
+	// maxTakeoverRatio is the time, over a part's estimate, after which nearly every straggler has finished it.
+	maxTakeoverRatio = 1.6
 	// stragglerPriorWeight is the weight, in splits, of the assumption that all parts take their estimated time.
 	stragglerPriorWeight = 8
 	// maxStragglerExcess bounds the effect of a stalled worker.
@@ -33,14 +35,34 @@ func (m *costModel) estimateStragglerDelay(cost time.Duration) time.Duration {
 	return time.Duration(min(m.stragglerRatio.EstimateFactor(stragglerPriorWeight)-1, maxStragglerExcess) * float64(cost))
 }
 
-// duplicatePart pushes a part to a second worker too, if the wait that a straggler would add is worth that CPU time.
+// computeStragglerPenalty returns the penalty that a straggler adds to the wait for the cursor's segment, whose parts take cost.
+func (p *claimPlanner) computeStragglerPenalty(first *cursor, cost time.Duration) float64 {
+	wait := cost - p.computeTimeLeft(first)
+	return p.computeWaitPenalty(first, wait+p.costs.estimateStragglerDelay(cost)) - p.computeWaitPenalty(first, wait)
+}
+
+// planNextParts returns the claimed parts after planned that holder could finish before a straggler does.
+func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned claim.Claim) (parts []segment.Part) {
+	leases, unitCost := first.track.pending[first.index].leases, p.costs.estimatePartCosts(first, holder).unitCost
+	for end := planned.Part.End; ; {
+		offset := slices.IndexFunc(leases, func(held *lease) bool { return held.Part.Start == end })
+		if offset < 0 {
+			return parts
+		}
+		next := leases[offset]
+		addedCost := time.Duration(next.Part.End-planned.Part.End) * unitCost
+		if float64(planned.Cost+addedCost) > maxTakeoverRatio*float64(next.Cost) ||
+			float64(addedCost) >= p.computeStragglerPenalty(first, next.Cost) {
+			return parts
+		}
+		parts, end = append(parts, next.Part), next.Part.End
+	}
+}
+
+// duplicatePart pushes the first part, which no other can take over, to a second worker too, if a straggler would cost more.
 // A hedge would come too late for a long pre-roll. On machines with a steady speed, no part is duplicated.
 func (t *leaseTable) duplicatePart(holder *worker, first *cursor, planned claim.Claim) {
-	planner := t.planner
-	wait := planned.Cost - planner.computeTimeLeft(first)
-	delay := t.costs.estimateStragglerDelay(planned.Cost)
-	gain := planner.computeWaitPenalty(first, wait+delay) - planner.computeWaitPenalty(first, wait)
-	if stragglerProbability*gain <= float64(planned.Cost) {
+	if planned.Part.Start > 0 || t.planner.computeStragglerPenalty(first, planned.Cost) <= float64(planned.Cost) {
 		return
 	}
 	if target := t.pool.findFastestWorker(holder, false); target != nil {

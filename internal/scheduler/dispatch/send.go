@@ -27,6 +27,7 @@ func (t *leaseTable) sendClaim(holder *worker, first *cursor, planned claim.Clai
 	if !planned.Part.IsWhole() {
 		pending.split.endsAt = max(pending.split.endsAt, t.now+planned.Cost)
 		if !first.isHedge {
+			planned.NextParts = t.planner.planNextParts(holder, first, planned)
 			t.duplicatePart(holder, first, planned)
 		}
 		if planned.OtherParts = pending.locateOtherParts(planned.Part); planned.OtherParts != nil {
@@ -41,14 +42,14 @@ func (t *leaseTable) grantClaim(holder *worker, first *cursor, planned claim.Cla
 		holder.inputBoundCount++
 		t.pool.rankWorker(holder)
 	}
-	planned.ID = t.allocateClaimID()
+	planned.ID = t.allocateClaimIDs(1 + len(planned.NextParts))
 	assignment := t.pool.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, planned)
 	first.track.title.lastWorker = holder
 	return t.addLease(holder, first.track, first.viewer, planned)
 }
 
-func (t *leaseTable) allocateClaimID() claim.ID {
-	t.nextClaimID++
-	return t.nextClaimID - 1
+func (t *leaseTable) allocateClaimIDs(count int) (first claim.ID) {
+	first, t.nextClaimID = t.nextClaimID, t.nextClaimID+claim.ID(count)
+	return first
 }

@@ -19,6 +19,7 @@ type split struct {
 	// prefetcher is the latest worker that got claim.Claim.OtherParts.
 	prefetcher    *worker
 	hasDuplicates bool
+	partCount     int
 	// lostCount counts the parts whose worker has disconnected. hasMissedPart means that a join could not get a part.
 	lostCount     int
 	hasMissedPart bool
@@ -98,17 +99,25 @@ func (s *split) selectJoiner(lastHolder *worker) *worker {
 }
 
 // recordPart notes the part that held has encoded, and starts the join if that was the last one.
+// held continues with its next part, unless another worker has encoded some of that.
 func (t *leaseTable) recordPart(held *lease) {
 	pending := held.track.pending[held.Segments.Start]
-	if pending.split.encoded = append(pending.split.encoded, held); pending.split.isEncoded() {
+	encoded := *held
+	encoded.ID += claim.ID(held.partOffset)
+	if pending.split.encoded = append(pending.split.encoded, &encoded); pending.split.isEncoded() {
 		t.costs.recordStragglers(pending.split)
 		if joiner := pending.split.selectJoiner(held.holder); joiner != nil {
 			t.sendJoin(joiner, held.track, held.owner, held.Claim)
 		}
 	}
-	t.removeLease(held)
+	if len(held.NextParts) == 0 {
+		t.removeLease(held)
+	} else {
+		held.Part, held.NextParts, held.progressedAt = held.NextParts[0], held.NextParts[1:], t.now
+		held.partOffset++
+	}
 	for _, duplicate := range slices.Backward(pending.leases) {
-		if duplicate.Part == held.Part {
+		if maskUnits(duplicate.Part)&maskLeases(pending.split.encoded) != 0 {
 			t.revokeLease(duplicate, 0)
 		}
 	}
@@ -116,8 +125,8 @@ func (t *leaseTable) recordPart(held *lease) {
 
 // sendJoin has joiner join and publish the first segment of granted. The lease is that of an encoded segment.
 func (t *leaseTable) sendJoin(joiner *worker, joined *track, owner *viewer, granted claim.Claim) *lease {
-	granted.ID, granted.Part, granted.Segments.End = t.allocateClaimID(), segment.Part{}, granted.Segments.Start+1
-	granted.OtherParts, granted.Age = nil, 0
+	granted.ID, granted.Part, granted.Segments.End = t.allocateClaimIDs(1), segment.Part{}, granted.Segments.Start+1
+	granted.OtherParts, granted.NextParts, granted.Age = nil, nil, 0
 	parts := joined.pending[granted.Segments.Start].split.encoded
 	slices.SortFunc(parts, func(left, right *lease) int { return cmp.Compare(left.Part.Start, right.Part.Start) })
 	assignment := t.pool.editAssignment(joiner)

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -212,7 +213,7 @@ func TestALongPrerollGoesToTheFastestWorker(t *testing.T) {
 	}
 }
 
-func TestLongPartsAreDuplicatedOnlyAfterStragglers(t *testing.T) {
+func TestLongPartsAreDuplicatedAndTakenOverOnlyAfterStragglers(t *testing.T) {
 	for slowdown, expectsDuplicates := range map[time.Duration]bool{1: false, 2: true} {
 		h := newSerialHarness(dispatch.Config{})
 		claimParts := func(titleID string, keyframeInterval time.Duration) []claim.Claim {
@@ -229,10 +230,20 @@ func TestLongPartsAreDuplicatedOnlyAfterStragglers(t *testing.T) {
 			}
 		}
 		parts, joinCount := claimParts("long", 10*time.Second), len(h.joins)
-		require.Equal(t, expectsDuplicates, parts[0].Part == parts[1].Part)
+		slices.SortFunc(parts, func(left, right claim.Claim) int { return cmp.Compare(left.ID, right.ID) })
+		require.Equal(t, expectsDuplicates, parts[len(parts)-2].Part.Start == 0)
+		require.Equal(t, expectsDuplicates, slices.Equal(parts[1].NextParts, []segment.Part{parts[0].Part}))
+		if expectsDuplicates {
+			// The worker of the last part is slow, and its neighbor encodes both.
+			h.completePart(parts[1])
+			parts[0].ID = parts[1].ID + 1
+		}
+		lastID := parts[0].ID
 		for _, granted := range slices.CompactFunc(parts, func(left, right claim.Claim) bool { return left.Part == right.Part }) {
 			h.completePart(granted)
 		}
 		require.Len(t, h.joins, joinCount+1)
+		locations := h.joins[joinCount].Parts
+		require.Equal(t, lastID, locations[len(locations)-1].ID)
 	}
 }

@@ -17,8 +17,8 @@ const (
 	waitTargetSlope = 1.5
 	// queueSlackPeriod is the time constant of claimPlanner.queueSlack.
 	queueSlackPeriod = time.Second
-	// waitValue is the CPU time that an idle cluster spends to save as much of a wait of minWaitTarget.
-	waitValue = 2
+	// An idle cluster spends (wait / minWaitTarget) ^ waitExponent seconds of CPU time to save a second of a wait.
+	waitExponent = 5
 	// The price of CPU time rises exponentially with the share of the slots that must work needs, above usualMustShare.
 	usualMustShare, mustSharePriceSlope = 0.35, 6
 	slotsPerProbe                       = 4
@@ -56,18 +56,15 @@ func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
 func (p *claimPlanner) getQueueSlack() time.Duration { return time.Duration(p.queueSlack.Mean) }
 
 // computeWaitPenalty returns the nanoseconds of CPU time that it is worth to avoid a wait for the cursor's segment.
-// A wait within the target is free. Beyond it, the value of a second saved rises with the cube of the wait.
+// A wait within the target is free.
 func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) float64 {
 	integrateValue := func(end time.Duration) float64 {
 		ratio := float64(end) / float64(minWaitTarget)
-		return waitValue * ratio * ratio * ratio * float64(end) / 4
+		return math.Pow(ratio, waitExponent) * float64(end) / (waitExponent + 1)
 	}
 	penalty := p.spareRatio * (integrateValue(max(wait, p.waitTarget)) - integrateValue(p.waitTarget))
 	if waiting.isProtectedSeek() {
 		penalty += max(integrateValue(wait)-integrateValue(demand.MustDeadline/3), 0)
-	}
-	if penalty > 0 && waiting.isBlocking() {
-		return 2 * penalty
 	}
 	return penalty
 }

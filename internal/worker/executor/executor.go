@@ -54,8 +54,9 @@ type Task struct {
 	AudioSegments segment.Range
 	// PartsToJoin, if set, holds the result of each part of the one segment, which then needs no encode.
 	PartsToJoin [][]byte
-	// Part, Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.
+	// Part, NextParts, Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.
 	Part       segment.Part
+	NextParts  []segment.Part
 	Tier       demand.Tier
 	IsBlocking bool
 	Threads    int
@@ -171,7 +172,7 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 	return encoder.Job{
 		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
-		LoadIndexPage: e.newPageLoader(task, manifest),
+		NextParts: task.NextParts, LoadIndexPage: e.newPageLoader(task, manifest),
 	}, nil
 }
 

@@ -67,6 +67,11 @@ func (j *job) startContinuation() {
 	j.Cost, j.busyTime, j.readTime = next.Cost, 0, 0
 }
 
+// startNextPart keeps the job's slot until the scheduler truncates the claim.
+func (j *job) startNextPart() {
+	j.Part, j.NextParts, j.busyTime, j.readTime = j.NextParts[0], j.NextParts[1:], 0, 0
+}
+
 func (j *job) getKey(index uint32) segment.Key { return j.Title.Key(j.Track, index) }
 
 func (j *job) buildOutcome(kind claim.OutcomeKind) claim.Outcome {

@@ -181,7 +181,7 @@ func (m *Manager) HandleBlocked(now time.Duration, id claim.ID, isBlocked bool) 
 }
 
 // HandleEncoded records that a job has encoded its current segment, or its part. The
-// last segment frees the slot. It reports whether the job continues with another segment.
+// last segment frees the slot. It reports whether the job continues with another segment or part.
 func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment bool) {
 	m.advanceTime(now)
 	held := m.findJob(id)
@@ -195,6 +195,11 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment 
 		m.addPublish(held, held.nextIndex)
 	} else {
 		held.link.isReportDue, m.sendsPartUntil = true, now+partTransferTime
+	}
+	if len(held.NextParts) > 0 {
+		held.startNextPart()
+		m.reconcile()
+		return true
 	}
 	held.nextIndex++
 	if hasNextSegment = held.nextIndex < held.Segments.End; hasNextSegment {

@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/worker/slots"
 )
 
@@ -23,6 +24,7 @@ type job struct {
 	// encode is nil during the read, and between two segments of a claim.
 	encode      *simulator.Encode
 	isSuspended bool
+	nextParts   []segment.Part
 }
 
 func (c *cluster) AddWorker(machine *simulator.Machine) {
@@ -62,7 +64,7 @@ func (w *worker) getFirstSegment(started claim.Claim) trace.SegmentID {
 }
 
 func (w *worker) StartJob(started claim.Claim, _ int) {
-	w.jobs[started.ID] = &job{}
+	w.jobs[started.ID] = &job{nextParts: started.NextParts}
 	work := simulator.Work{Segment: w.getFirstSegment(started), Part: started.Part, Tier: started.Tier}
 	readTime := w.machine.DrawReadTime()
 	if readTime == 0 {
@@ -95,7 +97,11 @@ func (w *worker) startEncode(claimID claim.ID, work simulator.Work) {
 			w.publishSegment(claimID, work.Segment)
 		}
 		if w.core.HandleEncoded(w.machine.Now(), claimID) && w.jobs[claimID] != nil {
-			work.Segment.Index, work.IsContinuation = work.Segment.Index+1, true
+			if work.IsContinuation = true; work.Part.IsWhole() {
+				work.Segment.Index++
+			} else {
+				work.Part, running.nextParts = running.nextParts[0], running.nextParts[1:]
+			}
 			w.startEncode(claimID, work)
 		} else {
 			delete(w.jobs, claimID)

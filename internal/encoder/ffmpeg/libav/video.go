@@ -28,6 +28,8 @@ type videoEncoder struct {
 	x264     *x264Encoder
 	// pendingFrames holds the frames whose packets settings.RateControl has yet to accept.
 	pendingFrames []*C.AVFrame
+	// firstFrame is the frame from which settings apply, and packetCount the number of packets written since.
+	firstFrame, packetCount int64
 }
 
 // open starts an instance of x264. parameterSuffix is empty or starts with a colon.
@@ -47,12 +49,32 @@ func (e *videoEncoder) open(frame *C.AVFrame, parameterSuffix string) (err error
 }
 
 func (e *videoEncoder) encodeFrame(frame *C.AVFrame) error {
+	err := e.submitFrame(frame)
+	if err != nil || e.settings.Next == nil || int64(frame.pts)+1 < e.firstFrame+e.settings.FrameCount {
+		return err
+	}
+	return e.finishPart(frame)
+}
+
+// finishPart writes the delayed packets of the part that ends with lastFrame, and applies the settings of the next.
+func (e *videoEncoder) finishPart(lastFrame *C.AVFrame) (err error) {
+	if e.settings.RateControl == nil && !e.settings.HasBFrames {
+		lastFrame.pts++ // The filter graph adds this discarded copy only to the last part.
+		err = e.writePacket(e.x264.encodeFrame(lastFrame, false, automaticQuantizer))
+	}
+	err = errors.Join(err, e.flush())
+	e.close()
+	*e = videoEncoder{settings: *e.settings.Next, output: e.output, firstFrame: e.firstFrame + e.settings.FrameCount}
+	return err
+}
+
+func (e *videoEncoder) submitFrame(frame *C.AVFrame) error {
 	if e.x264 == nil {
 		if err := e.open(frame, ""); err != nil {
 			return err
 		}
 	}
-	number := int64(frame.pts)
+	number := int64(frame.pts) - e.firstFrame
 	gopStart, gopEnd := e.settings.FindGOP(number)
 	quantizer := automaticQuantizer
 	if control := e.settings.RateControl; control != nil {
@@ -72,7 +94,7 @@ func (e *videoEncoder) encodeFrame(frame *C.AVFrame) error {
 }
 
 func (e *videoEncoder) writePacket(packet flv.Packet, err error) error {
-	if err != nil || len(packet.Data) == 0 {
+	if err != nil || len(packet.Data) == 0 || e.settings.Next != nil && e.packetCount == e.settings.FrameCount {
 		return err
 	}
 	if control := e.settings.RateControl; control != nil {
@@ -82,6 +104,7 @@ func (e *videoEncoder) writePacket(packet flv.Packet, err error) error {
 		freeFrames(e.pendingFrames[:1])
 		e.pendingFrames = e.pendingFrames[1:]
 	}
+	e.packetCount++
 	return errors.Join(e.output.WritePacket(packet), e.output.Flush())
 }
 
@@ -95,7 +118,7 @@ func (e *videoEncoder) restartWithX264RateControl() error {
 	const defaultFreeShare = 0.9
 	err := e.open(frames[0], fmt.Sprintf(":vbv-init=%f", min(freeShare, defaultFreeShare)))
 	for index := 0; index < len(frames) && err == nil; index++ {
-		err = e.encodeFrame(frames[index])
+		err = e.submitFrame(frames[index])
 	}
 	return err
 }

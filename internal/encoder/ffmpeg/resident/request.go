@@ -24,7 +24,7 @@ const (
 	// ProgramName is the file name of the child.
 	ProgramName = "playhead-encoder"
 	// ProtocolArgument is the only argument of the child. It changes with the protocol.
-	ProtocolArgument = "--protocol=3"
+	ProtocolArgument = "--protocol=4"
 	// SocketDescriptor is the child's end of the socket.
 	SocketDescriptor = 3
 )
@@ -84,6 +84,10 @@ type Video struct {
 	SkipsDeblocking bool
 	// OutputSize, if set, is the size to which package resize converts the result of Request.Filter.
 	OutputSize *resize.Size
+	HasBFrames bool
+	// Next, if set, configures a new instance of x264 for the frames after the first FrameCount, which it numbers from 0.
+	// The ffmpeg program ignores it, so Keyframes covers those frames too.
+	Next *Video
 }
 
 // FindGOP returns the frames from the last keyframe at or before frameNumber up to the next one.

@@ -66,12 +66,21 @@ func (j *Job) computeFrameRange(endIndex uint32) (firstFrame, endFrame int64) {
 	return j.Part.Select(j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(endIndex))
 }
 
-// EmitNextSegment emits the first of j.Segments and removes it from the job.
+// computeJobFrames returns the frames of all segments or parts that the job still has.
+func (j *Job) computeJobFrames() (firstFrame, endFrame int64) {
+	extended := *j
+	if count := len(j.NextParts); count > 0 {
+		extended.Part.End = j.NextParts[count-1].End
+	}
+	return extended.computeFrameRange(j.Segments.End)
+}
+
+// EmitNextSegment emits the first of j.Segments, or j.Part, and removes it from the job.
 func (j *Job) EmitNextSegment(data []byte) error {
 	if err := j.Emit(j.Segments.Start, data); err != nil {
 		return err
 	}
-	j.Segments.Start++
+	j.Advance()
 	return nil
 }
 

@@ -21,17 +21,17 @@ import (
 // EncodeVideo encodes the segments of a video rendition in one process, so that each source frame is decoded once.
 // For a part it emits a fragment with the frames of that part, or no bytes if the part has no frame.
 func EncodeVideo(ctx context.Context, job *Job, video *media.Video) error {
-	firstFrame, endFrame := job.computeFrameRange(job.Segments.End)
-	if firstFrame == endFrame {
-		return job.EmitNextSegment(nil)
+	if err := job.emitEmptyParts(); err != nil || job.Segments.IsEmpty() {
+		return err
 	}
+	firstFrame, endFrame := job.computeJobFrames()
 	timeRange := job.buildVideoTimeRange(video, firstFrame, endFrame)
 	job.isEncoderBound = job.checkEncoderBound(video)
 	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
 	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
 	attempt := func(in input.Input) error {
 		// An earlier attempt can have emitted segments.
-		firstFrame, _ := job.computeFrameRange(job.Segments.End)
+		firstFrame, _ := job.computeJobFrames()
 		command := job.buildVideoCommand(video, in, hasBFrames)
 		monitor := newDamageMonitor(in, video.End-job.Origin)
 		command.VisitLogLine = monitor.visitLine
@@ -51,7 +51,7 @@ func EncodeVideo(ctx context.Context, job *Job, video *media.Video) error {
 
 // buildVideoCommand returns the command that encodes the segments which the job still has.
 func (j *Job) buildVideoCommand(video *media.Video, in input.Input, hasBFrames bool) process.Command {
-	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
+	firstFrame, endFrame := j.computeJobFrames()
 	track := *j.getTrackInfo()
 	buildFilter := func() string {
 		filter := buildTimingFilter(video, in, j.Origin, firstFrame, endFrame) + "," +
@@ -72,6 +72,17 @@ func (j *Job) buildVideoCommand(video *media.Video, in input.Input, hasBFrames b
 		command.Request.Filter, settings.OutputSize = buildFilter(), &output
 	}
 	return command
+}
+
+// emitEmptyParts emits the leading parts that have no frame.
+func (j *Job) emitEmptyParts() (err error) {
+	for err == nil && !j.Segments.IsEmpty() {
+		if start, end := j.computeFrameRange(j.Segments.End); start < end {
+			break
+		}
+		err = j.EmitNextSegment(nil)
+	}
+	return err
 }
 
 // buildVideoTimeRange returns the part of the source that the output frames from firstFrame up to endFrame show.
@@ -116,6 +127,9 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, monitor *damageMonitor, fir
 			return err
 		}
 		if err := j.emitSamples(clock, samples); err != nil {
+			return err
+		}
+		if err := j.emitEmptyParts(); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,7 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
 	settings := &resident.Video{
 		Preset: x264Preset, Parameters: parameters, Keyframes: j.listKeyframes(), FrameCount: endFrame - firstFrame,
+		HasBFrames: hasBFrames,
 	}
 	// Frame threads and B-frames would delay the sizes that the controller reacts to.
 	if !j.PrefersQuality && j.countEncoderThreads() == 1 && !hasBFrames {
@@ -53,15 +54,24 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 		}
 		settings.RateControl = control
 	}
+	if len(j.NextParts) > 0 {
+		rest := *j
+		rest.Advance()
+		if settings.Next = rest.buildVideoSettings(hasBFrames); settings.FrameCount == 0 {
+			return settings.Next
+		}
+	}
 	return settings
 }
 
-// listKeyframes returns the first frame of each later segment, on the grid or aligned, counted from the job's first frame.
+// listKeyframes returns the first frame of each later segment or part, on the grid or aligned, counted from the job's first frame.
 func (j *Job) listKeyframes() []int64 {
-	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
+	firstFrame, endFrame := j.computeJobFrames()
 	keyframes := j.Manifest.ListAlignedKeyframes(j.Track, firstFrame+1, endFrame)
-	for index := j.Segments.Start + 1; index < j.Segments.End; index++ {
-		keyframes = append(keyframes, j.computeFirstFrame(index))
+	for rest := *j; !rest.Segments.IsEmpty(); rest.Advance() {
+		if start, _ := rest.computeFrameRange(rest.Segments.Start + 1); start > firstFrame && start < endFrame {
+			keyframes = append(keyframes, start)
+		}
 	}
 	for index := range keyframes {
 		keyframes[index] -= firstFrame
