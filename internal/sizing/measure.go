@@ -44,7 +44,7 @@ type probedTitle struct {
 func probeTitle(ctx context.Context, config Config, name string) (_ *probedTitle, err error) {
 	title := &probedTitle{config: config, name: name, ref: segment.NewTitleRef(segment.EncodeTitleID(name), "", "", 0)}
 	title.probeUsage, err = title.measureUsage(ctx, func(tool *ffmpeg.Encoder, file source.File, used *usage) (err error) {
-		if title.probe, err = tool.Probe(ctx, title.ref, file); err != nil {
+		if title.probe, err = tool.Probe(source.MarkSingleUse(ctx), title.ref, file); err != nil {
 			return err
 		}
 		manifest, err := segment.EncodeManifest(title.probe.Manifest)
@@ -139,7 +139,7 @@ func buildSegments(ctx context.Context, tool *ffmpeg.Encoder, job encoder.Job, e
 	}
 	for index, end := job.Segments.Start, job.Segments.End; index < end; index++ {
 		job.Segments = segment.Range{Start: index, End: index + 1}
-		data, err := tool.Remux(source.LimitReadAhead(ctx, 0), job)
+		data, err := tool.Remux(ctx, job)
 		if err == nil {
 			err = emit(index, data)
 		} else if errors.Is(err, media.ErrNeedsEncode) {

@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // planCopies adds the copied tracks to manifest, or the reasons that there are none.
@@ -38,6 +39,7 @@ func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	ctx = source.MarkSingleUse(source.PreferFewRequests(source.LimitReadAhead(ctx, 0)))
 	reader, track := newTitleReader(ctx, job, data, e.logger), job.Manifest.FindTrack(job.Track)
 	return reader.data.Remux.BuildSegment(reader.newRemuxSource(), job.Manifest, track, job.Segments.Start)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -25,9 +24,6 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 	}
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
 		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
-	}
-	if !request.GetShouldEncode() {
-		ctx = source.MarkSingleUse(source.PreferFewRequests(source.LimitReadAhead(ctx, 0)))
 	}
 	return response, e.useSource(ctx, task, func(ctx context.Context, task Task, name string) error {
 		job, err := e.buildJob(ctx, task, name)
