@@ -15,14 +15,14 @@ const (
 	// reconnectGracePeriod is the time that the remaining peers get to reconnect once a majority has.
 	reconnectGracePeriod = time.Second
 	// maxPromptWriteSeconds is the duration of shard writes up to which no node counts as slow.
-	maxPromptWriteSeconds = 0.15
+	maxPromptWriteSeconds = 0.1
 	// A node costs the store time while its state is overdue, or while the goodput would be over minGain times as
 	// high without it. Leaving it out repeats every upload in progress, so that happens once it has cost maxLostTime.
 	// It is included again after inclusionDuration without such a cost.
 	minGain           = 1.5
 	maxLostTime       = 7 * stateRefreshInterval
 	inclusionDuration = time.Second
-	// idleBytesPerSecond is added to each speed, so that all nodes of an idle store are equally fast.
+	// idleBytesPerSecond is the lowest speed, so that all nodes of an idle store are equally fast.
 	idleBytesPerSecond = 100e3
 )
 
@@ -102,7 +102,7 @@ func (t *availabilityTracker) updateSlowNodes(measured, silent model.NodeSet, fa
 		history := &t.nodes[node]
 		lostRatio := -float64(maxLostTime) / float64(inclusionDuration)
 		if slower.Contains(node) {
-			lostRatio = 1 - minGain/gain
+			lostRatio = 1 - (minGain*minGain)/(gain*gain) // A gain of 1.6 acts after 2.3 s, and one of 3 after 0.4 s.
 		}
 		history.lostTime = max(history.lostTime+time.Duration(lostRatio*float64(stateRefreshInterval)), 0)
 		// A commit needs f+1 nodes, so a delay that one of the first f+1 has too is congestion.
@@ -119,7 +119,7 @@ func (t *availabilityTracker) updateSlowNodes(measured, silent model.NodeSet, fa
 // estimateSpeed counts what all nodes receive for the consensus toward the leader, whose link carries it.
 func (t *availabilityTracker) estimateSpeed(node model.NodeID) placement.NodeSpeed {
 	state := t.nodes[node].lastState
-	bytesPerSecond := state.GetLoad().GetSpeedBytesPerSecond() + idleBytesPerSecond
+	bytesPerSecond := state.GetLoad().GetSpeedBytesPerSecond()
 	for _, receiver := range t.nodes {
 		if receiver.lastState == state || state.LeaderId == state.Id {
 			bytesPerSecond += receiver.lastState.GetLoad().GetConsensusBytesPerSecond()
@@ -127,7 +127,7 @@ func (t *availabilityTracker) estimateSpeed(node model.NodeID) placement.NodeSpe
 	}
 	// Uploads cancel their writes to a slow node, so those look short.
 	isDelaying := state.GetLoad().GetWriteSeconds() > maxPromptWriteSeconds || t.nodes[node].lostTime > 0
-	return placement.NodeSpeed{Node: node, BytesPerSecond: float64(bytesPerSecond), IsDelaying: isDelaying}
+	return placement.NodeSpeed{Node: node, BytesPerSecond: max(float64(bytesPerSecond), idleBytesPerSecond), IsDelaying: isDelaying}
 }
 
 // runLeadershipCheck keeps a slow node from leading, since every commit passes through the leader's link.

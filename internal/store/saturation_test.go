@@ -240,7 +240,7 @@ func TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection(t *testing.T) {
 		f.measurePhase("busy", 8*time.Second).checkDataShardCount(t, fullDataShardCount)
 		stopNodes(nodes[1:5]...)
 		f.measurePhase("fault", 2*time.Second)
-		// One measurementInterval has only 50 commits, so the uploads in progress at its ends shift the rate by up to 15%.
+		// One measurementInterval has only 50 commits, so the uploads in progress at its ends shift the rate by up to 10%.
 		assert.GreaterOrEqual(t, f.measurePhase("overload", 3*measurementInterval).goodput, minRooflineRatio*linkBytesPerSecond)
 		assert.Equal(t, term, nodes[0].getCounter("playhead_consensus_term"))
 	})

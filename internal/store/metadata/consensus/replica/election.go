@@ -32,6 +32,8 @@ const (
 // timeouts over [T, 2T). Only a leader's RawNode is ticked.
 type electionTimer struct {
 	leader model.NodeID
+	// suspect is the latest leader that this node has given up on.
+	suspect model.NodeID
 	// contactTick is the time of the last message from the leader.
 	contactTick  int
 	campaignTick int
@@ -60,15 +62,20 @@ func (v *voter) suspectLeader() {
 	ids := v.state.GetMemberSet().ListIDs()
 	rank := (slices.Index(ids, v.ID) - slices.Index(ids, v.getLeader()) + len(ids)) % len(ids)
 	v.election.campaignTick = v.tick + rank*campaignStepTicks
+	v.election.suspect = v.getLeader()
 	_ = v.raft.ForgetLeader() // Always nil.
 }
 
 // arbitratePreVote reports whether Raft should see the request. On busy links, messages take longer than
 // a campaign delay, so campaigns overlap. The longer log wins, and then the lower ID. A node yields
 // to each only once between its own campaigns, so a rival that cannot win does not block the election.
+// It does not yield to the failed leader, which may be unable to receive votes.
 func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
+	if model.NodeID(request.GetFrom()) == v.getLeader() && request.GetTerm() > v.raft.BasicStatus().GetTerm() {
+		v.suspectLeader() // It has stepped down.
+	}
 	order := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(v.Storage.Log.GetMetadata().Last)
-	if v.getLeader() != 0 || order < 0 {
+	if v.getLeader() != 0 || order < 0 || model.NodeID(request.GetFrom()) == v.election.suspect {
 		return true
 	}
 	if order == 0 && v.tick < v.election.precedenceTick && model.NodeID(request.GetFrom()) > v.ID {
