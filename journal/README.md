@@ -60,6 +60,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [store-grants](store-grants.md) | Store nodes grant bytes, and workers write the shards |
 | [store-life-cycle](store-life-cycle.md) | The life cycles of the store, its members and its titles |
 | [store-overload](store-overload.md) | Congestion collapse of the store |
+| [store-slow-nodes](store-slow-nodes.md) | When a store node is left out, and publishes beside saturating reads |
 | [store-stragglers](store-stragglers.md) | Slow, silent and failing store nodes |
 | [store-throughput](store-throughput.md) | Store throughput |
 | [store](store.md) | The store: who writes the shards, and how they are found |
