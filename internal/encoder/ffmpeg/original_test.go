@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media"
@@ -103,6 +104,12 @@ func (c originalCase) generateTitle(t *testing.T) *testTitle {
 	return probeWithOriginal(t, data)
 }
 
+func parseTimescale(t *testing.T, initSegment []byte) uint32 {
+	file, err := mp4.DecodeFile(bytes.NewReader(initSegment))
+	require.NoError(t, err)
+	return file.Moov.Trak.Mdia.Mdhd.Timescale
+}
+
 func TestOriginalHasTheFramesAndTimesOfItsSource(t *testing.T) {
 	t.Parallel()
 	irregular := signal{options: irregularGOPOptions, frameRate: 30000.0 / 1001, sampleRate: 44100}
@@ -116,6 +123,8 @@ func TestOriginalHasTheFramesAndTimesOfItsSource(t *testing.T) {
 		"fragmented":              {signal: signal{options: mainOptions + "-movflags frag_keyframe+delay_moov"}},
 		"negative offsets":        {signal: signal{options: mainOptions + "-movflags negative_cts_offsets"}},
 		"variable frame rate":     {signal: signal{frameRate: 60, videoFilter: "select='not(between(t,2.1,3.5))'"}},
+		"B-frames that slow down": {signal: signal{videoFilter: "select='lt(t,3)+not(mod(n,18))'"}},
+		"59.94":                   {signal: signal{frameRate: 60000.0 / 1001, options: mainOptions + "-g 38"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -128,6 +137,7 @@ func TestOriginalHasTheFramesAndTimesOfItsSource(t *testing.T) {
 			for index := range seconds {
 				require.InDelta(t, expectedSeconds[index]-origin, seconds[index], 0.0011, "frame %d", index)
 			}
+			require.Equal(t, parseTimescale(t, title.Manifest.Tracks[0].InitSegment), parseTimescale(t, segments[0]))
 			// The last segment decodes alone, from the time in the manifest.
 			starts := title.Manifest.FindTrack(segment.TrackOriginal).Starts
 			seconds, hashes = hashFrames(t, slices.Concat(segments[0], segments[len(starts)]), decodeVideo)

@@ -60,7 +60,7 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, e
 	// The limits apply only to tracks that the title does not have yet.
 	prober := *e
 	if prober.copyLimits.AudioBitsPerSecond = 0; len(job.Manifest.Original.Tracks) > 0 {
-		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
+		prober.copyLimits.VideoBitsPerSecond, prober.copyLimits.KeepsFixedTimescale = math.MaxInt32, true
 	}
 	if slices.ContainsFunc(job.Manifest.Tracks, func(track segment.TrackInfo) bool { return track.CopiesPackets }) {
 		prober.copyLimits.AudioBitsPerSecond = math.MaxInt32

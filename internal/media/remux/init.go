@@ -44,7 +44,9 @@ func (p *videoPlan) buildInit(video *media.Video, sps *avc.SPS) (data []byte, co
 		}
 		p.DisplaySPS = spsUnit
 	}
-	clock := fmp4.Clock{Timescale: videoTimescale, SampleDuration: uint32(p.FrameTicks), ReorderDelay: p.DelayTicks / p.FrameTicks}
+	clock := fmp4.Clock{
+		Timescale: uint32(cmp.Or(p.Timescale, videoTimescale)), SampleDuration: 1, ReorderDelay: p.convertToSegmentTicks(p.DelayTicks),
+	}
 	return fmp4.BuildAVCInit(clock, spsUnit, p.ParameterSets[1:],
 		fmp4.Display{Width: computeDisplayWidth(video), Matrix: buildRotationMatrix(video), EntryBoxes: boxes})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -38,6 +39,8 @@ type Limits struct {
 	VideoBitsPerSecond int
 	// AudioBitsPerSecond is the highest bit rate of audio that is copied beside encoded video.
 	AudioBitsPerSecond int
+	// KeepsFixedTimescale is for a title whose stored original has videoTimescale.
+	KeepsFixedTimescale bool
 }
 
 // NewPlan decides which tracks of a title are copied. It sets manifest.Original, and
@@ -46,6 +49,10 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 	original := &manifest.Original
 	original.Refusals = map[segment.Track]string{}
 	plan := &Plan{Audio: map[int]audioPlan{}}
+	if video := source.Description.Video; video != nil && !limits.KeepsFixedTimescale {
+		// After a switch between timescales, hls.js shifts its timeline by the reorder delay, which leaves a gap.
+		plan.Video.Timescale = int64(fmp4.NewVideoClock(video.FrameRate, false).Timescale)
+	}
 	if video, err := plan.Video.planTrack(source, manifest.Duration, limits.VideoBitsPerSecond); err == nil {
 		original.Tracks = []segment.TrackInfo{video}
 		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video)

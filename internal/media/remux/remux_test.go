@@ -60,6 +60,12 @@ func TestSegmentBytesNeverChange(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "dd39ccc0382edb0cd8e6cf13a32d518712bf94ae4cb9d467bea94b317bdbda7d", segment.ComputeDigest(video).String())
 
+	rescaledPlan := fixedPlan
+	rescaledPlan.Video.Timescale = 10020
+	rescaled, err := rescaledPlan.BuildSegment(newFixedSource(idrPacket, 2002, 2135, 2069, 2250), fixedManifest, fixedTrack, 1)
+	require.NoError(t, err)
+	require.Equal(t, "19328fb70aa7ade264304a80f1e13a5e08d088104780d5047bf0a4da67a6b567", segment.ComputeDigest(rescaled).String())
+
 	track := &segment.TrackInfo{
 		Track: segment.NewTrack(segment.KindAudio, 0).ToCopied(), FrameRate: segment.FrameRate{Frames: 44100, Seconds: samplesPerFrame},
 	}

@@ -21,6 +21,8 @@ type videoPlan struct {
 	FrameTicks int64
 	// DelayTicks is added to each composition time. The edit list of the init segment takes it off again.
 	DelayTicks int64
+	// Timescale is that of the segments. It is 0 for videoTimescale.
+	Timescale int64 `json:",omitempty"`
 	// ParameterSets holds the SPS and PPS NAL units of the source's configuration record.
 	ParameterSets [][]byte
 	// DisplaySPS, if set, replaces that SPS in the init segment and in packets.
@@ -39,6 +41,14 @@ func (p *videoPlan) convertTime(instant time.Duration) int64 {
 
 func convertFromVideoTicks(ticks int64) time.Duration {
 	return container.Timescale(videoTimescale).ConvertToDuration(ticks).Round(time.Microsecond)
+}
+
+// convertToSegmentTicks converts from videoTimescale to p.Timescale.
+func (p *videoPlan) convertToSegmentTicks(ticks int64) int64 {
+	if p.Timescale == 0 {
+		return ticks
+	}
+	return convertToTicks(convertFromVideoTicks(ticks), p.Timescale)
 }
 
 // findEnd returns the tick at which the video ends.
@@ -94,14 +104,19 @@ func (p *videoPlan) readSegment(source *Source, starts segment.StartTimes, index
 // buildSamples returns the samples of a segment from tick start to tick end.
 func (p *videoPlan) buildSamples(pictures []picture, start, end int64) []mp4.FullSample {
 	pictures[0].ticks = start
-	samples, decodeTimes := make([]mp4.FullSample, len(pictures)), p.computeDecodeTimes(pictures, end)
+	for index := range pictures {
+		pictures[index].ticks = p.convertToSegmentTicks(pictures[index].ticks)
+	}
+	delayTicks := p.convertToSegmentTicks(p.DelayTicks)
+	samples := make([]mp4.FullSample, len(pictures))
+	decodeTimes := computeDecodeTimes(pictures, p.convertToSegmentTicks(end), delayTicks)
 	for index, current := range pictures {
 		current.data = p.applyDisplaySPS(current.data)
 		flags, decodeTime := mp4.NonSyncSampleFlags, decodeTimes[index]
 		if current.isIDR {
 			flags = mp4.SyncSampleFlags
 		}
-		duration, compositionOffset := decodeTimes[index+1]-decodeTime, current.ticks+p.DelayTicks-decodeTime
+		duration, compositionOffset := decodeTimes[index+1]-decodeTime, current.ticks+delayTicks-decodeTime
 		samples[index] = mp4.FullSample{
 			Sample:     mp4.NewSample(flags, uint32(duration), uint32(len(current.data)), int32(compositionOffset)),
 			DecodeTime: uint64(decodeTime), Data: current.data,
@@ -112,7 +127,7 @@ func (p *videoPlan) buildSamples(pictures []picture, start, end int64) []mp4.Ful
 
 // computeDecodeTimes returns the decode time of each picture, and then end. They are the
 // presentation times in ascending order, moved earlier where a composition offset would be negative.
-func (p *videoPlan) computeDecodeTimes(pictures []picture, end int64) []int64 {
+func computeDecodeTimes(pictures []picture, end, delayTicks int64) []int64 {
 	times := make([]int64, 0, len(pictures)+1)
 	for _, current := range pictures {
 		times = append(times, current.ticks)
@@ -122,10 +137,10 @@ func (p *videoPlan) computeDecodeTimes(pictures []picture, end int64) []int64 {
 	times = append(times, end)
 	for index, current := range slices.Backward(pictures) {
 		// Without a delay, the picture that is presented last would get one tick, and the buffered range would end early.
-		if p.DelayTicks == 0 && current.ticks == lastTicks && current.ticks > pictures[len(pictures)-1].ticks {
+		if delayTicks == 0 && current.ticks == lastTicks && current.ticks > pictures[len(pictures)-1].ticks {
 			times[index] = max(times[index+1]-(end-lastTicks), times[0]+int64(index))
 		}
-		times[index] = max(min(times[index], current.ticks+p.DelayTicks, times[index+1]-1), times[0])
+		times[index] = max(min(times[index], current.ticks+delayTicks, times[index+1]-1), times[0])
 	}
 	return times
 }

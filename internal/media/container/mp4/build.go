@@ -30,7 +30,9 @@ type trackBuilder struct {
 	isInvalid       bool
 	tables          *Tables
 	decodeTime      int64
-	endPTS          int64
+	lastPTS, endPTS int64
+	// editEnd is the end of the edit list in ticks of the movie, or 0.
+	editEnd int64
 	// runBytes counts the current run of peakSampleCount samples.
 	sampleCount, runBytes, peakRunBytes int64
 	encoders                            []*container.SampleEncoder
@@ -51,7 +53,7 @@ func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int6
 	if b.sampleCount, b.runBytes = b.sampleCount+1, b.runBytes+sample.Size; b.sampleCount%peakSampleCount == 0 {
 		b.peakRunBytes, b.runBytes = max(b.peakRunBytes, b.runBytes), 0
 	}
-	b.endPTS = max(b.endPTS, sample.PTS+sample.Duration)
+	b.lastPTS, b.endPTS = max(b.lastPTS, sample.PTS), max(b.endPTS, sample.PTS+sample.Duration)
 	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
 		encoder := &container.SampleEncoder{Page: make([]byte, 0, min(len(b.encoders), 1)*usualPageBytes)}
 		b.encoders, b.pageStarts = append(b.encoders, encoder), append(b.pageStarts, sample.PTS)
@@ -123,7 +125,8 @@ func (t *Tables) addTrack(track box) {
 	builder, table := &trackBuilder{tables: t}, track.findBox("mdia", "minf", "stbl")
 	// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
 	isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
-	editStarts := listEditStarts(track.findBox("edts", "elst"))
+	editStarts, editEnd := listEditStarts(track.findBox("edts", "elst"))
+	builder.editEnd = editEnd
 	builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 || len(editStarts) > 1
 	builder.addTableSamples(table)
 	if len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
@@ -167,10 +170,26 @@ func (t *Tables) BuildIndex(description *media.Description, pages *container.Pag
 		}
 		if t.isFragmented {
 			stream.End = track.Timescale.ConvertToDuration(builder.endPTS + track.Shift)
+		} else if video := description.Video; video != nil && stream == &video.Stream {
+			t.extendToLastFrame(video, track)
 		}
 		index[stream.Index] = track
 	}
 	return index
+}
+
+// extendToLastFrame corrects video.End, the sum of the sample durations. With
+// B-frames at a variable rate, frames can be presented long after that time.
+func (t *Tables) extendToLastFrame(video *media.Video, track Track) {
+	builder, movieTimescale := t.builders[video.ID], container.Timescale(t.movie.findBox("mvhd").getWordAfterTimes())
+	lastStart, margin := track.Timescale.ConvertToDuration(builder.lastPTS+track.Shift), video.SourceFrameDuration/2
+	end := lastStart + video.SourceFrameDuration
+	if builder.editEnd > 0 && movieTimescale > 0 {
+		end = min(end, movieTimescale.ConvertToDuration(builder.editEnd))
+	}
+	if lastStart >= video.End && end > video.End+margin {
+		video.End = end
+	}
 }
 
 func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFound bool) {
@@ -184,19 +203,19 @@ func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFoun
 	return sample, false
 }
 
-// listEditStarts returns the media time of each entry of an elst box that presents media.
-func listEditStarts(edits box) (starts []int64) {
+// listEditStarts returns the media time of each entry of an elst box that presents media, and the sum of all durations.
+func listEditStarts(edits box) (starts []int64, end int64) {
 	const emptyEdit = -1
 	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
-		start := int64(int32(edits.getWord(3 + 3*entry)))
+		duration, start := edits.getWord(2+3*entry), int64(int32(edits.getWord(3+3*entry)))
 		if edits.getVersion() == 1 {
-			start = edits.getDoubleWord(4 + 5*entry)
+			duration, start = edits.getDoubleWord(2+5*entry), edits.getDoubleWord(4+5*entry)
 		}
-		if start != emptyEdit {
+		if end += duration; start != emptyEdit {
 			starts = append(starts, start)
 		}
 	}
-	return starts
+	return starts, end
 }
 
 // IsVideoProtected reports whether the video track with id uses Common Encryption, which ffmpeg decodes to noise.
