@@ -15,7 +15,7 @@ const (
 	reviewWaitTimeout = 2 * time.Second
 	// reviewTimeout is the time for which a review is demanded. It rebuilds every stored segment of an original.
 	reviewTimeout = 15 * time.Minute
-	// reviewRetryInterval is the time after which it can be demanded again.
+	// reviewRetryInterval is the time after which one that has failed is demanded again.
 	reviewRetryInterval = time.Minute
 	// reviewLifetime is the idle time after which a title whose review failed delays a viewer again.
 	reviewLifetime = time.Hour
@@ -29,6 +29,8 @@ type reviewAttempt struct {
 	startedAt time.Time
 	// released is closed when viewers no longer wait for the result.
 	released <-chan struct{}
+	// demand is done once the review is no longer demanded.
+	demand context.Context
 }
 
 func newReviewCache() *otter.Cache[segment.TitleVersion, reviewAttempt] {
@@ -44,18 +46,20 @@ func (r *Resolver) WaitForReview(
 		return // The source is unreachable.
 	}
 	attempt, _ := r.reviews.Compute(title.TitleVersion, func(attempt reviewAttempt, _ bool) (reviewAttempt, otter.ComputeOp) {
-		if time.Since(attempt.startedAt) < reviewRetryInterval {
+		if time.Since(attempt.startedAt) < reviewRetryInterval || attempt.demand != nil && attempt.demand.Err() == nil {
 			return attempt, otter.CancelOp
 		}
 		waiting, release := context.WithTimeout(r.lifetime, reviewWaitTimeout)
 		if time.Since(attempt.startedAt) > reviewLifetime {
 			attempt.released = waiting.Done()
 		}
-		attempt.startedAt = time.Now()
+		demand, endDemand := context.WithTimeout(r.lifetime, reviewTimeout)
+		attempt.startedAt, attempt.demand = time.Now(), demand
 		go func() {
+			defer endDemand()
 			defer release()
 			defer stateDemand(title.GetReviewKey())()
-			r.fetchReview(title)
+			r.fetchReview(demand, title)
 		}()
 		return attempt, otter.WriteOp
 	})
@@ -65,9 +69,7 @@ func (r *Resolver) WaitForReview(
 	}
 }
 
-func (r *Resolver) fetchReview(ref segment.TitleRef) {
-	ctx, cancel := context.WithTimeout(r.lifetime, reviewTimeout)
-	defer cancel()
+func (r *Resolver) fetchReview(ctx context.Context, ref segment.TitleRef) {
 	title := r.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
 	defer title.Release()
 	_, err := title.Fetch(ctx, ref.GetReviewKey(), func() error { return nil })
