@@ -10,6 +10,8 @@ const (
 	codecAAC       = 0xAF
 	codecH264      = 7
 	frameTypeInter = 2
+	// A full buffer is written at once, which bounds the delay of audio.
+	audioBufferBytes, videoBufferBytes = 4 << 10, 256 << 10
 )
 
 // Writer writes what Reader reads. Every packet has its presentation time as its decode time.
@@ -21,7 +23,11 @@ type Writer struct {
 
 // NewWriter returns a writer of H.264 or AAC packets. The caller must Flush it.
 func NewWriter(output io.Writer, isVideo bool) *Writer {
-	w := &Writer{output: bufio.NewWriter(output), isVideo: isVideo}
+	bufferBytes := audioBufferBytes
+	if isVideo {
+		bufferBytes = videoBufferBytes
+	}
+	w := &Writer{output: bufio.NewWriterSize(output, bufferBytes), isVideo: isVideo}
 	_, _ = w.output.WriteString("FLV\x01\x05\x00\x00\x00\x09") // The buffer is empty.
 	return w
 }

@@ -20,6 +20,7 @@ const noTimestamp = math.MinInt64
 
 // decoder turns the packets of a file's first track into frames that have a timestamp and a time base.
 type decoder struct {
+	pipe    *C.AVIOContext
 	file    *C.AVFormatContext
 	stream  *C.AVStream
 	context *C.AVCodecContext
@@ -36,8 +37,10 @@ type decoder struct {
 
 func (d *decoder) open(request *resident.Request, input *os.File) error {
 	d.packet, d.frame, d.rescaleState = C.av_packet_alloc(), C.av_frame_alloc(), noTimestamp
-	err := callWithOptions("protocol_whitelist=pipe:format_whitelist="+resident.InputFormats, func(options **C.AVDictionary) C.int {
-		return C.avformat_open_input(&d.file, convertString(fmt.Sprint("pipe:", input.Fd())), nil, options)
+	d.pipe, d.file = C.open_pipe(C.intptr_t(input.Fd()), resident.TransferBytes), C.avformat_alloc_context()
+	d.file.pb = d.pipe
+	err := callWithOptions("protocol_whitelist=none:format_whitelist="+resident.InputFormats, func(options **C.AVDictionary) C.int {
+		return C.avformat_open_input(&d.file, nil, nil, options)
 	})
 	if err != nil {
 		return fmt.Errorf("open the input: %w", err)
@@ -153,4 +156,6 @@ func (d *decoder) close() {
 	C.av_packet_free(&d.packet)
 	C.avcodec_free_context(&d.context)
 	C.avformat_close_input(&d.file)
+	C.av_free(unsafe.Pointer(d.pipe.buffer))
+	C.avio_context_free(&d.pipe)
 }

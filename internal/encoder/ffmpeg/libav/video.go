@@ -104,7 +104,10 @@ func (e *videoEncoder) writePacket(packet flv.Packet, err error) error {
 		freeFrames(e.pendingFrames[:1])
 		e.pendingFrames = e.pendingFrames[1:]
 	}
-	e.packetCount++
+	_, gopEnd := e.settings.FindGOP(e.packetCount)
+	if e.packetCount++; e.packetCount < gopEnd {
+		return e.output.WritePacket(packet)
+	}
 	return errors.Join(e.output.WritePacket(packet), e.output.Flush())
 }
 

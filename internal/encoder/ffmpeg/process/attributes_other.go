@@ -2,8 +2,13 @@
 
 package process
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 // newProcessAttributes gives the child its own process group. When the worker
 // dies, a running child exits on its closed pipes and a stopped one gets SIGHUP.
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func enlargePipe(*os.File) {}

@@ -31,6 +31,8 @@ func openPipes() (parentStreams, childStreams resident.Streams, _ error) {
 	childStreams[0], parentStreams[0], errs[0] = os.Pipe()
 	parentStreams[1], childStreams[1], errs[1] = os.Pipe()
 	parentStreams[2], childStreams[2], errs[2] = os.Pipe()
+	enlargePipe(childStreams[0])
+	enlargePipe(childStreams[1])
 	return parentStreams, childStreams, errors.Join(errs[:]...)
 }
 

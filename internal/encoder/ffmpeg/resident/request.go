@@ -27,6 +27,8 @@ const (
 	ProtocolArgument = "--protocol=4"
 	// SocketDescriptor is the child's end of the socket.
 	SocketDescriptor = 3
+	// TransferBytes is the size of the pipes for media, and of the reads of the child. Each read wakes the worker.
+	TransferBytes = 256 << 10
 )
 
 // FindProgram returns the path of the child, which is installed beside the running program.
