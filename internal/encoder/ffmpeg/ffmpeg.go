@@ -26,11 +26,8 @@ import (
 // DefaultIdleProcessCount resident processes serve the video and audio of a first viewer, and a suspended encode.
 const DefaultIdleProcessCount = 3
 
-// New runs a short encode in up to warmProcessCount of the resident processes.
-const (
-	warmProcessCount = 2
-	warmUpTimeout    = 10 * time.Second
-)
+// warmUpTimeout bounds the short encode that New runs in each resident process.
+const warmUpTimeout = 10 * time.Second
 
 // Config configures an Encoder.
 type Config struct {
@@ -87,10 +84,10 @@ func New(config Config) (*Encoder, error) {
 		headers:        transcode.NewHeaderCache(), localProbes: newProbeCache(), remuxedTitles: newRemuxedTitleCache(),
 	}
 	// On a new virtual machine, the page faults of the first encode triple its time.
-	if count := min(config.IdleProcessCount, warmProcessCount); count > 0 {
+	if config.IdleProcessCount > 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), warmUpTimeout)
 		defer cancel()
-		if err := e.checkPipedEncodes(ctx, count); err != nil {
+		if err := e.checkPipedEncodes(ctx, config.IdleProcessCount); err != nil {
 			logger.Warn("the warm-up encode has failed", "error", err)
 		}
 	}

@@ -90,3 +90,24 @@ func TestBothRateControlsUseTheHeadersOfTheInitSegment(t *testing.T) {
 		require.False(t, bytes.Equal(keyframes[0], keyframes[1]), "the switch has no effect")
 	}
 }
+
+func TestBothResizersYieldTheSamePicture(t *testing.T) {
+	t.Parallel()
+	requireResidentEncoder(t)
+	for _, size := range []string{"1920x1080", "1442x1078"} {
+		title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=%s:d=1:r=1 -r 10 -preset ultrafast", size))
+		title.threadCount = 2 // Both encodes use the rate control of x264.
+		for _, track := range []segment.Track{segment.Track360p, segment.Track720p} {
+			var pictures [][]byte
+			for _, title.encoder.prefersQuality = range []bool{false, true} {
+				pictures = append(pictures, runFFmpeg(t, title.encodeTrack(t, track, 1), "-i - -frames 1 -f rawvideo -"))
+			}
+			squaredError := 0.0
+			for index, sample := range pictures[0] {
+				difference := float64(sample) - float64(pictures[1][index])
+				squaredError += difference * difference
+			}
+			require.Less(t, squaredError/float64(len(pictures[0])), 1.5, "%s to %s", size, track)
+		}
+	}
+}

@@ -184,8 +184,8 @@ func toggleSuspension(t *testing.T, suspension *encoder.Suspension, pid int) {
 
 func TestProcessThatIgnoresACancellationIsKilled(t *testing.T) {
 	runner, pid := newRunner(t)
-	// The filters log one line, and then loop without a result.
-	command, started := newFilterCommand(t, "apad,aselect='if(n,0,print(0,24))'", nil), make(chan struct{})
+	// After the last packet, and so the last check for a cancellation, the filters log one line and loop without a result.
+	command, started := newFilterCommand(t, "apad,aselect='if(n-100,0,print(0,24))'", nil), make(chan struct{})
 	command.VisitLogLine = func(string) { close(started) }
 	require.NoError(t, runner.Run(t.Context(), command, func(io.Reader) error {
 		<-started
