@@ -143,6 +143,7 @@ func EncodeReport(report claim.Report) *Report {
 	message := &Report{
 		PushCount: uint32(report.PushCount), RequestCount: uint32(report.RequestCount), IsHeartbeat: report.IsHeartbeat,
 		BackgroundSchedulerCount: uint32(report.BackgroundSchedulerCount), RemuxShare: float32(report.RemuxShare),
+		RemuxFault:      report.RemuxFault,
 		InputBoundCount: uint32(report.InputBoundCount),
 		SlotSlacksUs:    make([]int64, len(report.Slots)),
 	}
@@ -179,6 +180,7 @@ func (x *Report) Decode() (report claim.Report, err error) {
 	report = claim.Report{
 		PushCount: int(x.GetPushCount()), RequestCount: int(x.GetRequestCount()), IsHeartbeat: x.GetIsHeartbeat(),
 		BackgroundSchedulerCount: int(x.GetBackgroundSchedulerCount()), RemuxShare: float64(x.GetRemuxShare()),
+		RemuxFault:      x.GetRemuxFault(),
 		InputBoundCount: int(x.GetInputBoundCount()),
 		Slots:           make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
 	}

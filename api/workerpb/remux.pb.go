@@ -234,6 +234,42 @@ func (*ProbeResponse) Descriptor() ([]byte, []int) {
 	return file_workerpb_remux_proto_rawDescGZIP(), []int{2}
 }
 
+type FaultResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FaultResponse) Reset() {
+	*x = FaultResponse{}
+	mi := &file_workerpb_remux_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FaultResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FaultResponse) ProtoMessage() {}
+
+func (x *FaultResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_workerpb_remux_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FaultResponse.ProtoReflect.Descriptor instead.
+func (*FaultResponse) Descriptor() ([]byte, []int) {
+	return file_workerpb_remux_proto_rawDescGZIP(), []int{3}
+}
+
 var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
@@ -255,10 +291,12 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\fneeds_encode\x18\x05 \x01(\bR\vneedsEncode\x12\x1f\n" +
 	"\vis_declined\x18\x06 \x01(\bR\n" +
 	"isDeclined\"\x0f\n" +
-	"\rProbeResponse2\xa9\x01\n" +
+	"\rProbeResponse\"\x0f\n" +
+	"\rFaultResponse2\xfb\x01\n" +
 	"\fRemuxService\x12L\n" +
 	"\x05Remux\x12 .playhead.worker.v1.RemuxRequest\x1a!.playhead.worker.v1.RemuxResponse\x12K\n" +
-	"\x05Probe\x12\x1f.playhead.scheduler.v1.TitleRef\x1a!.playhead.worker.v1.ProbeResponseB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
+	"\x05Probe\x12\x1f.playhead.scheduler.v1.TitleRef\x1a!.playhead.worker.v1.ProbeResponse\x12P\n" +
+	"\vReportFault\x12\x1e.playhead.scheduler.v1.Failure\x1a!.playhead.worker.v1.FaultResponseB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
 
 var (
 	file_workerpb_remux_proto_rawDescOnce sync.Once
@@ -272,23 +310,26 @@ func file_workerpb_remux_proto_rawDescGZIP() []byte {
 	return file_workerpb_remux_proto_rawDescData
 }
 
-var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_workerpb_remux_proto_goTypes = []any{
 	(*RemuxRequest)(nil),         // 0: playhead.worker.v1.RemuxRequest
 	(*RemuxResponse)(nil),        // 1: playhead.worker.v1.RemuxResponse
 	(*ProbeResponse)(nil),        // 2: playhead.worker.v1.ProbeResponse
-	(*schedulerpb.TitleRef)(nil), // 3: playhead.scheduler.v1.TitleRef
-	(*schedulerpb.Failure)(nil),  // 4: playhead.scheduler.v1.Failure
+	(*FaultResponse)(nil),        // 3: playhead.worker.v1.FaultResponse
+	(*schedulerpb.TitleRef)(nil), // 4: playhead.scheduler.v1.TitleRef
+	(*schedulerpb.Failure)(nil),  // 5: playhead.scheduler.v1.Failure
 }
 var file_workerpb_remux_proto_depIdxs = []int32{
-	3, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
-	4, // 1: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
+	4, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
+	5, // 1: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
 	0, // 2: playhead.worker.v1.RemuxService.Remux:input_type -> playhead.worker.v1.RemuxRequest
-	3, // 3: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
-	1, // 4: playhead.worker.v1.RemuxService.Remux:output_type -> playhead.worker.v1.RemuxResponse
-	2, // 5: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
+	4, // 3: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
+	5, // 4: playhead.worker.v1.RemuxService.ReportFault:input_type -> playhead.scheduler.v1.Failure
+	1, // 5: playhead.worker.v1.RemuxService.Remux:output_type -> playhead.worker.v1.RemuxResponse
+	2, // 6: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
+	3, // 7: playhead.worker.v1.RemuxService.ReportFault:output_type -> playhead.worker.v1.FaultResponse
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -305,7 +346,7 @@ func file_workerpb_remux_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_workerpb_remux_proto_rawDesc), len(file_workerpb_remux_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,8 +20,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RemuxService_Remux_FullMethodName = "/playhead.worker.v1.RemuxService/Remux"
-	RemuxService_Probe_FullMethodName = "/playhead.worker.v1.RemuxService/Probe"
+	RemuxService_Remux_FullMethodName       = "/playhead.worker.v1.RemuxService/Remux"
+	RemuxService_Probe_FullMethodName       = "/playhead.worker.v1.RemuxService/Probe"
+	RemuxService_ReportFault_FullMethodName = "/playhead.worker.v1.RemuxService/ReportFault"
 )
 
 // RemuxServiceClient is the client API for RemuxService service.
@@ -34,6 +35,8 @@ type RemuxServiceClient interface {
 	Remux(ctx context.Context, in *RemuxRequest, opts ...grpc.CallOption) (*RemuxResponse, error)
 	// Probe publishes the manifest of a title, beside the worker's claims.
 	Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error)
+	// ReportFault states that another worker has built the segment for which this one returned the failure.
+	ReportFault(ctx context.Context, in *schedulerpb.Failure, opts ...grpc.CallOption) (*FaultResponse, error)
 }
 
 type remuxServiceClient struct {
@@ -64,6 +67,16 @@ func (c *remuxServiceClient) Probe(ctx context.Context, in *schedulerpb.TitleRef
 	return out, nil
 }
 
+func (c *remuxServiceClient) ReportFault(ctx context.Context, in *schedulerpb.Failure, opts ...grpc.CallOption) (*FaultResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FaultResponse)
+	err := c.cc.Invoke(ctx, RemuxService_ReportFault_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RemuxServiceServer is the server API for RemuxService service.
 // All implementations must embed UnimplementedRemuxServiceServer
 // for forward compatibility.
@@ -74,6 +87,8 @@ type RemuxServiceServer interface {
 	Remux(context.Context, *RemuxRequest) (*RemuxResponse, error)
 	// Probe publishes the manifest of a title, beside the worker's claims.
 	Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error)
+	// ReportFault states that another worker has built the segment for which this one returned the failure.
+	ReportFault(context.Context, *schedulerpb.Failure) (*FaultResponse, error)
 	mustEmbedUnimplementedRemuxServiceServer()
 }
 
@@ -89,6 +104,9 @@ func (UnimplementedRemuxServiceServer) Remux(context.Context, *RemuxRequest) (*R
 }
 func (UnimplementedRemuxServiceServer) Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedRemuxServiceServer) ReportFault(context.Context, *schedulerpb.Failure) (*FaultResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportFault not implemented")
 }
 func (UnimplementedRemuxServiceServer) mustEmbedUnimplementedRemuxServiceServer() {}
 func (UnimplementedRemuxServiceServer) testEmbeddedByValue()                      {}
@@ -147,6 +165,24 @@ func _RemuxService_Probe_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RemuxService_ReportFault_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(schedulerpb.Failure)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RemuxServiceServer).ReportFault(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RemuxService_ReportFault_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RemuxServiceServer).ReportFault(ctx, req.(*schedulerpb.Failure))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RemuxService_ServiceDesc is the grpc.ServiceDesc for RemuxService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -161,6 +197,10 @@ var RemuxService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Probe",
 			Handler:    _RemuxService_Probe_Handler,
+		},
+		{
+			MethodName: "ReportFault",
+			Handler:    _RemuxService_ReportFault_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

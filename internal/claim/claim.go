@@ -143,6 +143,8 @@ type Report struct {
 	InputBoundCount int
 	// RemuxShare is the share of each slot's core that remuxes use, from 0 to below 1.
 	RemuxShare float64
+	// RemuxFault, if set, is a new failure of the worker at a remux that another worker has then done.
+	RemuxFault string
 	// BackgroundSchedulerCount is the number of schedulers that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundSchedulerCount int

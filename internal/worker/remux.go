@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -20,7 +21,11 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const replacementTimeout = 2 * time.Minute
+const (
+	replacementTimeout = 2 * time.Minute
+	// minFaultInterval makes one failed read, which several remuxes share, count as one fault.
+	minFaultInterval = time.Second
+)
 
 var errRequestEnded = errors.New("the request ended while its encode was queued")
 
@@ -40,6 +45,8 @@ type remuxServer struct {
 	replacementSlot *semaphore.Weighted
 	replacements    singleflight.Group
 	isBusy          func() bool
+	onFault         func(message string)
+	faultLimiter    rate.Sometimes
 	// hasRemuxed is set by each request, and reset by measureRemuxShare.
 	hasRemuxed                           atomic.Bool
 	remuxCount, remuxBytes, declineCount prometheus.Counter
@@ -50,8 +57,9 @@ func newRemuxServer(ctx context.Context, self *node.Node, config Config) *remuxS
 	return &remuxServer{
 		node: self, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
 		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
-		remuxCount: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
-		remuxBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
+		faultLimiter: rate.Sometimes{Interval: minFaultInterval},
+		remuxCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
+		remuxBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
 		declineCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "playhead_remuxes_declined_total", Help: "Remuxes left to another worker during urgent encodes.",
 		}),
@@ -103,6 +111,12 @@ func (s *remuxServer) encodeReplacement(ctx context.Context, request *workerpb.R
 			return proto.CloneOf(response), err // remuxCodec consumes each response.
 		}
 	}
+}
+
+// ReportFault implements workerpb.RemuxServiceServer.
+func (s *remuxServer) ReportFault(_ context.Context, failure *schedulerpb.Failure) (*workerpb.FaultResponse, error) {
+	s.faultLimiter.Do(func() { s.onFault("remux: " + failure.GetMessage()) })
+	return &workerpb.FaultResponse{}, nil
 }
 
 // Probe implements workerpb.RemuxServiceServer.

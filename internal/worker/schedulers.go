@@ -70,5 +70,6 @@ func (w *worker) SendReport(scheduler int, report claim.Report) {
 		report.Registration.Address = w.address
 	}
 	report.RemuxShare = w.remuxShare
+	report.RemuxFault, w.remuxFaults[scheduler] = w.remuxFaults[scheduler], ""
 	w.outboxes[scheduler].Enqueue(report)
 }

@@ -1,6 +1,9 @@
 package worker
 
 import (
+	"slices"
+	"time"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
@@ -23,6 +26,9 @@ func (w *worker) serveNodes(config Config) {
 		grpc.ForceServerCodecV2(remuxCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.WriteBufferSize(writeBufferBytes), grpc.NumStreamWorkers(handlerGoroutineCount))
 	remuxes := newRemuxServer(w.lifetime, w.node, config)
+	remuxes.onFault = func(message string) {
+		w.update(func(time.Duration) { w.remuxFaults = slices.Repeat([]string{message}, len(w.remuxFaults)) })
+	}
 	if config.Settings.Name != profile.NameFake { // The fake encoder runs in this process.
 		w.goroutines.Go(func() { w.measureRemuxShare(remuxes, config) })
 	}

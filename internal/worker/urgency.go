@@ -36,7 +36,9 @@ func (m *UrgencyMonitor) Execute(ctx context.Context, task executor.Task) error 
 	defer m.updateEncodes(func() { delete(m.encodes, encode) })
 	onEncoded := task.OnEncoded
 	task.OnEncoded = func(index uint32, encodedPart []byte) {
-		m.updateEncodes(func() { encode.urgentAt = encode.urgentAt.Add(segment.Duration) })
+		if encodedPart == nil {
+			m.updateEncodes(func() { encode.urgentAt = encode.urgentAt.Add(segment.Duration) })
+		}
 		onEncoded(index, encodedPart)
 	}
 	return m.Executor.Execute(ctx, task)

@@ -82,6 +82,8 @@ type worker struct {
 	mutex      sync.Mutex
 	manager    *slots.Manager
 	remuxShare float64
+	// remuxFaults holds the next claim.Report.RemuxFault for each scheduler.
+	remuxFaults []string
 	// outboxes holds the outbox of the current stream to each scheduler.
 	outboxes []*stream.Outbox[claim.Report]
 	jobs     map[claim.ID]*job
@@ -121,8 +123,9 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 	created := &worker{
 		node: self, executor: config.Executor, startedAt: time.Now(), lifetime: lifetime,
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
-		parts: parts.NewExchange(config.Peers, config.FindNextHop),
-		peers: peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
+		remuxFaults: make([]string, len(config.Schedulers)),
+		parts:       parts.NewExchange(config.Peers, config.FindNextHop),
+		peers:       peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{
 		Name: self.Name, SlotCount: config.Slots, CoreCount: config.Cores,

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -68,6 +69,9 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 		sender = d.registerWorker(id, *report.Registration)
 	}
 	needsAnswer := report.NeedsAnswer()
+	if report.RemuxFault != "" {
+		d.pool.recordWorkerFault(sender, errors.New(report.RemuxFault))
+	}
 	if d.pool.isQuarantined(sender) {
 		report.Slots, report.RequestCount = nil, 0
 	}

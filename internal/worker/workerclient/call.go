@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
@@ -39,9 +40,11 @@ type remuxCall struct {
 
 	mutex sync.Mutex
 	// asked and failed include the workers that failed in earlier calls.
-	asked, failed              []*worker
-	failureCount, declineCount int
-	lastFailure                error
+	asked, failed []*worker
+	// failures holds those of this call.
+	failures     map[*worker]*schedulerpb.Failure
+	declineCount int
+	lastFailure  error
 	// declined is asked again if no other worker is left.
 	declined *worker
 }
@@ -50,19 +53,29 @@ type remuxCall struct {
 func (p *Pool) sendHedged(
 	ctx context.Context, request *workerpb.RemuxRequest, key segment.Key, routingHash uint64,
 ) (*workerpb.RemuxResponse, error) {
-	call := &remuxCall{pool: p, request: request, key: key, routingHash: routingHash}
+	call := &remuxCall{pool: p, request: request, key: key, routingHash: routingHash, failures: map[*worker]*schedulerpb.Failure{}}
 	if failed, _ := p.failedWorkers.GetIfPresent(key); p.selectWorker(routingHash, failed) != nil {
 		call.asked, call.failed = slices.Clone(failed), failed
 	}
 	response, err := call.runHedged(ctx)
 	switch {
 	case err == nil:
+		for member, failure := range call.failures {
+			go member.reportFault(failure)
+		}
 		return response, nil
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
 	default:
 		return nil, call.lastFailure
 	}
+}
+
+// reportFault lets the schedulers quarantine a worker that fails where others succeed.
+func (w *worker) reportFault(failure *schedulerpb.Failure) {
+	ctx, cancel := context.WithTimeout(context.Background(), minRequestTimeout)
+	defer cancel()
+	_, _ = workerpb.NewRemuxServiceClient(w.connection).ReportFault(ctx, failure) // Its next failure is reported again.
 }
 
 // runHedged hedges a slow hedge too.
@@ -77,8 +90,7 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 		}
 		for member := c.takeNextWorker(); member != nil && ctx.Err() == nil; member = c.takeNextWorker() {
 			if response, err := c.sendRequest(ctx, member); response.GetFailure() != nil {
-				failure := response.GetFailure()
-				c.recordFailure(member, problem.Errorf(problem.Code(failure.GetCode()), "%s", failure.GetMessage()))
+				c.recordFailure(member, response.GetFailure())
 			} else if response.GetIsDeclined() {
 				c.recordDecline(member)
 			} else if err == nil {
@@ -92,7 +104,7 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 func (c *remuxCall) takeNextWorker() (next *worker) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.failureCount < maxFailureCount {
+	if len(c.failures) < maxFailureCount {
 		if next = c.pool.selectWorker(c.routingHash, c.asked); next == nil {
 			next, c.declined = c.declined, nil
 		}
@@ -123,14 +135,14 @@ func (c *remuxCall) recordDecline(member *worker) {
 	c.declined, c.declineCount = member, c.declineCount+1
 }
 
-func (c *remuxCall) recordFailure(member *worker, failure error) {
+func (c *remuxCall) recordFailure(member *worker, failure *schedulerpb.Failure) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.failed, c.failureCount = append(slices.Clip(c.failed), member), c.failureCount+1
+	c.failed, c.failures[member] = append(slices.Clip(c.failed), member), failure
 	c.pool.failedWorkers.Set(c.key, c.failed)
 	// A transient failure takes precedence, because a retry on that worker may succeed.
 	if c.lastFailure == nil || problem.GetCode(c.lastFailure).IsPermanent() {
-		c.lastFailure = failure
+		c.lastFailure = problem.Errorf(problem.Code(failure.GetCode()), "%s", failure.GetMessage())
 	}
 }
 
