@@ -137,8 +137,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	var sliceServer workerpb.SliceServiceServer
 	urgency := &worker.UrgencyMonitor{CoreCount: max(o.cores, o.slots)}
 	if titles, isArchive := catalog.(*archive.Catalog); isArchive {
-		titles.GetSliceHolder().IsBusy = urgency.IsBusy
-		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder(), Client: sliceClient}
+		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder(), Client: sliceClient, IsBusy: urgency.IsBusy}
 		go memory.PaceCollector(ctx, titles.CountCacheBytes)
 	}
 	store, err := o.openStore(self)

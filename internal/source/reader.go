@@ -105,8 +105,8 @@ func PrefersFewRequests(ctx context.Context) bool { return ctx.Value(fewRequests
 
 type readAheadKey struct{}
 
-// LimitReadAhead returns a context whose reads outside a ReadPlan load at most maxBytes beyond what they need. It is
-// for readers that need little, or that are so numerous that their read-ahead would be evicted before its use.
+// LimitReadAhead returns a context whose reads load at most maxBytes beyond what they need, unless they are within a ReadPlan
+// and not deferrable. It is for readers that need little, or are so numerous that their read-ahead would be evicted unused.
 func LimitReadAhead(ctx context.Context, maxBytes int64) context.Context {
 	return context.WithValue(ctx, readAheadKey{}, maxBytes)
 }

@@ -99,7 +99,7 @@ func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titl
 
 func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger *slog.Logger) *titleReader {
 	if len(data.MP4) > 0 {
-		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, job.Segments.Len()/2, 1)))
+		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, 2)))
 	}
 	program := mpeg.SelectStreams(source.NewReader(ctx, job.File), data.Description.ProgramStreamIDs)
 	return &titleReader{

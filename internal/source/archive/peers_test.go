@@ -67,8 +67,7 @@ func startWorker(t testing.TB, config Config) *testWorker {
 	catalog, err := Open(config)
 	require.NoError(t, err)
 	worker := &testWorker{Catalog: catalog, client: client, address: listener.Addr().String()}
-	catalog.sliceHolder.IsBusy = worker.isBusy.Load
-	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.GetSliceHolder(), Client: client})
+	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.sliceHolder, Client: client, IsBusy: worker.isBusy.Load})
 	go func() { _ = server.Serve(listener) }()
 	return worker
 }
@@ -138,12 +137,9 @@ func testUncachedCiphertext(t *testing.T, f *fixture) {
 	reader.client.SilenceTimeout = time.Minute
 	reader.client.SetPeers(reader.address, []string{owner.address})
 	require.NoError(t, readFilm(source.MarkSingleUse(source.PreferFewRequests(t.Context())), t, reader.Catalog, plaintext, 0))
-	owner.isBusy.Store(true)
-	require.NoError(t, readFilm(t.Context(), t, reader.Catalog, plaintext, sharedChunkBytes))
-	require.EqualValues(t, 2*sharedChunkBytes, owner.sliceHolder.ReadBytes.Load())
-	require.Zero(t, owner.sliceHolder.GetUsedBytes(), "for a single use, and on a busy owner")
+	require.EqualValues(t, sharedChunkBytes, owner.sliceHolder.ReadBytes.Load())
+	require.Zero(t, owner.sliceHolder.GetUsedBytes(), "for a single use")
 
-	owner.isBusy.Store(false)
 	require.NoError(t, readFilm(t.Context(), t, reader.Catalog, plaintext, 2*sharedChunkBytes))
 	owner.isBusy.Store(true)
 	previousBytes := countReadBytes([]*testWorker{reader})

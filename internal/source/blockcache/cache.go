@@ -155,6 +155,8 @@ func (v contentView) startLoads(ctx context.Context, read source.Range) (first *
 		if v.findEntryLocked(max(min(read.End, v.content.Size())-1, read.Start)) == nil {
 			read.End = max(read.End, read.Start+missBytes-BlockBytes+1)
 		}
+	} else if source.IsDeferrable(ctx) { // A seek cancels the rest of a look-ahead run.
+		aheadBytes = min(aheadBytes, source.GetReadAheadLimit(ctx))
 	}
 	// The read-ahead advances in whole loads.
 	aheadEnd := max(read.End, (read.End+aheadBytes)/maxLoadBytes*maxLoadBytes, read.Start+1)

@@ -83,6 +83,16 @@ func TestPlanLoadsOnlyItsRangesInOneRoundTrip(t *testing.T) {
 	})
 }
 
+func TestDeferrablePlanStaysWithinTheReadAheadLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newRemoteFile()
+		reader := source.NewReader(source.MarkDeferrable(source.LimitReadAhead(t.Context(), 2<<20)), file)
+		source.SetReadPlan(reader, source.ReadPlan{{End: 6 << 20}})
+		time.Sleep(2 * file.latency)
+		require.EqualValues(t, 2<<20, file.loadedBytes.Load())
+	})
+}
+
 func TestLoadsGrowAfterAPlanThatWasTooShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for overrunBytes, roundTripCount := range map[int64]time.Duration{400_000: 2, 3_000_000: 4} {

@@ -31,9 +31,6 @@ const (
 type SliceHolder struct {
 	// ReadBytes is the size of all slices that were read.
 	ReadBytes atomic.Int64
-	// IsBusy reports whether urgent work needs all cores. The holder then neither caches nor serves ciphertext for
-	// other workers. It may be replaced only before the first call.
-	IsBusy func() bool
 
 	store      objectstore.Store
 	identities []Identity
@@ -53,7 +50,7 @@ type cachedSlice struct{ buffer, ciphertext []byte }
 func NewSliceHolder(store objectstore.Store, identities []Identity, cacheBytes int64) *SliceHolder {
 	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
-		manifests: newManifestCache(), IsBusy: func() bool { return false },
+		manifests:    newManifestCache(),
 		loadingBytes: semaphore.NewWeighted(max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
 	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(cap(cached.buffer)) },
@@ -98,7 +95,6 @@ func (h *SliceHolder) AnswerRequest(ctx context.Context, request []byte) ([]byte
 	if opened.Manifest != nil {
 		answer, err = h.getManifest(ctx, *opened.Manifest)
 	} else if err = opened.Slice.validate(); err == nil {
-		opened.Options.ShouldKeep = opened.Options.ShouldKeep && !h.IsBusy()
 		answer, err = h.getDigests(ctx, opened.Slice, opened.Options)
 	}
 	if err != nil {

@@ -23,6 +23,8 @@ type Server struct {
 	Holder *sealed.SliceHolder
 	// Client relays calls.
 	Client *Client
+	// IsBusy reports whether urgent work needs all cores. The server then returns no ciphertext.
+	IsBusy func() bool
 }
 
 // Load implements workerpb.SliceServiceServer.
@@ -66,7 +68,7 @@ func (s Server) GetCiphertext(ctx context.Context, request *workerpb.CiphertextR
 		request.OwnerAddress = ""
 		return s.Client.callGetCiphertext(ctx, address, request)
 	}
-	if s.Holder.IsBusy() {
+	if s.IsBusy() {
 		return &workerpb.Ciphertext{}, nil
 	}
 	var id sealed.SliceID

@@ -113,11 +113,7 @@ func (f probedFile) ReadSidecars(context.Context) ([]source.Sidecar, error) {
 	return f.waitForSidecars()
 }
 
-// maxPeerAudioSlack keeps audio that is far ahead away from other workers. No encode limits the rate at which
-// idle slots copy it, so it would take the CPU time of owners that run must work: see journal/shared-chunk-reads.md.
-const maxPeerAudioSlack = 12 * time.Second
-
+// mayReadFromPeers excludes background audio, because no encode limits the rate at which idle slots copy it.
 func (t Task) mayReadFromPeers() bool {
-	isFarAudio := t.Track.Kind() == segment.KindAudio && (t.Tier == demand.Background || t.Slack > maxPeerAudioSlack)
-	return t.Tier != demand.Must && !t.IsDue && !isFarAudio
+	return t.Tier == demand.Soon || t.Tier == demand.Background && t.Track.Kind() == segment.KindVideo
 }
