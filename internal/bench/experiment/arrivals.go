@@ -1,6 +1,9 @@
 package experiment
 
-import "github.com/dimora/playhead/internal/demand"
+import (
+	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/demand"
+)
 
 // Targets while newcomers wait.
 const (
@@ -23,9 +26,10 @@ func (r *result) computePlayedRatio() float64 {
 }
 
 func buildArrivalTable(results []*result) table {
-	rows := newTable("Workload | Peak load | Rebuffer (under 0.1%) | Played share of slot time (0.85) | Admitted seek p99 (3 s)")
+	rows := newTable("Workload | Peak load | Rebuffer (under 0.1%) | Played load (0.85) | Admitted seek p99 (3 s)")
 	for _, r := range results {
-		played, wait := r.computePlayedRatio(), r.AdmittedSeekWait.P99
+		played := r.computeMean(func(current *run) float64 { return report.Build(current.trace, current.Measurements).PlayedLoad })
+		wait := r.AdmittedSeekWait.P99
 		rows.addRow("%s | %.2f | %s | %s | %s", r.workload, r.measuredPeakLoad,
 			formatChecked(r.RebufferRatio < maxAdmittedRebufferRatio, "%.3f%%", 100*r.RebufferRatio),
 			formatChecked(played >= minPlayedRatio, "%.3f", played), formatChecked(wait < demand.MustDeadline.Seconds(), "%.2f s", wait))

@@ -112,8 +112,6 @@ func TestASessionThatDoesNotFitDoesNotBlockASmallerOne(t *testing.T) {
 }
 
 func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
-	// Until arrivalSeconds, only a sixth of the load is offered.
-	const seconds, arrivalSeconds = 240.0, 22.5
 	for _, cluster := range []struct {
 		workerCount, schedulerCount int
 		faults                      []string
@@ -131,13 +129,12 @@ func TestPlayingViewersDoNotStallWhenTooManyArrive(t *testing.T) {
 					config.OnDemand = func(_ time.Duration, _ *viewer.Viewer, statuses simulator.WindowStatuses) {
 						require.NotEqual(t, client.StatusBusy, statuses[demand.Must])
 					}
-					fitWorkload(t, &config, workload.Config{Name: name, Duration: seconds * time.Second, Seed: 77}, peakLoad)
+					fitWorkload(t, &config, workload.Config{Name: name, Duration: 4 * time.Minute, Seed: 77}, peakLoad)
 					result := simulate(t, config)
 					require.Less(t, result.RebufferRatio, 0.01)
 					require.LessOrEqual(t, findAdmittedPeak(), 1.0)
-					if slotTime := result.SlotSeconds; cluster.workerCount == 100 {
-						playedSeconds := *result.PlayedEncodeRatio * (slotTime.Must + slotTime.Soon + slotTime.Background) / 100
-						require.Greater(t, playedSeconds/(seconds-arrivalSeconds*(1-peakLoad/6)), 0.85)
+					if cluster.workerCount == 100 {
+						require.Greater(t, result.PlayedLoad, 0.85)
 						require.Less(t, result.AdmittedSeekWait.P99, 3.0)
 					}
 				})

@@ -17,7 +17,7 @@ import (
 
 const (
 	// measurementsFormat is the version of the file that Measurements.Write produces.
-	measurementsFormat   = 3
+	measurementsFormat   = 4
 	maxViolationMessages = 20
 )
 
@@ -59,7 +59,8 @@ type Measurements struct {
 	Scored Counters
 	// Intervals covers the whole trace, the unscored part included.
 	Intervals []Counters
-	Played    trace.SegmentSet
+	// FirstPlayedAt holds the trace time at which each segment began to play.
+	FirstPlayedAt map[trace.SegmentID]time.Duration
 	// SlowestWaits holds the longest waits that are scored or late, longest first.
 	SlowestWaits []viewer.Wait
 	// LateStarts holds the trace time at which each late wait began.
@@ -103,9 +104,9 @@ func (m *Measurements) CheckTrace(replayed *trace.Trace) error {
 func newMeasurements(replayed *trace.Trace, subset trace.Subset) *Measurements {
 	return &Measurements{
 		Format: measurementsFormat, TraceFingerprint: computeFingerprint(replayed), Subset: subset,
-		Cluster:   Cluster{ReadyAtStart: trace.SegmentSet{}, ReadyAtEnd: trace.SegmentSet{}},
-		Intervals: make([]Counters, replayed.Duration/IntervalLength+1),
-		Played:    trace.SegmentSet{}, ReportedReady: trace.SegmentSet{}, Audited: trace.SegmentSet{},
+		Cluster:       Cluster{ReadyAtStart: trace.SegmentSet{}, ReadyAtEnd: trace.SegmentSet{}},
+		Intervals:     make([]Counters, replayed.Duration/IntervalLength+1),
+		FirstPlayedAt: map[trace.SegmentID]time.Duration{}, ReportedReady: trace.SegmentSet{}, Audited: trace.SegmentSet{},
 		Versions: map[trace.SegmentID]Version{}, ErrorCounts: map[string]int64{},
 	}
 }
@@ -177,7 +178,9 @@ func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 	for index, interval := range part.Intervals {
 		m.Intervals[index].Merge(interval)
 	}
-	m.Played.AddAll(part.Played)
+	for id, start := range part.FirstPlayedAt {
+		m.addPlay(id, start)
+	}
 	m.ReportedReady.AddAll(part.ReportedReady)
 	m.Audited.AddAll(part.Audited)
 	m.ViolationCount += part.ViolationCount - int64(len(part.Violations))

@@ -116,7 +116,7 @@ func (r *Recorder) RecordWait(wait viewer.Wait) {
 
 // RecordPlay implements viewer.Recorder.
 func (r *Recorder) RecordPlay(id trace.SegmentID, start, end time.Duration) {
-	r.Played.Add(id)
+	r.addPlay(id, start)
 	if !r.isExcluded[id.TitleIndex] {
 		r.distributeTime(start, end, func(counters *Counters, part time.Duration) { counters.PlayTime += part })
 	}

@@ -28,6 +28,8 @@ type Report struct {
 	SlotTimeRatio      float64 `json:"slot_time_ratio,omitempty"`
 	// PlayedCostSeconds is the reference cost of the segments that were played.
 	PlayedCostSeconds float64 `json:"played_cost_s,omitempty"`
+	// PlayedLoad is the part of that cost in the scored period, over all slot time.
+	PlayedLoad float64 `json:"played_load,omitempty"`
 	// FetchedSourceBytes is the source of the segments that viewers fetched, and ReadRatio is Cluster.SourceReadBytes over it.
 	FetchedSourceBytes float64 `json:"fetched_source_bytes,omitempty"`
 	ReadRatio          float64 `json:"read_ratio,omitempty"`
@@ -75,6 +77,7 @@ type Work struct {
 type Interval struct {
 	StartSeconds          float64 `json:"start_s"`
 	Load                  float64 `json:"load"`
+	PlayedLoad            float64 `json:"played_load"`
 	BurstOverloadSeconds  float64 `json:"burst_overload_s"`
 	LateOutsideBurstCount int64   `json:"late_outside_burst_count"`
 	Experience
@@ -151,12 +154,10 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		}
 		report.Intervals = append(report.Intervals, interval)
 	}
+	if work != nil {
+		report.addPlayedLoads(replayed, measured)
+	}
 	return report
-}
-
-// ComputePlayedCost returns the cost of one encode of each segment that was played and not ready at the start.
-func (m *Measurements) ComputePlayedCost(replayed *trace.Trace) time.Duration {
-	return m.Cluster.sumCosts(replayed, m.Played)
 }
 
 func (m *Measurements) countReadySegments() (readyCount, auditedCount int) {

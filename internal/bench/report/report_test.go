@@ -165,3 +165,21 @@ func TestMergeAddsSubsetsAndFindsSecondVersions(t *testing.T) {
 	_, err = ReadMeasurements(strings.NewReader("{}"))
 	require.ErrorContains(t, err, "not a file written by load")
 }
+
+func TestPlayedLoadCountsEachColdSegmentWhereItFirstPlays(t *testing.T) {
+	replayed := buildTrace(t)
+	recorder := NewRecorder(replayed, trace.Subset{}, nil)
+	recorder.Cluster = buildCluster(2)
+	recorder.Cluster.ReadyAtStart = trace.SegmentSet{testStream: {{Start: 2, End: 3}}}
+	for index, starts := range [][]time.Duration{{21, 3}, {22, 40}, {23}} {
+		for _, start := range starts {
+			recorder.RecordPlay(trace.SegmentID{Stream: testStream, Index: uint32(index)}, start*time.Second, (start+1)*time.Second)
+		}
+	}
+	result := Build(replayed, recorder.Measurements)
+	cost := recorder.Cluster.ComputeCost(replayed, trace.SegmentID{Stream: testStream, Index: 1}).Seconds()
+	require.InDelta(t, cost/(2*90), result.PlayedLoad, 1e-9)
+	require.InDelta(t, cost/(2*5), result.Intervals[4].PlayedLoad, 1e-9)
+	require.Positive(t, result.Intervals[0].PlayedLoad)
+	require.Zero(t, result.Intervals[8].PlayedLoad)
+}
