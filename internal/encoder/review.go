@@ -8,7 +8,7 @@ type Reviewer interface {
 	// LoadIndexPage. The result is deterministic, and its segments play beside those
 	// of job.Manifest. If those are wrong, the error wraps segment.ErrSuperseded.
 	Review(ctx context.Context, job Job) (Probe, error)
-	// ReviewSegment compares a stored object of a copied or subtitle track with the one segment
+	// ReviewSegment compares a stored object of a copied, audio or subtitle track with the one segment
 	// of job, which has the result of Review. If the object is wrong, the error wraps segment.ErrSuperseded.
 	ReviewSegment(ctx context.Context, job Job, stored []byte) error
 }

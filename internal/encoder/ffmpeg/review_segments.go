@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -29,6 +30,8 @@ func (r *review) compareCopiedTracks(context.Context) error {
 func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []byte) error {
 	if job.Track.Kind() == segment.KindSubtitles {
 		return e.reviewSubtitleSegment(ctx, job, stored)
+	} else if !job.Track.IsCopied() {
+		return e.reviewAudioSegment(ctx, job)
 	}
 	digest, isRecord := segment.DecodeDigestRecord(stored)
 	if !isRecord {
@@ -42,6 +45,18 @@ func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []b
 	default:
 		return err
 	}
+}
+
+func (e *Encoder) reviewAudioSegment(ctx context.Context, job encoder.Job) error {
+	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
+	reader, err := openTitle(ctx, job, e.logger)
+	if err != nil {
+		return err
+	}
+	reader.adaptToRunner(e.runner)
+	description := reader.data.Description
+	start := description.Origin + segment.GetStart(job.Segments.Start)
+	return reader.findDroppedAudio(ctx, description.ListAudioTracks()[job.Track.Ordinal()][0], start, start+segment.GetStart(1))
 }
 
 // reviewSubtitleSegment finds markup that was shown as text.

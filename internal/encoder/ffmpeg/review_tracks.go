@@ -39,25 +39,30 @@ func (r *review) checkAudio(context.Context) error {
 	return err
 }
 
-// checkAudioFrames finds frames that ffmpeg has dropped. It coped with mono beside stereo, and with one displaced timestamp.
+// checkAudioFrames leaves a large source to ReviewSegment.
 func (r *review) checkAudioFrames(ctx context.Context) error {
 	if r.current.source.Size() > maxFullReviewBytes {
 		return nil
 	}
 	r.current.runner = r.runner
 	for _, audio := range r.current.data.Description.Audio {
-		repair, err := r.current.repairAudio(ctx, media.TimeRange{Stream: &audio.Stream, Start: audio.Start, End: audio.End})
-		if err != nil && !isDamage(err) {
+		if err := r.current.findDroppedAudio(ctx, audio, audio.Start, audio.End); err != nil {
 			return err
-		}
-		for index := 1; repair != nil && index < len(repair.frames); index++ {
-			if repair.frames[index-1].IsMoved && repair.frames[index].IsMoved ||
-				repair.channels != nil && repair.channels[index] > audioframes.Stereo {
-				return newDefect("frames of audio stream %d with irregular timestamps or channels were dropped", audio.Index)
-			}
 		}
 	}
 	return nil
+}
+
+// findDroppedAudio finds frames that ffmpeg has dropped. It coped with mono beside stereo, and with one displaced timestamp.
+func (r *titleReader) findDroppedAudio(ctx context.Context, audio *media.Audio, start, end time.Duration) error {
+	repair, err := r.repairAudio(ctx, media.TimeRange{Stream: &audio.Stream, Start: start, End: end})
+	for index := 1; repair != nil && index < len(repair.frames); index++ {
+		if repair.frames[index-1].IsMoved && repair.frames[index].IsMoved ||
+			repair.channels != nil && repair.channels[index] > audioframes.Stereo {
+			return newDefect("frames of audio stream %d with irregular timestamps or channels were dropped", audio.Index)
+		}
+	}
+	return ignoreDamage(err)
 }
 
 func (r *review) checkMatroskaSubtitles(context.Context) error {

@@ -34,3 +34,10 @@ func TestReviewFindsWrongAudioAndSubtitles(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestReviewOfASegmentFindsDroppedAudio(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateChannelChange(t, "anull", "pan=5.1|FL=c0"))
+	require.ErrorIs(t, title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, 1, 2), nil), segment.ErrSuperseded)
+	require.NoError(t, title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, 2, 3), nil))
+}

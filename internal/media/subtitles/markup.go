@@ -10,7 +10,7 @@ import (
 const (
 	maxCueRunes = 2000
 	// tagEnd matches the WebVTT classes and HTML attributes after the name of a tag, but not the text "a<b and c>d".
-	tagEnd = `(?:\.[^\s<>]*)?(?:[ \t]+[\w-]+=[^<>\n]*)?[ \t]*/?>`
+	tagEnd = `(?:\.[^<>\n]*|[ \t]+[\w-]+=[^<>\n]*)?[ \t]*/?>`
 )
 
 var (
@@ -21,7 +21,8 @@ var (
 	// overrideCodes matches the override blocks of an event, with the vector drawing that one can start.
 	overrideCodes = regexp.MustCompile(`\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
 	// markup matches the tags of SubRip and WebVTT. The group holds the name of a tag that is kept.
-	markup = regexp.MustCompile(`(?i)<(/?(?:[biu]|em|strong|br))` + tagEnd + `|</?(?:s|span)` + tagEnd +
+	markup = regexp.MustCompile(`(?i)<(/?(?:[biu]|em|strong|br))` + tagEnd +
+		`|</?(?:s|span|strike|su[bp]|small|big|r[bp])` + tagEnd + `|<a href=[^<>\n]*>|</a>` +
 		`|</?(?:font|c|v|lang|ruby|rt)(?:[ \t.][^<>\n]*)?>|<\d+:[\d:.]+>|\{\\[^}]*\}`)
 	// tagRenamer converts the HTML tags that SubRip files borrow.
 	tagRenamer = strings.NewReplacer("<br>", "\n", "</br>", "\n", "em", "i", "strong", "b")

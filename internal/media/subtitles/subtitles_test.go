@@ -73,8 +73,9 @@ func TestCueTextIsKept(t *testing.T) {
 		"<i>a</i> <b>b</b>": "<i>a</i> <b>b</b>", "if a<b then <John>": "if a&lt;b then &lt;John&gt;", "A --> B": "A --&gt; B",
 		`C:\new {x}`: `C:\new {x}`, "42": "42", `{\i1}a{\i0} {\b1}b`: "a b", "&amp;lt;": "&amp;lt;",
 		"<i.foreign>a</i> <B.loud.x>b</B> <u.>c</u >": "<i>a</i> <b>b</b> <u>c</u>", "a<b and c>d": "a&lt;b and c&gt;d",
-		`<i class="x y">a</i><br/><em>b</em><BR><strong>c</strong>`: "<i>a</i>\n<i>b</i>\n<b>c</b>",
-		"<v.loud\tAnna><lang\tit><span style='a'><s>a</s></span>":   "a",
+		`<i class="x y">a</i><br/><em>b</em><BR><strong>c</strong>`:     "<i>a</i>\n<i>b</i>\n<b>c</b>",
+		`<i.x note>H<sub>2</sub>O</i> <small><a href="u">b</a></small>`: "<i>H2O</i> b",
+		"<v.loud\tAnna><lang\tit><span style='a'><s>a</s></span>":       "a",
 	} {
 		for _, header := range []string{"", "WEBVTT\n\n"} {
 			cues, err := ParseFile(header + formatCues(text, 2))

@@ -33,6 +33,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 		return false
 	}
 	failed.workers = append(failed.workers, held.holder)
+	isPermanent = isPermanent && problem.GetCode(failed.err) != problem.VersionGone // Several workers can have outdated copies.
 	if count := len(failed.workers); count >= maxAttempts || isPermanent && count >= confirmingWorkerCount ||
 		t.pool.findTargetExcept(failed.workers...) == nil {
 		return false

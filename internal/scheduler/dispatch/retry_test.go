@@ -65,3 +65,15 @@ func TestAWorkerThatFailsWhereOthersSucceedIsQuarantined(t *testing.T) {
 	require.Empty(t, h.advanceTime(time.Second, sendHeartbeats))
 	requireClaims(t, "c:199", h.advanceTime(2*time.Second, sendHeartbeats))
 }
+
+func TestTwoOutdatedCopiesLeaveTheSegmentToAThirdWorker(t *testing.T) {
+	h, granted := claimLastSegment(t)
+	for _, next := range []dispatch.WorkerID{2, 3} {
+		h.reportSlots(next, -time.Minute)
+		h.sendReport(h.holders[granted.ID], claim.Report{Outcomes: []claim.Outcome{
+			{ID: granted.ID, Key: getFirstKey(granted), Kind: claim.Failed, Err: problem.Errorf(problem.VersionGone, "modified")},
+		}})
+		require.Empty(t, h.failures)
+		granted = requireClaims(t, "a:199", h.sendReport(next, claim.Report{RequestCount: 1}))[0]
+	}
+}

@@ -21,7 +21,9 @@ const (
 	maxFullReviewBytes = 256 << 20
 	// maxDigestRecordBytes includes a seal, and is less than the size of any fragment.
 	maxDigestRecordBytes = 100
-	reviewConcurrency    = 4
+	// reviewedAudioCount is the number of encoded audio segments that a review checks: the smallest, which can be silent.
+	reviewedAudioCount = 64
+	reviewConcurrency  = 4
 )
 
 // reviewSource returns the probe that replaces the outdated manifest of the task's title.
@@ -53,6 +55,20 @@ func (e *Executor) reviewSource(ctx context.Context, task Task, name string) (en
 	return probe, e.reviewStoredSegments(ctx, task, reviewer, stored, probe)
 }
 
+// selectReviewedEntries keeps all entries of copied and subtitle tracks, and some of encoded audio.
+func selectReviewedEntries(entries []model.Entry) (selected []model.Entry) {
+	slices.SortStableFunc(entries, func(a, b model.Entry) int { return cmp.Compare(a.Size, b.Size) })
+	audioCount := 0
+	for _, entry := range entries {
+		if track := entry.Key.Track; track.IsCopied() || track.Kind() == segment.KindSubtitles {
+			selected = append(selected, entry)
+		} else if track.Kind() == segment.KindAudio && audioCount < reviewedAudioCount {
+			selected, audioCount = append(selected, entry), audioCount+1
+		}
+	}
+	return selected
+}
+
 // reviewStoredSegments finds faults at positions that viewers have played, but a probe does not read.
 func (e *Executor) reviewStoredSegments(
 	ctx context.Context, task Task, reviewer encoder.Reviewer, stored *segment.Manifest, probe encoder.Probe,
@@ -62,10 +78,9 @@ func (e *Executor) reviewStoredSegments(
 		return err
 	}
 	entries = slices.DeleteFunc(entries, func(entry model.Entry) bool {
-		key := entry.Key
-		return key.Title != task.Title.TitleVersion || probe.Manifest.FindTrack(key.Track) == nil ||
-			!key.Track.IsCopied() && key.Track.Kind() != segment.KindSubtitles
+		return entry.Key.Title != task.Title.TitleVersion || probe.Manifest.FindTrack(entry.Key.Track) == nil
 	})
+	entries = selectReviewedEntries(entries)
 	// A track that nobody has played can get another initialization segment, so its title stays warm.
 	for _, entry := range entries {
 		track := entry.Key.Track
