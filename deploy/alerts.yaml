@@ -136,11 +136,11 @@ groups:
 
   - name: playhead-capacity
     rules:
-      # Publishes fail at 97% of the capacity. A node whose use is not growing has no value.
+      # Publishes fail at 97% of the capacity. A node whose use is not growing, or whose cold tier works, has no value.
       - record: instance:playhead_store_time_until_full:seconds
         expr: >-
           clamp_min(0.97 * playhead_store_capacity_bytes - playhead_store_shard_bytes, 0)
-          / (deriv(playhead_store_shard_bytes[6h]) > 0)
+          / (deriv(playhead_store_shard_bytes[6h]) > 0) unless playhead_store_cold_writable == 1
 
       - alert: StoreFullWithinThreeDays
         expr: instance:playhead_store_time_until_full:seconds < 3 * 86400
@@ -148,6 +148,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is full in {{ $value | humanizeDuration }}. Purge titles or add store nodes."
+
+      - alert: ColdTierFaulty
+        expr: playhead_store_cold_faults > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the cold tier, or has found a damaged pack. Run playhead status."
 
       - alert: StoreNearlyFull
         expr: playhead_store_disk_level >= 2

@@ -49,6 +49,7 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 
 const (
 	purgeArguments        = "--scenario purge --seed 3 --duration 6s"
+	coldMovesArguments    = "--scenario cold-moves --seed 3 --load 0.4"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
 	pausedWorkerArguments = "--scenario paused-worker --seed 9 --duration 15s --fake-cost 300ms"
 )
@@ -67,6 +68,10 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"paused-worker":      {arguments: pausedWorkerArguments},
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
 		"operator":           {arguments: "--scenario random-operator --seed 3 --duration 20s --load 0.4"},
+		"cold-moves": {
+			arguments: coldMovesArguments + " --patch commit-hook", counters: []string{"playhead_store_cold_read_bytes_total"},
+			minFaultCount: 7,
+		},
 		"split-sealed": {
 			arguments:     "--scenario split-workers --seed 75 --duration 18s --workers 6 --load 0.4 --patch eager-splits",
 			counters:      []string{checker.OriginalsCounter, chaos.DecodedSegmentsCounter, "playhead_scheduler_splits_total"},
@@ -95,6 +100,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.OneShardTooFew:        {noFaultsArguments, checker.Durability},
 		failpoint.IndexOffByOne:         {noFaultsArguments, checker.Integrity},
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
+		failpoint.CommitBeforeUpload:    {coldMovesArguments + " --fake-cost 50ms", checker.Durability},
 		failpoint.PurgeOfAllTitles:      {purgeArguments, checker.Durability},
 	} {
 		t.Run(string(bug), func(t *testing.T) {

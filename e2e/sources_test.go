@@ -56,8 +56,13 @@ func TestTitlesPlayFromS3(t *testing.T) {
 	sealArguments := []string{"seal", "--identity", archive.identityFile, archive.getPath("clear.mp4")}
 	runProgram(t, playheadPath, append(sealArguments, s3test.Location+"/single.mp4.age")...)
 	runProgram(t, playheadPath, append(sealArguments, s3test.Location+"/2019/chunked.playhead", "--chunk-size", "256KiB")...)
-	cluster := startCluster(t, s3test.Location, "--identity", archive.identityFile, "--worker-slots", "2")
+	arguments := []string{
+		s3test.Location, "--identity", archive.identityFile, "--worker-slots", "2", "--cold-tier", s3test.Location + "-cold",
+	}
+	cluster := startCluster(t, arguments...)
 	requireListedTitlesPlay(t, &client.Client{BaseURL: cluster.Gateways[0]}, "single.mp4.age", "2019/chunked.playhead")
+	require.NoError(t, cluster.Stop())
+	moveAllSegments(t, cluster.DataDirectory, arguments...)
 }
 
 func TestChunkedTitlesPlayAndNameASwappedChunk(t *testing.T) {

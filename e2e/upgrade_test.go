@@ -12,7 +12,6 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/framecode"
-	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 )
 
@@ -37,7 +36,13 @@ func TestReleasedDataDirectoryOpensUnchanged(t *testing.T) {
 	require.NoError(t, cluster.Stop())
 
 	// The second start reads whatever the first has migrated.
-	fixture.requireSameResponses(t, startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...))
+	cluster = startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...)
+	fixture.requireSameResponses(t, cluster)
+	require.NoError(t, cluster.Stop())
+
+	arguments := fixture.getUpArguments("--cold-tier", t.TempDir())
+	moveAllSegments(t, fixture.getPath("data"), arguments...)
+	fixture.requireSameResponses(t, startClusterIn(t, fixture.getPath("data"), arguments...))
 }
 
 func extractFixture(t *testing.T, path string) *releaseFixture {
@@ -65,9 +70,7 @@ func (f *releaseFixture) requireSameResponses(t *testing.T, cluster *localcluste
 	for _, url := range f.PurgedURLs {
 		require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, gateway.BaseURL+url, nil).Status, url)
 	}
-	encodeCount, err := cluster.SumMetric(t.Context(), launcher.RoleWorker, encodesStartedMetric)
-	require.NoError(t, err)
-	require.Zero(t, encodeCount, "stored segments were encoded again")
+	requireNoEncodes(t, cluster)
 }
 
 // encodeMissingSegments fetches a whole title through the URLs that the release

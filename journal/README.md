@@ -12,6 +12,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [baseline](baseline.md) | The baseline |
 | [cheaper-encodes](cheaper-encodes.md) | Quantizers without look-ahead, and less deblocking |
 | [cold-seek](cold-seek.md) | A cold seek faster than a bare ffmpeg process |
+| [cold-tier](cold-tier.md) | Packs in object storage, their index, and who may delete them |
 | [consensus-elections](consensus-elections.md) | Failover in under a second without spurious elections |
 | [consensus-recovery](consensus-recovery.md) | Every start is a recovery |
 | [encode-cost](encode-cost.md) | The CPU cost of a viewer |

@@ -49,6 +49,7 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&config.Encoder.FakeCost, "fake-cost", 0, "CPU time of one fake 720p segment (default: by scenario)")
 	flags.StringVar(&config.Encoder.Name, "encoder", "", "fake, or ffmpeg on generated sealed titles (default: by seed)")
 	flags.StringVar(&config.Originals, "originals", "", "viewers of originals: none, stored or digest-only (default: by seed)")
+	flags.StringVar(&config.ColdTier, "cold-tier", "", "cold tier behind small store nodes: none, directory or seaweedfs")
 	flags.StringVar(&config.Program, "playhead", "", "program under test (default: playhead beside this program)")
 	flags.StringSliceVar(&config.Patches, "patch", nil,
 		"hooks or bugs to activate; builds playhead from the source tree unless --playhead is given: "+strings.Join(patch.Names, ", "))

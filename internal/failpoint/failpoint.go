@@ -26,9 +26,11 @@ const (
 	PartHook Hook = "part-hook"
 	// JoinHook is between the join of a segment's parts and its publish.
 	JoinHook Hook = "join-hook"
-	// The hooks of a move to the cold tier: before the upload, before its end, before the commit, and before a shard is freed.
+	// The hooks of a move to the cold tier: before the upload, after one of its objects,
+	// after its last byte, before the commit, and before a shard is freed.
 	PackBeginHook  Hook = "pack-begin-hook"
 	PackUploadHook Hook = "pack-upload-hook"
+	PackSyncHook   Hook = "pack-sync-hook"
 	PackCommitHook Hook = "pack-commit-hook"
 	PackFreeHook   Hook = "pack-free-hook"
 	// PackDeleteHook is between the abort of a pack and its deletion.

@@ -115,13 +115,26 @@ func TestLongestUnwatchedTitlesMoveFirstAndPinnedOnesLast(t *testing.T) {
 	}
 	manifest, _, err := c.client.Publish(c.ctx, newTitle("old").Key(segment.TrackManifest, 0), []byte("manifest"), false)
 	require.NoError(t, err)
-	// Each title takes 9% of a node.
-	c.setMinFreePercent(66, "pinned")
-	c.waitUntil(func() bool { return !slices.ContainsFunc(entries["old"], c.isHot) }, "the oldest title is packed")
-	require.True(t, c.isHot(entries["recent"][0]) && c.isHot(entries["watched"][0]))
-	c.setMinFreePercent(85, "pinned")
-	c.waitUntil(func() bool { return !c.isHot(entries["watched"][0]) }, "the watched title is packed")
-	require.True(t, c.isHot(entries["pinned"][0]) && c.isHot(manifest))
+	_, err = c.client.ListTitles(c.ctx, &storepb.TitleSelector{MinUnwatchedUs: 1}) // It commits all watch times.
+	require.NoError(t, err)
+	// Each title takes 9% of a node, or twice that if a node was slow. So the titles move one or two at a time.
+	expectedOrder, movedCounts := []string{"old", "recent", "watched", "pinned"}, map[int]bool{}
+	for percent := uint32(40); !movedCounts[len(expectedOrder)]; percent += 4 {
+		c.setMinFreePercent(percent, "pinned")
+		time.Sleep(300 * time.Millisecond)
+		movedCount := 0
+		for offset, id := range expectedOrder {
+			if !c.isHot(entries[id][0]) {
+				movedCount = offset + 1
+			}
+		}
+		for _, id := range expectedOrder[:movedCount] {
+			c.waitUntil(func() bool { return !c.isHot(entries[id][0]) }, id+" has moved too")
+		}
+		movedCounts[movedCount] = true
+	}
+	require.True(t, movedCounts[1] || movedCounts[2] || movedCounts[3], "all titles moved at once")
+	require.True(t, c.isHot(manifest))
 	c.requireDurable(21)
 }
 
@@ -175,7 +188,9 @@ func TestUnmountedColdTierDestroysNothingAndDelaysAPurge(t *testing.T) {
 	c.waitForAdvice("not mounted")
 	for index := 0; problem.GetCode(err) != problem.StoreFull; index++ {
 		require.Less(t, index, 40)
-		_, _, err = c.client.Publish(c.ctx, newKey("later", index), newRandomBytes(1<<20), false)
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		_, _, err = c.client.Publish(ctx, newKey("later", index), newRandomBytes(1<<20), false)
+		cancel()
 	}
 	for _, id := range []string{"title0", "title1", "later"} {
 		c.retireTitle(id)
@@ -268,6 +283,18 @@ func TestLocalDirectoriesAreNoColdTierUntilTheyAreCorrected(t *testing.T) {
 	restartNodes(func() string { return shared })
 	c.moveEntries(entries)
 	c.requireReadable(entries)
+}
+
+func TestPurgeDoesNotWaitForAnEmptyColdTierThatWasRemoved(t *testing.T) {
+	c := startCluster(t, 1, configureColdTier(t.TempDir()))
+	c.publishTitle("a", 1)
+	c.waitUntil(func() bool { return c.getStatus().ColdTier.IsWritable }, "the tier is writable")
+	stopNodes(c.nodes...)
+	c.nodes[0].config.ColdTier = ""
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	c.retireTitle("a")
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
 }
 
 func TestTwoStoresShareOneLocation(t *testing.T) {

@@ -72,8 +72,9 @@ func (s *server) refreshState() {
 		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),
 			"shard_bytes", state.ShardBytes, "capacity_bytes", state.CapacityBytes)
 	}
-	if state.DiskLevel == storepb.DiskLevel_DISK_FULL && (!state.IsRepaired || state.ColdTier != nil) {
-		// The repair, or the publishes that wait for moves, may need the space of failed uploads.
+	if (state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired) ||
+		(state.DiskLevel != storepb.DiskLevel_DISK_NORMAL && state.ColdTier.GetIsWritable()) {
+		// The repair may need the space of failed uploads, and no move frees it.
 		s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...)
 	}
 	s.writer.Pool.UpdateMembers()

@@ -99,20 +99,32 @@ func pauseMidPublish(i *injection) error {
 // injectAtHook returns a fault whose target is the next node that reaches hook. It calls inject once that node has stopped.
 func injectAtHook(hook failpoint.Hook, inject func(*injection) error) faultKind {
 	return faultKind{isScripted: true, inject: func(i *injection) error {
-		if err := os.WriteFile(filepath.Join(i.config.Directory, string(hook)), nil, 0o600); err != nil {
+		if err := i.armHook(hook); err != nil {
 			return err
 		}
-		for wait.Sleep(i.ctx, pollInterval) == nil {
-			if offset := slices.IndexFunc(i.nodes, (*node).isStopped); offset >= 0 {
-				i.targets, i.start = []*node{i.nodes[offset]}, time.Now()
-				return inject(i)
-			}
-			if time.Since(i.start) > recoveryTimeout {
-				return fmt.Errorf("no node reached %s within %s", hook, recoveryTimeout)
-			}
+		stopped, err := i.waitForStoppedNode(hook)
+		if err != nil {
+			return err
 		}
-		return i.ctx.Err()
+		i.targets, i.start = []*node{stopped}, time.Now()
+		return inject(i)
 	}}
+}
+
+func (i *injection) armHook(hook failpoint.Hook) error {
+	return os.WriteFile(filepath.Join(i.config.Directory, string(hook)), nil, 0o600)
+}
+
+func (i *injection) waitForStoppedNode(hook failpoint.Hook) (*node, error) {
+	for wait.Sleep(i.ctx, pollInterval) == nil {
+		if offset := slices.IndexFunc(i.nodes, (*node).isStopped); offset >= 0 {
+			return i.nodes[offset], nil
+		}
+		if time.Since(i.start) > recoveryTimeout {
+			return nil, fmt.Errorf("no node reached %s within %s", hook, recoveryTimeout)
+		}
+	}
+	return nil, i.ctx.Err()
 }
 
 func (n *node) isStopped() bool {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,7 +14,8 @@ import (
 
 // cluster holds the nodes of a run.
 type cluster struct {
-	network *virtualnet.Network
+	network  *virtualnet.Network
+	coldTier *coldTier
 	// nodes run unless a fault is in force. No slice of nodes is changed in place.
 	nodes []*node
 	// spareNodes are store nodes that are not started with the others.
@@ -24,12 +26,15 @@ type cluster struct {
 	spareTolerance int
 }
 
-func startCluster(config Config, recorded *history.Writer) (*cluster, error) {
+func startCluster(ctx context.Context, config Config, recorded *history.Writer) (*cluster, error) {
 	network, err := virtualnet.New()
 	if err != nil {
 		return nil, err
 	}
 	c := &cluster{network: network}
+	if c.coldTier, err = startColdTier(ctx, config, network.Local); err != nil {
+		return nil, err
+	}
 	for _, role := range launcher.Roles {
 		for ordinal := range config.countNodes(role) {
 			added := &node{history: recorded}
@@ -38,6 +43,9 @@ func startCluster(config Config, recorded *history.Writer) (*cluster, error) {
 			}
 			if err := added.configure(config, role, ordinal); err != nil {
 				return nil, err
+			}
+			if role == launcher.RoleStore && c.coldTier.location != "" {
+				added.Argv = append(added.Argv, "--cold-tier", c.coldTier.location, fmt.Sprint("--capacity=", config.computeCapacityBytes()))
 			}
 			if role == launcher.RoleStore && ordinal >= minStoreCount && config.getScenario().hasSpareStores {
 				c.spareNodes = append(c.spareNodes, added)

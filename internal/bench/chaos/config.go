@@ -56,6 +56,8 @@ type Config struct {
 	StartBuffer time.Duration
 	// Originals, unless it is "none", adds as many viewers again, who play originals.
 	Originals string
+	// ColdTier, unless it is "none", gives the store nodes a cold tier and little capacity.
+	ColdTier string
 	// Encoder is set by Run, except for Name and FakeCost.
 	Encoder profile.Settings
 }
@@ -68,6 +70,10 @@ func (c *Config) applyDefaults() error {
 	chosen := c.getScenario()
 	c.StoreCount = cmp.Or(c.StoreCount, chosen.storeCount, []int{3, 5, 9}[c.Seed%3])
 	c.WorkerCount = cmp.Or(c.WorkerCount, chosen.workerCount, 3)
+	if chosen.fillsColdTier {
+		c.ColdTier = cmp.Or(c.ColdTier, coldTierDirectory)
+	}
+	c.ColdTier = cmp.Or(c.ColdTier, coldTierNone)
 	if len(c.FaultKinds) == 0 {
 		c.FaultKinds = c.listRandomKinds()
 	}
@@ -121,10 +127,13 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--load is %g, expected more than %g and at most %d", c.Load, probeLoad, maxLoad)
 	case c.Encoder.FakeCost < time.Millisecond:
 		return fmt.Errorf("--fake-cost is %s, expected at least 1ms", c.Encoder.FakeCost)
+	case c.getScenario().fillsColdTier && c.ColdTier == coldTierNone:
+		return fmt.Errorf("scenario %s needs a --cold-tier", c.Scenario)
 	case !c.hasPatch(required):
 		return fmt.Errorf("scenario %s needs --patch %s", c.Scenario, required)
 	}
-	return requireMember("--originals", c.Originals, slices.Compact(slices.Clone(originalsBySeed)))
+	return cmp.Or(requireMember("--originals", c.Originals, slices.Compact(slices.Clone(originalsBySeed))),
+		requireMember("--cold-tier", c.ColdTier, []string{coldTierNone, coldTierDirectory, coldTierSeaweedFS}))
 }
 
 func requireMember(flagName, value string, members []string) error {

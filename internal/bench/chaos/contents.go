@@ -72,6 +72,7 @@ func backUpStore(i *injection) error {
 
 // beginRestore declares that the commits after backupTime are about to be undone.
 func (i *injection) beginRestore(backupTime time.Time) {
+	i.coldTier.mayHaveOrphans.Store(true)
 	undone := history.NewIntervalSince(backupTime)
 	i.restore = &history.Event{Interval: history.Interval{Start: undone.End}, Restore: &history.Restore{BackupTime: undone.Start}}
 	i.affectedSegments = i.prober.drawReadySegments(i.random)

@@ -39,6 +39,7 @@ type faultKind struct {
 	// needsOperator faults are alone in their round, and choose their own targets.
 	needsOperator bool
 	requiredPatch string
+	needsColdTier bool
 }
 
 var faultKinds = map[string]faultKind{
@@ -79,6 +80,15 @@ var faultKinds = map[string]faultKind{
 	"kill-in-join":        injectAtHook(failpoint.JoinHook, killNodes),
 	"pause-mid-encode":    {inject: pauseMidEncode, isScripted: true},
 	"pause-mid-publish":   {inject: pauseMidPublish, isScripted: true},
+
+	"kill-before-upload":      injectAtHook(failpoint.PackBeginHook, killNodes),
+	"kill-in-upload":          injectAtHook(failpoint.PackUploadHook, killNodes),
+	"kill-before-pack-sync":   injectAtHook(failpoint.PackSyncHook, killNodes),
+	"kill-before-pack-commit": injectAtHook(failpoint.PackCommitHook, killAgainBeforeDeletion),
+	"kill-before-free":        injectAtHook(failpoint.PackFreeHook, killNodes),
+	"lose-in-upload":          injectAtHook(failpoint.PackUploadHook, loseStoppedNode),
+	"tier-power-loss":         {inject: cutTierPower, isScripted: true},
+	"tier-outage":             {inject: hideColdTier, role: launcher.RoleStore, needsColdTier: true},
 }
 
 // ListFaultKinds returns the names of all faults.
@@ -251,6 +261,7 @@ func flipBits(i *injection) error {
 }
 
 func fillDisks(i *injection) error {
+	i.coldTier.mayFillStore.Store(true)
 	i.changeDisks(func(disk *faultfs.Disk) { disk.SetFull(true) })
 	return i.holdFault(func() { i.changeDisks(func(disk *faultfs.Disk) { disk.SetFull(false) }) })
 }

@@ -68,7 +68,7 @@ func (r *run) setUpCluster(ctx context.Context, frames *frameChecker) (err error
 			return err
 		}
 	}
-	if r.cluster, err = startCluster(r.config, r.history); err != nil {
+	if r.cluster, err = startCluster(ctx, r.config, r.history); err != nil {
 		return err
 	}
 	if r.gateways, err = load.NewGateways(r.listGatewayURLs(), ""); err != nil {
@@ -78,7 +78,7 @@ func (r *run) setUpCluster(ctx context.Context, frames *frameChecker) (err error
 	if _, err := r.runCommand(ctx, "store", "init"); err != nil {
 		return err
 	}
-	if err := r.waitForRecovery(ctx, true); err != nil || !r.config.usesFFmpeg() {
+	if err := cmp.Or(r.waitForRecovery(ctx, true), r.waitUntilColdTierIsWritable(ctx)); err != nil || !r.config.usesFFmpeg() {
 		return err
 	}
 	for _, gateway := range r.gateways.ListClients() {
@@ -124,6 +124,9 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 			if err := r.runRound(ctx, rounds[index]); err != nil {
 				return err
 			}
+		}
+		if r.config.getScenario().fillsColdTier {
+			return r.waitUntilColdTierIsFilled(ctx)
 		}
 		return nil
 	})
@@ -212,6 +215,9 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 // auditStore fetches every ready segment with no workers, empty gateway caches and a minority of the store nodes dead.
 func (r *run) auditStore(ctx context.Context, random *rand.Rand) error {
 	if err := r.requireRecovery(ctx, r.hasDamage); err != nil {
+		return err
+	}
+	if err := r.auditColdTier(ctx); err != nil {
 		return err
 	}
 	stores, gateways := r.listNodes(launcher.RoleStore), r.listNodes(launcher.RoleGateway)

@@ -33,7 +33,8 @@ type scenario struct {
 	drawsEncoder  bool
 	requiredPatch string
 	// extendsLoad adds viewers after the duration, until the mandatory rounds are complete.
-	extendsLoad bool
+	extendsLoad   bool
+	fillsColdTier bool
 }
 
 var scenarios = map[string]scenario{
@@ -45,6 +46,10 @@ var scenarios = map[string]scenario{
 	"split-workers": {
 		planRounds: planSplitFaults, duration: 40 * time.Second, cost: 300 * time.Millisecond, workerCount: 6, drawsEncoder: true,
 		requiredPatch: string(failpoint.EagerSplits), extendsLoad: true,
+	},
+	"cold-moves": {
+		planRounds: planMoveFaults, duration: 20 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
+		requiredPatch: patch.CommitHook, extendsLoad: true, fillsColdTier: true,
 	},
 	"each-fault": {planRounds: planEachFault, waitsForRepair: true},
 	"soak":       {planRounds: planSoak, duration: 20 * time.Minute},

@@ -111,7 +111,8 @@ func (r round) countDamagedDisks() (count int) {
 // listRandomKinds returns the faults that a random schedule can contain.
 func (c Config) listRandomKinds() []string {
 	return slices.DeleteFunc(ListFaultKinds(), func(name string) bool {
-		return faultKinds[name].isScripted || !c.hasPatch(faultKinds[name].requiredPatch)
+		kind := faultKinds[name]
+		return kind.isScripted || !c.hasPatch(kind.requiredPatch) || (kind.needsColdTier && c.ColdTier == coldTierNone)
 	})
 }
 

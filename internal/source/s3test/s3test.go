@@ -2,34 +2,19 @@
 package s3test
 
 import (
-	"fmt"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/freeport"
+	"github.com/dimora/playhead/internal/source/s3test/seaweed"
 )
 
-const (
-	// Location is a prefix within the bucket that Start creates.
-	Location = "s3://" + bucket + "/titles"
-
-	bucket               = "archive"
-	accessKey, secretKey = "test-access-key", "test-secret-key"
-	region               = "us-east-1"
-	startTimeout         = time.Minute
-	accessConfig         = `{"identities": [{"name": "test", "actions": ["Admin", "Read", "List", "Write"],
-		"credentials": [{"accessKey": "` + accessKey + `", "secretKey": "` + secretKey + `"}]}]}`
-)
+// Location is a prefix within the bucket that Start creates.
+const Location = "s3://" + seaweed.Bucket + "/titles"
 
 // Start runs a server until the test ends, points the AWS environment variables
 // at it, and returns its URL. It skips the test if "weed" is not on PATH.
@@ -40,25 +25,17 @@ func Start(t testing.TB) string {
 		t.Skip("weed is not on PATH: install seaweedfs from conda-forge")
 	}
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(accessConfig), 0o600))
-	portArguments, address := allocatePorts(t)
-	command := exec.CommandContext(t.Context(), "weed", append([]string{
-		"-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
-		"-master.volumeSizeLimitMB=1024",
-		"-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
-		"-s3", "-s3.ip.bind=127.0.0.1", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock",
-	}, portArguments...)...)
-	var log strings.Builder
-	command.Dir, command.Stderr = directory, &log
-	require.NoError(t, command.Start())
+	server, err := seaweed.Start(t.Context(), directory, "127.0.0.1")
+	require.NotNil(t, server, err)
 	t.Cleanup(func() {
-		if _ = command.Wait(); t.Failed() {
-			t.Log(log.String()[max(log.Len()-2000, 0):])
+		if _ = server.Wait(); t.Failed() {
+			log, _ := os.ReadFile(filepath.Join(directory, seaweed.LogName))
+			t.Logf("%s", log[max(len(log)-2000, 0):])
 		}
 	})
-	createBucket(t, address)
-	SetEnvironment(t, "http://"+address)
-	return "http://" + address
+	require.NoError(t, err)
+	SetEnvironment(t, server.URL)
+	return server.URL
 }
 
 // SetEnvironment hides the machine's AWS configuration, and points S3 and STS at endpointURL, until the test ends.
@@ -69,38 +46,7 @@ func SetEnvironment(t testing.TB, endpointURL string) {
 			require.NoError(t, os.Unsetenv(name))
 		}
 	}
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
-	t.Setenv("AWS_ENDPOINT_URL", endpointURL)
-	t.Setenv("AWS_ENDPOINT_URL_STS", endpointURL) // The SDK's credential providers ignore AWS_ENDPOINT_URL.
-	t.Setenv("AWS_REGION", region)
-	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
-}
-
-func allocatePorts(t testing.TB) (arguments []string, s3Address string) {
-	var ports freeport.Allocator
-	t.Cleanup(ports.Close)
-	for _, service := range []string{"master", "volume", "filer", "s3"} {
-		for _, flag := range []string{"port.grpc", "port"} {
-			address, err := ports.AllocateAddress("127.0.0.1")
-			require.NoError(t, err)
-			arguments = append(arguments, fmt.Sprintf("-%s.%s=%d", service, flag, netip.MustParseAddrPort(address).Port()))
-			s3Address = address
-		}
+	for name, value := range seaweed.BuildEnvironment(endpointURL) {
+		t.Setenv(name, value)
 	}
-	return arguments, s3Address
-}
-
-// createBucket waits until the server accepts a write.
-func createBucket(t testing.TB, address string) {
-	client, err := minio.New(address,
-		&minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: region, MaxRetries: 1})
-	require.NoError(t, err)
-	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-		_ = client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{})
-		_, err := client.PutObject(t.Context(), bucket, "outside-prefix", strings.NewReader("x"), 1, minio.PutObjectOptions{})
-		require.NoError(attempt, err)
-	}, startTimeout, 100*time.Millisecond)
 }

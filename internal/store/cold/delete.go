@@ -31,31 +31,60 @@ func (t *Tier) deleteAbortedPacks(ctx context.Context) (err error) {
 	var deletions errgroup.Group
 	deletions.SetLimit(maxConcurrentDeletions)
 	for pending, err := range t.index.ScanPendingPacks() {
-		if err != nil || ctx.Err() != nil || !t.isReachable() {
+		switch {
+		case err != nil || ctx.Err() != nil || !t.isReachable():
 			return cmp.Or(deletions.Wait(), err)
-		} else if t.shouldAbort(pending) {
-			deletions.Go(func() error { return t.deletePack(ctx, pending.PackName) })
+		case pending.Node != 0 && t.shouldAbort(pending):
+			t.proposeCommand(ctx, index.AbortPack{PackName: pending.PackName, Node: t.ID})
+		case pending.Node == 0 && t.shouldDelete(pending):
+			deletions.Go(func() error { return t.deletePack(ctx, pending) })
 		}
 	}
 	return deletions.Wait()
 }
 
+// shouldAbort leaves a pack to the member that began it, unless a purge waits. A member that
+// is declared lost may only be paused, and could complete the upload after the deletion.
 func (t *Tier) shouldAbort(pending index.BeginPack) bool {
-	if !pending.IsCommittable(t.index.GetState()) {
-		return t.ownsTitle(pending.Title, t.Pool.GetColdTierNodes().Writable)
+	if _, isMoving := t.movingPacks.Load(pending.PackName); pending.Node == t.ID {
+		return !isMoving
 	}
-	_, isMoving := t.movingPacks.Load(pending.PackName)
-	return pending.Node == t.ID && !isMoving
+	state := t.index.GetState()
+	return !pending.IsCommittable(state) && (state.RemovedNodes.Contains(pending.Node) || t.isPurged(pending.Title))
 }
 
-func (t *Tier) deletePack(ctx context.Context, name model.PackName) error {
-	tierID := t.index.GetState().ColdTier.ID
-	if !t.proposeCommand(ctx, index.AbortPack{PackName: name, Node: t.ID}) {
-		return nil
+func (t *Tier) shouldDelete(aborted index.BeginPack) bool {
+	owners := cmp.Or(t.findDeleters(aborted), model.AllNodes)
+	return owners.Contains(t.ID) && t.ownsTitle(aborted.Title, owners&t.Pool.GetColdTierNodes().Writable)
+}
+
+func (t *Tier) isPurged(title segment.TitleVersion) bool {
+	_, err := t.index.Lookup(segment.Key{Title: title})
+	return errors.Is(err, model.ErrRetired)
+}
+
+// findDeleters returns the members that may delete a complete pack. Unless its title is purged, they must have
+// run since it began. This store may otherwise be a restored backup of one that has committed the pack later.
+func (t *Tier) findDeleters(pending index.BeginPack) (nodes model.NodeSet) {
+	if t.isPurged(pending.Title) {
+		return model.AllNodes
 	}
+	state := t.index.GetState()
+	for _, member := range state.Members {
+		if member.Incarnation > 0 && member.Incarnation <= pending.StartIndex {
+			nodes |= model.NewNodeSet(member.ID)
+		}
+	}
+	return nodes &^ state.LostNodes
+}
+
+func (t *Tier) deletePack(ctx context.Context, pending index.BeginPack) error {
+	name, tierID := pending.PackName, t.index.GetState().ColdTier.ID
+	keepsCompletePack := !t.findDeleters(pending).Contains(t.ID)
 	failpoint.PauseIfArmed(failpoint.PackDeleteHook)
 	// Every deletion succeeds in an unmounted directory.
-	if err := cmp.Or(t.checkMarker(ctx, tierID), t.deleteObjects(ctx, name), t.checkMarker(ctx, tierID)); err != nil {
+	err := cmp.Or(t.checkMarker(ctx, tierID), t.deleteObjects(ctx, name, keepsCompletePack), t.checkMarker(ctx, tierID))
+	if err != nil {
 		return err
 	}
 	t.proposeCommand(ctx, index.ForgetPack{PackName: name})
@@ -63,11 +92,13 @@ func (t *Tier) deletePack(ctx context.Context, name model.PackName) error {
 }
 
 // deleteObjects deletes a pack and any partial upload of it. For the ID 0, it deletes all objects of the title version.
-func (t *Tier) deleteObjects(ctx context.Context, name model.PackName) error {
+func (t *Tier) deleteObjects(ctx context.Context, name model.PackName, keepsCompletePack bool) error {
 	return t.callWhileReachable(ctx, deletionTimeout, func(ctx context.Context) error {
-		directory := t.formatTitleDirectory(name.Title)
+		directory, baseName := t.formatTitleDirectory(name.Title), path.Base(t.formatPackName(name))
 		for entry, err := range t.objects.ListDirectory(ctx, directory, objectstore.Entry{}) {
-			if err == nil && (name.ID == 0 || entry.BelongsTo(path.Base(t.formatPackName(name)))) {
+			if keepsCompletePack && entry.Name == baseName {
+				t.Logger.Warn(model.KeptPackMessage, "name", t.formatPackName(name))
+			} else if err == nil && (name.ID == 0 || entry.BelongsTo(baseName)) {
 				err = t.objects.Delete(ctx, path.Join(directory, entry.Name))
 			}
 			if err != nil {

@@ -72,7 +72,7 @@ func (m *mover) moveExcess(ctx context.Context) error {
 		return err
 	}
 	// The delay keeps the scans of a node that has nothing to move to half of a core.
-	delay := max(time.Since(startTime), reportDelay)
+	delay := time.Since(startTime)
 	return cmp.Or(m.moveTitles(ctx, policy, candidates), wait.Sleep(ctx, delay))
 }
 
@@ -126,7 +126,7 @@ func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
 	defer t.movingPacks.Delete(pack.PackName)
 	state := t.index.GetState()
 	self, _ := state.FindMember(t.ID)
-	begin := index.BeginPack{PackName: pack.PackName, Node: t.ID, Nonce: self.Nonce, ForgetIndex: state.ColdTier.ForgetIndex}
+	begin := index.BeginPack{PackName: pack.PackName, Node: t.ID, Nonce: self.Nonce, StartIndex: state.AppliedIndex}
 	if !t.proposeCommand(ctx, begin) {
 		return nil
 	}
@@ -145,10 +145,12 @@ func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
 	} else {
 		t.metrics.moveFailures.Inc()
 	}
-	// Only the end of ctx leaves the outcome of the commit unknown. While this node was paused,
-	// the others may have declared it lost and forgotten the pack, so it cannot leave the deletion to them.
-	if ctx.Err() == nil {
-		_ = t.deleteObjects(ctx, pack.PackName)
+	// Only the end of ctx leaves the outcome of a commit unknown. While this node was paused,
+	// a purge may have made the others forget the pack, so it cannot leave the deletion to them.
+	if err != nil || ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkTimeout)
+		defer cancel()
+		_ = t.deleteObjects(ctx, pack.PackName, false)
 	}
 	return err
 }
@@ -173,7 +175,7 @@ func (t *Tier) uploadPack(ctx context.Context, commit index.CommitPack, encodedT
 		if err == nil && failpoint.IsActive(failpoint.CommitBeforeUpload) {
 			t.proposeCommand(ctx, commit)
 		}
-		failpoint.PauseIfArmed(failpoint.PackUploadHook)
+		failpoint.PauseIfArmed(failpoint.PackSyncHook)
 		writeResult <- err
 		_ = writer.CloseWithError(err)
 	}()
@@ -193,9 +195,8 @@ func (t *Tier) uploadPack(ctx context.Context, commit index.CommitPack, encodedT
 	return cmp.Or(err, t.checkMarker(ctx, commit.TierID))
 }
 
-// writeObjects writes the verified bytes of entries. Both directions of this node's link grant them as a repair.
+// writeObjects writes the verified bytes of entries.
 func (t *Tier) writeObjects(ctx context.Context, writer io.Writer, entries []model.Entry) error {
-	_, outbound := t.Exchange.GetQueues()
 	for _, batch := range splitEntries(entries, batchBytes, batchTableBytes) {
 		objects := make([][]byte, len(batch))
 		var reads errgroup.Group
@@ -209,19 +210,45 @@ func (t *Tier) writeObjects(ctx context.Context, writer io.Writer, entries []mod
 			return err
 		}
 		for _, data := range objects {
-			releaseGrant, err := outbound.AcquireForRepair(ctx, len(data))
-			if err == nil {
-				_, err = writer.Write(data)
-				releaseGrant()
-			}
-			if err != nil {
+			if err := t.writeObject(ctx, writer, data); err != nil {
 				return err
 			}
+			failpoint.PauseIfArmed(failpoint.PackUploadHook)
 		}
 	}
 	return nil
 }
 
+// choosePriority returns the priority of moves on the nodes' outbound links. Viewers' reads can leave
+// repairs nothing there, so moves compete with those once most nodes refuse work for lack of space.
+func (t *Tier) choosePriority() storepb.Priority {
+	var nearlyFull model.NodeSet
+	for _, member := range t.Pool.GetMembers() {
+		if member.GetReachableState().GetDiskLevel() != storepb.DiskLevel_DISK_NORMAL {
+			nearlyFull |= model.NewNodeSet(member.ID)
+		}
+	}
+	if nearlyFull.HasMajorityOf(t.Pool.GetView().Reachable) {
+		return storepb.Priority_URGENT
+	}
+	return storepb.Priority_REPAIR
+}
+
+// writeObject needs no grant for an urgent upload, which the grants of its shards have paced.
+func (t *Tier) writeObject(ctx context.Context, writer io.Writer, data []byte) error {
+	_, outbound := t.Exchange.GetQueues()
+	if t.choosePriority() == storepb.Priority_REPAIR {
+		releaseGrant, err := outbound.AcquireForRepair(ctx, len(data))
+		if err != nil {
+			return err
+		}
+		defer releaseGrant()
+	}
+	_, err := writer.Write(data)
+	return err
+}
+
+// readShards always yields this node's inbound link to publishes.
 func (t *Tier) readShards(ctx context.Context, entry model.Entry) ([]byte, error) {
 	inbound, _ := t.Exchange.GetQueues()
 	releaseGrant, err := inbound.AcquireForRepair(ctx, entry.Size)
@@ -230,7 +257,7 @@ func (t *Tier) readShards(ctx context.Context, entry model.Entry) ([]byte, error
 	}
 	defer releaseGrant()
 	for {
-		data, err := t.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
+		data, err := t.Pool.ReadWithPriority(ctx, entry, t.choosePriority())
 		if err == nil {
 			return data, nil
 		}

@@ -76,6 +76,12 @@ func (t *Tier) registerMetrics() {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bytes", Help: "Size of all packs of the store."},
 		func() float64 { return float64(t.GetState().GetPackBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "writable", Help: "1 if this node can move segments."}, func() float64 {
+		if t.GetState().GetIsWritable() {
+			return 1
+		}
+		return 0
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "faults", Help: "Faults of the cold tier that this node reports in the status."},
 		func() float64 { return float64(len(t.ListAdvice())) })
 }

@@ -119,6 +119,7 @@ func New(config Config) (*Tier, error) {
 // Run checks the tier, moves objects and deletes unreferenced packs until ctx is done.
 func (t *Tier) Run(ctx context.Context) {
 	if t.Location == "" {
+		t.runRounds(ctx, "could not remove the cold tier", t.removeUnusedTier)
 		return
 	}
 	var tasks sync.WaitGroup
@@ -172,7 +173,7 @@ func (t *Tier) checkMarker(ctx context.Context, tierID uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	_, err := t.objects.Stat(ctx, t.formatMarkerName(tierID))
-	if problem.GetCode(err) == problem.TitleNotFound {
+	if problem.GetCode(err) == problem.TitleNotFound || errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("the marker %s is missing, so %w", t.formatMarkerName(tierID), errNoMarker)
 	}
 	return err
@@ -198,6 +199,15 @@ func (t *Tier) registerTier(ctx context.Context) (err error) {
 	err = t.objects.Put(ctx, t.formatMarkerName(command.ID), strings.NewReader(markerText), int64(len(markerText)))
 	if err == nil {
 		_, err = t.Consensus.Propose(ctx, command)
+	}
+	return err
+}
+
+// removeUnusedTier keeps purges from waiting for an empty tier that no node is configured with.
+func (t *Tier) removeUnusedTier(ctx context.Context) (err error) {
+	state := t.index.GetState()
+	if state.ColdTier.ID != 0 && !t.IsInUse() && state.GetActiveNodes()&^t.Pool.GetView().Reachable == 0 {
+		_, err = t.Consensus.Propose(ctx, index.SetColdTier{PreviousID: state.ColdTier.ID})
 	}
 	return err
 }

@@ -11,6 +11,9 @@ import (
 // maxTableBytes bounds the allocation for a Pack that arrives in a request.
 const maxTableBytes = 1 << 20
 
+// KeptPackMessage is logged for each complete pack that the index forgets without deleting it.
+const KeptPackMessage = "keeping an uncommitted pack until its title is purged"
+
 // PackName identifies an immutable object of the cold tier. A pack holds objects of one title version.
 type PackName struct {
 	Title segment.TitleVersion
@@ -55,7 +58,7 @@ func ReadPackValue(input *codec.Decoder, name PackName) Pack {
 
 // ColdTierState is the part of State that describes the cold tier.
 type ColdTierState struct {
-	// ID is random, and names the marker object of the tier. It is 0 if the store has never had a cold tier.
+	// ID is random, and names the marker object of the tier. It is 0 if the store has none.
 	ID uint64
 	// EntryCount is part of State.EntryCount.
 	PackCount, EntryCount, PackBytes uint64

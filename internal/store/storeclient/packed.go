@@ -27,7 +27,7 @@ func (c *Client) readPackedObject(ctx context.Context, packed model.Entry) (Obje
 }
 
 // isFreeingSpace reports whether full nodes move segments to the cold tier, so that a publish only has to wait.
-func (c *Client) isFreeingSpace() bool { return c.pool.GetColdTierNodes().Writable != 0 }
+func (c *Client) isFreeingSpace() bool { return c.pool.GetView().HasWritableColdTier }
 
 // HasColdTier does not block.
 func (c *Client) HasColdTier() bool { return c.describeColdTier() != nil }

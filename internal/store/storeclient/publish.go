@@ -29,7 +29,7 @@ const maxSlack = time.Hour
 
 // Publish makes data the object of key unless the key already has one, and
 // returns the entry that holds the key. It retries until ctx ends, except after
-// problem.StoreFull and ErrRetired. The caller must not modify data afterwards,
+// ErrRetired and, without a cold tier, problem.StoreFull. The caller must not modify data afterwards,
 // because an abandoned request may still be queued.
 func (c *Client) Publish(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
@@ -87,22 +87,25 @@ func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
 		p.getDigest = sync.OnceValue(func() segment.Digest { return segment.ComputeDigest(p.object.Data) })
 		go p.getDigest()
 	}
-	lastFailure := ""
+	var lastFailure *storepb.Response
 	for backoff := wait.NewBackoff(minResendDelay, maxResendDelay); ctx.Err() == nil; _ = backoff.Sleep(ctx) {
 		switch response := sendAttempt(ctx); {
 		case response == nil:
 		// NOT_FOUND follows KEY_TAKEN if the store was restored in between.
 		case response.Code == storepb.Code_UNAVAILABLE || response.Code == storepb.Code_NOT_FOUND,
-			response.Code == storepb.Code_FULL && p.isFreeingSpace():
-			lastFailure = response.Message
+			response.Code == storepb.Code_FULL && p.HasColdTier():
+			lastFailure = response
 		default:
 			return decodeResponse(p.object.Key, response)
 		}
 	}
-	if err := p.CheckReadiness(); err != nil {
-		lastFailure = err.Error()
+	if lastFailure.GetCode() == storepb.Code_FULL && !p.isFreeingSpace() {
+		return decodeResponse(p.object.Key, lastFailure)
 	}
-	return model.Entry{}, newUnavailableError(lastFailure, ctx.Err())
+	if err := p.CheckReadiness(); err != nil {
+		return model.Entry{}, newUnavailableError(err.Error(), ctx.Err())
+	}
+	return model.Entry{}, newUnavailableError(lastFailure.GetMessage(), ctx.Err())
 }
 
 func (p *publication) newRequest(operation storepb.Operation) *storepb.Request {

@@ -40,6 +40,8 @@ type View struct {
 	ReachableSince time.Time
 	// Writable holds the reachable members that can commit.
 	Writable model.NodeSet
+	// HasWritableColdTier means that some nodes can move objects to the cold tier.
+	HasWritableColdTier bool
 	// Outdated is closed when the pool has a newer View.
 	Outdated chan struct{}
 
@@ -60,7 +62,7 @@ func (p *Pool) updateViewLocked(members []Member) {
 	}
 	view := &View{
 		Availability: previous.Availability, ReachableSince: previous.ReachableSince,
-		Outdated: make(chan struct{}), summaries: summaries,
+		Outdated: make(chan struct{}), summaries: summaries, HasWritableColdTier: findColdTierNodes(members).Writable != 0,
 	}
 	var votes []model.Availability
 	for _, member := range members {

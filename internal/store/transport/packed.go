@@ -22,8 +22,9 @@ type ColdTierNodes struct {
 }
 
 // GetColdTierNodes does not block.
-func (p *Pool) GetColdTierNodes() (nodes ColdTierNodes) {
-	members := p.GetMembers()
+func (p *Pool) GetColdTierNodes() ColdTierNodes { return findColdTierNodes(p.GetMembers()) }
+
+func findColdTierNodes(members []Member) (nodes ColdTierNodes) {
 	for _, member := range members {
 		if cmp.Or(member.GetState(), member.GetLastState()).GetColdTier().GetIsReachable() {
 			nodes.Reachable |= model.NewNodeSet(member.ID)

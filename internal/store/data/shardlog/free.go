@@ -26,6 +26,10 @@ func (l *Log) FreeRecord(record Record) error {
 	}
 	defer file.Close()
 	scanner := &extentScanner{log: l, file: file, extent: extent, buffer: make([]byte, blockBytes)}
+	_, _ = file.ReadAt(scanner.buffer[:headerSize], record.Address.getOffset())
+	if stored, _, ok := decodeHeader(scanner.buffer, record.Address); !ok || stored != record {
+		return nil // A replay of the log frees records a second time.
+	}
 	// The range includes the rest of its first and last block if that is zero, so the last record of a block frees it.
 	start, end := record.Address.getOffset(), record.getEndOffset()
 	if blockStart := start &^ (blockBytes - 1); scanner.isZero(blockStart, start) {

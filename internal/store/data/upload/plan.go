@@ -14,6 +14,7 @@ import (
 // A slow node is assigned a shard that is not required. Its speed is thus still measured, and no publish waits for it.
 func (u *Upload) updatePlan(view *transport.View) error {
 	policy := u.writer.GetPolicy(u.writer.GetState())
+	u.updateSpaceWait(&policy, view)
 	available := view.GetAvailable() &^ u.refused
 	u.stored &= policy.Active
 	dataShardCount, holders := policy.PlanCode(len(u.object.Data), available, u.object.Previous)

@@ -39,8 +39,10 @@ type Upload struct {
 	// targets is indexed by node ID, and is valid for the assigned nodes.
 	targets                             [model.MaxNodeCount + 1]target
 	assigned, required, stored, refused model.NodeSet
-	// disconnected holds the nodes whose stream has failed since the last check of the reachability.
-	disconnected model.NodeSet
+	// postponed holds the nodes whose stream has failed, or that were full, since the last check of the plan.
+	postponed model.NodeSet
+	// awaitedForSpace holds full nodes that stay in the plan, and retriedIfFull the nodes whose code FULL is no refusal.
+	awaitedForSpace, retriedIfFull model.NodeSet
 	// completed is nil while no call is in flight.
 	completed   chan *transport.Call
 	lastFailure string
@@ -73,8 +75,10 @@ func (u *Upload) runCalls(ctx context.Context, updatePlan func(*transport.View) 
 		if unreachable != 0 && view.Writable != 0 && time.Since(view.ReachableSince) > unreachableTimeout {
 			return model.Upload{}, fmt.Errorf("%w: nodes %d", ErrUnreachable, unreachable.ListIDs())
 		}
-		u.disconnected = unreachable
-		u.startCalls((u.required | u.assigned&view.Slow) & view.Reachable &^ u.stored &^ u.refused)
+		full := u.required &^ u.stored & u.awaitedForSpace
+		if u.postponed = unreachable | full; full == 0 {
+			u.startCalls((u.required | u.assigned&view.Slow) & view.Reachable &^ u.stored &^ u.refused)
+		}
 		if err := u.collectResponses(ctx, view); err != nil {
 			return model.Upload{}, err
 		}
@@ -88,7 +92,7 @@ func (u *Upload) runCalls(ctx context.Context, updatePlan func(*transport.View) 
 func (u *Upload) collectResponses(ctx context.Context, view *transport.View) error {
 	var retryTimeout <-chan time.Time
 	for u.required&^u.stored != 0 && u.required&u.refused == 0 {
-		if u.disconnected != 0 && retryTimeout == nil {
+		if u.postponed != 0 && retryTimeout == nil {
 			retryTimeout = time.After(transport.TickInterval)
 		}
 		select {
@@ -148,8 +152,8 @@ func (u *Upload) recordResponse(call *transport.Call) error {
 	target := &u.targets[node]
 	target.call = nil
 	switch {
-	case call.IsDisconnected:
-		u.disconnected |= model.NewNodeSet(node)
+	case call.IsDisconnected, response.Code == storepb.Code_FULL && u.retriedIfFull.Contains(node):
+		u.postponed |= model.NewNodeSet(node)
 	case response.Code == storepb.Code_KEY_TAKEN:
 		return ErrKeyTaken
 	// The ID differs if another node has taken over the member's address.

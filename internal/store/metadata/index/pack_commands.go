@@ -22,8 +22,9 @@ type BeginPack struct {
 	// Node and Nonce identify the uploading process. Both are 0 once the pack is aborted.
 	Node  model.NodeID
 	Nonce uint64
-	// ForgetIndex must be that of the state, so that a late repetition cannot revive a pack that was deleted.
-	ForgetIndex uint64
+	// StartIndex is the node's applied index. It must not be below the ForgetIndex
+	// of the state, so that a late repetition cannot revive a pack that was deleted.
+	StartIndex uint64
 }
 
 // CommitPack replaces the entries of a pending pack, which is durable in the tier with TierID, with its record.
@@ -61,7 +62,7 @@ func (c SetColdTier) apply(tx *transaction) Result {
 }
 
 func (c BeginPack) apply(tx *transaction) Result {
-	if !c.IsCommittable(&tx.state) || c.ForgetIndex != tx.state.ColdTier.ForgetIndex || tx.isRetired(c.Title) {
+	if !c.IsCommittable(&tx.state) || c.StartIndex < tx.state.ColdTier.ForgetIndex || tx.isRetired(c.Title) {
 		return Result{Outcome: Conflict}
 	}
 	if _, isPending := tx.getPendingPack(c.PackName); !isPending && !tx.hasPack(c.PackName) {
@@ -82,7 +83,7 @@ func (c CommitPack) apply(tx *transaction) Result {
 		entries, isValid = append(entries, entry), isValid && isFound
 	}
 	if !isValid {
-		tx.putPendingPack(BeginPack{PackName: c.PackName})
+		tx.putPendingPack(BeginPack{PackName: c.PackName, StartIndex: tx.state.AppliedIndex})
 		return Result{Outcome: Conflict}
 	}
 	for _, entry := range entries {
@@ -102,7 +103,7 @@ func (c AbortPack) apply(tx *transaction) Result {
 	if !isPending || (pending.Node != c.Node && pending.IsCommittable(&tx.state)) {
 		return Result{Outcome: Conflict}
 	}
-	tx.putPendingPack(BeginPack{PackName: c.PackName})
+	tx.putPendingPack(BeginPack{PackName: c.PackName, StartIndex: pending.StartIndex})
 	return Result{Outcome: Applied}
 }
 
@@ -115,7 +116,7 @@ func (c ForgetPack) apply(tx *transaction) Result {
 
 // retirePacks schedules the deletion of all objects of title, which includes those that a restore has left unreferenced.
 func (tx *transaction) retirePacks(title segment.TitleVersion) {
-	if tx.state.ColdTier.IsEmpty() {
+	if tx.state.ColdTier.ID == 0 {
 		return
 	}
 	records, err := listPacks(tx.batch, title)
@@ -165,12 +166,12 @@ func decodePendingPack(value []byte) (BeginPack, error) {
 func readBeginPack(input *codec.Decoder) BeginPack {
 	return BeginPack{
 		PackName: model.ReadPackName(input), Node: model.NodeID(input.ReadUint8()),
-		Nonce: input.ReadUvarint(), ForgetIndex: input.ReadUvarint(),
+		Nonce: input.ReadUvarint(), StartIndex: input.ReadUvarint(),
 	}
 }
 
 func (c BeginPack) appendFields(buffer []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(append(c.AppendTo(buffer), byte(c.Node)), c.Nonce), c.ForgetIndex)
+	return binary.AppendUvarint(binary.AppendUvarint(append(c.AppendTo(buffer), byte(c.Node)), c.Nonce), c.StartIndex)
 }
 
 func (c BeginPack) appendTo(buffer []byte) []byte {

@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/store/admin"
+)
+
+// moveAllSegments restarts the cluster in dataDirectory with almost no capacity,
+// and stops it once "verify" finds its segments in the tier.
+func moveAllSegments(t testing.TB, dataDirectory string, arguments ...string) {
+	cluster := startClusterIn(t, dataDirectory, append(arguments, "--capacity", "1KB")...)
+	var audit admin.Audit
+	require.Eventually(t, func() bool {
+		const maxUnnamedCount = 8 // Key records never move.
+		err := json.Unmarshal([]byte(runProgram(t, playheadPath, "verify", "--json", "--data-dir", dataDirectory)), &audit)
+		return err == nil && audit.ColdCount > 0 && audit.CheckedCount-audit.ColdCount <= maxUnnamedCount
+	}, startTimeout, 500*time.Millisecond)
+	require.NoError(t, cluster.Stop())
+}
+
+func requireNoEncodes(t *testing.T, cluster *localcluster.Cluster) {
+	encodeCount, err := cluster.SumMetric(t.Context(), launcher.RoleWorker, encodesStartedMetric)
+	require.NoError(t, err)
+	require.Zero(t, encodeCount, "stored segments were encoded again")
+}
+
+func TestColdSegmentsStaySealedAreNeverEncodedAgainAndArePurged(t *testing.T) {
+	t.Parallel()
+	const id = "sealed.mp4.age"
+	archive, tier := writeSampleArchive(t), filepath.Join(t.TempDir(), "tier")
+	arguments := append(archive.getUpArguments(), "--cold-tier", tier)
+	cluster := startCluster(t, arguments...)
+	before, err := fetchTitle(t, &client.Client{BaseURL: cluster.Gateways[0]}, id)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Stop())
+	moveAllSegments(t, cluster.DataDirectory, arguments...)
+
+	require.NoError(t, os.Rename(tier, tier+".unmounted"))
+	cluster = startClusterIn(t, cluster.DataDirectory, arguments...)
+	for url, body := range before {
+		if strings.HasSuffix(url, "/3.m4s") {
+			require.False(t, isStoredInClear(t, tier+".unmounted", body), url)
+			require.Equal(t, http.StatusServiceUnavailable, sendRequest(t, http.MethodGet, cluster.Gateways[0]+url, nil).Status)
+		}
+	}
+	require.Regexp(t, `cannot use the cold tier: the marker(?s:.*)Cold tier +\d+ segments in \d+ packs, .*writable: false`,
+		runProgram(t, playheadPath, "status", "--gateway", cluster.Gateways[0]))
+
+	require.NoError(t, os.Rename(tier+".unmounted", tier))
+	require.Eventually(t, func() bool {
+		after, _ := fetchTitle(t, &client.Client{BaseURL: cluster.Gateways[0]}, id)
+		return fmt.Sprintf("%x", before) == fmt.Sprintf("%x", after)
+	}, startTimeout, 200*time.Millisecond)
+	requireNoEncodes(t, cluster)
+	require.Contains(t, runProgram(t, playheadPath, "purge", id, "--data-dir", cluster.DataDirectory), "in the cold tier")
+	paths, _ := filepath.Glob(filepath.Join(tier, "store-*", "*", "*"))
+	require.Empty(t, paths)
+}
