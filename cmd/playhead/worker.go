@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
 	"runtime"
 	"slices"
 
@@ -28,8 +27,8 @@ import (
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
-// controlThreads is the number of Go threads kept free of encodes. Without
-// them, a claim or heartbeat waits 10 ms for the runtime to preempt a fake encode.
+// controlThreads is the number of Go threads kept free of fake encodes. Without
+// them, a claim or heartbeat waits 10 ms for the runtime to preempt one.
 const controlThreads = 2
 
 // sourceCacheLimitDivisor is the memory limit over the largest default size of each of the two source caches.
@@ -122,7 +121,7 @@ func computeDefaultSlots() int {
 }
 
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
-	if os.Getenv("GOMAXPROCS") == "" {
+	if o.encoder.Name == profile.NameFake {
 		runtime.GOMAXPROCS(o.slots + controlThreads)
 	}
 	peers := self.Transport.NewConnectionPool()
@@ -137,7 +136,8 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	var sliceServer workerpb.SliceServiceServer
 	urgency := &worker.UrgencyMonitor{CoreCount: max(o.cores, o.slots)}
 	if titles, isArchive := catalog.(*archive.Catalog); isArchive {
-		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder(), Client: sliceClient, IsBusy: urgency.IsBusy}
+		titles.GetSliceHolder().IsBusy = urgency.IsBusy
+		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder(), Client: sliceClient}
 		go memory.PaceCollector(ctx, titles.CountCacheBytes)
 	}
 	store, err := o.openStore(self)

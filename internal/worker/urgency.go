@@ -22,7 +22,7 @@ type UrgencyMonitor struct {
 
 type monitoredEncode struct {
 	threadCount int
-	// urgentAt is the time from which the slack of the current segment is below segment.Duration.
+	// urgentAt is the time from which the slack of the current segment is negative.
 	urgentAt time.Time
 }
 
@@ -31,7 +31,7 @@ func (m *UrgencyMonitor) Execute(ctx context.Context, task executor.Task) error 
 	if task.Track.Kind() != segment.KindVideo || task.Tier == demand.Background {
 		return m.Executor.Execute(ctx, task)
 	}
-	encode := &monitoredEncode{threadCount: max(task.Threads, 1), urgentAt: time.Now().Add(task.Slack - segment.Duration)}
+	encode := &monitoredEncode{threadCount: max(task.Threads, 1), urgentAt: time.Now().Add(task.Slack)}
 	m.updateEncodes(func() { m.encodes[encode] = struct{}{} })
 	defer m.updateEncodes(func() { delete(m.encodes, encode) })
 	onEncoded := task.OnEncoded

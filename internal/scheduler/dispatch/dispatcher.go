@@ -215,8 +215,9 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.sessions.expireSessions()
 	d.calibrateCharges()
 	d.ledger.Tick(ledger.Conditions{
-		Capacity:    ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
-		SegmentCost: time.Duration(d.costs.getUnitCost()), IsLagging: d.planner.getQueueSlack() < 2*spareSlack,
+		Capacity:      ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
+		SegmentCost:   time.Duration(d.costs.getUnitCost() * (1 - d.costs.remuxShare.Mean)),
+		IsLagging:     d.planner.getQueueSlack() < 2*spareSlack,
 		IdleSlotCount: d.pool.countIdleSlots(),
 	})
 	d.queue.detectOverload()

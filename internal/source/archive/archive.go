@@ -111,11 +111,11 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 		config.PeerReadShare = 0
 	}
 	counted := &objectstore.CountingStore{Store: store}
-	holder := sealed.NewSliceHolder(counted, identities, cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes))
+	holder := sealed.NewSliceHolder(counted, config.Peers, identities, cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes))
 	catalog := &Catalog{
 		store: counted, manifests: manifests, identities: identities, identityUses: make(chan IdentityUse, len(identities)),
 		blocks:      blockcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes), readAheadBytes),
-		sliceHolder: holder, gcm: sealed.NewGCMReader(holder, config.Peers, config.PeerReadShare),
+		sliceHolder: holder, gcm: sealed.NewGCMReader(holder, config.PeerReadShare),
 		files: otter.Must(&otter.Options[objectstore.Object, *file]{
 			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
 		}),

@@ -67,7 +67,8 @@ func startWorker(t testing.TB, config Config) *testWorker {
 	catalog, err := Open(config)
 	require.NoError(t, err)
 	worker := &testWorker{Catalog: catalog, client: client, address: listener.Addr().String()}
-	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.sliceHolder, Client: client, IsBusy: worker.isBusy.Load})
+	catalog.sliceHolder.IsBusy = worker.isBusy.Load
+	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.sliceHolder, Client: client})
 	go func() { _ = server.Serve(listener) }()
 	return worker
 }
@@ -145,6 +146,26 @@ func testUncachedCiphertext(t *testing.T, f *fixture) {
 	previousBytes := countReadBytes([]*testWorker{reader})
 	require.NoError(t, readFilm(source.MarkDeferrable(t.Context()), t, reader.Catalog, plaintext, 3*sharedChunkBytes-100))
 	require.Greater(t, countReadBytes([]*testWorker{reader})-previousBytes, blockcache.BlockBytes/2, "a busy owner serves nothing")
+}
+
+func TestBusyOwnerDelegatesItsReadsAndKeepsTheDigests(t *testing.T) {
+	f, plaintext := newFixture(t, t.TempDir()), generateBytes(2, sharedChunkBytes)
+	f.writeGCMTitle(plaintext, sharedChunkBytes)
+	owner, delegate := startWorker(t, f.config), startWorker(t, f.config)
+	connectBusyWorker := func(from, to *testWorker) {
+		from.client.SilenceTimeout = time.Minute
+		from.client.SetPeers(from.address, []string{to.address})
+		from.isBusy.Store(true)
+	}
+	connectBusyWorker(owner, delegate)
+	connectBusyWorker(delegate, owner)
+	for range 2 {
+		reader := startWorker(t, f.config)
+		connectBusyWorker(reader, owner)
+		require.NoError(t, readFilm(source.MarkSingleUse(t.Context()), t, reader.Catalog, plaintext, 0))
+		require.Zero(t, reader.sliceHolder.ReadBytes.Load()+owner.sliceHolder.ReadBytes.Load())
+	}
+	require.EqualValues(t, sharedChunkBytes, delegate.sliceHolder.ReadBytes.Load())
 }
 
 func testSharedManifest(t *testing.T, f *fixture) {
@@ -258,7 +279,7 @@ func TestMessagesBetweenWorkersAreSecretAndNotTrusted(t *testing.T) {
 				return response
 			}}
 			catalog := f.openCatalog()
-			catalog.gcm = sealed.NewGCMReader(catalog.sliceHolder, peers, 1)
+			catalog.gcm = sealed.NewGCMReader(sealed.NewSliceHolder(catalog.store, peers, catalog.identities, MinCacheBytes), 1)
 			for _, offset := range []int64{0, 200_000, 2 << 20} {
 				require.NoError(t, readFilm(source.MarkDeferrable(t.Context()), t, catalog, plaintext, offset), name)
 			}

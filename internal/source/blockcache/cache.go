@@ -113,11 +113,12 @@ func (c *Cache) GetUsedBytes() int64 {
 	return c.entries.GetUsedBytes()
 }
 
-// contentView is the part of a Cache that holds one Content.
+// contentView is the part of a Cache that holds one Content, during one read.
 type contentView struct {
 	*Cache
 	contentID string
 	content   Content
+	readTime  time.Time
 }
 
 // ReadAt reads content as source.File does. Equal contentIDs must mean equal content.
@@ -125,7 +126,7 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 	if offset < 0 {
 		return 0, fmt.Errorf("read offset %d is negative", offset)
 	}
-	view, count := contentView{c, contentID, content}, 0
+	view, count := contentView{c, contentID, content, time.Now()}, 0
 	for position := offset; position < content.Size(); position = offset + int64(count) {
 		loading := view.startLoads(ctx, source.Range{Start: position, End: offset + int64(len(buffer))})
 		copied, err := loading.copyAndRelease(ctx, buffer[count:], position)
@@ -192,7 +193,7 @@ func (v contentView) findEntryLocked(offset int64) *entry {
 func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *entry {
 	if existing := v.findEntryLocked(offset); existing != nil {
 		v.entries.Get(blockKey{v.contentID, existing.Start})
-		existing.usedAt = time.Now()
+		existing.usedAt = v.readTime
 		existing.referenceCount.Add(1)
 		return existing
 	}
@@ -207,7 +208,7 @@ func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *
 		created.End = min(created.End+BlockBytes, extent.End)
 	}
 	created.referenceCount.Store(3)
-	created.usedAt = time.Now()
+	created.usedAt = v.readTime
 	v.entries.RemoveOldest(func(oldest *entry) bool { return created.usedAt.Sub(oldest.usedAt) > maxIdleTime })
 	v.entries.Add(blockKey{v.contentID, start}, created)
 	go v.loadEntry(context.WithoutCancel(ctx), created)

@@ -44,10 +44,10 @@ type authenticChunk struct {
 	addresses []string
 }
 
-// NewGCMReader returns a reader that shares the authentication of chunks with peers, unless that is nil.
-func NewGCMReader(holder *SliceHolder, peers Peers, peerReadShare float64) *GCMReader {
+// NewGCMReader returns a reader that shares the authentication of chunks with the peers of holder.
+func NewGCMReader(holder *SliceHolder, peerReadShare float64) *GCMReader {
 	return &GCMReader{
-		holder: holder, peers: peers, peerReadShare: peerReadShare,
+		holder: holder, peers: holder.peers, peerReadShare: peerReadShare,
 		chunks: newDigestCache(func(value authenticChunk) []byte { return value.digests }),
 	}
 }
@@ -105,13 +105,11 @@ func (r *GCMReader) authenticateChunk(
 ) (authenticChunk, error) {
 	authentic, err := combineDigests(key, chunk, func(slice chunkSlice) (digests sliceDigests, _ string, err error) {
 		if r.isShared(chunk) {
-			request := identity.sealMessage(ownerRequest{Slice: slice, Options: options}, nil)
-			response, address := r.peers.AskOwner(ctx, slice.computeID(), request)
-			if identity.openMessage(&digests, response, request) {
+			if digests, address := r.holder.askForDigests(ctx, identity, slice.computeID(), slice, options); address != "" {
 				return digests, address, nil
 			}
 		}
-		digests, err = r.holder.getDigests(ctx, slice, options)
+		digests, err = r.holder.getDigests(ctx, identity, slice, options)
 		return digests, "", err
 	})
 	if !errors.Is(err, errAuthentication) {
@@ -119,7 +117,7 @@ func (r *GCMReader) authenticateChunk(
 	}
 	return combineDigests(key, chunk, func(slice chunkSlice) (sliceDigests, string, error) {
 		r.holder.digests.Invalidate(slice.computeID())
-		digests, err := r.holder.getDigests(ctx, slice, options)
+		digests, err := r.holder.readSlice(ctx, slice.computeID(), slice, options)
 		return digests, "", err
 	})
 }

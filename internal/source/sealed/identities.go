@@ -3,6 +3,7 @@
 package sealed
 
 import (
+	"crypto/cipher"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,7 +17,8 @@ import (
 
 // Identity is an age secret key.
 type Identity struct {
-	secret age.Identity
+	secret        age.Identity
+	messageCipher cipher.AEAD
 	// Recipient is the public key.
 	Recipient age.Recipient
 }
@@ -58,10 +60,10 @@ func LoadIdentities(paths []string) ([]Identity, error) {
 // ParseIdentity parses an age secret key.
 func ParseIdentity(line string) (Identity, error) {
 	if identity, err := age.ParseX25519Identity(line); err == nil {
-		return Identity{secret: identity, Recipient: identity.Recipient()}, nil
+		return Identity{secret: identity, Recipient: identity.Recipient(), messageCipher: newMessageCipher(identity)}, nil
 	}
 	if identity, err := age.ParseHybridIdentity(line); err == nil {
-		return Identity{secret: identity, Recipient: identity.Recipient()}, nil
+		return Identity{secret: identity, Recipient: identity.Recipient(), messageCipher: newMessageCipher(identity)}, nil
 	}
 	return Identity{}, errors.New("expected an age identity: AGE-SECRET-KEY-1... with a valid checksum")
 }

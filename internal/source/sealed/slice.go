@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"filippo.io/age"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/dimora/playhead/internal/source"
@@ -46,6 +47,8 @@ type readOptions struct {
 	ShouldKeep bool
 	// PrefersFewRequests trades the latency of the read for CPU time.
 	PrefersFewRequests bool
+	// IsDelegated makes the receiver read the slice itself, whatever digests it has cached.
+	IsDelegated bool
 }
 
 // sliceDigests is what a slice adds to the authentication of its chunk.
@@ -89,9 +92,9 @@ func (s chunkSlice) validate() error {
 }
 
 // newMessageCipher returns the cipher of the messages between workers. Like a manifest, they open only with the identity.
-func (i Identity) newMessageCipher() cipher.AEAD {
+func newMessageCipher(secret age.Identity) cipher.AEAD {
 	// Both calls fail only for other key sizes.
-	key, _ := hkdf.Key(sha256.New, fmt.Append(nil, i.secret), nil, "playhead slice messages v1", chacha20poly1305.KeySize)
+	key, _ := hkdf.Key(sha256.New, fmt.Append(nil, secret), nil, "playhead slice messages v1", chacha20poly1305.KeySize)
 	aead, _ := chacha20poly1305.NewX(key)
 	return aead
 }
@@ -101,7 +104,7 @@ func (i Identity) sealMessage(message any, request []byte) []byte {
 	text, _ := json.Marshal(message) // No field can fail.
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)
 	_, _ = rand.Read(nonce)
-	return i.newMessageCipher().Seal(nonce, nonce, text, request)
+	return i.messageCipher.Seal(nonce, nonce, text, request)
 }
 
 // openMessage reverses sealMessage, and reports whether it succeeded.
@@ -110,6 +113,6 @@ func (i Identity) openMessage(message any, ciphertext, request []byte) bool {
 	if len(ciphertext) < nonceBytes {
 		return false
 	}
-	text, err := i.newMessageCipher().Open(nil, ciphertext[:nonceBytes], ciphertext[nonceBytes:], request)
+	text, err := i.messageCipher.Open(nil, ciphertext[:nonceBytes], ciphertext[nonceBytes:], request)
 	return err == nil && json.Unmarshal(text, message) == nil
 }

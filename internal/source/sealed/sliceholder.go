@@ -2,6 +2,7 @@ package sealed
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
@@ -31,11 +32,16 @@ const (
 type SliceHolder struct {
 	// ReadBytes is the size of all slices that were read.
 	ReadBytes atomic.Int64
+	// IsBusy reports whether urgent work needs all cores. The worker then serves no ciphertext, and has another
+	// one read the slices that it would not cache. It may be replaced only before the first call.
+	IsBusy func() bool
 
 	store      objectstore.Store
 	identities []Identity
-	manifests  *otter.Cache[objectstore.Object, []byte]
-	digests    *otter.Cache[SliceID, sliceDigests]
+	// peers may be nil.
+	peers     Peers
+	manifests *otter.Cache[objectstore.Object, []byte]
+	digests   *otter.Cache[SliceID, sliceDigests]
 	// loadingBytes bounds the memory of reads in progress.
 	loadingBytes *semaphore.Weighted
 
@@ -47,10 +53,10 @@ type SliceHolder struct {
 type cachedSlice struct{ buffer, ciphertext []byte }
 
 // NewSliceHolder returns a holder that keeps up to cacheBytes of ciphertext.
-func NewSliceHolder(store objectstore.Store, identities []Identity, cacheBytes int64) *SliceHolder {
+func NewSliceHolder(store objectstore.Store, peers Peers, identities []Identity, cacheBytes int64) *SliceHolder {
 	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
-		manifests:    newManifestCache(),
+		manifests: newManifestCache(), peers: peers, IsBusy: func() bool { return false },
 		loadingBytes: semaphore.NewWeighted(max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
 	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(cap(cached.buffer)) },
@@ -95,7 +101,7 @@ func (h *SliceHolder) AnswerRequest(ctx context.Context, request []byte) ([]byte
 	if opened.Manifest != nil {
 		answer, err = h.getManifest(ctx, *opened.Manifest)
 	} else if err = opened.Slice.validate(); err == nil {
-		answer, err = h.getDigests(ctx, opened.Slice, opened.Options)
+		answer, err = h.getDigests(ctx, h.identities[index], opened.Slice, opened.Options)
 	}
 	if err != nil {
 		return nil, err
@@ -104,11 +110,34 @@ func (h *SliceHolder) AnswerRequest(ctx context.Context, request []byte) ([]byte
 }
 
 // getDigests shares one read among its callers, so it ignores the cancellation of ctx.
-func (h *SliceHolder) getDigests(ctx context.Context, slice chunkSlice, options readOptions) (sliceDigests, error) {
-	return h.digests.Get(context.WithoutCancel(ctx), slice.computeID(), otter.LoaderFunc[SliceID, sliceDigests](
-		func(ctx context.Context, id SliceID) (sliceDigests, error) {
-			return h.readSlice(ctx, id, slice, options)
-		}))
+func (h *SliceHolder) getDigests(
+	ctx context.Context, identity Identity, slice chunkSlice, options readOptions,
+) (sliceDigests, error) {
+	ctx = context.WithoutCancel(ctx)
+	if options.IsDelegated { // Two workers that delegate one slice to each other would deadlock in shared loads.
+		return h.readSlice(ctx, slice.computeID(), slice, options)
+	}
+	load := func(ctx context.Context, id SliceID) (sliceDigests, error) {
+		if options.IsDelegated = !options.ShouldKeep && h.peers != nil && h.IsBusy(); options.IsDelegated {
+			if digests, address := h.askForDigests(ctx, identity, sha256.Sum256(id[:]), slice, options); address != "" {
+				return digests, nil
+			}
+		}
+		return h.readSlice(ctx, id, slice, options)
+	}
+	return h.digests.Get(ctx, slice.computeID(), otter.LoaderFunc[SliceID, sliceDigests](load))
+}
+
+// askForDigests asks the owner of ownerID. address is empty unless that is another worker, and its answer is valid.
+func (h *SliceHolder) askForDigests(
+	ctx context.Context, identity Identity, ownerID SliceID, slice chunkSlice, options readOptions,
+) (digests sliceDigests, address string) {
+	request := identity.sealMessage(ownerRequest{Slice: slice, Options: options}, nil)
+	response, address := h.peers.AskOwner(ctx, ownerID, request)
+	if !identity.openMessage(&digests, response, request) {
+		return sliceDigests{}, ""
+	}
+	return digests, address
 }
 
 func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlice, options readOptions) (sliceDigests, error) {

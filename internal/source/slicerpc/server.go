@@ -23,8 +23,6 @@ type Server struct {
 	Holder *sealed.SliceHolder
 	// Client relays calls.
 	Client *Client
-	// IsBusy reports whether urgent work needs all cores. The server then returns no ciphertext.
-	IsBusy func() bool
 }
 
 // Load implements workerpb.SliceServiceServer.
@@ -68,7 +66,7 @@ func (s Server) GetCiphertext(ctx context.Context, request *workerpb.CiphertextR
 		request.OwnerAddress = ""
 		return s.Client.callGetCiphertext(ctx, address, request)
 	}
-	if s.IsBusy() {
+	if s.Holder.IsBusy() {
 		return &workerpb.Ciphertext{}, nil
 	}
 	var id sealed.SliceID

@@ -20,6 +20,8 @@ const (
 	// maxFailureCount is the number of workers that must report a failure before the caller gets it. Every
 	// failure can be that of one worker, with an outdated or damaged copy of the source or without a key.
 	maxFailureCount = 3
+	// maxDeclineCount is the number of workers that may pass a request on.
+	maxDeclineCount = 2
 	// maxFailedSegments bounds Pool.failedWorkers.
 	maxFailedSegments = 10_000
 	// These are the expected durations for hedge.Run.
@@ -120,12 +122,13 @@ func (c *remuxCall) isUnhedged() bool {
 	return len(c.asked) == len(c.failed)+c.declineCount+1 && c.pool.selectWorker(c.routingHash, c.asked) != nil
 }
 
-// buildRequest lets only the first worker decline, so a remux waits for at most one further round trip.
+// buildRequest lets a worker decline unless an earlier one was slow or has failed.
 func (c *remuxCall) buildRequest() *workerpb.RemuxRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	request := proto.CloneOf(c.request)
-	request.MayDecline = len(c.asked) == 1 && c.pool.selectWorker(c.routingHash, c.asked) != nil
+	request.MayDecline = c.declineCount < maxDeclineCount && len(c.asked) == c.declineCount+1 &&
+		c.pool.selectWorker(c.routingHash, c.asked) != nil
 	return request
 }
 

@@ -77,9 +77,9 @@ func TestPermanentFailureOfOneWorkerMovesToAnother(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstOfSeveralWorkersMayDecline(t *testing.T) {
-	for workerCount, expectedCall := range map[int]byte{1: 0, 3: 1} {
-		built, _, err := startPool(t, workerCount, declined, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+func TestAtMostTwoWorkersDeclineAndNeverTheLast(t *testing.T) {
+	for workerCount, expectedCall := range map[int]byte{1: 0, 2: 1, 5: 2} {
+		built, _, err := startPool(t, workerCount, declined, declined, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.NoError(t, err)
 		require.Equal(t, []byte{expectedCall}, built.Data)
 	}
