@@ -35,4 +35,6 @@ func (t *leaseTable) expireLeases(silent *worker) {
 	}
 }
 
-func (t *leaseTable) isUrgent(held *lease) bool { return held.dueAt-held.Cost-t.now < urgentSlack }
+func (t *leaseTable) isUrgent(held *lease) bool {
+	return held.hasUrgentPublish || held.dueAt-held.Cost-t.now < urgentSlack
+}

@@ -38,6 +38,8 @@ type lease struct {
 	// work is the result of computeWork for that segment.
 	work    float64
 	isHedge bool
+	// hasUrgentPublish means that a viewer soon needs a segment before nextIndex.
+	hasUrgentPublish bool
 	// costRatio is the time that the encoded parts took, over the estimate for the first.
 	costRatio float64
 	// partOffset is the number of parts that the holder has encoded before Part.
@@ -192,6 +194,10 @@ func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 		next := held.GetContinuation(held.nextIndex)
 		held.Cost, held.dueAt = next.Cost, held.dueAt+next.Interval
 		held.work = computeWork(held.owner, held.Track, step{index: held.nextIndex, isContinuation: true})
+		// The interval follows the rate of the claim's first viewer, and a faster one may be waiting.
+		if pending := held.track.pending[held.nextIndex]; pending != nil && pending.viewerCount > 0 && held.dueAt > t.now {
+			t.titles.scheduleRescan(held.track.title, t.now)
+		}
 	}
 }
 
@@ -200,7 +206,7 @@ func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 	entersAt := urgent.computeEntry(index)
 	if index < held.nextIndex {
-		held.dueAt = min(held.dueAt, entersAt)
+		held.hasUrgentPublish = held.hasUrgentPublish || entersAt-held.Cost-t.now < urgentSlack
 		return
 	}
 	dueAt := entersAt
