@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 var firstSeed = flag.Uint64("first-seed", 0, "seed of the first of those shapes")
 var seedCount = flag.Uint64("seeds", 8, "number of traffic shapes in TestNoSegmentIsLateBelowCapacity")
+
+// regressionSeeds have a run that a faster viewer needs (82, 903) and a burst at the limit of P4 (713).
+var regressionSeeds = []uint64{82, 713, 903}
 
 // A shape's traffic starts on an idle cluster at the end of the unscored period, so all of it is scored.
 const shapeStartSeconds, shapeEndSeconds = 10.0, 100.0
@@ -89,7 +93,12 @@ func (c cohort) generateLines(random *rand.Rand, viewerIndex int) []trace.Line {
 }
 
 func TestNoSegmentIsLateBelowCapacity(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	seeds := slices.Clone(regressionSeeds)
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, math.MaxUint64))

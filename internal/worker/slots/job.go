@@ -17,6 +17,9 @@ const shortCost = 150 * time.Millisecond
 // maxBackgroundWait is the total suspension after which a background job is released.
 const maxBackgroundWait = 5 * time.Second
 
+// yieldMargin is the lead in urgency from which queued work goes before a preempted job that is out of slack too.
+const yieldMargin = 600 * time.Millisecond
+
 // job is a claim that the worker holds. Its Slack is kept current.
 type job struct {
 	claim.Claim
@@ -125,7 +128,7 @@ func (m *Manager) assignSlots() {
 func (m *Manager) yieldsToSchedulers(held *job) bool {
 	return held.isStarted() && !held.isShort() && slices.ContainsFunc(m.links, func(schedulerLink *link) bool {
 		return schedulerLink.isResponsive() && (schedulerLink.isPolled || schedulerLink.hasWork &&
-			claim.CanPreempt(schedulerLink.queueSlack, 0, held.Slack))
+			(claim.CanPreempt(schedulerLink.queueSlack, 0, held.Slack) || schedulerLink.queueSlack < min(held.Slack, 0)-yieldMargin))
 	})
 }
 
