@@ -205,3 +205,23 @@ func TestProbesOfOneClientAreBulkOnlyBeyondWhatTheWorkersRunAtOnce(t *testing.T)
 		require.Equal(t, expectedTrack, h.requestClaims(1)[0].Track)
 	}
 }
+
+func TestProbesThatWaitForTheSourceKeepNoSessionWaiting(t *testing.T) {
+	h := fillScheduler(t)
+	h.RemoveGateway(h.now, gatewayID)
+	h.runWithSlots(time.Minute, 4)
+	for id := demand.ID(100); id < 700; id++ {
+		probe := newDemand(fmt.Sprint(id), 0, 1)
+		probe.Tracks, probe.Windows[0].End = []segment.Track{segment.TrackManifest}, 1
+		granted := append(h.stateDemand(id, probe), h.requestClaims(1)...)[0]
+		outcome := claim.Outcome{ID: granted.ID, Kind: claim.Published, Key: granted.Title.Key(granted.Track, 0)}
+		encoded := outcome
+		encoded.Kind, encoded.IsCostSample = claim.Encoded, true
+		encoded.BusyTime, encoded.ReadTime = 10*time.Millisecond, 400*time.Millisecond
+		h.sendReport(0, claim.Report{Outcomes: []claim.Outcome{encoded, outcome}})
+		h.WithdrawDemand(h.now, gatewayID, id)
+		h.runWithSlots(claim.TickInterval, 4)
+	}
+	h.stateSession(1000, "viewer", 0, demand.Newcomer)
+	require.Equal(t, admitted, h.sessionStates[1000])
+}

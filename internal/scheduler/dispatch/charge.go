@@ -122,9 +122,14 @@ func (t *sessionTable) estimateAddedLoad(queued *cursor) ledger.Load {
 }
 
 // estimateWork excludes the slowdown by remuxes, which are deducted from the capacity instead.
+// Probes and audio take no slot while they wait for the source.
 func (t *sessionTable) estimateWork(owner *viewer, demanded *track, index uint32) ledger.Load {
+	cost := t.costs.estimateContinuation(owner, demanded, index, nil)
+	if demanded.id.Kind() != segment.KindVideo {
+		cost -= t.costs.getReadTime(demanded.id, true)
+	}
 	return ledger.Load{
-		ledger.Workers: t.costs.estimateContinuation(owner, demanded, index, nil).Seconds() * (1 - t.costs.remuxShare.Mean),
+		ledger.Workers: cost.Seconds() * (1 - t.costs.remuxShare.Mean),
 		ledger.Store:   t.costs.estimateSize(demanded.id),
 	}
 }
@@ -164,7 +169,8 @@ func (t *sessionTable) countMustWork(current *viewer) {
 			t.ledger.RecordUncalibratedWork(work[ledger.Workers])
 		} else if current.needsEncodeNear(demanded, index) && t.isCalibrated() {
 			var seekWork ledger.Load
-			if t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 && !demanded.ready.Contains(index) {
+			if demanded.id.Kind() == segment.KindVideo && t.now-own.jumpedAt < current.computePlayTime(segment.Duration)/2 &&
+				!demanded.ready.Contains(index) {
 				startWork := ledger.Load{ledger.Workers: (t.costs.estimateCost(current, demanded, step{index: index}, nil) -
 					t.costs.estimateContinuation(current, demanded, index, nil)).Seconds()}
 				work, seekWork = work.Add(startWork), work.Scale(seekWeight).Add(startWork.Scale(seekPartCount))
