@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
@@ -38,7 +39,7 @@ func buildTrace(t *testing.T, lines []trace.Line) *trace.Trace {
 func buildCheckedConfig(t *testing.T, workerCount, schedulerCount int, faults ...string) (simulator.Config, func() float64) {
 	const periodSeconds = 30
 	totals := []float64{0}
-	config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: schedulerCount, OnCharged: func(slots float64) {
+	config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: schedulerCount, OnCharged: func(slots float64, _ int64) {
 		totals = append(totals, totals[len(totals)-1]+slots/float64(workerCount))
 	}}, workerCount)
 	config.GatewayCount, config.DemandDelay = 2, 20*time.Millisecond
@@ -172,4 +173,24 @@ func TestNewcomersWaitForASlowStore(t *testing.T) {
 	fitWorkload(t, &config, workload.Config{Name: "linear-arrivals", Duration: 3 * time.Minute}, 0.89)
 	require.Less(t, simulate(t, config).RebufferRatio, 0.01)
 	require.InDelta(t, 0.45, findAdmittedPeak(), 0.05)
+}
+
+func TestNobodyWaitsAmongWarmViewersThroughAStormAndFailovers(t *testing.T) {
+	t.Parallel()
+	config, _ := buildCheckedConfig(t, 50, 2, "kill-scheduler:0.5:50s:10s", "kill-gateway:0.5:70s:1s")
+	var err error
+	config.NewPolicy, err = Config{Name: Deadline, SchedulerCount: 2, OnCharged: func(slots float64, waitingCount int64) {
+		assert.Zero(t, waitingCount, "%.1f slots are charged", slots)
+	}}.GetConstructor()
+	require.NoError(t, err)
+	generated := workload.Config{Name: "archive", Duration: 90 * time.Second, Seed: 1}
+	generated.ViewerCount, err = workload.FindViewerCount(generated, config.Cluster, 0.89)
+	require.NoError(t, err)
+	generated.StormAt = 40 * time.Second
+	config.Trace, err = workload.BuildTrace(generated)
+	require.NoError(t, err)
+	config.Cluster.ReadyAtStart = workload.ListPopularSegments(config.Trace)
+	result := simulate(t, config)
+	require.Less(t, result.PeakLoad, 0.9)
+	require.Zero(t, result.LateOutsideBurstCount)
 }

@@ -57,7 +57,7 @@ type Config struct {
 	// LookAhead replaces the shipped look-ahead of a baseline, unless it is zero.
 	LookAhead time.Duration
 	// OnCharged is deadline.Config.OnCharged.
-	OnCharged func(slots float64)
+	OnCharged func(slots float64, waitingCount int64)
 }
 
 // IsProduction reports whether the policy runs the production code.

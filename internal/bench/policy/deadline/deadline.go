@@ -17,8 +17,8 @@ type Config struct {
 	SchedulerCount int
 	// IsMustOnly makes viewers state no soon or background window.
 	IsMustOnly bool
-	// OnCharged, if set, receives the charges of all schedulers' admitted sessions once a second.
-	OnCharged func(slots float64)
+	// OnCharged, if set, receives the charges of all schedulers' admitted sessions, and the number of waiting ones, once a second.
+	OnCharged func(slots float64, waitingCount int64)
 }
 
 // cluster implements simulator.Policy.
@@ -62,11 +62,13 @@ func (c *cluster) reportCharges() (isObserved bool) {
 		return false
 	}
 	var slots float64
+	var waitingCount int64
 	for _, listed := range c.schedulers {
 		if !listed.isDead {
 			slots += listed.core.GetSums().Charged[ledger.Workers]
+			waitingCount += listed.core.GetSums().WaitingCount
 		}
 	}
-	c.OnCharged(slots)
+	c.OnCharged(slots, waitingCount)
 	return true
 }
