@@ -34,9 +34,6 @@ const controlThreads = 2
 // sourceCacheLimitDivisor is the memory limit over the largest default size of each of the two source caches.
 const sourceCacheLimitDivisor = 10
 
-// bytesPerSlot is the memory of a running and a suspended ffmpeg at 1080p.
-const bytesPerSlot = 400 << 20
-
 type workerOptions struct {
 	contentFlags
 	maxDirectPeers     int
@@ -115,11 +112,6 @@ func fitCacheBytes(size int64) int64 {
 	return max(memory.ReadLimit().FitSize(size, sourceCacheLimitDivisor), archive.MinCacheBytes)
 }
 
-// computeDefaultSlots returns the number of encodes that the cores and the memory limit allow.
-func computeDefaultSlots() int {
-	return max(int(memory.ReadLimit().FitSize(int64(countCores()), bytesPerSlot)), 1)
-}
-
 func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	if o.encoder.Name == profile.NameFake {
 		runtime.GOMAXPROCS(o.slots + controlThreads)
@@ -188,6 +180,7 @@ func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
 	return ffmpeg.New(ffmpeg.Config{
 		Logger: self.Logger, UsesBFrames: o.usesBFrames, PrefersQuality: o.prefersQuality,
 		ResidentEncoderPath: resident.FindProgram(), IdleProcessCount: ffmpeg.DefaultIdleProcessCount,
+		MaxResidentBytes: computeEncoderBytes(memory.ReadLimit()),
 		CopyLimits: remux.Limits{
 			VideoBitsPerSecond: int(o.originalMaxBitsPerSecond), AudioBitsPerSecond: int(o.audioCopyMaxBitsPerSecond),
 		},

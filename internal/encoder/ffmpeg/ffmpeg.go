@@ -23,8 +23,11 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-// DefaultIdleProcessCount resident processes serve the video and audio of a first viewer, and a suspended encode.
-const DefaultIdleProcessCount = 3
+// DefaultIdleProcessCount resident processes serve an encode, its audio, and two suspended encodes.
+const DefaultIdleProcessCount = 4
+
+// BytesPerProcess is the memory of a one-thread encode of a 1080p source, with its share of the libraries.
+const BytesPerProcess = 128 << 20
 
 // warmUpTimeout bounds the short encode that New runs in each resident process.
 const warmUpTimeout = 10 * time.Second
@@ -48,6 +51,8 @@ type Config struct {
 	ResidentEncoderPath string
 	// IdleProcessCount is the number of resident processes that New starts.
 	IdleProcessCount int
+	// MaxResidentBytes bounds the memory that resident processes keep between encodes. Zero is no bound.
+	MaxResidentBytes int64
 }
 
 // Encoder implements encoder.Encoder with playhead-encoder, and the ffmpeg and ffprobe programs on PATH.
@@ -74,6 +79,10 @@ func New(config Config) (*Encoder, error) {
 		return nil, err
 	}
 	logger := cmp.Or(config.Logger, slog.Default())
+	if config.MaxResidentBytes > 0 {
+		runner.LimitMemory(config.MaxResidentBytes)
+		config.IdleProcessCount = min(config.IdleProcessCount, int(config.MaxResidentBytes/BytesPerProcess))
+	}
 	if config.ResidentEncoderPath != "" {
 		runner.UseResidentEncoder(config.ResidentEncoderPath, config.IdleProcessCount, logger)
 	}

@@ -85,11 +85,15 @@ func (p *residentProcess) kill() error {
 type pool struct {
 	path         string
 	minIdleCount int
+	// maxBytes is 0 without a limit.
+	maxBytes int64
 
 	mutex sync.Mutex
 	// idle ends with the process that was used last, whose memory is still mapped.
 	idle     []*residentProcess
 	isClosed bool
+	// measured holds the processes, idle or not, that count towards maxBytes.
+	measured []*residentProcess
 }
 
 // takeIdle returns nil if no process is idle.
@@ -106,7 +110,7 @@ func (p *pool) takeIdle() (taken *residentProcess) {
 func (p *pool) addIdle(process *residentProcess) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosed {
+	if p.isClosed || p.exceedsBudgetLocked(process) {
 		_ = process.kill()
 	} else {
 		p.idle, process.idleTimer = append(p.idle, process), time.AfterFunc(idleTimeout, func() { p.evictIdle(process) })

@@ -126,6 +126,18 @@ func TestIdleTimeoutKeepsTheMinimumCount(t *testing.T) {
 	waitForState(t, pid, "X")
 }
 
+func TestProcessEndsAfterAnEncodeThatExceedsTheMemoryBudget(t *testing.T) {
+	runner, pid := newRunner(t)
+	runner.LimitMemory(64 << 20)
+	require.NoError(t, runFilter(t, runner, "anull"))
+	require.Equal(t, pid, getIdlePID(t, runner))
+	const bufferingFilter = "apad=pad_len=40000000,areverse,atrim=end_sample=4096" // It holds 80 MB of samples.
+	require.NoError(t, runFilter(t, runner, bufferingFilter))
+	waitForState(t, pid, "X")
+	require.NoError(t, runFilter(t, runner, "anull"))
+	require.NotEqual(t, pid, getIdlePID(t, runner))
+}
+
 func TestErrorsNameTheirCause(t *testing.T) {
 	runner, _ := newRunner(t)
 	for _, runner.pool.path = range []string{residentEncoderPath, ""} {

@@ -6,8 +6,7 @@ package ratecontrol
 import "math"
 
 const (
-	// baseQuantizer applies at basePixelCount, and rises by sizeSlope for each halving of that.
-	baseQuantizer, basePixelCount, sizeSlope = 27.8, 1280 * 720, 0.1
+	baseQuantizer = 27.8
 	// An error in a keyframe or an anchor frame propagates, so their quantizer falls by 1 for each doubling
 	// of the frames left in the GOP plus extraFrameCount, and for an anchor by at most maxAnchorGain.
 	extraFrameCount = 5
@@ -33,8 +32,7 @@ func (c *Controller) ChooseQuantizer(luma Luma, offset, gopLength int64) int {
 	if offset%anchorInterval == 0 {
 		c.activity = luma.measureActivity()
 	}
-	quantizer := baseQuantizer + sizeSlope*math.Log2(basePixelCount/float64(luma.Width*luma.Height)) +
-		activitySlope*(c.activity-baseActivity) + fullnessSlope*max(c.GetFullness()-freeFullness, 0)
+	quantizer := baseQuantizer + activitySlope*(c.activity-baseActivity) + fullnessSlope*max(c.GetFullness()-freeFullness, 0)
 	if gain := math.Log2(float64(gopLength - offset + extraFrameCount)); offset == 0 {
 		quantizer -= gain
 	} else if offset%anchorInterval == 0 {
