@@ -35,6 +35,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [playlist-attributes](playlist-attributes.md) | Target duration, declared bandwidth and IDR identifiers |
 | [policy-comparison](policy-comparison.md) | The policy against the baselines, in full |
 | [probe-cost](probe-cost.md) | A probe in 0.25 s on one core |
+| [preroll-decoding](preroll-decoding.md) | The speed of exact pre-roll decoding |
 | [promise-check](promise-check.md) | Independent check of direct shard writes, shared chunk reads and the resident encoder |
 | [promise-checks](promise-checks.md) | Results of the chaos runs |
 | [purge-and-restore](purge-and-restore.md) | Which titles a purge selects, and one store after a partial restore |

@@ -25,7 +25,7 @@ pass, here from an invented statistics file. That gained too little to keep.
 
 - **Cap.** The quantizer rises with the fullness of a leaky bucket. Slopes of 12 and 16 cost parts of 6 frames 0.6 and 1.9 VMAF against 8. A frame
   that would overflow is discarded, and x264 restarts there with VBV and the rest of the buffer, so `BANDWIDTH` still holds. The keyframes of
-  6-frame parts overflowed in three of five clips, so parts under 0.4 s use VBV from the start.
+  6-frame parts overflowed in three of five clips, so parts under 0.4 s first used VBV from the start (changed below).
 - **Contrast.** Five other clips (a gradient, grain, a 1.2 Mbit/s source, two later passages) failed in runs: SSIM -0.0013 with 0.77 of the bytes.
   One offset for each frame, from the variance of an eighth of its macroblocks, gave -0.0008 with 0.87. Those clips were then part of the fit too.
 - **Failed.** An offset from the size ratio of P-frames to the keyframe raised slides from 1.14 to 1.28 of the bytes, with the same means.
@@ -57,3 +57,37 @@ By itself, the rate control saves 15% of a run's CPU, and 11% for single segment
 | 1080p, single segments | 1.01 | -0.0004 | +0.3 | 0.78-1.15 | -0.0016, -1.0 |
 
 Only the means meet the limits: animation gets fewer bytes and loses quality, and slides get more. `--prefer-quality` restores the earlier output.
+
+## Scaler, weighted prediction and short parts
+A profile with Debian's static libraries, which have symbols, gave 40% to x264, 40% to the decoder and 8% to zimg for a 720p run.
+Variants shared one core of a loaded Zen 5, once each, on the five clips. Quality is against `--prefer-quality`.
+
+| Step | Gain by itself | Bytes, SSIM, VMAF |
+|---|---|---|
+| Before, 720p runs | | 0.99, -0.0005, +0.1 |
+| An 8-bit bicubic resizer in AVX2 | **None.** It waited for memory, and zimg uses AVX-512 | 0.99, -0.0005, +0.2 |
+| It prefetches the next rows during the horizontal pass | 9.1% of the samples become 6.6% at 720p, and 11.0% become 6.3% at 360p | The same |
+| It uses `VPERMB` and `VPDPBUSD`; processors without them keep zscale | A 720p luma plane takes 0.44 instead of 0.86 ms | The same |
+| `weightp=0` | 5% at 720p and 1080p, 3% at 360p | 1.00, -0.0005, +0.2 |
+| **All of these** | **9% at 720p** | |
+| Parts of 6 frames use the controller, and the keyframe borrows 3/4 of the later frames' bytes | With the above, 103 instead of 129 ms from a keyframe | 1.03, +0.0008, +0.4 |
+
+Wrong guess: that constant QP had removed the analysis at half resolution. Weighted prediction keeps it. It is also a flag in the PPS of stored init
+segments, so the encoder sets that flag and inserts four bits of default weights into each P slice header. A second kind of init segment would not have
+helped stored titles. The animation takes 9% more bytes without weights.
+
+Six further clips, which no constant was fitted to in this form, are re-encodes of other files of the same test media: Big Buck Bunny and five camera recordings.
+
+| Runs | Bytes | SSIM | VMAF | Bytes of single clips | Worst clip: SSIM, VMAF |
+|---|---|---|---|---|---|
+| Six further clips, 720p | 0.99 | -0.0006 | +0.3 | 0.75-1.11 | -0.0011, 0.0 |
+| The same, 1080p, with a quantizer lower by 0.12 | 0.96 | -0.0009 | +0.3 | 0.68-1.17 | -0.0017, 0.0 |
+| The five clips, 360p, with a quantizer higher by 0.2 | 1.00 | **-0.0012** | 0.0 | 0.91-1.05 | -0.0038, -1.1 |
+| The same with one base quantizer for all sizes (chosen) | 1.02 | -0.0008 | +0.1 | 0.92-1.10 | -0.0038, -1.1 |
+
+| Failed | Result |
+|---|---|
+| No deblocking of P- and B-frames for 360p | 12% less CPU, but -2.4 VMAF: shrinking does not hide the drift |
+| `partitions=none` | 2% less CPU, SSIM -0.0012 |
+| A contrast slope of 0.9, to help animation and slides | Animation gains 0.1 VMAF, and slides lose 3% of their bytes, but the six clips fall to SSIM -0.0009 |
+| Avoiding the restart with VBV: a second try at a large keyframe, and a floor on the quantizer from the last P-frame's size, from a mean of sizes, or from a steeper slope | The first 2 s of the phone clip overflow the buffer at 1080p. Their parts take twice the usual time, and two or three of four still overflowed. The clip lost another 0.004 to 0.006 of SSIM |

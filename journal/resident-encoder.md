@@ -65,4 +65,14 @@ An unprivileged process cannot lower its niceness again, so each job runs on a n
 - The output time base of the filters was assumed to be one frame. yadif halves it, which shifted frames and changed the SPS.
   The differential test and the byte comparison both found it.
 - Idle processes first released their heap after 10 s. On 100 virtual machines, page zeroing still took 1 to 2% of the core, and each
-  worker's first encode took 2 to 3 times as long as later ones. Three processes now keep their memory, and two run a short 1080p encode at the start.
+  worker's first encode took 2 to 3 times as long as later ones. Idle processes now keep their memory, and run a short 1080p encode at the start.
+- Three processes were too few once video claims copied audio: 24 of 100 workers had launched a fourth by the end of a run. There are now four.
+
+## Transfers
+libavformat read 32 kB at a time, and each frame was flushed, which woke the worker about twice for each frame. Pipes, reads and video writes of 256 kB, flushed at the end of
+each GOP, took its context switches from 3,387 to 953 for five segments, and its and the kernel's samples from 6.6% to 4.7% (one run). The same buffer for audio would delay its segments.
+
+## Memory
+Processes share 44 MB of libraries. For a 1080p source, each also holds 76 MB at 720p, 90 MB at 1080p, and 140 to 200 MB once x264 has controlled the rate at 1080p.
+Trimming the heap would repeat the page faults for every worker. Instead, under a memory limit, a process ends after its encode if all of them exceed their budget.
+The budget does not stop a running encode, and the whole worker was not measured under a limit.

@@ -31,7 +31,7 @@ type Job struct {
 	TryInputs func(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error
 	Emit      func(index uint32, data []byte) error
 	Headers   *HeaderCache
-	// PrefersQuality rules out resident.Video.RateControl and SkipsDeblocking.
+	// PrefersQuality rules out resident.Video.RateControl, SkipsDeblocking and OutputSize.
 	PrefersQuality bool
 
 	// hasInBandHeaders puts the SPS and PPS before each keyframe.

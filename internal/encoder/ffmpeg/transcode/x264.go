@@ -64,7 +64,7 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	return settings
 }
 
-// listKeyframes returns the first frame of each later segment or part, on the grid or aligned, counted from the job's first frame.
+// listKeyframes returns the first frame of each later segment or part, on the grid or aligned, counted from the job's first.
 func (j *Job) listKeyframes() []int64 {
 	firstFrame, endFrame := j.computeJobFrames()
 	keyframes := j.Manifest.ListAlignedKeyframes(j.Track, firstFrame+1, endFrame)
