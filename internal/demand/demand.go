@@ -61,7 +61,7 @@ type Demand struct {
 	// Windows lie within the title and within the caps of their tiers. Where
 	// they overlap, the most urgent tier applies.
 	Windows []Window
-	// SourceCosts describes the source from the segment at Position on. It is empty if the keyframes are unknown.
+	// SourceCosts describes the source from FindFirstSourceCost(Position) on. It is empty without keyframes.
 	SourceCosts segment.SourceCosts
 	// CopiesAudio means that the audio track in Tracks has segment.TrackInfo.CopiesPackets, and may wait for its video.
 	CopiesAudio bool

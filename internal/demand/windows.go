@@ -46,5 +46,11 @@ func BuildDefaultWindows(position time.Duration, rate float64, segmentCount uint
 
 // SelectSourceCosts returns Demand.SourceCosts from those of a whole title: twice the soon window at rate 1.
 func SelectSourceCosts(title segment.SourceCosts, position time.Duration) segment.SourceCosts {
-	return title.Slice(segment.Range{Start: segment.ToIndex(position), End: segment.ToIndex(position + 2*SoonHorizon)})
+	return title.Slice(segment.Range{Start: FindFirstSourceCost(position), End: segment.ToIndex(position + 2*SoonHorizon)})
+}
+
+// FindFirstSourceCost returns the segment at which Demand.SourceCosts starts. The pre-roll at position usually lies after it.
+func FindFirstSourceCost(position time.Duration) uint32 {
+	const usualMaxPreroll = 10 * time.Second
+	return segment.ToIndex(max(position-usualMaxPreroll, 0))
 }

@@ -76,12 +76,12 @@ func (w *worker) getCostFactor() float64 {
 }
 
 func (m *costModel) estimatePartCosts(first *cursor, holder *worker) (costs partCosts) {
-	source, id := describeSource(first.viewer, first.index), first.track.id
+	preroll, id := describePreroll(first.viewer, first.index), first.track.id
 	workCost, readTime := float64(m.scaleWork(1, first.track, holder)), m.getReadTime(id, false)
 	for unit := range costs.startCosts {
-		costs.startCosts[unit] = readTime + time.Duration(workCost*source.computeStartWork(unit))
+		costs.startCosts[unit] = readTime + time.Duration(workCost*preroll.computeStartWork(unit))
 	}
-	costs.unitCost = time.Duration(workCost * source.computeUnitWork(id))
+	costs.unitCost = time.Duration(workCost * computeUnitWork(first.viewer, id, first.index))
 	return costs
 }
 

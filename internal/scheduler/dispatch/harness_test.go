@@ -28,7 +28,7 @@ func newDemand(titleID string, index uint32, tierCount int) demand.Demand {
 }
 
 func buildSourceCosts(start uint32, keyframeInterval time.Duration) (costs segment.SourceCosts) {
-	for index := start; index <= segmentCount; index++ {
+	for index := demand.FindFirstSourceCost(segment.GetStart(start)); index <= segmentCount; index++ {
 		costs = costs.Append(segment.SourceCost{Preroll: segment.GetStart(index) % keyframeInterval, Bytes: 1 << 20})
 	}
 	return costs

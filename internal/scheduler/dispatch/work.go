@@ -4,14 +4,16 @@ import (
 	"math"
 	"time"
 
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // These constants are fitted to ffmpeg. Their unit is the work of one 720p segment within a run.
 const (
 	videoStartupWork, otherStartupWork = 0.08, 1
-	prerollWorkPerSecond               = 0.14
-	// typicalSourceBytes is a segment at 5 Mbit/s. Work grows with the power 0.5 of the size, and pre-roll with 0.75.
+	// A second of pre-roll costs prerollFrameWork, plus prerollByteWork in proportion to the size of its segment.
+	prerollFrameWork, prerollByteWork = 0.036, 0.105
+	// typicalSourceBytes is a segment at 5 Mbit/s. The work for its frames grows with the square root of the size.
 	typicalSourceBytes = 1_250_000
 	// keyframeMargin is the rounding error of segment.SourceCost.Preroll, plus one frame.
 	keyframeMargin = 85 * time.Millisecond
@@ -31,7 +33,7 @@ type step struct {
 // findSourceCost returns what the viewer's gateway has stated about a segment, or else typical values. v may be nil.
 func (v *viewer) findSourceCost(index uint32) (cost segment.SourceCost, isKnown bool) {
 	if v != nil {
-		if offset := index - segment.ToIndex(v.Position); offset < v.SourceCosts.Len() {
+		if offset := index - demand.FindFirstSourceCost(v.Position); offset < v.SourceCosts.Len() {
 			return v.SourceCosts.Get(offset), true
 		}
 	}
@@ -51,42 +53,50 @@ func computeWork(owner *viewer, id segment.Track, planned step) float64 {
 		return 1 + otherStartupWork
 	}
 	start, end := planned.part.Select(0, segment.PartUnits)
-	source := describeSource(owner, planned.index)
-	work := source.computeUnitWork(id) * float64(end-start)
+	work := computeUnitWork(owner, id, planned.index) * float64(end-start)
 	if !planned.isContinuation {
-		work += source.computeStartWork(int(start))
+		work += describePreroll(owner, planned.index).computeStartWork(int(start))
 	}
 	return work
 }
 
-// sourceSegment is what determines the work for a video segment.
-type sourceSegment struct {
-	// preroll is that of the segment, and nextPreroll that of the following one.
-	preroll, nextPreroll        time.Duration
-	outputFactor, prerollFactor float64
+func computeUnitWork(owner *viewer, id segment.Track, index uint32) float64 {
+	source, _ := owner.findSourceCost(index)
+	return math.Sqrt(float64(source.Bytes)/typicalSourceBytes+0.05) * renditionWork[findProfile(id)-kindCount] / segment.PartUnits
 }
 
-func describeSource(owner *viewer, index uint32) sourceSegment {
-	own, _ := owner.findSourceCost(index)
-	next, isKnown := owner.findSourceCost(index + 1)
-	if !isKnown {
-		next.Preroll = own.Preroll + segment.Duration
+// computePrerollRate returns the work for a second of pre-roll within the segment at index.
+func computePrerollRate(owner *viewer, index uint32) float64 {
+	source, _ := owner.findSourceCost(index)
+	return prerollFrameWork + prerollByteWork*float64(source.Bytes)/typicalSourceBytes
+}
+
+// prerollWork is what determines the work before the first frame of a job in one video segment.
+type prerollWork struct {
+	// initialWork is that of the earlier segments, and rate that for each second of this one.
+	initialWork, rate float64
+	// keyframeOffset is the time of the segment's last keyframe. It is at most 0 if there is none after the start.
+	keyframeOffset time.Duration
+}
+
+func describePreroll(owner *viewer, index uint32) (described prerollWork) {
+	described.rate = computePrerollRate(owner, index)
+	if nextPreroll, isKnown := owner.findPreroll(index + 1); isKnown {
+		described.keyframeOffset = segment.Duration - nextPreroll
 	}
-	size := float64(own.Bytes)/typicalSourceBytes + 0.05
-	return sourceSegment{own.Preroll, next.Preroll, math.Sqrt(size), math.Sqrt(size * math.Sqrt(size))}
-}
-
-func (s sourceSegment) computeUnitWork(id segment.Track) float64 {
-	return s.outputFactor * renditionWork[findProfile(id)-kindCount] / segment.PartUnits
+	for preroll, _ := owner.findPreroll(index); preroll > 0; preroll -= segment.Duration {
+		index--
+		described.initialWork += computePrerollRate(owner, index) * min(preroll, segment.Duration).Seconds()
+	}
+	return described
 }
 
 // computeStartWork places a keyframe within the segment as late as rounding allows,
 // because a part that starts one frame before it decodes the whole previous GOP.
-func (s sourceSegment) computeStartWork(unit int) float64 {
+func (p prerollWork) computeStartWork(unit int) float64 {
 	offset := segment.Duration * time.Duration(unit) / segment.PartUnits
-	preroll := s.preroll + offset
-	if sinceKeyframe := s.nextPreroll - segment.Duration + offset; sinceKeyframe >= keyframeMargin {
-		preroll = min(preroll, sinceKeyframe)
+	if p.keyframeOffset > 0 && offset >= p.keyframeOffset+keyframeMargin {
+		return videoStartupWork + p.rate*(offset-p.keyframeOffset).Seconds()
 	}
-	return videoStartupWork + s.prerollFactor*prerollWorkPerSecond*preroll.Seconds()
+	return videoStartupWork + p.initialWork + p.rate*offset.Seconds()
 }
