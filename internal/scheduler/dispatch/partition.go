@@ -12,8 +12,6 @@ const (
 	// minPartUnits bounds the keyframes of a joined segment.
 	minPartUnits = 6
 	maxPartCount = segment.PartUnits / minPartUnits
-	// unknownCostMargin is added to the cost of a title of which no encode has been timed, while capacity is spare.
-	unknownCostMargin = 0.3
 	// partCostStep lowers the bound on the time of a part once the shortest parts exceed it.
 	partCostStep = 0.96
 )
@@ -86,9 +84,6 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 		maxCount, minCost = maxCount-len(pending.leases), pending.split.endsAt-p.now
 	}
 	timeLeft, margin := p.computeTimeLeft(first), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
-	if !first.track.hasCostSample() {
-		margin += unknownCostMargin * p.spareRatio
-	}
 	if first.isHedge {
 		timeLeft = minWaitTarget - p.waitTarget
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxTakeoverRatio is the time, over a part's estimate, after which nearly every straggler has finished it.
-	maxTakeoverRatio = 1.6
+	// maxStragglerRatio is the time, over its estimate, within which nearly every encode ends.
+	maxStragglerRatio = 1.6
 	// stragglerPriorWeight is the weight, in splits, of the assumption that all parts take their estimated time.
 	stragglerPriorWeight = 8
 	// maxStragglerExcess bounds the effect of a stalled worker.
@@ -51,7 +51,7 @@ func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned clai
 		}
 		next := leases[offset]
 		addedCost := time.Duration(next.Part.End-planned.Part.End) * unitCost
-		if float64(planned.Cost+addedCost) > maxTakeoverRatio*float64(next.Cost) ||
+		if float64(planned.Cost+addedCost) > maxStragglerRatio*float64(next.Cost) ||
 			float64(addedCost) >= p.computeStragglerPenalty(first, next.Cost) {
 			return parts
 		}

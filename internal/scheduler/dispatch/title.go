@@ -28,6 +28,9 @@ type titleTable struct {
 // title is the state of one title version.
 type title struct {
 	segment.TitleRef
+	// meanSourceBytes is zero until viewer.getMeanSourceBytes computes it.
+	meanSourceBytes int64
+
 	viewers      []*viewer
 	tracks       []*track
 	subscribedAt time.Duration

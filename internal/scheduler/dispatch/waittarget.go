@@ -72,8 +72,7 @@ func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) f
 // computeTimeLeft returns the time until the wait for the cursor's segment starts. It is negative
 // if the viewer has just waited for the title's probe. Time in the queue does not count: splitting would lengthen it.
 func (p *claimPlanner) computeTimeLeft(waiting *cursor) time.Duration {
-	return max(waiting.entersAt-p.now, 0) + p.computeOverloadGrace(waiting) -
-		time.Duration(p.spareRatio*float64(waiting.getProbeWait()))
+	return max(waiting.entersAt-p.now, 0) + p.computeOverloadGrace(waiting) - waiting.getProbeWait()
 }
 
 // getProbeWait returns the time for which the viewer had waited for the title's probe before it demanded the cursor's segment.

@@ -12,7 +12,7 @@ import (
 const (
 	videoStartupWork, otherStartupWork = 0.08, 1
 	// A second of pre-roll costs prerollFrameWork, plus prerollByteWork in proportion to the size of its segment.
-	prerollFrameWork, prerollByteWork = 0.036, 0.105
+	prerollFrameWork, prerollByteWork = 0.042, 0.1
 	// typicalSourceBytes is a segment at 5 Mbit/s. The work for its frames grows with the square root of the size.
 	typicalSourceBytes = 1_250_000
 	// keyframeMargin is the rounding error of segment.SourceCost.Preroll, plus one frame.
@@ -20,7 +20,7 @@ const (
 )
 
 // renditionWork is indexed by segment.Track.Ordinal.
-var renditionWork = [len(segment.Renditions)]float64{0.6, 1, 1.7}
+var renditionWork = [len(segment.Renditions)]float64{0.65, 1, 1.55}
 
 // step is the share of a claim that ends with one segment or part.
 type step struct {
@@ -60,8 +60,23 @@ func computeWork(owner *viewer, id segment.Track, planned step) float64 {
 	return work
 }
 
+// getMeanSourceBytes returns the mean size of the segments that were first stated for the viewer's title.
+func (v *viewer) getMeanSourceBytes() int64 {
+	if count := v.SourceCosts.Len(); v.title.meanSourceBytes == 0 {
+		for offset := range count {
+			v.title.meanSourceBytes += v.SourceCosts.Get(offset).Bytes
+		}
+		v.title.meanSourceBytes /= int64(count)
+	}
+	return v.title.meanSourceBytes
+}
+
 func computeUnitWork(owner *viewer, id segment.Track, index uint32) float64 {
-	source, _ := owner.findSourceCost(index)
+	source, isKnown := owner.findSourceCost(index)
+	if isKnown {
+		// Sizes also follow the rate control of the source, so they vary more within a title than the work does.
+		source.Bytes = (source.Bytes + owner.getMeanSourceBytes()) / 2
+	}
 	return math.Sqrt(float64(source.Bytes)/typicalSourceBytes+0.05) * renditionWork[findProfile(id)-kindCount] / segment.PartUnits
 }
 
