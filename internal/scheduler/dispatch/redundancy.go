@@ -35,10 +35,10 @@ func (m *costModel) estimateStragglerDelay(cost time.Duration) time.Duration {
 	return time.Duration(min(m.stragglerRatio.EstimateFactor(stragglerPriorWeight)-1, maxStragglerExcess) * float64(cost))
 }
 
-// computeStragglerPenalty returns the penalty that a straggler adds to the wait for the cursor's segment, whose parts take cost.
-func (p *claimPlanner) computeStragglerPenalty(first *cursor, cost time.Duration) float64 {
+// computeDelayPenalty returns the penalty for the delay of the cursor's segment, whose parts take cost.
+func (p *claimPlanner) computeDelayPenalty(first *cursor, cost, delay time.Duration) float64 {
 	wait := cost - p.computeTimeLeft(first)
-	return p.computeWaitPenalty(first, wait+p.costs.estimateStragglerDelay(cost)) - p.computeWaitPenalty(first, wait)
+	return p.computeWaitPenalty(first, wait+delay) - p.computeWaitPenalty(first, wait)
 }
 
 // planNextParts returns the claimed parts after planned that holder could finish before a straggler does.
@@ -51,8 +51,8 @@ func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned clai
 		}
 		next := leases[offset]
 		addedCost := time.Duration(next.Part.End-planned.Part.End) * unitCost
-		if float64(planned.Cost+addedCost) > maxStragglerRatio*float64(next.Cost) ||
-			float64(addedCost) >= p.computeStragglerPenalty(first, next.Cost) {
+		savedTime := time.Duration(maxStragglerRatio*float64(next.Cost)) - planned.Cost - addedCost
+		if p.computeDelayPenalty(first, planned.Cost+addedCost, savedTime) <= float64(addedCost) {
 			return parts
 		}
 		parts, end = append(parts, next.Part), next.Part.End
@@ -62,7 +62,8 @@ func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned clai
 // duplicatePart pushes the first part, which no other can take over, to a second worker too, if a straggler would cost more.
 // A hedge would come too late for a long pre-roll. On machines with a steady speed, no part is duplicated.
 func (t *leaseTable) duplicatePart(holder *worker, first *cursor, planned claim.Claim) {
-	if planned.Part.Start > 0 || t.planner.computeStragglerPenalty(first, planned.Cost) <= float64(planned.Cost) {
+	delay := t.costs.estimateStragglerDelay(planned.Cost)
+	if planned.Part.Start > 0 || t.planner.computeDelayPenalty(first, planned.Cost, delay) <= float64(planned.Cost) {
 		return
 	}
 	if target := t.pool.findFastestWorker(holder, false); target != nil {

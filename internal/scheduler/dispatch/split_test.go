@@ -38,7 +38,7 @@ func splitLastSegment(t *testing.T) (*schedulerHarness, []claim.Claim) {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportPool(claim.IdleSlack)
 	stated := newDemand("a", segmentCount-1, 1)
-	stated.SourceCosts = slices.Repeat(segment.SourceCosts{}.Append(segment.SourceCost{Bytes: 500_000}), 6)
+	stated.SourceCosts = slices.Repeat(segment.SourceCosts{}.Append(segment.SourceCost{Bytes: 1_000_000}), 6)
 	parts := requireClaims(t, "a:199 a:199", h.stateDemand(1, stated))
 	slices.SortFunc(parts, func(left, right claim.Claim) int { return int(left.Part.Start) - int(right.Part.Start) })
 	require.Equal(t, segment.Part{Start: parts[0].Part.End, End: segment.PartUnits}, parts[1].Part)
@@ -213,7 +213,7 @@ func TestALongPrerollGoesToTheFastestWorker(t *testing.T) {
 	}
 }
 
-func TestLongPartsAreDuplicatedAndTakenOverOnlyAfterStragglers(t *testing.T) {
+func TestLongPartsAreTakenOverAndAfterStragglersDuplicated(t *testing.T) {
 	for slowdown, expectsDuplicates := range map[time.Duration]bool{1: false, 2: true} {
 		h := newSerialHarness(dispatch.Config{})
 		claimParts := func(titleID string, keyframeInterval time.Duration) []claim.Claim {
@@ -232,7 +232,7 @@ func TestLongPartsAreDuplicatedAndTakenOverOnlyAfterStragglers(t *testing.T) {
 		parts, joinCount := claimParts("long", 10*time.Second), len(h.joins)
 		slices.SortFunc(parts, func(left, right claim.Claim) int { return cmp.Compare(left.ID, right.ID) })
 		require.Equal(t, expectsDuplicates, parts[len(parts)-2].Part.Start == 0)
-		require.Equal(t, expectsDuplicates, slices.Equal(parts[1].NextParts, []segment.Part{parts[0].Part}))
+		require.Equal(t, []segment.Part{parts[0].Part}, parts[1].NextParts)
 		if expectsDuplicates {
 			// The worker of the last part is slow, and its neighbor encodes both.
 			h.completePart(parts[1])

@@ -12,7 +12,7 @@ import (
 const (
 	videoStartupWork, otherStartupWork = 0.08, 1
 	// A second of pre-roll costs prerollFrameWork, plus prerollByteWork in proportion to the size of its segment.
-	prerollFrameWork, prerollByteWork = 0.042, 0.1
+	prerollFrameWork, prerollByteWork = 0.05, 0.115
 	// typicalSourceBytes is a segment at 5 Mbit/s. The work for its frames grows with the square root of the size.
 	typicalSourceBytes = 1_250_000
 	// keyframeMargin is the rounding error of segment.SourceCost.Preroll, plus one frame.
