@@ -61,6 +61,8 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 		{Name: "full-range.mkv", clip: mediatest.Clip{Filter: fullRange}, muxerOptions: "-color_range pc", change: openGOP},
 		{Name: "full-range-sps.mp4", clip: mediatest.Clip{Filter: "format=yuvj420p,setparams=colorspace=smpte170m"}},
 		{Name: "matrix-only.mp4", clip: mediatest.Clip{Filter: "setparams=colorspace=smpte170m"}},
+		{Name: "reserved-matrix.mp4",
+			muxerOptions: "-bsf:v h264_metadata=colour_primaries=1:transfer_characteristics=1:matrix_coefficients=200"},
 		{Name: "level-5.2.mp4", clip: mediatest.Clip{
 			Size: "2560x1536", Filter: "setparams=colorspace=smpte170m", X264Parameters: "level=5.2:crf=36", GOPFrames: 4,
 		}},

@@ -19,6 +19,8 @@ const (
 	colorBT709       = 1
 	colorUnspecified = 2
 	colorBT601       = 6
+	// colorSRGB is the highest code that checkPicture admits by name.
+	colorSRGB = 13
 )
 
 const (
@@ -104,9 +106,9 @@ func findMissingColor(video *media.Video, sps *avc.SPS) *mp4.ColrBox {
 		color.MatrixCoefficients = colorBT601
 	}
 	vui := cmp.Or(sps.VUI, &avc.VUIParameters{})
-	// Chromium ignores a description that leaves any of its three properties unspecified.
-	isDescribed := vui.ColourDescriptionFlag &&
-		!slices.Contains([]uint{vui.ColourPrimaries, vui.TransferCharacteristics, vui.MatrixCoefficients}, colorUnspecified)
+	// Chromium ignores a description that leaves any of its three properties unspecified. ffmpeg treats reserved codes so.
+	codes := []uint{vui.ColourPrimaries, vui.TransferCharacteristics, vui.MatrixCoefficients}
+	isDescribed := vui.ColourDescriptionFlag && !slices.Contains(codes, colorUnspecified) && slices.Max(codes) <= colorSRGB
 	if isDescribed || color.MatrixCoefficients == colorBT709 && !color.FullRangeFlag {
 		return nil
 	}
