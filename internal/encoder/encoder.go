@@ -42,8 +42,9 @@ type Probe struct {
 	IndexPages [][]byte
 	// HasStaleSidecars means that a review has kept stored subtitle tracks, which differ from those of the current sidecars.
 	HasStaleSidecars bool
-	// NeedsAudit means that Auditor.Audit must follow.
-	NeedsAudit bool
+	// Audit, if set, does the reads that were too slow for the probe, and fails with
+	// ErrNeedsFullProbe if they contradict it. It uses only Title, File, Manifest and LoadIndexPage.
+	Audit func(ctx context.Context, job Job) error
 }
 
 // LoadIndexPage is Job.LoadIndexPage for a probe that is not published.

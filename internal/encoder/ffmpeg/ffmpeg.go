@@ -124,7 +124,7 @@ func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source
 	return result, err
 }
 
-// ProbeFully implements encoder.Auditor.
+// ProbeFully implements encoder.FullProber.
 func (e *Encoder) ProbeFully(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
 	prober := *e
 	prober.readsEveryPacket = true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -18,8 +19,8 @@ import (
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // journal/inherited-parameter-sets.md has the measurements behind these values.
@@ -27,11 +28,13 @@ const (
 	// maxCheapScanBytes replaces remux.MaxFullyInspectedBytes for a source that has a sparse reader.
 	maxCheapScanBytes = 64 << 20
 	// maxSetPacketBytes covers a packet that holds only parameter sets.
-	maxSetPacketBytes = 1 << 10
+	maxSetPacketBytes = 256
 	// A scan reads the heads of headBatchSize packets, or rangeConcurrency ranges of whole packets, at a time.
 	headBatchSize, rangeConcurrency = 64, 4
-	// headScanTimeout is the longest expected time for which a probe waits for the heads after the first batch.
-	headScanTimeout = 300 * time.Millisecond
+	// After minHeadScanTime, a probe leaves the heads to an audit if the rest would take longer than headScanTimeout.
+	minHeadScanTime, headScanTimeout = 50 * time.Millisecond, 600 * time.Millisecond
+	// An audit sleeps auditIdleFactor times as long as each batch took, because it holds no slot.
+	auditIdleFactor = 5
 	// maxInheritedSetBytes bounds what a manifest holds.
 	maxInheritedSetBytes = 1 << 20
 )
@@ -92,14 +95,16 @@ func (s *parameterSearch) summarizeRanges(bounds ...time.Duration) (packets []in
 	return packets, err
 }
 
-// summarizeHeads returns the first packet of each extent. It fails with errScanTimeout instead of taking longer than timeout.
+// summarizeHeads returns the first packet of each extent. It stops if betweenBatches fails.
 func (s *parameterSearch) summarizeHeads(
-	content *io.SectionReader, extents []container.Extent, timeout time.Duration,
+	content *io.SectionReader, extents []container.Extent, betweenBatches func(doneCount int) error,
 ) ([]inheritance.Packet, error) {
-	heads, startTime := make([][]inheritance.Packet, len(extents)), time.Now()
+	heads := make([][]inheritance.Packet, len(extents))
 	for first := 0; first < len(extents); first += headBatchSize {
-		if first > 0 && time.Since(startTime)/time.Duration(first)*time.Duration(len(extents)-first) > timeout {
-			return slices.Concat(heads...), errScanTimeout
+		if first > 0 {
+			if err := betweenBatches(first); err != nil {
+				return slices.Concat(heads...), err
+			}
 		}
 		var group errgroup.Group
 		for index := first; index < min(first+headBatchSize, len(extents)); index++ {
@@ -159,14 +164,10 @@ func (p *titleProbe) summarizeForProbe(search *parameterSearch, sparseSource *io
 		video.HasAllInheritedSets = true
 		return search.summarizeRanges(bounds...)
 	case sparseSource != nil:
-		packets, err := search.summarizeHeads(sparseSource, extents, headScanTimeout)
-		if p.needsAudit = errors.Is(err, errScanTimeout); p.needsAudit {
-			return packets, nil
-		}
-		return packets, err
+		return p.scanHeads(search, sparseSource, extents)
 	case len(extents) > 1:
 		// Some encoders replace the container's parameter sets in their first packet, which the probe has read anyway.
-		first, err := search.summarizeHeads(p.source, extents[:1], 0)
+		first, err := search.summarizeHeads(p.source, extents[:1], nil)
 		if err != nil || len(first) == 0 || !first[0].HasOtherSets(search.ConfiguredSets) {
 			return nil, err
 		}
@@ -174,6 +175,24 @@ func (p *titleProbe) summarizeForProbe(search *parameterSearch, sparseSource *io
 	default:
 		return nil, nil
 	}
+}
+
+// scanHeads sets p.audit if it returns only the first heads.
+func (p *titleProbe) scanHeads(
+	search *parameterSearch, content *io.SectionReader, extents []container.Extent,
+) ([]inheritance.Packet, error) {
+	startTime := time.Now()
+	packets, err := search.summarizeHeads(content, extents, func(doneCount int) error {
+		elapsed := time.Since(startTime)
+		if elapsed > minHeadScanTime && elapsed/time.Duration(doneCount)*time.Duration(len(extents)-doneCount) > headScanTimeout {
+			return errScanTimeout
+		}
+		return nil
+	})
+	if logger := p.logger; errors.Is(err, errScanTimeout) {
+		p.audit, err = func(ctx context.Context, job encoder.Job) error { return auditHeads(ctx, job, extents, logger) }, nil
+	}
+	return packets, err
 }
 
 // scanInheritedSets sets InheritedSets and HasAllInheritedSets of the video.
@@ -194,16 +213,17 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	return err
 }
 
-// Audit implements encoder.Auditor.
-func (e *Encoder) Audit(ctx context.Context, title segment.TitleRef, file source.File, result encoder.Probe) error {
-	job := encoder.Job{Title: title, Manifest: result.Manifest, File: file, LoadIndexPage: result.LoadIndexPage}
-	reader, err := openTitle(ctx, job, e.logger)
+func auditHeads(ctx context.Context, job encoder.Job, extents []container.Extent, logger *slog.Logger) error {
+	reader, err := openTitle(ctx, job, logger)
 	if err != nil {
 		return err
 	}
 	search := reader.newParameterSearch(container.NewReader(reader.source))
-	extents := search.listHeadExtents(result.IndexPages, math.MaxInt64)
-	packets, err := search.summarizeHeads(file.NewSparseReader(ctx), extents, math.MaxInt64)
+	batchStart := time.Now()
+	packets, err := search.summarizeHeads(job.File.NewSparseReader(ctx), extents, func(int) error {
+		defer func() { batchStart = time.Now() }()
+		return wait.Sleep(ctx, auditIdleFactor*time.Since(batchStart))
+	})
 	if err != nil {
 		return err
 	}
@@ -234,7 +254,7 @@ func (s *parameterSearch) checkSeeks(packets []inheritance.Packet) error {
 // sets, and to the next keyframe. The encode goes on, but its segments wait for the result.
 func (s *parameterSearch) startSeekCheck(start, end time.Duration) {
 	search := s.withReader(container.NewReader(s.openSource()))
-	wait := sync.OnceValue(func() error {
+	check := sync.OnceValue(func() error {
 		nextKeyframeTime, err := search.findNextKeyframe(end)
 		if err != nil {
 			return ignoreDamage(err)
@@ -245,8 +265,8 @@ func (s *parameterSearch) startSeekCheck(start, end time.Duration) {
 		}
 		return search.checkSeeks(packets)
 	})
-	s.waitForSeekCheck.Store(&wait)
-	go func() { _ = wait() }()
+	s.waitForSeekCheck.Store(&check)
+	go func() { _ = check() }()
 }
 
 // findNextKeyframe returns the timestamp of the first keyframe after instant, or instant if there is none.

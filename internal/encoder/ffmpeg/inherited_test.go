@@ -58,8 +58,9 @@ func TestInheritedSetsThatStillParse(t *testing.T) {
 			title.file.sparseReader = io.NewSectionReader(slowReader{bytes.NewReader(title.file.data)}, 0, title.file.Size())
 			result, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
 			require.NoError(t, err)
-			require.True(t, result.NeedsAudit)
-			require.ErrorIs(t, title.encoder.Audit(t.Context(), segment.TitleRef{}, title.file, result), encoder.ErrNeedsFullProbe)
+			require.NotNil(t, result.Audit)
+			title.Probe, title.file.sparseReader = result, io.NewSectionReader(bytes.NewReader(title.file.data), 0, title.file.Size())
+			require.ErrorIs(t, result.Audit(t.Context(), title.newJob(segment.TrackManifest, 0, 1)), encoder.ErrNeedsFullProbe)
 		})
 	}
 }

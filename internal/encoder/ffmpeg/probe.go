@@ -24,12 +24,14 @@ import (
 
 // titleProbe is the state of one call of Encoder.Probe.
 type titleProbe struct {
-	runner                       *process.Runner
-	usesBFrames                  bool
-	logger                       *slog.Logger
-	source                       *io.SectionReader
-	file                         source.File
-	readsEveryPacket, needsAudit bool
+	runner           *process.Runner
+	usesBFrames      bool
+	logger           *slog.Logger
+	source           *io.SectionReader
+	file             source.File
+	readsEveryPacket bool
+	// audit is encoder.Probe.Audit.
+	audit func(context.Context, encoder.Job) error
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata
@@ -56,7 +58,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	if err == nil {
 		manifest.EncoderData, err = json.Marshal(p.data)
 	}
-	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: p.needsAudit}, err
+	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, Audit: p.audit}, err
 }
 
 // preloadEnds starts to read the end of the source, where most indexes are, together with its start.

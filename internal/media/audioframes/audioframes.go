@@ -44,17 +44,18 @@ type Stream struct {
 // gets the same number in every call that covers maxJitterDuration.
 func (s Stream) ReadFrames(first, last int64) ([]Frame, error) {
 	step := s.Audio.FrameStep
-	frames, err := s.readUncorrected(first, last)
+	frames, err := s.ReadUncorrected(first, last)
 	if err != nil || len(frames) > 0 && frames[len(frames)-1].GetNumber(step) >= last && CountDiscontinuities(frames, step) == 0 {
 		return frames, err
 	}
 	radius := s.Audio.SampleRate * int64(maxJitterDuration/time.Second) / step
-	frames, err = s.readUncorrected(first-2*radius, last+2*radius)
+	frames, err = s.ReadUncorrected(first-2*radius, last+2*radius)
 	removeJitter(frames, step, int(radius))
 	return frames, err
 }
 
-func (s Stream) readUncorrected(first, last int64) (frames []Frame, err error) {
+// ReadUncorrected is ReadFrames with the timestamps of the container.
+func (s Stream) ReadUncorrected(first, last int64) (frames []Frame, err error) {
 	reader, step, timescale := container.NewReader(s.Content), s.Audio.FrameStep, container.Timescale(s.Audio.SampleRate)
 	excerpt, err := s.Index.FindExcerpt(reader, s.LoadPage, media.TimeRange{
 		Stream: &s.Audio.Stream, Kind: segment.KindAudio,

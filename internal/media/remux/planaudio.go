@@ -87,7 +87,7 @@ func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDurati
 	if source.Content.Size() > MaxFullyInspectedBytes {
 		end, minBitsPerSecond = inspectedAudioDuration, usualAudioBitsPerSecond // A title can start with silence.
 		if source.IsCached {
-			frames, err := p.newStream(source, audio).ReadFrames(0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
+			frames, err := p.newStream(source, audio).ReadUncorrected(0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
 			if err := cmp.Or(err, p.checkChannels(frames)); err != nil {
 				return 0, err
 			}

@@ -14,9 +14,10 @@ import (
 const (
 	// fullProbeCause is the stored cause of a version that encoder.ErrNeedsFullProbe has superseded.
 	fullProbeCause = "needs a full probe"
-	auditTimeout   = 10 * time.Minute
-	// maxAuditCount bounds the index pages and the reads that audits hold. A further probe waits.
-	maxAuditCount = 8
+	// auditTimeout includes the wait for other audits.
+	auditTimeout = 30 * time.Minute
+	// maxAuditCount audits run at a time.
+	maxAuditCount = 1
 )
 
 func formatSupersessionCause(failure error) []byte {
@@ -28,31 +29,30 @@ func formatSupersessionCause(failure error) []byte {
 
 // probeFile reads the whole source if the previous generation of title has asked for that.
 func (e *Executor) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	if auditor, isAuditor := e.config.Encoder.(encoder.Auditor); isAuditor && title.Generation > 0 {
+	if prober, isFullProber := e.config.Encoder.(encoder.FullProber); isFullProber && title.Generation > 0 {
 		previous := segment.NewTitleRef(title.ID, title.Revision, e.config.Profile, title.Generation-1)
 		// After a purge or a failed read, this version is superseded in the same way.
 		if marker, _ := e.config.Store.Get(ctx, previous.Key(segment.TrackSuperseded, 0)); string(marker.Data) == fullProbeCause {
-			return auditor.ProbeFully(ctx, title, file)
+			return prober.ProbeFully(ctx, title, file)
 		}
 	}
 	return e.config.Encoder.Probe(ctx, title, file)
 }
 
-// startAudit completes a probe with NeedsAudit in the background.
-func (e *Executor) startAudit(ctx context.Context, title segment.TitleRef, probe encoder.Probe) error {
-	if err := e.audits.Acquire(ctx, 1); err != nil {
-		return err
-	}
+// startAudit runs encoder.Probe.Audit in the background.
+func (e *Executor) startAudit(title segment.TitleRef, manifest *segment.Manifest, audit func(context.Context, encoder.Job) error) {
 	e.publishes.Go(func() {
-		defer e.audits.Release(1)
 		ctx, cancel := context.WithTimeout(e.publishContext, auditTimeout)
 		defer cancel()
 		err := e.useSource(ctx, Task{Title: title, Track: segment.TrackManifest}, func(ctx context.Context, task Task, _ string) error {
-			return e.config.Encoder.(encoder.Auditor).Audit(ctx, title, task.file, probe)
+			if err := e.audits.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer e.audits.Release(1)
+			return audit(ctx, encoder.Job{Title: title, Manifest: manifest, File: task.file, LoadIndexPage: e.newPageLoader(task, manifest)})
 		})
 		if err != nil && e.publishContext.Err() == nil {
 			slog.WarnContext(ctx, "the audit of a title has failed", "title", title.ID, "error", err)
 		}
 	})
-	return nil
 }

@@ -45,12 +45,10 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return err
 	}
 	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
-	if probe.NeedsAudit {
-		if err := e.startAudit(ctx, task.Title, probe); err != nil {
-			return err
-		}
+	if err = e.publishProbe(ctx, task, probe); err == nil && probe.Audit != nil {
+		e.startAudit(task.Title, probe.Manifest, probe.Audit)
 	}
-	return e.publishProbe(ctx, task, probe)
+	return err
 }
 
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
