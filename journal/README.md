@@ -28,6 +28,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [launcher](launcher.md) | What `playhead up` does with its data directory |
 | [load-generator](load-generator.md) | The load generator |
 | [long-preroll](long-preroll.md) | The tail on real sources: pre-roll, stragglers and bursts |
+| [taking-over-parts](taking-over-parts.md) | Slow parts, cost estimates, and the first seconds of a cluster |
 | [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
 | [originals](originals.md) | Originals |
 | [original-replacements](original-replacements.md) | Originals that cannot all be copied |

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxStragglerRatio is the time, over its estimate, within which nearly every encode ends.
+	// maxStragglerRatio is the time, over its estimate, within which nearly every part ends.
 	maxStragglerRatio = 1.6
 	// stragglerPriorWeight is the weight, in splits, of the assumption that all parts take their estimated time.
 	stragglerPriorWeight = 8
