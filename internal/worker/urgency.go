@@ -22,7 +22,7 @@ type UrgencyMonitor struct {
 
 type monitoredEncode struct {
 	threadCount int
-	// urgentAt is the time from which the slack of the current segment is negative.
+	// urgentAt estimates the time at which the current segment enters a must window.
 	urgentAt time.Time
 }
 
@@ -31,7 +31,10 @@ func (m *UrgencyMonitor) Execute(ctx context.Context, task executor.Task) error 
 	if task.Track.Kind() != segment.KindVideo || task.Tier == demand.Background {
 		return m.Executor.Execute(ctx, task)
 	}
-	encode := &monitoredEncode{threadCount: max(task.Threads, 1), urgentAt: time.Now().Add(task.Slack)}
+	encode := &monitoredEncode{threadCount: max(task.Threads, 1), urgentAt: time.Now()}
+	if task.Tier != demand.Must { // Slack excludes the encode itself, which takes about segment.Duration.
+		encode.urgentAt = encode.urgentAt.Add(task.Slack + segment.Duration)
+	}
 	m.updateEncodes(func() { m.encodes[encode] = struct{}{} })
 	defer m.updateEncodes(func() { delete(m.encodes, encode) })
 	onEncoded := task.OnEncoded
@@ -59,7 +62,7 @@ func (m *UrgencyMonitor) IsBusy() bool {
 	defer m.mutex.Unlock()
 	threadCount := 0
 	for encode := range m.encodes {
-		if time.Now().After(encode.urgentAt) {
+		if !time.Now().Before(encode.urgentAt) {
 			threadCount += encode.threadCount
 		}
 	}

@@ -33,7 +33,7 @@ func TestWorkerIsBusyWhileAnEncodeLacksSlack(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 		require.NoError(t, monitor.Execute(t.Context(), executor.Task{
-			Track: segment.NewTrack(segment.KindVideo, 0), Tier: demand.Soon, Slack: 3 * time.Second, OnEncoded: func(uint32, []byte) {},
+			Track: segment.NewTrack(segment.KindVideo, 0), Tier: demand.Soon, Slack: time.Second, OnEncoded: func(uint32, []byte) {},
 		}))
 		require.Equal(t, []bool{false, true, false, false}, append(states, monitor.IsBusy()))
 	})
