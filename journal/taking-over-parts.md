@@ -57,3 +57,6 @@ the constants are 15% above the fit.
 
 The margin for runs stays because of real machines. There, three of five late waits were second segments of runs on a title that cost twice its estimate.
 The simulator's titles differ less.
+
+On machines, jobs that started before the first encode had been timed took 1.25 times their estimate, against 0.88 later. The first estimate is now 1.3 s
+instead of 1 s. A worker spends 9% of its first 3 s in its own process, mostly on source reads and garbage collection.

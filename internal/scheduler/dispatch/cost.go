@@ -40,16 +40,18 @@ type costModel struct {
 // newCostModel returns a model with initial estimates, which the first sample replaces.
 func newCostModel() costModel {
 	const initialOtherCost, initialOtherBytes = 50 * time.Millisecond, 32 << 10
+	// This is a slow core. Splitting too much costs an idle cluster less than splitting too little.
+	const initialVideoCost = 1300 * time.Millisecond
 	var model costModel
 	for profile := range kindCount {
 		model.costs[profile].Mean, model.sizes[profile].Mean = float64(initialOtherCost), initialOtherBytes
 	}
 	for _, rendition := range segment.Renditions {
 		profile := findProfile(rendition.Track)
-		model.costs[profile].Mean = float64(time.Second)
+		model.costs[profile].Mean = float64(initialVideoCost)
 		model.sizes[profile].Mean = float64(rendition.BitsPerSecond) / 8 * segment.Duration.Seconds()
 	}
-	model.costs[segment.KindVideo].Mean = float64(time.Second)
+	model.costs[segment.KindVideo].Mean = float64(initialVideoCost)
 	return model
 }
 

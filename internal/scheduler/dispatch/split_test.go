@@ -38,7 +38,7 @@ func splitLastSegment(t *testing.T) (*schedulerHarness, []claim.Claim) {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportPool(claim.IdleSlack)
 	stated := newDemand("a", segmentCount-1, 1)
-	stated.SourceCosts = slices.Repeat(segment.SourceCosts{}.Append(segment.SourceCost{Bytes: 1_000_000}), 6)
+	stated.SourceCosts = slices.Repeat(segment.SourceCosts{}.Append(segment.SourceCost{Bytes: 500_000}), 6)
 	parts := requireClaims(t, "a:199 a:199", h.stateDemand(1, stated))
 	slices.SortFunc(parts, func(left, right claim.Claim) int { return int(left.Part.Start) - int(right.Part.Start) })
 	require.Equal(t, segment.Part{Start: parts[0].Part.End, End: segment.PartUnits}, parts[1].Part)
