@@ -25,7 +25,7 @@ pass, here from an invented statistics file. That gained too little to keep.
 
 - **Cap.** The quantizer rises with the fullness of a leaky bucket. Slopes of 12 and 16 cost parts of 6 frames 0.6 and 1.9 VMAF against 8. A frame
   that would overflow is discarded, and x264 restarts there with VBV and the rest of the buffer, so `BANDWIDTH` still holds. The keyframes of
-  6-frame parts overflowed in three of five clips, so parts under 0.4 s first used VBV from the start (changed below).
+  6-frame parts overflowed in three of five clips, so parts under 0.4 s use VBV from the start.
 - **Contrast.** Five other clips (a gradient, grain, a 1.2 Mbit/s source, two later passages) failed in runs: SSIM -0.0013 with 0.77 of the bytes.
   One offset for each frame, from the variance of an eighth of its macroblocks, gave -0.0008 with 0.87. Those clips were then part of the fit too.
 - **Failed.** An offset from the size ratio of P-frames to the keyframe raised slides from 1.14 to 1.28 of the bytes, with the same means.
@@ -70,7 +70,6 @@ Variants shared one core of a loaded Zen 5, once each, on the five clips. Qualit
 | It uses `VPERMB` and `VPDPBUSD`; processors without them keep zscale | A 720p luma plane takes 0.44 instead of 0.86 ms | The same |
 | `weightp=0` | 5% at 720p and 1080p, 3% at 360p | 1.00, -0.0005, +0.2 |
 | **All of these** | **9% at 720p** | |
-| Parts of 6 frames use the controller, and the keyframe borrows 3/4 of the later frames' bytes | With the above, 103 instead of 129 ms from a keyframe | 1.03, +0.0008, +0.4 |
 
 Wrong guess: that constant QP had removed the analysis at half resolution. Weighted prediction keeps it. It is also a flag in the PPS of stored init
 segments, so the encoder sets that flag and inserts four bits of default weights into each P slice header. A second kind of init segment would not have
@@ -91,3 +90,4 @@ Six further clips, which no constant was fitted to in this form, are re-encodes 
 | `partitions=none` | 2% less CPU, SSIM -0.0012 |
 | A contrast slope of 0.9, to help animation and slides | Animation gains 0.1 VMAF, and slides lose 3% of their bytes, but the six clips fall to SSIM -0.0009 |
 | Avoiding the restart with VBV: a second try at a large keyframe, and a floor on the quantizer from the last P-frame's size, from a mean of sizes, or from a steeper slope | The first 2 s of the phone clip overflow the buffer at 1080p. Their parts take twice the usual time, and two or three of four still overflowed. The clip lost another 0.004 to 0.006 of SSIM |
+| The controller in parts of 6 frames, whose keyframe borrows 3/4 of the later frames' bytes (3a9ccec, reverted) | With the resizer, 103 instead of 129 ms at 720p, within the limits. But 1080p overflows in the middle of a part: SSIM -0.0026 and VMAF -0.9, and -5.1 for the street clip. Noise reached 2.18 times the nominal rate, where `BANDWIDTH` allows 2.2. Borrowing 1/4 gave SSIM -0.0013 at 720p |

@@ -26,5 +26,5 @@ Frames with `nal_ref_idc` 0 that are not shown never reach the decoder. The refe
 slice headers, each is in the reference list of the next P-frame. Only the macroblocks show whether it is used, and parsing those is the CABAC time.
 
 ## The start of a job
-Six frames from a keyframe take about 100 ms at 720p, and over 80% of that is decoding, resizing and encoding them. The fixed cost is thus mostly two
+Six frames from a keyframe take 100 to 130 ms at 720p, and over 80% of that is decoding, resizing and encoding them. The fixed cost is thus mostly two
 keyframes. MP4 packets are decoded as they arrive. Matroska is scanned first, but its parts waited only 9 to 15 ms longer for their source at the median.

@@ -72,6 +72,10 @@ An unprivileged process cannot lower its niceness again, so each job runs on a n
 libavformat read 32 kB at a time, and each frame was flushed, which woke the worker about twice for each frame. Pipes, reads and video writes of 256 kB, flushed at the end of
 each GOP, took its context switches from 3,387 to 953 for five segments, and its and the kernel's samples from 6.6% to 4.7% (one run). The same buffer for audio would delay its segments.
 
+After these changes, 17 of 84 encodes of one small clip differed by two bytes, which failed the comparison with ffmpeg. None did with `asm=avx2`, `mbtree=0` or
+`cpu-independent=1`, so x264's AVX-512 macroblock tree depends on some leftover state. Filling the heap with five patterns did not reproduce it.
+`--prefer-quality` now sets `cpu-independent`, for 4% of its CPU at 1080p.
+
 ## Memory
 Processes share 44 MB of libraries. For a 1080p source, each also holds 76 MB at 720p, 90 MB at 1080p, and 140 to 200 MB once x264 has controlled the rate at 1080p.
 Trimming the heap would repeat the page faults for every worker. Instead, under a memory limit, a process ends after its encode if all of them exceed their budget.

@@ -44,7 +44,7 @@ type Config struct {
 	// CopyLimits applies to the titles that this encoder probes. Its zero value copies nothing.
 	CopyLimits remux.Limits
 	// PrefersQuality deblocks every source frame, and keeps the look-ahead and adaptive quantization of x264, which gives
-	// animation 2 VMAF more. It is off because it costs up to 20% more CPU for the same mean quality. Turn it
+	// animation 2 VMAF more. It is off because it costs up to 45% more CPU for the same mean quality. Turn it
 	// on for an archive of animation if the workers have spare capacity: see journal/cheaper-encodes.md.
 	PrefersQuality bool
 	// ResidentEncoderPath names the playhead-encoder program. If it is empty, each encode launches ffmpeg.

@@ -28,7 +28,7 @@ func TestResidentEncoderWritesTheBytesOfFFmpeg(t *testing.T) {
 			title := probeTitle(t, testCase.generateSource(t))
 			title.threadCount = 1
 			for _, track := range title.Manifest.Tracks {
-				title.openEncoder(t, Config{})
+				title.openEncoder(t, Config{PrefersQuality: true})
 				expected := title.encodeTrack(t, track.Track, 3)
 				title.openEncoder(t, Config{ResidentEncoderPath: residentEncoderPath, PrefersQuality: true})
 				require.True(t, bytes.Equal(expected, title.encodeTrack(t, track.Track, 3)), "track %s differs", track.Track)

@@ -17,10 +17,9 @@ const (
 	// speedParameters take a third off the time of the preset, at its size and quality and with
 	// its SPS and PPS. Weaker adaptive quantization regains what the cheaper analysis loses: see journal/encode-cost.md.
 	speedParameters = "partitions=i8x8:subme=1:aq-strength=0.9"
-	// In a part under shortPartDuration the keyframe needs more than its share of the buffer.
-	// It gets borrowedShare of the bytes of the later frames, which keeps the peak of the segment.
-	shortPartDuration = 400 * time.Millisecond
-	borrowedShare     = 0.75
+	// minControlledDuration is the shortest job for a ratecontrol.Controller.
+	// The keyframe of a shorter part often overflows its buffer.
+	minControlledDuration = 400 * time.Millisecond
 )
 
 // buildVideoSettings configures x264 for the segments that the job still has.
@@ -37,22 +36,21 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	parameters := fmt.Sprintf("%s:%s:scenecut=0:keyint=infinite:threads=%d:bframes=%d:level=%d:crf=23:vbv-maxrate=%d:vbv-bufsize=%d",
 		headerParameters+j.formatHeaderParameters(), speedParameters, j.countEncoderThreads(), bFrameCount, level,
 		track.BitsPerSecond/1000, (bufferEnd-bufferStart)/1000)
+	if j.PrefersQuality {
+		parameters += ":cpu-independent=1" // The result of the AVX-512 macroblock tree is not reproducible.
+	}
 	firstFrame, endFrame := j.computeFrameRange(j.Segments.End)
 	settings := &resident.Video{
 		Preset: x264Preset, Parameters: parameters, Keyframes: j.listKeyframes(), FrameCount: endFrame - firstFrame,
 		HasBFrames: hasBFrames,
 	}
 	// Frame threads and B-frames would delay the sizes that the controller reacts to.
-	if !j.PrefersQuality && j.countEncoderThreads() == 1 && !hasBFrames {
-		control := &ratecontrol.Controller{
+	if !j.PrefersQuality && j.countEncoderThreads() == 1 && !hasBFrames &&
+		ComputeFrameTime(track.FrameRate, settings.FrameCount) >= minControlledDuration {
+		settings.RateControl = &ratecontrol.Controller{
 			BytesPerFrame: float64(track.BitsPerSecond) / 8 * ComputeFrameTime(track.FrameRate, 1).Seconds(),
 			BufferBytes:   float64(bufferEnd-bufferStart) / 8,
 		}
-		if ComputeFrameTime(track.FrameRate, settings.FrameCount) < shortPartDuration {
-			control.BufferBytes += borrowedShare * control.BytesPerFrame * float64(settings.FrameCount)
-			control.BytesPerFrame *= 1 - borrowedShare
-		}
-		settings.RateControl = control
 	}
 	if len(j.NextParts) > 0 {
 		rest := *j
