@@ -129,7 +129,9 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	urgency := &worker.UrgencyMonitor{CoreCount: max(o.cores, o.slots)}
 	if titles, isArchive := catalog.(*archive.Catalog); isArchive {
 		titles.GetSliceHolder().IsBusy = urgency.IsBusy
-		sliceServer = slicerpc.Server{Holder: titles.GetSliceHolder(), Client: sliceClient}
+		sliceServer = slicerpc.Server{
+			Holder: titles.GetSliceHolder(), Client: sliceClient, ShouldRefuseCiphertext: urgency.IsBlockingViewers,
+		}
 		go memory.PaceCollector(ctx, titles.CountCacheBytes)
 	}
 	store, err := o.openStore(self)

@@ -22,6 +22,8 @@ type UrgencyMonitor struct {
 
 type monitoredEncode struct {
 	threadCount int
+	// isBlocking means that a viewer waits for the current segment.
+	isBlocking bool
 	// urgentAt estimates the time at which the current segment enters a must window.
 	urgentAt time.Time
 }
@@ -31,7 +33,7 @@ func (m *UrgencyMonitor) Execute(ctx context.Context, task executor.Task) error 
 	if task.Track.Kind() != segment.KindVideo || task.Tier == demand.Background {
 		return m.Executor.Execute(ctx, task)
 	}
-	encode := &monitoredEncode{threadCount: max(task.Threads, 1), urgentAt: time.Now()}
+	encode := &monitoredEncode{threadCount: max(task.Threads, 1), isBlocking: task.IsBlocking, urgentAt: time.Now()}
 	if task.Tier != demand.Must { // Slack excludes the encode itself, which takes about segment.Duration.
 		encode.urgentAt = encode.urgentAt.Add(task.Slack + segment.Duration)
 	}
@@ -40,7 +42,7 @@ func (m *UrgencyMonitor) Execute(ctx context.Context, task executor.Task) error 
 	onEncoded := task.OnEncoded
 	task.OnEncoded = func(index uint32, encodedPart []byte) {
 		if encodedPart == nil {
-			m.updateEncodes(func() { encode.urgentAt = encode.urgentAt.Add(segment.Duration) })
+			m.updateEncodes(func() { encode.urgentAt, encode.isBlocking = encode.urgentAt.Add(segment.Duration), false })
 		}
 		onEncoded(index, encodedPart)
 	}
@@ -58,11 +60,20 @@ func (m *UrgencyMonitor) updateEncodes(update func()) {
 
 // IsBusy reports whether urgent encodes need all cores.
 func (m *UrgencyMonitor) IsBusy() bool {
+	return m.usesAllCores(func(encode *monitoredEncode) bool { return !time.Now().Before(encode.urgentAt) })
+}
+
+// IsBlockingViewers reports whether the encodes for which viewers wait need all cores.
+func (m *UrgencyMonitor) IsBlockingViewers() bool {
+	return m.usesAllCores(func(encode *monitoredEncode) bool { return encode.isBlocking })
+}
+
+func (m *UrgencyMonitor) usesAllCores(isCounted func(*monitoredEncode) bool) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	threadCount := 0
 	for encode := range m.encodes {
-		if !time.Now().Before(encode.urgentAt) {
+		if isCounted(encode) {
 			threadCount += encode.threadCount
 		}
 	}

@@ -38,3 +38,19 @@ func TestWorkerIsBusyWhileAnEncodeLacksSlack(t *testing.T) {
 		require.Equal(t, []bool{false, true, false, false}, append(states, monitor.IsBusy()))
 	})
 }
+
+func TestOnlyTheFirstSegmentOfAClaimBlocksViewers(t *testing.T) {
+	monitor := &UrgencyMonitor{CoreCount: 2}
+	var states []bool
+	monitor.Executor = executorFunc(func(task executor.Task) {
+		states = append(states, monitor.IsBlockingViewers())
+		task.OnEncoded(0, nil)
+		states = append(states, monitor.IsBlockingViewers())
+	})
+	for _, threadCount := range []int{2, 1} {
+		require.NoError(t, monitor.Execute(t.Context(), executor.Task{
+			Track: segment.Track360p, IsBlocking: true, Threads: threadCount, OnEncoded: func(uint32, []byte) {},
+		}))
+	}
+	require.Equal(t, []bool{true, false, false, false}, states)
+}

@@ -68,7 +68,9 @@ func startWorker(t testing.TB, config Config) *testWorker {
 	require.NoError(t, err)
 	worker := &testWorker{Catalog: catalog, client: client, address: listener.Addr().String()}
 	catalog.sliceHolder.IsBusy = worker.isBusy.Load
-	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{Holder: catalog.sliceHolder, Client: client})
+	workerpb.RegisterSliceServiceServer(server, slicerpc.Server{
+		Holder: catalog.sliceHolder, Client: client, ShouldRefuseCiphertext: worker.isBusy.Load,
+	})
 	go func() { _ = server.Serve(listener) }()
 	return worker
 }

@@ -32,7 +32,7 @@ const (
 type SliceHolder struct {
 	// ReadBytes is the size of all slices that were read.
 	ReadBytes atomic.Int64
-	// IsBusy reports whether urgent work needs all cores. The worker then serves no ciphertext, and has another
+	// IsBusy reports whether urgent work needs all cores. The worker then has another
 	// one read the slices that it would not cache. It may be replaced only before the first call.
 	IsBusy func() bool
 

@@ -23,6 +23,8 @@ type Server struct {
 	Holder *sealed.SliceHolder
 	// Client relays calls.
 	Client *Client
+	// ShouldRefuseCiphertext reports whether the worker has no CPU time to spare for transfers.
+	ShouldRefuseCiphertext func() bool
 }
 
 // Load implements workerpb.SliceServiceServer.
@@ -66,7 +68,7 @@ func (s Server) GetCiphertext(ctx context.Context, request *workerpb.CiphertextR
 		request.OwnerAddress = ""
 		return s.Client.callGetCiphertext(ctx, address, request)
 	}
-	if s.Holder.IsBusy() {
+	if s.ShouldRefuseCiphertext() {
 		return &workerpb.Ciphertext{}, nil
 	}
 	var id sealed.SliceID
