@@ -1,31 +1,131 @@
 package gateway
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"net"
+	"os"
+	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/dimora/playhead/internal/gateway/sendbudget"
+	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 )
 
-// A client that has closed its side within minAbandonedAge may still read the response.
-const minAbandonedAge = 250 * time.Millisecond
+const (
+	// A client that has closed its side within minAbandonedAge may still read the response.
+	minAbandonedAge = 250 * time.Millisecond
+	// filterCount is above 1 because a goroutine gets the CPU share of one request. With too small
+	// a share the kernel's queue outgrows the timeouts, also those of playing viewers who reconnect.
+	filterCount    = 4
+	filterInterval = 50 * time.Millisecond
+	maxPassedCount = 1024
+	maxPeekedBytes = 4 << 10
+)
 
-// filteringListener skips the connections whose clients timed out in the kernel's queue.
-type filteringListener struct{ net.Listener }
+// filteringListener keeps the new connections of waiting sessions away from the network poller and net/http,
+// where a refusal costs more than a cached segment. journal/saturation.md has the measurements.
+type filteringListener struct {
+	*net.TCPListener
+	table *sessions.Table
+	// passed is nil unless sessions wait. It then has the connections that need a handler.
+	passed chan net.Conn
+}
 
+// Accept is not safe for concurrent use.
 func (l *filteringListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
+	if l.passed == nil && l.table.HasWaitingSessions() {
+		socket, err := l.SyscallConn()
 		if err != nil {
 			return nil, err
 		}
-		info := sendbudget.ReadTCPInfo(accepted.(syscall.Conn))
-		if info.State != unix.BPF_TCP_CLOSE_WAIT || time.Duration(info.Last_data_recv)*time.Millisecond < minAbandonedAge {
-			return accepted, nil
-		}
-		_ = accepted.Close()
+		l.passed = make(chan net.Conn, maxPassedCount)
+		go l.runFilters(socket, l.passed)
 	}
+	if l.passed != nil {
+		if connection, isOpen := <-l.passed; isOpen {
+			return connection, nil
+		}
+		l.passed = nil
+	}
+	return l.TCPListener.Accept()
+}
+
+// runFilters closes passed when no session waits, or socket is closed.
+func (l *filteringListener) runFilters(socket syscall.RawConn, passed chan<- net.Conn) {
+	defer close(passed)
+	var filters sync.WaitGroup
+	defer filters.Wait()
+	for range filterCount {
+		filters.Go(func() {
+			for buffer := make([]byte, maxPeekedBytes); l.table.HasWaitingSessions(); {
+				var accepted int
+				var err error
+				if socket.Control(func(listening uintptr) {
+					accepted, _, err = syscall.Accept4(int(listening), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+				}) != nil {
+					return
+				}
+				if err != nil {
+					time.Sleep(filterInterval)
+				} else if connection := l.filterConnection(accepted, buffer); connection != nil {
+					passed <- connection
+				}
+			}
+		})
+	}
+}
+
+// filterConnection takes ownership of descriptor. It returns nil if the client is answered, or has timed out.
+func (l *filteringListener) filterConnection(descriptor int, buffer []byte) net.Conn {
+	byteCount, _, _ := unix.Recvfrom(descriptor, buffer, unix.MSG_PEEK)
+	if l.deferStatement(descriptor, buffer[:max(byteCount, 0)]) || isAbandoned(descriptor) {
+		_ = unix.Close(descriptor)
+		return nil
+	}
+	file := os.NewFile(uintptr(descriptor), "connection")
+	defer file.Close()
+	connection, _ := net.FileConn(file) // Without a free descriptor, the client sees a reset.
+	return connection
+}
+
+func isAbandoned(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT &&
+		time.Duration(info.Last_data_recv)*time.Millisecond >= minAbandonedAge
+}
+
+// deferStatement reports whether it has answered request.
+func (l *filteringListener) deferStatement(descriptor int, request []byte) bool {
+	name := findStatingSession(request)
+	if name == "" {
+		return false
+	}
+	retryDelay := l.table.ScheduleRetry(name)
+	if retryDelay == 0 {
+		return false
+	}
+	body, _ := json.Marshal(httpapi.NewDeferredResult(retryDelay))
+	_, _ = unix.Read(descriptor, request) // Unread bytes would turn the close into a reset.
+	// With MSG_MORE, the response and the close share one packet.
+	_ = unix.Send(descriptor, fmt.Appendf(request[:0], "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n"+
+		"Cache-Control: no-store\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body), unix.MSG_MORE)
+	return true
+}
+
+// findStatingSession returns the session name if request is a complete demand statement. It returns ""
+// for a request from a proxy, whose connection is shared, and for one that may need CORS headers.
+func findStatingSession(request []byte) string {
+	request, hasPrefix := bytes.CutPrefix(request, []byte("PUT /v1/sessions/"))
+	name, rest, _ := bytes.Cut(request, []byte("/demand HTTP/1.1\r\n"))
+	rest = bytes.ToLower(bytes.TrimSpace(rest))
+	if !hasPrefix || !bytes.HasSuffix(rest, []byte("}")) || bytes.ContainsAny(name, "%/? ") ||
+		bytes.Contains(rest, []byte("origin:")) || bytes.Contains(rest, []byte("playhead-proxy:")) {
+		return ""
+	}
+	return string(name)
 }

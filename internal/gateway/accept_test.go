@@ -1,30 +1,85 @@
 package gateway
 
 import (
+	"bufio"
+	"encoding/json"
 	"net"
+	"net/http"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 )
 
-func TestAcceptSkipsConnectionsThatTimedOutInTheQueue(t *testing.T) {
+// newSaturatedListener returns a listener whose table has started session "0", and has waiting sessions.
+func newSaturatedListener(t *testing.T) *filteringListener {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer inner.Close()
-	sendRequest := func() *net.TCPConn {
-		connection, err := net.DialTCP("tcp", nil, inner.Addr().(*net.TCPAddr))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-		_, err = connection.Write([]byte("GET / HTTP/1.0\r\n\r\n"))
-		require.NoError(t, err)
-		return connection
+	t.Cleanup(func() { _ = inner.Close() })
+	table := sessions.NewTable(nil)
+	for number := range 3000 {
+		table.AddDelaySample(0, time.Second)
+		table.StartSession(sessions.ID{Name: strconv.Itoa(number)})
 	}
-	require.NoError(t, sendRequest().Close())
-	open := sendRequest()
-	time.Sleep(2 * minAbandonedAge)
-	accepted, err := (&filteringListener{Listener: inner}).Accept()
+	return &filteringListener{TCPListener: inner.(*net.TCPListener), table: table}
+}
+
+func sendRawRequest(t *testing.T, listener net.Listener, request string) net.Conn {
+	connection, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	defer accepted.Close()
-	require.Equal(t, open.LocalAddr(), accepted.RemoteAddr())
+	t.Cleanup(func() { _ = connection.Close() })
+	_, err = connection.Write([]byte(request))
+	require.NoError(t, err)
+	return connection
+}
+
+func formatStatement(session, headers string) string {
+	return "PUT /v1/sessions/" + session + "/demand HTTP/1.1\r\n" + headers + "Content-Length: 2\r\n\r\n{}"
+}
+
+func TestSaturatedListenerPassesOnlyRequestsThatNeedAHandler(t *testing.T) {
+	listener := newSaturatedListener(t)
+	require.NoError(t, sendRawRequest(t, listener, "GET / HTTP/1.0\r\n\r\n").Close())
+	deferred := sendRawRequest(t, listener, formatStatement("new", ""))
+	var expected, actual []string
+	for _, request := range []string{
+		"GET /readyz HTTP/1.0\r\n\r\n", formatStatement("0", ""), formatStatement("%30", ""), formatStatement("new", "Origin: a\r\n"),
+		formatStatement("new", "Playhead-Proxy: a\r\n"), strings.TrimSuffix(formatStatement("new", ""), "}"),
+	} {
+		expected = append(expected, sendRawRequest(t, listener, request).LocalAddr().String())
+	}
+	time.Sleep(2 * minAbandonedAge)
+	for range expected {
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		actual = append(actual, accepted.RemoteAddr().String())
+		require.NoError(t, accepted.Close())
+	}
+	require.ElementsMatch(t, expected, actual)
+	response, err := http.ReadResponse(bufio.NewReader(deferred), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var result client.DemandResult
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&result))
+	require.GreaterOrEqual(t, result.Waiting.GetRetryDelay(), time.Second)
+
+	require.NoError(t, listener.Close())
+	_, err = listener.Accept()
+	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func FuzzFindStatingSession(f *testing.F) {
+	f.Add(formatStatement("a", ""))
+	f.Add(formatStatement("a/b", ""))
+	f.Fuzz(func(t *testing.T, text string) {
+		request, err := http.ReadRequest(bufio.NewReader(strings.NewReader(text)))
+		if name := findStatingSession([]byte(text)); name != "" && err == nil {
+			require.Equal(t, "PUT /v1/sessions/"+name+"/demand", request.Method+" "+request.URL.Path)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -128,6 +129,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	n.SetReadinessCheck(newReadinessCheck(ctx, cluster, router, config.Store))
 	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
+	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: table}
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
 }
 

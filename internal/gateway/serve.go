@@ -36,7 +36,7 @@ func serveUntilDrained(ctx context.Context, handler http.Handler, listener net.L
 		BaseContext: func(net.Listener) context.Context { return requestContext },
 	}
 	defer server.Close()
-	listener = &filteringListener{Listener: coalesce.WrapListener(server, listener.(*net.TCPListener))}
+	listener = coalesce.WrapListener(server, listener)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.Serve(listener) }()
 	select {

@@ -13,7 +13,7 @@ const (
 	// MaxDelay is the queueing delay above which no session starts.
 	MaxDelay = 150 * time.Millisecond
 	// MinSessionCount sessions fit on any node, so a delay with fewer has another cause.
-	MinSessionCount = 100
+	MinSessionCount = 250
 
 	// standingSampleCount consecutive samples above MaxDelay are a queue. Fewer are a pause of the process or a short burst.
 	standingSampleCount = 3

@@ -19,7 +19,8 @@ var bufferPool = sync.Pool{New: func() any { return new([maxDeferredBytes]byte) 
 type contextKey struct{}
 
 // WrapListener returns the listener that server must use for WriteBody to coalesce. It sets server.ConnContext.
-func WrapListener(server *http.Server, inner *net.TCPListener) net.Listener {
+// inner accepts TCP connections.
+func WrapListener(server *http.Server, inner net.Listener) net.Listener {
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		return context.WithValue(ctx, contextKey{}, accepted)
 	}
@@ -56,14 +57,14 @@ func WriteBody(writer http.ResponseWriter, request *http.Request, body []byte) e
 	return cmp.Or(err, http.NewResponseController(writer).Flush(), wrapped.flushDeferred(nil))
 }
 
-type listener struct{ *net.TCPListener }
+type listener struct{ net.Listener }
 
 func (l listener) Accept() (net.Conn, error) {
-	accepted, err := l.AcceptTCP()
+	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &connection{TCPConn: accepted, acceptedAt: time.Now()}, nil
+	return &connection{TCPConn: accepted.(*net.TCPConn), acceptedAt: time.Now()}, nil
 }
 
 // connection is written only by the goroutine that runs its handler.

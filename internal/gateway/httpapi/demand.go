@@ -33,7 +33,8 @@ func (s *server) putDemand(c *call) error {
 		return err
 	}
 	if retryDelay, isStarted := s.Sessions.StartSession(c.session); !isStarted {
-		return s.deferStatement(c, &document, retryDelay)
+		closeAfterResponse(c.writer, c.request)
+		return c.writeJSON(NewDeferredResult(retryDelay))
 	}
 	title, manifest, err := s.resolveCurrentVersion(c)
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {

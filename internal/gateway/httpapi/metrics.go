@@ -17,7 +17,6 @@ type counters struct {
 	segmentsServed   atomic.Int64
 	bytesServed      atomic.Int64
 	demandStatements atomic.Int64
-	deferredStarts   atomic.Int64
 	busyWindows      [demand.TierCount]atomic.Int64
 	problems         map[problem.Code]*atomic.Int64
 	encodeWait       prometheus.Histogram
@@ -37,7 +36,7 @@ func (s *server) registerMetrics() {
 	addCounter("watch_seconds_total", "Time for which playheads were playing.", nil, s.Sessions.CountWatchSeconds)
 	addCounter("store_reads_total", "Segments and manifests read from the store.", nil, s.View.CountReads)
 	addCounter("demand_statements_total", "Valid demand statements.", nil, s.counters.demandStatements.Load)
-	addCounter("deferred_starts_total", "Attempts to start a session on a saturated gateway.", nil, s.counters.deferredStarts.Load)
+	addCounter("deferred_starts_total", "Attempts to start a session on a saturated gateway.", nil, s.Sessions.CountDeferredStarts)
 	for tier := range demand.Tier(demand.TierCount) {
 		addCounter("busy_windows_total", "Demand windows answered as busy.",
 			prometheus.Labels{"tier": tier.String()}, s.counters.busyWindows[tier].Load)

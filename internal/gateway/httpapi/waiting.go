@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
@@ -40,17 +39,13 @@ func closeAfterResponse(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// deferStatement answers the statement of a session for which the gateway has no capacity.
-// It does not look up the title, which would cost more than the rest of the request.
-func (s *server) deferStatement(c *call, document *client.Demand, retryDelay time.Duration) error {
-	s.counters.deferredStarts.Add(1)
-	closeAfterResponse(c.writer, c.request)
-	start := document.PositionSeconds
-	must := client.Window{Tier: client.TierMust, StartSeconds: start, EndSeconds: start + demand.MustHorizon.Seconds()}
-	return c.writeJSON(&client.DemandResult{
-		TTLSeconds: viewer.TTL.Seconds(), ReadyUntilSeconds: start, Waiting: &client.Waiting{RetryAfterSeconds: retryDelay.Seconds()},
-		Windows: []client.WindowStatus{{Window: must, Status: client.StatusAccepted}},
-	})
+// NewDeferredResult returns the answer to a statement for which the gateway has no capacity.
+// It needs no look-up of the title, which would cost more than the rest of the request.
+func NewDeferredResult(retryDelay time.Duration) *client.DemandResult {
+	return &client.DemandResult{
+		TTLSeconds: viewer.TTL.Seconds(), Windows: []client.WindowStatus{},
+		Waiting: &client.Waiting{RetryAfterSeconds: retryDelay.Seconds()},
+	}
 }
 
 // requireStartedSession fails while the gateway has no capacity for the call's session.
@@ -61,7 +56,6 @@ func (s *server) requireStartedSession(c *call) error {
 		if isStarted {
 			break
 		}
-		s.counters.deferredStarts.Add(1)
 		if !c.isStockPlayer {
 			return newWaitingError(retryDelay)
 		}

@@ -14,12 +14,16 @@ import (
 )
 
 // requireRetryDelay states demand in session "s", and checks that the client is told to close its connection and wait.
-func (h *harness) requireRetryDelay() time.Duration {
+func (h *harness) requireRetryDelay(isStarted bool) time.Duration {
 	response := h.putDemand(`"position_s": 14`)
 	result := decodeResponse[client.DemandResult](h, response)
-	require.Equal(h, client.WindowStatus{
-		Window: client.Window{Tier: client.TierMust, StartSeconds: 14, EndSeconds: 18}, Status: client.StatusAccepted,
-	}, result.Windows[0])
+	if isStarted {
+		require.Equal(h, client.WindowStatus{
+			Window: client.Window{Tier: client.TierMust, StartSeconds: 14, EndSeconds: 18}, Status: client.StatusAccepted,
+		}, result.Windows[0])
+	} else {
+		require.Empty(h, result.Windows)
+	}
 	require.Equal(h, "close", response.Header().Get("Connection"))
 	require.GreaterOrEqual(h, result.Waiting.GetRetryDelay(), time.Second)
 	return result.Waiting.GetRetryDelay()
@@ -36,7 +40,7 @@ func TestWaitingSessionHoldsNoRequestAndKeepsItsDemand(t *testing.T) {
 		require.Equal(h, "close", h.sendGet(url).Header().Get("Connection"))
 		require.Empty(h, h.sendGet(url, proxyHeader, "forward").Header().Get("Connection"))
 		for range 10 {
-			time.Sleep(2 * h.requireRetryDelay())
+			time.Sleep(2 * h.requireRetryDelay(true))
 			h.requireOneDemand()
 		}
 
@@ -64,12 +68,12 @@ func TestSaturatedGatewayServesOnlyStartedSessions(t *testing.T) {
 		h.Sessions.AddDelaySample(0, time.Second)
 		require.Equal(h, http.StatusOK, h.sendGet(url+"0").Code)
 		require.Zero(h, h.measureTimeToRefusal(url+"s"))
-		require.Equal(h, 1120*time.Millisecond, h.requireRetryDelay(), "the second retry")
-		for number := range 2 * ramp.MinSessionCount {
+		require.Equal(h, time.Second, h.requireRetryDelay(false).Round(time.Second))
+		for number := range 5 * ramp.MinSessionCount {
 			h.sendGet(url + "new" + strconv.Itoa(number))
 		}
 		waitForStockResponse := h.startHeldGet(url + "minted_a")
-		require.Greater(h, h.requireRetryDelay(), 10*time.Second, "a long queue retries less often")
+		require.Greater(h, h.requireRetryDelay(false), 10*time.Second, "a long queue retries less often")
 		time.Sleep(20 * time.Second)
 		require.Empty(h, h.schedulers.listDemands())
 		require.EqualValues(h, 1, h.Sessions.CountHeldRequests())

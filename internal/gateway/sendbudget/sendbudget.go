@@ -118,15 +118,15 @@ func (b *Budget) reclaimCapacity(byteCount int64) (isFree bool) {
 
 // measureStall returns the time since the transfer's last progress. It asks the kernel, so that writes need no accounting.
 func (t *Transfer) measureStall() time.Duration {
-	info := ReadTCPInfo(t.connection)
+	info := readTCPInfo(t.connection)
 	if t.progressedAt.IsZero() || info.Bytes_acked >= t.ackedBytes+minProgressBytes {
 		t.ackedBytes, t.progressedAt = info.Bytes_acked, time.Now().Add(-time.Duration(info.Last_data_sent)*time.Millisecond)
 	}
 	return time.Since(t.progressedAt)
 }
 
-// ReadTCPInfo returns the kernel's state of connection, or the zero value if it is closed.
-func ReadTCPInfo(connection syscall.Conn) *unix.TCPInfo {
+// readTCPInfo returns the kernel's state of connection, or the zero value if it is closed.
+func readTCPInfo(connection syscall.Conn) *unix.TCPInfo {
 	info := &unix.TCPInfo{}
 	if socket, err := connection.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) {

@@ -54,7 +54,8 @@ type stripe struct {
 
 // NewTable returns an empty table whose viewers send their demand to sink. The caller must call Run.
 func NewTable(sink viewer.Sink) *Table {
-	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed(), starts: startLimiter{credit: math.Inf(1)}}
+	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed()}
+	table.starts.credit, table.starts.grantCounts = math.Inf(1), map[uint64]int{}
 	var fileLimit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
 	table.newcomerHoldLimit = int64(min(fileLimit.Cur/2, maxNewcomerHolds))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/viewer"
-	"github.com/dimora/playhead/internal/ramp"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -47,36 +46,4 @@ func TestNewcomersLeaveConnectionsForPlayingSessions(t *testing.T) {
 		_, err := table.HoldRequest(ID{Name: testCase.name}, title, title.Key(segment.Track360p, 0), 0)
 		require.Equal(t, testCase.expected, err, testCase.name)
 	}
-}
-
-func TestLastingCPUDelaySuspendsTheLatestSessionsAndSpacesTheirRetries(t *testing.T) {
-	table := NewTable(demandSet{})
-	startSessions := func(count int) (retryDelays []time.Duration) {
-		for number := range count {
-			if retryDelay, isStarted := table.StartSession(ID{Name: strconv.Itoa(number)}); !isStarted {
-				retryDelays = append(retryDelays, retryDelay)
-			}
-		}
-		return retryDelays
-	}
-	addSamples := func(cpuDelay, readDelay time.Duration) {
-		for range suspensionPeriod / ramp.UpdateInterval {
-			table.AddDelaySample(cpuDelay, readDelay)
-		}
-	}
-	require.Empty(t, startSessions(1000))
-	addSamples(suspensionDelay, time.Minute)
-	require.Empty(t, startSessions(1000))
-
-	addSamples(time.Second, 0)
-	require.Empty(t, startSessions(920))
-	retryDelays := startSessions(2 * 920)
-	require.Len(t, retryDelays, 920)
-	require.InDelta(t, minRetryDelay+retryPeriod, retryDelays[919], float64(time.Second))
-	require.EqualValues(t, 1000, table.CountSessions(), "a refusal leaves no state")
-
-	for number := range 920 {
-		table.EndSession(ID{Name: strconv.Itoa(number)})
-	}
-	require.Len(t, startSessions(920), 92, "ended sessions are replaced while the queue drains")
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/ramp"
 )
 
@@ -17,10 +18,18 @@ const (
 	// The refused sessions together retry once per retryPeriod for each started one, which bounds the cost of refusals.
 	retryPeriod                  = 12 * time.Second
 	minRetryDelay, maxRetryDelay = time.Second, 30 * time.Second
-	// A CPU delay above suspensionDelay for suspensionPeriod suspends suspendedShare of the sessions.
-	suspensionDelay  = 500 * time.Millisecond
-	suspensionPeriod = 2 * time.Second
-	suspendedShare   = 0.08
+	// Above pacingDelay a start is postponed. If that lasts for maxPacingTime, starts are limited as if sessions waited.
+	pacingDelay, maxPacingTime = 50 * time.Millisecond, 400 * time.Millisecond
+	// minScaledCount replaces a lower number of started sessions in those rates, so that a short queue has no long effect.
+	minScaledCount = 1000
+	// While many sessions wait, the started ones grow by a share in this range each second: the less delay, the faster.
+	minGrowthRate, maxGrowthRate = 0.01, 0.1
+	delaySampleSpan              = 5
+	// A CPU delay above suspensionDelay throughout a suspensionPeriod suspends up to
+	// maxSuspendedShare of the sessions: those without which the queue ends within drainPeriod.
+	suspensionDelay               = 500 * time.Millisecond
+	suspensionPeriod, drainPeriod = 2 * time.Second, 15 * time.Second
+	maxSuspendedShare             = 0.1
 	// Newcomers replace ended sessions at once, up to refillShare of a count that decays by refillDecay in each sample.
 	refillShare, refillDecay = 0.9, 0.995
 )
@@ -34,18 +43,28 @@ type startLimiter struct {
 	credit float64
 	// grants holds a *startGrant for each started session, the oldest first.
 	grants list.List
+	// grantCounts is keyed by the hash of a session's name.
+	grantCounts   map[uint64]int
+	deferredCount atomic.Int64
+	// waitExpiries is indexed by that hash. A collision only lengthens a retry delay.
+	waitExpiries [1 << 16]time.Duration
+	// pacingTime is the time for which the CPU delay has exceeded pacingDelay.
+	pacingTime time.Duration
 	// refillCount is the number of grants below which a session starts without credit.
 	refillCount float64
 	// lastRetryAt is the latest time for which a retry is scheduled.
 	lastRetryAt time.Duration
-	// excessTime is the time for which the CPU delay has exceeded suspensionDelay since the last suspension.
-	excessTime time.Duration
+	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.
+	cpuDelay     average.Moving
+	initialDelay float64
+	excessStart  time.Duration
 }
 
 // startGrant is a session's share of the gateway. A nil grant is not valid.
 type startGrant struct {
 	limiter    *startLimiter
 	element    *list.Element
+	nameHash   uint64
 	isReleased atomic.Bool
 }
 
@@ -60,36 +79,59 @@ func (g *startGrant) release() {
 }
 
 func (g *startGrant) releaseLocked() {
-	g.isReleased.Store(true)
+	if g.isReleased.Swap(true) {
+		return
+	}
 	g.limiter.grants.Remove(g.element)
+	if g.limiter.grantCounts[g.nameHash]--; g.limiter.grantCounts[g.nameHash] == 0 {
+		delete(g.limiter.grantCounts, g.nameHash)
+	}
 }
 
-// requestGrant returns either a grant or the time after which to ask again.
-func (l *startLimiter) requestGrant(now time.Duration) (_ *startGrant, retryDelay time.Duration) {
+func (l *startLimiter) hasCapacityLocked() bool {
+	return l.credit >= 1 || l.grants.Len() < max(ramp.MinSessionCount, int(l.refillCount))
+}
+
+// requestGrant returns a grant, or the time after which the client should ask again. If canPostpone, it may return neither.
+func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostpone bool) (*startGrant, time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.credit >= 1 || l.grants.Len() < max(ramp.MinSessionCount, int(l.refillCount)) {
-		grant := &startGrant{limiter: l}
-		l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
-		return grant, 0
+	if !l.hasCapacityLocked() {
+		return nil, l.scheduleRetryLocked(now, nameHash)
+	} else if canPostpone && l.pacingTime > 0 && now > l.lastRetryAt {
+		return nil, 0
 	}
-	retryAt := max(l.lastRetryAt+retryPeriod/time.Duration(l.grants.Len()), now+minRetryDelay)
-	if retryAt > now+maxRetryDelay {
-		return nil, (maxRetryDelay - rand.N(maxRetryDelay*2/3)).Round(time.Millisecond)
+	grant := &startGrant{limiter: l, nameHash: nameHash}
+	l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
+	l.grantCounts[nameHash]++
+	return grant, 0
+}
+
+func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (retryDelay time.Duration) {
+	l.deferredCount.Add(1)
+	spacing := retryPeriod / time.Duration(max(l.grants.Len(), minScaledCount))
+	l.lastRetryAt = min(max(l.lastRetryAt+spacing, now+minRetryDelay), now+maxRetryDelay)
+	wait, expiry := maxRetryDelay, &l.waitExpiries[nameHash%uint64(len(l.waitExpiries))]
+	if now >= *expiry {
+		wait = 0 // The first retry is early, in case the queue is about to end.
 	}
-	l.lastRetryAt = retryAt
-	return nil, (retryAt - now).Round(time.Millisecond)
+	*expiry = now + 2*maxRetryDelay
+	return ComputeRetryDelay(wait, l.lastRetryAt-now)
 }
 
 // suspendExcessLocked ends the latest grants before the delay reaches the clients' timeouts, whose retries would add load.
-func (l *startLimiter) suspendExcessLocked(cpuDelay time.Duration) {
-	if l.excessTime += ramp.UpdateInterval; cpuDelay <= suspensionDelay {
-		l.excessTime = 0
-	} else if l.excessTime >= suspensionPeriod {
-		l.excessTime, l.refillCount = 0, 0
-		for range min(int(suspendedShare*float64(l.grants.Len())), l.grants.Len()-ramp.MinSessionCount) {
+func (l *startLimiter) suspendExcessLocked(now, latestDelay time.Duration) {
+	switch delay := l.cpuDelay.Mean; {
+	case delay <= suspensionDelay.Seconds() || latestDelay <= ramp.MaxDelay || now <= l.excessStart:
+		l.initialDelay, l.excessStart = delay, max(now, l.excessStart)
+	case now-l.excessStart >= suspensionPeriod:
+		share := min((delay-l.initialDelay)/(now-l.excessStart).Seconds()+delay/drainPeriod.Seconds(), maxSuspendedShare)
+		for range min(int(share*float64(l.grants.Len())), l.grants.Len()-ramp.MinSessionCount) {
 			l.grants.Back().Value.(*startGrant).releaseLocked()
+			l.refillCount = 0
 		}
+		// The suspended sessions send requests for one more period.
+		l.excessStart = now + suspensionPeriod
 	}
 }
 
@@ -97,10 +139,20 @@ func (l *startLimiter) suspendExcessLocked(cpuDelay time.Duration) {
 func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	t.starts.suspendExcessLocked(cpuDelay)
+	now := time.Since(t.createdAt)
+	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
+	t.starts.suspendExcessLocked(now, cpuDelay)
+	if t.starts.pacingTime += ramp.UpdateInterval; cpuDelay <= pacingDelay {
+		t.starts.pacingTime = 0
+	}
 	t.starts.refillCount = max(refillDecay*t.starts.refillCount, refillShare*float64(t.starts.grants.Len()))
 	t.starts.ramp.AddSample(max(cpuDelay, readDelay))
-	added := t.starts.ramp.ComputeRate(t.starts.grants.Len()) * ramp.UpdateInterval.Seconds()
+	rate := t.starts.ramp.ComputeRate(t.starts.grants.Len())
+	if t.starts.pacingTime >= maxPacingTime || t.starts.lastRetryAt > now+2*minRetryDelay {
+		growthRate := max(maxGrowthRate*(1-t.starts.cpuDelay.Mean/ramp.MaxDelay.Seconds()), minGrowthRate)
+		rate = min(rate, growthRate*float64(max(t.starts.grants.Len(), minScaledCount)))
+	}
+	added := rate * ramp.UpdateInterval.Seconds()
 	t.starts.credit = min(t.starts.credit+added, math.Ceil(2*added))
 }
 
@@ -111,20 +163,48 @@ func (t *Table) GetStartRate() float64 {
 	return t.starts.ramp.ComputeRate(t.starts.grants.Len())
 }
 
-// StartSession reports whether the gateway serves session id, which it then does until the session
-// ends or is suspended. If not, the client should try again after retryDelay. A refusal leaves no state.
+// StartSession reports whether the gateway serves session id, which it then does until the session ends or is suspended.
+// If not, the client should try again after retryDelay. A refusal creates no session. The call can take maxPacingTime.
 func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
-	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) {
-		if current := g.findSession(id); current != nil && current.grant.isValid() {
-			return
+	nameHash := maphash.String(t.seed, id.Name)
+	for pacedTime := time.Duration(0); ; pacedTime += ramp.UpdateInterval {
+		t.useGroup(nameHash, func(now time.Duration, g *Group) {
+			current := g.findSession(id)
+			if isStarted = current != nil && current.grant.isValid(); isStarted {
+				return
+			}
+			var grant *startGrant
+			if grant, retryDelay = t.starts.requestGrant(now, nameHash, pacedTime <= maxPacingTime); grant != nil {
+				g.getSession(now, id).grant, isStarted = grant, true
+			}
+		})
+		if isStarted || retryDelay > 0 {
+			return retryDelay, isStarted
 		}
-		var grant *startGrant
-		if grant, retryDelay = t.starts.requestGrant(now); grant != nil {
-			g.getSession(now, id).grant = grant
-		}
-	})
-	return retryDelay, retryDelay == 0
+		time.Sleep(ramp.UpdateInterval)
+	}
 }
+
+// HasWaitingSessions reports whether a retry is scheduled.
+func (t *Table) HasWaitingSessions() bool {
+	t.starts.mutex.Lock()
+	defer t.starts.mutex.Unlock()
+	return t.starts.lastRetryAt > time.Since(t.createdAt)
+}
+
+// ScheduleRetry returns the retryDelay of StartSession if that would refuse a session called name in any scope, and otherwise 0.
+func (t *Table) ScheduleRetry(name string) time.Duration {
+	t.starts.mutex.Lock()
+	defer t.starts.mutex.Unlock()
+	nameHash := maphash.String(t.seed, name)
+	if t.starts.grantCounts[nameHash] > 0 || t.starts.hasCapacityLocked() {
+		return 0
+	}
+	return t.starts.scheduleRetryLocked(time.Since(t.createdAt), nameHash)
+}
+
+// CountDeferredStarts returns the number of retries that were scheduled.
+func (t *Table) CountDeferredStarts() int64 { return t.starts.deferredCount.Load() }
 
 // EndSession withdraws the demand of session id, and frees its share of the gateway.
 func (t *Table) EndSession(id ID) {

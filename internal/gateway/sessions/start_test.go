@@ -1,0 +1,64 @@
+package sessions
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/ramp"
+)
+
+// startSessions returns the retry delays of those among the first count sessions that are refused.
+func startSessions(table *Table, count int) (retryDelays []time.Duration) {
+	for number := range count {
+		if retryDelay, isStarted := table.StartSession(ID{Name: strconv.Itoa(number)}); !isStarted {
+			retryDelays = append(retryDelays, retryDelay)
+		}
+	}
+	return retryDelays
+}
+
+func addSamples(table *Table, period, cpuDelay, readDelay time.Duration) {
+	for range period / ramp.UpdateInterval {
+		time.Sleep(ramp.UpdateInterval)
+		table.AddDelaySample(cpuDelay, readDelay)
+	}
+}
+
+func TestAPauseOfTheGatewayRefusesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(demandSet{})
+		require.Empty(t, startSessions(table, 1000))
+		addSamples(table, 2*ramp.UpdateInterval, time.Minute, 0)
+		go addSamples(table, 10*time.Second, 0, 0)
+		require.Empty(t, startSessions(table, 5000))
+		time.Sleep(time.Minute)
+		require.Equal(t, 5000, table.starts.grants.Len())
+	})
+}
+
+func TestLastingCPUDelaySuspendsTheLatestSessionsAndSpacesTheirRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(demandSet{})
+		require.Empty(t, startSessions(table, 1000))
+		addSamples(table, time.Minute, suspensionDelay, time.Minute)
+		require.Empty(t, startSessions(table, 1000))
+
+		addSamples(table, 2*suspensionPeriod, time.Second, 0)
+		require.Empty(t, startSessions(table, 900))
+		firstDelays, secondDelays := startSessions(table, 1900), startSessions(table, 1900)
+		require.Len(t, firstDelays, 1000)
+		require.Less(t, firstDelays[0], retryPeriod/2)
+		require.Greater(t, slices.Min(secondDelays), retryPeriod/2)
+		require.Zero(t, table.CountSessions()-1000, "a refusal creates no session")
+
+		for number := range 900 {
+			table.EndSession(ID{Name: strconv.Itoa(number)})
+		}
+		require.Len(t, startSessions(table, 900), 90, "ended sessions are replaced while the queue drains")
+	})
+}
