@@ -55,6 +55,8 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 		{Name: "inherited-pps.playhead", change: mediatest.UncopyableChanges["inherited_quantization"]},
 		{Name: "baseline-size.mp4", change: mediatest.UncopyableChanges["temporary_size"],
 			clip: mediatest.Clip{X264Parameters: "cabac=0:8x8dct=0:bframes=0:weightp=0"}},
+		{Name: "unconstrained.mp4", change: mediatest.ClearConstraintFlags,
+			clip: mediatest.Clip{X264Parameters: "cabac=0:8x8dct=0:bframes=0:weightp=0"}},
 		{Name: "padded.mp4", change: mediatest.CopyableChanges["padded_slices"]},
 		{Name: "sei-samples.mp4", FrameRate: 25, change: mediatest.CopyableChanges["sei_samples"]},
 		{Name: "one-fps.mp4", FrameRate: 1, MaxSeekError: 1, clip: mediatest.Clip{GOPFrames: 5}},

@@ -8,7 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-// ErrNeedsFullProbe means that segments depend on packets that the probe has not read. The next version needs FullProber.ProbeFully.
+// ErrNeedsFullProbe means that segments depend on packets that the probe has not read. The next version needs ProbeFully.
 var ErrNeedsFullProbe = fmt.Errorf("%w: the probe must read the whole source", segment.ErrSuperseded)
 
 // FullProber is an Encoder whose Probe samples a large source.

@@ -57,6 +57,12 @@ var UncopyableChanges = map[string]Change{
 	"inherited_id":           changeParameterSets(Clip{X264Parameters: "sps-id=1"}, false),
 }
 
+// ClearConstraintFlags is a Change that turns the whole clip from Constrained Baseline into Baseline.
+func ClearConstraintFlags(_ testing.TB, clip *Clip, _, _ int) {
+	configuration := clip.getConfiguration()
+	configuration.ProfileCompatibility, configuration.SPSnalus[0][2] = 0, 0
+}
+
 func editPackets(edit func(packet []byte) []byte) Change {
 	return func(_ testing.TB, clip *Clip, start, end int) {
 		for index := start * clip.GOPFrames; index < end*clip.GOPFrames; index++ {

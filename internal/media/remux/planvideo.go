@@ -103,18 +103,23 @@ func (p *videoPlan) parseConfiguration(configuration []byte) (*avc.SPS, error) {
 	if err != nil {
 		return &avc.SPS{}, newRefusal("the SPS is invalid: %w", err)
 	}
+	for _, unit := range record.PPSnalus {
+		// Browsers decode the Baseline profile without these tools.
+		pps, err := avc.ParsePPSNALUnit(unit, map[uint32]*avc.SPS{sps.ParameterID: sps})
+		if err == nil && (pps.NumSliceGroupsMinus1 > 0 || pps.RedundantPicCntPresentFlag && sps.Profile == profileBaseline) {
+			return sps, newRefusal("the H.264 video has slice groups or redundant pictures")
+		}
+	}
 	return sps, nil
 }
 
 // checkPicture fails unless every player decodes the stream and shows what an encoded rendition shows.
 func checkPicture(video *media.Video, sps *avc.SPS) error {
-	const constraintSet1 = 0x40 // Constrained Baseline
 	switch {
 	case sps.BitDepthLumaMinus8 != 0 || sps.BitDepthChromaMinus8 != 0 || sps.ChromaFormatIDC != 1:
 		return newRefusal("the video is not 8-bit 4:2:0")
-	case sps.Profile != profileHigh && sps.Profile != profileMain &&
-		(sps.Profile != profileBaseline || sps.ProfileCompatibility&constraintSet1 == 0):
-		return newRefusal("the H.264 profile is %d, expected Constrained Baseline, Main or High", sps.Profile)
+	case sps.Profile != profileHigh && sps.Profile != profileMain && sps.Profile != profileBaseline:
+		return newRefusal("the H.264 profile is %d, expected Baseline, Main or High", sps.Profile)
 	case sps.Level > maxLevel:
 		return newRefusal("the H.264 level is %g, expected at most %g", float64(sps.Level)/10, maxLevel/10.0)
 	case video.SourceFrameDuration < minFrameDuration:

@@ -79,6 +79,16 @@ func TestSegmentBytesNeverChange(t *testing.T) {
 	require.Equal(t, "fc3e4d7314f430a64a3a2e013522632f1a1ce58d8b5fe086282ed084b3d2dade", segment.ComputeDigest(aligned).String())
 }
 
+func TestBaselineToolsThatBrowsersLackAreRefused(t *testing.T) {
+	const record = "\x01\x42\x00\x0a\xff\xe1\x00\x06\x67\x42\x00\x0a\xda\x79\x01\x00\x04\x68"
+	_, err := new(videoPlan).parseConfiguration([]byte(record + "\xce\x3c\x80"))
+	require.NoError(t, err)
+	for _, pps := range []string{"\xce\x3d\x80", "\xc5\xf1\xe4"} {
+		_, err = new(videoPlan).parseConfiguration([]byte(record + pps))
+		require.ErrorContains(t, err, "slice groups or redundant pictures")
+	}
+}
+
 func FuzzPacketsAndConfigurations(f *testing.F) {
 	f.Add(idrPacket)
 	f.Add([]byte("\x01\x42\xc0\x0a\xff\xe1\x00\x06\x67\x42\xc0\x0a\xda\x79\x01\x00\x04\x68\xce\x0f\xc8"))

@@ -40,7 +40,9 @@ func (e *Executor) probeFile(ctx context.Context, title segment.TitleRef, file s
 }
 
 // startAudit runs encoder.Probe.Audit in the background.
-func (e *Executor) startAudit(title segment.TitleRef, manifest *segment.Manifest, audit func(context.Context, encoder.Job) error) {
+func (e *Executor) startAudit(
+	title segment.TitleRef, manifest *segment.Manifest, audit func(context.Context, encoder.Job) error,
+) {
 	e.publishes.Go(func() {
 		ctx, cancel := context.WithTimeout(e.publishContext, auditTimeout)
 		defer cancel()
@@ -49,7 +51,8 @@ func (e *Executor) startAudit(title segment.TitleRef, manifest *segment.Manifest
 				return err
 			}
 			defer e.audits.Release(1)
-			return audit(ctx, encoder.Job{Title: title, Manifest: manifest, File: task.file, LoadIndexPage: e.newPageLoader(task, manifest)})
+			loadPage := e.newPageLoader(task, manifest)
+			return audit(ctx, encoder.Job{Title: title, Manifest: manifest, File: task.file, LoadIndexPage: loadPage})
 		})
 		if err != nil && e.publishContext.Err() == nil {
 			slog.WarnContext(ctx, "the audit of a title has failed", "title", title.ID, "error", err)
