@@ -84,6 +84,8 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 		maxCount, minCost = maxCount-len(pending.leases), pending.split.endsAt-p.now
 	}
 	timeLeft, margin := p.computeTimeLeft(first), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
+	// A straggler also loses a share of the time before the wait starts.
+	timeLeft -= time.Duration((1 - 1/maxStragglerRatio) * float64(max(first.entersAt-p.now, 0)))
 	if first.isHedge {
 		timeLeft = minWaitTarget - p.waitTarget
 	}

@@ -85,10 +85,9 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 // isWorthRestart reports whether a new claim should encode the segment of needed, which a run would finish after remaining.
 func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bool {
 	timeLeft, waited := p.computeTimeLeft(&needed), p.now-needed.entersAt+needed.getProbeWait()
-	// One encode in a hundred takes twice its estimate.
-	margin := min(remaining, demand.MustDeadline)
-	isLate := waited < demand.MustDeadline && waited+remaining+margin > demand.MustDeadline
 	wait := remaining - timeLeft
+	// One encode in a hundred takes twice its estimate.
+	isLate := waited < demand.MustDeadline && waited+remaining+max(wait, 0) > demand.MustDeadline
 	if wait <= p.waitTarget && !isLate {
 		return false
 	}
