@@ -21,9 +21,24 @@ type SchedulerStatus struct {
 type GatewayReport struct {
 	GatewayName string   `json:"gateway_name"`
 	Audience    Audience `json:"audience"`
+	// Peer is zero if the gateway does not share its cache.
+	Peer Peer `json:"peer"`
 	// Departures is the scheduler's previous answer, received DeparturesAge ago. It outlasts the scheduler's restart.
 	Departures    Departures    `json:"departures"`
 	DeparturesAge time.Duration `json:"departures_age_ns"`
+}
+
+// Peer is a gateway that shares its cache.
+type Peer struct {
+	// ID is unique for each start of a gateway.
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+}
+
+// ReportReply is the document that InspectionService.ExchangeReports returns.
+type ReportReply struct {
+	Departures
+	Peers []Peer `json:"peers"`
 }
 
 // Audience describes a gateway's viewers of originals, who state no demand to a scheduler.

@@ -38,7 +38,7 @@ type InspectionServiceClient interface {
 	ExplainSegment(ctx context.Context, in *InspectionRequest, opts ...grpc.CallOption) (*Document, error)
 	// GetTimeline returns a client.TrackTimeline for each track of the key's title.
 	GetTimeline(ctx context.Context, in *InspectionRequest, opts ...grpc.CallOption) (*Document, error)
-	// ExchangeReports takes a GatewayReport, and returns Departures.
+	// ExchangeReports takes a GatewayReport, and returns a ReportReply.
 	ExchangeReports(ctx context.Context, in *Document, opts ...grpc.CallOption) (*Document, error)
 }
 
@@ -103,7 +103,7 @@ type InspectionServiceServer interface {
 	ExplainSegment(context.Context, *InspectionRequest) (*Document, error)
 	// GetTimeline returns a client.TrackTimeline for each track of the key's title.
 	GetTimeline(context.Context, *InspectionRequest) (*Document, error)
-	// ExchangeReports takes a GatewayReport, and returns Departures.
+	// ExchangeReports takes a GatewayReport, and returns a ReportReply.
 	ExchangeReports(context.Context, *Document) (*Document, error)
 	mustEmbedUnimplementedInspectionServiceServer()
 }

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	defaultSegmentCacheBytes = 128 << 20
 	// cacheLimitDivisor is the memory limit over the largest default size of a cache.
 	cacheLimitDivisor = 4
 )
@@ -35,7 +34,7 @@ func newGatewayCommand() *cobra.Command {
 				}
 				defer config.Store.Close()
 				if content.segmentKeys != nil {
-					config.Unsealer = content.segmentKeys
+					config.Unsealer, config.Sealer = content.segmentKeys, content.segmentKeys
 				}
 				return content.runDuringKeyCheck(ctx, config.Store, func(ctx context.Context) error {
 					return gateway.Run(ctx, self, config)
@@ -46,9 +45,10 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	content.addFlags(flags)
 	flags.StringVar(&config.Listen, "listen", defaultGatewayAddress, "address of the viewer API and the web pages")
-	flags.Uint64Var(&config.CacheBytes, "cache-bytes",
-		uint64(memory.ReadLimit().FitSize(defaultSegmentCacheBytes, cacheLimitDivisor)),
-		"size of a gateway's segment cache; the default shrinks under a memory limit")
+	flags.Uint64Var(&config.CacheBytes, "cache-bytes", computeDefaultCacheBytes(1),
+		"size of a gateway's segment cache; the default is a quarter of the memory limit or of the machine's memory")
+	flags.BoolVar(&config.SharesCache, "share-cache", true, "read ready segments through the caches of the other gateways")
+	flags.StringVar(&config.PeerListen, "peer-listen", "", "address for the other gateways (default: a free port)")
 	flags.StringVar(&config.TokenKeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
 	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil,
@@ -57,4 +57,9 @@ func newGatewayCommand() *cobra.Command {
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "access-log"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))
 	return command
+}
+
+// computeDefaultCacheBytes returns the cache size of a gateway that is one of nodeCount nodes under one memory limit.
+func computeDefaultCacheBytes(nodeCount int) uint64 {
+	return max(memory.ReadCapacity()/cacheLimitDivisor/uint64(nodeCount), gateway.MinCacheBytes)
 }

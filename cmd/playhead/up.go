@@ -97,6 +97,10 @@ func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err e
 	if err := provideSegmentKeys(flags, config.DataDirectory); err != nil {
 		return err
 	}
+	if !flags.Changed("cache-bytes") {
+		cacheBytes := computeDefaultCacheBytes(o.gateways + o.stores + o.workers)
+		cobra.CheckErr(flags.Set("cache-bytes", strconv.FormatUint(cacheBytes, 10)))
+	}
 	sourceArgument := "--source=" + resolvePath(workingDirectory, location)
 	config.RoleArguments = map[string][]string{
 		launcher.RoleGateway: {sourceArgument},

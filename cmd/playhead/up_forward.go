@@ -11,7 +11,7 @@ import (
 
 // perNodeFlags are the role flags that differ between nodes, so up sets them itself.
 var perNodeFlags = []string{
-	"name", "listen", "metrics-listen", "data-dir", "id", "peers", "stores", "schedulers", "slots", "source",
+	"name", "listen", "metrics-listen", "peer-listen", "data-dir", "id", "peers", "stores", "schedulers", "slots", "source",
 }
 
 // adoptRoleFlags adds the other flags of role to flags, and returns them. Roles share a flag of the same name.

@@ -26,14 +26,14 @@ import (
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/worker/workerclient"
 	"github.com/dimora/playhead/web"
 )
 
 const (
-	minCacheBytes      = 1 << 20
+	// MinCacheBytes is the lowest Config.CacheBytes.
+	MinCacheBytes      = 1 << 20
 	maxTitleIndexBytes = 1 << 30
 	// minResponseBytes is the lowest limit on the distinct segments being sent. A larger cache raises it.
 	minResponseBytes = 2 << 30
@@ -51,6 +51,11 @@ type Config struct {
 	Profile string
 	// CacheBytes bounds the cache of verified segments.
 	CacheBytes uint64
+	// SharesCache joins the cache with those of the other gateways, which connect to PeerListen. That can be empty.
+	SharesCache bool
+	PeerListen  string
+	// Sealer protects what gateways send each other of encrypted titles. It is nil without segment keys.
+	Sealer storeclient.Sealer
 	// TokenKeysPath names the file of keys that verify tokens. If it is empty, every request is allowed.
 	TokenKeysPath string
 	// CORSOrigins lists the other origins whose pages may call the API.
@@ -68,27 +73,26 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err := errors.Join(err, proxyErr, validateOrigins(config.CORSOrigins)); err != nil {
 		return err
 	}
-	if config.CacheBytes < minCacheBytes {
-		return fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, minCacheBytes)
+	if config.CacheBytes < MinCacheBytes {
+		return fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, MinCacheBytes)
 	}
 	accessLog, flushAccessLog, err := openAccessLog(config.AccessLogPath, n.Logger)
 	if err != nil {
 		return err
 	}
 	defer flushAccessLog()
-	cacheBytes, maxResponseBytes := fitIntoMemory(memory.ReadLimit(), config.CacheBytes, n.Logger)
+	var maxResponseBytes int64
+	config.CacheBytes, maxResponseBytes = fitIntoMemory(memory.ReadLimit(), config.CacheBytes, n.Logger)
 
 	// The components outlive ctx, because draining requests still need their demand and events.
 	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
 	var components sync.WaitGroup
 	defer components.Wait()
 	defer stopComponents()
-	view := storeview.New(storeview.Config{
-		Store: config.Store, CacheBytes: cacheBytes,
-		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
-	})
-	components.Go(func() { view.Run(componentContext) })
-	components.Go(func() { memory.PaceCollector(componentContext, view.CountCacheBytes) })
+	view, group, err := startView(componentContext, &components, n, config)
+	if err != nil {
+		return err
+	}
 	workers := workerclient.NewPool(n.Transport, config.Unsealer, n.Logger)
 	components.Go(func() { workers.Run(componentContext) })
 	router, table, err := startSessions(componentContext, &components, view, schedulerclient.Config{
@@ -100,9 +104,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
-	components.Go(func() {
-		view.MonitorStore(componentContext, func() bool { return isStoreReachable(componentContext, config.Store) })
-	})
 	cluster := newConnectivity()
 	components.Go(func() {
 		cluster.monitorCluster(componentContext, func() bool { return isClusterReachable(componentContext, config.Store, router) })
@@ -110,7 +111,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	monitor, forecast := &health.Monitor{}, &health.DiskForecast{}
 	go monitor.WatchSource(componentContext, config.Catalog)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
-	components.Go(func() { reportAudience(componentContext, router, table, monitor) })
+	components.Go(func() { reportAudience(componentContext, router, table, monitor, group) })
 	defer startReports(router, monitor)()
 
 	mux := http.NewServeMux()

@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/peercache"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/wait"
@@ -44,10 +45,16 @@ func sampleDisks(ctx context.Context, store httpapi.Store, forecast *health.Disk
 	}
 }
 
-// reportAudience tells the schedulers of the viewers of originals until ctx is done.
-func reportAudience(ctx context.Context, router *schedulerclient.Router, table *sessions.Table, monitor *health.Monitor) {
+// reportAudience tells the schedulers of the viewers of originals until ctx is done. It also updates group, which can be nil.
+func reportAudience(
+	ctx context.Context, router *schedulerclient.Router, table *sessions.Table, monitor *health.Monitor, group *peercache.Group,
+) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
-		router.ExchangeReports(ctx,
-			schedulerpb.Audience{ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits()})
+		audience := schedulerpb.Audience{ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits()}
+		if group == nil {
+			router.ExchangeReports(ctx, audience, schedulerpb.Peer{})
+		} else {
+			group.UpdatePeers(ctx, router.ExchangeReports(ctx, audience, group.GetSelf()))
+		}
 	}
 }

@@ -35,6 +35,12 @@ func ReadLimit() Limit {
 	return Limit(min(limit, math.MaxInt64))
 }
 
+// ReadCapacity returns the lesser of ReadLimit and the machine's memory.
+func ReadCapacity() uint64 {
+	total, _ := memlimit.FromSystem() // It fails only on other systems than Linux.
+	return min(total, uint64(ReadLimit()))
+}
+
 // FitSize returns size, or 1/divisor of the limit if that is less.
 func (l Limit) FitSize(size, divisor int64) int64 { return min(size, int64(l)/divisor) }
 

@@ -3,12 +3,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -66,6 +68,15 @@ func (n *Node) Listen(ctx context.Context, address string) (net.Listener, error)
 		return nil, err
 	}
 	return n.ListenHTTP(ctx, address)
+}
+
+// ListenForPeers is Listen for an address that schedulers pass on to other nodes. An empty
+// address is a free port, which is on loopback if all schedulers are.
+func (n *Node) ListenForPeers(ctx context.Context, address string, schedulers []string) (net.Listener, error) {
+	if slices.ContainsFunc(schedulers, func(scheduler string) bool { return !rpc.IsLoopback(scheduler) }) {
+		return n.Listen(ctx, cmp.Or(address, ":0"))
+	}
+	return n.Listen(ctx, cmp.Or(address, "127.0.0.1:0"))
 }
 
 // ListenHTTP opens a listener for clients that are not nodes. Access control is up to the caller.

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc/peer"
 )
 
-// resolveWorkerAddress replaces an unspecified host in the address of a registration by the origin of its stream.
-func resolveWorkerAddress(stream context.Context, address string) string {
+// resolveAddress replaces an unspecified host in the address that a node has stated by the origin of its call.
+func resolveAddress(stream context.Context, address string) string {
 	host, port, _ := net.SplitHostPort(address)
 	if origin, isKnown := peer.FromContext(stream); isKnown && net.ParseIP(host).IsUnspecified() {
 		host, _, _ = net.SplitHostPort(origin.Addr.String())

@@ -14,23 +14,31 @@ const audienceLifetime = 5 * time.Second
 
 type reportedAudience struct {
 	schedulerpb.Audience
+	peer       schedulerpb.Peer
 	receivedAt time.Duration
 }
 
 // ExchangeReports implements schedulerpb.InspectionServiceServer.
-func (s *server) ExchangeReports(_ context.Context, request *schedulerpb.Document) (*schedulerpb.Document, error) {
+func (s *server) ExchangeReports(ctx context.Context, request *schedulerpb.Document) (*schedulerpb.Document, error) {
 	var report schedulerpb.GatewayReport
 	if err := json.Unmarshal(request.GetJson(), &report); err != nil {
 		return nil, err
 	}
-	encoded, err := json.Marshal(readLocked(s, func() schedulerpb.Departures {
+	report.Peer.Address = resolveAddress(ctx, report.Peer.Address)
+	encoded, err := json.Marshal(readLocked(s, func() (reply schedulerpb.ReportReply) {
 		now := time.Since(s.startedAt)
 		maps.DeleteFunc(s.audiences, func(_ string, old reportedAudience) bool { return now-old.receivedAt > audienceLifetime })
-		s.audiences[report.GatewayName] = reportedAudience{report.Audience, now}
-		return schedulerpb.Departures{
+		s.audiences[report.GatewayName] = reportedAudience{report.Audience, report.Peer, now}
+		for _, reported := range s.audiences {
+			if reported.peer.Address != "" {
+				reply.Peers = append(reply.Peers, reported.peer)
+			}
+		}
+		reply.Departures = schedulerpb.Departures{
 			Gateways: s.gatewayNodes.exchangeDepartures(now, report.Departures.Gateways, report.DeparturesAge),
 			Workers:  s.workerNodes.exchangeDepartures(now, report.Departures.Workers, report.DeparturesAge),
 		}
+		return reply
 	}))
 	return &schedulerpb.Document{Json: encoded}, err
 }

@@ -72,7 +72,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {
 				if report.Registration != nil && sender.address == "" {
-					sender.address = resolveWorkerAddress(reports.Context(), report.Registration.Address)
+					sender.address = resolveAddress(reports.Context(), report.Registration.Address)
 					report.Registration.Address = sender.address
 					s.setWorkerListedLocked(sender, true)
 				}

@@ -3,7 +3,9 @@ package httpapi
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -65,11 +67,34 @@ func (s *server) writeObject(c *call, track segment.Track, object *storeview.Obj
 		// http.ServeContent would copy the body through a 32 KB buffer, with one system call for each part.
 		header["Content-Length"] = object.ContentLength
 		_ = coalesce.WriteBody(c.writer, c.request, object.Data)
+	} else if requested := parsePlainRange(c.request); requested.Length > 0 && requested.Offset < object.Size {
+		end := min(requested.Offset+requested.Length, object.Size)
+		header["Content-Range"] = []string{fmt.Sprintf("bytes %d-%d/%d", requested.Offset, end-1, object.Size)}
+		header["Content-Length"] = []string{strconv.Itoa(end - requested.Offset)}
+		c.writer.WriteHeader(http.StatusPartialContent)
+		_ = coalesce.WriteBody(c.writer, c.request, object.Data[requested.Offset-object.Offset:end-object.Offset])
 	} else if err := serveConditionally(c, object); err != nil {
 		return err
 	}
 	s.counters.segmentsServed.Add(1)
 	return nil
+}
+
+// parsePlainRange returns the range of an unconditional GET with "Range: bytes=FIRST-LAST", or else the zero value.
+func parsePlainRange(request *http.Request) storeview.ByteRange {
+	header := request.Header
+	if len(header["Range"]) != 1 || request.Method != http.MethodGet ||
+		header["If-Range"] != nil || header["If-Match"] != nil || header["If-None-Match"] != nil {
+		return storeview.ByteRange{}
+	}
+	bounds, hasUnit := strings.CutPrefix(header["Range"][0], "bytes=")
+	firstText, lastText, _ := strings.Cut(bounds, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 30)
+	last, lastErr := strconv.ParseUint(lastText, 10, 30)
+	if !hasUnit || firstErr != nil || lastErr != nil || last < first {
+		return storeview.ByteRange{}
+	}
+	return storeview.ByteRange{Offset: int(first), Length: int(last - first + 1)}
 }
 
 func serveConditionally(c *call, object *storeview.Object) error {

@@ -34,7 +34,12 @@ func (s *server) registerMetrics() {
 	addCounter("segments_served_total", "Successful segment responses.", nil, s.counters.segmentsServed.Load)
 	addCounter("bytes_served_total", "Response body bytes before compression.", nil, s.counters.bytesServed.Load)
 	addCounter("watch_seconds_total", "Time for which playheads were playing.", nil, s.Sessions.CountWatchSeconds)
-	addCounter("store_reads_total", "Segments and manifests read from the store.", nil, s.View.CountReads)
+	addCounter("store_reads_total", "Segments and manifests read from the store.", nil, s.View.Counters.StoreReads.Load)
+	addCounter("store_read_bytes_total", "Plaintext bytes read from the store.", nil, s.View.Counters.StoreBytes.Load)
+	addCounter("peer_reads_total", "Segments and ranges read from other gateways.", nil, s.View.Counters.PeerReads.Load)
+	addCounter("peer_read_bytes_total", "Plaintext bytes read from other gateways.", nil, s.View.Counters.PeerBytes.Load)
+	addCounter("peer_read_failures_total", "Reads that no other gateway served.", nil, s.View.Counters.PeerFailures.Load)
+	addGauge("cache_peers", "Other gateways whose caches are in use.", s.View.CountPeers)
 	addCounter("demand_statements_total", "Valid demand statements.", nil, s.counters.demandStatements.Load)
 	addCounter("deferred_starts_total", "Attempts to start a session on a saturated gateway.", nil, s.Sessions.CountDeferredStarts)
 	for tier := range demand.Tier(demand.TierCount) {

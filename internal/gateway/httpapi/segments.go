@@ -103,7 +103,8 @@ func (s *server) fetchSegment(c *call, title *storeview.Title, key segment.Key) 
 	} else if key.Track.IsCopied() {
 		return s.fetchCopiedSegment(c, title, key)
 	}
-	return title.Fetch(c.getContext(), key, func() error { return s.demandSegments(c, title, key, 0) })
+	return title.FetchRange(c.getContext(), key, parsePlainRange(c.request),
+		func() error { return s.demandSegments(c, title, key, 0) })
 }
 
 // observeRequest tells the call's session that it requests the encoded segment at key and the extraCount after it.

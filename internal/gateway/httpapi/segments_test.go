@@ -33,7 +33,7 @@ func TestReadySegmentHasDigestsAndIsNoDemand(t *testing.T) {
 				"Content-Type": {"video/mp4"}, "Content-Length": {"9"},
 			}, response.Header())
 		}
-		require.EqualValues(h, 1, h.View.CountReads())
+		require.EqualValues(h, 1, h.View.Counters.StoreReads.Load())
 		require.Zero(h, h.schedulers.statementCount)
 	})
 }
@@ -81,7 +81,7 @@ func TestHeldRequestsAreMustDemandAndShareOneRead(t *testing.T) {
 		for number := range 500 {
 			waiters = append(waiters, h.startHeldGet(formatTrackURL(film, fmt.Sprint("7.m4s?session=", number))))
 		}
-		readCount := h.View.CountReads()
+		readCount := h.View.Counters.StoreReads.Load()
 		time.Sleep(1500 * time.Millisecond)
 		h.publishSegment(7)
 		for _, waitForResponse := range waiters {
@@ -89,7 +89,7 @@ func TestHeldRequestsAreMustDemandAndShareOneRead(t *testing.T) {
 			require.Equal(h, "segment 7", response.Body.String())
 			require.Equal(h, "encode-wait;dur=1500.0", response.Header().Get("Server-Timing"))
 		}
-		require.Equal(h, readCount+1, h.View.CountReads())
+		require.Equal(h, readCount+1, h.View.Counters.StoreReads.Load())
 
 		time.Sleep(time.Minute)
 		synctest.Wait()

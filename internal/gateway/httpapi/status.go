@@ -80,7 +80,7 @@ func (s *server) describeGateway() client.GatewayStatus {
 	busyWindows := &s.counters.busyWindows
 	return client.GatewayStatus{
 		Name: s.GatewayName, SessionCount: s.Sessions.CountSessions(), HeldRequestCount: s.Sessions.CountHeldRequests(),
-		CacheBytes: s.View.CountCacheBytes(), StoreReadsTotal: s.View.CountReads(),
+		CacheBytes: s.View.CountCacheBytes(), StoreReadsTotal: s.View.Counters.StoreReads.Load(),
 		SegmentsServedTotal: s.counters.segmentsServed.Load(), BusyResponsesTotal: s.counters.problems[problem.Busy].Load(),
 		BytesServedTotal: s.counters.bytesServed.Load(), WatchSecondsTotal: s.Sessions.CountWatchSeconds(),
 		BusyWindowsTotal: client.ByTier[int64]{

@@ -16,21 +16,16 @@ type RemuxFunc func(ctx context.Context, shouldPublish bool) (built storeclient.
 // FetchCopied returns the segment of a copied track at key. It calls remux, once for all concurrent
 // requests, if the segment is not ready or the store holds only its digest.
 func (t *Title) FetchCopied(ctx context.Context, key segment.Key, remux RemuxFunc) (*Object, error) {
-	if err := t.WaitUntilSynchronized(ctx); err != nil {
-		return nil, err
+	if object, err := t.fetchFromPeer(ctx, key, ByteRange{}); object != nil || err != nil {
+		return object, err
 	}
-	fetch, _ := t.joinFetch(getFlow(ctx), key, func(ctx context.Context, _ *sharedFetch) (*Object, error) {
-		if object := t.GetCached(key); object != nil {
-			return object, nil
-		}
+	return t.awaitFetch(ctx, fetchID{key, fromCluster}, func(ctx context.Context) (*Object, error) {
 		object, err := t.loadCopied(ctx, key, remux)
 		if err != nil {
 			return nil, err
 		}
 		return t.CacheObject(key, object)
 	})
-	defer t.leaveFetch(key, fetch)
-	return fetch.waitForResult(ctx)
 }
 
 func (t *Title) loadCopied(ctx context.Context, key segment.Key, remux RemuxFunc) (built storeclient.Object, err error) {
@@ -49,6 +44,7 @@ func (t *Title) loadCopied(ctx context.Context, key segment.Key, remux RemuxFunc
 	if !isRecord {
 		return stored, nil
 	}
+	t.hasDigestRecords.Store(true)
 	if built.Data == nil && err == nil {
 		built, _, err = remux(ctx, false)
 	}

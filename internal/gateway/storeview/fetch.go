@@ -23,6 +23,20 @@ type sharedFetch struct {
 	err    error
 }
 
+// fetchID separates the fetches of one object that must not wait for each other.
+type fetchID struct {
+	segment.Key
+	mode fetchMode
+}
+
+type fetchMode uint8
+
+const (
+	fromCluster fetchMode = iota
+	fromPeer
+	withoutRemux
+)
+
 // fetchSignal ends the wait of a fetch. Without err the object is ready, and entry saves its look-up.
 type fetchSignal struct {
 	entry *model.Entry
@@ -41,10 +55,20 @@ func (f *sharedFetch) sendSignal(signal fetchSignal) {
 // Fetch first calls onMissing, which states demand or returns why the object
 // cannot become ready. Failures that this demand causes are never lost.
 func (t *Title) Fetch(ctx context.Context, key segment.Key, onMissing func() error) (*Object, error) {
-	if err := t.WaitUntilSynchronized(ctx); err != nil {
-		return nil, err
+	return t.FetchRange(ctx, key, ByteRange{}, onMissing)
+}
+
+// FetchRange is Fetch for a caller that needs only the requested bytes. The result may hold no others.
+func (t *Title) FetchRange(ctx context.Context, key segment.Key, requested ByteRange, onMissing func() error) (*Object, error) {
+	if object, err := t.fetchFromPeer(ctx, key, requested); object != nil || err != nil {
+		return object, err
 	}
-	fetch, isReady := t.joinFetch(getFlow(ctx), key, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
+	return t.fetchStored(ctx, key, onMissing)
+}
+
+func (t *Title) fetchStored(ctx context.Context, key segment.Key, onMissing func() error) (*Object, error) {
+	id := fetchID{key, fromCluster}
+	fetch, isReady := t.joinFetch(getFlow(ctx), id, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
 		select {
 		case signal := <-fetch.signals:
 			if signal.err != nil {
@@ -55,12 +79,24 @@ func (t *Title) Fetch(ctx context.Context, key segment.Key, onMissing func() err
 			return nil, ctx.Err()
 		}
 	})
-	defer t.leaveFetch(key, fetch)
+	defer t.leaveFetch(id, fetch)
 	if !isReady {
 		if err := onMissing(); err != nil {
 			return t.confirmMissing(ctx, key, err)
 		}
 	}
+	return fetch.waitForResult(ctx)
+}
+
+// awaitFetch returns the cached object, or the result of one call of load for all concurrent callers with the same id.
+func (t *Title) awaitFetch(ctx context.Context, id fetchID, load func(context.Context) (*Object, error)) (*Object, error) {
+	fetch, _ := t.joinFetch(getFlow(ctx), id, func(ctx context.Context, _ *sharedFetch) (*Object, error) {
+		if object := t.GetCached(id.Key); object != nil {
+			return object, nil
+		}
+		return load(ctx)
+	})
+	defer t.leaveFetch(id, fetch)
 	return fetch.waitForResult(ctx)
 }
 
@@ -86,7 +122,7 @@ func (t *Title) confirmMissing(ctx context.Context, key segment.Key, cause error
 // loadFunc does the work of a fetch. ctx ends when the last waiter leaves.
 type loadFunc func(ctx context.Context, fetch *sharedFetch) (*Object, error)
 
-func (t *Title) joinFetch(flow Flow, key segment.Key, load loadFunc) (fetch *sharedFetch, isReady bool) {
+func (t *Title) joinFetch(flow Flow, key fetchID, load loadFunc) (fetch *sharedFetch, isReady bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isReady = t.ready[key.Track].Contains(key.Index)
@@ -94,7 +130,7 @@ func (t *Title) joinFetch(flow Flow, key segment.Key, load loadFunc) (fetch *sha
 		ctx, cancel := context.WithCancel(WithFlow(context.Background(), flow))
 		fetch = &sharedFetch{signals: make(chan fetchSignal, 1), cancel: cancel, done: make(chan struct{})}
 		if t.fetches == nil {
-			t.fetches = map[segment.Key]*sharedFetch{}
+			t.fetches = map[fetchID]*sharedFetch{}
 		}
 		t.fetches[key] = fetch
 		if isReady {
@@ -106,7 +142,7 @@ func (t *Title) joinFetch(flow Flow, key segment.Key, load loadFunc) (fetch *sha
 	return fetch, isReady
 }
 
-func (t *Title) leaveFetch(key segment.Key, fetch *sharedFetch) {
+func (t *Title) leaveFetch(key fetchID, fetch *sharedFetch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if fetch.waiterCount--; fetch.waiterCount == 0 {
@@ -114,14 +150,14 @@ func (t *Title) leaveFetch(key segment.Key, fetch *sharedFetch) {
 	}
 }
 
-func (t *Title) removeFetchLocked(key segment.Key, fetch *sharedFetch) {
+func (t *Title) removeFetchLocked(key fetchID, fetch *sharedFetch) {
 	fetch.cancel()
 	if t.fetches[key] == fetch {
 		delete(t.fetches, key)
 	}
 }
 
-func (t *Title) runFetch(ctx context.Context, key segment.Key, fetch *sharedFetch, load loadFunc) {
+func (t *Title) runFetch(ctx context.Context, key fetchID, fetch *sharedFetch, load loadFunc) {
 	fetch.object, fetch.err = load(ctx, fetch)
 	t.mutex.Lock()
 	t.removeFetchLocked(key, fetch)
@@ -152,7 +188,8 @@ func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Ent
 	}
 	switch {
 	case err == nil:
-		v.readCount.Add(1)
+		v.Counters.StoreReads.Add(1)
+		v.Counters.StoreBytes.Add(int64(len(stored.Data)))
 		return stored, nil
 	case errors.Is(err, model.ErrRetired):
 		return stored, ErrPurged
@@ -172,7 +209,8 @@ func (t *Title) CacheObject(key segment.Key, verified storeclient.Object) (*Obje
 	if !t.isLive.Load() {
 		return nil, ErrPurged
 	}
-	t.markReadyLocked(key)
+	t.ready.addKey(key)
+	t.established.addKey(key)
 	t.view.cache.Set(key, object)
 	return object, nil
 }

@@ -129,10 +129,14 @@ func (q *readQueue) removeWaiterLocked(owner *flowQueue, element *list.Element) 
 
 // GetReadDelay returns the time for which the reads of playing viewers are queued. The backlog of a download tool does not count.
 func (v *View) GetReadDelay() time.Duration {
-	v.readQueue.mutex.Lock()
-	defer v.readQueue.mutex.Unlock()
-	if v.readQueue.turns.Len() == 0 {
+	return max(v.readQueue.getDelay(), v.peerQueue.getDelay())
+}
+
+func (q *readQueue) getDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.turns.Len() == 0 {
 		return 0
 	}
-	return time.Duration(v.readQueue.playbackDelay.Mean * float64(time.Second))
+	return time.Duration(q.playbackDelay.Mean * float64(time.Second))
 }

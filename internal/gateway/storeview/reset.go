@@ -21,5 +21,6 @@ func (t *Title) clearReadiness() (wasPurged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	clear(t.ready)
+	clear(t.established)
 	return t.isSynchronized && !t.isLive.Load()
 }

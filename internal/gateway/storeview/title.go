@@ -18,14 +18,32 @@ type Title struct {
 	referenceCount atomic.Int64
 	wasUsed        atomic.Bool
 	hasFailures    atomic.Bool
+	// hasDigestRecords means that a copied segment was stored without its bytes, which no other gateway can then provide.
+	hasDigestRecords atomic.Bool
 	// synchronized is closed by the first event. From then on isLive is false only after a purge.
 	synchronized chan struct{}
 	isLive       atomic.Bool
 
 	mutex          sync.Mutex
 	isSynchronized bool
-	ready          map[segment.Track]segment.IndexSet
-	fetches        map[segment.Key]*sharedFetch
+	ready          indexSets
+	// established holds the objects that were ready at the start of the subscription, or have been cached since.
+	established indexSets
+	fetches     map[fetchID]*sharedFetch
+}
+
+type indexSets map[segment.Track]segment.IndexSet
+
+func (s indexSets) addRanges(track segment.Track, ranges ...segment.Range) {
+	set := s[track]
+	for _, indexes := range ranges {
+		set.AddRange(indexes)
+	}
+	s[track] = set
+}
+
+func (s indexSets) addKey(key segment.Key) {
+	s.addRanges(key.Track, segment.Range{Start: key.Index, End: key.Index + 1})
 }
 
 // Release ends the use that View.AcquireTitle began.
@@ -97,14 +115,16 @@ func (t *Title) applyEvent(event model.Event) {
 	defer t.mutex.Unlock()
 	switch event.Kind {
 	case model.EventReady:
-		t.markReadyLocked(event.Entry.Key)
-		if fetch := t.fetches[event.Entry.Key]; fetch != nil {
+		t.ready.addKey(event.Entry.Key)
+		if fetch := t.fetches[fetchID{Key: event.Entry.Key}]; fetch != nil {
 			fetch.sendSignal(fetchSignal{entry: new(event.Entry)})
 		}
 		return
 	case model.EventSnapshot:
 		for track, ranges := range event.Ready {
-			t.addRangesLocked(track, ranges...)
+			if t.ready.addRanges(track, ranges...); !t.isSynchronized {
+				t.established.addRanges(track, ranges...)
+			}
 		}
 		for key, fetch := range t.fetches {
 			if t.ready[key.Track].Contains(key.Index) {
@@ -119,18 +139,6 @@ func (t *Title) applyEvent(event model.Event) {
 		t.isLive.Store(event.Kind == model.EventSnapshot)
 		close(t.synchronized)
 	}
-}
-
-func (t *Title) markReadyLocked(key segment.Key) {
-	t.addRangesLocked(key.Track, segment.Range{Start: key.Index, End: key.Index + 1})
-}
-
-func (t *Title) addRangesLocked(track segment.Track, ranges ...segment.Range) {
-	ready := t.ready[track]
-	for _, indexes := range ranges {
-		ready.AddRange(indexes)
-	}
-	t.ready[track] = ready
 }
 
 func (t *Title) retireLocked(version segment.TitleVersion) {
@@ -152,7 +160,7 @@ func (t *Title) failFetch(key segment.Key, err error) {
 	t.hasFailures.Store(true)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if fetch := t.fetches[key]; fetch != nil {
+	if fetch := t.fetches[fetchID{Key: key}]; fetch != nil {
 		fetch.sendSignal(fetchSignal{err: err})
 	}
 }

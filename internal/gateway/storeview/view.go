@@ -5,6 +5,7 @@ package storeview
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,19 +49,33 @@ type Config struct {
 	NewWatcher func(onEvent func(model.Event)) Watcher
 	// CacheBytes bounds the cache of verified objects.
 	CacheBytes uint64
+	// Peers is nil if every read goes to the store.
+	Peers Peers
+}
+
+// Counters holds the totals of a View's reads.
+type Counters struct {
+	StoreReads, StoreBytes             atomic.Int64
+	PeerReads, PeerBytes, PeerFailures atomic.Int64
 }
 
 // View is safe for concurrent use.
 type View struct {
+	Counters Counters
+
+	peers      Peers
+	peerQueue  *readQueue
+	rangeReads rangeReadCounter
+
 	store     Store
 	watcher   Watcher
 	cache     *otter.Cache[segment.Key, *Object]
 	readQueue *readQueue
 	stripes   [stripeCount]stripe
 
+	contact    atomic.Pointer[storeContact]
 	isCutOff   atomic.Bool
 	titleCount atomic.Int64
-	readCount  atomic.Int64
 }
 
 type stripe struct {
@@ -72,6 +87,7 @@ type stripe struct {
 func New(config Config) *View {
 	view := &View{
 		store: config.Store, readQueue: newReadQueue(maxConcurrentReads),
+		peers: config.Peers, peerQueue: newReadQueue(maxConcurrentReads), rangeReads: rangeReadCounter{seed: maphash.MakeSeed()},
 		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
 	}
 	for offset := range view.stripes {
@@ -116,7 +132,7 @@ func (v *View) AcquireTitle(id string, version segment.TitleVersion) *Title {
 	defer owner.mutex.Unlock()
 	if title = owner.titles[version]; title == nil {
 		v.evictTitlesLocked(owner)
-		title = &Title{view: v, synchronized: make(chan struct{}), ready: map[segment.Track]segment.IndexSet{}}
+		title = &Title{view: v, synchronized: make(chan struct{}), ready: indexSets{}, established: indexSets{}}
 		owner.titles[version] = title
 		v.titleCount.Add(1)
 		// The ID is only for display, and can come unchecked from a URL.
@@ -136,9 +152,6 @@ func (v *View) FailFetch(key segment.Key, err error) {
 
 // CountTitles returns the number of subscribed title versions.
 func (v *View) CountTitles() int64 { return v.titleCount.Load() }
-
-// CountReads returns the number of objects that were read from the store.
-func (v *View) CountReads() int64 { return v.readCount.Load() }
 
 // CountCacheBytes returns the size of the cache.
 func (v *View) CountCacheBytes() int64 { return int64(v.cache.WeightedSize()) }

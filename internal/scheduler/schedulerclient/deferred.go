@@ -27,8 +27,8 @@ func (r *Router) deferDemandLocked(id demand.ID, routed *routedDemand) bool {
 		return false
 	}
 	if !isDeferred {
-		if sessionID == 0 || routed.owner != nil || r.sessions[sessionID].demandCount > 1 || len(r.waitStarts) < maxForwardedWaitCount ||
-			!r.findOwnerLocked(routed.Title.TitleHash).wasCongestedLocked() {
+		if sessionID == 0 || routed.owner != nil || r.sessions[sessionID].demandCount > 1 ||
+			len(r.waitStarts) < maxForwardedWaitCount || !r.findOwnerLocked(routed.Title.TitleHash).wasCongestedLocked() {
 			return false
 		}
 		r.deferred.queue = append(r.deferred.queue, sessionID)

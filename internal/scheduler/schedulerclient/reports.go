@@ -17,9 +17,9 @@ import (
 // reportedTitleCount exceeds hotTitleCount, because the gateways differ in their most watched titles.
 const reportedTitleCount = 5 * hotTitleCount
 
-// ExchangeReports sends audience to every scheduler, and keeps the departures in its answer. It ignores failures,
-// and is not safe for concurrent use with itself.
-func (r *Router) ExchangeReports(ctx context.Context, audience schedulerpb.Audience) {
+// ExchangeReports sends audience and self to every scheduler, and keeps the departures in its answer. It returns
+// the peers of all answers, ignores failures, and is not safe for concurrent use with itself.
+func (r *Router) ExchangeReports(ctx context.Context, audience schedulerpb.Audience, self schedulerpb.Peer) []schedulerpb.Peer {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	hotTitles := listHotTitles(audience.ViewerCounts, reportedTitleCount)
@@ -28,26 +28,32 @@ func (r *Router) ExchangeReports(ctx context.Context, audience schedulerpb.Audie
 		audience.ViewerCounts[title.ID] = title.ViewerCount
 	}
 	var group sync.WaitGroup
-	for _, scheduler := range r.schedulers {
-		group.Go(func() { _ = scheduler.exchangeReports(ctx, audience) })
+	peers := make([][]schedulerpb.Peer, len(r.schedulers))
+	for index, scheduler := range r.schedulers {
+		group.Go(func() { peers[index], _ = scheduler.exchangeReports(ctx, audience, self) })
 	}
 	group.Wait()
+	return slices.Concat(peers...)
 }
 
-func (s *scheduler) exchangeReports(ctx context.Context, audience schedulerpb.Audience) error {
+func (s *scheduler) exchangeReports(
+	ctx context.Context, audience schedulerpb.Audience, self schedulerpb.Peer,
+) ([]schedulerpb.Peer, error) {
 	encoded, err := json.Marshal(schedulerpb.GatewayReport{
-		GatewayName: s.router.config.GatewayName, Audience: audience,
+		GatewayName: s.router.config.GatewayName, Audience: audience, Peer: self,
 		Departures: s.departures, DeparturesAge: time.Since(s.departuresReceivedAt),
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	reply, err := schedulerpb.NewInspectionServiceClient(s.connection).ExchangeReports(ctx, &schedulerpb.Document{Json: encoded})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s.departuresReceivedAt = time.Now()
-	return json.Unmarshal(reply.GetJson(), &s.departures)
+	var decoded schedulerpb.ReportReply
+	err = json.Unmarshal(reply.GetJson(), &decoded)
+	s.departures, s.departuresReceivedAt = decoded.Departures, time.Now()
+	return decoded.Peers, err
 }
 
 // listHotTitles returns up to maxCount titles, highest count first. It sets no names.

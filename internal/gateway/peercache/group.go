@@ -1,0 +1,209 @@
+// Package peercache joins the segment caches of all gateways. Each segment has one owner, by rendezvous
+// hashing, which reads it from the store for the others. journal/shared-caches.md has the measurements.
+package peercache
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dimora/playhead/api/gatewaypb"
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	pingInterval = 200 * time.Millisecond
+	// maxSilentIntervals is counted in wake-ups, so that a gateway that was itself paused does not exclude every other.
+	maxSilentIntervals = 4
+	// minOmittedBytes is the saving for which a range is sent instead of the segment, which could be cached.
+	minOmittedBytes = 64 << 10
+	// groupedSegmentCount consecutive segments have one owner, so that a title with one viewer is subscribed on few gateways.
+	groupedSegmentCount = 4
+)
+
+// Config configures a Group.
+type Config struct {
+	// Listener accepts the other gateways. Run closes it.
+	Listener  net.Listener
+	Transport rpc.Transport
+	// Sealer is nil without segment keys.
+	Sealer storeclient.Sealer
+	Logger *slog.Logger
+}
+
+// Group is one gateway's membership. It implements storeview.Peers, and is safe for concurrent use.
+type Group struct {
+	config Config
+	self   schedulerpb.Peer
+
+	mutex sync.RWMutex
+	peers []*peer
+}
+
+type peer struct {
+	schedulerpb.Peer
+	client   gatewaypb.CacheServiceClient
+	isListed atomic.Bool
+	// health is nil while the peer owns nothing.
+	health atomic.Pointer[healthyPeriod]
+}
+
+// healthyPeriod is a context that ends when its peer is excluded.
+type healthyPeriod struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+// New returns a group of only this gateway.
+func New(config Config) *Group {
+	return &Group{config: config, self: schedulerpb.Peer{ID: rand.Uint64(), Address: config.Listener.Addr().String()}}
+}
+
+// GetSelf returns what the other gateways must pass to UpdatePeers.
+func (g *Group) GetSelf() schedulerpb.Peer { return g.self }
+
+// Run offers cache to the other gateways until ctx is done.
+func (g *Group) Run(ctx context.Context, cache Cache) error {
+	grpcServer := g.config.Transport.NewServer()
+	gatewaypb.RegisterCacheServiceServer(grpcServer, &server{group: g, cache: cache})
+	return rpc.Serve(ctx, grpcServer, g.config.Listener)
+}
+
+// UpdatePeers adds the gateways in listed, until ctx is done. One that is not
+// listed stays while it answers, so the group outlasts the schedulers.
+func (g *Group) UpdatePeers(ctx context.Context, listed []schedulerpb.Peer) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, known := range g.peers {
+		known.isListed.Store(slices.Contains(listed, known.Peer))
+	}
+	for _, candidate := range listed {
+		if candidate.ID == g.self.ID || slices.ContainsFunc(g.peers, func(known *peer) bool { return known.ID == candidate.ID }) {
+			continue
+		}
+		// An address that the transport does not allow is no peer.
+		if connection, err := g.config.Transport.Dial(candidate.Address); err == nil {
+			added := &peer{Peer: candidate, client: gatewaypb.NewCacheServiceClient(connection)}
+			added.isListed.Store(true)
+			g.peers = append(g.peers, added)
+			go g.monitorPeer(ctx, added, connection)
+		}
+	}
+}
+
+func (g *Group) monitorPeer(ctx context.Context, monitored *peer, connection *grpc.ClientConn) {
+	defer connection.Close()
+	for ; ctx.Err() == nil && (monitored.isListed.Load() || monitored.health.Load() != nil); _ = wait.Sleep(ctx, pingInterval) {
+		if err := monitored.sendPing(ctx); err != nil {
+			g.excludePeer(monitored, err)
+		} else if monitored.health.Load() == nil {
+			period := &healthyPeriod{}
+			period.Context, period.cancel = context.WithCancel(ctx)
+			monitored.health.Store(period)
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.peers = slices.DeleteFunc(g.peers, func(known *peer) bool { return known == monitored })
+}
+
+// sendPing shares the connection of the reads, so it also fails if they queue for the peer's CPU or link. A timeout
+// on each read would instead add reads to a store that is slow.
+func (p *peer) sendPing(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for range maxSilentIntervals {
+			_ = wait.Sleep(ctx, pingInterval)
+		}
+	}()
+	_, err := p.client.Ping(ctx, &gatewaypb.PingRequest{PeerId: p.ID})
+	return err
+}
+
+// excludePeer moves the segments of a peer, and the reads in progress, to the next owners.
+func (g *Group) excludePeer(excluded *peer, cause error) {
+	if period := excluded.health.Swap(nil); period != nil && period.Err() == nil {
+		period.cancel()
+		g.config.Logger.Info("gateway left the shared cache", "address", excluded.Address, "error", cause)
+	}
+}
+
+// findOwner returns nil if this gateway owns key.
+func (g *Group) findOwner(key segment.Key) (owner *peer, period *healthyPeriod) {
+	key.Track, key.Index = 0, key.Index/groupedSegmentCount
+	keyHash := xxhash.Sum64(key.AppendTo(make([]byte, 0, segment.KeySize)))
+	maxWeight := schedulerclient.ComputeSchedulerWeight(g.self.ID, keyHash)
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	for _, candidate := range g.peers {
+		weight, health := schedulerclient.ComputeSchedulerWeight(candidate.ID, keyHash), candidate.health.Load()
+		if health != nil && weight > maxWeight {
+			owner, period, maxWeight = candidate, health, weight
+		}
+	}
+	return owner, period
+}
+
+// CountPeers implements storeview.Peers.
+func (g *Group) CountPeers() (count int64) {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	for _, known := range g.peers {
+		if known.health.Load() != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// IsOwner implements storeview.Peers.
+func (g *Group) IsOwner(key segment.Key) bool {
+	owner, _ := g.findOwner(key)
+	return owner == nil
+}
+
+// Read implements storeview.Peers.
+func (g *Group) Read(ctx context.Context, key segment.Key, requested storeview.ByteRange) (*storeview.Object, error) {
+	// A second failure suggests that the fault is this gateway's own.
+	for range 2 {
+		owner, period := g.findOwner(key)
+		if owner == nil {
+			break
+		}
+		callContext, cancel := context.WithCancel(ctx)
+		stopWatching := context.AfterFunc(period.Context, cancel)
+		response, err := owner.client.Read(callContext, &gatewaypb.ReadRequest{
+			PeerId: owner.ID, Key: key.AppendTo(nil), Offset: uint32(requested.Offset), Length: uint32(requested.Length),
+		})
+		stopWatching()
+		cancel()
+		switch {
+		case err == nil:
+			return decodeContent(g.config.Sealer, key, requested, response)
+		case status.Code(err) == codes.Unavailable:
+			g.excludePeer(owner, err)
+		case period.Err() == nil:
+			return nil, err
+		}
+	}
+	return nil, errors.New("no other gateway serves the segment")
+}

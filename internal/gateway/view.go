@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/dimora/playhead/internal/gateway/peercache"
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/memory"
+	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// startView runs the view of the store until ctx is done. group is nil unless config.SharesCache.
+func startView(
+	ctx context.Context, components *sync.WaitGroup, n *node.Node, config Config,
+) (view *storeview.View, group *peercache.Group, _ error) {
+	viewConfig := storeview.Config{
+		Store: config.Store, CacheBytes: config.CacheBytes,
+		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
+	}
+	if config.SharesCache {
+		listener, err := n.ListenForPeers(ctx, config.PeerListen, config.Schedulers)
+		if err != nil {
+			return nil, nil, fmt.Errorf("--peer-listen: %w", err)
+		}
+		group = peercache.New(peercache.Config{Listener: listener, Transport: n.Transport, Sealer: config.Sealer, Logger: n.Logger})
+		viewConfig.Peers = group
+	}
+	view = storeview.New(viewConfig)
+	if group != nil {
+		components.Go(func() {
+			if err := group.Run(ctx, view); err != nil {
+				n.Logger.Error("the cache is no longer shared", "error", err)
+			}
+		})
+	}
+	components.Go(func() { view.Run(ctx) })
+	components.Go(func() { view.MonitorStore(ctx, func() bool { return isStoreReachable(ctx, config.Store) }) })
+	components.Go(func() { memory.PaceCollector(ctx, view.CountCacheBytes) })
+	return view, group, nil
+}
