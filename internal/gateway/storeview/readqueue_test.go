@@ -33,7 +33,7 @@ func TestBurstOfReadsDelaysNoOtherRead(t *testing.T) {
 		startReads(1, Flow{ID: 1}, 2*backlogAge, nil)
 		startReads(1, burst, time.Second, context.DeadlineExceeded)
 		startReads(1000, burst, time.Minute, nil)
-		view := &View{readQueue: queue}
+		view := &View{peerQueue: newReadQueue(1), readQueue: queue}
 		time.Sleep(2 * time.Second)
 		assert.Zero(t, view.GetReadDelay())
 		startReads(100, Flow{ID: 3, IsPlayback: true}, time.Minute, nil)

@@ -24,8 +24,9 @@ type sharingHarness struct {
 
 func (*sharingHarness) IsOwner(segment.Key) bool { return false }
 
-func (h *sharingHarness) Read(context.Context, segment.Key, ByteRange) (*Object, error) {
-	return NewObject(storeclient.Object{Data: []byte("from the peer")}), h.onPeerRead()
+func (h *sharingHarness) Read(_ context.Context, _ segment.Key, requested ByteRange) (*Object, error) {
+	data := []byte("from the peer")
+	return NewPartialObject(storeclient.Object{Data: data}, 0, len(data)+requested.Length), h.onPeerRead()
 }
 
 func newSharingHarness() *sharingHarness {
