@@ -77,6 +77,11 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 		if p.isWorthRestart(cursor{viewer: first.viewer, track: first.track, index: index, entersAt: entersAt}, endsAt-p.now) {
 			break
 		}
+		// The slack of a run that is slower than playback already allows for its last segment, and must not fall again.
+		// A background run regains the slack that it has lost to preemptions. Either would become unpreemptible.
+		if next.Interval = max(next.Interval, next.Cost); slack == shareClaimSlack {
+			next.Interval = max(next.Interval, next.Cost+urgentSlack)
+		}
 		continuations = append(continuations, next)
 	}
 	return continuations
