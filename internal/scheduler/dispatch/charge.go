@@ -68,6 +68,7 @@ func (t *sessionTable) updateCharge(charged *session) {
 			}
 			if queued.track.id.Kind() == segment.KindVideo {
 				charge.NeedsAdmission = true
+				charge.HasPreroll = charge.HasPreroll || member.hasPreroll(segment.ToIndex(member.Position))
 				charge.Credit = max(charge.Credit, computeViewerCredit(queued.track.pending[segment.ToIndex(member.Position)]))
 			}
 			// The initial estimate can be 40 times too high, which must not start an overload on a new cluster.

@@ -148,9 +148,9 @@ func (p *claimPlanner) computeOverloadGrace(waiting *cursor) time.Duration {
 	return (demand.MustHorizon + min(waiting.viewer.computeEntryDelay(waiting.index), 0)) / 2
 }
 
-// hasPreroll reports whether the cursor's segment or the next one starts between keyframes of the source.
-func (c *cursor) hasPreroll() bool {
-	preroll, _ := c.viewer.findPreroll(c.index)
-	nextPreroll, isKnown := c.viewer.findPreroll(c.index + 1)
+// hasPreroll reports whether the segment at index or the next one starts between keyframes of the source.
+func (v *viewer) hasPreroll(index uint32) bool {
+	preroll, _ := v.findPreroll(index)
+	nextPreroll, isKnown := v.findPreroll(index + 1)
 	return isKnown && max(preroll, nextPreroll) > keyframeMargin
 }

@@ -49,7 +49,7 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 	var continuations []claim.Continuation
 	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
 	// Short runs repeat the pre-roll and add claims, which would keep a lagging queue lagging.
-	if first.track.id.Kind() != segment.KindVideo || first.hasPreroll() || p.ledger.IsSchedulerSaturated() {
+	if first.track.id.Kind() != segment.KindVideo || first.viewer.hasPreroll(first.index) || p.ledger.IsSchedulerSaturated() {
 		minLength = amortizedRunLength
 	}
 	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure

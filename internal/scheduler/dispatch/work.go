@@ -19,8 +19,8 @@ const (
 	keyframeMargin = 85 * time.Millisecond
 )
 
-// renditionWork is indexed by segment.Track.Ordinal.
-var renditionWork = [len(segment.Renditions)]float64{0.65, 1, 1.55}
+// renditionWork is indexed by segment.Track.Ordinal. 1080p is 10% above the fit, or it is late in the first burst.
+var renditionWork = [len(segment.Renditions)]float64{0.65, 1, 1.7}
 
 // step is the share of a claim that ends with one segment or part.
 type step struct {

@@ -21,6 +21,8 @@ type Charge struct {
 	Load, Reserve Load
 	// NeedsAdmission is false for a session that is served without an admission, even if it has a Load.
 	NeedsAdmission bool
+	// HasPreroll means that the cost rises when runs get shorter.
+	HasPreroll bool
 	// HasPlayed means that a wait would interrupt playback.
 	HasPlayed bool
 	// Credit is added to the session's waiting time.
@@ -78,7 +80,7 @@ func (l *Ledger) AdoptState(account *Account, state demand.SessionState) {
 // SetCharge replaces the charge of account. A session that needs an admission gets it now, or waits.
 func (l *Ledger) SetCharge(account *Account, charge Charge) {
 	l.own.add(account.charge.getSums(account.state), -1)
-	account.charge = charge
+	account.charge, l.hasPreroll = charge, l.hasPreroll || charge.HasPreroll
 	l.own.add(account.charge.getSums(account.state), 1)
 	switch {
 	case account.state == demand.Admitted:

@@ -53,6 +53,8 @@ type Ledger struct {
 	// cooldownTicks counts down from loadPeriod after overloadTicks was at holdTicks.
 	cooldownTicks int
 	isLoadUnknown bool
+	// hasPreroll means that any Charge has had HasPreroll, so that even settled charges can be too low.
+	hasPreroll bool
 	// excessTicks counts the consecutive ticks at which the admitted sessions alone were an overload.
 	excessTicks int
 	keptShare   float64
@@ -138,6 +140,9 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 	offered := sums.Charged.Add(sums.Waiting)
 	maxError := min(l.estimateError(), offered[Workers]/2)
 	possible := offered.Add(Load{Workers: min(sums.Reserved[Workers]+sums.WaitingReserve[Workers], maxError)})
+	if l.hasPreroll {
+		possible = offered.Add(Load{Workers: maxError})
+	}
 	// The must work of the last loadPeriod omits the sessions that have waited.
 	if l.cooldownTicks > 0 {
 		return l.isWithinCapacity(possible.Add(Load{Workers: (1 - targetUtilization) * l.capacity[Workers]}))

@@ -17,9 +17,6 @@ const shortCost = 150 * time.Millisecond
 // maxBackgroundWait is the total suspension after which a background job is released.
 const maxBackgroundWait = 5 * time.Second
 
-// yieldMargin is the lead in urgency from which queued work goes before a preempted job that is out of slack too.
-const yieldMargin = 600 * time.Millisecond
-
 // job is a claim that the worker holds. Its Slack is kept current.
 type job struct {
 	claim.Claim
@@ -128,7 +125,9 @@ func (m *Manager) assignSlots() {
 func (m *Manager) yieldsToSchedulers(held *job) bool {
 	return held.isStarted() && !held.isShort() && slices.ContainsFunc(m.links, func(schedulerLink *link) bool {
 		return schedulerLink.isResponsive() && (schedulerLink.isPolled || schedulerLink.hasWork &&
-			(claim.CanPreempt(schedulerLink.queueSlack, 0, held.Slack) || schedulerLink.queueSlack < min(held.Slack, 0)-yieldMargin))
+			(claim.CanPreempt(schedulerLink.queueSlack, 0, held.Slack) ||
+				// A nearly finished job is never released, so it could wait behind any number of claims.
+				held.busyTime < held.Cost/2 && schedulerLink.queueSlack < min(held.Slack, 0)-2*shortCost))
 	})
 }
 
