@@ -9,6 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
@@ -24,6 +25,9 @@ type job struct {
 // StartJob implements slots.Effects.
 func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	ctx, cancel := context.WithCancel(w.lifetime)
+	if started.Track == segment.TrackManifest && w.remuxShare > lightRemuxShare {
+		ctx = source.PreferFewRequests(ctx)
+	}
 	timer := startStageTimer(started, stageOpen)
 	control := &job{cancel: cancel, timer: timer}
 	w.jobs[started.ID] = control

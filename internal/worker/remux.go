@@ -23,6 +23,8 @@ import (
 
 const (
 	replacementTimeout = 2 * time.Minute
+	// remuxesPerCore bounds the runnable goroutines, behind which heartbeats and responses wait.
+	remuxesPerCore = 64
 	// minFaultInterval makes one failed read, which several remuxes share, count as one fault.
 	minFaultInterval = time.Second
 )
@@ -44,9 +46,11 @@ type remuxServer struct {
 	probeSlot       *semaphore.Weighted
 	replacementSlot *semaphore.Weighted
 	replacements    singleflight.Group
+	remuxPermits    *semaphore.Weighted
 	isBusy          func() bool
 	onFault         func(message string)
 	faultLimiter    rate.Sometimes
+	isHeavilyLoaded atomic.Bool
 	// hasRemuxed is set by each request, and reset by measureRemuxShare.
 	hasRemuxed                           atomic.Bool
 	remuxCount, remuxBytes, declineCount prometheus.Counter
@@ -57,6 +61,7 @@ func newRemuxServer(ctx context.Context, self *node.Node, config Config) *remuxS
 	return &remuxServer{
 		node: self, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
 		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
+		remuxPermits: semaphore.NewWeighted(int64(remuxesPerCore * max(config.Cores, config.Slots))),
 		faultLimiter: rate.Sometimes{Interval: minFaultInterval},
 		remuxCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
@@ -73,7 +78,7 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 		return &workerpb.RemuxResponse{IsDeclined: true}, nil
 	}
 	s.hasRemuxed.Store(true)
-	buildSegment := s.remuxer.Remux
+	buildSegment := s.copySegment
 	if request.GetShouldEncode() {
 		buildSegment = s.encodeReplacement
 	}
@@ -85,12 +90,22 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 			"track", segment.Track(request.GetTrack()).String(), "index", request.GetIndex(), "error", err)
 		if errors.Is(err, media.ErrNeedsEncode) && request.GetShouldPublish() {
 			return &workerpb.RemuxResponse{NeedsEncode: true}, nil
+		} else if problem.GetCode(err) == problem.Internal && errors.Is(err, context.DeadlineExceeded) {
+			err = problem.Errorf(problem.Busy, "%w", err) // The store has not answered.
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.GetCode(err)), Message: err.Error()}}, nil
 	}
 	s.remuxCount.Inc()
 	s.remuxBytes.Add(float64(len(response.GetData())))
 	return response, nil
+}
+
+func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	if err := s.remuxPermits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.remuxPermits.Release(1)
+	return s.remuxer.Remux(ctx, request)
 }
 
 // encodeReplacement runs one encode at a time, shared by all requests for its segment. An encode that
@@ -121,6 +136,9 @@ func (s *remuxServer) ReportFault(_ context.Context, failure *schedulerpb.Failur
 
 // Probe implements workerpb.RemuxServiceServer.
 func (s *remuxServer) Probe(ctx context.Context, title *schedulerpb.TitleRef) (*workerpb.ProbeResponse, error) {
+	if s.isHeavilyLoaded.Load() {
+		return &workerpb.ProbeResponse{}, nil
+	}
 	if err := s.probeSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,9 @@ const (
 	remuxLoadInterval, remuxLoadSpan = time.Second, 4
 	// maxRemuxShare leaves what the kernel gives an encode on a saturated core.
 	maxRemuxShare = 0.9
+	// Above lightRemuxShare, probes are a large part of the load. They then save CPU time instead of latency, and above
+	// heavyRemuxShare a direct probe, which duplicates a claim, is refused. See journal/remux-cost.md.
+	lightRemuxShare, heavyRemuxShare = 0.1, 0.2
 )
 
 // measureRemuxShare keeps claim.Report.RemuxShare current for the worker's lifetime.
@@ -26,6 +29,7 @@ func (w *worker) measureRemuxShare(server *remuxServer, config Config) {
 		previous = current
 		spareCores := float64(max(config.Cores-config.Slots, 0))
 		share.AddSample(min(max(usedCores-spareCores, 0)/float64(config.Slots), maxRemuxShare), remuxLoadSpan)
+		server.isHeavilyLoaded.Store(share.Mean > heavyRemuxShare)
 		w.update(func(time.Duration) { w.remuxShare = share.Mean })
 	}
 }

@@ -45,7 +45,9 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
 		file: file, readsEveryPacket: e.readsEveryPacket,
 	}
-	p.preloadEnds()
+	if !source.PrefersFewRequests(ctx) {
+		p.preloadEnds()
+	}
 	if err := p.describeSource(ctx); isDecodingFailure(err) {
 		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
 	} else if err != nil {

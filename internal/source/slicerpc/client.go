@@ -32,7 +32,7 @@ const (
 	defaultSilenceTimeout = 200 * time.Millisecond
 	// While all workers are short of CPU, the timeout rises by silenceDelayRatio times Client.responseDelay.
 	silenceDelayRatio, responseDelaySpan = 20, 64
-	maxSilenceExtension                  = 600 * time.Millisecond
+	maxSilenceExtension                  = 2 * time.Second
 	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
 	maxOwnerCount = 2
 	// transferTimeout is the further time that a response with ciphertext may take.

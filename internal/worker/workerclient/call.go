@@ -60,10 +60,14 @@ func (p *Pool) sendHedged(
 		call.asked, call.failed = slices.Clone(failed), failed
 	}
 	response, err := call.runHedged(ctx)
+	p.recordDeclines(call.declineCount)
 	switch {
 	case err == nil:
 		for member, failure := range call.failures {
-			go member.reportFault(failure)
+			// A quarantine would add to an overload.
+			if problem.Code(failure.GetCode()) != problem.Busy {
+				go member.reportFault(failure)
+			}
 		}
 		return response, nil
 	case ctx.Err() != nil:
@@ -128,7 +132,7 @@ func (c *remuxCall) buildRequest() *workerpb.RemuxRequest {
 	defer c.mutex.Unlock()
 	request := proto.CloneOf(c.request)
 	request.MayDecline = c.declineCount < maxDeclineCount && len(c.asked) == c.declineCount+1 &&
-		c.pool.selectWorker(c.routingHash, c.asked) != nil
+		c.pool.hasFewDeclines() && c.pool.selectWorker(c.routingHash, c.asked) != nil
 	return request
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
+	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
@@ -47,6 +48,8 @@ type Pool struct {
 
 	mutex   sync.RWMutex
 	workers map[string]*worker
+	// declines is the number of workers that decline one call.
+	declines average.Moving
 }
 
 type worker struct {

@@ -85,6 +85,16 @@ func TestAtMostTwoWorkersDeclineAndNeverTheLast(t *testing.T) {
 	}
 }
 
+func TestDeclinesAreBoundedWhileAllWorkersAreBusy(t *testing.T) {
+	pool, lastCall := startPool(t, 3, slices.Repeat([]problem.Code{declined}, 255)...), byte(0)
+	for range 80 {
+		built, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		require.NoError(t, err)
+		lastCall = built.Data[0]
+	}
+	require.InDelta(t, 80*(1+maxDeclinesPerCall), lastCall, 3)
+}
+
 func TestWorkerThatDeclinedIsAskedAgainIfTheOthersFail(t *testing.T) {
 	for _, code := range []problem.Code{problem.WrongKey, noAnswer} {
 		built, _, err := startPool(t, 2, declined, code, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)

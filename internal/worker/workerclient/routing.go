@@ -17,6 +17,8 @@ const (
 	meanSampleCount   = 64
 	// workerSampleCount keeps one seek, which waits for a whole chunk, from moving a worker's other viewers away from its caches.
 	workerSampleCount = 16
+	// Above maxDeclinesPerCall most workers are busy, and declines would only duplicate their source reads.
+	maxDeclinesPerCall, declineSpan = 0.2, 256
 )
 
 type latencySample struct {
@@ -58,4 +60,16 @@ func (p *Pool) recordLatency(member *worker, latency time.Duration) {
 	member.latestCall.Store(&latencySample{latency: estimate + (latency-estimate)/workerSampleCount, measuredAt: time.Now()})
 	mean := p.meanLatency.Load()
 	p.meanLatency.Store(mean + (int64(latency)-mean)/meanSampleCount)
+}
+
+func (p *Pool) recordDeclines(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.declines.AddSample(float64(count), declineSpan)
+}
+
+func (p *Pool) hasFewDeclines() bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.declines.Mean < maxDeclinesPerCall
 }
