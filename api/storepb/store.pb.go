@@ -348,10 +348,10 @@ type RequestBatch struct {
 	NeedsState bool `protobuf:"varint,3,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	// The shortest round trip of a heartbeat while the node had no queue, or zero.
 	MinRoundTripMicroseconds uint32 `protobuf:"varint,4,opt,name=min_round_trip_microseconds,json=minRoundTripMicroseconds,proto3" json:"min_round_trip_microseconds,omitempty"`
-	// The sender is a store node, which gets the state after each refresh.
-	NeedsEveryState bool `protobuf:"varint,5,opt,name=needs_every_state,json=needsEveryState,proto3" json:"needs_every_state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender is a store node, which gets the load after each measurement.
+	NeedsEveryLoad bool `protobuf:"varint,5,opt,name=needs_every_load,json=needsEveryLoad,proto3" json:"needs_every_load,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -412,9 +412,9 @@ func (x *RequestBatch) GetMinRoundTripMicroseconds() uint32 {
 	return 0
 }
 
-func (x *RequestBatch) GetNeedsEveryState() bool {
+func (x *RequestBatch) GetNeedsEveryLoad() bool {
 	if x != nil {
-		return x.NeedsEveryState
+		return x.NeedsEveryLoad
 	}
 	return false
 }
@@ -431,8 +431,10 @@ type ResponseBatch struct {
 	ExtraAllowanceBytes uint32 `protobuf:"varint,5,opt,name=extra_allowance_bytes,json=extraAllowanceBytes,proto3" json:"extra_allowance_bytes,omitempty"`
 	// That of the latest heartbeat, if this batch answers it.
 	HeartbeatNanoseconds int64 `protobuf:"varint,6,opt,name=heartbeat_nanoseconds,json=heartbeatNanoseconds,proto3" json:"heartbeat_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Replaces the load of the previous state.
+	Load          *NodeLoad `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -505,6 +507,13 @@ func (x *ResponseBatch) GetHeartbeatNanoseconds() int64 {
 		return x.HeartbeatNanoseconds
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetLoad() *NodeLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 // Request is flat because each nested message would cost an allocation for every shard.
@@ -1698,21 +1707,22 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\x87\x02\n" +
+	"\x13storepb/store.proto\x12\x11playhead.store.v1\"\x85\x02\n" +
 	"\fRequestBatch\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.playhead.store.v1.RequestR\brequests\x123\n" +
 	"\x15heartbeat_nanoseconds\x18\x02 \x01(\x03R\x14heartbeatNanoseconds\x12\x1f\n" +
 	"\vneeds_state\x18\x03 \x01(\bR\n" +
 	"needsState\x12=\n" +
-	"\x1bmin_round_trip_microseconds\x18\x04 \x01(\rR\x18minRoundTripMicroseconds\x12*\n" +
-	"\x11needs_every_state\x18\x05 \x01(\bR\x0fneedsEveryState\"\xba\x02\n" +
+	"\x1bmin_round_trip_microseconds\x18\x04 \x01(\rR\x18minRoundTripMicroseconds\x12(\n" +
+	"\x10needs_every_load\x18\x05 \x01(\bR\x0eneedsEveryLoad\"\xeb\x02\n" +
 	"\rResponseBatch\x129\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1b.playhead.store.v1.ResponseR\tresponses\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.playhead.store.v1.NodeStateR\x05state\x12'\n" +
 	"\x0frequires_grants\x18\x03 \x01(\bR\x0erequiresGrants\x12(\n" +
 	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
 	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x123\n" +
-	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\"\xa1\x04\n" +
+	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\x12/\n" +
+	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xa1\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1927,28 +1937,29 @@ var file_storepb_store_proto_depIdxs = []int32{
 	7,  // 0: playhead.store.v1.RequestBatch.requests:type_name -> playhead.store.v1.Request
 	8,  // 1: playhead.store.v1.ResponseBatch.responses:type_name -> playhead.store.v1.Response
 	10, // 2: playhead.store.v1.ResponseBatch.state:type_name -> playhead.store.v1.NodeState
-	0,  // 3: playhead.store.v1.Request.operation:type_name -> playhead.store.v1.Operation
-	1,  // 4: playhead.store.v1.Request.priority:type_name -> playhead.store.v1.Priority
-	2,  // 5: playhead.store.v1.Response.code:type_name -> playhead.store.v1.Code
-	9,  // 6: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
-	3,  // 7: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
-	13, // 8: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
-	4,  // 9: playhead.store.v1.NodeState.blocker:type_name -> playhead.store.v1.Blocker
-	12, // 10: playhead.store.v1.NodeState.load:type_name -> playhead.store.v1.NodeLoad
-	11, // 11: playhead.store.v1.NodeState.cold_tier:type_name -> playhead.store.v1.ColdTierState
-	14, // 12: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
-	15, // 13: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
-	18, // 14: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
-	15, // 15: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
-	5,  // 16: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
-	16, // 17: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
-	6,  // 18: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
-	17, // 19: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 3: playhead.store.v1.ResponseBatch.load:type_name -> playhead.store.v1.NodeLoad
+	0,  // 4: playhead.store.v1.Request.operation:type_name -> playhead.store.v1.Operation
+	1,  // 5: playhead.store.v1.Request.priority:type_name -> playhead.store.v1.Priority
+	2,  // 6: playhead.store.v1.Response.code:type_name -> playhead.store.v1.Code
+	9,  // 7: playhead.store.v1.NodeState.members:type_name -> playhead.store.v1.Member
+	3,  // 8: playhead.store.v1.NodeState.disk_level:type_name -> playhead.store.v1.DiskLevel
+	13, // 9: playhead.store.v1.NodeState.repair:type_name -> playhead.store.v1.RepairState
+	4,  // 10: playhead.store.v1.NodeState.blocker:type_name -> playhead.store.v1.Blocker
+	12, // 11: playhead.store.v1.NodeState.load:type_name -> playhead.store.v1.NodeLoad
+	11, // 12: playhead.store.v1.NodeState.cold_tier:type_name -> playhead.store.v1.ColdTierState
+	14, // 13: playhead.store.v1.WatchRequest.subscriptions:type_name -> playhead.store.v1.Subscription
+	15, // 14: playhead.store.v1.WatchRequest.last_position:type_name -> playhead.store.v1.Position
+	18, // 15: playhead.store.v1.WatchResponse.snapshots:type_name -> playhead.store.v1.TitleSnapshot
+	15, // 16: playhead.store.v1.WatchResponse.position:type_name -> playhead.store.v1.Position
+	5,  // 17: playhead.store.v1.StoreService.Exchange:input_type -> playhead.store.v1.RequestBatch
+	16, // 18: playhead.store.v1.StoreService.Watch:input_type -> playhead.store.v1.WatchRequest
+	6,  // 19: playhead.store.v1.StoreService.Exchange:output_type -> playhead.store.v1.ResponseBatch
+	17, // 20: playhead.store.v1.StoreService.Watch:output_type -> playhead.store.v1.WatchResponse
+	19, // [19:21] is the sub-list for method output_type
+	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }

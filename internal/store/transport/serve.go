@@ -23,13 +23,13 @@ const (
 
 type serverStream struct {
 	*Server
-	stream               storepb.StoreService_ExchangeServer
-	responses            *sendQueue[*storepb.Response]
-	pendingRequests      *semaphore.Weighted
-	heartbeatNanoseconds atomic.Int64
-	isStateDue           atomic.Bool
-	needsEveryState      atomic.Bool
-	sender, receiver     *grant.Peer
+	stream                    storepb.StoreService_ExchangeServer
+	responses                 *sendQueue[*storepb.Response]
+	pendingRequests           *semaphore.Weighted
+	heartbeatNanoseconds      atomic.Int64
+	isStateDue                atomic.Bool
+	needsEveryLoad, isLoadDue atomic.Bool
+	sender, receiver          *grant.Peer
 
 	mutex sync.Mutex
 	// transfers is keyed by request ID. It is nil once the stream has ended.
@@ -59,7 +59,7 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 	}()
 	var stateRefreshed <-chan struct{}
 	for {
-		if stateRefreshed == nil && served.needsEveryState.Load() {
+		if stateRefreshed == nil && served.needsEveryLoad.Load() {
 			stateRefreshed = s.stateRefreshes.GetChannel()
 		}
 		select {
@@ -67,7 +67,7 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 			return err
 		case <-stateRefreshed:
 			stateRefreshed = nil
-			served.isStateDue.Store(true)
+			served.isLoadDue.Store(true)
 		case <-stateChanged:
 			stateChanged = s.stateChanges.GetChannel()
 			served.isStateDue.Store(true)
@@ -82,8 +82,10 @@ func (s *Server) Serve(stream storepb.StoreService_ExchangeServer) error {
 func (s *serverStream) sendBatch() error {
 	batch := &storepb.ResponseBatch{Responses: s.responses.popBatch()}
 	batch.HeartbeatNanoseconds = s.heartbeatNanoseconds.Swap(0)
-	if s.isStateDue.Swap(false) {
+	if isLoadDue := s.isLoadDue.Swap(false); s.isStateDue.Swap(false) {
 		batch.State = s.handler.GetState()
+	} else if isLoadDue {
+		batch.Load = s.handler.GetState().GetLoad()
 	} else if len(batch.Responses) == 0 && batch.HeartbeatNanoseconds == 0 {
 		return nil
 	}
@@ -107,7 +109,8 @@ func (s *serverStream) receiveRequests() error {
 		s.sender.RecordContact(minRoundTrip)
 		s.receiver.RecordContact(minRoundTrip)
 		if batch.HeartbeatNanoseconds != 0 {
-			s.isStateDue.CompareAndSwap(false, batch.NeedsState && !s.needsEveryState.Swap(batch.NeedsEveryState))
+			s.isStateDue.CompareAndSwap(false, batch.NeedsState)
+			s.needsEveryLoad.Store(batch.NeedsEveryLoad)
 			s.heartbeatNanoseconds.Store(batch.HeartbeatNanoseconds)
 			s.responses.nonEmpty.Notify()
 		}

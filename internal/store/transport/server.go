@@ -81,7 +81,7 @@ func (s *Server) GetStreamCount() int { return int(s.streamCount.Load()) }
 func (s *Server) GetStatistics() *LinkStatistics { return s.statistics.Load() }
 
 // AnnounceState sends the handler's state on all streams if it has changed in a way that redirects
-// publishes. So clients need not poll a store that is in trouble. The other store nodes get every state.
+// publishes. So clients need not poll a store that is in trouble. The other store nodes get every load.
 func (s *Server) AnnounceState() {
 	s.stateRefreshes.Notify()
 	if summary := summarizeState(s.handler.GetState()); summary != s.lastSummary {

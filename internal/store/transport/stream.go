@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/wait"
@@ -103,7 +104,7 @@ func (s *clientStream) sendRequests(ctx context.Context) error {
 			continue
 		}
 		if isHeartbeat && (s.pool.hasFrequentHeartbeats.Load() || time.Since(stateTime) >= infrequentStateInterval) {
-			batch.NeedsState, batch.NeedsEveryState, stateTime = true, s.pool.config.Local != nil, time.Now()
+			batch.NeedsState, batch.NeedsEveryLoad, stateTime = true, s.pool.config.Local != nil, time.Now()
 		}
 		if isHeartbeat {
 			batch.HeartbeatNanoseconds = max(int64(time.Since(s.creationTime)), 1)
@@ -138,8 +139,12 @@ func (s *clientStream) receiveResponses() error {
 			s.connection.state.Store(batch.State)
 			s.connection.lastState.Store(batch.State)
 			s.pool.UpdateMembers()
+		} else if state := s.connection.state.Load(); batch.Load != nil && state != nil {
+			state = proto.CloneOf(state)
+			state.Load = batch.Load
+			s.connection.state.Store(state)
 		}
-		// A node that receives nothing still sends its states, so those are no answers.
+		// A node that receives nothing still sends its loads, so those are no answers.
 		if batch.HeartbeatNanoseconds != 0 || len(batch.Responses) > 0 {
 			s.unansweredTicks.Store(0)
 			s.idleTicks.Store(0)

@@ -26,6 +26,8 @@ type voter struct {
 	*Replica
 	raft     *raft.RawNode
 	election electionTimer
+	// acknowledged is the latest position that this node has acknowledged since the leader's last heartbeat.
+	acknowledged raftlog.Position
 	// barrierTicks holds, by node, the tick before which no further barrier is proposed.
 	barrierTicks [model.MaxNodeCount + 1]int
 }
@@ -107,6 +109,9 @@ func (v *voter) handleMessage(encoded []byte) {
 	if message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() && v.election.rivals != 0 {
 		return // This node has yielded, and a second candidate would split the votes.
 	}
+	if message.GetType() == raftpb.MsgHeartbeat {
+		v.acknowledged = raftlog.Position{} // The acknowledgement may have been lost.
+	}
 	_ = v.raft.Step(message) // Senders repeat dropped proposals and messages.
 	v.observeMessage(message)
 }
@@ -137,6 +142,13 @@ func (v *voter) routeMessage(message *raftpb.Message) {
 	case uint64(v.ID):
 		_ = v.raft.Step(message) // A local response cannot be refused.
 	default:
+		if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
+			position := raftlog.Position{Term: message.GetTerm(), Index: message.GetIndex()}
+			if position == v.acknowledged {
+				return // Raft also acknowledges each new commit index, which would double the leader's input.
+			}
+			v.acknowledged = position
+		}
 		v.sendMessage(model.NodeID(to), &consensuspb.Message{Body: &consensuspb.Message_Raft{Raft: mustMarshal(message)}})
 		if message.GetType() == raftpb.MsgSnap {
 			v.raft.ReportSnapshot(to, raft.SnapshotFinish) // Probe the follower when it next answers a heartbeat.
