@@ -64,8 +64,8 @@ func (p *Pool) sendHedged(
 	switch {
 	case err == nil:
 		for member, failure := range call.failures {
-			// A quarantine would add to an overload.
-			if problem.Code(failure.GetCode()) != problem.Busy {
+			// These two are states of the cluster, which a quarantine would make worse.
+			if code := problem.Code(failure.GetCode()); code != problem.Busy && code != problem.StoreFull {
 				go member.reportFault(failure)
 			}
 		}
