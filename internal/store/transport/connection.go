@@ -87,6 +87,12 @@ func (c *Connection) isStalled() bool {
 	return c.overdueCount > 0 || c.GetReachableState() == nil
 }
 
+func (c *Connection) countCalls() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.calls)
+}
+
 func (c *Connection) hasCallBefore(cutoff time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

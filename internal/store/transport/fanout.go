@@ -36,7 +36,8 @@ type Fanout struct {
 }
 
 // sortByResponsiveness reorders offsets: first those of the responsive members, then the
-// slow or busy ones, then those that have not answered yet. After an election every live member is slow.
+// slow or busy ones, shortest queue first, then those that have not answered yet.
+// After an election every live member is slow.
 func (f *Fanout) sortByResponsiveness(offsets []int) {
 	responsive := offsets[:0]
 	var slow, silent []int
@@ -50,6 +51,7 @@ func (f *Fanout) sortByResponsiveness(offsets []int) {
 			silent = append(silent, offset)
 		}
 	}
+	slices.SortStableFunc(slow, func(left, right int) int { return f.Members[left].countCalls() - f.Members[right].countCalls() })
 	copy(offsets[len(responsive):], append(slow, silent...))
 }
 
@@ -165,10 +167,10 @@ func cancelCalls(calls []*Call) {
 	}
 }
 
-// markOverdueCalls marks the unanswered calls that started before cutoff.
+// markOverdueCalls marks the unanswered calls that started before cutoff, unless their node has reported a queue.
 func (f *Fanout) markOverdueCalls(calls []*Call, cutoff time.Time) {
 	for _, started := range calls {
-		if started.startTime.Before(cutoff) {
+		if started.startTime.Before(cutoff) && !f.Members[started.Offset].hasQueuedReads.Load() {
 			f.Members[started.Offset].markOverdue(started)
 		}
 	}
