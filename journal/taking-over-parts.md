@@ -59,7 +59,8 @@ The margin for runs stays because of real machines. There, three of five late wa
 The simulator's titles differ less.
 
 On machines, jobs that started before the first encode had been timed took 1.25 times their estimate, against 0.88 later. The first estimate is now 1.3 s
-instead of 1 s. A worker spends 9% of its first 3 s in its own process, mostly on source reads and garbage collection.
+instead of 1 s. It fades over eight samples, because
+the first part to finish, of slides, had made footage look three times too cheap. A worker spends 9% of its first 3 s in its own process, mostly on source reads and garbage collection.
 
 Two more changes, simulated on other traces. Counting only 1/1.6 of the time before a segment enters the must window gave 2.38 s against 2.43 s. The margin
 for runs first doubled the whole remaining time, and so cut every look-ahead run that was slightly behind. Doubling only the wait gave 2.32 s.

@@ -17,6 +17,8 @@ const (
 	workerSpan  = 32
 	// The weights, in samples, of the assumptions that a title and a worker are average.
 	titlePriorWeight, workerPriorWeight = 0.5, 2
+	// initialVideoCost is that of a slow core. Splitting too much costs an idle cluster less than splitting too little.
+	initialVideoCost = 1300 * time.Millisecond
 	// maxWorkerSample keeps one expensive title from marking its worker as slow.
 	maxWorkerSample = 2
 	// inputBoundSlowdown is the share by which the reads of an input-bound job lengthen an encode on the same core.
@@ -40,8 +42,6 @@ type costModel struct {
 // newCostModel returns a model with initial estimates, which the first sample replaces.
 func newCostModel() costModel {
 	const initialOtherCost, initialOtherBytes = 50 * time.Millisecond, 32 << 10
-	// This is a slow core. Splitting too much costs an idle cluster less than splitting too little.
-	const initialVideoCost = 1300 * time.Millisecond
 	var model costModel
 	for profile := range kindCount {
 		model.costs[profile].Mean, model.sizes[profile].Mean = float64(initialOtherCost), initialOtherBytes
@@ -113,6 +113,16 @@ func (m *costModel) estimateContinuation(owner *viewer, estimated *track, index 
 func (m *costModel) scaleWork(work float64, estimated *track, holder *worker) time.Duration {
 	titleFactor := estimated.title.getCostFactor(estimated.id).EstimateFactor(titlePriorWeight)
 	return time.Duration(work * m.costs[findProfile(estimated.id)].Mean * titleFactor * holder.getCostFactor())
+}
+
+// computeInitialMargin returns the factor that keeps the estimates for an untimed title near initialVideoCost
+// until titleSpan encodes have been timed, because the first ones to finish are the cheapest.
+func (m *costModel) computeInitialMargin(estimated *track) float64 {
+	learned := m.costs[findProfile(estimated.id)]
+	if estimated.hasCostSample() || learned.SampleCount >= titleSpan {
+		return 1
+	}
+	return 1 + max(float64(initialVideoCost)/learned.Mean-1, 0)*(1-float64(learned.SampleCount)/titleSpan)
 }
 
 // getUnitCost returns the nanoseconds for one unit of video work, over all renditions.

@@ -83,9 +83,9 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 	if pending := first.track.pending[first.index]; isSplit {
 		maxCount, minCost = maxCount-len(pending.leases), pending.split.endsAt-p.now
 	}
-	timeLeft, margin := p.computeTimeLeft(first), failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)
+	margin := failpoint.ChooseValue(failpoint.EagerSplits, p.costs.computeInitialMargin(first.track), 100)
 	// A straggler also loses a share of the time before the wait starts.
-	timeLeft -= time.Duration((1 - 1/maxStragglerRatio) * float64(max(first.entersAt-p.now, 0)))
+	timeLeft := p.computeTimeLeft(first) - time.Duration((1 - 1/maxStragglerRatio) * float64(max(first.entersAt-p.now, 0)))
 	if first.isHedge {
 		timeLeft = minWaitTarget - p.waitTarget
 	}
