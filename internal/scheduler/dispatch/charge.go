@@ -136,7 +136,7 @@ func (t *sessionTable) estimateWork(owner *viewer, demanded *track, index uint32
 }
 
 // isCalibrated reports whether the scheduler has timed a video encode.
-func (t *sessionTable) isCalibrated() bool { return t.costs.costs[segment.KindVideo].SampleCount > 0 }
+func (e *environment) isCalibrated() bool { return e.costs.costs[segment.KindVideo].SampleCount > 0 }
 
 // findUncharged returns the first index from start on that would be no new must work.
 func (v *viewer) findUncharged(demanded *track, start uint32) uint32 {

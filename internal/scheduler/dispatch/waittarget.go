@@ -63,10 +63,20 @@ func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) f
 		return math.Pow(ratio, waitExponent) * float64(end) / (waitExponent + 1)
 	}
 	penalty := p.spareRatio * (integrateValue(max(wait, p.waitTarget)) - integrateValue(p.waitTarget))
+	if p.isInitialBurst() {
+		penalty = 0
+	}
 	if waiting.isProtectedSeek() {
 		penalty += max(integrateValue(wait)-integrateValue(demand.MustDeadline/3), 0)
 	}
 	return penalty
+}
+
+// isInitialBurst reports whether must work arrives faster than the slots take it, before any encode has been timed.
+// All slots are free then, so the parts of such a burst would fill them before updateWaitTarget reacts.
+func (p *claimPlanner) isInitialBurst() bool {
+	return !p.isCalibrated() &&
+		p.ledger.ComputeBacklog()*time.Duration(p.slotCount) > overdueMargin*time.Duration(max(p.slotCount/4, minPricedSlotCount))
 }
 
 // computeTimeLeft returns the time until the wait for the cursor's segment starts. It is negative
