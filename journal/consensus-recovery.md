@@ -73,6 +73,9 @@ The first four came from the simulation's first runs, after the loopback tests h
    `database.markerOrderingFS` syncs between them.
 6. At seed 6269, a lagging voter had never heard of a new member, so it refused to declare it lost, and the
    poll waited for ever. Polls now list the nodes that they wait for.
+7. `TestDamagedFilesAreRebuiltFromPeers` once crashed in a compaction, on two keys with one sequence number. Pebble drops a damaged last
+   record of its manifest as a torn write, and only records after the first hold the last sequence number. It then hides the keys of its
+   tables and assigns their numbers again. `database.checkSequenceNumbers` now reports that as damage, so the node rebuilds from its peers.
 
 One bit flipped in each byte of each file of a small log and index (28 s; the test keeps every 23rd byte) never
 prevented a start and never changed data.

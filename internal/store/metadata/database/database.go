@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -45,12 +46,30 @@ func (c Config) Open(options *pebble.Options) (*pebble.DB, error) {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(c.Directory, options)
 	if err == nil {
-		return db, nil
+		if err = checkSequenceNumbers(db); err == nil {
+			return db, nil
+		}
+		_ = db.Close()
 	}
 	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && errno != syscall.ENOENT {
 		return nil, fmt.Errorf("open %s: %w", c.Directory, err)
 	}
 	return nil, c.DescribeDamage(err)
+}
+
+// checkSequenceNumbers detects a manifest whose second record is damaged. Pebble drops that record as a torn
+// write, and with it the last sequence number. Old keys would then shadow new writes, and a compaction would panic.
+func checkSequenceNumbers(db *pebble.DB) error {
+	snapshot := db.NewSnapshot()
+	defer snapshot.Close()
+	nextNumber := db.Metrics().Snapshots.EarliestSeqNum
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= nextNumber {
+			return fmt.Errorf("table %s has sequence number %d, expected less than %d", table.FileNum, table.LargestSeqNum, nextNumber)
+		}
+	}
+	return err
 }
 
 // DescribeDamage wraps cause in ErrDamaged.
