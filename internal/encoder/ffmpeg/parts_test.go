@@ -15,12 +15,17 @@ import (
 )
 
 // encodeParts returns what Encode emits for each of partCount parts of the 360p segment at index.
-func (title *testTitle) encodeParts(t testing.TB, index uint32, partCount int) (parts [][]byte) {
+func (title *testTitle) encodeParts(t testing.TB, index uint32, partCount int) [][]byte {
+	// The first job has one part, the next two, then four.
+	return title.encodePartsInJobs(t, index, partCount, func(firstPart int) int { return firstPart + 1 })
+}
+
+// encodePartsInJobs is encodeParts with countJobParts(firstPart) parts in each job.
+func (title *testTitle) encodePartsInJobs(t testing.TB, index uint32, partCount int, countJobParts func(int) int) (parts [][]byte) {
 	job := title.newJob(segment.Track360p, index, index+1)
 	for len(parts) < partCount {
-		// The first job has one part, the next two, then four.
 		job.Part, job.NextParts = segment.NewEvenPart(len(parts), partCount), nil
-		for next := len(parts) + 1; next < min(2*len(parts)+1, partCount); next++ {
+		for next := len(parts) + 1; next < min(len(parts)+countJobParts(len(parts)), partCount); next++ {
 			job.NextParts = append(job.NextParts, segment.NewEvenPart(next, partCount))
 		}
 		require.NoError(t, title.encoder.Encode(t.Context(), job, func(emittedIndex uint32, data []byte) error {
@@ -110,11 +115,14 @@ func TestJoinRefusesWrongParts(t *testing.T) {
 func TestNoiseStaysUnderThePeakBitRate(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=gray:s=480x270:d=2,noise=alls=80:allf=t -preset ultrafast"))
-	for _, partCount := range []int{1, 8} {
-		joined, err := title.joinParts(0, title.encodeParts(t, 0, partCount))
-		require.NoError(t, err)
-		rate := float64(8*len(joined)) / segment.Duration.Seconds() / float64(segment.Renditions[0].BitsPerSecond)
-		require.InDelta(t, 1.4, rate, 0.6, "bit rate of %d parts, relative to that of the rendition", partCount)
+	for _, path := range []string{residentEncoderPath, ""} {
+		title.openEncoder(t, Config{ResidentEncoderPath: path})
+		for _, shape := range []struct{ partCount, partsPerJob int }{{1, 1}, {8, 1}, {8, 3}, {4, 4}} {
+			joined, err := title.joinParts(0, title.encodePartsInJobs(t, 0, shape.partCount, func(int) int { return shape.partsPerJob }))
+			require.NoError(t, err)
+			rate := float64(8*len(joined)) / segment.Duration.Seconds() / float64(segment.Renditions[0].BitsPerSecond)
+			require.InDelta(t, 1.4, rate, 0.6, "bit rate of %+v with encoder %q, relative to that of the rendition", shape, path)
+		}
 	}
 }
 

@@ -32,6 +32,8 @@ type cluster struct {
 	demands    []demand.Demand
 	ready      map[segment.Key]bool
 	parts      map[claim.ID]encodedPart
+	// keyframeInterval is that of all sources. A long one makes workers take over parts.
+	keyframeInterval time.Duration
 	// hasFaults enables delays and failures.
 	hasFaults bool
 }
@@ -98,6 +100,7 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 	c := &cluster{
 		t: t, random: random, hasFaults: true, ready: map[segment.Key]bool{}, parts: map[claim.ID]encodedPart{},
 		schedulers: make([]*clusterScheduler, 1+random.IntN(3)), demands: make([]demand.Demand, 1+random.IntN(8)),
+		keyframeInterval: segment.Duration + time.Duration(seed%3)*3500*time.Millisecond,
 	}
 	for id := range dispatch.WorkerID(1 + random.IntN(10)) {
 		added := &clusterWorker{
@@ -152,6 +155,8 @@ func (c *cluster) injectEvent() {
 		stated := newDemand(fmt.Sprint(schedulerIndex), c.random.Uint32N(segmentCount), 1+c.random.IntN(demand.TierCount))
 		stated.Tracks = []segment.Track{segment.Renditions[c.random.IntN(3)].Track, segment.NewTrack(segment.KindAudio, 0)}
 		stated.Tracks, stated.Rate = stated.Tracks[:1+c.random.IntN(2)], float64(c.random.IntN(3))
+		stated.CopiesAudio = schedulerIndex != 1
+		stated.SourceCosts = buildSourceCosts(segment.ToIndex(stated.Position), c.keyframeInterval)
 		stated.Session = demand.Session{ID: demand.ID(id), State: demand.Admitted}
 		c.setDemand(id, stated)
 	}
@@ -267,6 +272,9 @@ func (w *clusterWorker) finishSegment(running *clusterJob) {
 	w.HandleEncoded(c.now, running.ID)
 	if part.IsWhole() {
 		w.queuePublish(running.ID, key)
+		if running.AudioSegments.Contains(key.Index) && !c.drawFault(4) {
+			w.publishes = append(w.publishes, func() { c.markReady(running.Title.Key(running.AudioTrack, key.Index)) })
+		}
 	} else {
 		c.parts[running.ID+running.partOffset] = encodedPart{part, key}
 		running.partOffset++
@@ -302,12 +310,16 @@ func (w *clusterWorker) queuePublish(id claim.ID, key segment.Key) {
 			w.HandlePublished(c.now, id, key.Index, errInjected)
 			return
 		}
-		c.ready[key] = true
-		for _, receiver := range c.schedulers {
-			receiver.queueStoreEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
-		}
+		c.markReady(key)
 		w.HandlePublished(c.now, id, key.Index, nil)
 	})
+}
+
+func (c *cluster) markReady(key segment.Key) {
+	c.ready[key] = true
+	for _, receiver := range c.schedulers {
+		receiver.queueStoreEvent(model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
+	}
 }
 
 func (w *clusterWorker) SendReport(scheduler int, report claim.Report) {

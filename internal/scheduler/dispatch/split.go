@@ -19,7 +19,6 @@ type split struct {
 	// prefetcher is the latest worker that got claim.Claim.OtherParts.
 	prefetcher    *worker
 	hasDuplicates bool
-	partCount     int
 	// lostCount counts the parts whose worker has disconnected. hasMissedPart means that a join could not get a part.
 	lostCount     int
 	hasMissedPart bool

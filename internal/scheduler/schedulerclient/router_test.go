@@ -144,7 +144,10 @@ func TestSchedulerWithABacklogMayAdmitNoSession(t *testing.T) {
 		backlog      time.Duration
 		isSaturated  bool
 		expectedRate float64
-	}{{0, false, math.Inf(1)}, {time.Second, false, 0}, {0, false, math.Inf(1)}, {time.Second, true, 0}} {
+	}{
+		{0, false, math.Inf(1)}, {time.Second, false, 0}, {0, false, math.Inf(1)},
+		{time.Second, true, 0}, {200 * time.Millisecond, true, math.Inf(1)}, {200 * time.Millisecond, false, 0},
+	} {
 		require.Eventually(t, func() bool {
 			scheduler.mutex.Lock()
 			defer scheduler.mutex.Unlock()
