@@ -1,12 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"runtime"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +17,6 @@ import (
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/profile"
-	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/slicerpc"
 	"github.com/dimora/playhead/internal/worker"
@@ -156,7 +152,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	defer tasks.Close()
 	urgency.Executor = tasks
 	return o.runAfterKeyCheck(ctx, self, store, catalog, func(ctx context.Context) error {
-		listener, err := o.openListener(ctx, self)
+		listener, err := self.ListenForPeers(ctx, o.listen, o.schedulers)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
@@ -166,13 +162,6 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 			Slices: sliceServer, OnPeers: sliceClient.SetPeers, FindNextHop: sliceClient.FindNextHop,
 		})
 	})
-}
-
-func (o *workerOptions) openListener(ctx context.Context, self *node.Node) (net.Listener, error) {
-	if slices.ContainsFunc(o.schedulers, func(address string) bool { return !rpc.IsLoopback(address) }) {
-		return self.Listen(ctx, cmp.Or(o.listen, ":0"))
-	}
-	return self.Listen(ctx, cmp.Or(o.listen, "127.0.0.1:0"))
 }
 
 func (o *workerOptions) openEncoder(self *node.Node) (encoder.Encoder, error) {
