@@ -74,6 +74,7 @@ each GOP, took its context switches from 3,387 to 953 for five segments, and its
 
 After these changes, 17 of 84 encodes of one small clip differed by two bytes, which failed the comparison with ffmpeg. None did with `asm=avx2`, `mbtree=0` or
 `cpu-independent=1`, so x264's AVX-512 macroblock tree depends on some leftover state. Filling the heap with five patterns did not reproduce it.
+A checksum of every sample and field passed to x264 was the same in 88 encodes, of which 3 had the other output, so the cause is within x264.
 `--prefer-quality` now sets `cpu-independent`, for 4% of its CPU at 1080p.
 
 ## Memory

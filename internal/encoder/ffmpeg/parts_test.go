@@ -20,12 +20,12 @@ func (title *testTitle) encodeParts(t testing.TB, index uint32, partCount int) [
 	return title.encodePartsInJobs(t, index, partCount, func(firstPart int) int { return firstPart + 1 })
 }
 
-// encodePartsInJobs is encodeParts with countJobParts(firstPart) parts in each job.
-func (title *testTitle) encodePartsInJobs(t testing.TB, index uint32, partCount int, countJobParts func(int) int) (parts [][]byte) {
+// encodePartsInJobs is encodeParts with countParts(firstPart) parts in each job.
+func (title *testTitle) encodePartsInJobs(t testing.TB, index uint32, partCount int, countParts func(int) int) (parts [][]byte) {
 	job := title.newJob(segment.Track360p, index, index+1)
 	for len(parts) < partCount {
 		job.Part, job.NextParts = segment.NewEvenPart(len(parts), partCount), nil
-		for next := len(parts) + 1; next < min(len(parts)+countJobParts(len(parts)), partCount); next++ {
+		for next := len(parts) + 1; next < min(len(parts)+countParts(len(parts)), partCount); next++ {
 			job.NextParts = append(job.NextParts, segment.NewEvenPart(next, partCount))
 		}
 		require.NoError(t, title.encoder.Encode(t.Context(), job, func(emittedIndex uint32, data []byte) error {
