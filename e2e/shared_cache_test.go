@@ -34,7 +34,8 @@ func TestGatewaysReadEachSegmentOnceAndSurviveTheLossOfItsOwner(t *testing.T) {
 		segments = append(segments, received)
 	}
 	require.Zero(t, sumMetric("peer_reads_total"), "a cold segment takes no extra hop")
-	require.Eventually(t, func() bool { return sumMetric("cache_peers") == gatewayCount*(gatewayCount-1) }, startTimeout, time.Second)
+	const peerCount = gatewayCount * (gatewayCount - 1)
+	require.Eventually(t, func() bool { return sumMetric("cache_peers") == peerCount }, startTimeout, time.Second)
 	requireSegments := func(gatewayIndex, start, end int) {
 		for number := start; number < end; number++ {
 			startedAt, gateway := time.Now(), &client.Client{BaseURL: cluster.Gateways[gatewayIndex]}
