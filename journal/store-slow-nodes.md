@@ -9,7 +9,7 @@ heartbeats 300 ms apart, and its reports of its own speed came only in answer to
 
 ## The design
 
-- Nodes push every state to their peers, 25 times a second, so a full inbound link delays no report. A pushed state answers no heartbeat.
+- Nodes push their load to their peers, 25 times a second, so a full inbound link delays no report. A push answers no heartbeat.
 - Each voter sums the time that a node has cost: the age of its state beyond that of the first f + 1 nodes, and a share of the time for
   which the store would be faster without it. At 280 ms the node is left out. A stall of 200 ms makes a state 240 ms old at most, so a lower
   limit would not pass that test, and **a pause cannot cost as little as 0.2 s**.
@@ -34,7 +34,13 @@ Leaving a node out repeats all uploads in progress, and that burst delayed the e
 In the consensus simulation, a leader that cannot receive stopped commits for 1.44 s, and for up to 2.06 s in 301 seeds, over the test's limit of 2 s.
 Dropping pre-votes made that 2.16 s. Not yielding to the failed leader gave 2.00 s. Taking its pre-vote as proof that it has stepped down gave 0.97 and 1.56 s.
 
-## Two faults that new tests found
+With five real processes, of which two are paused (`BenchmarkFailure`), the code before these changes had maxima of 0.56 to 0.59 s with
+the leader, and 0.29 to 0.35 s without. The second figure came from the idle rule, and should now be about 50 ms higher. That was not measured.
+
+**Pushing whole states cost a CPU-limited leader 1%:** 84.7 to 85.6% of the roofline, against a limit of 85%. Pushing only the load, together with dropping
+Raft's repeated acknowledgements, gives 85.6 to 86.2% in six runs.
+
+## Faults that new tests and repeated runs found
 
 - **Reads starved publishes.** A grant waits in the outbound queue that reads build, 55 ms, which is over the writes' target of 40 ms. Their
   limit fell to its minimum of 256 KiB, or 4 MB/s. All earlier tests had links of 5 MB/s, which hid that. At a quarter of the real rates,
@@ -42,6 +48,9 @@ Dropping pre-votes made that 2.16 s. Not yielding to the failed leader gave 2.00
   offset for each client, and on shared processors the direction with the higher target would still take everything. They were not built.
 - **After a stall of all links, one node got every object.** Each upload had fallen back to a coordinator, and took the first node that answered.
   In one of two runs, the next 5 s committed a fifth of the capacity. An upload now falls back only while some node can commit.
+- **Congestion caused hedges of reads.** One successful hedge marked a queued call as overdue, so its node counted as stalled, and further hedges were free:
+  1,300 in a second, against a budget of 200. The nodes' queues also stayed uneven. 2 of 28 runs had a window below 85%. Queued calls are no longer overdue,
+  and reads join the shortest queues. The lowest of 60 windows then had 94%. The two changes were not measured apart.
 
 ## Two nodes destroyed at full load
 
@@ -66,7 +75,19 @@ A publish crosses the reads' queue five times. Nothing is repaired while reads s
 | Goodput over 15 s instead of 5 s | Right. 30 runs over 5 s gave 10.75 to 13.0 MB/s on a link of 12.5, so the window's own error is near the margin |
 | `collapse_test.go` in virtual time | Right for CI: at a load average of 65 on 32 cores, even its control at 10% load commits nothing in real time. `-real-time` runs the original. `TestStallOfAllLinksDoesNotLowerK` is a stricter stall case |
 
+## Saturated publishes of 4 KB
+
+The extra allowance for small writes had not been measured. Three alternating runs of `BenchmarkThroughput`, with files in memory, at load averages of 97 to 176 on 32 cores:
+
+| | Publishes a second | The store's CPU for each |
+|---|---|---|
+| f3079a9 | 20,900, 17,900, 15,300 | 271, 266, 237 µs |
+| With grants and the allowance | 25,100, 19,600, 13,100 | 239, 223, 205 µs |
+
+Only the CPU times mean much. Another machine, whose host was busy, gave 38,800 to 52,100 a second, but no figure for f3079a9, whose benchmark
+waits for a store that it has not created. So the 68,000 of f3079a9 on an idle machine is not confirmed.
+
 ## Hedging
 
 Reads of shards now take their delay and their credit from `hedge.Policy`. The fan-out itself stays: it needs k of n answers from different nodes,
-without a goroutine for each. The delay lost its deviation term. Saturated read goodput was 43.5 MB/s before and 43 to 46 after.
+without a goroutine for each. The delay lost its deviation term.
