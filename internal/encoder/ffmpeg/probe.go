@@ -45,9 +45,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
 		file: file, readsEveryPacket: e.readsEveryPacket,
 	}
-	if !source.PrefersFewRequests(ctx) {
-		p.preloadEnds()
-	}
+	p.preloadEnds(ctx)
 	if err := p.describeSource(ctx); isDecodingFailure(err) {
 		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
 	} else if err != nil {
@@ -64,8 +62,11 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 }
 
 // preloadEnds starts to read the end of the source, where most indexes are, together with its start.
-func (p *titleProbe) preloadEnds() {
-	const preloadedBytes = 2 << 20
+func (p *titleProbe) preloadEnds(ctx context.Context) {
+	preloadedBytes := int64(2 << 20)
+	if source.PrefersFewRequests(ctx) {
+		preloadedBytes /= 2
+	}
 	reader := container.NewReader(p.source)
 	reader.PreloadRange(max(reader.Size()-preloadedBytes, 0), preloadedBytes)
 	reader.PreloadRange(0, preloadedBytes)
