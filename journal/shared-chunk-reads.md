@@ -62,10 +62,27 @@ On 100 single-core machines, `scatter` at 0.89, one run each. Other changes came
 From 2.4 to 24 GB, the worker process, the network tunnel and the kernel's threads rose from 9.1% to 10.6% of the CPU samples. In a later pair of runs on the same
 machines, share 1 had a ratio of 4.2 and a p99 of 2.47 s, and share 0, which ran second, 7.3 and 2.31 s. Late waits at the start were 74
 against 14. Wrong guess: the cause is the runs that are due right after a play. Reading those from S3 gave a ratio of 4.9, and still 85 late. In that run, idle slots
-copied 635 audio segments that were over 10 s ahead within the first 4 s, all through peers. Those now read from S3 too, which is not yet measured.
+copied 635 audio segments that were over 10 s ahead within the first 4 s, all through peers. Audio is now copied within the claim for its video.
 
 With share 1, 10% of the workers paused at load 0.8 gave 2 late waits after the start, and 1% of S3 requests faulty at 0.89 gave 4, as many as without faults.
 Relays on 100 workers changed neither the ratio nor the p99 (2.44 against 2.47 s).
+
+## Keeping transfers away from urgent encodes
+
+One `browse` trace at 0.89 on 100 machines, one run each, with audio copied by the video's claim. The scheduler changed between the rows too.
+
+| An owner with urgent work | Read ratio | GB between workers | Cold p99 |
+|---|---|---|---|
+| Caches and serves (two other traces, separate audio claims) | 5.5, 5.7 | 18 | |
+| Neither caches nor serves | 5.7 | 6.0 | |
+| The same, and 2 s of slack count as urgent; longer look-ahead runs | 6.3 | 4.7 | 2.13 s |
+| Caches, but does not serve; all soon work asks; MP4 runs read 2 instead of 6 MiB ahead | 5.8 | 9.0 | 2.05 s |
+
+The 58 GB of the third row were 25 of authentication, 10 of must work, half of it pre-roll, 19 of look-ahead, of which 3 were never encoded, and 3 of lone audio claims.
+Wrong guess: 5.3 for the fourth row. Owners were urgent about 40% of the time, so they now refuse only while a viewer is stopped at their segment.
+
+A slice that is not cached passes through a buffer of 128 KiB, and costs no page fault. That applies to probes and remuxes.
+Not built: the first reader supplying the digests of its own range (an estimated 0.35), and scanning Matroska while the encode runs instead of before it.
 
 ## Failures
 

@@ -23,3 +23,15 @@ nodes, from 16 MiB GCM chunks. The command ran on another machine, with the same
 
 These are fits, not a validation. The factor 1.3 also absorbs the difference between the machines. `deliveryCores` is an estimate from
 [originals.md](originals.md), where a gigabit served cost workers 1.6 core-seconds.
+
+No constant was taken from the run of 5,000 viewers on 80 workers in [remux-cost.md](remux-cost.md), so it is a validation. The command ran on another, loaded machine.
+
+| Digest-only, 99.5% originals | Prediction | Run, in steady state |
+|---|---|---|
+| Remuxing | 30 cores | 19 in the worker process, and 49 with the tunnel, the host and the S3 stand-in |
+| Encoding | 26 cores | 26 over the whole run, of whose slot time 42% was background work |
+| Source reads | 4.8 GB/s | 5.1 GB/s for each 5,000 viewers, with the arrivals |
+| Disk a day | 6.9 TB | 5.2 TB |
+| Workers | 63 | 80 suffice, but not while all viewers arrive within a minute |
+
+The command models no such surge, and no network that costs the workers' cores as much as that tunnel.

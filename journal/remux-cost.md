@@ -1,0 +1,76 @@
+# The cost of a viewer of an original
+
+## Problem
+
+5,000 `scatter` viewers of sealed chunks at 1.5 Mbit/s saturated 80 single-core workers. The worker process took 31 ms for each MB that it sent.
+
+The roofline on those cores is about 5 ms for each MB sent, taken from a profile: 1.7 in the kernel to receive five bytes and send one, 0.9 for GHASH over the five,
+0.9 for SHA-256, and 0.8 to decrypt and seal. The machines add the S3 stand-in (6% of a core at 62 viewers), the tunnel (14%) and the host (12%), so 150 viewers
+on one of them are out of reach.
+
+## CPU
+
+The profile was flat. 190 viewers on three pinned workers for 90 s, one run for each row. The host's load varied from 17 to 130, so differences
+under 10% mean nothing. The last column is what the profile attributes to each change alone.
+
+| Cumulative change | CPU of a worker, s | Alone, s |
+|---|---|---|
+| None | 35 to 39 | |
+| Authenticate through a 128 KiB buffer, in requests of 4 MiB | 33 to 40 | None visible: probes, half of those bytes, still filled the cache |
+| A `sync.Pool` for each size; responses sent without a copy, in writes of 256 KiB | 30 to 45 | Writes 2.6 to 1.5 |
+| One free list; probes cache no ciphertext; loads of 1 MiB; CABAC without branches | 27 to 29 | Reads 2.6 to 1.8, GHASH 2.8 to 2.1, S3 requests 1.7 to 0.8, zeroing 1.4 to 0.4, CABAC 3.6 to 3.2 |
+| Blocks recycled; encoder data decoded once; one thread for each core | 25 | JSON 0.5; threads 9% on machines (8 workers against 8) |
+
+On the machines, the process now takes 16 ms for each MB in steady state, and 23 ms over a whole run, against 31.
+
+- Each collection empties a `sync.Pool`, and its misses cause the next collection: it missed half of the time.
+- The first version never released a load's reference, so no block was recycled. A test now counts the allocations.
+- The check of each keyframe's first 4 KiB is an eighth of the CPU time. 1 KiB would miss 9 of 30 changes of the picture size.
+- Blocks that are idle for 12 s give their memory to the next load. The two caches of a worker that only encodes then held 125 to 160 instead of 255 MB.
+- Not built: routing a whole title to one worker, which saves its reopening but concentrates popular titles. Compressed index pages, whose gain
+  looped clips would overstate.
+
+## Encodes beside remuxes
+
+Encoders run at a low priority, and got 28% of a core. A worker whose encode is in a must window now declines remuxes, and passes the authentication of its
+slices to another worker while it keeps their digests. Dedicated encode workers were rejected on paper: the other 56 would be 89% busy.
+
+Wrong guess: that 2 s of slack should count as urgent. On 16 workers, 23% of the requests were then declined, and their bytes were read twice.
+Admission also refused most encodes there: its allowance for errors used encode times that remuxes had stretched, against a capacity that already excluded remuxes.
+
+## Arrivals
+
+All viewers arrive within 60 s, each on a new title, which triples the rate of probes. The cores are then 91% busy before any encode.
+Each row is one run, with 4 workers paused at 120 s and a gateway killed at 200 s.
+
+| Commit | Late waits | Of those, after 115 s | Cold p99, s | Read ratio | Owners passed over |
+|---|---|---|---|---|---|
+| f7f9879 | 41,447 | 51 | 9.3 | 7.2 | 86,000 |
+| 4f229fe | 4,648 | 12 | 2.4 | 5.4 | 259 |
+
+In the first run, a shortage of CPU time caused more work. The second has these changes, which were not measured alone:
+
+- 0.4 s without a heartbeat took a worker off the list, which cancelled its remuxes and moved its slices. Up to 17 workers took no claims. It now takes 1.2 s.
+- Nothing but memory bounded concurrent remuxes, so heartbeats and store responses could wait behind hundreds of goroutines. The limit is 64 for each core.
+- Overload made gateways probe each title directly, beside its claim. A worker that mostly remuxes now refuses that, and its probes use fewer requests.
+- With most workers urgent, declines only moved load: 45 for 100 remuxes. A gateway now allows 20.
+- The timeout for a silent owner can grow to 2.2 instead of 0.8 s.
+
+A suspicion that one thread starves heartbeats was not confirmed: three saturated local workers passed over no owner, with one thread or with three.
+
+## One worker and chunks of 64 MiB
+
+30 viewers, on one pinned core of a loaded host, one run each.
+
+| Titles | Arrivals | Late | Longest wait, s |
+|---|---|---|---|
+| One | 10 s | 0 | |
+| A new one for each | 60 s | 0 | 2.2 |
+| A new one for each | 10 s | 86 | 9.3 |
+
+The last row needs about 4 GB of chunks within 8 s, over a link of 300 MB/s.
+
+## Quarantine
+
+Only the gateway knows that another worker has built the segment that one failed. It tells that worker, whose next report counts as a fault, at most one a second.
+So the schedulers' quarantine needed no new input from gateways. Timeouts of the store are no fault: in the first run above, they marked healthy workers as faulty.
