@@ -95,7 +95,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	workers := workerclient.NewPool(n.Transport, config.Unsealer, n.Logger)
 	components.Go(func() { workers.Run(componentContext) })
-	router, table, err := startSessions(componentContext, &components, view, schedulerclient.Config{
+	router, table, err := startSessions(componentContext, &components, view, config.Store, schedulerclient.Config{
 		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,
 		OnWorkers: workers.SetWorkers,
 	})
@@ -136,7 +136,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 // startSessions runs the session table and its router until ctx is done. Both follow the gateway's queueing delay.
 func startSessions(
-	ctx context.Context, components *sync.WaitGroup, view *storeview.View, config schedulerclient.Config,
+	ctx context.Context, components *sync.WaitGroup, view *storeview.View, store *storeclient.Client, config schedulerclient.Config,
 ) (router *schedulerclient.Router, table *sessions.Table, _ error) {
 	probe, err := newPollerProbe()
 	if err != nil {
@@ -150,7 +150,10 @@ func startSessions(
 	components.Go(func() { router.Run(ctx) })
 	components.Go(func() { table.Run(ctx) })
 	components.Go(func() {
-		probe.sampleDelays(ctx, func(delay time.Duration) { table.AddDelaySample(delay, view.GetReadDelay()) })
+		probe.sampleDelays(ctx, func(delay time.Duration) {
+			table.AddDelaySample(delay, view.GetReadDelay())
+			store.SetOwnDelay(delay)
+		})
 	})
 	return router, table, nil
 }

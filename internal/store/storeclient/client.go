@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -47,6 +48,8 @@ type Client struct {
 	config Config
 	pool   *transport.Pool
 	writer upload.Writer
+	// ownDelay is the value of SetOwnDelay, in nanoseconds.
+	ownDelay atomic.Int64
 
 	lookupHedging *hedge.Policy
 }

@@ -115,11 +115,15 @@ func (w *Watcher) sendRequests(ctx context.Context, stream storepb.StoreService_
 	}
 }
 
+// SetOwnDelay records how long a message waits for this process's CPU. Watchers allow
+// for it, because a false move to another node would add a snapshot of every title to that queue.
+func (c *Client) SetOwnDelay(delay time.Duration) { c.ownDelay.Store(int64(min(delay, time.Second))) }
+
 // monitorNode returns an error once member lags or its stream is silent.
 func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idleCheckCount *atomic.Int32) error {
 	var highestIndexes [lagCheckCount]uint64
 	for check := 0; ; check++ {
-		if err := wait.Sleep(ctx, lagCheckInterval); err != nil {
+		if err := wait.Sleep(ctx, max(lagCheckInterval, time.Duration(w.client.ownDelay.Load()))); err != nil {
 			return err
 		}
 		if idleCheckCount.Add(1) > silentCheckCount {
