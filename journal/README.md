@@ -40,6 +40,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [promise-check](promise-check.md) | Independent check of direct shard writes, shared chunk reads and the resident encoder |
 | [promise-checks](promise-checks.md) | Results of the chaos runs |
 | [purge-and-restore](purge-and-restore.md) | Which titles a purge selects, and one store after a partial restore |
+| [inherited-parameter-sets](inherited-parameter-sets.md) | Parameter sets that a keyframe inherits |
 | [random-access](random-access.md) | Random access must equal a decode from the start |
 | [real-video-benchmark](real-video-benchmark.md) | Real video as the benchmark |
 | [reference-archive](reference-archive.md) | Sealed chunks in S3 as the benchmark, and every run on machines |

@@ -66,3 +66,11 @@ also played at four times the declared rate on a busy machine, which caused hedg
 ## Not done
 - An index for MPEG-TS. With a 10 s GOP its retries and unskipped frames cost 4.1 s on one core, against 2.2 s in MP4.
 - One seek in 30 with a 10 s GOP and one worker took 2.5 s, while a 44 GB file was written to the same disk. It was not investigated.
+
+## At commit f3079a9
+On 8 cores, commit f3079a9 delivered 720p video and audio from a synthetic 1080p source in 351-374 ms with 2 s GOPs, and 428-487 ms with 10 s GOPs.
+One bare `ffmpeg -preset veryfast` took 642-728 and 745-850 ms, for equal SSIM and, with B-frames, 27% fewer bytes (three medians of 15 seeks).
+
+    taskset -c 0-7 go test ./e2e -run '^$' -benchtime 1x -timeout 1h -bench 'ColdSeek|Probe|LargeTitle|SteadyPlayback'
+
+A seek takes as long in an encrypted title of 45 GB as in a clear one of 1 GB.

@@ -34,10 +34,20 @@ Detected among 30 real 1080p keyframes of 107 kB on average, with no false alarm
 - Of 71 files with 8,316 slices, mostly test data of mp4ff and hi264, it rejected slices only in 3 encrypted ones.
 - My first parser accepted a slice at its first I_PCM macroblock, and missed 9 of the 30 CAVLC frames at any length.
 - With another weighted prediction flag, all headers of a GOP could still parse. The alignment bits after them reveal that.
-- Not detected in a large source: another scaling matrix, chroma offset or implicit weighting, and another initial QP with CAVLC.
-  Those frames are wrong in every track, as after a seek in ffmpeg. Another default reference count can give 422. A job that sees
-  such a change could supersede the version and pass its position to the next probe. That was not built: it ends the playback of
-  stock players once for each change.
+- Not detected: another scaling matrix, chroma offset or implicit weighting, and another initial QP with CAVLC.
+  [inherited-parameter-sets.md](inherited-parameter-sets.md) covers those.
+
+## Large titles
+Each known fault was put in the middle of a 2-minute, 75 MB title, in MP4 and Matroska. A comparison of packet hashes reports replacements as
+missing packets or other frames, so those were compared as signals: every frame had at least 37 dB, and the audio followed the sweep except within
+0.1 s of the source's own splices. These titles, and variants with a varying frame rate, showed two more faults:
+
+- **A switch shifted the timeline of hls.js.** It derives a new offset whenever the timescale differs from that of the first segment, and its
+  estimate includes the reorder delay. Starting on a rendition and switching after every one or two segments, ordinary B-frame originals had gaps
+  of 67 to 160 ms in 4 of 4 runs, and never ended. Starting on the original hid it. With the renditions' timescale, 44 of 44 runs on 11 titles had
+  one buffered range and ended. An original of f3079a9 keeps its timescale, because its digests depend on it.
+- **MP4 ended at the sum of its sample durations.** With B-frames at a varying rate, frames are presented up to 2.5 s later. They were cut off
+  in a title without audio, and otherwise cost the title its original.
 
 ## Colours
 Green 160 in BT.601, as drawn to a canvas:
@@ -67,10 +77,33 @@ Negative composition offsets would keep every duration, but ffmpeg then plays th
 `TestBrowsersPlayEveryFormatOfOriginal` checks frames, colours and shape after seeks, in hls.js and Shaka on Chromium and hls.js on
 Firefox. In one extra run, native HLS in Chromium passed all 18 titles and video.js 17: it played on after a seek in the slides.
 
+- Firefox failed this test once with `avcodec_send_packet error: End of file`, at a seek. 300 more plays of that title did not repeat it, and
+  [a Vidstack issue](https://github.com/vidstack/player/issues/1733) reports it for another stream. The cause is unknown.
 - **Rotation.** Firefox showed a wrong picture after a switch between a rotated original and a rendition, so no playlist has both.
   [An Immich issue](https://github.com/immich-app/immich/issues/30010) reports that WebKit's HLS ignores the matrix, so it gets renditions.
 - **Long GOPs.** An aligned segment of 50 s would wait for 25 encodes, so these originals are also listed alone.
-- **HEVC, VP9 and AV1** were not built. In a static playlist with such a variant first and H.264 after it, all 21 combinations of player and
-  codec played. hls.js took the variant wherever the browser decodes it, Shaka moved to it, and video.js and native HLS never did.
-  The obstacle is the replacement: it must be in the track's codec, and workers are required to have only x264. Without one, an unseen
-  open GOP, which x265 writes by default, stops the player.
+- **Baseline without `constraint_set1_flag`** was the only reason for which ordinary files had no original. It is now accepted unless a PPS
+  has slice groups or redundant pictures.
+- **An edit that starts within a GOP** was not built. Its first segment would be a replacement, which starts slower than a split encode.
+
+Playable H.264 in MP4 and Matroska with an average under 8 Mbit/s:
+
+| Files | With an original before | Now |
+|---|---|---|
+| Ordinary: all in seven public repositories of demos and documentation (Intel, two of MDN, MoviePy, Nerfies, MediaElement, MMAction2) | 73 of 82 | 82 of 82 |
+| Test suites of AndroidX Media and Mediabunny | 83 of 103 | 83 of 103 |
+
+The first row chose the change, so it is no held-out measurement.
+
+### HEVC, VP9 and AV1
+Not built. A static playlist had such a variant of 2 Mbit/s first, and H.264 of 0.3 Mbit/s after it. Exact frames after four seeks, in one run each:
+
+| Player | H.264 (control) | VP9 | AV1 | HEVC |
+|---|---|---|---|---|
+| hls.js and Shaka in Chromium | 4 | 4 | 4 | Not selected |
+| hls.js in Firefox | 4 | 4 | 4 | 4 |
+| Native HLS in Chromium | 4 | **0: it switches up, and stops** | **0** | Not selected |
+
+video.js never left the low variant. At 1 Mbit/s every player moved to H.264; I had guessed that hls.js would keep its codec. So VP9 and AV1 would make
+the default playlist worse, and only one tested player takes HEVC. A replacement would also need an encoder for the track's codec, and workers have only
+x264. Without one, an unseen open GOP, which x265 writes by default, stops the player.

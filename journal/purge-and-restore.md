@@ -55,3 +55,14 @@ With `--duration 6s`, seeds 75, 80 and 81 complete all four.
 
 `random-operator` seeds 101 to 116 (40 s, 2 workers, load 0.4) made 13 purges, 7 losses of most disks and 3 restores, with no
 violation of a safety promise and no dead end. 4 of them missed P4, on an overloaded machine with seconds of run-queue delay.
+
+## Recheck of the second store
+Six processes moved a store from nodes 1 to 3 to nodes 4 to 6. Then 1 to 3 were restored without stopping 4 to 6, and each side was sent a write.
+
+| Nodes 4 to 6 | `--peers` of 1 to 3 | Result |
+|---|---|---|
+| Running | 1 to 3 | One store, with both writes |
+| Paused | All six | The restored nodes commit nothing |
+| Paused | 1 to 3 | The restored nodes commit. On waking, 4 to 6 exit without committing |
+
+Two stores therefore need a partition, and an operator who has left a quorum running and deleted it from `--peers`. The restored nodes have no record of it.

@@ -34,8 +34,12 @@ with several frames in a packet. It does not find bit errors, or a change of geo
 ## Probe revision 2
 f3079a9 also stored wrong copied segments, at positions that no probe reads. A check for each fault would have modelled the old
 remuxer. Instead, the review rebuilds stored segments of copied tracks and compares digests, which covers faults that are fixed later too.
-It takes up to 512 of each track, or 16 if the source has over 256 MB, because each can cost a chunk. In digest-only mode a later
-mismatch also supersedes the version. Stored bytes that the samples miss stay wrong until a purge.
+At first it took 16 of each track if the source had over 256 MB, because each can cost a chunk, and the others stayed wrong until a purge. It now takes all,
+in the order of their times, so it reads once more what viewers have played. Gateways demand it for 15 minutes instead of one, or it would never end.
+It skips the digest records of a large source, because a mismatch at their next rebuild supersedes the version.
+
+Encoded audio was silent where the source changed to 5.1. Checking every segment would read each warm title whole. Silence is small, and the index has
+the sizes, so the review checks the 64 smallest. A few frames that were dropped for irregular timestamps do not show that way.
 
 | Difference | Result | Reason |
 |---|---|---|

@@ -34,6 +34,8 @@ type Video struct {
 	HasUnorderedTimestamps bool `json:",omitempty"`
 	// UntimedFrameCount is the number of frames, if their times are known only by counting from the first.
 	UntimedFrameCount int `json:",omitempty"`
+	// HasUnindexedInheritedSets replaces InheritedSets for video in which only ffmpeg can seek, so no seek is safe.
+	HasUnindexedInheritedSets bool `json:",omitempty"`
 	// HasUnknownKeyframes means that neither the container nor the decoder identifies keyframes, so no seek is safe.
 	HasUnknownKeyframes bool `json:",omitempty"`
 	// InheritedSets holds what the probe has found. Only with HasAllInheritedSets has it read every packet.

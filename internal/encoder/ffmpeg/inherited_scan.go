@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
@@ -197,6 +198,9 @@ func (p *titleProbe) scanHeads(
 
 // scanInheritedSets sets InheritedSets and HasAllInheritedSets of the video.
 func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
+	if description := p.data.Description; !p.data.getIndex().HasStream(description.Video.Index) {
+		return probe.Scanner{Runner: p.runner, Source: p.source, Description: description}.DetectInheritedSets(ctx)
+	}
 	search := (&titleReader{
 		data: p.data, source: p.source, loadPage: p.pages.LoadPage,
 		openSource: func() *io.SectionReader { return source.NewReader(ctx, p.file) },

@@ -76,6 +76,7 @@ func TestProbeFindsInheritedSets(t *testing.T) {
 		"heads.mkv":        {mediatest.Splice{Codec: "hevc", OtherParameters: "cbqpoffs=12", Start: 5, FillerBytes: large}, true},
 		"whole.mkv":        {mediatest.Splice{Codec: "h264", OtherParameters: "cqm=jvt", Start: 5, FillerBytes: medium}, true},
 		"small.mp4":        {mediatest.Splice{Codec: "hevc", OtherParameters: "cbqpoffs=12", Start: 5}, false},
+		"small.flv":        {mediatest.Splice{Codec: "h264", OtherParameters: "cqm=jvt", Start: 5}, false},
 		"first_packet.mp4": {mediatest.Splice{Codec: "h264", OtherParameters: "cqm=jvt", FillerBytes: medium}, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -41,7 +41,7 @@ func (r *review) compareVideo(context.Context) error {
 
 func (r *review) checkDecoderSettings(context.Context) error {
 	switch video := r.current.data.Description.Video; {
-	case video != nil && len(video.InheritedSets) > 0:
+	case video != nil && (len(video.InheritedSets) > 0 || video.HasUnindexedInheritedSets):
 		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
 	case video != nil && r.current.data.Description.Format == "mxf" &&
 		3*video.SourceFrameDuration < 2*r.stored.data.Description.Video.SourceFrameDuration:

@@ -91,7 +91,8 @@ func ListSeekingInputs(
 			MayStartLate:    len(seekArguments) > 0, SeekMargin: margin, MayLosePackets: description.IsMPEG(),
 		}
 	}
-	if timeRange.Kind == segment.KindVideo && (description.Video.UntimedFrameCount > 0 || description.Video.HasUnknownKeyframes) {
+	if video := description.Video; timeRange.Kind == segment.KindVideo &&
+		(video.UntimedFrameCount > 0 || video.HasUnknownKeyframes || video.HasUnindexedInheritedSets) {
 		return []Input{newInput()}
 	}
 	var inputs []Input
