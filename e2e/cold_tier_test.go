@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/chaos"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/admin"
 )
 
@@ -29,6 +31,20 @@ func moveAllSegments(t testing.TB, dataDirectory string, arguments ...string) {
 		return err == nil && audit.ColdCount > 0 && audit.CheckedCount-audit.ColdCount <= maxUnnamedCount
 	}, startTimeout, 500*time.Millisecond)
 	require.NoError(t, cluster.Stop())
+}
+
+func requirePurgeEmptiesColdTier(t *testing.T, dataDirectory, location string, titles ...string) {
+	objects, err := objectstore.OpenExisting(location)
+	require.NoError(t, err)
+	countPacks := func() int64 {
+		count, err := chaos.CountPackObjects(t.Context(), objects)
+		require.NoError(t, err)
+		return count
+	}
+	require.Positive(t, countPacks())
+	output := runProgram(t, playheadPath, append([]string{"purge", "--data-dir", dataDirectory}, titles...)...)
+	require.Contains(t, output, "in the cold tier")
+	require.Zero(t, countPacks())
 }
 
 func requireNoEncodes(t *testing.T, cluster *localcluster.Cluster) {
@@ -65,7 +81,5 @@ func TestColdSegmentsStaySealedAreNeverEncodedAgainAndArePurged(t *testing.T) {
 		return fmt.Sprintf("%x", before) == fmt.Sprintf("%x", after)
 	}, startTimeout, 200*time.Millisecond)
 	requireNoEncodes(t, cluster)
-	require.Contains(t, runProgram(t, playheadPath, "purge", id, "--data-dir", cluster.DataDirectory), "in the cold tier")
-	paths, _ := filepath.Glob(filepath.Join(tier, "store-*", "*", "*"))
-	require.Empty(t, paths)
+	requirePurgeEmptiesColdTier(t, cluster.DataDirectory, tier, id)
 }

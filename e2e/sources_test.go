@@ -63,6 +63,8 @@ func TestTitlesPlayFromS3(t *testing.T) {
 	requireListedTitlesPlay(t, &client.Client{BaseURL: cluster.Gateways[0]}, "single.mp4.age", "2019/chunked.playhead")
 	require.NoError(t, cluster.Stop())
 	moveAllSegments(t, cluster.DataDirectory, arguments...)
+	startClusterIn(t, cluster.DataDirectory, arguments...)
+	requirePurgeEmptiesColdTier(t, cluster.DataDirectory, s3test.Location+"-cold", "single.mp4.age", "2019")
 }
 
 func TestChunkedTitlesPlayAndNameASwappedChunk(t *testing.T) {

@@ -50,6 +50,8 @@ type coldTier struct {
 	disk     *faultfs.Disk
 	// mayFillStore is set by a fault that excuses store_full, and mayHaveOrphans by one that undoes commits.
 	mayFillStore, mayHaveOrphans atomic.Bool
+	// mustKeepPack is set once all store nodes have failed between the upload and the commit of a pack.
+	mustKeepPack bool
 }
 
 func startColdTier(ctx context.Context, config Config, host *virtualnet.Host) (_ *coldTier, err error) {
@@ -120,6 +122,7 @@ func loseStoppedNode(i *injection) error {
 
 // cutTierPower cuts the power of all store nodes and of a directory. SeaweedFS keeps running.
 func cutTierPower(i *injection) error {
+	i.coldTier.mustKeepPack = true
 	return i.restartStore(syscall.SIGKILL, func() error {
 		machines := i.listNodes(launcher.RoleStore)
 		if i.coldTier.disk != nil {
@@ -187,7 +190,8 @@ func (r *run) auditColdTier(ctx context.Context) error {
 	if r.coldTier.location == "" {
 		return nil
 	}
-	if count := r.countLogMessages(model.ErrFull.Error()); count > 0 && !r.coldTier.mayFillStore.Load() {
+	count := r.countLogMessages(launcher.RoleWorker, model.ErrFull.Error())
+	if count > 0 && !r.coldTier.mayFillStore.Load() {
 		r.history.WriteFailure(checker.Shedding, fmt.Errorf("%d publishes failed for lack of space beside a writable cold tier", count))
 	}
 	objects, err := objectstore.OpenExisting(r.coldTier.location)
@@ -196,16 +200,19 @@ func (r *run) auditColdTier(ctx context.Context) error {
 	}
 	return r.waitForColdTier(ctx, checker.Recovery, func(status client.ColdTierStatus) error {
 		// The audit of the segments finds missing packs.
-		count, err := countPackObjects(ctx, objects)
-		if count -= r.countLogMessages(model.KeptPackMessage); err == nil && count > status.PackCount {
-			return fmt.Errorf("the cold tier holds %d packs or parts of packs, expected %d", count, status.PackCount)
+		count, err := CountPackObjects(ctx, objects)
+		keptCount := r.countLogMessages(launcher.RoleStore, model.KeptPackMessage)
+		if err == nil && count > status.PackCount+keptCount {
+			return fmt.Errorf("the cold tier holds %d packs or parts of packs, expected %d", count, status.PackCount+keptCount)
+		} else if r.coldTier.mustKeepPack && (keptCount == 0 || count == status.PackCount) {
+			return errors.New("the restarted store has deleted a complete pack, although it could be a restored backup")
 		}
 		return err
 	})
 }
 
-func (r *run) countLogMessages(message string) (count int64) {
-	paths, _ := filepath.Glob(filepath.Join(r.config.Directory, "*-*.log"))
+func (r *run) countLogMessages(role, message string) (count int64) {
+	paths, _ := filepath.Glob(filepath.Join(r.config.Directory, role+"-*.log"))
 	for _, logPath := range paths {
 		log, _ := os.ReadFile(logPath)
 		count += int64(bytes.Count(log, []byte(message)))
@@ -213,7 +220,8 @@ func (r *run) countLogMessages(message string) (count int64) {
 	return count
 }
 
-func countPackObjects(ctx context.Context, objects objectstore.Store) (count int64, listError error) {
+// CountPackObjects counts the complete and partial packs in a cold tier.
+func CountPackObjects(ctx context.Context, objects objectstore.Store) (count int64, listError error) {
 	err := objectstore.Walk(ctx, 1, func(directory string) (subdirectories []string) {
 		for entry, err := range objects.ListDirectory(ctx, directory, objectstore.Entry{}) {
 			if listError = cmp.Or(listError, err); entry.IsDirectory() {

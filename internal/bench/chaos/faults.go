@@ -87,7 +87,7 @@ var faultKinds = map[string]faultKind{
 	"kill-before-pack-commit": injectAtHook(failpoint.PackCommitHook, killAgainBeforeDeletion),
 	"kill-before-free":        injectAtHook(failpoint.PackFreeHook, killNodes),
 	"lose-in-upload":          injectAtHook(failpoint.PackUploadHook, loseStoppedNode),
-	"tier-power-loss":         {inject: cutTierPower, isScripted: true},
+	"tier-power-loss":         injectAtHook(failpoint.PackCommitHook, cutTierPower),
 	"tier-outage":             {inject: hideColdTier, role: launcher.RoleStore, needsColdTier: true},
 }
 
