@@ -49,7 +49,6 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 
 const (
 	purgeArguments        = "--scenario purge --seed 3 --duration 6s"
-	coldMovesArguments    = "--scenario cold-moves --seed 3"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
 	pausedWorkerArguments = "--scenario paused-worker --seed 9 --duration 15s --fake-cost 300ms"
 )
@@ -69,7 +68,7 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
 		"operator":           {arguments: "--scenario random-operator --seed 3 --duration 20s --load 0.4"},
 		"cold-moves": {
-			arguments:     coldMovesArguments + " --load 0.6 --patch commit-hook",
+			arguments:     "--scenario cold-moves --seed 3 --load 0.6 --patch commit-hook",
 			counters:      []string{"playhead_store_cold_read_bytes_total"},
 			minFaultCount: 7,
 		},
@@ -101,7 +100,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.OneShardTooFew:        {noFaultsArguments, checker.Durability},
 		failpoint.IndexOffByOne:         {noFaultsArguments, checker.Integrity},
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
-		failpoint.CommitBeforeUpload:    {coldMovesArguments + " --load 0.3 --fake-cost 60ms --duration 10s", checker.Durability},
+		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
 		failpoint.PurgeOfAllTitles:      {purgeArguments, checker.Durability},
 	} {
 		t.Run(string(bug), func(t *testing.T) {

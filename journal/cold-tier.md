@@ -43,6 +43,7 @@ any more, so it would have purged the whole cold catalog.
 | Property test of command orders | A repeated `BeginPack` revived a deleted pack, which could then commit | It carries its log position, and is refused after a later deletion |
 | Review | A backup holds a pack as pending that the original commits later. Starting the backup deleted the only copy | Only a node that has run since the pack began deletes a complete one. After a crash of all nodes it stays until its title is purged |
 | `cold-moves` | A paused node was declared lost, its pack was forgotten, and it woke, finished the upload and was killed | A pack is left to the member that began it, unless a purge waits |
+| `cold-moves`, 2 of 10 runs | A power loss restored the temporary file of a failed upload, whose pack was already forgotten | Its removal is synced |
 | `cold-moves` on SeaweedFS | A first write of 20 s gave viewers `store_full` | With a cold tier, a publish retries until its timeout |
 | `cold-moves` | Collapse at 97%, below | Publishes wait for full nodes |
 
@@ -64,6 +65,7 @@ Its check for `store_full` first searched all logs, and took the retries of repa
 | Run | Result |
 |---|---|
 | `cold-moves` on 3, 5 and 9 nodes, with a directory (seeds 1 to 3) and SeaweedFS (4 to 6) | Ten times the capacity of all nodes, no violation, all 3,482 ready segments identical |
+| `interrupted-move` with the planted bug `commit-before-upload` | P1 is reported |
 | `random` seeds 1 to 14 and `random-operator` 1 to 7, with `--cold-tier directory --safety-only` | No violation |
 | `up --capacity 60MB` on 606 MB of shards from f3079a9; 50 viewers for 75 s, and 5 kills | 3.3 GB in the tier, cold p99 0.17 s, no late segment, all 4,414 ready segments identical |
 | 1,000 seeks without a cache, at 30 ms and 80 MB/s a request | p50 0.085 s, p99 0.10 s. The limit is 0.069 s. With 2% faulty requests, p99 0.21 s |

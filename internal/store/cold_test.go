@@ -83,20 +83,21 @@ func (c *testCluster) waitUntilNoPackIsOrphaned(directory string) {
 
 func TestColdTierTakesTenTimesTheCapacityWhileMembersChange(t *testing.T) {
 	directory := t.TempDir()
-	c := startCluster(t, 4, configureColdTier(directory))
-	entries := c.publishTitles("healthy", 20)
+	const capacityBytes = hotCapacityBytes / 2
+	c := startCluster(t, 4, func(config *store.Config) { config.ColdTier, config.CapacityBytes = directory, capacityBytes })
+	entries := c.publishTitles("healthy", 15)
 	destroyNodes(c.nodes[0])
-	entries = append(entries, c.publishTitles("degraded", 20)...)
+	entries = append(entries, c.publishTitles("degraded", 10)...)
 	startNodes(c.nodes[0])
 	c.waitHealthy()
 	require.NoError(t, c.client.SetDraining(c.ctx, []model.NodeID{4}, true))
-	entries = append(entries, c.publishTitles("draining", 80)...)
+	entries = append(entries, c.publishTitles("draining", 35)...)
 	c.waitHealthy()
-	require.Greater(t, sumSizes(entries), 10*2*hotCapacityBytes)
+	require.Greater(t, sumSizes(entries), 10*2*capacityBytes)
 	require.Len(t, c.getStatus().Members, 3)
 	c.waitUntilNoPackIsOrphaned(directory)
 	c.requireDurable(len(entries))
-	require.Less(t, c.measureShardBytes(), 4*hotCapacityBytes)
+	require.Less(t, c.measureShardBytes(), 4*capacityBytes)
 	destroyNodes(c.nodes[1], c.nodes[3])
 	c.requireReadable(entries)
 }

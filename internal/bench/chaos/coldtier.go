@@ -97,6 +97,10 @@ func planMoveFaults(_ Config, random *rand.Rand) (rounds []round) {
 	return rounds
 }
 
+func planInterruptedMove(Config, *rand.Rand) []round {
+	return []round{newRound("kill-before-pack-sync", launcher.RoleStore, time.Second, 0)}
+}
+
 // killAgainBeforeDeletion also kills the node that is about to delete the pack which the first kill has orphaned.
 func killAgainBeforeDeletion(i *injection) error {
 	if err := cmp.Or(i.armHook(failpoint.PackDeleteHook), killNodes(i)); err != nil {
@@ -193,6 +197,12 @@ func (r *run) auditColdTier(ctx context.Context) error {
 	count := r.countLogMessages(launcher.RoleWorker, model.ErrFull.Error())
 	if count > 0 && !r.coldTier.mayFillStore.Load() {
 		r.history.WriteFailure(checker.Shedding, fmt.Errorf("%d publishes failed for lack of space beside a writable cold tier", count))
+	}
+	if r.config.getScenario().needsColdTier {
+		// Unlike the audit of the segments, "verify" covers those that no viewer has seen as ready.
+		if err := (&injection{run: r, ctx: ctx}).verifyDurability(); err != nil {
+			return err
+		}
 	}
 	objects, err := objectstore.OpenExisting(r.coldTier.location)
 	if err != nil || r.coldTier.mayHaveOrphans.Load() {

@@ -70,7 +70,7 @@ func (c *Config) applyDefaults() error {
 	chosen := c.getScenario()
 	c.StoreCount = cmp.Or(c.StoreCount, chosen.storeCount, []int{3, 5, 9}[c.Seed%3])
 	c.WorkerCount = cmp.Or(c.WorkerCount, chosen.workerCount, 3)
-	if chosen.fillsColdTier {
+	if chosen.needsColdTier {
 		c.ColdTier = cmp.Or(c.ColdTier, coldTierDirectory)
 	}
 	c.ColdTier = cmp.Or(c.ColdTier, coldTierNone)
@@ -127,7 +127,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--load is %g, expected more than %g and at most %d", c.Load, probeLoad, maxLoad)
 	case c.Encoder.FakeCost < time.Millisecond:
 		return fmt.Errorf("--fake-cost is %s, expected at least 1ms", c.Encoder.FakeCost)
-	case c.getScenario().fillsColdTier && c.ColdTier == coldTierNone:
+	case c.getScenario().needsColdTier && c.ColdTier == coldTierNone:
 		return fmt.Errorf("scenario %s needs a --cold-tier", c.Scenario)
 	case !c.hasPatch(required):
 		return fmt.Errorf("scenario %s needs --patch %s", c.Scenario, required)

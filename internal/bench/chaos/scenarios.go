@@ -33,8 +33,8 @@ type scenario struct {
 	drawsEncoder  bool
 	requiredPatch string
 	// extendsLoad adds viewers after the duration, until the mandatory rounds are complete.
-	extendsLoad   bool
-	fillsColdTier bool
+	extendsLoad                  bool
+	needsColdTier, fillsColdTier bool
 }
 
 var scenarios = map[string]scenario{
@@ -49,7 +49,11 @@ var scenarios = map[string]scenario{
 	},
 	"cold-moves": {
 		planRounds: planMoveFaults, duration: 20 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
-		requiredPatch: patch.CommitHook, extendsLoad: true, fillsColdTier: true,
+		requiredPatch: patch.CommitHook, extendsLoad: true, needsColdTier: true, fillsColdTier: true,
+	},
+	"interrupted-move": {
+		planRounds: planInterruptedMove, duration: 6 * time.Second, hasRealSizes: true,
+		requiredPatch: patch.CommitHook, extendsLoad: true, needsColdTier: true,
 	},
 	"each-fault": {planRounds: planEachFault, waitsForRepair: true},
 	"soak":       {planRounds: planSoak, duration: 20 * time.Minute},

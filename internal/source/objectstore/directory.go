@@ -201,7 +201,11 @@ func (s *directoryStore) Put(_ context.Context, name string, content io.Reader, 
 	if err != nil {
 		return err
 	}
-	defer func() { _ = root.Remove(temporaryName) }()
+	defer func() {
+		if root.Remove(temporaryName) == nil {
+			_ = root.syncParent(temporaryName) // Otherwise a power loss could restore the file of a failed Put.
+		}
+	}()
 	if replaced, statErr := root.Stat(name); statErr == nil {
 		_ = file.Chmod(replaced.Mode().Perm()) // Some file systems have no modes.
 	}
