@@ -21,7 +21,7 @@ const (
 	minAbandonedAge = 250 * time.Millisecond
 	// filterCount is above 1 because a goroutine gets the CPU share of one request. With too small
 	// a share the kernel's queue outgrows the timeouts, also those of playing viewers who reconnect.
-	filterCount    = 4
+	filterCount    = 8
 	filterInterval = 50 * time.Millisecond
 	maxPassedCount = 1024
 	maxPeekedBytes = 4 << 10

@@ -149,8 +149,7 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.ramp.AddSample(max(cpuDelay, readDelay))
 	rate := t.starts.ramp.ComputeRate(t.starts.grants.Len())
 	if t.starts.pacingTime >= maxPacingTime || t.starts.lastRetryAt > now+2*minRetryDelay {
-		headroom := max(1-t.starts.cpuDelay.Mean/ramp.MaxDelay.Seconds(), 0)
-		growthRate := max(maxGrowthRate*headroom*headroom, minGrowthRate)
+		growthRate := max(maxGrowthRate*(1-t.starts.cpuDelay.Mean/ramp.MaxDelay.Seconds()), minGrowthRate)
 		rate = min(rate, growthRate*float64(max(t.starts.grants.Len(), minScaledCount)))
 	}
 	added := rate * ramp.UpdateInterval.Seconds()
