@@ -1,7 +1,7 @@
 // Package audit fetches every segment that a history reports ready.
 //
 // A fetch can succeed although the store has lost the segment: from the gateway's
-// cache, or after a new encode. The audit records the gateway's count of store
+// cache, or after a new encode. The audit records the gateways' count of store
 // reads, which exposes the first, and each response's encode wait, which exposes the second.
 package audit
 
@@ -25,7 +25,7 @@ import (
 const requestsPerGateway = 16
 
 // Run fetches each ready segment of source once, from one of gateways, and writes the outcomes to output.
-// The gateways should have just started and have no other clients.
+// gateways should list all of the cluster's, which have just started and have no other clients.
 func Run(ctx context.Context, gateways []*client.Client, source history.Source, output *history.Writer) error {
 	readyByStream := map[history.Stream]segment.IndexSet{}
 	var withdrawals history.Withdrawals
@@ -51,20 +51,27 @@ func Run(ctx context.Context, gateways []*client.Client, source history.Source, 
 			}
 		}
 	}
-	var group errgroup.Group
-	for index, gateway := range gateways {
-		group.Go(func() error { return auditGateway(ctx, gateway, shares[index], output) })
-	}
-	return group.Wait()
-}
-
-func auditGateway(ctx context.Context, gateway *client.Client, segments []history.Segment, output *history.Writer) error {
 	start := time.Now()
-	initialReadCount, err := getStoreReadCount(ctx, gateway)
+	initialReadCount, err := sumStoreReads(ctx, gateways)
 	if err != nil {
 		return err
 	}
 	var receivedCount atomic.Int64
+	var group errgroup.Group
+	for index, gateway := range gateways {
+		group.Go(func() error { return auditGateway(ctx, gateway, shares[index], output, &receivedCount) })
+	}
+	waitErr := group.Wait()
+	readCount, err := sumStoreReads(ctx, gateways)
+	output.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Audit: &history.Audit{
+		ReceivedCount: receivedCount.Load(), StoreReadCount: max(readCount-initialReadCount, 0),
+	}})
+	return cmp.Or(waitErr, err)
+}
+
+func auditGateway(
+	ctx context.Context, gateway *client.Client, segments []history.Segment, output *history.Writer, receivedCount *atomic.Int64,
+) error {
 	// hasFailed ends the audit early, because each unreadable segment takes 8 s.
 	var hasFailed atomic.Bool
 	var group errgroup.Group
@@ -84,22 +91,21 @@ func auditGateway(ctx context.Context, gateway *client.Client, segments []histor
 			return ctx.Err()
 		})
 	}
-	waitErr := group.Wait()
-	readCount, err := getStoreReadCount(ctx, gateway)
-	output.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Audit: &history.Audit{
-		Gateway: gateway.BaseURL, ReceivedCount: receivedCount.Load(), StoreReadCount: max(readCount-initialReadCount, 0),
-	}})
-	return cmp.Or(waitErr, err)
+	return group.Wait()
 }
 
-func getStoreReadCount(ctx context.Context, gateway *client.Client) (int64, error) {
+// sumStoreReads needs all gateways of the cluster, because they read for each other.
+func sumStoreReads(ctx context.Context, gateways []*client.Client) (readCount int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, load.HeldRequestTimeout)
 	defer cancel()
-	status, err := gateway.GetStatus(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("get the status of %s: %w", gateway.BaseURL, err)
+	for _, gateway := range gateways {
+		status, err := gateway.GetStatus(ctx)
+		if err != nil {
+			return 0, fmt.Errorf("get the status of %s: %w", gateway.BaseURL, err)
+		}
+		readCount += status.Gateway.StoreReadsTotal
 	}
-	return status.Gateway.StoreReadsTotal, nil
+	return readCount, nil
 }
 
 // FetchSegment makes one request outside any session. It returns the event, and the body if one was received.

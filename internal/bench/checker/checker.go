@@ -163,8 +163,9 @@ func (c *checker) checkEvent(event *history.Event) {
 		c.checkRefusal(event, event.Demand.Stream)
 		c.checkWindows(event)
 	case event.Audit != nil && event.Audit.StoreReadCount < event.Audit.ReceivedCount:
-		c.addViolation(Durability, event.End, "the audit is inconclusive: %s served %d segments with %d store reads; restart it first",
-			event.Audit.Gateway, event.Audit.ReceivedCount, event.Audit.StoreReadCount)
+		c.addViolation(Durability, event.End,
+			"the audit is inconclusive: the gateways served %d segments with %d store reads; restart and list all of them",
+			event.Audit.ReceivedCount, event.Audit.StoreReadCount)
 	case event.Failure != nil:
 		c.addViolation(event.Failure.Promise, event.End, "%s", event.Failure.Detail)
 	case event.Fault != nil && event.Fault.NeedsOperator:

@@ -174,11 +174,10 @@ type Load struct {
 	StalledViewerCount int     `json:"stalled_viewer_count"`
 }
 
-// Audit summarizes the fetches of an audit from one gateway.
+// Audit summarizes the fetches of an audit.
 type Audit struct {
-	Gateway       string `json:"gateway"`
-	ReceivedCount int64  `json:"received_count"`
-	// StoreReadCount is below ReceivedCount if the gateway answered from its cache.
+	ReceivedCount int64 `json:"received_count"`
+	// StoreReadCount is below ReceivedCount if a gateway answered from its cache.
 	StoreReadCount int64 `json:"store_read_count"`
 }
 
