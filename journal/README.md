@@ -6,6 +6,7 @@ One file for each key decision, with the options tried, their figures and the wr
 |---|---|
 | [access](access.md) | Tokens and mutual TLS |
 | [admission](admission.md) | Admission by sustained cost, before the ledger |
+| [admission-real-video](admission-real-video.md) | Mild overload, small clusters and bursts, and an ablation of the scheduler's rules |
 | [admission-ledger](admission-ledger.md) | Admission as one ledger, and the gain of each rule |
 | [audio-copy](audio-copy.md) | Copying AAC, and audio that cannot be copied |
 | [b-frames-and-stream-copy](b-frames-and-stream-copy.md) | B-frames and stream copy |

@@ -4,6 +4,8 @@ At f3079a9, admission was a load average, two slack floors, congestion ramps and
 after one worker's restart. Figures are simulated unless they say "machines", on 100 workers and 4 shards unless they name another size.
 Commit 781ab46 reads the first limits from `X_` environment variables.
 
+[admission-real-video](admission-real-video.md) has the later changes, and measures most rules again.
+
 ## The design
 
 - **Charge.** A session is charged for a track only if it leads there, and only up to the next segment that another has needed. Followers and

@@ -1,8 +1,8 @@
 # The policy against the baselines, in full
 
-Output of `playhead-bench compare --seeds 3021,3022,3023` at commit 1e8d782. Targets are in parentheses.
+Output of `playhead-bench compare --seeds 3021,3022,3023` at commit 5bf4d94. Targets are in parentheses.
 
-The same command ran at 738c54b. The effect of each change between the two commits was not measured with it.
+The same command ran at 738c54b and 1e8d782. The effect of each change between the commits was not measured with it.
 
 | `deadline` | 738c54b | 1e8d782 |
 | --- | --- | --- |
@@ -16,19 +16,27 @@ The same command ran at 738c54b. The effect of each change between the two commi
 | Worse: others' p99 in a seek storm on scatter, over normal | 0.933 | 1.138 |
 | Worse: background share on browse, and longest wait of any title | 2.10%, 159 s | 1.93%, 233 s |
 
+| `deadline` | 1e8d782 | 5bf4d94 |
+| --- | --- | --- |
+| Better: highest load with no late segment, 4 workers | 0.74 | 0.82 |
+| Better: longest wait with slow titles | 2.99 s | 2.60 s |
+| Within noise: the storm ratio, which is 1.04 to 1.20 after unrelated changes | 1.138 | 1.038 |
+| Worse: cold must wait p99 on browse | 0.809 s | 0.861 s |
+| Worse: stalled viewers when workers vanish; under overload | 39; 84 | 55; 107 |
+
 ## Steady load
 
 | Workload | Load | Late (0) | Rebuffer (under 0.01%) | Cold must wait p99 | Tuned edf | Tuned edf-split | Over tuned edf (0.5) |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| browse | 0.859 | 0 of 58276 | **0.0136% (miss)** | 0.809 s | 1.990 s | 0.974 s | 0.406 |
-| scatter | 0.857 | 0 of 57387 | **0.0117% (miss)** | 0.802 s | 1.985 s | 0.910 s | 0.404 |
-| archive | 0.852 | 0 of 2525339 | 0.0002% | 0.797 s | 1.972 s | 0.918 s | 0.404 |
+| browse | 0.859 | 0 of 58212 | **0.0162% (miss)** | 0.861 s | 1.990 s | 0.974 s | 0.433 |
+| scatter | 0.857 | 0 of 57340 | **0.0112% (miss)** | 0.837 s | 1.985 s | 0.910 s | 0.422 |
+| archive | 0.852 | 0 of 2525228 | 0.0002% | 0.835 s | 1.972 s | 0.918 s | 0.423 |
 
 ## Highest load with no late segment
 
 | Workers | Policy | Mean load | Peak load |
 | --- | --- | --- | --- |
-| 4 | deadline | 0.74 | 0.92 |
+| 4 | deadline | 0.82 | 1.01 |
 | 4 | edf, 6s | 0.60 | 0.75 |
 | 4 | fifo, 4s | 0.60 | 0.75 |
 | 20 | deadline | 0.95 | 1.04 |
@@ -42,118 +50,118 @@ The same command ran at 738c54b. The effect of each change between the two commi
 
 | Policy, look-ahead | Cold must wait p99 | Cold waits | Late | Rebuffer | deadline's p99 over this |
 | --- | --- | --- | --- | --- | --- |
-| deadline | 0.809 s | 12839 | 0 | 0.014% | 1.000 |
-| fifo | 10.553 s | 10131 | 9628 | 1.072% | 0.077 |
-| fifo, 4s | 1.996 s | 50567 | 0 | 0.020% | 0.405 |
-| fifo-serial | 6.296 s | 22533 | 8019 | 2.434% | 0.128 |
-| fifo-serial, 4s | 5.444 s | 48725 | 6535 | 1.735% | 0.149 |
-| edf | 2.016 s | 11701 | 0 | 0.084% | 0.401 |
-| edf, 6s | 1.990 s | 14368 | 0 | 0.016% | 0.406 |
-| edf-split | 1.033 s | 12697 | 0 | 0.024% | 0.783 |
-| edf-split, 8s | 0.974 s | 12854 | 0 | 0.008% | 0.830 |
-| jellyfin | 11.258 s | 23749 | 10814 | 3.648% | 0.072 |
-| jellyfin, 4s | 7.822 s | 47309 | 7552 | 1.798% | 0.103 |
-| go-vod | 6.539 s | 21900 | 6548 | 1.704% | 0.124 |
-| go-vod, 4s | 5.822 s | 47984 | 7112 | 1.784% | 0.139 |
+| deadline | 0.861 s | 12644 | 0 | 0.016% | 1.000 |
+| fifo | 10.553 s | 10131 | 9628 | 1.072% | 0.082 |
+| fifo, 4s | 1.996 s | 50567 | 0 | 0.020% | 0.431 |
+| fifo-serial | 6.296 s | 22533 | 8019 | 2.434% | 0.137 |
+| fifo-serial, 4s | 5.444 s | 48725 | 6535 | 1.735% | 0.158 |
+| edf | 2.016 s | 11701 | 0 | 0.084% | 0.427 |
+| edf, 6s | 1.990 s | 14368 | 0 | 0.016% | 0.433 |
+| edf-split | 1.033 s | 12697 | 0 | 0.024% | 0.833 |
+| edf-split, 8s | 0.974 s | 12854 | 0 | 0.008% | 0.884 |
+| jellyfin | 11.258 s | 23749 | 10814 | 3.648% | 0.076 |
+| jellyfin, 4s | 7.822 s | 47309 | 7552 | 1.798% | 0.110 |
+| go-vod | 6.539 s | 21900 | 6548 | 1.704% | 0.132 |
+| go-vod, 4s | 5.822 s | 47984 | 7112 | 1.784% | 0.148 |
 
 ## Baselines when 30% of the workers vanish for 30 s
 
 | Policy, look-ahead | Stalled viewers | For over 1 s | Rebuffer | Late | Cold seek wait p50 | p99 | deadline's stalled viewers over this (0.5) |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| deadline | 39 | 0 | 0.046% | 182 | 0.68 s | 19.88 s | 1.00 |
-| fifo | 75 | 44 | 1.225% | 2758 | 9.78 s | 14.62 s | **0.52 (miss)** |
-| fifo, 6s | 40 | 4 | 0.061% | 851 | 1.92 s | 4.26 s | **0.97 (miss)** |
-| fifo-serial | 335 | 221 | 5.020% | 3401 | 1.36 s | 2.68 s | 0.12 |
-| fifo-serial, 12s | 312 | 180 | 3.722% | 2789 | 1.21 s | 2.51 s | 0.12 |
-| edf | 37 | 0 | 0.022% | 100 | 0.98 s | 2.01 s | **1.05 (miss)** |
-| edf, 20s | 34 | 0 | 0.023% | 97 | 0.98 s | 2.01 s | **1.15 (miss)** |
-| edf-split | 243 | 26 | 0.514% | 1971 | 0.64 s | 0.78 s | 0.16 |
-| edf-split, 20s | 237 | 27 | 0.500% | 1984 | 0.64 s | 0.78 s | 0.16 |
-| jellyfin | 351 | 233 | 6.268% | 4009 | 1.52 s | 14.23 s | 0.11 |
-| jellyfin, 12s | 313 | 182 | 3.898% | 2943 | 1.31 s | 11.95 s | 0.12 |
-| go-vod | 323 | 179 | 3.464% | 2726 | 1.20 s | 7.29 s | 0.12 |
-| go-vod, 4s | 316 | 172 | 3.121% | 2752 | 1.19 s | 6.91 s | 0.12 |
+| deadline | 55 | 0 | 0.056% | 182 | 0.70 s | 19.71 s | 1.00 |
+| fifo | 75 | 44 | 1.225% | 2758 | 9.78 s | 14.62 s | **0.73 (miss)** |
+| fifo, 6s | 40 | 4 | 0.061% | 851 | 1.92 s | 4.26 s | **1.38 (miss)** |
+| fifo-serial | 335 | 221 | 5.020% | 3401 | 1.36 s | 2.68 s | 0.16 |
+| fifo-serial, 12s | 312 | 180 | 3.722% | 2789 | 1.21 s | 2.51 s | 0.18 |
+| edf | 37 | 0 | 0.022% | 100 | 0.98 s | 2.01 s | **1.49 (miss)** |
+| edf, 20s | 34 | 0 | 0.023% | 97 | 0.98 s | 2.01 s | **1.62 (miss)** |
+| edf-split | 243 | 26 | 0.514% | 1971 | 0.64 s | 0.78 s | 0.23 |
+| edf-split, 20s | 237 | 27 | 0.500% | 1984 | 0.64 s | 0.78 s | 0.23 |
+| jellyfin | 351 | 233 | 6.268% | 4009 | 1.52 s | 14.23 s | 0.16 |
+| jellyfin, 12s | 313 | 182 | 3.898% | 2943 | 1.31 s | 11.95 s | 0.18 |
+| go-vod | 323 | 179 | 3.464% | 2726 | 1.20 s | 7.29 s | 0.17 |
+| go-vod, 4s | 316 | 172 | 3.121% | 2752 | 1.19 s | 6.91 s | 0.17 |
 
 ## Baselines under overload
 
 | Policy, look-ahead | Stalled viewers | For over 1 s | Rebuffer | Late | Cold seek wait p50 | p99 | deadline's stalled viewers over this (0.5) |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| deadline | 84 | 11 | 0.073% | 1722 | 1.06 s | 65.13 s | 1.00 |
-| fifo | 187 | 131 | 2.106% | 6312 | 13.20 s | 23.87 s | 0.45 |
-| fifo, 40s | 139 | 99 | 2.056% | 6176 | 15.80 s | 29.04 s | **0.60 (miss)** |
-| fifo-serial | 818 | 729 | 12.405% | 16925 | 1.83 s | 3.31 s | 0.10 |
-| fifo-serial, 40s | 816 | 735 | 12.581% | 17080 | 1.85 s | 3.25 s | 0.10 |
-| edf | 870 | 843 | 10.581% | 17026 | 1.01 s | 2.00 s | 0.10 |
-| edf, 20s | 869 | 842 | 10.593% | 17048 | 1.01 s | 2.00 s | 0.10 |
-| edf-split | 890 | 876 | 17.600% | 17116 | 0.73 s | 1.12 s | 0.09 |
-| jellyfin | 833 | 748 | 13.359% | 17644 | 2.00 s | 12.98 s | 0.10 |
-| jellyfin, 20s | 820 | 732 | 12.177% | 16605 | 1.89 s | 13.64 s | 0.10 |
-| go-vod | 847 | 754 | 11.611% | 17068 | 1.84 s | 11.01 s | 0.10 |
-| go-vod, 40s | 837 | 735 | 11.161% | 16295 | 1.81 s | 10.85 s | 0.10 |
+| deadline | 107 | 10 | 0.077% | 1703 | 1.09 s | 65.06 s | 1.00 |
+| fifo | 187 | 131 | 2.106% | 6312 | 13.20 s | 23.87 s | **0.57 (miss)** |
+| fifo, 40s | 139 | 99 | 2.056% | 6176 | 15.80 s | 29.04 s | **0.77 (miss)** |
+| fifo-serial | 818 | 729 | 12.405% | 16925 | 1.83 s | 3.31 s | 0.13 |
+| fifo-serial, 40s | 816 | 735 | 12.581% | 17080 | 1.85 s | 3.25 s | 0.13 |
+| edf | 870 | 843 | 10.581% | 17026 | 1.01 s | 2.00 s | 0.12 |
+| edf, 20s | 869 | 842 | 10.593% | 17048 | 1.01 s | 2.00 s | 0.12 |
+| edf-split | 890 | 876 | 17.600% | 17116 | 0.73 s | 1.12 s | 0.12 |
+| jellyfin | 833 | 748 | 13.359% | 17644 | 2.00 s | 12.98 s | 0.13 |
+| jellyfin, 20s | 820 | 732 | 12.177% | 16605 | 1.89 s | 13.64 s | 0.13 |
+| go-vod | 847 | 754 | 11.611% | 17068 | 1.84 s | 11.01 s | 0.13 |
+| go-vod, 40s | 837 | 735 | 11.161% | 16295 | 1.81 s | 10.85 s | 0.13 |
 
 ## Played share of encode time at saturation
 
 | Load | deadline | must-only | fifo, 4s | deadline over the best (0.95) |
 | --- | --- | --- | --- | --- |
-| 1.00 | 0.880 | 0.899 | 0.908 | 0.969 |
-| 1.45 | 0.882 | 0.902 | 0.966 | **0.913 (miss)** |
+| 1.00 | 0.880 | 0.892 | 0.908 | 0.969 |
+| 1.45 | 0.877 | 0.905 | 0.966 | **0.908 (miss)** |
 
 ## Slow titles and paused workers
 
 | Workload | Disturbance | Load | Late (0) | Cold must wait p99 | Maximum |
 | --- | --- | --- | --- | --- | --- |
-| browse | 10% slow titles | 0.854 | 0 of 49287 | 1.291 s | 2.993 s |
-| browse | 5% of the workers paused for 30 s | 0.859 | 0 of 58279 | 0.810 s | 1.733 s |
-| scatter | 10% slow titles | 0.851 | 0 of 49609 | 1.213 s | 1.955 s |
-| scatter | 5% of the workers paused for 30 s | 0.857 | 0 of 57378 | 0.805 s | 1.927 s |
+| browse | 10% slow titles | 0.854 | 0 of 49193 | 1.458 s | 2.534 s |
+| browse | 5% of the workers paused for 30 s | 0.859 | 0 of 58207 | 0.866 s | 1.831 s |
+| scatter | 10% slow titles | 0.851 | 0 of 49537 | 1.560 s | 2.603 s |
+| scatter | 5% of the workers paused for 30 s | 0.857 | 0 of 57331 | 0.840 s | 1.833 s |
 
 ## More arrivals than the workers can carry
 
-| Workload | Peak load | Rebuffer (under 0.1%) | Played share of slot time (0.85) | Admitted seek p99 (3 s) |
+| Workload | Peak load | Rebuffer (under 0.1%) | Played load (0.85) | Admitted seek p99 (3 s) |
 | --- | --- | --- | --- | --- |
-| linear-arrivals | 1.50 | 0.000% | 0.927 | 0.00 s |
-| linear-arrivals | 3.00 | 0.000% | 0.927 | 0.00 s |
-| arrivals | 1.50 | 0.012% | **0.833 (miss)** | 1.21 s |
-| arrivals | 2.99 | 0.017% | 0.851 | 1.21 s |
+| linear-arrivals | 1.50 | 0.000% | 0.998 | 0.00 s |
+| linear-arrivals | 3.00 | 0.000% | 0.977 | 0.00 s |
+| arrivals | 1.50 | 0.028% | 0.894 | 1.21 s |
+| arrivals | 2.99 | 0.029% | 0.895 | 1.21 s |
 
 ## Seek storm
 
 | Workload | Most attempts at one segment (2) | Others' cold must wait p99, next 10 s | Without the storm | Ratio (1.1) | Others' late segments |
 | --- | --- | --- | --- | --- | --- |
-| scatter | 2 | 0.897 s | 0.788 s | **1.138 (miss)** | 0 |
-| archive | 2 | 0.767 s | 0.801 s | 0.958 | 0 |
+| scatter | 1 | 1.034 s | 0.996 s | 1.038 | 0 |
+| archive | 2 | 0.821 s | 0.825 s | 0.996 | 0 |
 
 ## Far demand under overload
 
 | Policy | Busy windows | Late | Must wait p99 | Over must-only (1.05) | Longest recovery (10 s) |
 | --- | --- | --- | --- | --- | --- |
-| deadline | 78622 | 1722 | 27.28 s | 0.901 | 2.1 s |
-| must-only | 0 | 2887 | 30.27 s | 1.000 | 2.8 s |
+| deadline | 79254 | 1703 | 27.46 s | 0.885 | 2.3 s |
+| must-only | 0 | 2640 | 31.02 s | 1.000 | 2.8 s |
 
 ## One session that floods
 
 | Stated rate | A seek every | Slots used in a saturated cluster (at most the first row's) |
 | --- | --- | --- |
 | 2 | 25s | 1.18 |
-| 1 | 20ms | 0.93 |
-| 1 | 500ms | 1.03 |
-| 1 | 1.5s | 0.83 |
-| 4 | 1.5s | 1.00 |
+| 1 | 20ms | 0.97 |
+| 1 | 500ms | 1.05 |
+| 1 | 1.5s | 0.84 |
+| 4 | 1.5s | 1.02 |
 
 ## Background work
 
 | Workload | Load | Share of slot time (2%) | Longest wait of an admitted title (60 s) | Of any title |
 | --- | --- | --- | --- | --- |
-| browse | 0.859 | **1.93% (miss)** | 51 s | 233 s |
-| scatter | 0.857 | 2.10% | 45 s | 168 s |
+| browse | 0.859 | **1.89% (miss)** | 49 s | 183 s |
+| scatter | 0.857 | 2.08% | 50 s | 175 s |
 
 ## Stock players
 
 | Workload | Load | Player | Cold seek wait p99 | Over demand API (1.1) | Rebuffer (under 0.1%) |
 | --- | --- | --- | --- | --- | --- |
-| browse | 0.796 | demand API | 0.805 s | 1.000 | 0.043% |
-| browse | 0.796 | stock with CMCD | 0.808 s | 1.004 | 0.063% |
-| browse | 0.796 | stock | 1.027 s | **1.276 (miss)** | **1.692% (miss)** |
-| scatter | 0.800 | demand API | 0.779 s | 1.000 | 0.005% |
-| scatter | 0.800 | stock with CMCD | 0.802 s | 1.030 | 0.013% |
-| scatter | 0.800 | stock | 0.800 s | 1.027 | **1.672% (miss)** |
+| browse | 0.796 | demand API | 0.841 s | 1.000 | 0.041% |
+| browse | 0.796 | stock with CMCD | 1.105 s | **1.313 (miss)** | 0.068% |
+| browse | 0.796 | stock | 1.135 s | **1.348 (miss)** | **1.623% (miss)** |
+| scatter | 0.800 | demand API | 0.829 s | 1.000 | 0.004% |
+| scatter | 0.800 | stock with CMCD | 0.835 s | 1.006 | 0.010% |
+| scatter | 0.800 | stock | 0.835 s | 1.006 | **1.617% (miss)** |

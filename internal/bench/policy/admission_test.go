@@ -194,3 +194,13 @@ func TestNobodyWaitsAmongWarmViewersThroughAStormAndFailovers(t *testing.T) {
 	require.Less(t, result.PeakLoad, 0.9)
 	require.Zero(t, result.LateOutsideBurstCount)
 }
+
+func TestSeeksStayFastWhenOnlyPrerollExceedsTheCapacity(t *testing.T) {
+	t.Parallel()
+	config, _ := buildCheckedConfig(t, 100, 4)
+	config.Cluster.Encoder.FakeGOPs = []time.Duration{4 * time.Second, 8 * time.Second}
+	fitWorkload(t, &config, workload.Config{Name: "arrivals", Duration: 150 * time.Second, Seed: 77}, 1.1)
+	result := simulate(t, config)
+	require.Less(t, result.AdmittedSeekWait.P99, 3.0)
+	require.Less(t, result.RebufferRatio, 0.01)
+}

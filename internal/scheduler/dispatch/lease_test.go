@@ -169,3 +169,18 @@ func TestUrgentVideoAvoidsAWorkerWithAnInputBoundJob(t *testing.T) {
 	h.sendReport(2, claim.Report{Slots: claim.Slots{claim.IdleSlack}, InputBoundCount: 1})
 	require.EqualValues(t, 1, h.holders[h.stateDemand(1, newDemand("a", segmentCount-1, 1))[0].ID])
 }
+
+func TestARunThatIsSlowerThanPlaybackKeepsItsSlack(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.stateDemand(1, newDemand("a", 0, 2))
+	h.completeClaim(h.requestClaims(1)[0], 3*time.Second)
+	var continuations []claim.Continuation
+	for _, granted := range h.requestClaims(100) {
+		continuations = append(continuations, granted.Continuations...)
+	}
+	require.NotEmpty(t, continuations)
+	for _, next := range continuations {
+		require.Greater(t, next.Cost, segment.Duration)
+		require.GreaterOrEqual(t, next.Interval, next.Cost)
+	}
+}

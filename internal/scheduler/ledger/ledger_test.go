@@ -255,3 +255,15 @@ func FuzzDecodeBalance(f *testing.F) {
 		require.Equal(t, err == nil, slices.Equal(encoded, decoded.Encode()))
 	})
 }
+
+func TestALateReportOfAnAdmissionEndsAWaitButNotARevocation(t *testing.T) {
+	c := newTestCluster(1, 20)
+	sessions := c.startSessions(100, 0, 0)
+	revoked, moved := sessions[19], sessions[99]
+	require.Equal(t, demand.Admitted, revoked.GetState())
+	c.advanceTime(time.Second)
+	for adopted, expected := range map[*testSession]demand.SessionState{revoked: demand.Waiting, moved: demand.Admitted} {
+		c.schedulers[0].AdoptState(adopted.Account, demand.Admitted)
+		require.Equal(t, expected, adopted.GetState())
+	}
+}
