@@ -73,7 +73,7 @@ A publish crosses the reads' queue five times. Nothing is repaired while reads s
 | Slow follower: 1.5 s instead of 1 s | The system was at fault. The limit is 1 s again |
 | Recovery at 10% load instead of 30% | Partly right. Workers hold 7.2 to 8.4 s of capacity, which needs over 10 s at 30% even at the roofline. With a bad node they hold 4.6 s. The load now follows the measured backlog: 30% there, and 10 to 13% elsewhere |
 | Goodput over 15 s instead of 5 s | Right. 30 runs over 5 s gave 10.75 to 13.0 MB/s on a link of 12.5, so the window's own error is near the margin |
-| `collapse_test.go` in virtual time | Right for CI: at a load average of 65 on 32 cores, even its control at 10% load commits nothing in real time. `-real-time` runs the original. `TestStallOfAllLinksDoesNotLowerK` is a stricter stall case |
+| `collapse_test.go` in virtual time | Right for CI: at a load average of 65 on 32 cores, even its control at 10% load commits nothing in real time. `-real-time` runs the original, which passes one case at a time at a load average of 50. `TestStallOfAllLinksDoesNotLowerK` is a stricter stall case |
 
 ## Saturated publishes of 4 KB
 
