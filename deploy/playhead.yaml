@@ -30,5 +30,5 @@ gateway:
   listen: ":8080"
   # The addresses of your proxies. Otherwise all viewers behind one, whose tokens have no subject, count as one client.
   trusted-proxies: [127.0.0.1]
-  cache-bytes: 4294967296
+  peer-listen: ":7300"
   metrics-listen: ":9703"

@@ -52,6 +52,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [scheduling-design](scheduling-design.md) | Scheduling and leases: the design against the prior art |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy: what each idea gains |
 | [session-limits](session-limits.md) | One viewer's share for each session |
+| [shared-caches](shared-caches.md) | Gateways that share their caches |
 | [shared-chunk-reads](shared-chunk-reads.md) | Reading each GCM chunk once, across workers |
 | [simulator](simulator.md) | The simulator and the rival policies |
 | [sizing](sizing.md) | Sizing a deployment |

@@ -11,7 +11,7 @@ import (
 const maxForwardedWaitCount = 200
 
 // deferredSessions is the tail of a saturated scheduler's queue of newcomers. It stays
-// on the gateway, because taking in a session costs a scheduler as much as 10 s of its playback.
+// on the gateway, because the scheduler would subscribe to each title: see journal/saturation.md.
 type deferredSessions struct {
 	// queue lists the keys of demandIDs, oldest first. It can hold sessions that have ended.
 	queue     []demand.ID
