@@ -26,9 +26,11 @@ type LoadRequest struct {
 	// It opens only with a source key.
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// If it is set, the receiver relays the call to that worker.
-	OwnerAddress  string `protobuf:"bytes,2,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnerAddress string `protobuf:"bytes,2,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
+	// The receiver adds this to its interval between heartbeats.
+	ExtraHeartbeatIntervalMs uint32 `protobuf:"varint,3,opt,name=extra_heartbeat_interval_ms,json=extraHeartbeatIntervalMs,proto3" json:"extra_heartbeat_interval_ms,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *LoadRequest) GetOwnerAddress() string {
 		return x.OwnerAddress
 	}
 	return ""
+}
+
+func (x *LoadRequest) GetExtraHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.ExtraHeartbeatIntervalMs
+	}
+	return 0
 }
 
 // SealedMessage opens only with a source key.
@@ -238,10 +247,11 @@ var File_workerpb_slice_proto protoreflect.FileDescriptor
 
 const file_workerpb_slice_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/slice.proto\x12\x12playhead.worker.v1\"F\n" +
+	"\x14workerpb/slice.proto\x12\x12playhead.worker.v1\"\x85\x01\n" +
 	"\vLoadRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
-	"\rowner_address\x18\x02 \x01(\tR\fownerAddress\"#\n" +
+	"\rowner_address\x18\x02 \x01(\tR\fownerAddress\x12=\n" +
+	"\x1bextra_heartbeat_interval_ms\x18\x03 \x01(\rR\x18extraHeartbeatIntervalMs\"#\n" +
 	"\rSealedMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"{\n" +
 	"\x11CiphertextRequest\x12\x19\n" +

@@ -25,6 +25,8 @@ const (
 	digestEntryOverheadBytes = 256
 	// digestLifetime bounds the time for which each worker reads a repaired chunk by itself.
 	digestLifetime = 10 * time.Minute
+	// From maxSliceReadCount reads in progress, a worker is taken to be short of CPU time, and delegates those for remuxes.
+	maxSliceReadCount = 5
 )
 
 // SliceHolder reads slices of GCM chunks, for this worker and others, and keeps their digests.
@@ -39,9 +41,10 @@ type SliceHolder struct {
 	store      objectstore.Store
 	identities []Identity
 	// peers may be nil.
-	peers     Peers
-	manifests *otter.Cache[objectstore.Object, []byte]
-	digests   *otter.Cache[SliceID, sliceDigests]
+	peers          Peers
+	manifests      *otter.Cache[objectstore.Object, []byte]
+	digests        *otter.Cache[SliceID, sliceDigests]
+	sliceReadCount atomic.Int32
 	// loadingBytes bounds the memory of reads in progress.
 	loadingBytes *semaphore.Weighted
 
@@ -118,7 +121,7 @@ func (h *SliceHolder) getDigests(
 		return h.readSlice(ctx, slice.computeID(), slice, options)
 	}
 	load := func(ctx context.Context, id SliceID) (sliceDigests, error) {
-		if options.IsDelegated = !options.ShouldKeep && h.peers != nil && h.IsBusy(); options.IsDelegated {
+		if options.IsDelegated = h.shouldDelegate(options); options.IsDelegated {
 			if digests, address := h.askForDigests(ctx, identity, sha256.Sum256(id[:]), slice, options); address != "" {
 				return digests, nil
 			}
@@ -128,11 +131,19 @@ func (h *SliceHolder) getDigests(
 	return h.digests.Get(ctx, slice.computeID(), otter.LoaderFunc[SliceID, sliceDigests](load))
 }
 
+func (h *SliceHolder) shouldDelegate(options readOptions) bool {
+	return !options.ShouldKeep && h.peers != nil &&
+		(options.PrefersFewRequests && h.sliceReadCount.Load() >= maxSliceReadCount || h.IsBusy())
+}
+
 // askForDigests asks the owner of ownerID. address is empty unless that is another worker, and its answer is valid.
 func (h *SliceHolder) askForDigests(
 	ctx context.Context, identity Identity, ownerID SliceID, slice chunkSlice, options readOptions,
 ) (digests sliceDigests, address string) {
 	request := identity.sealMessage(ownerRequest{Slice: slice, Options: options}, nil)
+	if options.PrefersFewRequests {
+		ctx = source.PreferFewRequests(ctx)
+	}
 	response, address := h.peers.AskOwner(ctx, ownerID, request)
 	if !identity.openMessage(&digests, response, request) {
 		return sliceDigests{}, ""
@@ -145,6 +156,8 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	if err != nil {
 		return sliceDigests{}, err
 	}
+	h.sliceReadCount.Add(1)
+	defer h.sliceReadCount.Add(-1)
 	var summary []byte
 	if options.ShouldKeep {
 		summary, err = h.cacheSlice(ctx, id, slice, key)

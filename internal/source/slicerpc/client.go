@@ -33,6 +33,8 @@ const (
 	// While all workers are short of CPU, the timeout rises by silenceDelayRatio times Client.responseDelay.
 	silenceDelayRatio, responseDelaySpan = 20, 64
 	maxSilenceExtension                  = 2 * time.Second
+	// extraHeartbeatInterval applies to source.PreferFewRequests. Those reads last longer, and would mostly send heartbeats.
+	extraHeartbeatInterval = 350 * time.Millisecond
 	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
 	maxOwnerCount = 2
 	// transferTimeout is the further time that a response with ciphertext may take.
@@ -54,7 +56,7 @@ type Client struct {
 	failureCount, readBytes prometheus.Counter
 
 	mutex sync.Mutex
-	// responseDelay is the time by which first responses exceed heartbeatInterval, in nanoseconds.
+	// responseDelay is the time by which first responses exceed the heartbeat interval, in nanoseconds.
 	responseDelay average.Moving
 }
 
@@ -127,7 +129,11 @@ func (c *Client) AskOwner(ctx context.Context, id sealed.SliceID, request []byte
 			break
 		}
 		nextHop, ownerAddress := c.findRoute(address)
-		response, err := c.callLoad(ctx, nextHop, &workerpb.LoadRequest{Data: request, OwnerAddress: ownerAddress})
+		message := &workerpb.LoadRequest{Data: request, OwnerAddress: ownerAddress}
+		if source.PrefersFewRequests(ctx) {
+			message.ExtraHeartbeatIntervalMs = uint32(extraHeartbeatInterval.Milliseconds())
+		}
+		response, err := c.callLoad(ctx, nextHop, message)
 		if err == nil {
 			return response, address
 		}
@@ -143,7 +149,8 @@ func (c *Client) callLoad(ctx context.Context, address string, request *workerpb
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startTime, timeout := time.Now(), c.computeSilenceTimeout()
+	interval := getHeartbeatInterval(request)
+	startTime, timeout := time.Now(), c.computeSilenceTimeout()+2*(interval-heartbeatInterval)
 	silence := time.AfterFunc(timeout, cancel)
 	defer silence.Stop()
 	var response []byte
@@ -156,7 +163,7 @@ func (c *Client) callLoad(ctx context.Context, address string, request *workerpb
 		response = message.GetData()
 		silence.Reset(timeout)
 		if isFirst && err == nil {
-			c.recordFirstResponse(time.Since(startTime))
+			c.recordResponseDelay(time.Since(startTime) - interval)
 		}
 	}
 	return nil, err
@@ -168,10 +175,10 @@ func (c *Client) computeSilenceTimeout() time.Duration {
 	return c.SilenceTimeout + min(time.Duration(silenceDelayRatio*c.responseDelay.Mean), maxSilenceExtension)
 }
 
-func (c *Client) recordFirstResponse(latency time.Duration) {
+func (c *Client) recordResponseDelay(delay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.responseDelay.AddSample(float64(max(latency-heartbeatInterval, 0)), responseDelaySpan)
+	c.responseDelay.AddSample(float64(max(delay, 0)), responseDelaySpan)
 }
 
 // RequestCiphertext implements sealed.Peers.

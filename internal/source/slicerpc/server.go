@@ -16,6 +16,10 @@ import (
 // heartbeatInterval exceeds the usual time to read a slice, so most calls have one response.
 const heartbeatInterval = 75 * time.Millisecond
 
+func getHeartbeatInterval(request *workerpb.LoadRequest) time.Duration {
+	return heartbeatInterval + time.Duration(request.GetExtraHeartbeatIntervalMs())*time.Millisecond
+}
+
 // Server implements workerpb.SliceServiceServer.
 type Server struct {
 	workerpb.UnimplementedSliceServiceServer
@@ -43,7 +47,7 @@ func (s Server) Load(request *workerpb.LoadRequest, stream grpc.ServerStreamingS
 				return err
 			}
 			return stream.Send(&workerpb.SealedMessage{Data: response})
-		case <-time.After(heartbeatInterval):
+		case <-time.After(getHeartbeatInterval(request)):
 			if err := stream.Send(&workerpb.SealedMessage{}); err != nil {
 				return err
 			}
@@ -53,7 +57,8 @@ func (s Server) Load(request *workerpb.LoadRequest, stream grpc.ServerStreamingS
 
 func (s Server) answerRequest(ctx context.Context, request *workerpb.LoadRequest) ([]byte, error) {
 	if address := request.GetOwnerAddress(); address != "" {
-		return s.Client.callLoad(ctx, address, &workerpb.LoadRequest{Data: request.GetData()})
+		return s.Client.callLoad(ctx, address,
+			&workerpb.LoadRequest{Data: request.GetData(), ExtraHeartbeatIntervalMs: request.GetExtraHeartbeatIntervalMs()})
 	}
 	response, err := s.Holder.AnswerRequest(ctx, request.GetData())
 	if err != nil {

@@ -82,7 +82,7 @@ type publication struct {
 func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
 	// A coordinator batches the copies of small objects. The client has nothing to batch them with.
 	sendAttempt := p.sendToCoordinator
-	if len(p.object.Data) > storepb.MaxUngrantedBytes && !p.config.UsesCoordinator {
+	if len(p.object.Data) > storepb.MaxUngrantedBytes && !p.config.UsesCoordinator && !p.content.UsesCoordinator {
 		sendAttempt = p.writeAndCommit
 		p.getDigest = sync.OnceValue(func() segment.Digest { return segment.ComputeDigest(p.object.Data) })
 		go p.getDigest()

@@ -31,6 +31,8 @@ type Content struct {
 	IsSealed bool
 	// Provenance is optional, and becomes model.Entry.Provenance. It is never sealed.
 	Provenance []byte
+	// UsesCoordinator is Config.UsesCoordinator for this publish.
+	UsesCoordinator bool
 	// IsDeferrable lets other publishes go first while the store is overloaded.
 	IsDeferrable bool
 	// Slack lets only those publishes go first that start within that time.

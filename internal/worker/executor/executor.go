@@ -80,6 +80,8 @@ type Task struct {
 	// file and monitor are set by Execute.
 	file    *provenance.File
 	monitor *inputMonitor
+	// prefersFewRequests sends each index page of a probe once, to a store node that writes its copies.
+	prefersFewRequests bool
 }
 
 func (t Task) reportOpened() {
@@ -251,7 +253,7 @@ func (e *Executor) publishObject(ctx context.Context, task Task, track segment.T
 
 // commitObject makes key ready, and reports whether it holds this data.
 func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key, data []byte) (isWinner bool, err error) {
-	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted()}
+	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted(), UsesCoordinator: task.prefersFewRequests}
 	if task.Tier != demand.Must && !task.IsDue {
 		content.IsDeferrable, content.Slack = task.Tier == demand.Background, task.Slack
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
@@ -39,6 +40,7 @@ func hashPages(pages [][]byte) uint64 {
 // publishProbe publishes the manifest of a first probe together with its pages, so that a viewer waits
 // for one commit. That of a review follows its pages, because they cannot be rebuilt from the source alone.
 func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Probe) error {
+	task.prefersFewRequests = source.PrefersFewRequests(ctx)
 	manifest := probe.Manifest
 	if manifest.ReviewIndex == 0 {
 		manifest.PagesHash = hashPages(probe.IndexPages)
