@@ -182,7 +182,7 @@ These figures come from one otherwise idle 32-core AMD EPYC virtual machine, ove
     go test ./e2e -run '^$' -bench 'Gateway(Cached|Demand|Storm|Cold)'
     go test ./internal/bench/storebench -benchtime 1x -bench 'Throughput|Disk'
 
-The scheduler tier's figures are in [Scheduling](../docs/scheduling.md#shards), the index's at 100 million keys in
+The scheduler tier's figures are in [Scheduling](../docs/scheduling.md#throughput), the index's at 100 million keys in
 [Consensus](../docs/consensus.md), and the cost of TLS in [Security](../docs/security.md).
 
 With 25 ms encodes, the cold must wait p99 is now 0.11 to 0.15 s, against 0.40 to 0.44 s for c55b990, in three alternating runs:

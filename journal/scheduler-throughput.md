@@ -4,7 +4,7 @@
 
 The scheduler tier should hold 200,000 viewers and 1,000 worker connections on 8 cores, and hand out 60,000 claims/s with a
 p99 under 10 ms from demand to claim. The rate is met. **The p99 is missed: 72 to 112 ms, with a median of 1 ms.**
-[docs/scheduling.md](../docs/scheduling.md#shards) has the table.
+[docs/scheduling.md](../docs/scheduling.md#throughput) has the table.
 
 `playhead-bench scheduler` runs production shards, routers and workers over loopback TCP. It is the hardest case for the
 protocol: slots are free, so every claim is one pushed message and one report, and nothing is batched. The store is an

@@ -71,12 +71,12 @@ var statesAfterLPS = [63]uint8{
 
 // arithmeticDecoder implements section 9.3.3.2. It reads zeros past the end of data.
 type arithmeticDecoder struct {
-	// data has refillBytes zero bytes of spare capacity, and readOffset is that of its first byte that is not in window.
+	// data has refillBytes zero bytes of spare capacity, and readOffset is that of its first byte that is not in offsetBits.
 	data       []byte
 	readOffset int
-	// window is codIOffset, followed by the next spareBits of data, at least 8.
-	codeRange, window uint64
-	spareBits         int
+	// offsetBits is codIOffset, followed by the next spareBits of data, at least 8.
+	codeRange, offsetBits uint64
+	spareBits             int
 	// contexts holds 2*pStateIdx + valMPS.
 	contexts [contextCount]uint8
 }
@@ -108,19 +108,20 @@ func newArithmeticDecoder(data []byte, sliceQP int) *arithmeticDecoder {
 }
 
 func (d *arithmeticDecoder) startAt(byteOffset int) {
-	d.readOffset, d.codeRange, d.window, d.spareBits = byteOffset, 510, 0, 0
+	d.readOffset, d.codeRange, d.offsetBits, d.spareBits = byteOffset, 510, 0, 0
 	d.shiftBits(9)
 }
 
 func (d *arithmeticDecoder) getBitOffset() int { return 8*d.readOffset - d.spareBits }
 
 // isOutOfRange reports whether codIOffset is at least codIRange.
-func (d *arithmeticDecoder) isOutOfRange() bool { return d.window >= d.codeRange<<(d.spareBits&63) }
+func (d *arithmeticDecoder) isOutOfRange() bool { return d.offsetBits >= d.codeRange<<(d.spareBits&63) }
 
 // shiftBits reads at most 9 bits.
 func (d *arithmeticDecoder) shiftBits(count int) {
 	if d.spareBits -= count; d.spareBits < 8 {
-		d.window = d.window<<(8*refillBytes) | uint64(binary.BigEndian.Uint32(d.data[min(d.readOffset, len(d.data)):][:refillBytes]))
+		d.offsetBits = d.offsetBits<<(8*refillBytes) |
+			uint64(binary.BigEndian.Uint32(d.data[min(d.readOffset, len(d.data)):][:refillBytes]))
 		d.readOffset, d.spareBits = d.readOffset+refillBytes, d.spareBits+8*refillBytes
 	}
 }
@@ -131,8 +132,8 @@ func (d *arithmeticDecoder) decodeBin(contextIndex int) int {
 	lpsRange := uint64(lpsRanges[context/2][d.codeRange>>6&3])
 	codeRange := d.codeRange - lpsRange
 	scaledRange := codeRange << (d.spareBits & 63)
-	isLPS := (scaledRange - 1 - d.window) >> 63
-	d.window -= scaledRange & -isLPS
+	isLPS := (scaledRange - 1 - d.offsetBits) >> 63
+	d.offsetBits -= scaledRange & -isLPS
 	codeRange ^= (codeRange ^ lpsRange) & -isLPS
 	d.contexts[contextIndex] = nextContexts[context][isLPS]
 	count := 9 - bits.Len32(uint32(codeRange))
@@ -144,8 +145,8 @@ func (d *arithmeticDecoder) decodeBin(contextIndex int) int {
 func (d *arithmeticDecoder) decodeBypass() bool {
 	d.shiftBits(1)
 	scaledRange := d.codeRange << (d.spareBits & 63)
-	isSet := (scaledRange - 1 - d.window) >> 63
-	d.window -= scaledRange & -isSet
+	isSet := (scaledRange - 1 - d.offsetBits) >> 63
+	d.offsetBits -= scaledRange & -isSet
 	return isSet == 1
 }
 

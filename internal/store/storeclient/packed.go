@@ -10,7 +10,7 @@ import (
 )
 
 // readPackedObject asks each node at most once. The nodes have retried already,
-// and waiting for an unavailable tier would occupy the gateway's slots for other reads.
+// and waiting for an unavailable tier would occupy the gateway's permits for other reads.
 func (c *Client) readPackedObject(ctx context.Context, packed model.Entry) (Object, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
