@@ -38,7 +38,7 @@ With five real processes, of which two are paused (`BenchmarkFailure`), the code
 the leader, and 0.29 to 0.35 s without. The second figure came from the idle rule, and should now be about 50 ms higher. That was not measured.
 
 **Pushing whole states cost a CPU-limited leader 1%:** 84.7 to 85.6% of the roofline, against a limit of 85%. Pushing only the load, together with dropping
-Raft's repeated acknowledgements, gives 85.6 to 86.2% in six runs.
+Raft's repeated acknowledgements, gives 85.1 to 86.7% in 30 runs, which is still a small margin.
 
 ## Faults that new tests and repeated runs found
 
