@@ -85,7 +85,7 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 	}
 	margin := failpoint.ChooseValue(failpoint.EagerSplits, p.costs.computeInitialMargin(first.track), 100)
 	// A straggler also loses a share of the time before the wait starts.
-	timeLeft := p.computeTimeLeft(first) - time.Duration((1 - 1/maxStragglerRatio) * float64(max(first.entersAt-p.now, 0)))
+	timeLeft := p.computeTimeLeft(first) - time.Duration((1-1/maxStragglerRatio)*float64(max(first.entersAt-p.now, 0)))
 	if first.isHedge {
 		timeLeft = minWaitTarget - p.waitTarget
 	}
