@@ -32,6 +32,7 @@ One file for each key decision, with the options tried, their figures and the wr
 | [taking-over-parts](taking-over-parts.md) | Slow parts, cost estimates, and the first seconds of a cluster |
 | [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
 | [originals](originals.md) | Originals |
+| [remux-cost](remux-cost.md) | The cost of a viewer of an original |
 | [original-replacements](original-replacements.md) | Originals that cannot all be copied |
 | [parts-between-workers](parts-between-workers.md) | Parts between workers, and one list of healthy workers |
 | [playlist-attributes](playlist-attributes.md) | Target duration, declared bandwidth and IDR identifiers |

@@ -56,7 +56,7 @@ frames. Among H.264 files the usual reasons were the level (28) and non-square p
   after 35 minutes. The limit is now half a frame.
 
 ## Following the bottleneck
-`scatter`, 1,200 viewers, digest-only, on the machines of docs/originals.md, unless stated. Each figure is one run.
+`scatter`, 1,200 viewers, digest-only, on the machines of the last section, unless stated. Each figure is one run.
 
 | Finding | Change | Before | After |
 |---|---|---|---|
@@ -72,3 +72,24 @@ the default cache before its audio is requested; loading blocks is a third of th
 In digest-only mode the store grew by 2.7% of the bytes served, mostly for the indexes of new titles. A gigabit served cost workers
 1.6 core-seconds with their probes, gateways and schedulers 1.0, and the store 0.7. A worker's roofline is 0.22, without I/O: 0.07 to
 decrypt, 0.10 to hash and 0.05 to seal. The tunnel added 0.6, so these workers were 55% busy and cannot carry 200 viewers.
+
+## Runs on local files
+
+20 single-core workers, 6 gateways and 3 store nodes of 4 cores, and 12 load machines: virtual AMD EPYC, whose speeds differ by up to
+a factor of 2, with tunnelled traffic and no TLS. The titles are sealed 3 Mbit/s 1080p in MP4 and Matroska, with GOPs of 2 to 8 s, on each
+worker's disk. The store starts empty, and waits include the probe. Each figure is one run.
+
+    playhead-bench trace scatter --viewers 1200 --seconds 300 --calibration costs.json > scatter.jsonl
+    playhead-bench load --originals --gateway URLS --trace scatter.jsonl --calibration costs.json
+
+| Mode | Viewers for each worker | Late waits | Cold seek p50, p99 | Limit |
+|---|---|---|---|---|
+| Digest-only, seed 1 | 60 | 0 of 195,340 | 0.19, 0.99 s | |
+| Digest-only, seed 2 | 60 | 0 of 195,527 | 0.17, 0.79 s | |
+| Default, 120 s | 20 | 0 of 26,114 | 0.25, 0.73 s | |
+| Default, 60 s | 60 | 14,953 of 19,443 | 8.7, 28 s | The store nodes, at 190 MB/s and 75% of their CPU each |
+| Default, 80% eligible titles, 80 s | 2.4 | 0 of 2,176 | 0.13, 1.2 s | Release 3212737 has 8 of 263 late at 0.3 |
+
+No run had a violation. The first 30 s are not scored: all 1,200 viewers then arrive on unprobed titles, and wait up to 20 s.
+
+In digest-only mode the store grew by 2.7% of the bytes served.

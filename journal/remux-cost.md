@@ -56,6 +56,9 @@ In the first run, a shortage of CPU time caused more work. The second has these 
 - With most workers urgent, declines only moved load: 45 for 100 remuxes. A gateway now allows 20.
 - The timeout for a silent owner can grow to 2.2 instead of 0.8 s.
 
+Three later changes cut messages on workers that remux. Owners send a heartbeat every 425 instead of 75 ms, because reads under saturation last up to a second.
+Index pages go once to a coordinator. A worker with five slice reads in progress delegates further ones.
+
 A suspicion that one thread starves heartbeats was not confirmed: three saturated local workers passed over no owner, with one thread or with three.
 
 ## One worker and chunks of 64 MiB
