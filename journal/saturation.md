@@ -4,7 +4,7 @@
 
 Admission counted only worker slots. With plenty of workers, every newcomer was admitted, and look-ahead and background work filled
 the store. The aim was 90% of the peak rate of delivered segments at three times the capacity of any role. The first design collapsed there. [The second](#the-second-design)
-**keeps 74 to 98% on a gateway and recovers, but is unstable on a scheduler.**
+kept 50 to 100%. [The third](#the-third-design) **holds on a scheduler, and misses on a gateway in some runs.**
 
 ## The first design
 
@@ -115,9 +115,65 @@ Two later changes aim at the bad runs. They ran only at a machine load of 160, s
 - In a bad scheduler run, the waiting count collapsed and returned, as after missed heartbeats and a restatement of all demand. A shard that
   is known to be behind may now miss them for 3 s instead of 0.6 s. One run each: from 361 segments/s with 38% rebuffering to 633 with 1.7%.
 
+## The third design
+
+Traces of the limiter's state, every 2 s, showed that each bad run had a reaction to slowness that added load. The steps below ran once
+each on a machine at load 25 to 190, where a node's capacity varied by 30%, so only their large effects count.
+
+### The scheduler, on 0.05 cores
+
+| Cause | Change | Segments/s; rebuffering |
+|---|---|---|
+| | The second design, 4,500 viewers | 463; 0% |
+| Less slack made runs shorter, so a segment cost up to five claims' share just when the CPU was short. A delay shows a shortage only once look-ahead has run out | Runs stay long. The ledger measures the claimed bytes per second while slots wait for the scheduler, and the part above its charges pays for admissions | 1,242; 0% |
+| | The same, 7,200 viewers | 1,145; **26%** |
+| A false failover ended the stream, and the new one had no limit: 5,000 sessions were admitted at once. So they were by one tick without a queue | The limit and the long heartbeat timeout outlast their cause | 997; 6% (load 160) |
+| Taking in 6,000 waiting sessions used nearly all spare CPU for 14 s. Shedding look-ahead stopped the work that is cheapest | Beyond 200, waiting sessions queue on their gateway. No shedding | 1,606; 0.02% |
+
+On the quiet machine, the last row took the rate at three times the capacity from 1,515 and 1,655 to 2,229 and 2,377.
+
+### The gateway, on 0.2 cores
+
+Timeouts are those of clients in one run, with 3,900 to 5,100 viewers of 5 titles.
+
+| Step | Timeouts | Finding |
+|---|---|---|
+| A refusal needs no title and no session. Retries get times from a calendar | 28,567 | Most clients never got their retry time |
+| `Accept` no longer yields | 2,387; 55,000 on the quiet machine | **Wrong guess: the kernel's queue costs nothing.** Playing viewers reconnect through it too |
+| Refuse in `Accept`, before net/http | 80,614 | One goroutine among thousands accepted 150 connections a second |
+| 16 more accept loops | 29,767 | The surge is answered in 6 s, and then admissions overshoot |
+| Growth of 1 to 10% a second, by the delay. Suspension by its slope | 1,816 | Refusals take 8% of the CPU, mostly for the poller and socket options |
+| **Raw descriptors: five system calls** | 0 | 3.8%. Newcomers at the end of the surge got 30 s, so afterwards was 0.67 |
+| Doubling retry delays | 2,548 | Afterwards 0.95, but twice the refusals in the first 15 s. **Chosen: only the first retry is early** |
+
+- **A saturated gateway took its own delay for a lagging store node.** Its watch moved 8 times in a run, each time with a snapshot of every title. Allowing for the delay left 1 and 3.
+- One sample above 150 ms refused sessions, so a pause did. A queue now needs three, and until then a start is postponed.
+- Suspending 8% every 2 s removed a quarter of the viewers, who go on sending requests for 2 s. It now follows the slope, and pauses.
+- Rejected: parking the unread connections of waiting stock players. It gave 422 segments/s with 8,000 goroutines.
+
+### Result
+
+Three runs each, on a 32-vCPU AMD EPYC virtual machine that ran only five or six of these cases at once. The commits did not alternate. The share is the rate at
+three times the capacity, over the best rate at or just above the capacity in the same round. At 277087a, whose own capacity was lower, two runs at 3x gave 740 and 519 on the
+scheduler (4,000 viewers), 366 and 329 on a gateway with cold viewers, and 560 and 578 with 1,800 of 5 titles.
+
+| Case | Commit | At 1x | At 3x | Share, % | Rebuffering at 3x, % | Afterwards |
+|---|---|---|---|---|---|---|
+| Scheduler, 4,600 viewers | ee5e97b | 2,178, 2,138, 2,043 | 2,096, 2,092, 2,037 | 96, 98, 100 | 0.002 or less | 1.05 to 1.09 |
+| Gateway, 1,000 cold viewers | ee5e97b | 496, 505, 502 | 423, 487, 450 | **85**, 96, **89** | 8, 0, 3 | 0.92 to 1.02 |
+| | 3724c4a | 462, 505, 506 | 354, 475, 464 | **77**, 94, 92 | 20, 8, 7 | 0.92 to 1.05 |
+| Gateway, 1,600 viewers of 5 titles | ee5e97b | 804, 798, 706 | 681, 553, 679 | **85, 69**, 96 | 3, 6, 0 | 0.97 to 0.99 |
+| | 3724c4a | 800, 801, 808 | 655, 721, 720 | **82**, 90, **89** | 5, 4, 3 | 0.88 to 0.98 |
+
+3724c4a has 8 filters instead of 4, and a growth rate that falls linearly with the delay instead of with its square. The runs do not show a gain from that.
+**The gateway misses the aim, and its cold viewers rebuffer more than at 277087a (0.05% or less)**, where the starved `Accept` kept most of them out.
+
 ## Open
 
-- The ramp overshoots, because look-ahead hides a shortage, and nothing takes a started session back.
-- Polls take a fifth of the CPU at three times the capacity with tiny segments. Rarer ones would reach 90%, but a viewer who has waited long
-  already returns up to 16 s after capacity is free.
-- Cold segments of a real size were not measured.
+- On a gateway, the starts of the admitted sessions and the refusals compete for the first 20 s, and the limit is still found by overshooting it.
+  A suspended viewer counts as rebuffering.
+- A gateway at its limit with cold viewers sometimes falls to 110 to 300 segments/s for 5 to 15 s, also at 1x. Traces show reads that queue for 1 to 2 s at a CPU delay
+  of 0.3 to 0.7 s. The probable cause is the 256 read permits, since each read waits for the CPU several times. Not tried: permits by bytes, and that queue as a reason to suspend.
+- Waiting stock players reconnect after each timeout. With 4 KiB segments they got 66% of the peak at 217f193, against 61% before (one run each).
+- A waiting viewer returns up to 30 s after a gateway has capacity. Through a proxy or with CORS, a refusal still goes through net/http.
+- Real segment sizes, and several saturated schedulers, were not measured.
