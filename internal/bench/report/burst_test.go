@@ -1,7 +1,6 @@
 package report
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"strings"
@@ -56,11 +55,7 @@ func TestLateWaitsOutsideBurstsAreCountedAfterAMerge(t *testing.T) {
 		}
 		recorder.RecordWait(viewer.Wait{EnteredAt: time.Minute, Duration: 3 * time.Second})
 		require.EqualValues(t, 2, Build(replayed, recorder.Measurements).LateOutsideBurstCount)
-		var file bytes.Buffer
-		require.NoError(t, recorder.Write(&file))
-		part, err := ReadMeasurements(&file)
-		require.NoError(t, err)
-		parts = append(parts, part)
+		parts = append(parts, copyThroughFile(t, recorder.Measurements))
 	}
 	merged, err := Merge(replayed, parts)
 	require.NoError(t, err)

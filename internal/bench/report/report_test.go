@@ -141,11 +141,7 @@ func TestMergeAddsSubsetsAndFindsSecondVersions(t *testing.T) {
 		recorder.RecordStall(index, trace.SegmentID{}, time.Minute, time.Minute+time.Second)
 		recorder.AddVersion(replayed, trace.SegmentID{Stream: testStream, Index: 1}, Version{DigestPrefix: 7})
 		recorder.AddVersion(replayed, trace.SegmentID{Stream: testStream, Index: 2}, Version{DigestPrefix: uint32(index)})
-		var file bytes.Buffer
-		require.NoError(t, recorder.Write(&file))
-		part, err := ReadMeasurements(&file)
-		require.NoError(t, err)
-		parts = append(parts, part)
+		parts = append(parts, copyThroughFile(t, recorder.Measurements))
 	}
 	merged, err := Merge(replayed, parts)
 	require.NoError(t, err)
@@ -182,4 +178,12 @@ func TestPlayedLoadCountsEachColdSegmentWhereItFirstPlays(t *testing.T) {
 	require.InDelta(t, cost/(2*5), result.Intervals[4].PlayedLoad, 1e-9)
 	require.Positive(t, result.Intervals[0].PlayedLoad)
 	require.Zero(t, result.Intervals[8].PlayedLoad)
+}
+
+func copyThroughFile(t *testing.T, measured *Measurements) *Measurements {
+	var file bytes.Buffer
+	require.NoError(t, measured.Write(&file))
+	copied, err := ReadMeasurements(&file)
+	require.NoError(t, err)
+	return copied
 }
