@@ -47,8 +47,7 @@ func (l *Log) FreeRecord(record Record) error {
 	if err != nil || extent.size-dataStart >= blockBytes || !scanner.isZero(min(dataStart, extent.size), extent.size) {
 		return err
 	}
-	l.forgetFile(extent.File)
-	return os.Remove(file.Name())
+	return l.removeFile(extent.File)
 }
 
 // isZero requires a range of at most one block.

@@ -1,9 +1,11 @@
 package shardlog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 )
 
@@ -27,4 +29,28 @@ func TestFreeRecordKeepsTheOthersAndDeletesEmptyFiles(t *testing.T) {
 		}
 		require.Empty(t, log.ListFiles())
 	})
+}
+
+func TestOverlappingFreeAndReclaimCountEachBlockOnce(t *testing.T) {
+	for range 20 {
+		log := openLog(t, t.TempDir())
+		records := appendShards(t, log, slices.Repeat([]int{150_000}, 20)...)
+		log.Close()
+		var minBytes int64
+		isLive := map[Record]bool{}
+		for offset := 1; offset < len(records); offset += 2 {
+			isLive[records[offset]], minBytes = true, minBytes+int64(records[offset].Size)
+		}
+		var frees errgroup.Group
+		for _, file := range log.ListFiles() {
+			require.NoError(t, log.Reclaim(log.GetExtent(file), func(record Record) (bool, error) {
+				if !isLive[record] {
+					frees.Go(func() error { return log.FreeRecord(record) })
+				}
+				return isLive[record], nil
+			}))
+		}
+		require.NoError(t, frees.Wait())
+		require.GreaterOrEqual(t, log.GetAllocatedBytes(), minBytes)
+	}
 }

@@ -44,6 +44,8 @@ type Log struct {
 	// Small shards have their own queue, so that they never wait for a large write.
 	smallAppends, largeAppends chan pendingAppend
 	writers                    sync.WaitGroup
+	// freeMutex keeps Reclaim and FreeRecord from both subtracting one block from allocatedBytes.
+	freeMutex sync.Mutex
 
 	mutex sync.Mutex
 	files map[FileID]fileState

@@ -83,8 +83,16 @@ func (l *Log) Reclaim(extent Extent, isLive func(Record) (bool, error)) error {
 	if liveEnd > 0 || !extent.isWholeFile {
 		return scanner.punchHole(liveEnd, extent.size)
 	}
-	l.forgetFile(extent.File)
-	return os.Remove(file.Name())
+	return l.removeFile(extent.File)
+}
+
+// removeFile accepts a missing file, because Reclaim and FreeRecord can both find it empty.
+func (l *Log) removeFile(id FileID) error {
+	l.forgetFile(id)
+	if err := os.Remove(l.getPath(id)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (l *Log) forgetFile(id FileID) {
@@ -174,6 +182,8 @@ func (s *extentScanner) zeroRange(start, length int64) error {
 
 // freeBlocks frees the whole blocks between start and end that are still allocated.
 func (s *extentScanner) freeBlocks(start, end int64) (err error) {
+	s.log.freeMutex.Lock()
+	defer s.log.freeMutex.Unlock()
 	start, end = (start+blockBytes-1)/blockBytes*blockBytes, end/blockBytes*blockBytes
 	for start < end {
 		if start, err = s.seek(start, unix.SEEK_DATA); err != nil || start >= end {
