@@ -47,6 +47,7 @@ Each row is one run, with 4 workers paused at 120 s and a gateway killed at 200 
 |---|---|---|---|---|---|
 | f7f9879 | 41,447 | 51 | 9.3 | 7.2 | 86,000 |
 | 4f229fe | 4,648 | 12 | 2.4 | 5.4 | 259 |
+| 06b21f9, with the reports of 9 of 10 load generators | 1,648 | 6 | 1.6 to 1.8 | At most 5.4 | 221 |
 
 In the first run, a shortage of CPU time caused more work. The second has these changes, which were not measured alone:
 
@@ -57,7 +58,11 @@ In the first run, a shortage of CPU time caused more work. The second has these 
 - The timeout for a silent owner can grow to 2.2 instead of 0.8 s.
 
 Three later changes cut messages on workers that remux. Owners send a heartbeat every 425 instead of 75 ms, because reads under saturation last up to a second.
-Index pages go once to a coordinator. A worker with five slice reads in progress delegates further ones.
+Index pages go once to a coordinator. A worker with five slice reads in progress delegates further ones. The third run has all three. Its workers sent as much
+as in the second during the arrivals, and 7% less in all, so the tenth generator probably ended early. Encoders had 11% of a core at the peak, against 9%.
+
+No run met "none late". At the end of the arrivals, encodes need about 17% of each core. Untried: new memory is about 3% of a core then, and socket
+reads from the S3 stand-in cost three times as much as later, perhaps because of its cold page cache.
 
 A suspicion that one thread starves heartbeats was not confirmed: three saturated local workers passed over no owner, with one thread or with three.
 

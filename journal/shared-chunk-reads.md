@@ -80,6 +80,7 @@ One `browse` trace at 0.89 on 100 machines, one run each, with audio copied by t
 
 The 58 GB of the third row were 25 of authentication, 10 of must work, half of it pre-roll, 19 of look-ahead, of which 3 were never encoded, and 3 of lone audio claims.
 Wrong guess: 5.3 for the fourth row. Owners were urgent about 40% of the time, so they now refuse only while a viewer is stopped at their segment.
+That gave 5.0 on two other `browse` traces, and 4.3 and 4.4 on `scatter`.
 
 A slice that is not cached passes through a buffer of 128 KiB, and costs no page fault. That applies to probes and remuxes.
 Not built: the first reader supplying the digests of its own range (an estimated 0.35), and scanning Matroska while the encode runs instead of before it.
