@@ -122,7 +122,20 @@ These rules made no difference beyond noise here:
 | The fastest worker for a long pre-roll | [long-preroll](long-preroll.md) |
 | A must window follows its first claim | Without it, an audience gets its first segment and then waits, which a test shows |
 | Earlier look-ahead for stragglers; the delay of a stopped playhead | Each 0.02 to 0.07 s of cold p99 on both workloads |
-| A pause lasts 10 s; run length by slack; the bounds on a promotion, a worker's sample and the price in a small cluster; 25% above the store's rate | **None.** They are candidates for deletion |
+
+Six more were measured in the scenario that each exists for: `scatter`, with means of 6 traces, or of 24 on small clusters.
+
+| Rule | Scenario | With | Without |
+|---|---|---|---|
+| A pause lasts 10 s | 104 workers, fake; each second, one more viewer pauses after 3 s | Seek p50 0.94 s, 486 s of background work | 1.07 s, 447 s |
+| Run length by slack | Load 0.56, 160 workers, fake | 20,500 claims | 45,500 |
+| A promotion moves a deadline by at least 250 ms | 0.89, fake | 254 promotions | 540, with the same waits |
+| The price of CPU time counts at least 32 slots | 0.7 on 4 workers; 0.35 on 8 | Seek p50 1.25 s; seek p99 1.40 s | 1.36 s; 1.60 s. The cold p99 is 0.13 to 0.16 s lower |
+| A worker's sample is at most twice its factor (**deleted**) | A tenth of the titles cost 2.5 times as much; 8 times, in overload | Cold p99 1.84 s; 663 late | 1.86 s; 677 |
+| Output may exceed the store's rate by 25% (**deleted**) | The store first reports a quarter of its rate, and then learns as the real one does | Cold p99 1.43 s, 469 s of background work | 1.42 s, 432 s |
+| The same | The store is the limit | Seek p99 1.25 s | 1.03 s |
+
+The last rule was redundant: urgent work exceeds a stale rate anyway, and the store raises its own estimate.
 
 Removing five neutral rules together lowered the played load from 0.904 to 0.880, so single removals do not add up. Any change also moves the two marginal seeds.
 

@@ -19,8 +19,6 @@ const (
 	titlePriorWeight, workerPriorWeight = 0.5, 2
 	// initialVideoCost is that of a slow core. Splitting too much costs an idle cluster less than splitting too little.
 	initialVideoCost = 1300 * time.Millisecond
-	// maxWorkerSample keeps one expensive title from marking its worker as slow.
-	maxWorkerSample = 2
 	// inputBoundSlowdown is the share by which the reads of an input-bound job lengthen an encode on the same core.
 	inputBoundSlowdown = 0.35
 )
@@ -151,7 +149,7 @@ func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
 	if held.Track.Kind() == segment.KindVideo && held.nextIndex == held.Segments.Start {
 		workerSample := sample / average.Mean / titleFactor.EstimateFactor(titlePriorWeight)
 		m.workerSamples.AddSample(workerSample, profileSpan)
-		held.holder.costFactor.AddSample(min(workerSample/m.workerSamples.Mean, maxWorkerSample*workerFactor), workerSpan)
+		held.holder.costFactor.AddSample(workerSample/m.workerSamples.Mean, workerSpan)
 	}
 	titleFactor.AddSample(sample/average.Mean/workerFactor, titleSpan)
 }

@@ -7,10 +7,6 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 )
 
-// probeGain lets the output exceed the store's rate while no publish queues, because
-// the store measures its rate only at its limit.
-const probeGain = 1.25
-
 // AccrueOutputCredit must be called once a tick. It gives the scheduler the bytes that its
 // sessions are charged, and an equal part of the rest of storeRate, which can be +Inf.
 func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
@@ -21,10 +17,7 @@ func (l *Ledger) AccrueOutputCredit(storeRate float64, isStoreQueueing bool) {
 		l.outputCredit, l.isOutputBlocked = storeRate, false
 		return
 	}
-	sums, rate := l.sumSchedulers(), probeGain*storeRate
-	if isStoreQueueing {
-		rate = storeRate
-	}
+	sums, rate := l.sumSchedulers(), storeRate
 	if spare := rate - sums.Charged[Store]; spare >= 0 {
 		rate = l.own.Charged[Store] + spare/float64(len(l.peers)+1)
 	} else {
