@@ -103,7 +103,8 @@ func TestColdTierTakesTenTimesTheCapacityWhileMembersChange(t *testing.T) {
 }
 
 func TestLongestUnwatchedTitlesMoveFirstAndPinnedOnesLast(t *testing.T) {
-	c, _ := startColdCluster(t)
+	// Several nodes move the titles of a plan in parallel, so a later one can end the shortage.
+	c := startCluster(t, 1, func(config *store.Config) { config.ColdTier, config.CapacityBytes = t.TempDir(), 2*hotCapacityBytes })
 	watcher, events := c.startWatcher()
 	titleIDs, entries := []string{"watched", "pinned", "old", "recent"}, map[string][]model.Entry{}
 	for _, id := range titleIDs {
@@ -118,12 +119,11 @@ func TestLongestUnwatchedTitlesMoveFirstAndPinnedOnesLast(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.client.ListTitles(c.ctx, &storepb.TitleSelector{MinUnwatchedUs: 1}) // It commits all watch times.
 	require.NoError(t, err)
-	// Each title takes 9% of a node, or twice that if a node was slow. So the titles move one or two at a time.
-	expectedOrder, movedCounts := []string{"old", "recent", "watched", "pinned"}, map[int]bool{}
-	for percent := uint32(40); !movedCounts[len(expectedOrder)]; percent += 4 {
+	// One step can move several titles, because moves continue until the freed space is reported. Package cold tests the amounts.
+	expectedOrder := []string{"old", "recent", "watched", "pinned"}
+	for percent, movedCount := uint32(40), 0; movedCount < len(expectedOrder); percent = min(percent+4, 100) {
 		c.setMinFreePercent(percent, "pinned")
 		time.Sleep(300 * time.Millisecond)
-		movedCount := 0
 		for offset, id := range expectedOrder {
 			if !c.isHot(entries[id][0]) {
 				movedCount = offset + 1
@@ -132,9 +132,7 @@ func TestLongestUnwatchedTitlesMoveFirstAndPinnedOnesLast(t *testing.T) {
 		for _, id := range expectedOrder[:movedCount] {
 			c.waitUntil(func() bool { return !c.isHot(entries[id][0]) }, id+" has moved too")
 		}
-		movedCounts[movedCount] = true
 	}
-	require.True(t, movedCounts[1] || movedCounts[2] || movedCounts[3], "all titles moved at once")
 	require.True(t, c.isHot(manifest))
 	c.requireDurable(21)
 }

@@ -167,6 +167,10 @@ func (t *Tier) proposeCommand(ctx context.Context, command index.Command) bool {
 
 // uploadPack returns nil once the pack is durable, and readable, in the store's tier.
 func (t *Tier) uploadPack(ctx context.Context, commit index.CommitPack, encodedTable []byte, entries []model.Entry) error {
+	// An upload to an unmounted directory would fill the disk of its mount point.
+	if err := t.checkMarker(ctx, commit.TierID); err != nil {
+		return err
+	}
 	reader, writer := io.Pipe()
 	defer context.AfterFunc(ctx, func() { _ = reader.Close() })()
 	writeResult := make(chan error, 1)
