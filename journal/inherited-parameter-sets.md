@@ -22,7 +22,7 @@ CAVLC quantizer changes at 60 s, this is the PSNR of the frame at 100 s against 
 | The probe reads every packet | Chosen up to 8 MiB, and up to 64 MiB where small reads are cheap: plain objects, and local age files |
 | The probe reads the head of every keyframe, and in MP4 a tiny packet before it | Chosen for larger sources of those kinds. The manifest holds the changes, so jobs search nothing |
 | The same for sealed titles in S3 | Rejected: a GCM chunk is authenticated whole, so this reads the title |
-| The job that meets a change supersedes the version, and the next probe reads everything | Chosen for all that the probe misses, and only if a seek would not find the change by parsing. A stock player gets 410 once |
+| The job that meets a change supersedes the version, and the next probe reads everything | Chosen for all that the probe misses, unless the next keyframe itself fails to parse, so that every seek finds the change. A stock player gets 410 once |
 | Pass the position to the next probe instead | Not built: 410 once for each change |
 | Publish the change within the version | Not built: segments that were prefetched before it would stay wrong |
 
@@ -51,6 +51,8 @@ of 313 MB in S3, the right version was served 23 s after the first probe of the 
 - That a change belongs at the first GOP that uses it. A run can start earlier, between the packet and its use. The property test found that.
 - That any difference between the container's sets and the current ones counts. Encoders that rotate IDs would get an entry for each keyframe, so
   only sets that a later slice uses before their next definition count.
+- That the slice headers of a whole GOP reveal another weighted prediction flag. In 2 of 436 random clips every P header of a GOP parsed, also
+  with range checks, and the original had corrupt frames. Such a change now supersedes the version too.
 
 ## Still wrong
 - In a sealed title in S3 or GCM chunks, over 8 MiB: a seek past such a change, until any job has read it. The same holds for a change outside

@@ -237,7 +237,8 @@ func auditHeads(ctx context.Context, job encoder.Job, extents []container.Extent
 // checkSeeks fails with encoder.ErrNeedsFullProbe if a job would not find the parameter sets that one of packets inherits.
 func (s *parameterSearch) checkSeeks(packets []inheritance.Packet) error {
 	for _, change := range s.FindChanges(s.video.InheritedSets, packets) {
-		excerpt, err := s.findFirstPackets(change.Time, checkedPacketCount/4)
+		// Only a mismatch of the keyframe is reliable: the other slice headers of a short GOP can all parse by chance.
+		excerpt, err := s.findFirstPackets(change.Time, 1)
 		if err != nil {
 			return ignoreDamage(err)
 		}

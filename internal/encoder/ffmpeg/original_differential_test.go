@@ -15,6 +15,7 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/mediatest"
 	"github.com/dimora/playhead/internal/segment"
@@ -74,6 +75,9 @@ func TestOriginalWithChangesMatchesSequentialDecode(t *testing.T) {
 					extension, clip.FrameRate, start, end, clip.GOPFrames, clip.X264Parameters)
 				change(t, clip, start, end)
 				title := probeWithOriginal(t, readClip(t, clip, extension, ""))
+				if name == "inherited_weights" { // Its keyframes parse with either PPS.
+					title.seekBackwardsUntilFullProbe(t)
+				}
 				expected := decodeFrameNumbers(t, title.encodeRandomly(t, random, segment.Track360p))
 				if title.Manifest.Tracks[0].FrameRate != rate {
 					expected = slices.Compact(expected) // Samples without a picture have raised the frame rate.
@@ -90,6 +94,23 @@ func TestOriginalWithChangesMatchesSequentialDecode(t *testing.T) {
 				require.Equal(t, mediatest.CopyableChanges[name] == nil, replacedCount > 0)
 				require.LessOrEqual(t, replacedCount, end-start+1)
 			})
+		}
+	}
+}
+
+// seekBackwardsUntilFullProbe checks the frames of each segment. If a job asks for a full probe, that replaces title.Probe.
+func (title *testTitle) seekBackwardsUntilFullProbe(t *testing.T) {
+	track := title.Manifest.FindTrack(segment.Track360p)
+	for end := title.Manifest.SegmentCount(); end > 0; end-- {
+		segments, err := title.encodeRun(t, track.Track, end-1, end)
+		if errors.Is(err, encoder.ErrNeedsFullProbe) {
+			title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
+			require.NoError(t, err)
+			return
+		}
+		require.NoError(t, err)
+		for offset, number := range decodeFrameNumbers(t, slices.Concat(track.InitSegment, segments[0])) {
+			require.Equal(t, int(track.FindFirstFrame(end-1))+offset, number)
 		}
 	}
 }

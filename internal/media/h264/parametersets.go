@@ -126,6 +126,16 @@ func (s *ParameterSets) hasMixedAlignmentBits(unit []byte, header *avc.SliceHead
 		avc.ParseSliceHeaderInto(&changed, changedUnit, s.sequences, s.pictures) == nil && changed == *header
 }
 
+// hasValidRanges applies limits of section 7.4.3 of ITU-T H.264, which the library does not check.
+func hasValidRanges(header *avc.SliceHeader, sps *avc.SPS, pps *avc.PPS) bool {
+	const maxLog2WeightDenominator, maxIDC, maxFilterOffset, maxQuantizer = 7, 2, 6, 51
+	quantizer := 26 + pps.PicInitQpMinus26 + int(header.SliceQPDelta)
+	alpha, beta := header.SliceAlphaC0OffsetDiv2, header.SliceBetaOffsetDiv2
+	return max(header.LumaLog2WeightDenom, header.ChromaLog2WeightDenom) <= maxLog2WeightDenominator &&
+		max(header.CabacInitIDC, header.DisableDeblockingFilterIDC) <= maxIDC && max(alpha, -alpha, beta, -beta) <= maxFilterOffset &&
+		-6*int(sps.BitDepthLumaMinus8) <= quantizer && quantizer <= maxQuantizer
+}
+
 func (s *ParameterSets) canParseSlice(unit []byte, maxBytes int) bool {
 	var header avc.SliceHeader
 	if !s.parseUnits() {
@@ -134,7 +144,7 @@ func (s *ParameterSets) canParseSlice(unit []byte, maxBytes int) bool {
 		return false
 	}
 	sps, pps := s.sequences[header.SeqParamID], s.pictures[header.PicParamID]
-	if pps.EntropyCodingModeFlag && s.hasMixedAlignmentBits(unit, &header) {
+	if !hasValidRanges(&header, sps, pps) || pps.EntropyCodingModeFlag && s.hasMixedAlignmentBits(unit, &header) {
 		return false
 	}
 	if header.SliceType%5 != avc.SLICE_I || header.FirstMBInSlice != 0 || !pps.EntropyCodingModeFlag ||
