@@ -79,7 +79,9 @@ func (u *Upload) runCalls(ctx context.Context, updatePlan func(*transport.View) 
 		if u.postponed = unreachable | full; full == 0 {
 			u.startCalls((u.required | u.assigned&view.Slow) & view.Reachable &^ u.stored &^ u.refused)
 		}
-		if err := u.collectResponses(ctx, view); err != nil {
+		if err := u.collectResponses(ctx, view); err != nil && ctx.Err() != nil && full != 0 {
+			return model.Upload{}, fmt.Errorf("%w: %w", err, model.ErrFull)
+		} else if err != nil {
 			return model.Upload{}, err
 		}
 		if u.required&^u.stored == 0 {
