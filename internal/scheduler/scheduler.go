@@ -203,7 +203,7 @@ func (s *server) checkAcceptanceLocked() error {
 	switch {
 	case s.isDraining:
 		return errors.New("the scheduler is shutting down")
-	case s.dispatcher.CountSlots() == 0:
+	case s.dispatcher.CountSlots() == 0 && !s.dispatcher.IsWaitingForStore():
 		return errors.New("no worker takes claims")
 	case s.storeOutageTicks > maxStoreOutageTicks:
 		return fmt.Errorf("the store is not ready: %w", s.storeErr)

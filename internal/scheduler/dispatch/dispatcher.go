@@ -55,6 +55,8 @@ type environment struct {
 	config  Config
 	effects Effects
 	now     time.Duration
+	// storeOverloadedUntil outlasts the store's refusal of soon work, while the queued publishes complete.
+	storeOverloadedUntil time.Duration
 	// slotCount is the number of slots that took claims at the last tick.
 	slotCount int
 	// mustSlotCount is the number of those slots whose work cannot be preempted, and probeCount that of the scheduler's probes.
@@ -202,7 +204,9 @@ func (d *Dispatcher) getStoreRate() float64 {
 
 // SetStoreBackpressure sets the tiers that the store refuses.
 func (d *Dispatcher) SetStoreBackpressure(backpressure demand.Backpressure) {
-	d.storeBackpressure = backpressure
+	if d.storeBackpressure = backpressure; backpressure.IsBusy[demand.Soon] {
+		d.storeOverloadedUntil = d.now + demand.MustDeadline
+	}
 }
 
 // Tick must be called every claim.TickInterval.
@@ -248,3 +252,16 @@ func (d *Dispatcher) Flush(now time.Duration) {
 
 // CountSlots returns the number of slots on responsive workers, as of the last tick.
 func (d *Dispatcher) CountSlots() int { return d.slotCount }
+
+// IsWaitingForStore reports whether a responsive worker offers no slots because its publishes queue for an overloaded store.
+func (d *Dispatcher) IsWaitingForStore() bool {
+	if d.now >= d.storeOverloadedUntil && !d.ledger.IsStoreSaturated() {
+		return false
+	}
+	for _, checked := range d.pool.workers {
+		if len(checked.slots) == 0 && !checked.isSilent() {
+			return true
+		}
+	}
+	return false
+}

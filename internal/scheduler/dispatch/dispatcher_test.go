@@ -182,6 +182,23 @@ func TestTheStoreCanRefuseFarTiers(t *testing.T) {
 	require.True(t, h.GetBackpressure().IsBusy[demand.Background])
 }
 
+func TestWorkersWithoutSlotsWaitOnlyForAnOverloadedStore(t *testing.T) {
+	h, first := claimLastSegment(t)
+	h.reportOutcome(first, claim.Outcome{Kind: claim.Encoded})
+	h.advanceTime(time.Second, func() []claim.Claim { return h.reportSlots(1) })
+	require.Zero(t, h.CountSlots())
+	require.False(t, h.IsWaitingForStore())
+	h.SetStoreBackpressure(demand.Backpressure{IsBusy: [demand.TierCount]bool{demand.Soon: true, demand.Background: true}})
+	require.True(t, h.IsWaitingForStore())
+	h.SetStoreBackpressure(demand.Backpressure{})
+	h.advanceTime(time.Second, func() []claim.Claim { return h.reportSlots(1) })
+	require.True(t, h.IsWaitingForStore(), "the queued publishes need time to complete")
+	h.advanceTime(time.Second, func() []claim.Claim { return nil })
+	require.False(t, h.IsWaitingForStore(), "the worker is silent")
+	h.advanceTime(2*time.Second, func() []claim.Claim { return h.reportSlots(1) })
+	require.False(t, h.IsWaitingForStore(), "the store has had space for 4 s")
+}
+
 func TestInspectionDescribesTheQueue(t *testing.T) {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.stateDemand(1, newDemand("a", 0, 3))
