@@ -54,3 +54,15 @@ func TestOverlappingFreeAndReclaimCountEachBlockOnce(t *testing.T) {
 		require.GreaterOrEqual(t, log.GetAllocatedBytes(), minBytes)
 	}
 }
+
+func TestOrphansAreFoundInAFileWhoseOtherRecordsWereFreed(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	for range 200 {
+		moved := appendShards(t, log, 9000)[0]
+		log.MarkCommitted(moved)
+		require.NoError(t, log.FreeRecord(moved))
+	}
+	require.Empty(t, log.TakeFilesWithOrphans())
+	orphan := appendShards(t, log, 4000)[0]
+	require.Equal(t, []FileID{orphan.Address.GetFile()}, log.TakeFilesWithOrphans())
+}

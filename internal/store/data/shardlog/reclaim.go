@@ -42,13 +42,13 @@ func (l *Log) MarkCommitted(record Record) {
 }
 
 // TakeFilesWithOrphans returns the files in which the uncommitted records since the
-// last call exceed maxWastePercent. Reclaim costs an index lookup for each record,
+// last call exceed maxWastePercent of the allocated bytes. Reclaim costs an index lookup for each record,
 // so other files are not worth it.
 func (l *Log) TakeFilesWithOrphans() (files []FileID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for id, state := range l.files {
-		if 100*state.uncommittedBytes > maxWastePercent*state.size {
+		if 100*state.uncommittedBytes > maxWastePercent*state.allocatedBytes {
 			state.uncommittedBytes = 0
 			l.files[id], files = state, append(files, id)
 		}
