@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +26,9 @@ const (
 	filterInterval = 50 * time.Millisecond
 	maxPassedCount = 1024
 	maxPeekedBytes = 4 << 10
+	// Accept yields to the requests in progress after acceptBatchSize connections. Clients answer a delay with
+	// more connections, whose setup would otherwise take the CPU from those requests and raise the delay.
+	acceptBatchSize = 32
 )
 
 // filteringListener keeps the new connections of waiting sessions away from the network poller and net/http,
@@ -32,23 +36,29 @@ const (
 type filteringListener struct {
 	*net.TCPListener
 	table *sessions.Table
-	// passed is nil unless sessions wait. It then has the connections that need a handler.
-	passed chan net.Conn
+	// passed is nil unless sessions wait. It then has the descriptors of the connections that need a handler.
+	passed      chan int
+	acceptCount int
 }
 
 // Accept is not safe for concurrent use.
 func (l *filteringListener) Accept() (net.Conn, error) {
+	if l.acceptCount++; l.acceptCount%acceptBatchSize == 0 {
+		runtime.Gosched()
+	}
 	if l.passed == nil && l.table.HasWaitingSessions() {
 		socket, err := l.SyscallConn()
 		if err != nil {
 			return nil, err
 		}
-		l.passed = make(chan net.Conn, maxPassedCount)
+		l.passed = make(chan int, maxPassedCount)
 		go l.runFilters(socket, l.passed)
 	}
 	if l.passed != nil {
-		if connection, isOpen := <-l.passed; isOpen {
-			return connection, nil
+		for descriptor := range l.passed {
+			if connection := openConnection(descriptor); connection != nil {
+				return connection, nil
+			}
 		}
 		l.passed = nil
 	}
@@ -56,7 +66,7 @@ func (l *filteringListener) Accept() (net.Conn, error) {
 }
 
 // runFilters closes passed when no session waits, or socket is closed.
-func (l *filteringListener) runFilters(socket syscall.RawConn, passed chan<- net.Conn) {
+func (l *filteringListener) runFilters(socket syscall.RawConn, passed chan<- int) {
 	defer close(passed)
 	var filters sync.WaitGroup
 	defer filters.Wait()
@@ -70,20 +80,22 @@ func (l *filteringListener) runFilters(socket syscall.RawConn, passed chan<- net
 				}) != nil {
 					return
 				}
-				if err != nil {
+				switch {
+				case err != nil:
 					time.Sleep(filterInterval)
-				} else if connection := l.filterConnection(accepted, buffer); connection != nil {
-					passed <- connection
+				case l.deferStatement(accepted, buffer):
+					_ = unix.Close(accepted)
+				default:
+					passed <- accepted
 				}
 			}
 		})
 	}
 }
 
-// filterConnection takes ownership of descriptor. It returns nil if the client is answered, or has timed out.
-func (l *filteringListener) filterConnection(descriptor int, buffer []byte) net.Conn {
-	byteCount, _, _ := unix.Recvfrom(descriptor, buffer, unix.MSG_PEEK)
-	if l.deferStatement(descriptor, buffer[:max(byteCount, 0)]) || isAbandoned(descriptor) {
+// openConnection takes ownership of descriptor. It returns nil if the client has timed out.
+func openConnection(descriptor int) net.Conn {
+	if isAbandoned(descriptor) {
 		_ = unix.Close(descriptor)
 		return nil
 	}
@@ -99,8 +111,10 @@ func isAbandoned(descriptor int) bool {
 		time.Duration(info.Last_data_recv)*time.Millisecond >= minAbandonedAge
 }
 
-// deferStatement reports whether it has answered request.
-func (l *filteringListener) deferStatement(descriptor int, request []byte) bool {
+// deferStatement reports whether it has answered the first request on descriptor. It overwrites buffer.
+func (l *filteringListener) deferStatement(descriptor int, buffer []byte) bool {
+	byteCount, _, _ := unix.Recvfrom(descriptor, buffer, unix.MSG_PEEK)
+	request := buffer[:max(byteCount, 0)]
 	name := findStatingSession(request)
 	if name == "" {
 		return false

@@ -111,7 +111,8 @@ func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (
 	l.deferredCount.Add(1)
 	spacing := retryPeriod / time.Duration(max(l.grants.Len(), minScaledCount))
 	l.lastRetryAt = min(max(l.lastRetryAt+spacing, now+minRetryDelay), now+maxRetryDelay)
-	wait, expiry := maxRetryDelay, &l.waitExpiries[nameHash%uint64(len(l.waitExpiries))]
+	// With equal waits, the sessions of one surge would all be absent while the gateway has capacity for them.
+	wait, expiry := retryPeriod+rand.N(maxRetryDelay), &l.waitExpiries[nameHash%uint64(len(l.waitExpiries))]
 	if now >= *expiry {
 		wait = 0 // The first retry is early, in case the queue is about to end.
 	}

@@ -54,6 +54,8 @@ func TestLastingCPUDelaySuspendsTheLatestSessionsAndSpacesTheirRetries(t *testin
 		require.Len(t, firstDelays, 1000)
 		require.Less(t, firstDelays[0], retryPeriod/2)
 		require.Greater(t, slices.Min(secondDelays), retryPeriod/2)
+		startSessions(table, 1900)
+		require.Less(t, slices.Min(startSessions(table, 1900)), maxRetryDelay/2, "the retries of a long queue are spread")
 		require.Zero(t, table.CountSessions()-1000, "a refusal creates no session")
 
 		for number := range 900 {
