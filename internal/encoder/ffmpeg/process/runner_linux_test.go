@@ -11,11 +11,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
@@ -221,24 +223,29 @@ func TestSuspendedCommandIsFedWithoutAProcess(t *testing.T) {
 	require.Equal(t, pid, getIdlePID(t, runner))
 }
 
+func hasThreadWithPriority(pid int, priority resident.Priority) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		const nicenessField = 18
+		status, err := os.ReadFile(path)
+		return err == nil && strings.Fields(string(status))[nicenessField] == fmt.Sprint(priority)
+	})
+}
+
+// Each encode runs to its end, because a process that is slow to obey a cancellation is replaced.
 func TestEachEncodeHasItsOwnPriority(t *testing.T) {
 	runner, pid := newRunner(t)
 	for _, priority := range []resident.Priority{19, 18} {
-		command := newFilterCommand(t, endlessFilter, nil)
+		command, hasPriority := newFilterCommand(t, "anull", nil), false
 		command.Request.Priority = priority
-		require.NoError(t, runner.Run(t.Context(), command, func(output io.Reader) error {
-			_, err := flv.NewReader(output).ReadPacket()
-			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
-			var priorities []string
-			for _, path := range paths {
-				const nicenessField = 18
-				if status, err := os.ReadFile(path); err == nil {
-					priorities = append(priorities, strings.Fields(string(status))[nicenessField])
-				}
-			}
-			require.Contains(t, priorities, fmt.Sprint(priority))
-			return err
-		}))
+		feed := command.Feed
+		command.Feed = func(stdin io.Writer) error {
+			hasPriority = assert.Eventually(t, func() bool { return hasThreadWithPriority(pid, priority) }, time.Minute, time.Millisecond)
+			return feed(stdin)
+		}
+		_, err := runner.ReadOutput(t.Context(), command, maxOutputBytes)
+		require.NoError(t, err)
+		require.True(t, hasPriority, "priority %d", priority)
 	}
 }
 
