@@ -240,6 +240,10 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 		}
 		return t.planner.isWorthRestart(needed, remaining)
 	}
+	// In a burst, a look-ahead claim that has not been promoted is suspended, with unknown progress.
+	if held.Tier != demand.Must && held.dueAt > t.now && t.planner.computeBurstExcess(&needed, held.Cost) > 0 {
+		return t.planner.planPartition(&needed, nil, 1).count > 1
+	}
 	// A must claim could have been split. If two viewers' plans differed, it would be cancelled and repeated without end.
 	if remaining-timeLeft <= t.planner.waitTarget || held.Tier == demand.Must {
 		return false

@@ -24,6 +24,14 @@ func (p *claimPlanner) canSplit(first *cursor) bool {
 		!isThrottled && !owner.isLateNewcomer() && !owner.session.isBulk() && owner.findTier(first.index) != demand.Background
 }
 
+// computeMaxPartCount lets all segments of a must window find workers, with priority for the first.
+func (p *claimPlanner) computeMaxPartCount(first *cursor) int {
+	if first.isBlocking() {
+		return len(p.pool.targets) / 2
+	}
+	return len(p.pool.targets) / 4
+}
+
 // findUnclaimedUnits returns the last unclaimed range of the cursor's segment if that is split, and otherwise all units.
 func (c *cursor) findUnclaimedUnits() (units segment.Part, isSplit bool) {
 	if units, isSplit = c.track.pending[c.index].findUnclaimedPart(); !isSplit {
@@ -75,11 +83,7 @@ func (c *partCosts) divideUnits(units segment.Part, maxCost time.Duration) (divi
 // wait penalty, on workers like holder. The alternative of a single claim has threadCount threads.
 func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount int) partition {
 	units, isSplit := first.findUnclaimedUnits()
-	// The segments of a must window must all find workers, and the first of them has priority.
-	maxCount, minCost := len(p.pool.targets)/4, time.Duration(0)
-	if first.isBlocking() {
-		maxCount = len(p.pool.targets) / 2
-	}
+	maxCount, minCost := p.computeMaxPartCount(first), time.Duration(0)
 	if pending := first.track.pending[first.index]; isSplit {
 		maxCount, minCost = maxCount-len(pending.leases), pending.split.endsAt-p.now
 	}
@@ -90,7 +94,8 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 		timeLeft = minWaitTarget - p.waitTarget
 	}
 	computePenalty := func(cost time.Duration) float64 {
-		return p.computeWaitPenalty(first, time.Duration(margin*float64(max(cost, minCost)))-timeLeft)
+		return p.computeWaitPenalty(first, time.Duration(margin*float64(max(cost, minCost)))-timeLeft) +
+			float64(p.computeBurstExcess(first, cost))
 	}
 	best := partition{last: units, count: 1}
 	best.totalCost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: units}, holder)

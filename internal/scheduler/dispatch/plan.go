@@ -18,6 +18,8 @@ type claimPlanner struct {
 	spareRatio float64
 	// queueSlack is the moving average of the slack of the most urgent queued work, up to spareSlack.
 	queueSlack average.Moving
+	// burstEndsAt is the deadline of the last must work that arrived during a backlog.
+	burstEndsAt time.Duration
 }
 
 // planClaim returns the claim that holder would get at the segment of first: a part or a run.

@@ -81,6 +81,7 @@ func (q *workQueue) updateCursor(current *cursor) {
 	key := current.entersAt - q.computeLeadTime(current)
 	class := q.classifyCursor(current)
 	if class != classLookAhead {
+		key += q.planner.computeBurstDelay(current, current.entersAt-key)
 		key -= time.Duration(costMargin * float64(current.entersAt-key))
 	}
 	switch {

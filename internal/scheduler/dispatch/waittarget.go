@@ -45,7 +45,7 @@ func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
 	p.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-p.getQueueSlack()))
 	// The queue lags only after the parts of a burst have filled all slots.
 	if p.ledger.ComputeBacklog() > overdueMargin {
-		p.waitTarget = max(p.waitTarget, demand.MustDeadline)
+		p.waitTarget, p.burstEndsAt = max(p.waitTarget, demand.MustDeadline), p.now+demand.MustDeadline
 	}
 	// Each probe announces the must window of a play.
 	mustSlots := float64(p.mustSlotCount) + slotsPerProbe*float64(p.probeCount*p.ledger.CountSchedulers())

@@ -141,6 +141,10 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 	maxError := min(l.estimateError(), offered[Workers]/2)
 	possible := offered.Add(Load{Workers: min(sums.Reserved[Workers]+sums.WaitingReserve[Workers], maxError)})
 	if l.hasPreroll {
+		// A pause must not end the overload of a small cluster, which the paused session would then exceed.
+		if l.overloadTicks > 0 || l.cooldownTicks > 0 {
+			maxError += min(sums.Reserved[Workers], l.estimateError())
+		}
 		possible = offered.Add(Load{Workers: maxError})
 	}
 	// The must work of the last loadPeriod omits the sessions that have waited.

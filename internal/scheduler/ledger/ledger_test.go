@@ -92,6 +92,21 @@ func TestSchedulersTogetherFillTheTargetUtilizationAndNoMore(t *testing.T) {
 	}
 }
 
+func TestAPauseDoesNotEndTheOverloadOfASmallCluster(t *testing.T) {
+	c := newTestCluster(1, 3)
+	paused := c.startSessions(1, 0, 0)[0]
+	c.schedulers[0].SetCharge(paused.Account, Charge{Load: Load{Workers: 2.5}, NeedsAdmission: true, HasPreroll: true})
+	c.advanceTime(time.Second)
+	newcomers := c.startSessions(1, 0, 0)
+	c.advanceTime(5 * time.Second)
+	c.schedulers[0].SetCharge(paused.Account, Charge{Reserve: Load{Workers: 2.5}, NeedsAdmission: true, HasPreroll: true})
+	c.advanceTime(10 * time.Second)
+	require.Zero(t, countAdmitted(newcomers))
+	c.schedulers[0].SetCharge(paused.Account, Charge{})
+	c.advanceTime(10 * time.Second)
+	require.Equal(t, 1, countAdmitted(newcomers))
+}
+
 func TestNobodyIsAdmittedWithoutSlots(t *testing.T) {
 	c := newTestCluster(1, 0)
 	sessions := c.startSessions(3, 0, 0)
