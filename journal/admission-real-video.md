@@ -55,6 +55,14 @@ first slack allowed for that, and a preempted background run did too. Below -250
 
 Final means: `arrivals` 0.75% at 1.5 and 0.37% at 3.0, and `linear-arrivals` under 0.03%. **5 and 2 of 30 `arrivals` traces exceed 1%**, the worst with 8.8%. A trace has about 400 s of playback, so two stalls of 2 s suffice.
 
+The worst was a fault. A viewer paused, which ended the overload and admitted another, and then resumed: 120% load for two minutes. An overload now ends only if the reserves fit too.
+With 4 schedulers and traces of 180 s, that trace fell from 10.4% to 1.6%, and the mean of 60 from 0.72% to 0.55%. **On 120 unused traces it gains little:** 0.44% to 0.43%, and 17 exceed 1% either way.
+Reserving a pause at its previous rate gained nothing. The other traces that were examined are of two kinds:
+
+- **An admitted viewer switches to a dearer rendition or title.** One switch from 360p to 1080p left about 110% load, and 4.7%. Only suspension or a refused switch could help, and neither was tried here.
+- **Seeks in 1080p.** A segment of footage takes 2.8 to 3.4 s of one core, plus up to 2.2 s of pre-roll. Beside one 720p viewer, playback needs up to 2.4 of the 3 slots, so a buffer grows by
+  at most 0.35 s each second, and one slow encode after a seek is a stall. This bounds the margin, but does not prove that those stalls are unavoidable.
+
 ## The property test
 
 Seeds 400 to 999 were searched for failures, and 5 of the first 450 that ran had one.
@@ -67,9 +75,35 @@ Seeds 400 to 999 were searched for failures, and 5 of the first 450 that ran had
 | 182 | 1080p at 1.55 times 720p, as fitted to ffmpeg, ranked too late before it was timed | 1.7 | 3.14 to 2.95 |
 | 98 | The parts of a burst filled an idle cluster within two ticks | No parts in a burst before the first timing | 3.12 to 2.99 |
 
-Seeds 0 to 199 pass at 5bf4d94, but were used for these changes, and **98 and 182 pass by under 0.1 s**. Of the unused seeds 1000 to 1399, 1284 fails with five waits of up to 3.09 s.
+Seeds 0 to 199 passed at 5bf4d94, but were used for these changes, and 98 and 182 passed by under 0.1 s. Of the unused seeds 1000 to 1399, 1284 failed with five waits of up to 3.09 s.
 All three are bursts fitted to the limit of P4. That limit assumes four parts at no cost, whereas a whole segment takes up to 2 s, and parts add a tenth to the backlog.
 Failed: splitting segments that are about to be late (907: 121 to 288 late), a cost margin of 35% or 50%, and ending all splits at a backlog of 0.1 s (`scatter` p99 2.29 to 2.85 s).
+
+### Long segments in a burst
+
+In seeds 98, 182, 907 and 1284, the backlog peaks at 1.8 to 2.0 s, yet waits reach 3 s. Least slack first starts a 1080p segment 1.3 s before a 360p one with the same deadline, so at the
+worst moment many slots hold work that is due later. A long segment also has the largest error of its estimate. In a burst it now ranks by the cost of half, but at least as an average segment,
+and is split if it would be late as a straggler. Shorter segments stay whole, because their parts add the most overhead. This needs no new constant.
+
+| Longest wait, s | 98 | 118 | 182 | 907 | 1284 |
+|---|---|---|---|---|---|
+| Before | 2.99 | 2.82 | 2.92 | 3.03 | 3.09 |
+| Wrong guess: rank no title as cheaper than average | 2.95 | | 2.96 | 3.02 | 3.10 |
+| Split, without the later rank | 3.09 | 3.02 | 3.24 | 3.25 | 3.16 |
+| Later rank and split, first draft | 2.70 | | 2.77 | 3.12 | 3.60 |
+| With a straggler's margin, and a suspended look-ahead claim is split too | 2.77 | 3.10 | 2.68 | 2.80 | 2.81 |
+| The burst lasts 3 s longer than the backlog, as the queue does | 2.77 | 2.72 | 2.68 | 2.97 | 2.81 |
+| **The lateness counts in full, and no title as cheaper than average** | 2.72 | 2.69 | 2.77 | 2.84 | 2.80 |
+
+At c96c480, seeds 0 to 199 pass with at most 2.77 s. The unused seeds 5000 to 5199 were run once, and pass with at most 2.80 s.
+It costs milder bursts up to about 0.4 s of their longest wait (seed 903: 2.40 to 2.67 s). The table also includes the two deletions below. Nothing here has run on machines.
+
+| Workload, without restarts | Before | After |
+|---|---|---|
+| `scatter` and `browse` 0.89, cold p99 | 2.37 s | 2.36 s |
+| `scatter` 0.7 on 16 workers, cold p99 | 3.31 s | 3.08 s |
+| `arrivals` 1.5, seek p99 and rebuffering | 2.18 s, 0.27% | 2.22 s, 0.28% |
+| `arrivals` 3.0 | 2.11 s, 0.23% | 2.24 s, 0.25% |
 
 ## What each rule of the ledger gains
 
@@ -143,7 +177,7 @@ Removing five neutral rules together lowered the played load from 0.904 to 0.880
 
 | Target | Result | Attempts |
 |---|---|---|
-| At most 65 constants | **Missed:** 139 named constants in dispatch, ledger and claim, enumerations included, from 134 | The removals above, singly and in groups of five and nine. All neutral rules together have about 15 constants |
+| At most 65 constants | **Missed:** 139 named constants in dispatch, ledger and claim, enumerations included, from 134. Two were deleted since | The removals above, singly and in groups of five and nine. All neutral rules together have about 15 constants |
 | Rebuffering under 0.1% in overload | 0.03 to 0.08% with the fake encoder; 0.09 and 0.10% on machines; **0.27%** simulated with real video | Four pre-rolls for a seek halve it, but cost 0.04 of played share. A tenth of the value of a fast seek lowers it by a fifth |
 | Stock players without CMCD under 0.2% at 0.89 | **Missed:** 2.1% on `scatter`, 1.7% on `browse` | A soon window of 4 segments: 2.4 and 1.8%. Assuming a rate of 1.25, 1.5 or 2: at best 2.1 and 1.6% |
 | Background share of 2% | **Missed** on `browse`: 1.89% | A reserve of 2.4% gives 2.00%, but the longest wait of a title rises from 183 to 216 s. A lower price of CPU time gives 1.90% |
