@@ -79,7 +79,7 @@ test("links and the token form work while site storage is blocked", async (testC
   await page.goto(`/?title=film.mp4#token=${playbackToken}`);
   await waitForPosition(page, 1);
   await page.reload();
-  await page.getByLabel("Token").first().fill(operatorToken);
+  await page.locator("#notice").getByLabel("Token").fill(operatorToken);
   await page.keyboard.press("Enter");
   await waitForPosition(page, 1);
   assert.doesNotMatch(page.url(), /token/);
