@@ -168,12 +168,46 @@ scheduler (4,000 viewers), 366 and 329 on a gateway with cold viewers, and 560 a
 3724c4a has 8 filters instead of 4, and a growth rate that falls linearly with the delay instead of with its square. The runs do not show a gain from that.
 **The gateway misses the aim, and its cold viewers rebuffer more than at 277087a (0.05% or less)**, where the starved `Accept` kept most of them out.
 
+## Why a gateway's delivery drops at its limit
+
+Profiles and traces at 3x, on 0.2 cores of a machine at load 60 to 265, with 800 to 1,000 cold viewers or 1,300 to 1,600 of 5 titles ("ready").
+
+- **Refusals are not the cause.** The filters take 3% of the CPU, about 0.05 to 0.09 ms for each refusal. A waiting viewer is refused about three times in 50 s.
+- **Most peaks of the delay coincide with a garbage collection**, every 4 to 6 s, during which store reads fall by up to half. Between collections the delay
+  is low, so sessions grow until no CPU is left to drain the next peak.
+- **A delay adds connections.** Clients open one for each request that finds none idle. In a collapse, goroutines went from 1,600 to 8,700 in 10 s, and reads
+  from 500/s to under 150, at the same CPU time. That their setup takes this CPU is an inference: no profile covers a collapse alone.
+
+| Option, one run each unless two are given | Cold, segments/s; rebuffering | Ready |
+|---|---|---|
+| Unchanged, 800 and 1,300 viewers | 468; 0.07% | 823; 0.01% |
+| **Wrong guess: the read permits.** 8,192 instead of 256 | 385; 16% | |
+| From here 900 and 1,600 viewers. 256 MiB of garbage, and suspension from 1 s: sessions overshoot further | 365, 355; 23, 24% | 777; 1.7% |
+| `Accept` yields after 32 connections, and later retries are spread over 9 to 30 s (177dd00) | 504; 0.02% | 807; 1.7% |
+| After 8: requests time out before they are accepted | 500; 4.7% | 646; 19% |
+| After 8, and growth of at most 5% a second instead of 10% | 485; 1.3% | 797; 0% |
+| From here 1,000 and 1,600 viewers, all at once. Unchanged | 298; 16% | 506; 10% |
+| 177dd00 | 360; 11% | 558; 16% |
+| **After 64, and 5% (chosen)** | 373; 6% | 598; 6% |
+
+Variants of 177dd00 ran ten cases at once on the 32-vCPU machine, three times. In the first round its vCPUs waited 577 s for the host, and in the others 9 and 91 s.
+
+| Variant | Cold, segments/s | Rebuffering, % | Ready | Rebuffering, % |
+|---|---|---|---|---|
+| 177dd00 at 1x | 292, 491, 505 | 2, 0, 0 | 452, 790, 710 | 7, 1, 5 |
+| At 3x | 307, 437, 390 | 5, 10, 6 | 464, 656, 680 | 5, 7, 3 |
+| Suspension from 1 s | 255, 331, 414 | 19, 12, 7 | 252, 743, 414 | 27, 0, 21 |
+| Yield after 96 | 298, 395, 419 | 12, 6, 7 | 450, 777, 633 | 13, 6, 11 |
+| 128 MiB of garbage, up to 400% | 278, 474, 409 | 18, 5, 5 | 226, 746, 603 | 31, 2, 12 |
+
+With a yield after 32, three runs of the variants had over 40,000 timeouts. After 96 none had 5,000, hence 64.
+
 ## Open
 
 - On a gateway, the starts of the admitted sessions and the refusals compete for the first 20 s, and the limit is still found by overshooting it.
   A suspended viewer counts as rebuffering.
-- A gateway at its limit with cold viewers sometimes falls to 110 to 300 segments/s for 5 to 15 s, also at 1x. Traces show reads that queue for 1 to 2 s at a CPU delay
-  of 0.3 to 0.7 s. The probable cause is the 256 read permits, since each read waits for the CPU several times. Not tried: permits by bytes, and that queue as a reason to suspend.
+- A gateway at its limit still loses delivery for 5 to 15 s at times, also at 1x. Not tried: a limit on sessions from the measured CPU time of each,
+  with a reserve for collections, and readmitting suspended sessions before newcomers.
 - Waiting stock players reconnect after each timeout. With 4 KiB segments they got 66% of the peak at 217f193, against 61% before (one run each).
 - A waiting viewer returns up to 30 s after a gateway has capacity. Through a proxy or with CORS, a refusal still goes through net/http.
 - Real segment sizes, and several saturated schedulers, were not measured.

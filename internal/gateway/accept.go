@@ -28,7 +28,7 @@ const (
 	maxPeekedBytes = 4 << 10
 	// Accept yields to the requests in progress after acceptBatchSize connections. Clients answer a delay with
 	// more connections, whose setup would otherwise take the CPU from those requests and raise the delay.
-	acceptBatchSize = 32
+	acceptBatchSize = 64
 )
 
 // filteringListener keeps the new connections of waiting sessions away from the network poller and net/http,

@@ -23,7 +23,7 @@ const (
 	// minScaledCount replaces a lower number of started sessions in those rates, so that a short queue has no long effect.
 	minScaledCount = 1000
 	// While many sessions wait, the started ones grow by a share in this range each second: the less delay, the faster.
-	minGrowthRate, maxGrowthRate = 0.01, 0.1
+	minGrowthRate, maxGrowthRate = 0.01, 0.05
 	delaySampleSpan              = 5
 	// A CPU delay above suspensionDelay throughout a suspensionPeriod suspends up to
 	// maxSuspendedShare of the sessions: those without which the queue ends within drainPeriod.
