@@ -52,6 +52,24 @@ The four changes of the third row landed within minutes of each other and were n
   Parts then take up to three times their estimate, because the encoder yields its core to the worker's reads for others.
 - Hosts took back five of about 220 machines in an hour. `--source-servers` fails without one of them, so the report also has the denominator of the read ratio.
 
+## The second series
+
+Other machines, with one run for each row. `browse` has seed 102, and `scatter` seed 100.
+
+| Cumulative change | `browse`: p99, late, read ratio | `scatter` |
+|---|---|---|
+| None (61ed613) | 2.72, 14 + 80, 5.5 | 2.53, 3 + 85, 4.9 |
+| Video claims copy the audio; a worker with must work serves no ciphertext (787bf35) | 2.38, 1 + 18, 5.7 | |
+| [Takeovers](taking-over-parts.md), 10% less encoder CPU, longer runs (1113a3d) | 2.13, 0 + 10, 6.3 | 2.00, 0 + 6, 5.6 |
+| Better estimates, a margin for runs, more reads from peers (about 66f5b76) | 2.05, 0 + 3, 5.8 | |
+
+docs/performance.md has the final runs, on a new calibration and new seeds. Their traces had been simulated, and the first 20 s of two of them played, before.
+Of their 29 late waits, 27 began in the first 9 s, and 6 outside burst overload. Those that were traced are single jobs at 1.2 to 2.1 times their estimate, while CPU time
+was too costly for a duplicate. Not tried: progress reports from the encoder, with which a hedge could start after 1 s instead of 2.5 s.
+
+- Cheaper encodes **raised** the read ratio, because the freed time went to look-ahead that nobody played.
+- The host's own processes grew from 7 to 12% of each core when the network grew from 106 to 214 machines.
+
 ## The store with links capped in proportion
 
 100 workers and 9 store nodes at 100 Mbit/s each. All workers restart at 100 s, and four nodes are dead from 150 to 210 s.
@@ -76,7 +94,7 @@ A grant limit of 2 MB was 170 ms of queue on such a link, so live nodes looked s
 | `arrivals` 150%, with request timeouts while 640 machines joined the network | 61ed613 | 2.4% | 11.3 |
 | `arrivals` 150% | b4e586a | 0.99% | 7.8 |
 
-Wrong guess: that the network explained the first failure at 150%. Mild overload is worse than heavy overload, and the cause is not known.
+Wrong guess: that the network explained the first failure at 150%. Mild overload is worse than heavy overload, and [admission-real-video](admission-real-video.md) has the cause.
 
 At a8bc1de, 83 of 88 sessions of a `browse` run waited while slots were idle. The reserve of an untimed audio track was 0/0, and the NaN stayed in
 the ledger's sums. No simulated title had such a track.
