@@ -58,8 +58,10 @@ In the first run, a shortage of CPU time caused more work. The second has these 
 - The timeout for a silent owner can grow to 2.2 instead of 0.8 s.
 
 Three later changes cut messages on workers that remux. Owners send a heartbeat every 425 instead of 75 ms, because reads under saturation last up to a second.
-Index pages go once to a coordinator. A worker with five slice reads in progress delegates further ones. The third run has all three. Its workers sent as much
+Index pages go once to a coordinator. A worker with five slice reads in progress delegates further ones. The third run (06b21f9) predates them. Its workers sent as much
 as in the second during the arrivals, and 7% less in all, so the tenth generator probably ended early. Encoders had 11% of a core at the peak, against 9%.
+
+The fourth run (345e5b4) has all three, and 344 late waits against 4,648 in the second. In the third and fourth, the stand-in's footage was read into the page cache first.
 
 No run met "none late". At the end of the arrivals, encodes need about 17% of each core. Untried: new memory is about 3% of a core then, and socket
 reads from the S3 stand-in cost three times as much as later, perhaps because of its cold page cache.
