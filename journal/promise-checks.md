@@ -1,5 +1,64 @@
 # Results of the promise checks
 
+## Commits 37437af to 3ebb094
+
+A model that wrote none of the code checked P1 to P6, recovery, dead ends, purges, and that the cold tier keeps no orphaned pack.
+It also wrote the four fixes below, which nobody else has checked. The machine had 32 cores, and mostly a load average over 100.
+
+### Chaos runs
+Seeds 5190099 to 5190303 with `--patch clock-hook`: on 37437af, from 5190195 on 9b8ecec, and from 5190240 on 3ebb094. Of those 205,
+56 were `random-operator` and the rest `random`. 63 had a directory as cold tier, 16 SeaweedFS, and 41 used ffmpeg. They had 1,359 faults.
+All 112,076 audited segments were identical, and P2, P3, P5 and purges had no violation. Four runs below ended before their audit.
+
+| Run queue | Runs | P4: late waits, checks | P6: misses, checks |
+|---|---|---|---|
+| Below 0.3, all on 3ebb094 | 21 | 0, 3,193 | 0, 413 |
+| From 0.3 on, so invalid for P4 and P6 | 184 | 4,156, 23,834; in 64 runs, from 0.41 on | 211, 3,970; in 7 runs |
+
+| Seed | Violation | State |
+|---|---|---|
+| `random-operator` 5190182, directory | Dead end: full nodes had nothing to move. Orphaned shards were reclaimed from 2% of a file's size, which includes the holes of moved records | Fixed in 3ebb094, with a test. The seed then passed |
+| `random-operator` 5190277 and 5190299, directory | One orphaned pack each stayed for 90 s. Both runs ended with lost members. A pack is left to the member that began it, which is the probable cause | **Open** |
+| `random-operator` 5190284 | Counted as P1: `verify` exited with `electing a leader` after a follower had lost its leader for 36 ms. Later ones passed, as did the audit of all 1,372 segments | **Open**: `verify` should retry |
+| `random` 5190104, directory | A paused gateway died of SIGHUP just as the shell that had started the runs exited. No code sends that signal | The seed then passed |
+
+`split-workers` 5190010 had no violation on 3ebb094, at a run queue of 0.03.
+
+### Real video and saturation
+`up` ran 5 store nodes of 200 MB with a cold tier, 3 gateways that shared caches of 100 MB, and single-threaded workers. The source was
+four reference clips, looped to 192 s, as AES-GCM chunks behind `serve-objects`. `load` played renditions and originals while a script
+killed, restarted, paused and slowed nodes, and killed encoders. The audit followed with 2 store nodes dead.
+
+| Run, trace seed | Commit | Workers | Faults | Audited | Peer reads | Joins | Distinct bodies decoded |
+|---|---|---|---|---|---|---|---|
+| Overlapping faults, 5190001 | 37437af | 8 | 54 | 3,513 | 3,123 | 35 | 1,253 |
+| The same with `-race`, source caches of 32 MiB, and recycled buffers overwritten, 5190002 | 37437af | 4 | 31 | 1,154 | 1,175 | 8 | 630 |
+| `--original-digest-only`, 5190004 | 9b8ecec | 10 | 34 | 2,184 | 1,336 | 108 | 1,323 |
+| Fake encoder, a `storm` of 3,000 viewers, the gateways on one core and the schedulers on another, 5190003 | 9b8ecec | 3 | 9 | 35,546 | | | |
+
+P1, P2, P3 and P5 held, with no data race. All four runs were overloaded, so they say nothing of P4 and P6. The last deferred 667 starts;
+that its schedulers were saturated was not confirmed. 105 parts were allowed to take over the next, but no counter says how many did.
+
+Every frame of an original, and every audio packet, equalled that of the source at its time. Each of 58,957 encoded frames was compared
+at 160x90 with seven source frames, and had at least 33 dB against its own. Two, of about 1 kB each in a nearly still scene, were clearly closer
+to an earlier one, at 46 dB against their own: skipped blocks after a part's keyframe. With the reference shifted by one frame, 51 of 51 sampled bodies failed.
+
+A log of the first run showed that a move and a reclaim could free one block together, so a node under-counted its disk use. c4ae5a3 fixes that.
+
+### The check for `store_full`, and busy must windows
+Three planted bugs ran in `no-faults --cold-tier directory --seed 5190006`.
+
+| Planted bug | Failed publishes reported | P5 violations |
+|---|---|---|
+| Moves start 4 s late, and publishes neither wait nor retry | 456, from the workers' logs | 2,072 |
+| Moves start 4 s late | 0, correctly | 364, and 0 on 9b8ecec |
+| Nothing moves, for 80 s | **0**: the timeout did not name the lack of space. 43 since bcbc29b | 1,441, and only that report on 9b8ecec |
+
+A worker with a publish older than 2.5 s offers no slots, and a scheduler without slots refused demand. So a store that was only slow made
+must windows `busy`. It now accepts demand while its workers wait for an overloaded store. Without holding that state for 3 s, 8 violations remained.
+This fits the P5 miss of `destroy-minority` 4028891 below, but is not shown to be its cause. On 3ebb094 that seed had no P5 violation in two runs.
+None of its waits was late at a run queue of 0.12, and 3 of 432 at 0.65.
+
 ## Commit 7d3f321
 
 Each run had 8 virtual cores for all its nodes, 3 to 9 store nodes, and 80% load on all workers but one. A fifth of the random
