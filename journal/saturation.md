@@ -202,6 +202,22 @@ Variants of 177dd00 ran ten cases at once on the 32-vCPU machine, three times. I
 
 With a yield after 32, three runs of the variants had over 40,000 timeouts. After 96 none had 5,000, hence 64.
 
+### Result
+
+3ebb094 against ff5e751: three rounds on that machine, with these six cases at once. Its vCPUs waited 43, 2 and 2 s for the host.
+The share is over the best rate at 1x of all rounds. The capacity of ff5e751 was not searched again.
+
+| Case | Commit | At 1x | At 3x | Share, % | Rebuffering at 3x, % | Afterwards |
+|---|---|---|---|---|---|---|
+| 1,000 cold viewers | 3ebb094 | | 296, 385, 425 | 59, 77, 85 | 19, 21, 17 | 0.91 to 0.98 |
+| | ff5e751 | 347, 490, 503 | 409, 501, 417 | **81**, 100, **83** | 2, 5, **18** | 0.91 to 1.01 |
+| 1,600 viewers of 5 titles | 3ebb094 | | 611, 751, 729 | 76, 93, 90 | 4, 5, 5 | 0.91 to 0.98 |
+| | ff5e751 | 727, 801, 807 | 374, 717, 816 | **46, 89**, 101 | **22**, 6, 3 | **0.80** to 0.99 |
+
+**The gateway still misses the aim.** The worst 5 s with cold viewers rose from 51 to 111 segments/s to 248 to 299. But the worst run with ready
+segments is worse, with 48,000 timeouts. The probable cause is the yield: once the queue behind it is as long as the clients' timeout, each
+connection is closed soon after its setup and replaced, and the full queue also blocks the filters. Not tried: opening the newest connection first.
+
 ## Open
 
 - On a gateway, the starts of the admitted sessions and the refusals compete for the first 20 s, and the limit is still found by overshooting it.
