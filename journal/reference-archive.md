@@ -64,7 +64,7 @@ Other machines, with one run for each row. `browse` has seed 102, and `scatter` 
 | Better estimates, a margin for runs, more reads from peers (about 66f5b76) | 2.05, 0 + 3, 5.8 | |
 
 docs/performance.md has the final runs, on a new calibration and new seeds. Their traces had been simulated, and the first 20 s of two of them played, before.
-Of their 29 late waits, 27 began in the first 9 s, and 6 outside burst overload. Those that were traced are single jobs at 1.2 to 2.1 times their estimate, while CPU time
+Of the 28 late waits of the six at 0.89, 26 began in the first 10 s, and 6 outside burst overload. Those that were traced are single jobs at 1.1 to 2.1 times their estimate, while CPU time
 was too costly for a duplicate. Not tried: progress reports from the encoder, with which a hedge could start after 1 s instead of 2.5 s.
 
 - Cheaper encodes **raised** the read ratio, because the freed time went to look-ahead that nobody played.
