@@ -67,6 +67,9 @@ docs/performance.md has the final runs, on a new calibration and new seeds. Thei
 Of the 28 late waits of the six at 0.89, 26 began in the first 10 s, and 6 outside burst overload. Those that were traced are single jobs at 1.1 to 2.1 times their estimate, while CPU time
 was too costly for a duplicate. Not tried: progress reports from the encoder, with which a hedge could start after 1 s instead of 2.5 s.
 
+On ff5e751, which [splits long segments late in a burst](admission-real-video.md), the worst of those traces gave 1.97 s with none late, in one run.
+`arrivals` at 150% and 300% then had a seek p99 of 2.08 and 2.21 s, and 0.14% and 0.13% of rebuffering.
+
 - Cheaper encodes **raised** the read ratio, because the freed time went to look-ahead that nobody played.
 - The host's own processes grew from 7 to 12% of each core when the network grew from 106 to 214 machines.
 
