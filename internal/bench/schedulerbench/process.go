@@ -68,7 +68,7 @@ func startScheduler(ctx context.Context, settings config, number int) (*schedule
 
 func findOwner(schedulers []*schedulerProcess, title segment.TitleVersion) *schedulerProcess {
 	computeWeight := func(scheduler *schedulerProcess) uint64 {
-		return schedulerclient.ComputeSchedulerWeight(scheduler.nameHash, title.TitleHash)
+		return schedulerclient.ComputeRendezvousWeight(scheduler.nameHash, title.TitleHash)
 	}
 	return slices.MaxFunc(schedulers, func(left, right *schedulerProcess) int {
 		return cmp.Compare(computeWeight(left), computeWeight(right))

@@ -151,11 +151,11 @@ func (g *Group) excludePeer(excluded *peer, cause error) {
 func (g *Group) findOwner(key segment.Key) (owner *peer, period *healthyPeriod) {
 	key.Track, key.Index = 0, key.Index/groupedSegmentCount
 	keyHash := xxhash.Sum64(key.AppendTo(make([]byte, 0, segment.KeySize)))
-	maxWeight := schedulerclient.ComputeSchedulerWeight(g.self.ID, keyHash)
+	maxWeight := schedulerclient.ComputeRendezvousWeight(g.self.ID, keyHash)
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	for _, candidate := range g.peers {
-		weight, health := schedulerclient.ComputeSchedulerWeight(candidate.ID, keyHash), candidate.health.Load()
+		weight, health := schedulerclient.ComputeRendezvousWeight(candidate.ID, keyHash), candidate.health.Load()
 		if health != nil && weight > maxWeight {
 			owner, period, maxWeight = candidate, health, weight
 		}

@@ -209,7 +209,7 @@ func (r *Router) findOwnerLocked(titleHash uint64) *scheduler {
 	var highestWeight uint64
 	highestAvailability := refusing
 	for _, scheduler := range r.schedulers {
-		weight := ComputeSchedulerWeight(scheduler.nameHash, titleHash)
+		weight := ComputeRendezvousWeight(scheduler.nameHash, titleHash)
 		if scheduler.availability > highestAvailability || scheduler.availability == highestAvailability && weight >= highestWeight {
 			owner, highestWeight, highestAvailability = scheduler, weight, scheduler.availability
 		}

@@ -33,7 +33,7 @@ func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) *worker {
 	var first, second *worker
 	var firstWeight, secondWeight uint64
 	for _, candidate := range p.workers {
-		switch weight := schedulerclient.ComputeSchedulerWeight(candidate.addressHash, routingHash); {
+		switch weight := schedulerclient.ComputeRendezvousWeight(candidate.addressHash, routingHash); {
 		case weight < secondWeight || !candidate.isReachable() || slices.Contains(excluded, candidate):
 		case weight < firstWeight:
 			second, secondWeight = candidate, weight

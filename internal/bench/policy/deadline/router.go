@@ -99,7 +99,7 @@ func (r *router) findOwner(titleHash uint64) *schedulerState {
 	owner, highestWeight := &r.schedulerStates[0], uint64(0)
 	for index := range r.schedulerStates {
 		if candidate := &r.schedulerStates[index]; candidate.scheduler != nil {
-			if weight := schedulerclient.ComputeSchedulerWeight(candidate.scheduler.nameHash, titleHash); weight >= highestWeight {
+			if weight := schedulerclient.ComputeRendezvousWeight(candidate.scheduler.nameHash, titleHash); weight >= highestWeight {
 				owner, highestWeight = candidate, weight
 			}
 		}
