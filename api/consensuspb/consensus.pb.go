@@ -32,6 +32,8 @@ const (
 	Refusal_SUPERSEDED Refusal_Cause = 3
 	// The incarnation was declared lost or removed.
 	Refusal_EXPELLED Refusal_Cause = 4
+	// The poll comes from a used data directory at a new address, and the member still runs at its recorded one.
+	Refusal_DUPLICATE Refusal_Cause = 5
 )
 
 // Enum value maps for Refusal_Cause.
@@ -42,6 +44,7 @@ var (
 		2: "DIVERGED_HISTORY",
 		3: "SUPERSEDED",
 		4: "EXPELLED",
+		5: "DUPLICATE",
 	}
 	Refusal_Cause_value = map[string]int32{
 		"NONE":             0,
@@ -49,6 +52,7 @@ var (
 		"DIVERGED_HISTORY": 2,
 		"SUPERSEDED":       3,
 		"EXPELLED":         4,
+		"DUPLICATE":        5,
 	}
 )
 
@@ -459,7 +463,9 @@ type Poll struct {
 	FetchAfter *Position `protobuf:"bytes,5,opt,name=fetch_after,json=fetchAfter,proto3" json:"fetch_after,omitempty"`
 	// Bit mask of the nodes that the sender waits for. A lagging receiver may not
 	// know them all, and must still accept a declaration that one is lost.
-	PolledNodes   uint32 `protobuf:"varint,6,opt,name=polled_nodes,json=polledNodes,proto3" json:"polled_nodes,omitempty"`
+	PolledNodes uint32 `protobuf:"varint,6,opt,name=polled_nodes,json=polledNodes,proto3" json:"polled_nodes,omitempty"`
+	// The sender has completed no recovery since its log was created, as on a replacement disk.
+	IsBlank       bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +540,13 @@ func (x *Poll) GetPolledNodes() uint32 {
 		return x.PolledNodes
 	}
 	return 0
+}
+
+func (x *Poll) GetIsBlank() bool {
+	if x != nil {
+		return x.IsBlank
+	}
+	return false
 }
 
 // PollReply describes durable state that is at least as new as anything the
@@ -1022,7 +1035,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04body\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfa\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x95\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x121\n" +
 	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12!\n" +
@@ -1030,7 +1043,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\fretain_index\x18\x04 \x01(\x04R\vretainIndex\x12@\n" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
 	"fetchAfter\x12!\n" +
-	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\"\xd3\x04\n" +
+	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\x12\x19\n" +
+	"\bis_blank\x18\a \x01(\bR\aisBlank\"\xd3\x04\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +
@@ -1066,17 +1080,18 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x11min_applied_index\x18\x03 \x01(\x04R\x0fminAppliedIndex\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\"\xc6\x01\n" +
+	"nextCursor\"\xd5\x01\n" +
 	"\aRefusal\x12#\n" +
 	"\rrefused_nonce\x18\x01 \x01(\x06R\frefusedNonce\x12:\n" +
-	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"Z\n" +
+	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"i\n" +
 	"\x05Cause\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x13\n" +
 	"\x0fFOREIGN_CLUSTER\x10\x01\x12\x14\n" +
 	"\x10DIVERGED_HISTORY\x10\x02\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x03\x12\f\n" +
-	"\bEXPELLED\x10\x04\"*\n" +
+	"\bEXPELLED\x10\x04\x12\r\n" +
+	"\tDUPLICATE\x10\x05\"*\n" +
 	"\rRemovalNotice\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply2m\n" +
 	"\x10ConsensusService\x12Y\n" +

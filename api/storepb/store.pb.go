@@ -824,11 +824,13 @@ func (x *Response) GetStaleNodes() uint32 {
 
 // Member is a voting store node.
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	IsLost        bool                   `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	IsDraining    bool                   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address    string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	IsLost     bool                   `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsDraining bool                   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The log index of the member's latest committed start.
+	Incarnation   uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +893,13 @@ func (x *Member) GetIsDraining() bool {
 	return false
 }
 
+func (x *Member) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type NodeState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Id           uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -927,7 +936,11 @@ type NodeState struct {
 	ProcessId        uint64 `protobuf:"fixed64,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	IsDrainSuspended bool   `protobuf:"varint,26,opt,name=is_drain_suspended,json=isDrainSuspended,proto3" json:"is_drain_suspended,omitempty"`
 	// Absent if the node has no cold tier and the store has no pack.
-	ColdTier      *ColdTierState `protobuf:"bytes,30,opt,name=cold_tier,json=coldTier,proto3" json:"cold_tier,omitempty"`
+	ColdTier *ColdTierState `protobuf:"bytes,30,opt,name=cold_tier,json=coldTier,proto3" json:"cold_tier,omitempty"`
+	// The Member.incarnation of this process. Zero until it has applied its own start.
+	Incarnation uint64 `protobuf:"varint,40,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Why the node's disk completes no writes. Empty if it does.
+	DiskFault     string `protobuf:"bytes,41,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1164,20 @@ func (x *NodeState) GetColdTier() *ColdTierState {
 	return nil
 }
 
+func (x *NodeState) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *NodeState) GetDiskFault() string {
+	if x != nil {
+		return x.DiskFault
+	}
+	return ""
+}
+
 type ColdTierState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node has found the marker of the store's cold tier.
@@ -1247,8 +1274,10 @@ type NodeLoad struct {
 	QueueSeconds float32 `protobuf:"fixed32,6,opt,name=queue_seconds,json=queueSeconds,proto3" json:"queue_seconds,omitempty"`
 	// The bytes of the consensus messages that this node receives.
 	ConsensusBytesPerSecond float32 `protobuf:"fixed32,7,opt,name=consensus_bytes_per_second,json=consensusBytesPerSecond,proto3" json:"consensus_bytes_per_second,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The age of the oldest disk write or proposal that is in progress.
+	StallSeconds  float32 `protobuf:"fixed32,8,opt,name=stall_seconds,json=stallSeconds,proto3" json:"stall_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -1326,6 +1355,13 @@ func (x *NodeLoad) GetQueueSeconds() float32 {
 func (x *NodeLoad) GetConsensusBytesPerSecond() float32 {
 	if x != nil {
 		return x.ConsensusBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetStallSeconds() float32 {
+	if x != nil {
+		return x.StallSeconds
 	}
 	return 0
 }
@@ -1759,13 +1795,14 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x15needs_acknowledgement\x18\t \x01(\bR\x14needsAcknowledgement\x12\x1f\n" +
 	"\vstale_nodes\x18\n" +
 	" \x01(\rR\n" +
-	"staleNodes\"l\n" +
+	"staleNodes\"\x8e\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDraining\"\x94\b\n" +
+	"isDraining\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xd5\b\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1803,7 +1840,10 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x19 \x01(\x06R\tprocessId\x12,\n" +
 	"\x12is_drain_suspended\x18\x1a \x01(\bR\x10isDrainSuspended\x12=\n" +
-	"\tcold_tier\x18\x1e \x01(\v2 .playhead.store.v1.ColdTierStateR\bcoldTier\"\xb2\x01\n" +
+	"\tcold_tier\x18\x1e \x01(\v2 .playhead.store.v1.ColdTierStateR\bcoldTier\x12 \n" +
+	"\vincarnation\x18( \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"disk_fault\x18) \x01(\tR\tdiskFault\"\xb2\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +
@@ -1813,7 +1853,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x04 \x01(\x04R\n" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
-	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\"\xf8\x02\n" +
+	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\"\x9d\x03\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
@@ -1821,7 +1861,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x16speed_bytes_per_second\x18\x04 \x01(\x02R\x13speedBytesPerSecond\x12#\n" +
 	"\rwrite_seconds\x18\x05 \x01(\x02R\fwriteSeconds\x12#\n" +
 	"\rqueue_seconds\x18\x06 \x01(\x02R\fqueueSeconds\x12;\n" +
-	"\x1aconsensus_bytes_per_second\x18\a \x01(\x02R\x17consensusBytesPerSecond\"\xa8\x01\n" +
+	"\x1aconsensus_bytes_per_second\x18\a \x01(\x02R\x17consensusBytesPerSecond\x12#\n" +
+	"\rstall_seconds\x18\b \x01(\x02R\fstallSeconds\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +
