@@ -36,6 +36,8 @@ type cluster struct {
 	keyframeInterval time.Duration
 	// hasFaults enables delays and failures.
 	hasFaults bool
+	// extraJobCount is the number of suspended jobs that a worker may hold beyond its usual limit.
+	extraJobCount int
 }
 
 type clusterScheduler struct {
@@ -246,7 +248,7 @@ func (w *clusterWorker) advanceTick() {
 	w.Tick(c.now)
 	runningIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(w.jobs)), func(id claim.ID) bool { return w.jobs[id].isSuspended })
 	inputBoundCount := len(slices.DeleteFunc(slices.Clone(runningIDs), func(id claim.ID) bool { return !w.jobs[id].IsInputBound }))
-	if len(runningIDs)-inputBoundCount > w.slotCount || len(w.jobs)-inputBoundCount > 2*w.slotCount+1 ||
+	if len(runningIDs)-inputBoundCount > w.slotCount || len(w.jobs)-inputBoundCount > 2*w.slotCount+1+c.extraJobCount ||
 		inputBoundCount > 4*w.slotCount {
 		c.t.Fatalf("%d of %d jobs run in %d slots", len(runningIDs), len(w.jobs), w.slotCount)
 	}

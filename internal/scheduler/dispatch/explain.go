@@ -69,7 +69,9 @@ func (d *Dispatcher) explainDemand(current *track, index uint32, explanation *cl
 // countSegmentsBefore estimates the number of segments that the cursor hands out before its key reaches key.
 func (c *cursor) countSegmentsBefore(key time.Duration) int {
 	count := 0
-	for index := c.index; c.viewer.findTier(index) <= demand.Soon; index = c.track.ready.FindMissing(index + 1) {
+	// Cursors advance only at the head of their queue, so the segment at c.index can be ready.
+	ready := c.track.ready
+	for index := ready.FindMissing(c.index); c.viewer.findTier(index) <= demand.Soon; index = ready.FindMissing(index + 1) {
 		if c.node.Key+c.computeEntry(index)-c.entersAt >= key {
 			break
 		}

@@ -282,3 +282,18 @@ func TestALateReportOfAnAdmissionEndsAWaitButNotARevocation(t *testing.T) {
 		require.Equal(t, expected, adopted.GetState())
 	}
 }
+
+func TestASchedulerWithoutAdmittedSessionsSuspendsNothing(t *testing.T) {
+	c := newTestCluster(2, 20)
+	for range 12 {
+		c.startSessions(1, 0, 0)
+		c.sessions = append(c.sessions, c.sessions[0]) // The next session starts on scheduler 0 again.
+	}
+	c.advanceTime(time.Second)
+	c.capacity[Workers], c.isLagging = 4, true
+	c.advanceTime(4 * time.Second)
+	newcomers := c.startSessions(2, 0, 0)
+	c.advanceTime(20 * time.Second)
+	require.Zero(t, countAdmitted(newcomers))
+	require.Less(t, c.schedulers[0].GetSums().Charged[Workers], 6.0)
+}

@@ -36,7 +36,8 @@ func (l *Ledger) suspendExcess(charged Load) {
 }
 
 func (l *Ledger) suspendAbove(limit Load) {
-	for len(l.largestClients) > 0 {
+	// largestClients also holds the clients whose sessions all wait.
+	for len(l.largestClients) > 0 && len(l.largestClients[0].Value.admitted) > 0 {
 		latest := l.largestClients[0].Value.admitted[0].Value
 		if l.own.Charged.subtract(latest.charge.Load).isWithin(limit) {
 			return
