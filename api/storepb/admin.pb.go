@@ -57,6 +57,96 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_storepb_admin_proto_rawDescGZIP(), []int{0}
 }
 
+type WaitReclaimedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also erase the shards of all uploads that have not committed, however small.
+	ErasesUncommittedShards bool `protobuf:"varint,1,opt,name=erases_uncommitted_shards,json=erasesUncommittedShards,proto3" json:"erases_uncommitted_shards,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *WaitReclaimedRequest) Reset() {
+	*x = WaitReclaimedRequest{}
+	mi := &file_storepb_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitReclaimedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitReclaimedRequest) ProtoMessage() {}
+
+func (x *WaitReclaimedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitReclaimedRequest.ProtoReflect.Descriptor instead.
+func (*WaitReclaimedRequest) Descriptor() ([]byte, []int) {
+	return file_storepb_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WaitReclaimedRequest) GetErasesUncommittedShards() bool {
+	if x != nil {
+		return x.ErasesUncommittedShards
+	}
+	return false
+}
+
+type WaitReclaimedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NodeState.shard_bytes, measured after the reclamation.
+	ShardBytes    int64 `protobuf:"varint,1,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitReclaimedResponse) Reset() {
+	*x = WaitReclaimedResponse{}
+	mi := &file_storepb_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitReclaimedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitReclaimedResponse) ProtoMessage() {}
+
+func (x *WaitReclaimedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitReclaimedResponse.ProtoReflect.Descriptor instead.
+func (*WaitReclaimedResponse) Descriptor() ([]byte, []int) {
+	return file_storepb_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WaitReclaimedResponse) GetShardBytes() int64 {
+	if x != nil {
+		return x.ShardBytes
+	}
+	return 0
+}
+
 type AddMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -67,7 +157,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[1]
+	mi := &file_storepb_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +169,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[1]
+	mi := &file_storepb_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +182,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{1}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AddMemberRequest) GetId() uint32 {
@@ -118,7 +208,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[2]
+	mi := &file_storepb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +220,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[2]
+	mi := &file_storepb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +233,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{2}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeclareLostRequest) GetId() uint32 {
@@ -163,7 +253,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_storepb_admin_proto_msgTypes[3]
+	mi := &file_storepb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +265,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[3]
+	mi := &file_storepb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +278,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{3}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeclareLostResponse) GetAddresses() map[uint32]string {
@@ -208,7 +298,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[4]
+	mi := &file_storepb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +310,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[4]
+	mi := &file_storepb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +323,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{4}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetDrainingRequest) GetIds() []uint32 {
@@ -260,7 +350,7 @@ type NodeClock struct {
 
 func (x *NodeClock) Reset() {
 	*x = NodeClock{}
-	mi := &file_storepb_admin_proto_msgTypes[5]
+	mi := &file_storepb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +362,7 @@ func (x *NodeClock) String() string {
 func (*NodeClock) ProtoMessage() {}
 
 func (x *NodeClock) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[5]
+	mi := &file_storepb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +375,7 @@ func (x *NodeClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClock.ProtoReflect.Descriptor instead.
 func (*NodeClock) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{5}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeClock) GetUnixTimeUs() int64 {
@@ -314,13 +404,15 @@ type TitleSelector struct {
 	TitleIdPrefixes []string `protobuf:"bytes,4,rep,name=title_id_prefixes,json=titleIdPrefixes,proto3" json:"title_id_prefixes,omitempty"`
 	// ListEntries completes packed entries from the tables in the cold tier.
 	NeedsCompleteEntries bool `protobuf:"varint,5,opt,name=needs_complete_entries,json=needsCompleteEntries,proto3" json:"needs_complete_entries,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Unless empty, the one title version to select.
+	Title         []byte `protobuf:"bytes,6,opt,name=title,proto3" json:"title,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TitleSelector) Reset() {
 	*x = TitleSelector{}
-	mi := &file_storepb_admin_proto_msgTypes[6]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +424,7 @@ func (x *TitleSelector) String() string {
 func (*TitleSelector) ProtoMessage() {}
 
 func (x *TitleSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[6]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +437,7 @@ func (x *TitleSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSelector.ProtoReflect.Descriptor instead.
 func (*TitleSelector) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{6}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TitleSelector) GetTitleIds() []string {
@@ -383,6 +475,13 @@ func (x *TitleSelector) GetNeedsCompleteEntries() bool {
 	return false
 }
 
+func (x *TitleSelector) GetTitle() []byte {
+	if x != nil {
+		return x.Title
+	}
+	return nil
+}
+
 // RetentionPolicy lets the store purge titles by itself. The index holds it in this encoding.
 type RetentionPolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +499,7 @@ type RetentionPolicy struct {
 
 func (x *RetentionPolicy) Reset() {
 	*x = RetentionPolicy{}
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +511,7 @@ func (x *RetentionPolicy) String() string {
 func (*RetentionPolicy) ProtoMessage() {}
 
 func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +524,7 @@ func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPolicy.ProtoReflect.Descriptor instead.
 func (*RetentionPolicy) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetentionPolicy) GetRevision() uint64 {
@@ -467,14 +566,18 @@ type TitleUsage struct {
 	// Zero if it is unknown.
 	WatchedAtUnixS int64 `protobuf:"varint,5,opt,name=watched_at_unix_s,json=watchedAtUnixS,proto3" json:"watched_at_unix_s,omitempty"`
 	// The size of the packs in the cold tier.
-	PackBytes     int64 `protobuf:"varint,6,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackBytes int64 `protobuf:"varint,6,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	// The version has the marker segment.TrackSuperseded.
+	IsSuperseded bool `protobuf:"varint,7,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The part of shard_bytes that a recode onto all active nodes frees.
+	RecodableBytes int64 `protobuf:"varint,8,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TitleUsage) Reset() {
 	*x = TitleUsage{}
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +589,7 @@ func (x *TitleUsage) String() string {
 func (*TitleUsage) ProtoMessage() {}
 
 func (x *TitleUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +602,7 @@ func (x *TitleUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleUsage.ProtoReflect.Descriptor instead.
 func (*TitleUsage) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TitleUsage) GetTitle() []byte {
@@ -544,6 +647,20 @@ func (x *TitleUsage) GetPackBytes() int64 {
 	return 0
 }
 
+func (x *TitleUsage) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *TitleUsage) GetRecodableBytes() int64 {
+	if x != nil {
+		return x.RecodableBytes
+	}
+	return 0
+}
+
 type EncodedEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -553,7 +670,7 @@ type EncodedEntry struct {
 
 func (x *EncodedEntry) Reset() {
 	*x = EncodedEntry{}
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +682,7 @@ func (x *EncodedEntry) String() string {
 func (*EncodedEntry) ProtoMessage() {}
 
 func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +695,7 @@ func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedEntry.ProtoReflect.Descriptor instead.
 func (*EncodedEntry) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EncodedEntry) GetEntry() []byte {
@@ -597,7 +714,7 @@ type RetireTitlesRequest struct {
 
 func (x *RetireTitlesRequest) Reset() {
 	*x = RetireTitlesRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[10]
+	mi := &file_storepb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +726,7 @@ func (x *RetireTitlesRequest) String() string {
 func (*RetireTitlesRequest) ProtoMessage() {}
 
 func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[10]
+	mi := &file_storepb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +739,7 @@ func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireTitlesRequest.ProtoReflect.Descriptor instead.
 func (*RetireTitlesRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{10}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetireTitlesRequest) GetTitles() [][]byte {
@@ -637,7 +754,12 @@ var File_storepb_admin_proto protoreflect.FileDescriptor
 const file_storepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x13storepb/admin.proto\x12\x11playhead.store.v1\"\a\n" +
-	"\x05Empty\"<\n" +
+	"\x05Empty\"R\n" +
+	"\x14WaitReclaimedRequest\x12:\n" +
+	"\x19erases_uncommitted_shards\x18\x01 \x01(\bR\x17erasesUncommittedShards\"8\n" +
+	"\x15WaitReclaimedResponse\x12\x1f\n" +
+	"\vshard_bytes\x18\x01 \x01(\x03R\n" +
+	"shardBytes\"<\n" +
 	"\x10AddMemberRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"$\n" +
@@ -655,19 +777,20 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\tNodeClock\x12 \n" +
 	"\funix_time_us\x18\x01 \x01(\x03R\n" +
 	"unixTimeUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xed\x01\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\x83\x02\n" +
 	"\rTitleSelector\x12\x1b\n" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
 	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +
 	"\x16watched_before_unix_us\x18\x03 \x01(\x03R\x13watchedBeforeUnixUs\x12*\n" +
 	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\x124\n" +
-	"\x16needs_complete_entries\x18\x05 \x01(\bR\x14needsCompleteEntries\"\xa0\x01\n" +
+	"\x16needs_complete_entries\x18\x05 \x01(\bR\x14needsCompleteEntries\x12\x14\n" +
+	"\x05title\x18\x06 \x01(\fR\x05title\"\xa0\x01\n" +
 	"\x0fRetentionPolicy\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x10min_free_percent\x18\x02 \x01(\rR\x0eminFreePercent\x12(\n" +
 	"\x10min_unwatched_us\x18\x03 \x01(\x03R\x0eminUnwatchedUs\x12\x1d\n" +
 	"\n" +
-	"pinned_ids\x18\x04 \x03(\tR\tpinnedIds\"\xc9\x01\n" +
+	"pinned_ids\x18\x04 \x03(\tR\tpinnedIds\"\x97\x02\n" +
 	"\n" +
 	"TitleUsage\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
@@ -678,11 +801,13 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"shardBytes\x12)\n" +
 	"\x11watched_at_unix_s\x18\x05 \x01(\x03R\x0ewatchedAtUnixS\x12\x1d\n" +
 	"\n" +
-	"pack_bytes\x18\x06 \x01(\x03R\tpackBytes\"$\n" +
+	"pack_bytes\x18\x06 \x01(\x03R\tpackBytes\x12#\n" +
+	"\ris_superseded\x18\a \x01(\bR\fisSuperseded\x12'\n" +
+	"\x0frecodable_bytes\x18\b \x01(\x03R\x0erecodableBytes\"$\n" +
 	"\fEncodedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\"-\n" +
 	"\x13RetireTitlesRequest\x12\x16\n" +
-	"\x06titles\x18\x01 \x03(\fR\x06titles2\x98\b\n" +
+	"\x06titles\x18\x01 \x03(\fR\x06titles2\xe6\t\n" +
 	"\fAdminService\x12A\n" +
 	"\vCreateStore\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12@\n" +
 	"\n" +
@@ -697,8 +822,10 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\vListEntries\x12 .playhead.store.v1.TitleSelector\x1a\x1f.playhead.store.v1.EncodedEntry0\x01\x12P\n" +
 	"\fRetireTitles\x12&.playhead.store.v1.RetireTitlesRequest\x1a\x18.playhead.store.v1.Empty\x12R\n" +
 	"\x12GetRetentionPolicy\x12\x18.playhead.store.v1.Empty\x1a\".playhead.store.v1.RetentionPolicy\x12R\n" +
-	"\x12SetRetentionPolicy\x12\".playhead.store.v1.RetentionPolicy\x1a\x18.playhead.store.v1.Empty\x12C\n" +
-	"\rWaitReclaimed\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.EmptyB(Z&github.com/dimora/playhead/api/storepbb\x06proto3"
+	"\x12SetRetentionPolicy\x12\".playhead.store.v1.RetentionPolicy\x1a\x18.playhead.store.v1.Empty\x12b\n" +
+	"\rWaitReclaimed\x12'.playhead.store.v1.WaitReclaimedRequest\x1a(.playhead.store.v1.WaitReclaimedResponse\x12U\n" +
+	"\x10ListColdVersions\x12 .playhead.store.v1.TitleSelector\x1a\x1d.playhead.store.v1.TitleUsage0\x01\x12V\n" +
+	"\x12DeleteColdVersions\x12&.playhead.store.v1.RetireTitlesRequest\x1a\x18.playhead.store.v1.EmptyB(Z&github.com/dimora/playhead/api/storepbb\x06proto3"
 
 var (
 	file_storepb_admin_proto_rawDescOnce sync.Once
@@ -712,51 +839,57 @@ func file_storepb_admin_proto_rawDescGZIP() []byte {
 	return file_storepb_admin_proto_rawDescData
 }
 
-var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_storepb_admin_proto_goTypes = []any{
-	(*Empty)(nil),               // 0: playhead.store.v1.Empty
-	(*AddMemberRequest)(nil),    // 1: playhead.store.v1.AddMemberRequest
-	(*DeclareLostRequest)(nil),  // 2: playhead.store.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil), // 3: playhead.store.v1.DeclareLostResponse
-	(*SetDrainingRequest)(nil),  // 4: playhead.store.v1.SetDrainingRequest
-	(*NodeClock)(nil),           // 5: playhead.store.v1.NodeClock
-	(*TitleSelector)(nil),       // 6: playhead.store.v1.TitleSelector
-	(*RetentionPolicy)(nil),     // 7: playhead.store.v1.RetentionPolicy
-	(*TitleUsage)(nil),          // 8: playhead.store.v1.TitleUsage
-	(*EncodedEntry)(nil),        // 9: playhead.store.v1.EncodedEntry
-	(*RetireTitlesRequest)(nil), // 10: playhead.store.v1.RetireTitlesRequest
-	nil,                         // 11: playhead.store.v1.DeclareLostResponse.AddressesEntry
+	(*Empty)(nil),                 // 0: playhead.store.v1.Empty
+	(*WaitReclaimedRequest)(nil),  // 1: playhead.store.v1.WaitReclaimedRequest
+	(*WaitReclaimedResponse)(nil), // 2: playhead.store.v1.WaitReclaimedResponse
+	(*AddMemberRequest)(nil),      // 3: playhead.store.v1.AddMemberRequest
+	(*DeclareLostRequest)(nil),    // 4: playhead.store.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),   // 5: playhead.store.v1.DeclareLostResponse
+	(*SetDrainingRequest)(nil),    // 6: playhead.store.v1.SetDrainingRequest
+	(*NodeClock)(nil),             // 7: playhead.store.v1.NodeClock
+	(*TitleSelector)(nil),         // 8: playhead.store.v1.TitleSelector
+	(*RetentionPolicy)(nil),       // 9: playhead.store.v1.RetentionPolicy
+	(*TitleUsage)(nil),            // 10: playhead.store.v1.TitleUsage
+	(*EncodedEntry)(nil),          // 11: playhead.store.v1.EncodedEntry
+	(*RetireTitlesRequest)(nil),   // 12: playhead.store.v1.RetireTitlesRequest
+	nil,                           // 13: playhead.store.v1.DeclareLostResponse.AddressesEntry
 }
 var file_storepb_admin_proto_depIdxs = []int32{
-	11, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
+	13, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
 	0,  // 1: playhead.store.v1.AdminService.CreateStore:input_type -> playhead.store.v1.Empty
 	0,  // 2: playhead.store.v1.AdminService.AcceptLoss:input_type -> playhead.store.v1.Empty
-	4,  // 3: playhead.store.v1.AdminService.SetDraining:input_type -> playhead.store.v1.SetDrainingRequest
-	1,  // 4: playhead.store.v1.AdminService.AddMember:input_type -> playhead.store.v1.AddMemberRequest
-	2,  // 5: playhead.store.v1.AdminService.DeclareLost:input_type -> playhead.store.v1.DeclareLostRequest
+	6,  // 3: playhead.store.v1.AdminService.SetDraining:input_type -> playhead.store.v1.SetDrainingRequest
+	3,  // 4: playhead.store.v1.AdminService.AddMember:input_type -> playhead.store.v1.AddMemberRequest
+	4,  // 5: playhead.store.v1.AdminService.DeclareLost:input_type -> playhead.store.v1.DeclareLostRequest
 	0,  // 6: playhead.store.v1.AdminService.RecordWatchedTitles:input_type -> playhead.store.v1.Empty
-	6,  // 7: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
-	6,  // 8: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
-	6,  // 9: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
-	10, // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
+	8,  // 7: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
+	8,  // 8: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
+	8,  // 9: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
+	12, // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
 	0,  // 11: playhead.store.v1.AdminService.GetRetentionPolicy:input_type -> playhead.store.v1.Empty
-	7,  // 12: playhead.store.v1.AdminService.SetRetentionPolicy:input_type -> playhead.store.v1.RetentionPolicy
-	0,  // 13: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.Empty
-	0,  // 14: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
-	0,  // 15: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
-	0,  // 16: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
-	0,  // 17: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
-	3,  // 18: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
-	5,  // 19: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
-	8,  // 20: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
-	6,  // 21: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
-	9,  // 22: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
-	0,  // 23: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
-	7,  // 24: playhead.store.v1.AdminService.GetRetentionPolicy:output_type -> playhead.store.v1.RetentionPolicy
-	0,  // 25: playhead.store.v1.AdminService.SetRetentionPolicy:output_type -> playhead.store.v1.Empty
-	0,  // 26: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.Empty
-	14, // [14:27] is the sub-list for method output_type
-	1,  // [1:14] is the sub-list for method input_type
+	9,  // 12: playhead.store.v1.AdminService.SetRetentionPolicy:input_type -> playhead.store.v1.RetentionPolicy
+	1,  // 13: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.WaitReclaimedRequest
+	8,  // 14: playhead.store.v1.AdminService.ListColdVersions:input_type -> playhead.store.v1.TitleSelector
+	12, // 15: playhead.store.v1.AdminService.DeleteColdVersions:input_type -> playhead.store.v1.RetireTitlesRequest
+	0,  // 16: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
+	0,  // 17: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
+	0,  // 18: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
+	0,  // 19: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
+	5,  // 20: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
+	7,  // 21: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
+	10, // 22: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
+	8,  // 23: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
+	11, // 24: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
+	0,  // 25: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
+	9,  // 26: playhead.store.v1.AdminService.GetRetentionPolicy:output_type -> playhead.store.v1.RetentionPolicy
+	0,  // 27: playhead.store.v1.AdminService.SetRetentionPolicy:output_type -> playhead.store.v1.Empty
+	2,  // 28: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.WaitReclaimedResponse
+	10, // 29: playhead.store.v1.AdminService.ListColdVersions:output_type -> playhead.store.v1.TitleUsage
+	0,  // 30: playhead.store.v1.AdminService.DeleteColdVersions:output_type -> playhead.store.v1.Empty
+	16, // [16:31] is the sub-list for method output_type
+	1,  // [1:16] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -773,7 +906,7 @@ func file_storepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_admin_proto_rawDesc), len(file_storepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

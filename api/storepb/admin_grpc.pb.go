@@ -32,6 +32,8 @@ const (
 	AdminService_GetRetentionPolicy_FullMethodName  = "/playhead.store.v1.AdminService/GetRetentionPolicy"
 	AdminService_SetRetentionPolicy_FullMethodName  = "/playhead.store.v1.AdminService/SetRetentionPolicy"
 	AdminService_WaitReclaimed_FullMethodName       = "/playhead.store.v1.AdminService/WaitReclaimed"
+	AdminService_ListColdVersions_FullMethodName    = "/playhead.store.v1.AdminService/ListColdVersions"
+	AdminService_DeleteColdVersions_FullMethodName  = "/playhead.store.v1.AdminService/DeleteColdVersions"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -55,7 +57,7 @@ type AdminServiceClient interface {
 	RecordWatchedTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeClock, error)
 	// ListTitles includes every selected title version that had entries before the call.
 	ListTitles(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error)
-	// FindPurgedTitles returns those of the title_ids of which a version has been purged.
+	// FindPurgedTitles returns the IDs of the titles of which a version has been purged, among title_ids and title_id_prefixes.
 	FindPurgedTitles(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (*TitleSelector, error)
 	// ListEntries includes every selected entry that was committed before the call.
 	ListEntries(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedEntry], error)
@@ -67,7 +69,11 @@ type AdminServiceClient interface {
 	SetRetentionPolicy(ctx context.Context, in *RetentionPolicy, opts ...grpc.CallOption) (*Empty, error)
 	// WaitReclaimed returns once the called node has applied everything that was
 	// committed before the call, and has freed the space of the deleted shards.
-	WaitReclaimed(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	WaitReclaimed(ctx context.Context, in *WaitReclaimedRequest, opts ...grpc.CallOption) (*WaitReclaimedResponse, error)
+	// ListColdVersions lists the cold tier, not the index. It returns each version of title_ids that has an object there.
+	ListColdVersions(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error)
+	// DeleteColdVersions deletes all objects of retired title versions from the cold tier.
+	DeleteColdVersions(ctx context.Context, in *RetireTitlesRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type adminServiceClient struct {
@@ -216,10 +222,39 @@ func (c *adminServiceClient) SetRetentionPolicy(ctx context.Context, in *Retenti
 	return out, nil
 }
 
-func (c *adminServiceClient) WaitReclaimed(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminServiceClient) WaitReclaimed(ctx context.Context, in *WaitReclaimedRequest, opts ...grpc.CallOption) (*WaitReclaimedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitReclaimedResponse)
+	err := c.cc.Invoke(ctx, AdminService_WaitReclaimed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ListColdVersions(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &AdminService_ServiceDesc.Streams[2], AdminService_ListColdVersions_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[TitleSelector, TitleUsage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AdminService_ListColdVersionsClient = grpc.ServerStreamingClient[TitleUsage]
+
+func (c *adminServiceClient) DeleteColdVersions(ctx context.Context, in *RetireTitlesRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
-	err := c.cc.Invoke(ctx, AdminService_WaitReclaimed_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, AdminService_DeleteColdVersions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -247,7 +282,7 @@ type AdminServiceServer interface {
 	RecordWatchedTitles(context.Context, *Empty) (*NodeClock, error)
 	// ListTitles includes every selected title version that had entries before the call.
 	ListTitles(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error
-	// FindPurgedTitles returns those of the title_ids of which a version has been purged.
+	// FindPurgedTitles returns the IDs of the titles of which a version has been purged, among title_ids and title_id_prefixes.
 	FindPurgedTitles(context.Context, *TitleSelector) (*TitleSelector, error)
 	// ListEntries includes every selected entry that was committed before the call.
 	ListEntries(*TitleSelector, grpc.ServerStreamingServer[EncodedEntry]) error
@@ -259,7 +294,11 @@ type AdminServiceServer interface {
 	SetRetentionPolicy(context.Context, *RetentionPolicy) (*Empty, error)
 	// WaitReclaimed returns once the called node has applied everything that was
 	// committed before the call, and has freed the space of the deleted shards.
-	WaitReclaimed(context.Context, *Empty) (*Empty, error)
+	WaitReclaimed(context.Context, *WaitReclaimedRequest) (*WaitReclaimedResponse, error)
+	// ListColdVersions lists the cold tier, not the index. It returns each version of title_ids that has an object there.
+	ListColdVersions(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error
+	// DeleteColdVersions deletes all objects of retired title versions from the cold tier.
+	DeleteColdVersions(context.Context, *RetireTitlesRequest) (*Empty, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -306,8 +345,14 @@ func (UnimplementedAdminServiceServer) GetRetentionPolicy(context.Context, *Empt
 func (UnimplementedAdminServiceServer) SetRetentionPolicy(context.Context, *RetentionPolicy) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetentionPolicy not implemented")
 }
-func (UnimplementedAdminServiceServer) WaitReclaimed(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedAdminServiceServer) WaitReclaimed(context.Context, *WaitReclaimedRequest) (*WaitReclaimedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitReclaimed not implemented")
+}
+func (UnimplementedAdminServiceServer) ListColdVersions(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error {
+	return status.Error(codes.Unimplemented, "method ListColdVersions not implemented")
+}
+func (UnimplementedAdminServiceServer) DeleteColdVersions(context.Context, *RetireTitlesRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteColdVersions not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -533,7 +578,7 @@ func _AdminService_SetRetentionPolicy_Handler(srv interface{}, ctx context.Conte
 }
 
 func _AdminService_WaitReclaimed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(WaitReclaimedRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -545,7 +590,36 @@ func _AdminService_WaitReclaimed_Handler(srv interface{}, ctx context.Context, d
 		FullMethod: AdminService_WaitReclaimed_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServiceServer).WaitReclaimed(ctx, req.(*Empty))
+		return srv.(AdminServiceServer).WaitReclaimed(ctx, req.(*WaitReclaimedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ListColdVersions_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(TitleSelector)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServiceServer).ListColdVersions(m, &grpc.GenericServerStream[TitleSelector, TitleUsage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AdminService_ListColdVersionsServer = grpc.ServerStreamingServer[TitleUsage]
+
+func _AdminService_DeleteColdVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireTitlesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).DeleteColdVersions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_DeleteColdVersions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).DeleteColdVersions(ctx, req.(*RetireTitlesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -601,6 +675,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "WaitReclaimed",
 			Handler:    _AdminService_WaitReclaimed_Handler,
 		},
+		{
+			MethodName: "DeleteColdVersions",
+			Handler:    _AdminService_DeleteColdVersions_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -611,6 +689,11 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListEntries",
 			Handler:       _AdminService_ListEntries_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListColdVersions",
+			Handler:       _AdminService_ListColdVersions_Handler,
 			ServerStreams: true,
 		},
 	},

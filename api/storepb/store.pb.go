@@ -47,6 +47,8 @@ const (
 	Operation_ACKNOWLEDGE Operation = 10
 	// Return the complete entry and the data of a packed entry. At priority REPAIR, the node uses no cached table.
 	Operation_READ_PACKED Operation = 20
+	// Look for cold_name at the node's location of the cold tier. The code is OK or NOT_FOUND only if the marker is there.
+	Operation_FIND_COLD_OBJECT Operation = 30
 )
 
 // Enum value maps for Operation.
@@ -64,6 +66,7 @@ var (
 		9:  "CANCEL",
 		10: "ACKNOWLEDGE",
 		20: "READ_PACKED",
+		30: "FIND_COLD_OBJECT",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
@@ -78,6 +81,7 @@ var (
 		"CANCEL":                9,
 		"ACKNOWLEDGE":           10,
 		"READ_PACKED":           20,
+		"FIND_COLD_OBJECT":      30,
 	}
 )
 
@@ -540,8 +544,10 @@ type Request struct {
 	// The digest of the object, followed by its model.Upload.
 	Commit []byte `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The NodeState.process_id that the receiver had before the first shard of commit was written.
-	ProcessId     uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	PackedEntry   []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
+	ProcessId   uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	PackedEntry []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
+	// An object below the store's directory in the cold tier. With a final slash, it stands for any object in that directory.
+	ColdName      string `protobuf:"bytes,31,opt,name=cold_name,json=coldName,proto3" json:"cold_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +701,13 @@ func (x *Request) GetPackedEntry() []byte {
 	return nil
 }
 
+func (x *Request) GetColdName() string {
+	if x != nil {
+		return x.ColdName
+	}
+	return ""
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -710,9 +723,11 @@ type Response struct {
 	Nonce                uint32 `protobuf:"varint,11,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	NeedsAcknowledgement bool   `protobuf:"varint,9,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
 	// The nodes whose shards must be written again before a COMMIT can succeed.
-	StaleNodes    uint32 `protobuf:"varint,10,opt,name=stale_nodes,json=staleNodes,proto3" json:"stale_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StaleNodes uint32 `protobuf:"varint,10,opt,name=stale_nodes,json=staleNodes,proto3" json:"stale_nodes,omitempty"`
+	// The index was read after a read barrier. A node that cannot commit answers REFRESH and RELAY without one.
+	HasPassedBarrier bool `protobuf:"varint,30,opt,name=has_passed_barrier,json=hasPassedBarrier,proto3" json:"has_passed_barrier,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -820,6 +835,13 @@ func (x *Response) GetStaleNodes() uint32 {
 		return x.StaleNodes
 	}
 	return 0
+}
+
+func (x *Response) GetHasPassedBarrier() bool {
+	if x != nil {
+		return x.HasPassedBarrier
+	}
+	return false
 }
 
 // Member is a voting store node.
@@ -1185,9 +1207,11 @@ type ColdTierState struct {
 	// The tier is reachable, and has not refused the node's latest upload.
 	IsWritable bool `protobuf:"varint,2,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
 	// These fields are those of model.ColdTierState.
-	PackCount     uint64 `protobuf:"varint,3,opt,name=pack_count,json=packCount,proto3" json:"pack_count,omitempty"`
-	EntryCount    uint64 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	PackBytes     uint64 `protobuf:"varint,5,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	PackCount  uint64 `protobuf:"varint,3,opt,name=pack_count,json=packCount,proto3" json:"pack_count,omitempty"`
+	EntryCount uint64 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	PackBytes  uint64 `protobuf:"varint,5,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	// A majority has shared the store's tier at the node's current location, so a missing marker means an outage.
+	ExpectsMarker bool `protobuf:"varint,6,opt,name=expects_marker,json=expectsMarker,proto3" json:"expects_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1279,13 @@ func (x *ColdTierState) GetPackBytes() uint64 {
 		return x.PackBytes
 	}
 	return 0
+}
+
+func (x *ColdTierState) GetExpectsMarker() bool {
+	if x != nil {
+		return x.ExpectsMarker
+	}
+	return false
 }
 
 // NodeLoad holds moving averages over less than a second. They leave repairs out.
@@ -1443,7 +1474,9 @@ type Subscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title []byte                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
 	// Optional. The store records it, so that operator commands can name the title.
-	TitleId       string `protobuf:"bytes,2,opt,name=title_id,json=titleId,proto3" json:"title_id,omitempty"`
+	TitleId string `protobuf:"bytes,2,opt,name=title_id,json=titleId,proto3" json:"title_id,omitempty"`
+	// The client serves objects of the version. Otherwise the subscription of a superseded version is no watch.
+	IsInUse       bool `protobuf:"varint,3,opt,name=is_in_use,json=isInUse,proto3" json:"is_in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1490,6 +1523,13 @@ func (x *Subscription) GetTitleId() string {
 		return x.TitleId
 	}
 	return ""
+}
+
+func (x *Subscription) GetIsInUse() bool {
+	if x != nil {
+		return x.IsInUse
+	}
+	return false
 }
 
 // Position is a model.Position.
@@ -1758,7 +1798,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
 	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x123\n" +
 	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\x12/\n" +
-	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xa1\x04\n" +
+	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xbe\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1780,7 +1820,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x06commit\x18\x11 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x12 \x01(\x06R\tprocessId\x12!\n" +
-	"\fpacked_entry\x18\x1e \x01(\fR\vpackedEntryJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xcb\x02\n" +
+	"\fpacked_entry\x18\x1e \x01(\fR\vpackedEntry\x12\x1b\n" +
+	"\tcold_name\x18\x1f \x01(\tR\bcoldNameJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xf9\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +
@@ -1795,7 +1836,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x15needs_acknowledgement\x18\t \x01(\bR\x14needsAcknowledgement\x12\x1f\n" +
 	"\vstale_nodes\x18\n" +
 	" \x01(\rR\n" +
-	"staleNodes\"\x8e\x01\n" +
+	"staleNodes\x12,\n" +
+	"\x12has_passed_barrier\x18\x1e \x01(\bR\x10hasPassedBarrier\"\x8e\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
@@ -1843,7 +1885,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\tcold_tier\x18\x1e \x01(\v2 .playhead.store.v1.ColdTierStateR\bcoldTier\x12 \n" +
 	"\vincarnation\x18( \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"disk_fault\x18) \x01(\tR\tdiskFault\"\xb2\x01\n" +
+	"disk_fault\x18) \x01(\tR\tdiskFault\"\xd9\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +
@@ -1853,7 +1895,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x04 \x01(\x04R\n" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
-	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\"\x9d\x03\n" +
+	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\x12%\n" +
+	"\x0eexpects_marker\x18\x06 \x01(\bR\rexpectsMarker\"\x9d\x03\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
@@ -1869,10 +1912,11 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\rscanned_ratio\x18\x02 \x01(\x01R\fscannedRatio\x122\n" +
 	"\x15has_destroyed_entries\x18\x03 \x01(\bR\x13hasDestroyedEntries\x12\x1f\n" +
 	"\vlacks_space\x18\x04 \x01(\bR\n" +
-	"lacksSpace\"?\n" +
+	"lacksSpace\"[\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
-	"\btitle_id\x18\x02 \x01(\tR\atitleId\"J\n" +
+	"\btitle_id\x18\x02 \x01(\tR\atitleId\x12\x1a\n" +
+	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\"J\n" +
 	"\bPosition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x19\n" +
 	"\bepoch_id\x18\x02 \x01(\x06R\aepochId\"\xc8\x01\n" +
@@ -1888,7 +1932,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xbb\x01\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xd1\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPUBLISH\x10\x01\x12\n" +
@@ -1906,7 +1950,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x06CANCEL\x10\t\x12\x0f\n" +
 	"\vACKNOWLEDGE\x10\n" +
 	"\x12\x0f\n" +
-	"\vREAD_PACKED\x10\x14*?\n" +
+	"\vREAD_PACKED\x10\x14\x12\x14\n" +
+	"\x10FIND_COLD_OBJECT\x10\x1e*?\n" +
 	"\bPriority\x12\v\n" +
 	"\aSTARTED\x10\x00\x12\n" +
 	"\n" +

@@ -41,12 +41,12 @@ func (s *server) RetireTitles(ctx context.Context, request *storepb.RetireTitles
 }
 
 // WaitReclaimed implements storepb.AdminServiceServer.
-func (s *server) WaitReclaimed(ctx context.Context, _ *storepb.Empty) (*storepb.Empty, error) {
+func (s *server) WaitReclaimed(ctx context.Context, _ *storepb.WaitReclaimedRequest) (*storepb.WaitReclaimedResponse, error) {
 	if err := s.waitForBarrier(ctx); err != nil {
 		return nil, err
 	}
 	s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // Retention must not purge titles to make up for failed uploads.
-	return &storepb.Empty{}, cmp.Or(s.reclaimQueue.WaitReclaimed(ctx), s.coldTier.WaitUntilPurged(ctx))
+	return &storepb.WaitReclaimedResponse{}, cmp.Or(s.reclaimQueue.WaitReclaimed(ctx), s.coldTier.WaitUntilPurged(ctx))
 }
 
 // ListTitles implements storepb.AdminServiceServer.

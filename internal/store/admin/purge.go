@@ -140,7 +140,7 @@ func (c *Client) waitNodeReclaimed(ctx context.Context, member transport.Member)
 	switch {
 	case member.GetReachableState() != nil:
 		return c.pool.CallNode(member, func(admin storepb.AdminServiceClient) error {
-			_, err := admin.WaitReclaimed(ctx, &storepb.Empty{})
+			_, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{})
 			return err
 		})
 	case member.IsLost:

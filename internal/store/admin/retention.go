@@ -70,7 +70,7 @@ func (c *Client) ApplyRetention(ctx context.Context) ([]*storepb.TitleUsage, err
 	}
 	// Space that an earlier purge has yet to free must not count a second time.
 	unreachable, err := c.callNodes(ctx, c.pool.GetMembers(), func(ctx context.Context, admin storepb.AdminServiceClient) error {
-		if _, err := admin.WaitReclaimed(ctx, &storepb.Empty{}); err != nil {
+		if _, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{}); err != nil {
 			return status.Error(codes.Unavailable, err.Error())
 		}
 		return nil
