@@ -6,7 +6,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// MaxInterleaveError is how far from the other streams' packets of the same time a packet is searched for.
+// MaxInterleaveError is the largest distance between neighbouring packets of two streams in a file that counts as interleaved.
 const MaxInterleaveError = time.Minute
 
 // TimeRange is the part of a stream that is presented from timestamp Start up to and including End.

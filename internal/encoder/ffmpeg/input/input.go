@@ -100,10 +100,6 @@ func ListSeekingInputs(
 	for ; target-margin > earliestTarget; margin = max(margin*seekMarginFactor, time.Second) {
 		position := fmt.Sprint((target - margin - timestampOffset).Microseconds(), "us")
 		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", position))
-		if timeRange.Kind == segment.KindAudio && margin > media.MaxInterleaveError {
-			inputs[len(inputs)-1].MayStartLate = false // The time range starts in a gap.
-			return inputs
-		}
 	}
 	return append(inputs, newInput())
 }

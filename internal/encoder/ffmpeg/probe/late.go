@@ -43,7 +43,10 @@ func AddLateStream(
 	ctx context.Context, runner *process.Runner, description *media.Description, id int64,
 	section *io.SectionReader, startOffset int64, timestampOffset time.Duration,
 ) error {
-	arguments := []string{"-f", description.Format, "-select_streams", description.FormatSelector(&media.Stream{ID: id})}
+	// The packet of a slide is complete only when the next one starts, which can be minutes later.
+	arguments := []string{
+		"-analyzeduration", "100G", "-f", description.Format, "-select_streams", description.FormatSelector(&media.Stream{ID: id}),
+	}
 	var late *media.Description
 	head, err := readHead(ctx, runner, section, arguments...)
 	if err == nil {

@@ -22,6 +22,8 @@ const (
 	minAudioGap = 15 * time.Millisecond
 	// maxOutlierDistance is the largest error of a single timestamp that is ignored. Program streams have such errors.
 	maxOutlierDistance = 100 * time.Millisecond
+	// lateInputMargin is how much audio after a span the resampler can need.
+	lateInputMargin = time.Second
 	// downmixOptions make aresample mix to stereo without clipping.
 	downmixOptions = "ochl=stereo:osf=fltp:rematrix_maxval=1"
 )
@@ -90,7 +92,9 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 		"st(0,if(eq(N,0)+gt(ld(2),1)+gt(ld(1),%d),PTS,ld(0))+NB_SAMPLES)-NB_SAMPLES'",
 		s.countSamples(minAudioGap), s.countSamples(maxOutlierDistance))
 	if in.MayStartLate {
-		filter += ",aselect='st(0,max(ld(0),lt(pts,0)))'"
+		// Without the trim, an input that starts late would be decoded to the end of the source.
+		end := float64(s.outputEnd)/float64(s.outputRate) + lateInputMargin.Seconds()
+		filter += fmt.Sprintf(",atrim=end=%f,aselect='st(0,max(ld(0),lt(pts,0)))'", end)
 	}
 	if s.audio.Gains != nil {
 		filter += "," + buildPanFilter(s.audio.Gains)

@@ -84,18 +84,24 @@ func readBlock(reader *container.Reader, outer header) (trackNumber int64, sampl
 	return trackNumber, sample, nil
 }
 
-// bisectClusters returns the offset of a cluster shortly before the last one that starts at or before ticks.
-func bisectClusters(reader *container.Reader, firstCluster, ticks int64) (int64, error) {
-	low, high := firstCluster, reader.Size()
+// bisectClusters returns the offset of a cluster shortly before the last one in [low, high) for which
+// isEarly is true, or low. isEarly also gets the offset from which on it is known to be false.
+func bisectClusters(
+	reader *container.Reader, low, high int64, isEarly func(cluster container.Sample, high int64) (bool, error),
+) (int64, error) {
 	for high-low > searchBytes {
 		middle := (low + high) / 2
 		cluster, err := searchCluster(reader, middle, high)
-		if err != nil {
-			return 0, err
+		isLow := false
+		if err == nil && cluster.Offset < high {
+			isLow, err = isEarly(cluster, high)
 		}
-		if cluster.Offset < high && cluster.PTS <= ticks {
+		switch {
+		case err != nil:
+			return 0, err
+		case isLow:
 			low = cluster.Offset
-		} else {
+		default:
 			high = middle
 		}
 	}

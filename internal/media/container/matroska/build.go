@@ -194,8 +194,9 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 		return err
 	}
 	reader.PlanReads(container.Sample{Offset: offset, Size: reader.Size() - offset})
-	lastSamples := map[int64]container.Sample{}
+	lastSamples, endOffsets := map[int64]container.Sample{}, map[int64]int64{}
 	err = scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
+		endOffsets[trackNumber] = sample.Offset + sample.Size
 		if last, exists := lastSamples[trackNumber]; !exists || sample.PTS >= last.PTS {
 			lastSamples[trackNumber] = sample
 		}
@@ -205,16 +206,20 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 		return err
 	}
 	streams, ends := description.ListMediaStreams(), map[int]time.Duration{}
-	for offset, stream := range streams {
-		sample, exists := lastSamples[i.Tracks[stream.Index].Number]
-		if !exists {
+	for ordinal, stream := range streams {
+		track := i.Tracks[stream.Index]
+		sample, exists := lastSamples[track.Number]
+		if track.EndOffset = offset; exists {
+			track.EndOffset = endOffsets[track.Number]
+		}
+		if i.Tracks[stream.Index] = track; !exists {
 			continue
 		}
 		start, duration := i.Timescale.ConvertToDuration(sample.PTS), i.Timescale.ConvertToDuration(sample.Duration)
 		if video := description.Video; video != nil && stream == &video.Stream {
 			duration = cmp.Or(duration, video.SourceFrameDuration)
 		} else {
-			audio := description.Audio[offset-(len(streams)-len(description.Audio))]
+			audio := description.Audio[ordinal-(len(streams)-len(description.Audio))]
 			block, err := reader.ReadRange(sample.Offset, sample.Size)
 			if err != nil {
 				return err

@@ -32,10 +32,10 @@ func (i *Index) ListExtents(pages container.Pages, stream *media.Stream, sourceS
 func (i *Index) FindExtentStart(reader *container.Reader, streamIndex int, extent container.Extent) (*container.Excerpt, error) {
 	excerpt := &container.Excerpt{Timescale: i.Timescale, PayloadOffset: flagsBytes}
 	return excerpt, scanBlocks(reader, extent.Offset, func(trackNumber int64, sample container.Sample) bool {
-		instant := i.Timescale.ConvertToDuration(sample.PTS)
-		if trackNumber == i.Tracks[streamIndex].Number && sample.IsKeyframe && instant >= extent.Start {
+		instant, isOwn := i.Timescale.ConvertToDuration(sample.PTS), trackNumber == i.Tracks[streamIndex].Number
+		if isOwn && sample.IsKeyframe && instant >= extent.Start {
 			excerpt.Samples = []container.Sample{sample}
 		}
-		return excerpt.Samples == nil && instant <= extent.Start+media.MaxInterleaveError
+		return excerpt.Samples == nil && (!isOwn || instant <= extent.Start+media.MaxInterleaveError)
 	})
 }

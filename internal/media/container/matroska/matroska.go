@@ -3,8 +3,6 @@ package matroska
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -31,8 +29,10 @@ type Track struct {
 	Number int64
 	// HeaderPage holds the header for the muxer.
 	HeaderPage uint32
-	PCM        *PCMTrack     `json:",omitempty"`
-	Subtitles  SubtitleTrack `json:",omitzero"`
+	// EndOffset is an offset at or after which the track has no block, or 0 if none is known.
+	EndOffset int64         `json:",omitempty"`
+	PCM       *PCMTrack     `json:",omitempty"`
+	Subtitles SubtitleTrack `json:",omitzero"`
 }
 
 // HasStream implements container.Index.
@@ -55,7 +55,7 @@ func (i *Index) FindExcerpt(
 	if track.PCM != nil {
 		timeRange.Start, timeRange.End = timeRange.Start-pcmMargin, timeRange.End+pcmMargin
 	}
-	samples, err := i.findSamples(reader, loadPage, timeRange)
+	samples, err := trackSearch{index: i, reader: reader, loadPage: loadPage, timeRange: timeRange}.findSamples()
 	if err != nil {
 		return nil, err
 	}
@@ -81,33 +81,13 @@ func (i *Index) FindExcerpt(
 	return excerpt, err
 }
 
-// findSamples scans from further and further before timeRange until it finds a keyframe in time.
-func (i *Index) findSamples(
-	reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange,
-) ([]container.Sample, error) {
-	for margin := time.Duration(0); ; margin = max(4*margin, time.Second) {
-		offset, err := i.findCluster(reader, loadPage, i.Timescale.ConvertToTicks(timeRange.Start-margin))
-		if err != nil {
-			return nil, err
-		}
-		reader.PlanReads(container.Sample{Offset: offset, Size: i.estimateScanEnd(loadPage, timeRange, reader.Size()) - offset})
-		samples, err := i.selectSamples(reader, offset, timeRange)
-		if err != nil {
-			return nil, err
-		}
-		startsInTime := len(samples) > 0 && samples[0].PTS <= i.Timescale.ConvertToTicks(timeRange.Start)
-		isExhausted := offset == i.FirstCluster || timeRange.Start-margin < -media.MaxInterleaveError ||
-			timeRange.Kind == segment.KindAudio && margin > media.MaxInterleaveError
-		if startsInTime || isExhausted {
-			return samples, nil
-		}
-	}
-}
-
 // findCluster returns the offset of a cluster at or shortly before ticks, or of the first cluster.
+// The blocks of a given track for that time can lie anywhere: see trackSearch.
 func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoader, ticks int64) (int64, error) {
 	if i.CuePage == nil {
-		return bisectClusters(reader, i.FirstCluster, ticks)
+		return bisectClusters(reader, i.FirstCluster, reader.Size(), func(cluster container.Sample, _ int64) (bool, error) {
+			return cluster.PTS <= ticks, nil
+		})
 	}
 	page, err := loadPage(*i.CuePage)
 	offset := i.FirstCluster
@@ -118,6 +98,16 @@ func (i *Index) findCluster(reader *container.Reader, loadPage container.PageLoa
 		offset = cue.Offset
 	}
 	return offset, err
+}
+
+// findClusterBefore returns the offset and time of a cluster about distance bytes before endOffset, or of the first cluster.
+func (i *Index) findClusterBefore(reader *container.Reader, endOffset, distance int64) (container.Sample, error) {
+	for distance = max(distance, searchBytes); endOffset-distance > i.FirstCluster; distance *= 2 {
+		if cluster, err := searchCluster(reader, endOffset-distance, endOffset); err != nil || cluster.Offset < endOffset {
+			return cluster, err
+		}
+	}
+	return container.Sample{Offset: i.FirstCluster}, nil
 }
 
 // estimateScanEnd interpolates between the cues the offset at which selectSamples stops. It returns 0 without cues.
@@ -137,24 +127,6 @@ func (i *Index) estimateScanEnd(loadPage container.PageLoader, timeRange media.T
 		previous = cue
 	}
 	return fileSize
-}
-
-func (i *Index) selectSamples(reader *container.Reader, offset int64, timeRange media.TimeRange) ([]container.Sample, error) {
-	selection := container.Selection{
-		Start: i.Timescale.ConvertToTicks(timeRange.Start), End: i.Timescale.ConvertToTicks(timeRange.End),
-	}
-	scanEnd := i.Timescale.ConvertToTicks(timeRange.End + media.MaxInterleaveError)
-	expectedNumber := i.Tracks[timeRange.Stream.Index].Number
-	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
-		// Not all muxers flag audio blocks, and only TrueHD cannot start at any of them.
-		sample.IsKeyframe = sample.IsKeyframe || timeRange.Kind != segment.KindVideo && timeRange.Stream.Codec != "truehd"
-		return (trackNumber != expectedNumber || selection.AddSample(sample)) && sample.PTS <= scanEnd
-	})
-	if errors.Is(err, container.ErrUnsupported) && len(selection.GetSamples()) > 0 {
-		// ffmpeg would skip to the next cluster, and the filters would hide the loss.
-		err = fmt.Errorf("%w: %s", container.ErrOverwritten, err.Error())
-	}
-	return selection.GetSamples(), err
 }
 
 // muxer implements container.Muxer with one cluster per sample.

@@ -87,18 +87,20 @@ func (i *Index) findSubtitleExcerpt(
 	reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange,
 ) (*container.Excerpt, error) {
 	track := i.Tracks[timeRange.Stream.Index]
-	search := subtitleSearch{index: i, reader: reader, loadPage: loadPage, trackNumber: track.Number}
-	start := i.Timescale.ConvertToTicks(timeRange.Start - subtitleMargin)
-	offset, err := i.findCluster(reader, loadPage, start)
-	if err == nil {
-		err = search.addBlocks(offset, i.Timescale.ConvertToTicks(timeRange.End))
+	search := subtitleSearch{
+		index: i, reader: reader, trackNumber: track.Number, knownTimes: map[int64]bool{},
+		start: i.Timescale.ConvertToTicks(timeRange.Start - subtitleMargin), end: i.Timescale.ConvertToTicks(timeRange.End),
 	}
+	offset, err := i.findCluster(reader, loadPage, search.start)
 	switch {
 	case err != nil:
 	case track.Subtitles.CuePage != nil:
-		err = search.addIndexedBlocks(*track.Subtitles.CuePage, offset, start)
+		var page []byte
+		if page, err = loadPage(*track.Subtitles.CuePage); err == nil {
+			err = search.addIndexedBlocks(page, offset)
+		}
 	default:
-		err = search.addEarlierBlocks(offset, start)
+		err = search.addUnindexedBlocks(offset)
 	}
 	slices.SortFunc(search.samples, func(a, b container.Sample) int { return cmp.Compare(a.Offset, b.Offset) })
 	return &container.Excerpt{
@@ -107,56 +109,81 @@ func (i *Index) findSubtitleExcerpt(
 	}, err
 }
 
-// subtitleSearch collects blocks of one track, in any order and with duplicates. Times are in ticks.
+// subtitleSearch collects the blocks of one track up to the time end, in any order and with duplicates. Times are in ticks.
 type subtitleSearch struct {
 	index       *Index
 	reader      *container.Reader
-	loadPage    container.PageLoader
 	trackNumber int64
+	start, end  int64
 	samples     []container.Sample
+	// knownTimes holds the times of samples.
+	knownTimes map[int64]bool
 }
 
-// addBlocks adds the blocks from the cluster at offset up to the time end.
-func (s *subtitleSearch) addBlocks(offset, end int64) error {
-	scanEnd := end + s.index.Timescale.ConvertToTicks(subtitleMargin)
+// addBlocks adds the blocks from the cluster at offset on, until the track has passed s.end or isNeeded is false for a block.
+func (s *subtitleSearch) addBlocks(offset int64, isNeeded func(container.Sample) bool) error {
 	return scanBlocks(s.reader, offset, func(trackNumber int64, sample container.Sample) bool {
-		if trackNumber == s.trackNumber && sample.PTS <= end {
-			s.samples = append(s.samples, sample)
+		if trackNumber == s.trackNumber {
+			if sample.PTS > s.end {
+				return false
+			}
+			s.samples, s.knownTimes[sample.PTS] = append(s.samples, sample), true
 		}
-		return sample.PTS <= scanEnd
+		return isNeeded(sample)
 	})
 }
 
-// addIndexedBlocks adds the blocks before endOffset that last beyond start. Cue
-// points can lack durations, so it also adds the latest block without one.
-func (s *subtitleSearch) addIndexedBlocks(cuePage uint32, endOffset, start int64) error {
-	page, err := s.loadPage(cuePage)
+// addBlocksUntil is addBlocks for as long as isPending is true, or the other tracks have not passed the time end.
+func (s *subtitleSearch) addBlocksUntil(offset, end int64, isPending func(container.Sample) bool) error {
+	scanEnd, laterCount := end+s.index.Timescale.ConvertToTicks(subtitleMargin), 0
+	return s.addBlocks(offset, func(sample container.Sample) bool {
+		if laterCount++; sample.PTS <= scanEnd {
+			laterCount = 0
+		}
+		// A reordered frame is stored before its time, so one block proves nothing.
+		return laterCount <= container.MaxReorderDistance || isPending(sample)
+	})
+}
+
+// addIndexedBlocks adds the blocks whose cue points in page last beyond s.start, and those after the cluster at offset,
+// since a muxer need not index all. Cue points can lack durations, so it also adds the latest block without one.
+func (s *subtitleSearch) addIndexedBlocks(page []byte, offset int64) error {
+	var needed []container.Sample
 	var latest container.Sample
 	for cue := range container.DecodeSamples(page) {
-		if err != nil || cue.Offset >= endOffset {
-			break
-		}
-		if latest = cue; cue.PTS+cue.Duration > start {
-			err = s.addBlocks(cue.Offset, cue.PTS)
+		if cue.PTS <= s.end && cue.PTS+cue.Duration > s.start {
+			needed = append(needed, cue)
+		} else if cue.PTS <= s.start {
+			latest = cue
 		}
 	}
-	if err == nil && latest.Offset > 0 && latest.Duration == 0 {
-		err = s.addBlocks(latest.Offset, latest.PTS)
+	if latest.Offset > 0 && latest.Duration == 0 {
+		needed = append(needed, latest)
+	}
+	err := s.addBlocksUntil(offset, s.end, func(container.Sample) bool { return false })
+	for _, cue := range needed {
+		if err == nil && !s.knownTimes[cue.PTS] {
+			err = s.addBlocksUntil(cue.Offset, cue.PTS, func(sample container.Sample) bool {
+				return !s.knownTimes[cue.PTS] && sample.Offset-cue.Offset < minScanBytes
+			})
+		}
 	}
 	return err
 }
 
-// addEarlierBlocks reads backwards from the cluster at endOffset, until it has
-// covered minScanBytes and found a block that precedes start.
-func (s *subtitleSearch) addEarlierBlocks(endOffset, start int64) (err error) {
-	isEarlier := func(sample container.Sample) bool { return sample.PTS < start }
-	offset, end, step := endOffset, start, max(s.index.Timescale.ConvertToTicks(8*subtitleMargin), 1)
-	for err == nil && end > 0 && offset > s.index.FirstCluster && endOffset-offset < maxScanBytes &&
-		(endOffset-offset < minScanBytes || !slices.ContainsFunc(s.samples, isEarlier)) {
-		if offset, err = s.index.findCluster(s.reader, s.loadPage, end-step); err == nil {
-			err = s.addBlocks(offset, end)
+// addUnindexedBlocks reads up to minScanBytes forwards from the cluster at offset.
+// It then reads backwards, until it has covered minScanBytes and found a block that precedes s.start.
+func (s *subtitleSearch) addUnindexedBlocks(offset int64) error {
+	err := s.addBlocksUntil(offset, s.end, func(sample container.Sample) bool { return sample.Offset-offset < minScanBytes })
+	isEarlier := func(sample container.Sample) bool { return sample.PTS < s.start }
+	for high := offset; err == nil && high > s.index.FirstCluster && offset-high < maxScanBytes &&
+		(offset-high < minScanBytes || !slices.ContainsFunc(s.samples, isEarlier)); {
+		var cluster container.Sample
+		if cluster, err = s.index.findClusterBefore(s.reader, high, offset-high); err == nil {
+			s.reader.PlanReads(container.Sample{Offset: cluster.Offset, Size: high - cluster.Offset})
+			err = s.addBlocks(cluster.Offset, func(sample container.Sample) bool { return sample.Offset < high })
 		}
-		end, step = end-step, 2*step
+		high = cluster.Offset
 	}
 	return err
 }

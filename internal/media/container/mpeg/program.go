@@ -55,14 +55,18 @@ func scanPackets(reader *container.Reader, start, referenceTicks int64, visit fu
 	return nil
 }
 
-// bisectPackets returns an offset shortly before the packets at targetSeconds after referenceTicks.
-func bisectPackets(reader *container.Reader, referenceTicks int64, targetSeconds float64) (int64, error) {
+func isAnyPacket([]byte) bool { return true }
+
+// bisectPackets returns an offset shortly before the selected packets at targetSeconds after referenceTicks.
+func bisectPackets(
+	reader *container.Reader, referenceTicks int64, targetSeconds float64, isSelected func(packet []byte) bool,
+) (int64, error) {
 	low, high := int64(0), reader.Size()
 	for high-low > packSearchBytes {
 		middle, isBeforeTarget := (low+high)/2, false
-		err := scanPackets(reader, middle, referenceTicks, func(_ []byte, seconds float64) bool {
-			isBeforeTarget = seconds < targetSeconds
-			return math.IsNaN(seconds)
+		err := scanPackets(reader, middle, referenceTicks, func(packet []byte, seconds float64) bool {
+			isBeforeTarget = isSelected(packet) && seconds < targetSeconds
+			return !isSelected(packet) || math.IsNaN(seconds)
 		})
 		switch {
 		case err != nil:
@@ -95,14 +99,20 @@ func findPayload(packet []byte) []byte {
 func readLPCMPackets(
 	reader *container.Reader, substreamID byte, referenceTicks int64, startSeconds, endSeconds float64,
 ) (packets []lpcmPacket, err error) {
-	offset, err := bisectPackets(reader, referenceTicks, startSeconds)
+	// The timestamps of sparse video are far from those of the neighbouring audio.
+	isOwn := func(packet []byte) bool {
+		payload := findPayload(packet)
+		return packet[3] == privateStreamID && len(payload) > lpcmHeaderBytes && payload[0] == substreamID
+	}
+	offset, err := bisectPackets(reader, referenceTicks, startSeconds, isOwn)
 	if err != nil {
 		return nil, err
 	}
 	err = scanPackets(reader, offset, referenceTicks, func(packet []byte, seconds float64) bool {
-		payload := findPayload(packet)
-		if packet[3] == privateStreamID && len(payload) > lpcmHeaderBytes && payload[0] == substreamID &&
-			(len(packets) > 0 || !math.IsNaN(seconds)) {
+		if !isOwn(packet) {
+			return true
+		}
+		if payload := findPayload(packet); len(packets) > 0 || !math.IsNaN(seconds) {
 			packets = append(packets, lpcmPacket{
 				seconds: seconds, header: [lpcmHeaderBytes]byte(payload), samples: bytes.Clone(payload[lpcmHeaderBytes:]),
 			})

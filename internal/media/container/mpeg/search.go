@@ -27,6 +27,8 @@ const (
 	// Jumps within these limits are gaps or jitter. The forward limit is ffmpeg's.
 	maxForwardJump  = 10 * ticksPerSecond
 	maxBackwardJump = ticksPerSecond
+	// maxInterleaveTicks is how far apart neighbouring packets are unless an encoder has delayed one.
+	maxInterleaveTicks = maxForwardJump / 4
 	// firstDecodeTime leaves room for streams that start before the reference stream.
 	firstDecodeTime = 100 * ticksPerSecond
 )
@@ -178,13 +180,18 @@ func (s *search) scanRange(low, high header) error {
 		frameCount := int64(max(bytes.Count(data[before.offset-start:after.offset-start], pictureStartCode), 1))
 		distance := measureDistance(before, after)
 		isInsideJump := func(h header) bool {
-			return min(measureDistance(before, h), measureDistance(h, after)) > maxForwardJump/4
+			return min(measureDistance(before, h), measureDistance(h, after)) > maxInterleaveTicks
 		}
 		if distance >= -maxBackwardJump && distance <= maxForwardJump {
 			frameDuration = max(distance/frameCount, 1)
 		} else if after.offset > low.offset && !slices.ContainsFunc(all, isInsideJump) {
 			span := Span{Offset: after.offset, Shift: s.spans[len(s.spans)-1].Shift + frameCount*frameDuration - distance}
 			if distance > 0 {
+				if isPause, err := s.isPause(before, after); err != nil {
+					return err
+				} else if isPause {
+					continue
+				}
 				span.Threshold = new(before.getDecodeTime() + distance/2)
 			} else {
 				span.Offset = findFirstAfterJump(all, before, after).offset

@@ -35,7 +35,7 @@ func FindVideoExcerpt(
 	end := max(min(timeRange.End, video.End+media.MaxInterleaveError), video.Start) + videoMargin
 	for margin := videoMargin; ; margin *= 4 {
 		reference := (start - margin).Truncate(time.Second)
-		offset, err := bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0)
+		offset, err := bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0, isAnyPacket)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -62,15 +62,18 @@ func FindVideoExcerpt(
 func readElementaryStream(
 	reader *container.Reader, offset int64, streamID byte, reference, end time.Duration,
 ) (stream elementaryStream, err error) {
+	laterCount := 0
 	err = scanPackets(reader, offset, timescale.ConvertToTicks(reference), func(packet []byte, seconds float64) bool {
-		limit := end - reference + media.MaxInterleaveError
-		if packet[3] == streamID {
-			if limit = end - reference; !math.IsNaN(seconds) {
-				stream.timestamps = append(stream.timestamps, packetTimestamp{offset: len(stream.data), seconds: seconds})
-			}
-			stream.data = append(stream.data, findPayload(packet)...)
+		if packet[3] != streamID {
+			return true
 		}
-		return math.IsNaN(seconds) || seconds <= limit.Seconds()
+		if !math.IsNaN(seconds) {
+			stream.timestamps = append(stream.timestamps, packetTimestamp{offset: len(stream.data), seconds: seconds})
+		}
+		if stream.data = append(stream.data, findPayload(packet)...); seconds > (end - reference).Seconds() {
+			laterCount++
+		}
+		return laterCount < 2 // One reference picture can precede the B-pictures of an earlier time.
 	})
 	return stream, err
 }
