@@ -13,10 +13,10 @@ forward until the track's own blocks have passed the end, or up to `Track.EndOff
 
 **What remains an inference.** Proof of an audio gap means reading all of it. For a commentary that ends early in a 40 GB film, each job would
 read most of the film. So a search stops after 32 MiB and 60 s of other tracks without a block of its own, but only in a file with cues whose
-audio is neither a minute ahead of the second cue nor a minute behind the last. Any other file is searched without a limit. Audio that is
+audio is neither a minute ahead of the second cue nor a minute behind the cues of the last minute. Any other file is searched without a limit. Audio that is
 interleaved at both ends, and displaced by more than both limits in between, would still be silent. No muxer is known to write that.
 
-**Rejected.** The `DURATION` tag as evidence of a track's end: a muxer that writes to a pipe copies a stale one. Sampling the file for displaced
+**Rejected.** Looking for delayed audio after the last cue: ffmpeg writes the last 10 s of video after it. The `DURATION` tag as evidence of a track's end: a muxer that writes to a pipe copies a stale one. Sampling the file for displaced
 audio: a run of audio is about 2% of the bytes, so samples miss it.
 
 **Cost.** None where the first or second cue finds the audio: those reads are as before. Otherwise about 2 log2(distance / 256 KiB) small

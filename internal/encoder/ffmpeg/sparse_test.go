@@ -30,8 +30,8 @@ type sparseSource struct {
 	extension, options string
 	frameInterval      int
 	videoGap, audioGap interval
-	// mergeOptions, if set, are those of a remux by mkvmerge.
-	mergeOptions string
+	// secondOptions and mergeOptions, if set, are those of a second pass by ffmpeg or mkvmerge.
+	secondOptions, mergeOptions string
 }
 
 func (s sparseSource) generateSource(t *testing.T) []byte {
@@ -42,6 +42,9 @@ func (s sparseSource) generateSource(t *testing.T) []byte {
 			"-af aselect='not(gte(t,%[8]v)*lt(t,%[9]v))' -fps_mode vfr %[10]s",
 		barCount, sparseSeconds, cmp.Or(s.frameInterval, 1), s.videoGap.start, s.videoGap.end, toneHertz, toneHertzPerSecond,
 		s.audioGap.start, s.audioGap.end, s.options)
+	if s.secondOptions != "" {
+		return generateFile(t, s.extension, "-i %s %s", writeTemporaryFile(t, "source", data), s.secondOptions)
+	}
 	if s.mergeOptions != "" {
 		return mergeMatroska(t, "%s %s", s.mergeOptions, writeTemporaryFile(t, "source", data))
 	}
@@ -148,8 +151,8 @@ func TestMatroskaAudioBesideLargeVideo(t *testing.T) {
 	const video = "-s 448x448 -c:v rawvideo -c:a flac"
 	for name, source := range map[string]sparseSource{
 		"gap":                {options: video, audioGap: interval{10, 290}},
-		"audio at the end":   {options: video + " -af areverse,areverse"},
-		"audio at the start": {options: video + " -vf reverse,reverse"},
+		"audio at the end":   {options: video, secondOptions: video + " -af areverse,areverse"},
+		"audio at the start": {options: video, secondOptions: video + " -vf reverse,reverse"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

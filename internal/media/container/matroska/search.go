@@ -154,7 +154,7 @@ func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
 	return isInterleaved, err
 }
 
-// isInterleaved reports whether the file has cues, and the track is not far ahead of the first ones or far behind the last.
+// isInterleaved reports whether the file has cues, and the track is not far ahead of the first ones or far behind the last ones.
 func (s trackSearch) isInterleaved() (isInterleaved bool, err error) {
 	if s.index.CuePage == nil {
 		return false, nil
@@ -174,6 +174,11 @@ func (s trackSearch) isInterleaved() (isInterleaved bool, err error) {
 	if err != nil || !isInterleaved {
 		return false, err
 	}
-	keyframe, err := s.findKeyframe(last.Offset, math.MaxInt64)
-	return err == nil && (keyframe == nil || keyframe.PTS > last.PTS-maxDistance), err
+	// A muxer holds back the last seconds of the video, so a delayed track precedes them.
+	offset, err := s.index.findCluster(s.reader, s.loadPage, last.PTS-maxDistance)
+	if err != nil {
+		return false, err
+	}
+	keyframe, err := s.findKeyframe(offset, math.MaxInt64)
+	return err == nil && (keyframe == nil || keyframe.PTS > last.PTS-2*maxDistance), err
 }
