@@ -197,13 +197,26 @@ func (g *Guard) checkCopy(
 // does so only once: copies that differ from each other would create generations without end.
 func (g *Guard) rejectCopy(ctx context.Context, title segment.TitleRef, stamp source.Stamp) error {
 	cause := formatStamp(stamp)
-	for generation := range title.Generation {
-		earlier := segment.NewTitleRef(title.ID, title.Revision, g.config.Profile, generation)
-		if marker, _ := g.config.Store.Get(ctx, earlier.Key(segment.TrackSuperseded, 0)); bytes.Equal(marker.Data, cause) {
-			return newDivergenceError(title)
-		}
+	if hasSuperseded, err := g.HasSupersessionCause(ctx, title, cause); err != nil {
+		return err
+	} else if hasSuperseded {
+		return newDivergenceError(title)
 	}
 	return g.SupersedeVersion(ctx, title, cause)
+}
+
+// HasSupersessionCause reports whether an earlier generation of title was superseded with cause, and is not purged.
+func (g *Guard) HasSupersessionCause(ctx context.Context, title segment.TitleRef, cause []byte) (bool, error) {
+	for generation := range title.Generation {
+		earlier := segment.NewTitleRef(title.ID, title.Revision, g.config.Profile, generation)
+		marker, err := g.config.Store.Get(ctx, earlier.Key(segment.TrackSuperseded, 0))
+		if err != nil && !errors.Is(err, model.ErrNotFound) && !errors.Is(err, model.ErrRetired) {
+			return false, fmt.Errorf("read why version %s of title %s was superseded: %w", earlier.Version, title.ID, err)
+		} else if bytes.Equal(marker.Data, cause) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func newDivergenceError(title segment.TitleRef) error {

@@ -19,13 +19,15 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// wrapFFmpeg puts a script on PATH that sources the returned file and then runs ffmpeg.
-func wrapFFmpeg(t *testing.T) (scriptPath string) {
-	program, err := exec.LookPath("ffmpeg")
+func wrapFFmpeg(t *testing.T) (scriptPath string) { return wrapProgram(t, "ffmpeg") }
+
+// wrapProgram puts a script on PATH that sources the returned file and then runs the program, whose path is in $program.
+func wrapProgram(t *testing.T, name string) (scriptPath string) {
+	program, err := exec.LookPath(name)
 	require.NoError(t, err)
 	scriptPath = writeTemporaryFile(t, "script", nil)
-	wrapper := fmt.Appendf(nil, "#!/bin/sh\n. %s\nexec %s \"$@\"\n", scriptPath, program)
-	require.NoError(t, renameio.WriteFile(filepath.Join(filepath.Dir(scriptPath), "ffmpeg"), wrapper, 0o700))
+	wrapper := fmt.Appendf(nil, "#!/bin/bash\nprogram=%s\n. %s\nexec $program \"$@\"\n", program, scriptPath)
+	require.NoError(t, renameio.WriteFile(filepath.Join(filepath.Dir(scriptPath), name), wrapper, 0o700))
 	t.Setenv("PATH", filepath.Dir(scriptPath)+":"+os.Getenv("PATH"))
 	return scriptPath
 }

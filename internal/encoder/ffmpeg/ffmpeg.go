@@ -139,6 +139,9 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if errors.Is(err, errTitleDataFormat) {
 		reader, err = e.openByProbing(ctx, job)
 	}
+	if err == nil {
+		err = checkUnreadRanges(ctx, job.File, reader.data.UnreadRanges)
+	}
 	if err != nil {
 		return err
 	}

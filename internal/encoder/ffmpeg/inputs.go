@@ -22,12 +22,13 @@ import (
 // tryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
 func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) (err error) {
 	repaired, err := r.repairAudio(ctx, timeRange)
-	if repaired != nil {
+	if err != nil {
+		return err // The other inputs would replace the frames that need a repair with silence.
+	} else if repaired != nil {
 		in, _ := repaired.buildInput()
-		err = attempt(in)
-	}
-	if (repaired != nil || err != nil) && !isDecodingFailure(err) {
-		return err
+		if err = attempt(in); !isDecodingFailure(err) {
+			return err
+		}
 	}
 	if buildInput := r.selectDemultiplexer(timeRange); buildInput != nil {
 		err = r.retryWithInheritedSets(func() error {

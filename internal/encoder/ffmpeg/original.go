@@ -36,6 +36,9 @@ func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
 		func(context.Context, weak.Pointer[segment.Manifest]) (titleData, error) {
 			return decodeTitleData(job.Manifest)
 		}))
+	if err == nil {
+		err = checkUnreadRanges(ctx, job.File, data.UnreadRanges)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,8 @@ type titleProbe struct {
 }
 
 func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+	recorder := &unreadRecorder{File: file}
+	file = recorder
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
@@ -56,6 +58,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		err = p.planCopies(source.NewReader(source.LimitReadAhead(ctx, 0), file), manifest, e.copyLimits)
 	}
 	if err == nil {
+		p.data.UnreadRanges = recorder.selectRanges()
 		manifest.EncoderData, err = json.Marshal(p.data)
 	}
 	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, Audit: p.audit}, err

@@ -37,6 +37,8 @@ type titleData struct {
 	Remux *remux.Plan `json:",omitempty"`
 	// SidecarPages holds the page number of each sidecar's cues.
 	SidecarPages []uint32 `json:",omitempty"`
+	// UnreadRanges holds ranges that the probe could not read, because their chunks were missing or damaged.
+	UnreadRanges []source.Range `json:",omitempty"`
 }
 
 // getIndex returns an index that has no stream if the container is not indexed.

@@ -27,12 +27,13 @@ func formatSupersessionCause(failure error) []byte {
 	return []byte("encoder")
 }
 
-// probeFile reads the whole source if the previous generation of title has asked for that.
+// probeFile reads the whole source if an earlier generation of title has asked for that.
 func (e *Executor) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	if prober, isFullProber := e.config.Encoder.(encoder.FullProber); isFullProber && title.Generation > 0 {
-		previous := segment.NewTitleRef(title.ID, title.Revision, e.config.Profile, title.Generation-1)
-		// After a purge or a failed read, this version is superseded in the same way.
-		if marker, _ := e.config.Store.Get(ctx, previous.Key(segment.TrackSuperseded, 0)); string(marker.Data) == fullProbeCause {
+	if prober, isFullProber := e.config.Encoder.(encoder.FullProber); isFullProber {
+		// A purge removes the cause. This version is then superseded in the same way.
+		if needsFullProbe, err := e.guard.HasSupersessionCause(ctx, title, []byte(fullProbeCause)); err != nil {
+			return encoder.Probe{}, err
+		} else if needsFullProbe {
 			return prober.ProbeFully(ctx, title, file)
 		}
 	}

@@ -19,8 +19,12 @@ type child interface {
 	stop(ended <-chan struct{})
 }
 
-// exitCodeAfterSignal is the status with which ffmpeg exits after SIGINT or SIGTERM.
-const exitCodeAfterSignal = 255
+const (
+	// A shell or the dynamic loader exits with these if it cannot start a program.
+	exitCodeNotExecutable, exitCodeNotLoadable = 126, 127
+	// exitCodeAfterSignal is the status with which ffmpeg exits after SIGINT or SIGTERM.
+	exitCodeAfterSignal = 255
+)
 
 // program implements child with a new ffmpeg or ffprobe process.
 type program struct{ *exec.Cmd }
@@ -32,7 +36,7 @@ func startProgram(command Command, streams resident.Streams, environment []strin
 	}
 	started.Args, started.Env = slices.Concat(started.Args, logArguments, command.Arguments), append(started.Env, environment...)
 	started.Stdin, started.Stdout, started.Stderr = streams[0], streams[1], streams[2]
-	if err := started.Start(); err != nil {
+	if err := startWithBlockedSignals(started); err != nil {
 		return nil, fmt.Errorf("start %s: %w", started.Args[0], err)
 	}
 	command.Priority.Apply(started.Process.Pid)
@@ -43,7 +47,9 @@ func (p program) getProcess() *os.Process { return p.Process }
 
 func (p program) waitForStatus() (hasFailed bool, _ error) {
 	err := p.Wait()
-	if code := p.ProcessState.ExitCode(); err == nil || code > 0 && code != exitCodeAfterSignal {
+	if code := p.ProcessState.ExitCode(); code == exitCodeNotExecutable || code == exitCodeNotLoadable {
+		return false, fmt.Errorf("%s: load %s: %w", requirement, p.Args[0], err)
+	} else if err == nil || code > 0 && code != exitCodeAfterSignal {
 		return err != nil, nil
 	}
 	return false, fmt.Errorf("run %s: %w", p.Args[0], err)

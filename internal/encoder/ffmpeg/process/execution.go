@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -66,7 +65,7 @@ func (r *Runner) execute(ctx context.Context, command Command, environment []str
 	group.Go(func() { e.supervise(command.Suspension) })
 	if err = consume(e); e.isAtEOF {
 		if <-e.ended; e.exitErr != nil {
-			err = redactExitError(ctx, e.exitErr)
+			err = r.diagnoseExit(ctx, command, e)
 		}
 	}
 	if err != nil && ctx.Err() != nil {
@@ -119,7 +118,7 @@ func (e *execution) waitForEnd() {
 	e.log.readToEnd()
 	hasFailed, err := e.child.waitForStatus()
 	if e.exitErr = err; e.log.catchUp() {
-		e.exitErr = fmt.Errorf("ffmpeg lacks resources on the worker: %s", e.log.resourceError)
+		e.exitErr = e.log.fault
 	} else if hasFailed {
 		e.exitErr = &ExitError{Log: e.log.summarizeErrors()}
 	}
@@ -147,7 +146,7 @@ func (e *execution) supervise(suspension *encoder.Suspension) {
 // Read discards whatever a process writes after e.ctx is done, because that output can be the result of a failed source read.
 func (e *execution) Read(buffer []byte) (int, error) {
 	count, err := e.streams[1].Read(buffer)
-	if hasResourceError := e.log.catchUp(); hasResourceError {
+	if hasFault := e.log.catchUp(); hasFault {
 		count, err = 0, io.EOF
 	}
 	if e.ctx.Err() != nil {

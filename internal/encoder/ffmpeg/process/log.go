@@ -22,10 +22,6 @@ var logArguments = []string{"-v", "repeat+level+warning"}
 var logInternals = regexp.MustCompile(
 	`\[[^]]* @ \w+\] |\[(warning|error|fatal|panic)\] |http://\S+ |pipe:0: |Format not on whitelist '.*'`)
 
-// resourceErrors matches the messages of a process that lacks memory, threads or files.
-var resourceErrors = regexp.MustCompile(`(?i)cannot allocate memory|out of memory|malloc of size|` +
-	`resource temporarily unavailable|too many open files`)
-
 // logReader reads the standard error stream of a process.
 type logReader struct {
 	pipe    syscall.RawConn
@@ -35,9 +31,11 @@ type logReader struct {
 	partialLine []byte
 	// errorTail holds the last maxLogBytes of the lines that are not warnings.
 	errorTail []byte
-	// resourceError is the first match of resourceErrors.
-	resourceError string
-	visitLine     func(line string)
+	hasLines  bool
+	detector  faultDetector
+	// fault is the first error of detector.
+	fault     error
+	visitLine func(line string)
 }
 
 func newLogReader(pipe *os.File, process *os.Process, visitLine func(line string)) *logReader {
@@ -49,11 +47,11 @@ func newLogReader(pipe *os.File, process *os.Process, visitLine func(line string
 func (l *logReader) readToEnd() { _ = l.pipe.Read(l.drainPipe) }
 
 // catchUp returns once every line that the process has written so far was visited.
-func (l *logReader) catchUp() (hasResourceError bool) {
+func (l *logReader) catchUp() (hasFault bool) {
 	_ = l.pipe.Control(func(descriptor uintptr) { l.drainPipe(descriptor) }) // Fails only after readToEnd.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.resourceError != ""
+	return l.fault != nil
 }
 
 // drainPipe reads until the pipe, which is non-blocking, is empty.
@@ -80,10 +78,10 @@ func (l *logReader) addLine(line string) {
 	if l.visitLine != nil {
 		l.visitLine(strings.TrimSpace(message))
 	}
-	if l.resourceError == "" && resourceErrors.MatchString(line) {
-		// ffmpeg continues after some failed allocations, with frames missing.
-		l.resourceError = resourceErrors.FindString(line)
-		_ = l.process.Kill() // Fails only if the process has exited.
+	if l.hasLines = true; l.fault == nil {
+		if l.fault = l.detector.checkLine(line); l.fault != nil {
+			_ = l.process.Kill() // Fails only if the process has exited.
+		}
 	}
 	if !strings.Contains(line, "[warning]") {
 		l.errorTail = append(l.errorTail, message...)

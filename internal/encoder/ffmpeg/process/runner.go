@@ -32,9 +32,12 @@ type Command struct {
 	VisitLogLine func(line string)
 	Priority     resident.Priority
 	Suspension   *encoder.Suspension
+
+	// isSelfTest is set by checkProgram.
+	isSelfTest bool
 }
 
-// ExitError reports a process that failed by itself.
+// ExitError reports a process that failed because of its input: it logged a cause, and its program passes a self-test.
 type ExitError struct {
 	// Log summarizes the standard error stream.
 	Log string

@@ -34,6 +34,8 @@ const (
 func ListInputArguments() []string {
 	return []string{
 		"-protocol_whitelist", "http,tcp", "-format_whitelist", formatAllowlist,
+		// Without these, ffmpeg takes a broken connection for the end of the source, and logs nothing.
+		"-reconnect", "1", "-reconnect_on_network_error", "1",
 		"-recv_buffer_size", fmt.Sprint(socketBufferBytes), "-i", sourceURL,
 	}
 }

@@ -73,11 +73,12 @@ func matchesTrack(record []byte, track *segment.TrackInfo) bool {
 		(configuration.ChannelConfiguration == 1) == track.IsMono && configuration.ChannelConfiguration <= 2
 }
 
-// emitCompleteSegments emits the segments before endIndex whose packets have arrived.
+// emitCompleteSegments emits the segments before endIndex whose packets and post-roll have arrived.
+// The last packets of a process that ends early are encoded against silence.
 func (r *audioRun) emitCompleteSegments(endIndex uint32) error {
 	for r.Segments.Start < endIndex {
 		start, end := r.computeFrameRange(r.Segments.Start + 1)
-		if end-r.firstPacket > int64(len(r.packets)) {
+		if end+postRollPacketCount-r.firstPacket > int64(len(r.packets)) {
 			break
 		}
 		var samples []mp4.FullSample
