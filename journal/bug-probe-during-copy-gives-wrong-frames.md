@@ -16,4 +16,4 @@ the whole film.
 **Cost.** A title that was probed without one of its chunks gets a new version when that returns. Until then each job repeats the
 failing reads (not measured). While the chunk is missing, a parameter set inside it is unknown to any decoder.
 
-**Test.** `TestRestoredChunkSupersedesTheProbeThatLackedIt`.
+**Test.** `TestRestoredChunkSupersedesTheProbeThatLackedIt`. A review with such a read fails: `TestReviewThatLacksAChunkDoesNotPass`.

@@ -56,7 +56,15 @@ func newDefect(format string, arguments ...any) error {
 }
 
 // Review implements encoder.Reviewer.
-func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
+func (e *Encoder) Review(ctx context.Context, job encoder.Job) (result encoder.Probe, _ error) {
+	err := requireAllReads(job, func(job encoder.Job) (err error) {
+		result, err = e.reviewProbe(process.MarkConfidential(ctx, job.File.IsEncrypted()), job)
+		return err
+	})
+	return result, err
+}
+
+func (e *Encoder) reviewProbe(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
 	// The limits apply only to tracks that the title does not have yet.
 	prober := *e
 	if prober.copyLimits.AudioBitsPerSecond = 0; len(job.Manifest.Original.Tracks) > 0 {

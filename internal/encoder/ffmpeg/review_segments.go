@@ -28,6 +28,10 @@ func (r *review) compareCopiedTracks(context.Context) error {
 
 // ReviewSegment implements encoder.Reviewer.
 func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []byte) error {
+	return requireAllReads(job, func(job encoder.Job) error { return e.reviewStoredObject(ctx, job, stored) })
+}
+
+func (e *Encoder) reviewStoredObject(ctx context.Context, job encoder.Job, stored []byte) error {
 	if job.Track.Kind() == segment.KindSubtitles {
 		return e.reviewSubtitleSegment(ctx, job, stored)
 	} else if !job.Track.IsCopied() {

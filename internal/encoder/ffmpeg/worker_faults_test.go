@@ -85,3 +85,13 @@ func TestRestoredChunkSupersedesTheProbeThatLackedIt(t *testing.T) {
 	_, err = title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 0, 1))
 	require.ErrorIs(t, err, segment.ErrSuperseded)
 }
+
+func TestReviewThatLacksAChunkDoesNotPass(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateLargeSource(t, "mp4", "", 100))
+	missing := problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")
+	title.file.fault.Store(&missing)
+	title.encoder.readsEveryPacket, title.Manifest.RevisionLag = true, 1
+	_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+	require.ErrorIs(t, err, missing)
+}

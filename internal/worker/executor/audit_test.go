@@ -55,7 +55,8 @@ func TestProbeIsSampledOnlyIfNoGenerationAskedForAFullOne(t *testing.T) {
 	} {
 		executor := New(Config{Profile: testProfile, Store: testCase.store, Encoder: fullProber{}})
 		t.Cleanup(executor.Close)
-		probe, err := executor.probeFile(t.Context(), segment.NewTitleRef(testTitle.ID, fake.Revision, testProfile, testCase.generation), nil)
+		title := segment.NewTitleRef(testTitle.ID, fake.Revision, testProfile, testCase.generation)
+		probe, err := executor.probeFile(t.Context(), title, nil)
 		require.ErrorIs(t, err, testCase.expectedErr, name)
 		require.Equal(t, testCase.isFull, probe.IndexPages != nil, name)
 	}
