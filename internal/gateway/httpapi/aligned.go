@@ -39,11 +39,10 @@ func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	data, err := cut.Join(sources)
-	if err != nil {
-		return nil, err
-	}
-	return title.CacheObject(key, storeclient.Object{Data: data, Digest: segment.ComputeDigest(data), IsSealed: manifest.IsSealed})
+	return title.FetchJoined(c.getContext(), key, func() (storeclient.Object, error) {
+		data, err := cut.Join(sources)
+		return storeclient.Object{Data: data, Digest: segment.ComputeDigest(data), IsSealed: manifest.IsSealed}, err
+	})
 }
 
 // findMissingAligned returns the first segment of an aligned track, from index on, that has a missing source.

@@ -15,7 +15,10 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const maxSessionNameBytes = 128
+const (
+	maxSessionNameBytes = 128
+	maxTitleIDBytes     = len("~XX") * segment.MaxTitleNameBytes
+)
 
 // ErrIsolated fails the requests that need another node while the gateway reaches none.
 var ErrIsolated = problem.Errorf(problem.Busy, "this gateway reaches no store node and no scheduler: try another gateway")
@@ -55,10 +58,13 @@ type call struct {
 	releaseDemand func(sessions.Outcome)
 }
 
-// selectTitle sets titleID if the grant allows it.
+// selectTitle sets titleID if the grant allows it. It refuses an overlong id, which caches would otherwise retain.
 func (c *call) selectTitle(id string) error {
 	if c.requestedTitleID = id; !c.grant.AllowsTitle(id) {
 		return problem.Errorf(codeForbidden, "the token does not cover title %.200q", id)
+	}
+	if len(id) > maxTitleIDBytes {
+		return problem.Errorf(problem.TitleNotFound, "title ID %.80q has %d bytes, expected at most %d", id, len(id), maxTitleIDBytes)
 	}
 	c.titleID = id
 	return nil

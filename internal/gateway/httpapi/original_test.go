@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/workerpb"
@@ -16,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -127,4 +132,29 @@ func TestProbeBypassesTheQueueOnlyUnderOverload(t *testing.T) {
 			require.EqualValues(h, expectedCount, h.workers.probeCount.Load())
 		})
 	}
+}
+
+func TestViewersOfOneAlignedSegmentShareOneJoin(t *testing.T) {
+	const viewerCount, sampleBytes, framesPerSegment = 100, 10_000, 50
+	runTest(t, func(h *harness) {
+		h.addOriginal()
+		var responses []func() *httptest.ResponseRecorder
+		for range viewerCount {
+			responses = append(responses, h.startHeldGet(formatFilmURL("360p-aligned/1.m4s"), "Range", "bytes=0-0"))
+		}
+		sample := mp4.FullSample{Sample: mp4.NewSample(mp4.SyncSampleFlags, 1, sampleBytes, 0), Data: make([]byte, sampleBytes)}
+		source, err := fragment.Build(0, slices.Repeat([]mp4.FullSample{sample}, framesPerSegment))
+		require.NoError(h, err)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for index := uint32(4); index < 9; index++ {
+			h.store.publishObject(film.Key(segment.Track360p, index), source, false)
+		}
+		synctest.Wait()
+		runtime.ReadMemStats(&after)
+		for _, waitForResponse := range responses {
+			require.Equal(h, http.StatusPartialContent, waitForResponse().Code)
+		}
+		require.Less(h, after.TotalAlloc-before.TotalAlloc, uint64(viewerCount*len(source)), "a join has 4.5 times a source's size")
+	})
 }

@@ -118,7 +118,9 @@ func (s *server) getTimeline(c *call) error {
 }
 
 func (s *server) explainPosition(c *call) error {
-	c.titleID = c.query.Get("title")
+	if err := c.selectTitle(c.query.Get("title")); err != nil {
+		return err
+	}
 	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err

@@ -57,6 +57,9 @@ func (s *server) listTitles(c *call) error {
 
 // lookUpName returns name if it is a title, and otherwise nothing.
 func (s *server) lookUpName(c *call, name string) ([]string, error) {
+	if len(name) > segment.MaxTitleNameBytes {
+		return nil, nil
+	}
 	_, err := s.Titles.FindCurrentVersion(c.getContext(), segment.EncodeTitleID(name))
 	if problem.GetCode(err) == problem.TitleNotFound {
 		return nil, nil

@@ -198,3 +198,13 @@ func TestOperatorReports(t *testing.T) {
 		require.Zero(h, h.schedulers.statementCount)
 	})
 }
+
+func TestOverlongTitleIDsReachNoCache(t *testing.T) {
+	runTest(t, func(h *harness) {
+		id := strings.Repeat("a", maxTitleIDBytes+1)
+		for _, url := range []string{"/v1/titles/" + id + "/0000000000000001/360p/0.m4s", "/v1/explain?position_s=0&title=" + id} {
+			require.Contains(h, h.requireProblem(h.sendGet(url), 404, "title_not_found"), "expected at most 3072")
+		}
+		require.Zero(h, h.View.CountTitles())
+	})
+}

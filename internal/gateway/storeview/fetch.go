@@ -35,6 +35,7 @@ const (
 	fromCluster fetchMode = iota
 	fromPeer
 	withoutRemux
+	fromSources
 )
 
 // fetchSignal ends the wait of a fetch. Without err the object is ready, and entry saves its look-up.

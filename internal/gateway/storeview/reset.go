@@ -8,8 +8,7 @@ func (v *View) resetTitles() {
 		for version, title := range owner.titles {
 			if wasPurged := title.clearReadiness(); wasPurged {
 				// The subscription has ended, so the next use starts a new one.
-				delete(owner.titles, version)
-				v.titleCount.Add(-1)
+				v.deleteTitleLocked(owner, version)
 			}
 		}
 		owner.mutex.Unlock()

@@ -14,7 +14,9 @@ import (
 // Title is the state of one subscribed title version. Readiness can lag behind
 // the store, but whatever it reports as ready is committed.
 type Title struct {
-	view           *View
+	view *View
+	// weight is the title's share of maxTitlesPerStripe.
+	weight         int
 	referenceCount atomic.Int64
 	wasUsed        atomic.Bool
 	hasFailures    atomic.Bool

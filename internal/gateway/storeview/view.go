@@ -6,6 +6,7 @@ package storeview
 import (
 	"context"
 	"hash/maphash"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	stripeCount = 256
 	// maxTitlesPerStripe is exceeded only by titles that requests are using.
 	maxTitlesPerStripe = 512
+	// A title counts as one more for each idBytesPerTitle bytes of its ID, which the watcher and a store node retain.
+	idBytesPerTitle = 256
 	// sweepInterval is the shortest time, and half the longest, for which an unused title stays subscribed.
 	sweepInterval      = 20 * time.Second
 	maxConcurrentReads = 256
@@ -71,6 +74,7 @@ type View struct {
 	watcher   Watcher
 	cache     *otter.Cache[segment.Key, *Object]
 	readQueue *readQueue
+	joinQueue *readQueue
 	stripes   [stripeCount]stripe
 
 	contact    atomic.Pointer[storeContact]
@@ -81,12 +85,14 @@ type View struct {
 type stripe struct {
 	mutex  sync.RWMutex
 	titles map[segment.TitleVersion]*Title
+	// weight is the sum of Title.weight.
+	weight int
 }
 
 // New returns an empty view. The caller must call Run.
 func New(config Config) *View {
 	view := &View{
-		store: config.Store, readQueue: newReadQueue(maxConcurrentReads),
+		store: config.Store, readQueue: newReadQueue(maxConcurrentReads), joinQueue: newReadQueue(runtime.GOMAXPROCS(0)),
 		peers: config.Peers, peerQueue: newReadQueue(maxConcurrentReads), rangeReads: rangeReadCounter{seed: maphash.MakeSeed()},
 		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
 	}
@@ -133,7 +139,8 @@ func (v *View) AcquireTitle(id string, version segment.TitleVersion) *Title {
 	if title = owner.titles[version]; title == nil {
 		v.evictTitlesLocked(owner)
 		title = &Title{view: v, synchronized: make(chan struct{}), ready: indexSets{}, established: indexSets{}}
-		owner.titles[version] = title
+		title.weight = 1 + len(id)/idBytesPerTitle
+		owner.titles[version], owner.weight = title, owner.weight+title.weight
 		v.titleCount.Add(1)
 		// The ID is only for display, and can come unchecked from a URL.
 		name, _ := segment.DecodeTitleID(id)
@@ -180,7 +187,7 @@ func (v *View) sweepStripe(owner *stripe) {
 // evictTitlesLocked removes random titles until the stripe is below its limit.
 func (v *View) evictTitlesLocked(owner *stripe) {
 	for version := range owner.titles {
-		if len(owner.titles) < maxTitlesPerStripe {
+		if owner.weight < maxTitlesPerStripe {
 			return
 		}
 		v.removeIfUnreferencedLocked(owner, version)
@@ -189,8 +196,13 @@ func (v *View) evictTitlesLocked(owner *stripe) {
 
 func (v *View) removeIfUnreferencedLocked(owner *stripe, version segment.TitleVersion) {
 	if owner.titles[version].referenceCount.Load() == 0 {
-		delete(owner.titles, version)
-		v.titleCount.Add(-1)
+		v.deleteTitleLocked(owner, version)
 		v.watcher.Unsubscribe(version)
 	}
+}
+
+func (v *View) deleteTitleLocked(owner *stripe, version segment.TitleVersion) {
+	owner.weight -= owner.titles[version].weight
+	delete(owner.titles, version)
+	v.titleCount.Add(-1)
 }

@@ -1,6 +1,7 @@
 package storeview
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,14 @@ func TestEvictionBoundsSubscriptionsAndKeepsTitlesInUse(t *testing.T) {
 	require.Equal(t, stripeCount*maxTitlesPerStripe, len(subscriptions))
 	require.EqualValues(t, len(subscriptions), view.CountTitles())
 	require.True(t, subscriptions[inUse])
+}
+
+func TestLongTitleIDsLowerTheNumberOfSubscriptions(t *testing.T) {
+	subscriptions := subscriptionSet{}
+	view := New(Config{CacheBytes: 1, NewWatcher: func(func(model.Event)) Watcher { return subscriptions }})
+	id := strings.Repeat("~20", segment.MaxTitleNameBytes)
+	for number := range uint64(maxTitlesPerStripe) {
+		view.AcquireTitle(id, segment.TitleVersion{TitleHash: number * stripeCount}).Release()
+	}
+	require.LessOrEqual(t, len(subscriptions)*len(id), maxTitlesPerStripe*idBytesPerTitle)
 }

@@ -17,7 +17,8 @@ const (
 	// sourceTimeout bounds a call of the source, and sourceWaitTimeout the wait for it of a request that can do without it.
 	sourceTimeout     = 6 * time.Second
 	sourceWaitTimeout = time.Second
-	maxPolledTitles   = 100_000
+	// maxPolledBytes holds about 100,000 titles. Each takes entryOverheadBytes, and idCopyCount times the length of its ID.
+	maxPolledBytes, entryOverheadBytes, idCopyCount = 64 << 20, 512, 3
 	// maxSourceCalls bounds the threads that a hung file system can block. The Go runtime aborts at 10,000.
 	maxSourceCalls = 512
 )
@@ -53,7 +54,10 @@ type pollState[Value any] struct {
 func newPoller[Value any](lifetime context.Context, load func(context.Context, string, Value) (Value, error)) *poller[Value] {
 	return &poller[Value]{
 		lifetime: lifetime, load: load, calls: semaphore.NewWeighted(maxSourceCalls),
-		states: otter.Must(&otter.Options[string, *pollState[Value]]{MaximumSize: maxPolledTitles}),
+		states: otter.Must(&otter.Options[string, *pollState[Value]]{
+			MaximumWeight: maxPolledBytes,
+			Weigher:       func(id string, _ *pollState[Value]) uint32 { return uint32(entryOverheadBytes + idCopyCount*len(id)) },
+		}),
 	}
 }
 
