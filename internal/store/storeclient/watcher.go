@@ -26,6 +26,10 @@ type Watcher struct {
 	subscriptions map[segment.TitleVersion]subscription
 	// unsent holds the titles whose subscription changed since the last request.
 	unsent map[segment.TitleVersion]struct{}
+	// outdated holds the titles whose latest snapshot came from an earlier stream.
+	outdated map[segment.TitleVersion]struct{}
+	// hasResponse means that the current stream has delivered a response.
+	hasResponse bool
 }
 
 type subscription struct {
@@ -75,8 +79,16 @@ func (w *Watcher) Unsubscribe(title segment.TitleVersion) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.subscriptions, title)
+	delete(w.outdated, title)
 	w.unsent[title] = struct{}{}
 	w.hasChanges.Notify()
+}
+
+// IsCurrent reports whether a stream is open, and has made up for the events that were missed before it.
+func (w *Watcher) IsCurrent() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.hasResponse && len(w.outdated) == 0
 }
 
 // resendSubscriptions prepares for a stream that starts without subscriptions.
@@ -84,8 +96,11 @@ func (w *Watcher) resendSubscriptions() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	clear(w.unsent)
-	for title := range w.subscriptions {
-		w.unsent[title] = struct{}{}
+	w.outdated, w.hasResponse = map[segment.TitleVersion]struct{}{}, false
+	for title, subscribed := range w.subscriptions {
+		if w.unsent[title] = struct{}{}; subscribed.hasSnapshot {
+			w.outdated[title] = struct{}{}
+		}
 	}
 	w.hasChanges.Notify()
 }
@@ -138,6 +153,9 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 		}
 		w.deliverEvent(model.Event{Kind: model.EventRetired, Title: title})
 	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.hasResponse = true
 	return nil
 }
 
@@ -146,6 +164,9 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 func (w *Watcher) deliverEvent(event model.Event) {
 	w.mutex.Lock()
 	subscribed, isSubscribed := w.subscriptions[event.Title]
+	if event.Kind != model.EventReady {
+		delete(w.outdated, event.Title)
+	}
 	if isSubscribed && event.Kind == model.EventSnapshot {
 		w.subscriptions[event.Title] = subscription{titleID: subscribed.titleID, hasSnapshot: true}
 	} else if event.Kind == model.EventRetired {
