@@ -15,6 +15,7 @@ var (
 	eventsSection = regexp.MustCompile(`(?im)^[ \t]*\[events\][ \t]*$`)
 	// timingLine matches a timing line of SubRip or WebVTT up to its settings.
 	timingLine    = regexp.MustCompile(`^\s*-?\d+:\S+\s*-->\s*\S+`)
+	counterLine   = regexp.MustCompile(`^\s*\d+\s*$`)
 	errorLocation = regexp.MustCompile(`^astisub: line \d+`)
 	// markupMasker hides cue markup from astisub, which drops some spaces and brackets, and logs some cue text.
 	markupMasker = strings.NewReplacer("&", "&amp;", "<", "&lt;", "-->", "--&amp;gt;", `{\`, "{\x00\\")
@@ -25,10 +26,11 @@ var (
 func ParseFile(text string) ([]Cue, error) {
 	var file *astisub.Subtitles
 	var err error
-	convert := convertText
+	convert := convertSubRipText
 	switch {
 	case strings.HasPrefix(strings.TrimSpace(text), "WEBVTT"):
 		file, err = astisub.ReadFromWebVTT(normalizeLines(text, true))
+		convert = convertWebVTTText
 	case eventsSection.MatchString(text):
 		events := text[eventsSection.FindStringIndex(text)[0]:]
 		file, err = astisub.ReadFromSSAWithOptions(strings.NewReader(events), astisub.SSAOptions{})
@@ -61,11 +63,14 @@ func ParseCaptions(output []byte) ([]Cue, error) {
 // blank line and rejects a file for one unknown setting. It keeps line numbers.
 func normalizeLines(text string, isWebVTT bool) *strings.Reader {
 	const emptyMarkup = "<c></c>"
-	lines := strings.Split(text, "\n")
+	original := strings.Split(text, "\n")
+	lines := slices.Clone(original)
 	for index, line := range lines {
 		switch timing := timingLine.FindString(line); {
 		case timing != "":
 			lines[index] = strings.ReplaceAll(timing, ",", ".")
+		case !isWebVTT && isDetachedCounter(original, index):
+			lines[index] = ""
 		case strings.TrimSpace(line) != "":
 			lines[index] = markupMasker.Replace(line)
 		case isWebVTT && line == "", slices.ContainsFunc(lines[index:min(index+3, len(lines))], timingLine.MatchString):
@@ -75,6 +80,19 @@ func normalizeLines(text string, isWebVTT bool) *strings.Reader {
 		}
 	}
 	return strings.NewReader(strings.Join(lines, "\n"))
+}
+
+// isDetachedCounter reports whether the line at index is a number between blank lines, before a timing line.
+func isDetachedCounter(lines []string, index int) bool {
+	isBlank := func(line string) bool { return strings.TrimSpace(line) == "" }
+	if !counterLine.MatchString(lines[index]) || index > 0 && !isBlank(lines[index-1]) {
+		return false
+	}
+	next := index + 1
+	for next < len(lines) && isBlank(lines[next]) {
+		next++
+	}
+	return next > index+1 && next < len(lines) && timingLine.MatchString(lines[next])
 }
 
 // joinItemText returns the text of item with its original markup.

@@ -4,42 +4,70 @@ import (
 	"fmt"
 	"html"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
 const (
 	maxCueRunes = 2000
-	// tagEnd matches the WebVTT classes and HTML attributes after the name of a tag, but not the text "a<b and c>d".
-	tagEnd = `(?:\.[^<>\n]*|[ \t]+[\w-]+=[^<>\n]*)?[ \t]*/?>`
+	// tagEnd matches the WebVTT classes and HTML attributes after the name of a tag, but not "a<b and c>d" or "a<b. So c>d".
+	tagEnd = `(?:\.(?:[\w-][^<>\n]*)?|[ \t]+[\w-]+=[^<>\n]*)?[ \t]*/?>`
+	// commonTags matches the tags of SubRip and WebVTT. The group holds the name of a tag that is kept.
+	commonTags = `(?i)<(/?(?:[biu]|em|strong|br))` + tagEnd + `|</?(?:s|span|strike|su[bp]|small|big|r[bpt]|ruby|c|v)` + tagEnd +
+		`|<a href=[^<>\n]*>|</a>|</?(?:font|lang)(?:[ \t.][^<>\n]*)?>|<\d+:[\d:.]+>|` + borrowedOverride
+	// borrowedOverride matches the override blocks that SubRip files borrow from SubStation Alpha, but not the LaTeX of "e^{\pi}".
+	borrowedOverride = `\{\\(?:(?:an?|[bisuq]|be|blur|[xy]?(?:bord|shad)|fs(?:c[xy]|p)?|fr[xyz]?|fa[xy]|fe|k[fo]?)[-\d]` +
+		`|(?:pos|move|org|fade?|i?clip|t)\(|(?:[1-4]?[ac]|alpha)&|fn)[^}]*\}|\{\\(?:[1-4]?c|r|[bisu])(?:\\[^}]*)?\}`
 )
 
 var (
-	eventReplacer = strings.NewReplacer(`\N`, "\n", `\n`, "\n", `\h`, "\u00a0",
-		`{\i1}`, "<i>", `{\i0}`, "</i>", `{\b1}`, "<b>", `{\b0}`, "</b>", `{\u1}`, "<u>", `{\u0}`, "</u>")
-	textEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;", "\r", "\n")
+	eventReplacer = strings.NewReplacer(`\N`, "\n", `\n`, "\n", `\h`, "\u00a0")
+	textEscaper   = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;", "\r", "\n")
 
 	// overrideCodes matches the override blocks of an event, with the vector drawing that one can start.
 	overrideCodes = regexp.MustCompile(`\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
-	// markup matches the tags of SubRip and WebVTT. The group holds the name of a tag that is kept.
-	markup = regexp.MustCompile(`(?i)<(/?(?:[biu]|em|strong|br))` + tagEnd +
-		`|</?(?:s|span|strike|su[bp]|small|big|r[bp])` + tagEnd + `|<a href=[^<>\n]*>|</a>` +
-		`|</?(?:font|c|v|lang|ruby|rt)(?:[ \t.][^<>\n]*)?>|<\d+:[\d:.]+>|\{\\[^}]*\}`)
+	// styleCode matches an override that sets bold, italic or underline, or that resets all.
+	styleCode = regexp.MustCompile(`\\(?:([biu])(\d*)\b|r)`)
+	// In WebVTT, any text can annotate a voice or a class. In SubRip, "u<v and t>0" is text, and a voice starts its line.
+	webVTTMarkup = regexp.MustCompile(commonTags + `|<[cv][ \t.][^<>\n]*>`)
+	subRipMarkup = regexp.MustCompile(commonTags + `|(?m:^)<v[ \t][^<>\n]*>`)
+	// characterReference needs a semicolon, which html.UnescapeString does not: "?a=1&copy=2" is text.
+	characterReference = regexp.MustCompile(`&#?\w+;`)
 	// tagRenamer converts the HTML tags that SubRip files borrow.
 	tagRenamer = strings.NewReplacer("<br>", "\n", "</br>", "\n", "em", "i", "strong", "b")
 )
 
 // convertEventText converts the text of a SubStation Alpha event.
 func convertEventText(text string) string {
-	return convertText(overrideCodes.ReplaceAllString(eventReplacer.Replace(text), ""))
+	var openStyles string
+	return convertSubRipText(overrideCodes.ReplaceAllStringFunc(eventReplacer.Replace(text), func(block string) (tags string) {
+		for _, code := range styleCode.FindAllStringSubmatch(block, -1) {
+			// 1 turns a style on. Bold can also be a font weight.
+			if value, _ := strconv.Atoi(code[2]); (value == 1 || value > 400) && !strings.Contains(openStyles, code[1]) {
+				openStyles, tags = code[1]+openStyles, tags+"<"+code[1]+">"
+			} else if value != 1 && value <= 400 {
+				for style := range strings.SplitSeq(openStyles, "") {
+					if code[1] == "" || code[1] == style {
+						openStyles, tags = strings.Replace(openStyles, style, "", 1), tags+"</"+style+">"
+					}
+				}
+			}
+		}
+		return tags
+	}))
 }
 
-// convertText keeps bold, italic and underline, removes other tags and blank lines, and escapes the rest.
-func convertText(text string) string {
+func convertSubRipText(text string) string { return convertText(text, subRipMarkup) }
+
+func convertWebVTTText(text string) string { return convertText(text, webVTTMarkup) }
+
+// convertText keeps bold, italic and underline, removes the other matches of markup and blank lines, and escapes the rest.
+func convertText(text string, markup *regexp.Regexp) string {
 	text = fmt.Sprintf("%.*s", maxCueRunes, text)
 	var converted strings.Builder
 	tags := markup.FindAllStringSubmatch(text, -1)
 	for index, literal := range markup.Split(text, -1) {
-		converted.WriteString(textEscaper.Replace(html.UnescapeString(literal)))
+		converted.WriteString(textEscaper.Replace(characterReference.ReplaceAllStringFunc(literal, html.UnescapeString)))
 		if index < len(tags) && tags[index][1] != "" {
 			converted.WriteString(tagRenamer.Replace("<" + strings.ToLower(tags[index][1]) + ">"))
 		}

@@ -25,7 +25,7 @@ func IsSupportedCodec(codec string) bool {
 
 // DecodePacket returns the Cue.Text of an embedded subtitle packet. codec is probe.Stream.Codec.
 func DecodePacket(codec string, packet []byte) (text string, err error) {
-	convert := convertText
+	convert := convertSubRipText
 	switch codec {
 	case "mov_text":
 		if len(packet) < 2 {
@@ -36,8 +36,11 @@ func DecodePacket(codec string, packet []byte) (text string, err error) {
 		const leadingFieldCount = 8
 		packet, convert = skipFields(packet, ",", leadingFieldCount), convertEventText
 	case "webvtt":
-		packet = skipFields(packet, "\n", 2) // The identifier and the settings.
+		packet, convert = skipFields(packet, "\n", 2), convertWebVTTText // The identifier and the settings come first.
+	case CodecText:
+		convert = convertWebVTTText
 	case "wvtt":
+		convert = convertWebVTTText
 		if packet, err = joinCueBoxes(packet); err != nil {
 			return "", err
 		}

@@ -3,6 +3,7 @@ package subtitles
 import (
 	"bytes"
 	"fmt"
+	"html"
 	"strings"
 	"testing"
 	"time"
@@ -82,6 +83,42 @@ func TestCueTextIsKept(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []string{expected, expected}, []string{cues[0].Text, cues[1].Text})
 		}
+	}
+}
+
+func TestSubRipKeepsTextThatResemblesMarkup(t *testing.T) {
+	for _, text := range []string{
+		"Assume x<c and y>2.", "If u<v holds, then t>0.", "So a<b. Then c>d.", `e^{\pi} and \frac{\alpha}{\sqrt2}`, "?a=1&copy=2&not=3",
+	} {
+		cues, err := ParseFile(formatCues(text, 1))
+		require.NoError(t, err)
+		require.Equal(t, text, html.UnescapeString(cues[0].Text))
+		packetText, err := DecodePacket("subrip", []byte(text))
+		require.NoError(t, err)
+		require.Equal(t, cues[0].Text, packetText)
+	}
+	cues, err := ParseFile(formatCues("<v Anna><c.red>a</c>{\\pos(1,2)\\c&HFF&}{\\fnArial}{\\r}</v>", 1))
+	require.NoError(t, err)
+	require.Equal(t, "a", cues[0].Text)
+}
+
+func TestCounterBeforeABlankLineIsNoText(t *testing.T) {
+	for _, lineEnds := range []string{"\n\n", "\n \n\n\n"} {
+		cues, err := ParseFile(strings.ReplaceAll(formatCues("Good morning.", 2)+formatCues("42", 2), "\n00:", lineEnds+"00:"))
+		require.NoError(t, err)
+		require.Len(t, cues, 4)
+		for _, cue := range cues {
+			require.Contains(t, []string{"Good morning.", "42"}, cue.Text)
+		}
+	}
+}
+
+func TestEventStylesFollowCombinedOverrides(t *testing.T) {
+	for text, expected := range map[string]string{
+		`{\i1\fs20}a{\fs10\i0}b`: "<i>a</i>b", `{\b1\u1}a{\r}b`: "<b><u>a</u></b>b", `{\b700}a{\b400\bord1\be1}b`: "<b>a</b>b",
+		`{\iclip(1,2,3,4)\blur1}a`: "a",
+	} {
+		require.Equal(t, expected, convertEventText(text))
 	}
 }
 
