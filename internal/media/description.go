@@ -71,6 +71,8 @@ type Stream struct {
 	Codec string
 	// Start is the timestamp of the first decodable frame. No frame lies after End.
 	Start, End time.Duration
+	// IsCut means that the container has packets before Start or after End, within the time of the title, that it does not present.
+	IsCut bool `json:",omitempty"`
 	// StartOffset is set if the stream starts too late for ffmpeg's analysis of the source. It precedes the first packet.
 	StartOffset int64 `json:",omitempty"`
 	// DecoderDelay is how much later than its presentation time ffmpeg stamps a decoded frame.
@@ -106,6 +108,16 @@ func (d *Description) SetOrigin() {
 			d.Origin = stream.Start
 		}
 	}
+}
+
+// MeasureSkippedTime returns the position of media time 0 in a player of the source file, to which subtitle files refer.
+func (d *Description) MeasureSkippedTime() time.Duration {
+	// Negative timestamps before Origin, and a difference of about one audio frame, are the priming of a codec.
+	const maxPrimingDuration = 50 * time.Millisecond
+	if skipped := d.Origin - max(d.Start, min(d.Origin, 0)); skipped.Abs() > maxPrimingDuration {
+		return skipped
+	}
+	return 0
 }
 
 // IsMPEG reports whether the source is an MPEG transport or program stream.

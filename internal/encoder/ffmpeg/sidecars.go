@@ -38,6 +38,10 @@ func (p *titleProbe) addSidecar(sidecar source.Sidecar) (track segment.TrackInfo
 	if err != nil {
 		return track, err
 	}
+	delay := p.data.Description.MeasureSkippedTime()
+	for index := range cues {
+		cues[index].Start, cues[index].End = cues[index].Start-delay, cues[index].End-delay
+	}
 	page, err := json.Marshal(cues)
 	if err != nil {
 		return track, err

@@ -122,6 +122,8 @@ func (s *Source) readCodecConfiguration(stream *media.Stream, expectedCodec stri
 		return nil, newRefusal("the codec is %.40s, expected %s", stream.Codec, expectedCodec)
 	case !s.Index.HasStream(stream.Index):
 		return nil, newRefusal("the stream is not one continuous track of an MP4 or Matroska file")
+	case stream.IsCut:
+		return nil, newRefusal("an edit list hides a part of the stream")
 	}
 	return s.Index.ReadCodecConfiguration(s.LoadPage, stream.Index)
 }

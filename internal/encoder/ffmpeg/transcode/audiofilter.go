@@ -99,6 +99,10 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 	if s.audio.Gains != nil {
 		filter += "," + buildPanFilter(s.audio.Gains)
 	}
+	if s.audio.IsCut {
+		start := max(s.countSamples(s.audio.Start)-s.sourceStart, 0)
+		return fmt.Sprintf("%s,atrim=start_pts=%d:end_pts=%d", filter, start, max(s.countSamples(s.audio.End)-s.sourceStart, start))
+	}
 	return filter + ",atrim=start_pts=0"
 }
 

@@ -92,6 +92,11 @@ func (j *Job) buildVideoTimeRange(video *media.Video, firstFrame, endFrame int64
 		times = append(times, j.Origin+computeSamplingTime(video, number))
 	}
 	timeRange := media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
+	if last := video.End - media.TimestampPrecision; video.IsCut && (timeRange.Start < video.Start || timeRange.End > last) {
+		timeRange.Start, timeRange.End = max(min(timeRange.Start, last), video.Start), max(min(timeRange.End, last), video.Start)
+		timeRange.End += media.TimestampPrecision / 2 // A conversion to ticks rounds down.
+		return timeRange
+	}
 	// A packet of interlaced video can hold one field, which is shown together with the other.
 	if isRateDivided := ComputeFrameTime(video.FrameRate, 2) > 3*video.SourceFrameDuration; isRateDivided && !video.MayBeInterlaced {
 		timeRange.SamplingTimes = times

@@ -55,7 +55,11 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		}
 		filter = buildStartFilter(condition)
 	}
-	if filter += ",settb=AVTB"; !video.HasUnorderedTimestamps && video.UntimedFrameCount == 0 {
+	if filter += ",settb=AVTB"; video.IsCut {
+		offset := (in.TimestampOffset + media.TimestampPrecision/2).Microseconds()
+		filter += fmt.Sprintf(",trim=start_pts=%d:end_pts=%d", video.Start.Microseconds()-offset, video.End.Microseconds()-offset)
+	}
+	if !video.HasUnorderedTimestamps && video.UntimedFrameCount == 0 {
 		return filter
 	}
 	start := fmt.Sprint((video.Start - in.TimestampOffset).Microseconds())

@@ -31,8 +31,7 @@ type trackBuilder struct {
 	tables          *Tables
 	decodeTime      int64
 	lastPTS, endPTS int64
-	// editEnd is the end of the edit list in ticks of the movie, or 0.
-	editEnd int64
+	edits           editList
 	// runBytes counts the current run of peakSampleCount samples.
 	sampleCount, runBytes, peakRunBytes int64
 	encoders                            []*container.SampleEncoder
@@ -125,8 +124,8 @@ func (t *Tables) addTrack(track box) {
 	builder, table := &trackBuilder{tables: t}, track.findBox("mdia", "minf", "stbl")
 	// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
 	isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
-	editStarts, editEnd := listEditStarts(track.findBox("edts", "elst"))
-	builder.editEnd = editEnd
+	builder.edits = parseEditList(track.findBox("edts", "elst"))
+	editStarts := builder.edits.starts
 	builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 || len(editStarts) > 1
 	builder.addTableSamples(table)
 	if len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
@@ -148,8 +147,8 @@ func (t *Tables) addFragment(fragment box, offset int64) {
 
 // BuildIndex indexes each stream of description whose timeline is a shifted
 // copy of its track's. The shift is taken from ffmpeg's first packet, so edit
-// lists mean exactly what they mean to ffmpeg. For a fragmented file, whose
-// declared durations are unreliable, BuildIndex also sets media.Stream.End.
+// lists mean exactly what they mean to ffmpeg. Declared durations are
+// unreliable, so BuildIndex also corrects media.Stream.End, and sets IsCut.
 func (t *Tables) BuildIndex(description *media.Description, pages *container.Pages) Index {
 	index := Index{}
 	for _, stream := range append(description.ListMediaStreams(), description.Subtitles...) {
@@ -175,21 +174,11 @@ func (t *Tables) BuildIndex(description *media.Description, pages *container.Pag
 		}
 		index[stream.Index] = track
 	}
+	if !t.isFragmented {
+		t.correctEnds(description)
+		t.markCutStreams(description, index)
+	}
 	return index
-}
-
-// extendToLastFrame corrects video.End, the sum of the sample durations. With
-// B-frames at a variable rate, frames can be presented long after that time.
-func (t *Tables) extendToLastFrame(video *media.Video, track Track) {
-	builder, movieTimescale := t.builders[video.ID], container.Timescale(t.movie.findBox("mvhd").getWordAfterTimes())
-	lastStart, margin := track.Timescale.ConvertToDuration(builder.lastPTS+track.Shift), video.SourceFrameDuration/2
-	end := lastStart + video.SourceFrameDuration
-	if builder.editEnd > 0 && movieTimescale > 0 {
-		end = min(end, movieTimescale.ConvertToDuration(builder.editEnd))
-	}
-	if lastStart >= video.End && end > video.End+margin {
-		video.End = end
-	}
 }
 
 func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFound bool) {
@@ -201,21 +190,6 @@ func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFoun
 		}
 	}
 	return sample, false
-}
-
-// listEditStarts returns the media time of each entry of an elst box that presents media, and the sum of all durations.
-func listEditStarts(edits box) (starts []int64, end int64) {
-	const emptyEdit = -1
-	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
-		duration, start := edits.getWord(2+3*entry), int64(int32(edits.getWord(3+3*entry)))
-		if edits.getVersion() == 1 {
-			duration, start = edits.getDoubleWord(2+5*entry), edits.getDoubleWord(4+5*entry)
-		}
-		if end += duration; start != emptyEdit {
-			starts = append(starts, start)
-		}
-	}
-	return starts, end
 }
 
 // IsVideoProtected reports whether the video track with id uses Common Encryption, which ffmpeg decodes to noise.

@@ -1,0 +1,105 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/Eyevinn/mp4ff/mp4"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// rewriteTrack changes the track at ordinal of an MP4 file whose moov box is its last.
+func rewriteTrack(t *testing.T, data []byte, ordinal int, rewrite func(*mp4.TrakBox)) []byte {
+	offset := bytes.LastIndex(data, []byte("moov")) - 4
+	movie, err := mp4.DecodeBox(0, bytes.NewReader(data[offset:]))
+	require.NoError(t, err)
+	rewrite(movie.(*mp4.MoovBox).Traks[ordinal])
+	output := bytes.NewBuffer(slices.Clone(data[:offset]))
+	require.NoError(t, movie.Encode(output))
+	return output.Bytes()
+}
+
+// hideSeconds returns a rewrite that hides the media during hidden, which starts or ends with the signal.
+func hideSeconds(hidden interval) func(*mp4.TrakBox) {
+	return func(track *mp4.TrakBox) {
+		const movieTimescale = 1000
+		edits := track.Edts.Elst[0]
+		shown := edits.Entries[0]
+		if hidden.start > 0 {
+			edits.Entries[0].SegmentDuration = uint64(hidden.start * movieTimescale)
+			return
+		}
+		empty := mp4.ElstEntry{SegmentDuration: uint64(hidden.end * movieTimescale), MediaTime: -1, MediaRateInteger: 1}
+		shown.SegmentDuration -= empty.SegmentDuration
+		shown.MediaTime += int64(hidden.end * float64(track.Mdia.Mdhd.Timescale))
+		edits.Entries = []mp4.ElstEntry{empty, shown}
+	}
+}
+
+func TestEditListHidesFrames(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{h264Options, h264Options + "-bf 0", "-c:v mpeg4 -q:v 3 -bf 2", x265Options} {
+		for _, hidden := range []interval{{2.4, signalSeconds}, {0, 5.2}} {
+			t.Run(fmt.Sprint(options, hidden), func(t *testing.T) {
+				t.Parallel()
+				data := rewriteTrack(t, signal{extension: "mp4", options: options + aacOptions}.generateSource(t), 0, hideSeconds(hidden))
+				title, shown := probeTitle(t, data), decodeFrameNumbers(t, data)
+				require.InDelta(t, signalSeconds, title.Manifest.Duration.Seconds(), 0.1)
+				require.Empty(t, title.Manifest.Original.Tracks)
+				for index, number := range decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)) {
+					require.Equal(t, min(max(index, shown[0]), shown[len(shown)-1]), number, "frame %d", index)
+				}
+			})
+		}
+	}
+}
+
+func TestEditListHidesAudio(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{mainOptions, h264Options + "-c:a alac", h264Options + "-c:a pcm_s16le"} {
+		for _, hidden := range []interval{{2.5, signalSeconds}, {0, 3}} {
+			t.Run(fmt.Sprint(options, hidden), func(t *testing.T) {
+				t.Parallel()
+				title := probeTitle(t, rewriteTrack(t, signal{extension: "mov", options: options}.generateSource(t), 1, hideSeconds(hidden)))
+				require.InDelta(t, signalSeconds, title.Manifest.Duration.Seconds(), 0.1)
+				samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
+				require.NoError(t, sweepExpectation{silence: hidden}.checkSamples(samples))
+			})
+		}
+	}
+}
+
+func TestAudioLastsAsLongAsItsSampleTable(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{mainOptions, h264Options + "-c:a pcm_s16le", "-vn" + aacOptions} {
+		for _, declaredTicks := range []uint64{0, signalSeconds * 1000, 120_000} {
+			t.Run(fmt.Sprint(options, declaredTicks), func(t *testing.T) {
+				t.Parallel()
+				data := signal{extension: "mov", options: options}.generateSource(t)
+				title := probeTitle(t, rewriteTrack(t, data, bytes.Count(data, []byte("tkhd"))-1, func(track *mp4.TrakBox) {
+					track.Mdia.Mdhd.Duration = declaredTicks
+				}))
+				require.InDelta(t, signalSeconds, title.Manifest.Duration.Seconds(), 0.1)
+				require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))))
+			})
+		}
+	}
+}
+
+func TestSubtitleFileFollowsTheClockOfItsSource(t *testing.T) {
+	t.Parallel()
+	sidecar := source.Sidecar{Suffix: ".srt", Data: []byte("1\n00:00:03,000 --> 00:00:03,500\nmarker\n")}
+	for extension, audioOptions := range map[string]string{"mkv": "flac", "mp4": "aac", "ts": "s302m -ac 2 -strict -2"} {
+		for videoStart, expected := range map[int]string{0: "00:00:03.000 --> 00:00:03.500", 2: "00:00:01.000 --> 00:00:01.500"} {
+			title := probeTitle(t, generateFile(t, extension,
+				"-itsoffset %d -f lavfi -i color=s=64x64:d=4 -f lavfi -i sine=d=6:r=48000 -fps_mode passthrough -c:v libx264 -c:a %s",
+				videoStart, audioOptions), sidecar)
+			require.Contains(t, title.encodeCues(t, 0)+title.encodeCues(t, 1), expected, extension)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package mp4
+
+import (
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+// boundTolerance covers the priming and the padding of audio, which an edit list hides and a declared duration can omit.
+const boundTolerance = 100 * time.Millisecond
+
+// editList is the content of an elst box.
+type editList struct {
+	// starts holds the media time of each entry that presents media.
+	starts []int64
+	// end is the sum of all durations in ticks of the movie, or 0 if the list does not end the track.
+	end int64
+}
+
+func parseEditList(edits box) (list editList) {
+	const emptyEdit = -1
+	isOpen := false
+	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
+		duration, start := edits.getWord(2+3*entry), int64(int32(edits.getWord(3+3*entry)))
+		if edits.getVersion() == 1 {
+			duration, start = edits.getDoubleWord(2+5*entry), edits.getDoubleWord(4+5*entry)
+		}
+		if list.end, isOpen = list.end+duration, duration == 0; start != emptyEdit {
+			list.starts = append(list.starts, start)
+		}
+	}
+	if isOpen {
+		list.end = 0
+	}
+	return list
+}
+
+// findEditEnd returns the timestamp at which the edit list ends a track, or the largest one.
+func (t *Tables) findEditEnd(builder *trackBuilder) time.Duration {
+	movieTimescale := container.Timescale(t.movie.findBox("mvhd").getWordAfterTimes())
+	if builder.edits.end <= 0 || movieTimescale == 0 {
+		return math.MaxInt64
+	}
+	return movieTimescale.ConvertToDuration(builder.edits.end)
+}
+
+// extendToLastFrame corrects video.End, the sum of the sample durations. With
+// B-frames at a variable rate, frames can be presented long after that time.
+func (t *Tables) extendToLastFrame(video *media.Video, track Track) {
+	builder := t.builders[video.ID]
+	lastStart, margin := track.Timescale.ConvertToDuration(builder.lastPTS+track.Shift), video.SourceFrameDuration/2
+	end := min(lastStart+video.SourceFrameDuration, t.findEditEnd(builder))
+	if lastStart >= video.End && end > video.End+margin {
+		video.End = end
+	}
+}
+
+// correctEnds ends audio with its sample table, whatever its mdhd box declares, and each stream with its edit list.
+func (t *Tables) correctEnds(description *media.Description) {
+	for _, stream := range description.ListMediaStreams() {
+		builder := t.builders[stream.ID]
+		if builder == nil || len(builder.edits.starts) > 1 {
+			continue
+		}
+		end, timescale := stream.End, container.Timescale(builder.media.findBox("mdhd").getWordAfterTimes())
+		if ticks := builder.countPresentableTicks(); ticks > 0 && timescale > 0 &&
+			(description.Video == nil || stream != &description.Video.Stream) {
+			end = stream.Start + timescale.ConvertToDuration(ticks)
+		}
+		if end = min(end, t.findEditEnd(builder)); (end - stream.End).Abs() > boundTolerance {
+			stream.End = end
+		}
+	}
+}
+
+// countPresentableTicks returns the duration of the stts box from the start of the edit on. It needs no index.
+func (b *trackBuilder) countPresentableTicks() (ticks int64) {
+	durations := b.media.findBox("minf", "stbl", "stts")
+	for entry := range min(durations.getWord(1), int64(len(durations)/(2*wordBytes))) {
+		ticks += durations.getWord(2+2*entry) * int64(int32(durations.getWord(3+2*entry)))
+	}
+	if len(b.edits.starts) > 0 {
+		ticks -= b.edits.starts[0]
+	}
+	return ticks
+}
+
+// markCutStreams sets media.Stream.IsCut of the streams in index. ffmpeg applies the edit lists of the others.
+func (t *Tables) markCutStreams(description *media.Description, index Index) {
+	streams := description.ListMediaStreams()
+	titleEnd := streams[0].End
+	for _, stream := range streams {
+		titleEnd = max(titleEnd, stream.End)
+	}
+	for _, stream := range streams {
+		if track, isIndexed := index[stream.Index]; isIndexed {
+			start := track.Timescale.ConvertToDuration(track.PageStarts[0] + track.Shift)
+			end := track.Timescale.ConvertToDuration(t.builders[stream.ID].lastPTS + track.Shift)
+			stream.IsCut = max(start, description.Origin) < stream.Start-boundTolerance || min(end, titleEnd) > stream.End+boundTolerance
+		}
+	}
+}
