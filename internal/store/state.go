@@ -88,7 +88,7 @@ func (s *server) collectState() *storepb.NodeState {
 		Id:      uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
 		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
 		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(replicated),
-		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker),
+		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker), Incarnation: status.Incarnation,
 		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(), IsDrainSuspended: replicated.IsDrainSuspended,
 		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
 		Load:         s.exchange.MeasureLoad(s.writer.Pool.GetLinkDelay()),
@@ -113,14 +113,10 @@ func (s *server) collectState() *storepb.NodeState {
 		}
 	}
 	for _, member := range members {
-		address := member.Address
-		// An address that was recorded before this node started is older than its --peers.
-		if member.Incarnation <= s.startIndex {
-			address = cmp.Or(s.config.Peers[member.ID], address)
-		}
 		state.Members = append(state.Members, &storepb.Member{
-			Id: uint32(member.ID), Address: address,
-			IsLost: replicated.LostNodes.Contains(member.ID), IsDraining: replicated.DrainingNodes.Contains(member.ID),
+			Id: uint32(member.ID), Incarnation: member.Incarnation,
+			Address: cmp.Or(status.Addresses[member.ID], s.config.Peers[member.ID]),
+			IsLost:  replicated.LostNodes.Contains(member.ID), IsDraining: replicated.DrainingNodes.Contains(member.ID),
 		})
 	}
 	return state

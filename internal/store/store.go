@@ -29,6 +29,7 @@ import (
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/database"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/metadata/watch"
@@ -111,10 +112,8 @@ type server struct {
 	reclaimQueue     reclaim.Queue
 	state            atomic.Pointer[storepb.NodeState]
 	lastWriteFailure atomic.Pointer[time.Time]
-	// startIndex is the applied index that the node found on its disk.
-	startIndex uint64
-	startTime  time.Time
-	processID  uint64
+	startTime        time.Time
+	processID        uint64
 	// freeBytes is the free space of the file system.
 	freeBytes atomic.Int64
 
@@ -194,7 +193,6 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	if err != nil {
 		return err
 	}
-	s.startIndex = s.index.GetState().AppliedIndex
 	s.refreshState()
 	s.metrics = newMetrics(environment.Metrics, s.GetState, s.exchange)
 	environment.SetReadinessCheck(s.checkReadiness)
@@ -218,7 +216,13 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	group.Go(func() error { return rpc.Serve(grpcContext, grpcServer, listener) })
 	group.Go(func() error {
 		defer stopGRPC()
-		return s.consensus.Run(s.requestContext)
+		err := s.consensus.Run(s.requestContext)
+		if errors.Is(err, replica.ErrSuperseded) {
+			// The process keeps running without its gRPC server, so that nobody mistakes it for the member.
+			s.logger.Error("store node is inactive; stop this process", "error", err)
+			return nil
+		}
+		return err
 	})
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,

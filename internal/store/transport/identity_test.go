@@ -8,7 +8,7 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 )
 
-func TestClientLeavesItsClusterOnlyForASuperset(t *testing.T) {
+func TestClientNeverLeavesItsCluster(t *testing.T) {
 	pool := NewPool(Config{})
 	defer pool.Close()
 	acceptCluster := func(clusterID uint64, waitingFor string, addresses ...string) error {
@@ -23,6 +23,23 @@ func TestClientLeavesItsClusterOnlyForASuperset(t *testing.T) {
 	require.Error(t, acceptCluster(1, "recovering", "a", "b"))
 	require.Error(t, acceptCluster(3, "", "a"))
 	require.Error(t, acceptCluster(3, "", "x", "y", "z"))
-	require.NoError(t, acceptCluster(4, "", "a", "b", "c"))
-	require.Error(t, acceptCluster(2, "", "a"))
+	require.Error(t, acceptCluster(4, "", "a", "b", "c"))
+	require.NoError(t, acceptCluster(2, "", "a", "b", "c"))
+}
+
+func TestClientPrefersTheLatestIncarnationToAConfiguredAddress(t *testing.T) {
+	for _, oldIncarnation := range []uint64{0, 5} {
+		pool := NewPool(Config{})
+		pool.config.Addresses = []string{"old"}
+		members := []*storepb.Member{{Id: 1, Address: "new", Incarnation: 9}}
+		for address, state := range map[string]*storepb.NodeState{
+			"old": {Id: 1, Incarnation: oldIncarnation}, "new": {Id: 1, Incarnation: 9, Members: members},
+		} {
+			pool.connections[address] = &Connection{Address: address, stop: func() {}}
+			pool.connections[address].state.Store(state)
+		}
+		pool.UpdateMembers()
+		require.Equal(t, "new", pool.GetMembers()[0].Address)
+		pool.Close()
+	}
 }

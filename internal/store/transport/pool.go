@@ -58,8 +58,8 @@ type Pool struct {
 	minRoundTrip time.Duration
 	// connections is keyed by address. The local connection has localAddress.
 	connections map[string]*Connection
-	// pinnedState identifies the one cluster that a client uses. It is nil until a node can commit.
-	pinnedState *storepb.NodeState
+	// pinnedClusterID is the one cluster that a client uses. It is 0 until a node can commit.
+	pinnedClusterID uint64
 }
 
 const (
@@ -191,7 +191,7 @@ func (p *Pool) UpdateMembers() {
 		if state == nil || p.checkClusterLocked(state) != nil {
 			continue
 		}
-		if connectionByID[state.Id] == nil || p.isConfigured(connection) {
+		if other := connectionByID[state.Id]; other == nil || p.isPreferred(connection, other) {
 			connectionByID[state.Id] = connection
 		}
 		if len(state.Members) > 0 && (newest == nil || state.AppliedIndex > newest.AppliedIndex) {
@@ -201,29 +201,42 @@ func (p *Pool) UpdateMembers() {
 	if newest == nil {
 		return
 	}
-	members := make([]Member, len(newest.Members))
+	members, used := make([]Member, len(newest.Members)), []*Connection{}
 	for offset, member := range newest.Members {
 		connection := connectionByID[member.Id]
-		if connection == nil {
-			connection = p.connectLocked(member.Address)
+		if connection == nil || (connection.local == nil && connection.GetState().GetIncarnation() < member.Incarnation) {
+			// A process without an incarnation may be the member after a restart. One with an older incarnation was replaced.
+			advertised := p.connectLocked(member.Address)
+			if used = append(used, advertised); connection == nil || connection.GetState().GetIncarnation() > 0 {
+				connection = advertised
+			}
 		}
+		used = append(used, connection)
 		members[offset] = Member{
 			ID: model.NodeID(member.Id), IsLost: member.IsLost, IsDraining: member.IsDraining, Connection: connection,
 		}
 	}
 	p.newestState.Store(newest)
 	p.members.Store(&members)
-	p.closeUnusedLocked(members)
+	p.closeUnusedLocked(used)
 }
 
 func (p *Pool) isConfigured(connection *Connection) bool {
 	return connection.local != nil || slices.Contains(p.config.Addresses, connection.Address)
 }
 
-func (p *Pool) closeUnusedLocked(members []Member) {
+// isPreferred compares two connections whose processes report one node ID.
+func (p *Pool) isPreferred(connection, other *Connection) bool {
+	if connection.local != nil || other.local != nil {
+		return connection.local != nil
+	}
+	order := cmp.Compare(connection.GetState().GetIncarnation(), other.GetState().GetIncarnation())
+	return order > 0 || (order == 0 && p.isConfigured(connection))
+}
+
+func (p *Pool) closeUnusedLocked(used []*Connection) {
 	for address, connection := range p.connections {
-		isMember := slices.ContainsFunc(members, func(member Member) bool { return member.Connection == connection })
-		if !isMember && !p.isConfigured(connection) {
+		if !slices.Contains(used, connection) && !p.isConfigured(connection) {
 			connection.stop()
 			delete(p.connections, address)
 		}

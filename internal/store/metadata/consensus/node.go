@@ -104,7 +104,7 @@ func Open(config Config) (*Node, error) {
 	opened, err := storage.Open(storage.Config{
 		ID: config.ID, Directory: config.Directory, Logger: config.Logger, CacheBytes: config.CacheBytes,
 		FS:            storage.BlockOnFullDisk(cmp.Or(config.FS, vfs.Default), config.Logger),
-		CanDiscardLog: len(config.Peers) >= 3,
+		CanDiscardLog: len(config.Peers) >= 3, IsOnlyNode: len(config.Peers) == 1,
 	})
 	if err != nil {
 		return nil, err
@@ -120,18 +120,13 @@ func Open(config Config) (*Node, error) {
 }
 
 // Run takes part in the consensus until ctx is done, and then hands over
-// leadership. The gRPC server must keep running until Run returns.
+// leadership. The gRPC server must keep running until Run returns. After replica.ErrSuperseded the
+// process should stay, because its supervisor would restart it, and it could then displace the other one.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.transport.Close()
 	err := n.runDrivers(ctx)
 	n.status.Store(&Status{Reason: cmp.Or(err, ErrStopped).Error()})
 	close(n.driver.Load().stopped)
-	if errors.Is(err, replica.ErrSuperseded) {
-		// If the process exited, its supervisor would restart it and displace the other one.
-		n.config.Logger.Error("store node is inactive; stop this process", "error", err)
-		<-ctx.Done()
-		return nil
-	}
 	return err
 }
 

@@ -94,6 +94,7 @@ func TestReplacementOnNewAddressSupersedesRunningNode(t *testing.T) {
 	c.requireEntries(entries)
 	require.Eventually(t, func() bool { return original.GetStatus().Reason == replica.ErrSuperseded.Error() },
 		testTimeout, 5*time.Millisecond)
+	require.ErrorIs(t, <-original.runErr, replica.ErrSuperseded)
 	c.commitTitle(id, 1)
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,8 @@ var metadataKey = []byte{0xff}
 type Log struct {
 	config database.Config
 	db     *pebble.DB
+	// endMarker is nil unless EnableEndMarker was called.
+	endMarker vfs.File
 
 	mutex    sync.Mutex
 	metadata Metadata
@@ -60,7 +63,12 @@ func Open(config database.Config) (*Log, error) {
 }
 
 // Close closes the log.
-func (l *Log) Close() error { return l.db.Close() }
+func (l *Log) Close() error {
+	if l.endMarker != nil {
+		_ = l.endMarker.Close() // See writeEndMarker.
+	}
+	return l.db.Close()
+}
 
 // GetMetadata returns the durable metadata.
 func (l *Log) GetMetadata() Metadata {

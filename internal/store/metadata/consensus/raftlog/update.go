@@ -43,6 +43,7 @@ func (l *Log) Save(update Update) error {
 	if err := batch.Commit(failpoint.ChooseValue(failpoint.UnsyncedLog, pebble.Sync, pebble.NoSync)); err != nil {
 		return err
 	}
+	l.writeEndMarker(metadata.AppendedBytes)
 	l.publish(metadata, update.Entries)
 	return nil
 }

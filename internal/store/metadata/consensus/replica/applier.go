@@ -79,6 +79,7 @@ func (r *Replica) refreshState() {
 	case r.incarnation > 0:
 		r.err = ErrSuperseded
 	}
+	r.adoptCommittedAddresses(previous)
 	if r.voter == nil || r.err != nil {
 		return
 	}

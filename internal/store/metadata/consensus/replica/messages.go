@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,7 +38,8 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 		r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
 		return false
 	}
-	r.peers[from].lastMessageTick, r.peers[from].address = r.tick, message.GetAddress()
+	r.peers[from].lastMessageTick = r.tick
+	r.recordSenderAddress(message)
 	isFromMember := message.GetRaft() != nil || (notice != nil && !notice.GetIsReply())
 	if r.recovery != nil && (isFromMember || (r.clusterID == 0 && message.GetClusterId() != 0)) {
 		r.recovery.callerNodes |= model.NewNodeSet(from)
@@ -69,6 +69,8 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 	case incarnation > 0 && incarnation == member.Incarnation && r.state.LostNodes.Contains(from),
 		message.GetRaft() != nil && r.state.RemovedNodes.Contains(from):
 		return consensuspb.Refusal_EXPELLED
+	case r.isDuplicate(message):
+		return consensuspb.Refusal_DUPLICATE
 	default:
 		return consensuspb.Refusal_NONE
 	}
@@ -83,6 +85,8 @@ func (r *Replica) handleRefusal(message *consensuspb.Message) {
 		r.err = ErrSuperseded
 	case refusal.GetCause() == consensuspb.Refusal_EXPELLED:
 		r.err = ErrExpelled
+	case refusal.GetCause() == consensuspb.Refusal_DUPLICATE:
+		r.handleDuplicateRefusal(message)
 	default:
 		r.recordForeignNode(message)
 	}
@@ -97,8 +101,11 @@ func (r *Replica) recordForeignNode(message *consensuspb.Message) {
 	c.foreignNodes, c.replies[from] = c.foreignNodes|model.NewNodeSet(from), nil
 	// Peers lacks the members whose removal this node has not applied yet.
 	hasLiveMajority := message.GetIncarnation() > 0 && c.foreignNodes.HasMajorityOf(r.state.GetMemberSet())
+	// Half of an even number is no majority on either side. The running store stays, and so does a node at its recorded address.
+	losesTie := r.isForeign(message.GetClusterId()) && (message.GetIncarnation() > 0 || r.hasMoved()) &&
+		!(r.getConfiguredNodes() &^ c.foreignNodes).HasMajorityOf(r.getConfiguredNodes())
 	switch {
-	case !c.foreignNodes.HasMajorityOf(r.getConfiguredNodes()) && !hasLiveMajority:
+	case !c.foreignNodes.HasMajorityOf(r.getConfiguredNodes()) && !hasLiveMajority && !losesTie:
 	case r.isForeign(message.GetClusterId()):
 		r.err = fmt.Errorf("%w: it has cluster ID %016x, but store node %d has %016x; start with this node's own "+
 			"directory or an empty one", ErrForeignDisk, r.clusterID, from, message.GetClusterId())
@@ -117,11 +124,6 @@ func getSender(message *consensuspb.Message) model.NodeID { return model.NodeID(
 
 func (r *Replica) sendMessage(to model.NodeID, message *consensuspb.Message) {
 	r.sendToAddress(to, r.getAddress(to), message)
-}
-
-func (r *Replica) getAddress(id model.NodeID) string {
-	member, _ := r.state.FindMember(id)
-	return cmp.Or(r.peers[id].address, member.Address, r.state.RemovedAddresses[id])
 }
 
 func (r *Replica) sendReply(request, reply *consensuspb.Message) {

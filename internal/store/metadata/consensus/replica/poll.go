@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"iter"
-	"slices"
 
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/failpoint"
@@ -54,6 +53,7 @@ func (c *recovery) newPoll() *consensuspb.Message {
 	commitIndex := c.Storage.Log.GetMetadata().Commit
 	poll := &consensuspb.Poll{
 		Round: c.round, CommitIndex: commitIndex, RetainIndex: commitIndex, PolledNodes: uint32(c.getPolledNodes()),
+		IsBlank: c.writer.next.HardState.IsBlank,
 	}
 	if c.snapshot != nil {
 		poll.RetainIndex = max(commitIndex, c.snapshot.minAppliedIndex)
@@ -77,20 +77,6 @@ func (c *recovery) broadcastPoll() {
 	}
 }
 
-// listOtherAddresses returns where a node may be if it was added or replaced
-// after this node's configuration was written.
-func (c *recovery) listOtherAddresses(id model.NodeID) []string {
-	member, _ := c.state.FindMember(id)
-	addresses := []string{member.Address}
-	for reply := range c.iterateReplies() {
-		if int(id) < len(reply.GetAddresses()) {
-			addresses = append(addresses, reply.GetAddresses()[id])
-		}
-	}
-	slices.Sort(addresses)
-	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == c.getAddress(id) })
-}
-
 func (c *recovery) handleReply(message *consensuspb.Message) {
 	reply := &pollReply{
 		PollReply: message.GetPollReply(), from: getSender(message),
@@ -110,7 +96,7 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 		}
 		c.nextPollTick = min(c.nextPollTick, c.tick+1)
 	}
-	c.replies[reply.from], c.peers[reply.from].address = reply, message.GetAddress()
+	c.replies[reply.from] = reply
 	c.foreignNodes &^= model.NewNodeSet(reply.from)
 	c.adoptLostNodes(reply)
 	if reply.GetSlice() != nil && reply.from == c.fetch.source {

@@ -28,6 +28,8 @@ type recovery struct {
 	foreignNodes model.NodeSet
 	// callerNodes have treated this node as a member, or have a cluster ID and contacted it while it had none.
 	callerNodes model.NodeSet
+	// duplicateTick is the time of the first refusal as a duplicate, or 0.
+	duplicateTick int
 
 	// creationEndTick is the time at which the latest call of CreateCluster expires.
 	creationEndTick int
@@ -88,7 +90,11 @@ func (c *recovery) hasCaughtUpWithMajority() bool {
 	ahead := c.selectRepliers(func(reply *pollReply) bool {
 		return c.isRecent(reply) && reply.GetCommitIndex() > c.state.AppliedIndex
 	})
-	return ahead == 0 && (c.selectRepliers(c.isRecent) | model.NewNodeSet(c.ID)).HasMajorityOf(c.state.GetMemberSet())
+	agreeing := c.selectRepliers(c.isRecent) | model.NewNodeSet(c.ID)
+	// The directory of a smaller cluster is a majority of its own members, so the other configured nodes must get to object.
+	isOwnDirectory := agreeing.HasMajorityOf(c.getConfiguredNodes()&^c.state.RemovedNodes) ||
+		(!c.hasMoved() && c.foreignNodes == 0 && c.tick-c.startTick >= silenceTicks)
+	return ahead == 0 && agreeing.HasMajorityOf(c.state.GetMemberSet()) && isOwnDirectory
 }
 
 // getNodesWithNewerLog returns the repliers whose log is more up to date than this node's.
@@ -135,6 +141,7 @@ func (c *recovery) adoptHighestTerm() {
 func (c *recovery) finish(method string) {
 	c.Logger.Info("store recovery is complete", "method", method, "applied_index", c.state.AppliedIndex)
 	c.adoptHighestTerm()
+	c.adoptConfirmedAddresses()
 	c.writer.next.HardState.Lost = c.getAgreedLostNodes()
 	c.writer.next.HardState.IsBlank = false
 	c.isFinishing = true

@@ -27,6 +27,10 @@ type Status struct {
 	// Reason tells an operator why the node cannot commit. It is empty if it can.
 	Reason  string
 	Blocker Blocker
+	// Incarnation is that of this start, or 0 until the index holds it.
+	Incarnation uint64
+	// Addresses holds, by ID, the address at which this node contacts each member. An unknown one is empty.
+	Addresses [model.MaxNodeCount + 1]string
 }
 
 // Blocker classifies a Reason that may need an operator. A greater value is more specific.
@@ -50,7 +54,10 @@ func (r *Replica) GetStatus() Status {
 	hardState := r.writer.next.HardState
 	status := Status{
 		Term: hardState.Term, CommitIndex: hardState.Commit, Lost: hardState.Lost.ListIDs(),
-		IsRecovering: r.recovery != nil, CanRead: r.canRead, CanWrite: r.canRead && r.incarnation > 0,
+		IsRecovering: r.recovery != nil, CanRead: r.canRead, CanWrite: r.canRead && r.incarnation > 0, Incarnation: r.incarnation,
+	}
+	for _, member := range r.state.Members {
+		status.Addresses[member.ID] = r.getAddress(member.ID)
 	}
 	if c := r.recovery; c != nil {
 		missing := c.getPolledNodes() &^ c.getAgreedLostNodes() &^ c.selectRepliers(c.isRecent)

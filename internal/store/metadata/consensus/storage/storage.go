@@ -29,6 +29,8 @@ type Config struct {
 	// CanDiscardLog states that the cluster tolerates the loss of a node. If it is
 	// false, a damaged log is an error, because it may hold the only copy of a commit.
 	CanDiscardLog bool
+	// IsOnlyNode makes the loss of the log's synced tail count as damage, because no peer can supply that tail.
+	IsOnlyNode bool
 }
 
 // Storage is an open directory. The index is never ahead of the log.
@@ -85,7 +87,10 @@ func (s *Storage) openIndex() (err error) {
 }
 
 func (s *Storage) openLog() (err error) {
-	if s.Log, err = raftlog.Open(s.configureLog()); errors.Is(err, database.ErrDamaged) {
+	if s.Log, err = raftlog.Open(s.configureLog()); err == nil && s.config.IsOnlyNode {
+		err = s.Log.EnableEndMarker()
+	}
+	if errors.Is(err, database.ErrDamaged) {
 		return s.discardLog(err)
 	}
 	return err
@@ -108,7 +113,19 @@ func (s *Storage) discardLog(cause error) (err error) {
 	return err
 }
 
+// alignLog discards a log whose damage shows only when the index's applied position is read from it.
 func (s *Storage) alignLog() error {
+	err := s.saveAlignment()
+	if !errors.Is(err, database.ErrDamaged) {
+		return err
+	}
+	if err := s.discardLog(err); err != nil {
+		return err
+	}
+	return s.saveAlignment()
+}
+
+func (s *Storage) saveAlignment() error {
 	update := raftlog.Update{HardState: s.Log.GetMetadata().HardState}
 	update.HardState.IsBlank = update.HardState.IsBlank || s.Log.GetMetadata().Last.Index == 0
 	s.AlignUpdate(&update)

@@ -1,9 +1,13 @@
 package storage_test
 
 import (
+	"bytes"
+	"errors"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/storage"
+	"github.com/dimora/playhead/internal/store/metadata/database"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -112,5 +117,68 @@ func TestAbandonedDirectoryOpensOnlyWithoutItsMarker(t *testing.T) {
 	require.NoError(t, config.FS.Remove("/data/abandoned"))
 	opened, err = storage.Open(config)
 	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+}
+
+func TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries(t *testing.T) {
+	const entryCount = 20
+	disk := vfs.NewCrashableMem()
+	config := storage.Config{ID: 1, FS: disk, Directory: "/data", Logger: slog.New(slog.DiscardHandler), IsOnlyNode: true}
+	opened, err := storage.Open(config)
+	require.NoError(t, err)
+	for offset := range uint64(entryCount) {
+		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(offset + 1)}
+		require.NoError(t, opened.Log.Save(raftlog.Update{Entries: []*raftpb.Entry{entry}}))
+	}
+	killed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))})
+	require.NoError(t, opened.Close())
+	detectedCount := 0
+	for offset := 0; ; offset += 97 {
+		damaged := killed.CrashClone(vfs.CrashCloneCfg{})
+		data, err := damaged.UnsafeGetFileDataBuffer("/data/log/000002.log")
+		if require.NoError(t, err); offset >= len(data) {
+			break
+		}
+		data[offset] ^= 1
+		config.FS = damaged
+		if opened, err = storage.Open(config); err != nil {
+			require.ErrorIs(t, err, database.ErrDamaged)
+			detectedCount++
+			continue
+		}
+		require.EqualValues(t, entryCount, opened.Log.GetMetadata().Last.Index, "offset %d", offset)
+		require.NoError(t, opened.Close())
+	}
+	require.Greater(t, detectedCount, entryCount)
+}
+
+func TestDamagedEntryAtTheAppliedPositionDoesNotPreventStart(t *testing.T) {
+	disk := createDisk(t)
+	opened, err := openStorage(disk)
+	require.NoError(t, err)
+	// Large entries keep the applied one out of the table block that holds the metadata.
+	for _, logIndex := range []uint64{3, 4} {
+		entry := &raftpb.Entry{Term: new(uint64(1)), Index: &logIndex, Data: bytes.Repeat([]byte{byte(logIndex)}, 16<<10)}
+		require.NoError(t, opened.Log.Save(raftlog.Update{Entries: []*raftpb.Entry{entry}}))
+	}
+	_, _, err = opened.Index.Apply([]index.LogEntry{{Term: 1, Index: 3}})
+	require.NoError(t, errors.Join(err, opened.Index.Flush(), opened.Close()))
+	opened, err = openStorage(disk) // Moves the write-ahead log into a table.
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+	names, err := disk.List("/data/log")
+	require.NoError(t, err)
+	for _, name := range names {
+		data, err := disk.UnsafeGetFileDataBuffer("/data/log/" + name)
+		require.NoError(t, err)
+		if offset := bytes.Index(data, bytes.Repeat([]byte{3}, 100)); offset >= 0 && strings.HasSuffix(name, ".sst") {
+			data[offset] ^= 1
+		}
+	}
+	opened, err = openStorage(disk)
+	require.NoError(t, err)
+	require.NoError(t, opened.CheckDamage())
+	require.True(t, opened.Log.GetMetadata().IsBlank)
+	require.EqualValues(t, 3, opened.Log.GetMetadata().Compacted.Index)
 	require.NoError(t, opened.Close())
 }

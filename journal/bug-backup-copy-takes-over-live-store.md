@@ -1,0 +1,24 @@
+# A backup that was started elsewhere destroyed newer segments of the live store
+
+**Found by:** an independent tester (a model) of store.
+
+**Symptom:** The copies had only each other in `--peers` and started 3 s apart. All live nodes became inactive, and 12 of 24
+ready segments were destroyed.
+
+**Cause:** After 1 s of silence a node polled the addresses in its index, which in a copy are the live ones. The leader
+committed the start of any process with a member's ID, and the copies' repairs then replaced the live disks' shard addresses.
+
+**Fix:** `replica/addresses.go`. A node whose own address differs from the recorded one uses no recorded address until its
+start is committed, and no node uses that of a lost member. A copy commits only when each member has started in it or is
+lost, so it never learns a live address. If its `--peers` do name the live store, members refuse a used directory at a new
+address while the member answers at its recorded one, and the copy becomes inactive after 3 s. An empty directory still
+replaces a running node.
+
+**Rejected:** Refusing unknown `--peers` breaks `up`, which has new ports at each start. Never using recorded addresses loses
+a node that was replaced at a new address.
+
+**Cost:** A directory that moves to a new address joins up to 1 s after its old process stopped. A moved node needs a running
+member in `--peers`. A copy that is given the live `--peers` while its original is down cannot be told from a move, and
+becomes the member.
+
+**Tests:** `TestCopyWithItsOwnPeersDoesNotContactTheLiveCluster`, `TestCopyWithTheLivePeersDoesNotDisplaceARunningMember`.
