@@ -73,6 +73,8 @@ type Stream struct {
 	Start, End time.Duration
 	// IsCut means that the container has packets before Start or after End, within the time of the title, that it does not present.
 	IsCut bool `json:",omitempty"`
+	// HasUnreliableSeeks means that ffmpeg yields wrong frames or timestamps after a seek, without an error.
+	HasUnreliableSeeks bool `json:",omitempty"`
 	// StartOffset is set if the stream starts too late for ffmpeg's analysis of the source. It precedes the first packet.
 	StartOffset int64 `json:",omitempty"`
 	// DecoderDelay is how much later than its presentation time ffmpeg stamps a decoded frame.

@@ -91,7 +91,7 @@ func ListSeekingInputs(
 			MayStartLate:    len(seekArguments) > 0, SeekMargin: margin, MayLosePackets: description.IsMPEG(),
 		}
 	}
-	if video := description.Video; timeRange.Kind == segment.KindVideo &&
+	if video := description.Video; timeRange.Stream.HasUnreliableSeeks || timeRange.Kind == segment.KindVideo &&
 		(video.UntimedFrameCount > 0 || video.HasUnknownKeyframes || video.HasUnindexedInheritedSets) {
 		return []Input{newInput()}
 	}

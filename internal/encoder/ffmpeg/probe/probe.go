@@ -109,7 +109,7 @@ func describeHead(
 	assignChannels(description)
 	description.Warnings = listIgnoredStreams(description)
 	description.SetOrigin()
-	return description, nil
+	return description, Scanner{runner, source, description}.markUnreliableSeeks(ctx)
 }
 
 // needsMorePackets reports whether the first packets of the source hold too few of stream.

@@ -27,12 +27,14 @@ const maxEndShortfall = 250 * time.Millisecond
 // packets of source. A stream that has none among them ends with the others.
 func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.SectionReader, description *media.Description) error {
 	var intervals []string
+	streams := description.ListMediaStreams()
+	// In AVI, a seek loses only the palette.
+	canSeek := !streams[0].HasUnreliableSeeks || description.Format == "avi"
 	for _, length := range tailLengths {
-		if description.DeclaredDuration > length {
+		if canSeek && description.DeclaredDuration > length {
 			intervals = append(intervals, fmt.Sprintf("%f%%", (description.Start+description.DeclaredDuration-length).Seconds()))
 		}
 	}
-	streams := description.ListMediaStreams()
 	for attempt, interval := range append(intervals, "%") {
 		ends, err := scanEnds(ctx, runner, source, description.Video, interval)
 		if err != nil && !hasSeekFailed(err) {
