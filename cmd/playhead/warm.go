@@ -6,6 +6,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/internal/warm"
 )
@@ -36,12 +37,17 @@ An interrupt withdraws the demand, and a second run encodes only what is missing
 			if request.TitleIDs, err = parser.parseTitles(arguments, newSourceLookup(command.Context(), gateway)); err != nil {
 				return err
 			}
+			notices := rate.Sometimes{Interval: logProgressInterval}
+			request.OnRetry = func(err error) { notices.Do(func() { command.PrintErrln("retrying:", err) }) }
 			plan, err := warm.NewPlan(command.Context(), gateway, request)
 			if err != nil {
 				return err
 			}
 			bar := newProgressBar(int64(plan.SegmentCount), "warming", progressbar.OptionSetItsString("segments"))
 			return closeProgressBar(bar, plan.Run(command.Context(), func(progress warm.Progress) {
+				if bar.GetMax() != plan.SegmentCount {
+					bar.ChangeMax(plan.SegmentCount)
+				}
 				bar.Describe(progress.State)
 				_ = bar.Add(progress.NewlyReadyCount)
 			}))

@@ -18,14 +18,16 @@ type selectedTitle struct {
 }
 
 // expandDirectories keeps an ID that names neither a title nor a directory, so that its look-up reports the cause.
-func expandDirectories(ctx context.Context, gateway *client.Client, ids []string) (titles []selectedTitle, err error) {
+func expandDirectories(ctx context.Context, gateway *retryingClient, ids []string) (titles []selectedTitle, err error) {
 	for _, id := range ids {
 		var found []selectedTitle
 		name, nameErr := segment.DecodeTitleID(id)
-		if _, err := gateway.GetTitle(ctx, id); nameErr == nil && hasProblemCode(err, problem.TitleNotFound) {
+		if _, err := gateway.getTitle(ctx, id); nameErr == nil && hasProblemCode(err, problem.TitleNotFound) {
 			if found, err = listDirectory(ctx, gateway, name); err != nil {
 				return nil, err
 			}
+		} else if err != nil {
+			return nil, addTitleToError(id, err)
 		}
 		if len(found) == 0 {
 			found = []selectedTitle{{id: id}}
@@ -36,12 +38,10 @@ func expandDirectories(ctx context.Context, gateway *client.Client, ids []string
 }
 
 // listDirectory returns the titles at any depth in directory.
-func listDirectory(ctx context.Context, gateway *client.Client, directory string) (titles []selectedTitle, err error) {
+func listDirectory(ctx context.Context, gateway *retryingClient, directory string) (titles []selectedTitle, err error) {
 	for options := (client.ListOptions{Limit: pageSize, Directory: directory}); ; {
-		page, err := gateway.ListTitles(ctx, options)
-		if hasProblemCode(err, problem.Busy) {
-			continue // The gateway has held the request, and is still reading a large directory.
-		} else if err != nil {
+		page, err := gateway.listTitles(ctx, options)
+		if err != nil {
 			return nil, err
 		}
 		for _, subdirectory := range page.Directories {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,9 +25,9 @@ const (
 	maxConcurrentProbes   = 2
 	maxConcurrentSessions = 32
 	restateInterval       = 500 * time.Millisecond
-	// retryTimeout is how long a session retries failing requests. It outlasts the restart of a gateway.
-	retryTimeout = time.Minute
 )
+
+var errReplaced = errors.New("the title has a new version")
 
 // Values of Progress.State.
 const (
@@ -44,6 +45,8 @@ type Request struct {
 	Renditions []string
 	// StartSeconds and EndSeconds are media times. The end is clamped to each title.
 	StartSeconds, EndSeconds float64
+	// OnRetry, unless nil, receives each failed look-up of a title or directory that is repeated. It is called concurrently.
+	OnRetry func(error)
 }
 
 // Progress is the result of one demand statement.
@@ -54,48 +57,66 @@ type Progress struct {
 
 // Plan is a validated Request.
 type Plan struct {
-	// SegmentCount is the sum of Progress.NewlyReadyCount over a complete run. A
-	// video segment and the audio and subtitles of its session count as one.
+	// SegmentCount is the sum of Progress.NewlyReadyCount over a complete run. A video segment and the audio and
+	// subtitles of its session count as one. Run updates it for replaced titles, but never during a call of onProgress.
 	SegmentCount int
 
-	gateway *client.Client
+	gateway *retryingClient
+	request Request
+	titles  []plannedTitle
+}
+
+// plannedTitle holds the demands that cover one version of a title.
+type plannedTitle struct {
+	selectedTitle
+	version string
 	demands []client.Demand
 }
 
 // NewPlan looks up every title, so that a wrong argument fails before any segment is encoded.
 func NewPlan(ctx context.Context, gateway *client.Client, request Request) (*Plan, error) {
-	titles, err := expandDirectories(ctx, gateway, request.TitleIDs)
+	plan := &Plan{gateway: &retryingClient{Client: gateway, onRetry: request.OnRetry}, request: request}
+	titles, err := expandDirectories(ctx, plan.gateway, request.TitleIDs)
 	if err != nil {
 		return nil, err
 	}
-	demandsByTitle := make([][]client.Demand, len(titles))
+	return plan, plan.planTitles(ctx, titles)
+}
+
+// planTitles replaces p.titles, and adds their segments to p.SegmentCount.
+func (p *Plan) planTitles(ctx context.Context, titles []selectedTitle) error {
+	p.titles = make([]plannedTitle, len(titles))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentProbes)
 	for index, selected := range titles {
-		group.Go(func() error {
-			title, err := gateway.GetTitle(ctx, selected.id)
-			if selected.isInDirectory &&
-				(hasProblemCode(err, problem.UnsupportedMedia) || err == nil && title.DurationSeconds <= request.StartSeconds) {
-				return nil
-			}
-			if err == nil {
-				titleRequest := request
-				if selected.isInDirectory {
-					titleRequest.Renditions = limitRenditions(request.Renditions, len(title.Renditions))
-				}
-				demandsByTitle[index], err = buildDemands(title, titleRequest)
-			}
+		group.Go(func() (err error) {
+			p.titles[index], err = p.planTitle(ctx, selected)
 			return addTitleToError(selected.id, err)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	err := group.Wait()
+	for _, planned := range p.titles {
+		for _, demand := range planned.demands {
+			p.SegmentCount += countSegments(demand.PositionSeconds, demand.Windows[0].EndSeconds)
+		}
 	}
-	plan := &Plan{gateway: gateway, demands: slices.Concat(demandsByTitle...)}
-	for _, demand := range plan.demands {
-		plan.SegmentCount += countSegments(demand.PositionSeconds, demand.Windows[0].EndSeconds)
+	return err
+}
+
+func (p *Plan) planTitle(ctx context.Context, selected selectedTitle) (plannedTitle, error) {
+	request := p.request
+	title, err := p.gateway.getTitle(ctx, selected.id)
+	if selected.isInDirectory &&
+		(hasProblemCode(err, problem.UnsupportedMedia) || err == nil && title.DurationSeconds <= request.StartSeconds) {
+		return plannedTitle{}, nil
+	} else if err != nil {
+		return plannedTitle{}, err
 	}
-	return plan, nil
+	if selected.isInDirectory {
+		request.Renditions = limitRenditions(request.Renditions, len(title.Renditions))
+	}
+	demands, err := buildDemands(title, request)
+	return plannedTitle{selectedTitle: selected, version: title.Version, demands: demands}, err
 }
 
 // limitRenditions replaces the names above the first renditionCount steps of the ladder by the highest of those steps.
@@ -157,17 +178,59 @@ func selectName(names []string, index int) string {
 	return names[index%len(names)]
 }
 
-// Run returns when every segment is ready, or on the first permanent failure. It calls onProgress concurrently.
+// Run returns when every segment is ready, or on the first permanent failure. It calls
+// onProgress concurrently. A title that gets a new version meanwhile is planned again.
 func (p *Plan) Run(ctx context.Context, onProgress func(Progress)) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentSessions)
-	for _, demand := range p.demands {
-		group.Go(func() error { return addTitleToError(demand.Title, p.runSession(ctx, demand, onProgress)) })
+	var readyCount atomic.Int64
+	for len(p.titles) > 0 {
+		replaced, err := p.runSessions(ctx, func(progress Progress) {
+			readyCount.Add(int64(progress.NewlyReadyCount))
+			onProgress(progress)
+		})
+		if err != nil {
+			return err
+		}
+		p.SegmentCount = int(readyCount.Load())
+		if err := p.planTitles(ctx, replaced); err != nil {
+			return err
+		}
 	}
-	return group.Wait()
+	return nil
 }
 
-func (p *Plan) runSession(ctx context.Context, demand client.Demand, onProgress func(Progress)) error {
+// runSessions returns the titles that are incomplete because they have a new version.
+func (p *Plan) runSessions(ctx context.Context, onProgress func(Progress)) (replaced []selectedTitle, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSessions)
+	isReplaced := make([]atomic.Bool, len(p.titles))
+	for index, planned := range p.titles {
+		for _, demand := range planned.demands {
+			group.Go(func() error {
+				err := p.runSession(ctx, planned.version, demand, onProgress)
+				if errors.Is(err, errReplaced) || err != nil && p.hasNewVersion(ctx, planned) {
+					isReplaced[index].Store(true)
+					return nil
+				}
+				return addTitleToError(demand.Title, err)
+			})
+		}
+	}
+	err = group.Wait()
+	for index, planned := range p.titles {
+		if isReplaced[index].Load() {
+			replaced = append(replaced, planned.selectedTitle)
+		}
+	}
+	return replaced, err
+}
+
+// hasNewVersion explains a refusal of a position or track that only the planned version has.
+func (p *Plan) hasNewVersion(ctx context.Context, planned plannedTitle) bool {
+	title, err := p.gateway.GetTitle(ctx, planned.id)
+	return err == nil && title.Version != planned.version
+}
+
+func (p *Plan) runSession(ctx context.Context, version string, demand client.Demand, onProgress func(Progress)) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -175,15 +238,19 @@ func (p *Plan) runSession(ctx context.Context, demand client.Demand, onProgress 
 	// If the request fails, the demand expires after its TTL.
 	defer func() { _ = p.gateway.DeleteSession(context.WithoutCancel(ctx), sessionID) }()
 	window := demand.Windows[0]
-	for readyUntil, lastSuccess := window.StartSeconds, time.Now(); ; {
+	for readyUntil, policy := window.StartSeconds, (retryPolicy{}); ; {
 		progress := Progress{State: StateRetrying}
 		result, err := p.gateway.PutDemand(ctx, sessionID, demand)
-		if err == nil {
-			previous := readyUntil
-			readyUntil, lastSuccess = min(max(result.ReadyUntilSeconds, previous), window.EndSeconds), time.Now()
-			progress = Progress{State: getState(result), NewlyReadyCount: countSegments(previous, readyUntil)}
-		} else if !isRetryable(err) || time.Since(lastSuccess) > retryTimeout {
+		switch {
+		case policy.shouldRetry(err):
+		case err != nil:
 			return err
+		case result.Version != "" && result.Version != version:
+			return errReplaced
+		default:
+			previous := readyUntil
+			readyUntil = min(max(result.ReadyUntilSeconds, previous), window.EndSeconds)
+			progress = Progress{State: getState(result), NewlyReadyCount: countSegments(previous, readyUntil)}
 		}
 		onProgress(progress)
 		if readyUntil == window.EndSeconds {
@@ -223,11 +290,6 @@ func getState(result *client.DemandResult) string {
 		return StateBusy
 	}
 	return StateWarming
-}
-
-func isRetryable(err error) bool {
-	problem, isProblem := errors.AsType[*client.Problem](err)
-	return !isProblem || problem.IsRetryable()
 }
 
 // countSegments requires that startSeconds is the start of a segment.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -15,7 +16,9 @@ import (
 
 // scriptedGateway serves one 9 s title. It answers demand with each of answers in turn, and repeats the last.
 type scriptedGateway struct {
-	answers      []any
+	answers []any
+	// titles, unless empty, replaces the title in the same way.
+	titles       []any
 	segmentState string
 	deleteCount  int
 }
@@ -29,6 +32,8 @@ func (g *scriptedGateway) RoundTrip(request *http.Request) (*http.Response, erro
 		document, g.answers = g.answers[0], g.answers[min(1, len(g.answers)-1):]
 	case request.URL.Path == "/v1/explain":
 		document = client.Explanation{Segments: []client.SegmentExplanation{{Track: "360p", State: g.segmentState, Failure: "chunk 7"}}}
+	case len(g.titles) > 0:
+		document, g.titles = g.titles[0], g.titles[min(1, len(g.titles)-1):]
 	}
 	response := httptest.NewRecorder()
 	if problem, isProblem := document.(client.Problem); isProblem {
@@ -83,4 +88,34 @@ func TestDemandsCoverEveryAudioAndSubtitleTrack(t *testing.T) {
 		{Rendition: "720p", Audio: "audio-0", Subtitles: "subtitles-0", PositionSeconds: 2, Windows: windows},
 		{Rendition: "720p", Audio: "audio-1", Subtitles: "subtitles-0", PositionSeconds: 2, Windows: windows},
 	}, demands)
+}
+
+func newVersion(version string, durationSeconds float64) client.Title {
+	return client.Title{Version: version, DurationSeconds: durationSeconds, Renditions: []client.Track{{Name: "360p"}}}
+}
+
+func TestPlanWaitsForAProbeWhileTheClusterIsBusy(t *testing.T) {
+	titles := slices.Repeat([]any{client.Problem{Status: http.StatusServiceUnavailable, Code: "busy"}}, 1000)
+	titles = append(titles, newVersion("a", 9))
+	gateway := &scriptedGateway{titles: titles, answers: []any{client.DemandResult{ReadyUntilSeconds: 9}}}
+	_, err := gateway.warmTitle(t)
+	require.NoError(t, err)
+}
+
+func TestReplacedTitleIsPlannedAgain(t *testing.T) {
+	for _, firstAnswer := range []any{
+		client.DemandResult{Version: "b", ReadyUntilSeconds: 10}, client.Problem{Status: http.StatusBadRequest},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway := &client.Client{HTTPClient: &http.Client{Transport: &scriptedGateway{
+				titles:  []any{newVersion("a", 9), newVersion("a", 9), newVersion("b", 20)},
+				answers: []any{firstAnswer, client.DemandResult{Version: "b", ReadyUntilSeconds: 20}},
+			}}}
+			plan, err := NewPlan(t.Context(), gateway, Request{TitleIDs: []string{"film"}, EndSeconds: math.Inf(1)})
+			require.NoError(t, err)
+			readyCount := 0
+			require.NoError(t, plan.Run(t.Context(), func(progress Progress) { readyCount += progress.NewlyReadyCount }))
+			require.Equal(t, []int{10, 10}, []int{readyCount, plan.SegmentCount})
+		})
+	}
 }
