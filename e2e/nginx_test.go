@@ -76,7 +76,7 @@ func TestNginxAuthorizesEveryRequestAndSharesItsCache(t *testing.T) {
 	runProgram(t, playheadPath, "seal", "-i", identity, filepath.Join(source, "film.mp4"), filepath.Join(source, "sealed.age"))
 	cluster := startCluster(t, source, "--identity", identity, "--token-keys", tokenKeys, "--gateways", "2", "--worker-slots", "2")
 	// The small buffers stand for segments that are larger than those of this title.
-	proxy := startNginx(t, cluster.Gateways, "proxy_buffers 16 16k", "proxy_buffers 4 4k")
+	proxy := startNginx(t, cluster.Gateways, "proxy_buffers 16 16k", "proxy_buffers 4 4k", "buffer_size 32k", "buffer_size 4k")
 	mintToken := func(id string) string {
 		return strings.TrimSpace(runProgram(t, playheadPath, "token", "--token-keys", tokenKeys, id))
 	}
@@ -207,4 +207,30 @@ func TestNginxMovesSessionsOffDeadAndIsolatedGateways(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, refusal.Status)
 	require.Contains(t, string(refusal.Body), `"isolated":true`)
 	requireSessionsPlay()
+}
+
+func TestNoRequestMakesNginxMarkAGatewayAsFailed(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	tokenKeys := filepath.Join(t.TempDir(), "token.keys")
+	runProgram(t, playheadPath, "keygen", "--kind", "token", tokenKeys)
+	cluster := startCluster(t, "--encoder=fake", "--token-keys", tokenKeys, "--gateways=2")
+	proxy := startNginx(t, cluster.Gateways)
+	for _, path := range []string{"/1.m3u8", "/v1/sessions/s/demand", "/v1/titles/a/1/360p/0.m4s", "/v1//titles/a/1/360p/0.m4s"} {
+		for _, query := range []string{"", "?q=" + strings.Repeat("\xff", 8000)} {
+			for _, bodyBytes := range []int{0, 1, 64 << 10, 1 << 20} {
+				connection, err := net.Dial("tcp", strings.TrimPrefix(proxy.baseURL, "http://"))
+				require.NoError(t, err)
+				go fmt.Fprintf(connection, "GET %s%s HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s",
+					path, query, bodyBytes, make([]byte, bodyBytes))
+				_, _ = io.Copy(io.Discard, connection) // The access log has the result.
+				require.NoError(t, connection.Close())
+			}
+		}
+	}
+	waitForStatusOK(t, proxy.baseURL+"/healthz")
+	log, err := os.ReadFile(proxy.directory + "/playhead.log")
+	require.NoError(t, err)
+	require.Contains(t, string(log), "/1.m3u8 404")
+	require.NotRegexp(t, `(demand|m3u8|m4s) 5\d\d |"50\d`, string(log))
 }

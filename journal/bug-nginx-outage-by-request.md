@@ -1,0 +1,13 @@
+# Requests without a token took down everything behind nginx
+
+- **Found by** an independent tester (a model) of clients.
+- **Symptom:** five requests a second made nginx mark both gateways as failed, and a viewer got 502 for up to 88% of a cached segment's
+  requests.
+- **Cause:** one failed exchange removes a gateway for 2 s, and a client could cause one: a redirect whose `Location` exceeded
+  `proxy_buffer_size`, or a playlist request with a body, which the health subrequest announced and never sent. By the code, so could a
+  large body that the gateway refuses unread, and a stock player's 90 s hold in an authorization or after a refusal, where nginx waited 9 s.
+- **Fix:** deploy/nginx.conf has a header buffer of 32 KiB, which holds the longest URL after escaping, limits bodies to 64 KiB, sends no
+  header or body with the health subrequest, and waits 91 s after a refusal. The gateway ends an authorization after 8 s. `backup` servers
+  were rejected, because nginx does not support them with `hash`.
+- **Cost:** up to 28 KiB more for each request in progress in nginx; not measured.
+- **Test:** `TestNoRequestMakesNginxMarkAGatewayAsFailed` in e2e, and `TestAuthorizationOfAStockPlayerEndsBeforeTheTimeoutOfAProxy`.
