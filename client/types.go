@@ -114,8 +114,7 @@ type Demand struct {
 	Rate float64 `json:"rate"`
 	// Windows is nil for the default windows. An empty slice demands nothing.
 	Windows []Window `json:"windows,omitzero"`
-	// Sequence, if nonzero, must not fall within a session. A statement with a
-	// lower value than an earlier one is ignored.
+	// Sequence is not sent if it is zero, so count from 1. A statement with a lower value than one of the last 10 s is ignored.
 	Sequence uint64 `json:"sequence,omitempty"`
 }
 

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"runtime"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 )
@@ -36,6 +39,8 @@ const (
 type filteringListener struct {
 	*net.TCPListener
 	table *sessions.Table
+	// tokenKeys is nil if every request is allowed.
+	tokenKeys *token.Keys
 	// passed is nil unless sessions wait. It then has the descriptors of the connections that need a handler.
 	passed      chan int
 	acceptCount int
@@ -116,7 +121,7 @@ func (l *filteringListener) deferStatement(descriptor int, buffer []byte) bool {
 	byteCount, _, _ := unix.Recvfrom(descriptor, buffer, unix.MSG_PEEK)
 	request := buffer[:max(byteCount, 0)]
 	name := findStatingSession(request)
-	if name == "" {
+	if name == "" || !l.isAuthorized(request) {
 		return false
 	}
 	retryDelay := l.table.ScheduleRetry(name)
@@ -129,6 +134,14 @@ func (l *filteringListener) deferStatement(descriptor int, buffer []byte) bool {
 	_ = unix.Send(descriptor, fmt.Appendf(request[:0], "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n"+
 		"Cache-Control: no-store\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body), unix.MSG_MORE)
 	return true
+}
+
+func (l *filteringListener) isAuthorized(statement []byte) bool {
+	if l.tokenKeys == nil {
+		return true
+	}
+	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(statement), len(statement)))
+	return err == nil && httpapi.IsStatementAuthorized(l.tokenKeys, request)
 }
 
 // findStatingSession returns the session name if request is a complete demand statement. It returns ""

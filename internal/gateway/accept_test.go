@@ -3,16 +3,21 @@ package gateway
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/credential/keyfile"
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 )
 
@@ -71,6 +76,31 @@ func TestSaturatedListenerPassesOnlyRequestsThatNeedAHandler(t *testing.T) {
 	require.NoError(t, listener.Close())
 	_, err = listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestSaturatedListenerDefersOnlyAuthorizedStatements(t *testing.T) {
+	listener, keyPath := newSaturatedListener(t), filepath.Join(t.TempDir(), "token.keys")
+	require.NoError(t, keyfile.Create(keyPath, token.GenerateKey()))
+	var err error
+	listener.tokenKeys, err = token.Load(keyPath)
+	require.NoError(t, err)
+	formatHeader := func(titleID string, lifetime time.Duration) string {
+		text, err := listener.tokenKeys.Mint(token.Grant{TitleID: titleID, ExpiresAt: time.Now().Add(lifetime)})
+		require.NoError(t, err)
+		return "Authorization: Bearer " + text + "\r\n"
+	}
+	for header, isDeferred := range map[string]bool{
+		"": false, "Authorization: Bearer invalid\r\n": false, formatHeader("film", -time.Hour): false,
+		formatHeader("other", time.Hour): false, formatHeader("film", time.Hour): true,
+	} {
+		descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		_, err = unix.Write(descriptors[0],
+			[]byte("PUT /v1/sessions/new/demand HTTP/1.1\r\n"+header+"Content-Length: 16\r\n\r\n"+`{"title":"film"}`))
+		require.NoError(t, err)
+		require.Equal(t, isDeferred, listener.deferStatement(descriptors[1], make([]byte, maxPeekedBytes)), header)
+		require.NoError(t, errors.Join(unix.Close(descriptors[0]), unix.Close(descriptors[1])))
+	}
 }
 
 func FuzzFindStatingSession(f *testing.F) {

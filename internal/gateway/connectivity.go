@@ -2,13 +2,10 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -16,9 +13,11 @@ const (
 	connectivityCheckInterval = 100 * time.Millisecond
 	// isolationCheckCount consecutive checks must fail, so that a gateway that was paused can reconnect first.
 	isolationCheckCount = 3
+	// maxDisagreementCount checks allow for a scheduler that notices an outage of the store later, or its end earlier.
+	maxDisagreementCount = 8
 )
 
-// connectivity detects that the gateway reaches no other node. Its viewers are then better served by any other gateway.
+// connectivity detects that the gateway is cut off from the store. Its viewers are then better served by any other gateway.
 type connectivity struct {
 	current atomic.Pointer[context.Context]
 	cancel  context.CancelCauseFunc
@@ -58,20 +57,33 @@ func (c *connectivity) monitorCluster(ctx context.Context, isReachable func() bo
 	}
 }
 
+// isStoreReachable is false if the gateway reaches only a minority without a leader, which would not learn of a purge.
 func isStoreReachable(ctx context.Context, store httpapi.Store) bool {
 	storeStatus, _ := store.GetStatus(ctx)
-	isReachable := func(member client.StoreMember) bool {
-		return member.State != storeclient.StateUnreachable && member.State != storeclient.StateLost
+	reachableCount := 0
+	for _, member := range storeStatus.Members {
+		if member.State != storeclient.StateUnreachable && member.State != storeclient.StateLost {
+			reachableCount++
+		}
 	}
-	return slices.ContainsFunc(storeStatus.Members, isReachable)
+	return storeStatus.IsWritable || 2*reachableCount > len(storeStatus.Members)
 }
 
-// isClusterReachable uses the network only while no store node sends heartbeats.
-func isClusterReachable(ctx context.Context, store httpapi.Store, schedulers httpapi.Schedulers) bool {
-	if isStoreReachable(ctx, store) {
-		return true
+// schedulerStates is the part of schedulerclient.Router that newReachabilityCheck uses.
+type schedulerStates interface {
+	HasReachableScheduler() bool
+	HasAcceptingScheduler() bool
+}
+
+// newReachabilityCheck returns the isReachable of monitorCluster. Without the store, the gateway is isolated unless the
+// schedulers confirm the outage by refusing demand. Every gateway then has the same fault, and holds its requests.
+func newReachabilityCheck(ctx context.Context, store httpapi.Store, schedulers schedulerStates) func() bool {
+	disagreementCount := 0
+	return func() bool {
+		hasStore := isStoreReachable(ctx, store)
+		if disagreementCount++; hasStore || !schedulers.HasAcceptingScheduler() {
+			disagreementCount = 0
+		}
+		return hasStore || schedulers.HasReachableScheduler() && disagreementCount <= maxDisagreementCount
 	}
-	// Unlike GetStatus, this fails at once if no scheduler sends heartbeats.
-	_, err := schedulers.GetTimeline(ctx, segment.TitleVersion{})
-	return err == nil
 }

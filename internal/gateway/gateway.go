@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,7 +107,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	defer resolver.Close()
 	cluster := newConnectivity()
 	components.Go(func() {
-		cluster.monitorCluster(componentContext, func() bool { return isClusterReachable(componentContext, config.Store, router) })
+		cluster.monitorCluster(componentContext, newReachabilityCheck(componentContext, config.Store, router))
 	})
 	monitor, forecast := &health.Monitor{}, &health.DiskForecast{}
 	go monitor.WatchSource(componentContext, config.Catalog)
@@ -130,7 +131,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	n.SetReadinessCheck(newReadinessCheck(ctx, cluster, router, config.Store))
 	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
-	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: table}
+	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: table, tokenKeys: tokenKeys}
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
 }
 
@@ -216,7 +217,7 @@ func newReadinessCheck(
 		case !router.HasAcceptingScheduler() && time.Since(startedAt) < workerStartTimeout:
 			return errors.New("no scheduler accepts demand")
 		}
-		if err := store.CheckReadiness(); err != nil {
+		if err := cmp.Or(store.CheckReadiness(), context.Cause(cluster.getContext())); err != nil {
 			return err
 		}
 		wasReady.Store(true)

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,8 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
@@ -112,4 +117,52 @@ func TestCacheAndResponsesFitIntoTheMemoryLimit(t *testing.T) {
 	cacheBytes, maxResponseBytes := fitIntoMemory(1<<30, 4<<30, slog.New(slog.DiscardHandler))
 	require.EqualValues(t, 512<<20, cacheBytes)
 	require.EqualValues(t, 256<<20, maxResponseBytes)
+}
+
+// fakeCluster has three store nodes without a leader.
+type fakeCluster struct {
+	httpapi.Store
+	reachableStoreCount       int
+	hasScheduler, isAccepting bool
+}
+
+func (c fakeCluster) GetStatus(context.Context) (status client.StoreStatus, _ error) {
+	status.Members = slices.Repeat([]client.StoreMember{{State: storeclient.StateUnreachable}}, 3)
+	for offset := range c.reachableStoreCount {
+		status.Members[offset].State = storeclient.StateRecovering
+	}
+	return status, nil
+}
+
+func (c fakeCluster) HasReachableScheduler() bool { return c.hasScheduler }
+
+func (c fakeCluster) HasAcceptingScheduler() bool { return c.isAccepting }
+
+func TestGatewayWithoutAStoreMajorityIsIsolatedUnlessSchedulersConfirmTheOutage(t *testing.T) {
+	for cluster, expected := range map[fakeCluster][2]bool{
+		{reachableStoreCount: 2}:                                        {true, true},
+		{reachableStoreCount: 1}:                                        {false, false},
+		{reachableStoreCount: 1, hasScheduler: true}:                    {true, true},
+		{reachableStoreCount: 1, hasScheduler: true, isAccepting: true}: {true, false},
+		{reachableStoreCount: 2, hasScheduler: true, isAccepting: true}: {true, true},
+	} {
+		isReachable := newReachabilityCheck(t.Context(), cluster, cluster)
+		for range maxDisagreementCount {
+			require.Equal(t, expected[0], isReachable(), "%+v", cluster)
+		}
+		require.Equal(t, expected[1], isReachable(), "%+v", cluster)
+	}
+}
+
+func TestHeadersAreLimitedTo16KiB(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = serveUntilDrained(t.Context(), http.NotFoundHandler(), listener, discardLogger) }()
+	for byteCount, expected := range map[int]int{16_000: http.StatusNotFound, 17_000: http.StatusRequestHeaderFieldsTooLarge} {
+		connection := sendRawRequest(t, listener, "GET / HTTP/1.0\r\nPadding: "+strings.Repeat("a", byteCount)+"\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode)
+	}
 }

@@ -16,7 +16,8 @@ const (
 	readHeaderTimeout = 10 * time.Second
 	// transferTimeout ends a request whose client stops sending or reading.
 	transferTimeout = 2 * time.Minute
-	maxHeaderBytes  = 16 << 10
+	// maxHeaderBytes gives a limit of 16 KiB, because net/http adds 4 KiB.
+	maxHeaderBytes = 12 << 10
 	// drainTimeout exceeds the longest wait for a must segment, so a restart fails only prefetches.
 	drainTimeout = 3500 * time.Millisecond
 	// closeTimeout is the time after drainTimeout in which responses can still be written.

@@ -10,15 +10,20 @@ import (
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // startView runs the view of the store until ctx is done. group is nil unless config.SharesCache.
 func startView(
 	ctx context.Context, components *sync.WaitGroup, n *node.Node, config Config,
 ) (view *storeview.View, group *peercache.Group, _ error) {
+	var watcher *storeclient.Watcher
 	viewConfig := storeview.Config{
 		Store: config.Store, CacheBytes: config.CacheBytes,
-		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher { return config.Store.NewWatcher(onEvent) },
+		NewWatcher: func(onEvent func(model.Event)) storeview.Watcher {
+			watcher = config.Store.NewWatcher(onEvent)
+			return watcher
+		},
 	}
 	if config.SharesCache {
 		listener, err := n.ListenForPeers(ctx, config.PeerListen, config.Schedulers)
@@ -37,7 +42,9 @@ func startView(
 		})
 	}
 	components.Go(func() { view.Run(ctx) })
-	components.Go(func() { view.MonitorStore(ctx, func() bool { return isStoreReachable(ctx, config.Store) }) })
+	components.Go(func() {
+		view.MonitorStore(ctx, func() bool { return isStoreReachable(ctx, config.Store) && watcher.IsCurrent() })
+	})
 	components.Go(func() { memory.PaceCollector(ctx, view.CountCacheBytes) })
 	return view, group, nil
 }

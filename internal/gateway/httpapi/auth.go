@@ -1,17 +1,24 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/problem"
 )
 
-const grantCacheBytes = 32 << 20
+const (
+	grantCacheBytes         = 32 << 20
+	maxUnverifiedTokenBytes = 1 << 10
+)
 
 // authenticator verifies each token once: a player sends the same one with every request.
 type authenticator struct {
@@ -26,13 +33,32 @@ func newAuthenticator(keys *token.Keys) *authenticator {
 	})}
 }
 
-func (a *authenticator) authenticateCall(c *call) (token.Grant, error) {
+func findToken(header http.Header, query url.Values) string {
+	if scheme, credentials, _ := strings.Cut(header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return credentials
+	}
+	return query.Get("token")
+}
+
+// IsStatementAuthorized reports whether the token of request, a demand statement, covers its title. It reads the body.
+func IsStatementAuthorized(keys *token.Keys, request *http.Request) bool {
+	var document client.Demand
+	grant, err := keys.Verify(findToken(request.Header, parseQuery(request.URL.RawQuery)))
+	return err == nil && json.NewDecoder(request.Body).Decode(&document) == nil && grant.AllowsTitle(document.Title)
+}
+
+// canPassOn reports whether a playlist, which repeats it for every segment, may hold the token text.
+func (a *authenticator) canPassOn(text string) bool {
+	if a.keys == nil {
+		return len(url.QueryEscape(text)) <= maxUnverifiedTokenBytes
+	}
+	_, err := a.verifyToken(text)
+	return err == nil
+}
+
+func (a *authenticator) verifyToken(text string) (token.Grant, error) {
 	if a.keys == nil {
 		return token.Grant{IsOperator: true}, nil
-	}
-	text := c.query.Get("token")
-	if scheme, credentials, _ := strings.Cut(c.request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		text = credentials
 	}
 	if grant, isCached := a.grants.GetIfPresent(text); isCached && time.Now().Before(grant.ExpiresAt) {
 		return grant, nil

@@ -44,6 +44,7 @@ func TestEveryRouteChecksTheToken(t *testing.T) {
 			require.NotContains(h, response.Header().Get("Cache-Control"), "public")
 			require.NotContains(h, response.Body.String(), operator)
 			h.requireProblem(h.sendRequest(route.method, url, body), 401, "unauthorized")
+			h.requireProblem(h.sendRequest(http.MethodPost, url, ""), 401, "unauthorized")
 			h.requireProblem(h.sendRequest(route.method, url+"&token=A"+operator, body), 401, "unauthorized")
 			isForViewers := strings.Contains(route.path, "{")
 			require.Equal(h, isForViewers, h.sendRequest(route.method, url+"&token="+playback, body).Code < 300, url)
@@ -73,5 +74,17 @@ func TestTokenForAnotherTitleCannotEndASession(t *testing.T) {
 		h.requireOneDemand()
 		h.sendRequest(http.MethodDelete, "/v1/sessions/s?token="+own, "")
 		require.Empty(h, h.schedulers.listDemands())
+	}, requireTokens(t))
+}
+
+func TestPlaylistsRepeatNoLongOrInvalidToken(t *testing.T) {
+	url := formatTrackURL(film, "playlist.m3u8?token=")
+	runTest(t, func(h *harness) {
+		require.Contains(h, h.sendGet(url+"short").Body.String(), "0.m4s?token=short\n")
+		require.Contains(h, h.sendGet(url+strings.Repeat("a", 16_000)).Body.String(), "0.m4s\n")
+	})
+	runTest(t, func(h *harness) {
+		response := h.sendGet(url+"invalid", "Authorization", "Bearer "+h.mintToken(token.Grant{TitleID: filmID}))
+		require.Contains(h, response.Body.String(), "0.m4s\n")
 	}, requireTokens(t))
 }

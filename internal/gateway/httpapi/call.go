@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -20,8 +21,8 @@ const (
 	maxTitleIDBytes     = len("~XX") * segment.MaxTitleNameBytes
 )
 
-// ErrIsolated fails the requests that need another node while the gateway reaches none.
-var ErrIsolated = problem.Errorf(problem.Busy, "this gateway reaches no store node and no scheduler: try another gateway")
+// ErrIsolated fails the requests that need another node while the gateway is cut off from the store.
+var ErrIsolated = problem.Errorf(problem.Busy, "this gateway is cut off from the store: try another gateway")
 
 // Header values that all responses share.
 var (
@@ -56,6 +57,23 @@ type call struct {
 	heldAt time.Time
 	// releaseDemand ends the demand of a held request.
 	releaseDemand func(sessions.Outcome)
+}
+
+// literalQueryBytes matches the bytes that browsers send as they are, and for which url.ParseQuery drops a parameter.
+var literalQueryBytes = regexp.MustCompile(`;|%([0-9A-Fa-f]{2})?`)
+
+// parseQuery reads a semicolon, and a percent sign that starts no escape, as themselves.
+func parseQuery(text string) url.Values {
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		query, _ = url.ParseQuery(literalQueryBytes.ReplaceAllStringFunc(text, func(match string) string {
+			if len(match) > 1 {
+				return match
+			}
+			return url.QueryEscape(match)
+		}))
+	}
+	return query
 }
 
 // selectTitle sets titleID if the grant allows it. It refuses an overlong id, which caches would otherwise retain.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -97,16 +99,32 @@ func parsePlainRange(request *http.Request) storeview.ByteRange {
 	return storeview.ByteRange{Offset: int(first), Length: int(last - first + 1)}
 }
 
-func serveConditionally(c *call, object *storeview.Object) error {
-	// http.ServeContent departs from RFC 9110, which ignores Range with another
-	// method or unit, accepts the unit in any case, and makes an empty suffix unsatisfiable.
-	ranges := strings.ToLower(c.request.Header.Get("Range"))
-	if c.request.Method != http.MethodGet || !strings.HasPrefix(ranges, "bytes=") {
-		ranges = ""
-	} else if ranges == "bytes=-0" {
-		ranges = "bytes=" + object.ContentLength[0] + "-"
+var (
+	emptySuffixPattern = regexp.MustCompile(`^\s*-0+\s*$`)
+	// longPositionPattern matches the positions that may not fit into an int64.
+	longPositionPattern = regexp.MustCompile(`[1-9]\d{18,}`)
+)
+
+// normalizeRanges returns the Range header for http.ServeContent, which departs from RFC 9110. That ignores Range with another
+// method or unit, accepts the unit in any case and positions of any length, and makes an empty suffix unsatisfiable.
+func normalizeRanges(request *http.Request, contentLength string) string {
+	list, hasUnit := strings.CutPrefix(strings.ToLower(request.Header.Get("Range")), "bytes=")
+	if request.Method != http.MethodGet || !hasUnit {
+		return ""
 	}
-	c.request.Header.Set("Range", ranges)
+	ranges := strings.Split(longPositionPattern.ReplaceAllString(list, strconv.Itoa(math.MaxInt64)), ",")
+	for offset, text := range ranges {
+		ranges[offset] = emptySuffixPattern.ReplaceAllString(text, contentLength+"-")
+	}
+	return "bytes=" + strings.Join(ranges, ",")
+}
+
+func serveConditionally(c *call, object *storeview.Object) error {
+	header := c.request.Header
+	for _, name := range []string{"If-Match", "If-None-Match"} {
+		header.Set(name, strings.Join(header[name], ",")) // http.ServeContent reads only the first line.
+	}
+	header.Set("Range", normalizeRanges(c.request, object.ContentLength[0]))
 	interceptor := &errorInterceptor{ResponseWriter: c.writer}
 	http.ServeContent(interceptor, c.request, "", time.Time{}, bytes.NewReader(object.Data))
 	if interceptor.errorStatus == 0 {

@@ -25,6 +25,8 @@ const (
 	maxWindowCount = 32
 	// maxStatedRate is the highest playback rate that browsers allow.
 	maxStatedRate = 16
+	// viewer.Statement.Sequence is the stated value plus 1, so that 0 is ordered too. absentSequence wraps to "unordered".
+	absentSequence = math.MaxUint64
 )
 
 func (s *server) putDemand(c *call) error {
@@ -104,7 +106,7 @@ func (s *server) deleteSession(c *call) error {
 
 // readDemand decodes the request body, and checks everything that does not depend on the title.
 func readDemand(c *call) (client.Demand, error) {
-	document := client.Demand{PositionSeconds: math.NaN(), Rate: 1}
+	document := client.Demand{PositionSeconds: math.NaN(), Rate: 1, Sequence: absentSequence}
 	body, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxDemandBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return document, problem.Errorf(codeRequestTooLarge, "the demand has more than %d bytes", maxDemandBytes)
@@ -135,7 +137,7 @@ func validateDemand(document *client.Demand) error {
 
 func buildStatement(document *client.Demand, title segment.TitleRef, manifest *segment.Manifest) (viewer.Statement, error) {
 	statement := viewer.Statement{
-		Title: viewer.NewTitle(title, manifest), Rate: document.Rate, Sequence: document.Sequence,
+		Title: viewer.NewTitle(title, manifest), Rate: document.Rate, Sequence: document.Sequence + 1,
 	}
 	// A player's clock can pass the end of the title by the length of the last frame.
 	if document.PositionSeconds < 0 || document.PositionSeconds > convertToSeconds(manifest.Duration+segment.Duration) {

@@ -133,3 +133,11 @@ func FuzzPutDemand(f *testing.F) {
 		}
 	})
 }
+
+func TestSequenceZeroIsOrderedButAnAbsentOneIsNot(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.putDemand(`"position_s": 500, "sequence": 1`)
+		require.True(h, decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 0, "sequence": 0`)).IsStale)
+		require.False(h, decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 0`)).IsStale)
+	})
+}

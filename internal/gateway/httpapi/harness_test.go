@@ -125,7 +125,7 @@ func (h *harness) startRequest(
 ) func() *httptest.ResponseRecorder {
 	request := httptest.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	for offset := 0; offset < len(headers); offset += 2 {
-		request.Header.Set(headers[offset], headers[offset+1])
+		request.Header.Add(headers[offset], headers[offset+1])
 	}
 	response, panicValues := httptest.NewRecorder(), make(chan any, 1)
 	go func() {

@@ -51,7 +51,8 @@ func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		use(now, v)
 		c.hasPlayed, c.isStockPlayer = v.HasPlayed(), v.IsStockPlayer()
-		if timeout := v.GetRequestTimeout(); timeout > max(c.timeout, viewer.RequestTimeout) {
+		// A proxy takes a slow authorization for a failure of the gateway.
+		if timeout := v.GetRequestTimeout(); timeout > max(c.timeout, viewer.RequestTimeout) && !c.isAuthorization() {
 			if c.timeout = timeout; c.timer != nil {
 				c.timer.Reset(timeout)
 			}

@@ -56,6 +56,9 @@ func validateExchange(request *http.Request, body string, response *httptest.Res
 	}
 	path := convertPattern(request.Pattern)
 	item := document.Paths.Value(path)
+	if item.GetOperation(request.Method) == nil && response.Code == http.StatusUnauthorized {
+		return nil
+	}
 	input := &openapi3filter.RequestValidationInput{
 		Request: request, PathParams: map[string]string{},
 		Route: &routers.Route{Spec: document, PathItem: item, Operation: item.GetOperation(request.Method)},

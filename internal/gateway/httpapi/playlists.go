@@ -35,7 +35,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)
-	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, heights, title.Version, formatChildQuery(c))
+	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, heights, title.Version, s.formatChildQuery(c))
 }
 
 // ignoresRotation reports whether userAgent is AVPlayer or WebKit, whose HLS is reported to ignore the matrix of a track.
@@ -71,7 +71,7 @@ func (s *server) getMediaPlaylist(c *call) error {
 	}
 	s.observePlaylist(c)
 	setPlaylistHeaders(c)
-	return playlist.WriteMedia(c.writer, manifest.Manifest, track, formatChildQuery(c))
+	return playlist.WriteMedia(c.writer, manifest.Manifest, track, s.formatChildQuery(c))
 }
 
 func (s *server) observePlaylist(c *call) {
@@ -86,12 +86,12 @@ func setPlaylistHeaders(c *call) {
 
 // formatChildQuery returns the query for the URLs in a playlist. A token that
 // arrived in a header stays out of URLs.
-func formatChildQuery(c *call) string {
+func (s *server) formatChildQuery(c *call) string {
 	query := url.Values{}
 	if c.session.Name != "" {
 		query.Set("session", c.session.Name)
 	}
-	if text := c.query.Get("token"); text != "" {
+	if text := c.query.Get("token"); text != "" && s.authenticator.canPassOn(text) {
 		query.Set("token", text)
 	}
 	return strings.TrimSuffix("?"+query.Encode(), "?")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -54,6 +55,19 @@ var statusByCode = map[problem.Code]int{
 	problem.SourceUnavailable: http.StatusBadGateway,
 	problem.Busy:              http.StatusServiceUnavailable,
 	problem.StoreFull:         http.StatusInsufficientStorage,
+}
+
+// findCause returns the reason for a retryable err, which a component that was only cancelled cannot know.
+func (c *call) findCause(err error) error {
+	_, isPublic := errors.AsType[*problem.Error](err)
+	switch {
+	case isPublic && statusByCode[problem.GetCode(err)] < http.StatusInternalServerError:
+	case c.cluster.Err() != nil || errors.Is(err, storeview.ErrCutOff):
+		return ErrIsolated
+	case !isPublic && c.ctx != nil && problem.GetCode(context.Cause(c.ctx)) == problem.Busy:
+		return context.Cause(c.ctx)
+	}
+	return err
 }
 
 func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request, err error) {

@@ -18,6 +18,10 @@ const (
 	storageHeader = "Playhead-Storage"
 )
 
+func (c *call) isAuthorization() bool {
+	return c.version.Version != 0 && c.request.Header.Get(proxyHeader) == proxyAuthorize
+}
+
 // authorizeSegment makes the checks of a request for a segment, and moves its session's playhead, without reading it.
 func (s *server) authorizeSegment(c *call) error {
 	if c.request.PathValue("file") != "" {

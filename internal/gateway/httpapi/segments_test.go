@@ -56,6 +56,10 @@ func TestRangesAndConditionals(t *testing.T) {
 			{[]string{"If-None-Match", `"other", W/` + segmentZeroTag}, 304, ""},
 			{[]string{"If-None-Match", `"other"`}, 200, "segment 0"},
 			{[]string{"If-Match", segmentZeroTag}, 200, "segment 0"},
+			{[]string{"If-Match", `"other"`, "If-Match", segmentZeroTag}, 200, "segment 0"},
+			{[]string{"If-None-Match", `"other"`, "If-None-Match", segmentZeroTag}, 304, ""},
+			{[]string{"Range", "bytes=8-18446744073709551615"}, 206, "0"},
+			{[]string{"Range", "bytes=0-1, -0"}, 206, "se"},
 		} {
 			response := h.sendGet(url, test.headers...)
 			require.Equal(h, test.status, response.Code, test.headers)

@@ -65,7 +65,7 @@ type Config struct {
 	Schedulers  Schedulers
 	Store       Store
 	Workers     Workers
-	// GetClusterContext returns a context that ends with cause ErrIsolated when the gateway reaches no other node.
+	// GetClusterContext returns a context that ends with cause ErrIsolated when the gateway is cut off from the store.
 	GetClusterContext func() context.Context
 	Monitor           *health.Monitor
 	Forecast          *health.DiskForecast
@@ -148,14 +148,14 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 
 func (s *server) serveRoute(route *route, c *call) error {
 	request := c.request
+	var err error
+	if c.grant, err = s.authenticator.verifyToken(findToken(request.Header, c.query)); err != nil {
+		return err
+	}
 	if request.Method != route.method && (request.Method != http.MethodHead || route.method != http.MethodGet) {
 		allowed := strings.Replace(route.method, http.MethodGet, "GET, HEAD", 1)
 		c.writer.Header().Set("Allow", allowed)
 		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, allowed)
-	}
-	var err error
-	if c.grant, err = s.authenticator.authenticateCall(c); err != nil {
-		return err
 	}
 	c.session.Client = hashClient(c.grant.Subject, findClientAddress(request, s.TrustedProxies))
 	if route.access == accessOperator && !c.grant.IsOperator {
@@ -172,7 +172,7 @@ func (s *server) serveRoute(route *route, c *call) error {
 		}
 	}
 	defer c.releaseResources()
-	if c.version.Version != 0 && request.Header.Get(proxyHeader) == proxyAuthorize {
+	if c.isAuthorization() {
 		return s.authorizeSegment(c)
 	}
 	return s.handleWithinBudget(c, route.handle)

@@ -208,3 +208,11 @@ func TestOverlongTitleIDsReachNoCache(t *testing.T) {
 		require.Zero(h, h.View.CountTitles())
 	})
 }
+
+func TestQueryKeepsSemicolonsAndPercentSigns(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.catalog.setRevision("a;b 100%.mp4", "first")
+		list := decodeResponse[client.TitleList](h, h.sendGet("/v1/titles?name=a;b%20100%.mp4"))
+		require.Equal(h, []client.TitleSummary{{ID: "a~3Bb~20100~25.mp4", Name: "a;b 100%.mp4"}}, list.Titles)
+	})
+}

@@ -58,8 +58,8 @@ func (t *Title) Release() {
 
 // WaitUntilSynchronized waits for the store's first report on the title. It returns ErrPurged after a purge.
 func (t *Title) WaitUntilSynchronized(ctx context.Context) error {
-	if t.view.isCutOff.Load() {
-		return errCutOff
+	if t.view.isCutOff() {
+		return ErrCutOff
 	} else if t.isLive.Load() {
 		return nil
 	}
@@ -104,7 +104,7 @@ func (t *Title) HasFailures() bool { return t.hasFailures.Load() }
 
 // GetCached returns the object at key if it can be served without waiting, or nil.
 func (t *Title) GetCached(key segment.Key) *Object {
-	if !t.isLive.Load() || t.view.isCutOff.Load() {
+	if !t.isLive.Load() || t.view.isCutOff() {
 		// The title may have been purged while no event could arrive.
 		return nil
 	}

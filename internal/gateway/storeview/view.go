@@ -78,7 +78,6 @@ type View struct {
 	stripes   [stripeCount]stripe
 
 	contact    atomic.Pointer[storeContact]
-	isCutOff   atomic.Bool
 	titleCount atomic.Int64
 }
 
