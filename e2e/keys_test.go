@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -80,15 +81,23 @@ func TestResealingLeavesNoChunkUnderTheOldKey(t *testing.T) {
 	runProgram(t, playheadPath, "keygen", newKey)
 	title, foreignChunk := filepath.Join(directory, "film.playhead"), filepath.Join(directory, "film", "segments-00000.age")
 	runProgram(t, playheadPath, "seal", "-i", oldKey, "--chunk-size=1KiB", input, title)
-	runProgram(t, playheadPath, "seal", "-i", oldKey, "--chunk-size=1KiB", "--force", "--keep-chunks", input, title)
-	require.NoError(t, os.WriteFile(foreignChunk, nil, 0o600))
 	listChunks := func() []string {
 		chunks, _ := filepath.Glob(filepath.Join(directory, "film", "playhead-*.age"))
 		return chunks
 	}
+	keptChunks := listChunks()
+	runProgram(t, playheadPath, "seal", "-i", oldKey, "--chunk-size=1KiB", "--force", "--keep-chunks", input, title)
+	require.NoError(t, os.WriteFile(foreignChunk, nil, 0o600))
 	require.Len(t, listChunks(), 6)
 
-	runProgram(t, playheadPath, "seal", "-i", newKey, "-i", oldKey, "--chunk-size=1KiB", "--force", title, title)
+	reseal := exec.Command(playheadPath, "seal", "-i", newKey, "-i", oldKey, "--chunk-size=1KiB", "--force", title, title)
+	output, err := reseal.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	keptPrefix := strings.TrimSuffix(filepath.Base(keptChunks[0]), "00000.age")
+	require.Contains(t, string(output), `Kept 3 old chunks: "film/`+keptPrefix+`*"`)
+	for _, path := range keptChunks {
+		require.NoError(t, os.Remove(path))
+	}
 	require.Len(t, listChunks(), 3)
 	require.FileExists(t, foreignChunk)
 	for _, path := range append(listChunks(), title) {
@@ -103,7 +112,7 @@ func TestLostSegmentKeyIsReportedAndPurged(t *testing.T) {
 	oldFile, newFile := filepath.Join(keys, "old"), filepath.Join(keys, "new")
 	lostID := strings.TrimSpace(runProgram(t, playheadPath, "keygen", "--kind", "segment", oldFile))
 	runProgram(t, playheadPath, "keygen", "--kind", "segment", newFile)
-	require.NoError(t, keyfile.Append(newFile, "lost "+lostID))
+	require.NoError(t, keyfile.Append(t.Context(), newFile, "lost "+lostID))
 	archive.sealCopy(t, archive.identityFile, "later.age")
 	cluster := startClusterIn(t, dataDirectory, append(archive.getUpArguments(), "--segment-keys", oldFile)...)
 	getStatus := func(id string) int {

@@ -127,7 +127,8 @@ func TestOnboardedTitleSurvivesKeyRotationAndEndsWithItsChunks(t *testing.T) {
 
 	newKey := filepath.Join(t.TempDir(), "key")
 	runProgram(t, playheadPath, "keygen", newKey)
-	require.Contains(t, runProgram(t, playheadPath, "rekey", manifests, "-i", newKey, "-i", archive.identityFile), "1 rekeyed")
+	require.Contains(t, runProgram(t, playheadPath, "rekey", archive.directory, "--manifests", manifests,
+		"--exclude", "sealed.mp4.age", "-i", newKey, "-i", archive.identityFile), "1 rekeyed")
 	restartCluster := func() {
 		require.NoError(t, cluster.Stop())
 		cluster = startClusterIn(t, dataDirectory, archive.directory, "--manifests", manifests, "--identity", newKey)

@@ -31,7 +31,7 @@ machines and pass it as --tls-dir. Keep DIR/ca.key off those machines.`,
 			}
 			lifetime := time.Duration(lifetimeDays) * 24 * time.Hour
 			for _, name := range names {
-				if err := pki.Issue(directory, name, lifetime); err != nil {
+				if err := pki.Issue(command.Context(), directory, name, lifetime); err != nil {
 					return err
 				}
 				_, _ = fmt.Fprintf(command.OutOrStdout(), "--tls-dir %s is valid until %s\n",

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +57,7 @@ func (o keygenOptions) updateKeyFile(command *cobra.Command, path string) error 
 		return fmt.Errorf("--kind is %q, expected source, segment or token", o.kind)
 	}
 	if o.shouldPromote {
-		err := keyfile.PromoteLast(path, keyPrefix)
+		err := keyfile.PromoteLast(command.Context(), path, keyPrefix)
 		if errors.Is(err, keyfile.ErrAlreadyPromoted) {
 			command.PrintErrf("%s is unchanged: %v.\n", path, err)
 			return nil
@@ -65,7 +69,7 @@ func (o keygenOptions) updateKeyFile(command *cobra.Command, path string) error 
 		return err
 	}
 	if o.shouldAdd {
-		err = o.appendKey(path, lines)
+		err = o.appendKey(command.Context(), path, lines)
 	} else if err = keyfile.Create(path, lines...); errors.Is(err, fs.ErrExist) {
 		err = fmt.Errorf("%w: pass --add to append a key to it", err)
 	}
@@ -88,18 +92,35 @@ func (o keygenOptions) generateKey() (lines []string, publicName string, err err
 	return []string{"# public key: " + publicKey, secretKey}, publicKey, err
 }
 
-// appendKey refuses a file of another kind, which no node could load afterwards.
-func (o keygenOptions) appendKey(path string, lines []string) error {
+// appendKey refuses a file that nodes cannot load. It may be of another kind or encrypted, and a rewrite would damage it.
+func (o keygenOptions) appendKey(ctx context.Context, path string, lines []string) error {
 	_, err := keyfile.Parse(path, func(line string) (string, error) {
 		for kind, prefix := range keyPrefixByKind {
 			if kind != o.kind && strings.HasPrefix(line, prefix) {
 				return "", fmt.Errorf("found a %s key, but --kind is %s", kind, o.kind)
 			}
 		}
+		if !utf8.ValidString(line) || strings.ContainsFunc(line, isBinaryCharacter) {
+			return "", errors.New("expected a key, but found binary data")
+		}
 		return line, nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, o.checkKeyFile(path)); err != nil {
 		return err
 	}
-	return keyfile.Append(path, lines...)
+	return keyfile.Append(ctx, path, lines...)
+}
+
+func isBinaryCharacter(character rune) bool { return unicode.IsControl(character) && character != '\t' }
+
+func (o keygenOptions) checkKeyFile(path string) (err error) {
+	switch o.kind {
+	case "segment":
+		_, err = keyfile.Parse(path, keyring.ComputeKeyID)
+	case "token":
+		_, err = token.Load(path)
+	default:
+		_, err = sealed.LoadIdentities([]string{path})
+	}
+	return err
 }

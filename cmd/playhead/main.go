@@ -15,6 +15,7 @@ func main() {
 		Use: "playhead", Short: "Encode video segments on demand, in deadline order", Example: "  playhead up ~/Videos",
 	}
 	cli.AddSettingSources(root)
+	refuseSecretArguments(root)
 	roles := []*cobra.Command{newGatewayCommand(), newSchedulerCommand(), newWorkerCommand(), newStoreCommand()}
 	cli.AddCommandGroup(root, "Run a cluster on one machine:", newUpCommand(roles))
 	cli.AddCommandGroup(root, "Run one node:", roles...)

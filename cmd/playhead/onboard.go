@@ -28,8 +28,8 @@ func newOnboardCommand() *cobra.Command {
 		Short: "Write the manifests of all chunked titles in an archive, without reading the titles",
 		Long: `Write NAME.playhead for each directory NAME below ARCHIVE that has files matching
 --chunks. AES chunks in S3 are taken from the listing, and of others only the
-two ends are read. Titles that have a manifest are skipped, so an interrupted
-run resumes.`,
+two ends are read. The end of each title is authenticated. Titles that have a
+manifest are skipped, so an interrupted run resumes.`,
 		Example: "  playhead onboard s3://archive --chunks 'part-*' --identity archive.key --title-keys keys.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -51,9 +51,10 @@ run resumes.`,
 		"associated data of each chunk, with {path}, {directory}, {file}, {index}, {index+1}, {index:be32} or {index:be64}")
 	flags.BoolVar(&config.AssumesComplete, "assume-complete", false, "accept titles whose first or last chunk could be missing")
 	flags.BoolVar(&config.ChecksAllKeys, "check-keys", false,
-		"read one AES chunk of each title to check its key, and replace existing manifests with a wrong one")
+		"check existing manifests, and replace those with a wrong AES key or a partial last chunk")
 	flags.BoolVar(&config.IsPortable, "portable", false,
 		"read the tag of each AES chunk in S3, so that the manifests stay valid if ETags change")
+	flags.StringArrayVar(&config.ExcludedPatterns, "exclude", nil, excludeUsage)
 	flags.StringVar(&options.partition, "partition", "0/1", "INDEX/COUNT: onboard only one of COUNT disjoint sets of titles")
 	flags.IntVar(&config.Partition.Depth, "partition-depth", 1, "leading path elements that select the partition of a title")
 	flags.IntVar(&config.Parallelism, "parallel-titles", 16, "number of titles in progress")
@@ -77,7 +78,7 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 	if err := config.AssociatedData.Validate(); err != nil {
 		return fmt.Errorf("--associated-data: %w", err)
 	}
-	if config.Archive, err = objectstore.OpenExisting(location); err != nil {
+	if config.Archive, err = objectstore.OpenStrict(location); err != nil {
 		return fmt.Errorf("ARCHIVE: %w", err)
 	}
 	if config.Writer.Store, err = objectstore.OpenExisting(cmp.Or(o.manifestLocation, location)); err != nil {
@@ -89,7 +90,7 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 	if config.ManifestIdentities, err = sealed.LoadIdentities(o.identityFiles); err != nil {
 		return err
 	}
-	config.ShouldReplace = o.shouldReplace
+	config.ShouldReplace, config.MayDropRecipients = o.shouldReplace, len(o.recipients) > 0
 	return o.selectKeySource()
 }
 
@@ -124,16 +125,14 @@ func (o *onboardOptions) onboardArchive(command *cobra.Command) error {
 	o.config.Archive, o.config.OnTitle = archive, progress.record
 	counts, err := progress.counts, closeProgressBar(progress.bar, onboard.Run(command.Context(), o.config))
 	fmt.Fprintf(command.OutOrStdout(), "Titles: %d written, %d skipped, %d failed. Read %s of the archive.\n",
-		counts[onboard.Written]+counts[onboard.WrittenUnchecked], counts[onboard.Skipped], progress.failureCount,
+		counts[onboard.Written], counts[onboard.Skipped], progress.failureCount,
 		humanize.Bytes(uint64(archive.ReadBytes.Load())))
-	if count := counts[onboard.WrittenUnchecked]; count > 0 {
-		fmt.Fprintf(command.OutOrStdout(), "The AES keys of %d titles are checked only when they play, or by --check-keys.\n", count)
-	}
 	switch {
 	case err != nil:
 		return err
 	case progress.failureCount > 0:
-		return fmt.Errorf("%d titles failed: run the command again to retry them", progress.failureCount)
+		return fmt.Errorf("%d titles failed: run the command again to retry them. A path that holds no title needs --exclude",
+			progress.failureCount)
 	case len(counts) == 0 && o.config.Partition.Count == 1:
 		return fmt.Errorf("no directory below ARCHIVE has a file that matches --chunks %q", o.config.ChunkPattern)
 	}

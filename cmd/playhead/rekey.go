@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,19 +13,29 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
-const parallelRekeys = 64
+const (
+	parallelRekeys = 64
+	excludeUsage   = "path or pattern within the archive that holds no title, such as an empty directory; repeatable"
+)
+
+type rekeyOptions struct {
+	sealOutputOptions
+	manifestLocation string
+	excludedPatterns []string
+}
 
 func newRekeyCommand() *cobra.Command {
-	var options sealOutputOptions
+	var options rekeyOptions
 	command := &cobra.Command{
 		Use:   "rekey LOCATION --identity FILE",
 		Short: "Encrypt all chunk manifests to a new source key",
-		Long: `Encrypt each NAME.playhead below LOCATION to the first key of --identity, if one
-of its other keys opens it. LOCATION is the source, or the tree of --manifests.
+		Long: `Encrypt each NAME.playhead to the first key of --identity, if one of its other
+keys opens it. LOCATION is the cluster's source. Pass its --manifests too.
 
 Chunks are neither read nor changed, and titles keep their versions and segments.
-Finished manifests are skipped, so an interrupted run resumes.`,
-		Example: "  playhead rekey s3://manifests --identity archive.key",
+Finished manifests are skipped, so an interrupted run resumes. The exit status
+is 0 only if every file was inspected, and none needs an old key.`,
+		Example: "  playhead rekey s3://archive --manifests s3://manifests --identity archive.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			rekeyer, err := newRekeyer(options, arguments[0])
@@ -34,29 +45,43 @@ Finished manifests are skipped, so an interrupted run resumes.`,
 			return runRekeyer(command, rekeyer)
 		},
 	}
-	command.Flags().StringSliceVarP(&options.identityFiles, "identity", "i", nil, "age key file, with the new key first; repeatable")
-	command.Flags().StringSliceVarP(&options.recipients, "recipient", "r", nil, "further age public key to encrypt to; repeatable")
+	flags := command.Flags()
+	flags.StringSliceVarP(&options.identityFiles, "identity", "i", nil, "age key file, with the new key first; repeatable")
+	flags.StringSliceVarP(&options.recipients, "recipient", "r", nil, "further age public key to encrypt to; repeatable")
+	flags.StringVar(&options.manifestLocation, "manifests", "", "directory or s3:// URL of chunk manifests outside the source")
+	flags.StringArrayVar(&options.excludedPatterns, "exclude", nil, excludeUsage)
 	cobra.CheckErr(command.MarkFlagRequired("identity"))
 	return command
 }
 
-func newRekeyer(options sealOutputOptions, location string) (rekeyer sealed.Rekeyer, _ error) {
+func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
+	rekeyer := sealed.Rekeyer{
+		ExcludedPatterns: options.excludedPatterns, SuspectsOtherManifests: options.manifestLocation == "", Parallelism: parallelRekeys,
+	}
 	identities, err := sealed.LoadIdentities(options.identityFiles)
 	if err != nil || len(identities) == 0 {
 		return rekeyer, fmt.Errorf("--identity: %w", cmp.Or(err, errors.New("expected a key file")))
 	}
-	rekeyer.Current, rekeyer.Parallelism = identities[0], parallelRekeys
+	rekeyer.Current, rekeyer.OtherIdentities = identities[0], identities[1:]
 	options.recipients = append([]string{fmt.Sprint(rekeyer.Current.Recipient)}, options.recipients...)
-	if rekeyer.Writer.Recipients, err = options.loadRecipients(); err != nil {
+	if rekeyer.Recipients, err = options.loadRecipients(); err != nil {
 		return rekeyer, err
 	}
-	rekeyer.Retired = slices.DeleteFunc(identities, func(identity sealed.Identity) bool {
-		return slices.Contains(options.recipients, fmt.Sprint(identity.Recipient))
-	})
-	if rekeyer.Writer.Store, err = objectstore.OpenExisting(location); err != nil {
+	if rekeyer.Source, err = objectstore.OpenStrict(location); err != nil {
 		return rekeyer, fmt.Errorf("LOCATION: %w", err)
 	}
+	if options.manifestLocation != "" && !isSameLocation(location, options.manifestLocation) {
+		if rekeyer.Manifests, err = objectstore.OpenStrict(options.manifestLocation); err != nil {
+			return rekeyer, fmt.Errorf("--manifests: %w", err)
+		}
+	}
 	return rekeyer, nil
+}
+
+func isSameLocation(first, second string) bool {
+	firstInfo, _ := os.Stat(first)
+	secondInfo, _ := os.Stat(second)
+	return strings.TrimSuffix(first, "/") == strings.TrimSuffix(second, "/") || os.SameFile(firstInfo, secondInfo)
 }
 
 func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer) error {
@@ -67,10 +92,10 @@ func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer) error {
 		progress.counts[true], progress.counts[false], progress.failureCount, rekeyer.Current.Recipient)
 	switch {
 	case err != nil:
-		return err
+		return fmt.Errorf("keep the old keys: %w", err)
 	case progress.failureCount > 0:
-		return fmt.Errorf("%d files failed, so keep the old keys. A single age file needs playhead seal --force FILE FILE",
-			progress.failureCount)
+		return fmt.Errorf("%d files failed, so keep the old keys. A title that is a single age file needs "+
+			"playhead seal --force FILE FILE, and a path that holds no title needs --exclude", progress.failureCount)
 	case len(progress.counts) == 0:
 		return errors.New("LOCATION holds no manifest: if the cluster has --manifests, pass that location")
 	}

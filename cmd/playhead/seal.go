@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
@@ -18,6 +20,10 @@ import (
 )
 
 const minSealChunkBytes, maxSealChunkBytes = 1 << 10, 256 << 20
+
+// interruptDelay follows the end of standard input, because Ctrl-C can end the
+// producer of a pipeline before this process has handled the same signal.
+const interruptDelay = 250 * time.Millisecond
 
 type sealOptions struct {
 	sealOutputOptions
@@ -37,7 +43,7 @@ with a manifest. The chunks of NAME.playhead go to the directory NAME.
 INPUT and OUTPUT are paths or s3:// URLs, and INPUT may be - for standard input.
 An INPUT file that is already sealed is decrypted in memory with --identity, so
 that it is sealed to the new recipients alone. With --force, the chunks that
-seal wrote for the replaced title are then deleted.`,
+seal wrote for the replaced title are then deleted, if --identity opens it.`,
 		Example: `  playhead seal --identity archive.key film.mp4 archive/film.mp4.age
   playhead seal --recipient age1... film.mp4 s3://archive/film.playhead`,
 		Args: cobra.ExactArgs(2),
@@ -61,25 +67,40 @@ seal wrote for the replaced title are then deleted.`,
 
 func (o sealOptions) sealTitle(command *cobra.Command, inputLocation, outputLocation string) error {
 	ctx := command.Context()
+	// OUTPUT is read first, so that it is not overwritten with an older revision of itself.
+	writer, replaced, err := o.openWriter(ctx, outputLocation)
+	if err != nil {
+		return err
+	}
 	input, size, err := openSealInput(ctx, inputLocation, o.identityFiles)
 	if err != nil {
 		return fmt.Errorf("INPUT: %w", err)
 	}
-	writer, name, err := o.openWriter(ctx, outputLocation)
-	if err != nil {
-		return err
+	bar := newProgressBar(size, "sealing "+replaced.Name, progressbar.OptionShowBytes(true))
+	input = io.TeeReader(&nonEmptyReader{input: input}, bar)
+	if !sealed.IsManifestName(replaced.Name) {
+		return closeProgressBar(bar, writer.WriteAgeFile(ctx, replaced, input))
 	}
-	bar := newProgressBar(size, "sealing "+name, progressbar.OptionShowBytes(true))
-	input = io.TeeReader(input, bar)
-	if !sealed.IsManifestName(name) {
-		return closeProgressBar(bar, writer.WriteAgeFile(ctx, name, input))
-	}
-	keptNames, err := o.writeChunkedTitle(ctx, writer, name, input, isSameLocation(inputLocation, outputLocation))
+	keptNames, err := o.writeChunkedTitle(ctx, writer, replaced, input)
 	if closeProgressBar(bar, err) == nil && len(keptNames) > 0 {
-		command.PrintErrf("Kept %d old chunks, such as %q. Their old keys open them until you delete them.\n",
-			len(keptNames), keptNames[0])
+		command.PrintErrf("Kept %d old chunks: %s. Their old keys open them until you delete them.\n",
+			len(keptNames), describeKeptChunks(keptNames))
 	}
 	return err
+}
+
+// nonEmptyReader fails instead of ending before its first byte, as the output of a failed producer does.
+type nonEmptyReader struct {
+	input    io.Reader
+	hasBytes bool
+}
+
+func (r *nonEmptyReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	if r.hasBytes = r.hasBytes || count > 0; errors.Is(err, io.EOF) && !r.hasBytes {
+		err = errors.New("INPUT is empty")
+	}
+	return count, err
 }
 
 // openSealInput returns the plaintext at location and its size, which is -1 if unknown. Reads fail once ctx is done.
@@ -89,7 +110,8 @@ func openSealInput(ctx context.Context, location string, identityFiles []string)
 		context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 		go func() {
 			_, err := io.Copy(writer, os.Stdin)
-			writer.CloseWithError(err)
+			time.Sleep(interruptDelay)
+			writer.CloseWithError(cmp.Or(err, ctx.Err()))
 		}()
 		return reader, -1, nil
 	}

@@ -4,36 +4,41 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
+	"path"
 	"slices"
+	"strconv"
+	"strings"
 
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
-// writeChunkedTitle writes a title, and then deletes the chunks of earlier runs, because the old keys open them.
-// isResealed means that plaintext comes from the title itself. It returns the replaced chunks that it kept.
+// writeChunkedTitle writes a title, and then deletes the chunks that seal wrote for the replaced manifest, because
+// the old keys open them. It returns the old chunks that it kept. Those that the replaced manifest does not list
+// can belong to a renamed title or to a run in progress.
 func (o sealOptions) writeChunkedTitle(
-	ctx context.Context, writer sealed.Writer, name string, plaintext io.Reader, isResealed bool,
+	ctx context.Context, writer sealed.Writer, replaced objectstore.Object, plaintext io.Reader,
 ) (keptNames []string, err error) {
-	obsoleteNames, err := sealed.ListWrittenChunks(ctx, writer.Store, name)
+	writtenNames, err := sealed.ListWrittenChunks(ctx, writer.Store, replaced.Name)
 	if err != nil {
 		return nil, err
 	}
-	if isResealed {
-		title, err := o.openChunkedTitle(ctx, writer, name)
-		if err != nil {
-			return nil, err
-		}
-		keptNames = slices.DeleteFunc(title.ListChunkObjects(), func(name string) bool {
-			_, isObsolete := slices.BinarySearch(obsoleteNames, name)
-			return isObsolete
-		})
-	}
-	if err := writer.WriteChunkedTitle(ctx, name, plaintext, o.chunkBytes); err != nil {
+	listedNames, err := o.listReplacedChunks(ctx, writer.Store, replaced)
+	if err != nil {
 		return nil, err
 	}
-	if !o.shouldReplace || o.shouldKeepChunks {
-		return append(keptNames, obsoleteNames...), nil
+	if err := writer.WriteChunkedTitle(ctx, replaced, plaintext, o.chunkBytes); err != nil {
+		return nil, err
+	}
+	var obsoleteNames []string
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(writtenNames, listedNames)))) {
+		_, isWritten := slices.BinarySearch(writtenNames, name)
+		if _, isListed := slices.BinarySearch(listedNames, name); isWritten && isListed && !o.shouldKeepChunks {
+			obsoleteNames = append(obsoleteNames, name)
+		} else {
+			keptNames = append(keptNames, name)
+		}
 	}
 	if err := sealed.DeleteChunks(context.WithoutCancel(ctx), writer.Store, obsoleteNames); err != nil {
 		return nil, fmt.Errorf("the title is sealed, but its old chunks were not all deleted: %w", err)
@@ -41,20 +46,33 @@ func (o sealOptions) writeChunkedTitle(
 	return keptNames, nil
 }
 
-func (o sealOptions) openChunkedTitle(ctx context.Context, writer sealed.Writer, name string) (*sealed.ChunkedTitle, error) {
+// listReplacedChunks returns the sorted chunk names of the manifest replaced, or none if --identity does not open it.
+func (o sealOptions) listReplacedChunks(
+	ctx context.Context, store objectstore.Store, replaced objectstore.Object,
+) ([]string, error) {
 	identities, err := sealed.LoadIdentities(o.identityFiles)
-	if err != nil {
+	if err != nil || len(identities) == 0 || replaced.Revision == "" {
 		return nil, err
 	}
-	manifest, err := sealed.ReadManifestFile(ctx, writer.Store, name)
-	if err != nil {
+	manifest, err := sealed.ReadManifestFile(ctx, store, replaced.Name)
+	if err := objectstore.CheckRevision(replaced, manifest.StoredObject, err); err != nil {
 		return nil, err
 	}
-	return manifest.OpenTitle(ctx, writer.Store, identities, nil)
+	title, err := manifest.OpenTitle(ctx, store, identities, nil)
+	if problem.GetCode(err).IsPermanent() {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return slices.Sorted(slices.Values(title.ListChunkObjects())), nil
 }
 
-func isSameLocation(first, second string) bool {
-	firstInfo, _ := os.Stat(first)
-	secondInfo, _ := os.Stat(second)
-	return first == second || os.SameFile(firstInfo, secondInfo)
+// describeKeptChunks takes sorted names. It abbreviates those that differ only from their last number on.
+func describeKeptChunks(names []string) string {
+	var patterns []string
+	for _, name := range names {
+		stem := strings.TrimSuffix(name, path.Ext(name))
+		patterns = append(patterns, strconv.Quote(strings.TrimRight(stem, "0123456789")+"*"))
+	}
+	return strings.Join(slices.Compact(patterns), ", ")
 }

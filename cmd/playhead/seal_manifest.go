@@ -45,7 +45,7 @@ func (o manifestOptions) writeManifest(ctx context.Context, location string, chu
 	if !sealed.IsManifestName(location) {
 		return fmt.Errorf("manifest name %q does not end with %s", location, sealed.ManifestExtension)
 	}
-	writer, manifestName, err := o.openWriter(ctx, location)
+	writer, replaced, err := o.openWriter(ctx, location)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (o manifestOptions) writeManifest(ctx context.Context, location string, chu
 	}
 	names, err := makeChunkNames(location, chunkLocations)
 	if len(chunkLocations) == 0 {
-		names, err = sealed.ListChunkNames(ctx, writer.Store, manifestName)
+		names, err = sealed.ListChunkNames(ctx, writer.Store, replaced.Name)
 	}
 	if err != nil {
 		return err
@@ -70,7 +70,7 @@ func (o manifestOptions) writeManifest(ctx context.Context, location string, chu
 	}
 	bar := newProgressBar(int64(len(names)), "verifying", progressbar.OptionSetItsString("chunks"))
 	inspector.OnChunkVerified = func() { _ = bar.Add(1) }
-	chunks, err := inspector.DescribeChunks(ctx, manifestName, names)
+	chunks, err := inspector.DescribeChunks(ctx, replaced.Name, names)
 	if closeProgressBar(bar, err) != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (o manifestOptions) writeManifest(ctx context.Context, location string, chu
 			return fmt.Errorf("%w: if the title is complete, pass --chunk-count %d", err, len(chunks))
 		}
 	}
-	return writer.WriteManifest(ctx, manifestName, chunks)
+	return writer.WriteManifest(ctx, replaced, chunks)
 }
 
 // makeChunkNames returns chunkLocations relative to the directory of the manifest.

@@ -8,7 +8,6 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -33,7 +32,9 @@ func (o sealOutputOptions) loadRecipients() (recipients []age.Recipient, _ error
 		if err != nil {
 			return nil, fmt.Errorf("--recipient: %w", err)
 		}
-		recipients = append(recipients, recipient)
+		if !sealed.ContainsRecipient(recipients, recipient) {
+			recipients = append(recipients, recipient)
+		}
 	}
 	identities, err := sealed.LoadIdentities(o.identityFiles)
 	switch {
@@ -47,21 +48,30 @@ func (o sealOutputOptions) loadRecipients() (recipients []age.Recipient, _ error
 	return recipients, nil
 }
 
-// openWriter returns a writer for the store that holds location, and the object's name in that store.
-func (o sealOutputOptions) openWriter(ctx context.Context, location string) (writer sealed.Writer, name string, err error) {
+// openWriter returns a writer for the store that holds location, and the object that it may replace there.
+func (o sealOutputOptions) openWriter(
+	ctx context.Context, location string,
+) (writer sealed.Writer, replaced objectstore.Object, err error) {
 	if writer.Recipients, err = o.loadRecipients(); err != nil {
-		return writer, "", err
+		return writer, replaced, err
 	}
-	if writer.Store, name, err = objectstore.OpenParent(location); err != nil {
-		return writer, "", fmt.Errorf("OUTPUT: %w", err)
+	if writer.Store, replaced.Name, err = objectstore.OpenParent(location); err != nil {
+		return writer, replaced, fmt.Errorf("OUTPUT: %w", err)
 	}
-	if o.shouldReplace {
-		return writer, name, nil
+	switch replaced, err = objectstore.StatReplaced(ctx, writer.Store, replaced.Name); {
+	case err != nil:
+		return writer, replaced, fmt.Errorf("OUTPUT: %w", err)
+	case replaced.Revision != "" && !o.shouldReplace:
+		return writer, replaced, fmt.Errorf("%s exists: pass --force to replace it", location)
+	case len(o.recipients) > 0:
+		return writer, replaced, nil
 	}
-	if _, err = writer.Store.Stat(ctx, name); err == nil {
-		err = fmt.Errorf("%s exists: pass --force to replace it", location)
-	} else if problem.GetCode(err) == problem.TitleNotFound {
-		err = nil
+	identities, err := sealed.LoadIdentities(o.identityFiles)
+	if err == nil {
+		err = writer.CheckRecipientsKept(ctx, replaced, identities)
 	}
-	return writer, name, err
+	if err != nil {
+		err = fmt.Errorf("%s: %w", location, err)
+	}
+	return writer, replaced, err
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func issueTransport(t *testing.T, authorityDirectory, name string) Transport {
-	require.NoError(t, pki.Issue(authorityDirectory, name, time.Hour))
+	require.NoError(t, pki.Issue(t.Context(), authorityDirectory, name, time.Hour))
 	transport, err := Security{TLSDirectory: filepath.Join(authorityDirectory, name)}.NewTransport()
 	require.NoError(t, err)
 	return transport
@@ -57,7 +57,7 @@ func TestBothSidesMustBeMembers(t *testing.T) {
 
 func TestExpiredCertificateFailsAtStart(t *testing.T) {
 	authority := t.TempDir()
-	require.NoError(t, pki.Issue(authority, "node", -time.Minute))
+	require.NoError(t, pki.Issue(t.Context(), authority, "node", -time.Minute))
 	_, err := Security{TLSDirectory: filepath.Join(authority, "node")}.NewTransport()
 	require.ErrorContains(t, err, "expired")
 }

@@ -91,10 +91,12 @@ func TestIdentities(t *testing.T) {
 		require.NoError(t, err)
 		recipient, err := sealed.ParseRecipient(publicKey)
 		require.NoError(t, err)
-		objects, err := objectstore.Open(objectstore.Config{Location: directory})
+		objects, err := objectstore.OpenExisting(directory)
+		require.NoError(t, err)
+		replaced, err := objectstore.StatReplaced(t.Context(), objects, name)
 		require.NoError(t, err)
 		writer := sealed.Writer{Store: objects, Recipients: []age.Recipient{recipient}}
-		require.NoError(t, writer.WriteAgeFile(t.Context(), name, strings.NewReader("video")))
+		require.NoError(t, writer.WriteAgeFile(t.Context(), replaced, strings.NewReader("video")))
 		return writeKeyFile(t, secretKey)
 	}
 	startWorker := func(identityFile string) error { return CheckIdentities(t.Context(), store, openCatalog(identityFile)) }

@@ -2,6 +2,7 @@
 package keyfile
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,9 +12,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/dimora/playhead/internal/filereplace"
 )
 
 const (
@@ -26,7 +28,11 @@ const (
 // ErrAlreadyPromoted means that no key was added since the latest promotion.
 var ErrAlreadyPromoted = errors.New("the newest key is already the first")
 
-var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
+var (
+	lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
+	// encryptedFilePattern matches the files of age, Ansible Vault and OpenSSL, and armored ones.
+	encryptedFilePattern = regexp.MustCompile(`^\s*(age-encryption\.org/|\$ANSIBLE_VAULT;|Salted__|U2FsdGVkX1|-----BEGIN )`)
+)
 
 // Parse returns the result of parseLine for each line of the file that is not
 // blank or a "#" comment, and fails if there is none. The errors of parseLine
@@ -54,6 +60,9 @@ func Parse[Key any](path string, parseLine func(line string) (Key, error)) ([]Ke
 }
 
 func readLines(path string) ([]string, error) {
+	if err := CheckPath(path); err != nil {
+		return nil, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -67,33 +76,34 @@ func readLines(path string) ([]string, error) {
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("key file %s is larger than %d bytes", path, maxFileBytes)
 	}
+	if encryptedFilePattern.Match(text) {
+		return nil, fmt.Errorf("key file %s is encrypted or in PEM format, expected one key on each line", path)
+	}
 	return lineBreakPattern.Split(strings.TrimRight(string(text), "\r\n"), -1), nil
 }
 
 // Create atomically and durably writes lines to a file that only its owner can
 // read. It fails with fs.ErrExist instead of replacing a file.
-func Create(path string, lines ...string) error { return writeLines(path, lines, os.Link) }
+func Create(path string, lines ...string) error {
+	return filereplace.Create(path, joinLines(lines), fileMode)
+}
 
 // Append atomically adds lines to the end of an existing file.
-func Append(path string, lines ...string) error {
-	existing, err := readLines(path)
-	if err != nil {
-		return err
-	}
-	return writeLines(path, append(existing, lines...), os.Rename)
+func Append(ctx context.Context, path string, lines ...string) error {
+	return updateLines(ctx, path, func(existing []string) ([]string, error) { return append(existing, lines...), nil })
 }
 
 // PromoteLast atomically moves the last line that starts with keyPrefix, and the
 // comments directly above it, to the top of the file. A repetition fails with ErrAlreadyPromoted.
-func PromoteLast(path, keyPrefix string) error {
-	lines, err := readLines(path)
-	if err != nil {
-		return err
-	}
+func PromoteLast(ctx context.Context, path, keyPrefix string) error {
+	return updateLines(ctx, path, func(lines []string) ([]string, error) { return promoteLastKey(lines, path, keyPrefix) })
+}
+
+func promoteLastKey(lines []string, path, keyPrefix string) ([]string, error) {
 	isKey := func(line string) bool { return strings.HasPrefix(strings.TrimSpace(line), keyPrefix) }
 	for keyIndex, line := range slices.Backward(lines) {
 		if isPromotionMark(line) && slices.ContainsFunc(lines, isKey) {
-			return ErrAlreadyPromoted
+			return nil, ErrAlreadyPromoted
 		} else if !isKey(line) {
 			continue
 		}
@@ -102,31 +112,35 @@ func PromoteLast(path, keyPrefix string) error {
 			start--
 		}
 		lines = slices.Concat(lines[start:keyIndex+1], lines[:start], lines[keyIndex+1:])
-		return writeLines(path, append(slices.DeleteFunc(lines, isPromotionMark), promotionMark), os.Rename)
+		return append(slices.DeleteFunc(lines, isPromotionMark), promotionMark), nil
 	}
-	return fmt.Errorf("key file %s has no line that starts with %s", path, keyPrefix)
+	return nil, fmt.Errorf("key file %s has no line that starts with %s", path, keyPrefix)
 }
 
 func isPromotionMark(line string) bool { return strings.TrimSpace(line) == promotionMark }
 
-func writeLines(path string, lines []string, install func(temporaryPath, path string) error) error {
-	directory, err := os.Open(filepath.Dir(path))
+// updateLines holds a lock from the read to the replacement, so that concurrent updates lose no key.
+func updateLines(ctx context.Context, path string, update func(lines []string) ([]string, error)) error {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(target))
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	file, err := renameio.NewPendingFile(path,
-		renameio.WithTempDir(directory.Name()), renameio.WithPermissions(fileMode), renameio.WithExistingPermissions())
+	if err := filereplace.LockDirectory(ctx, directory); err != nil {
+		return err
+	}
+	lines, err := readLines(target)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Cleanup() }()
-	_, err = file.WriteString(strings.Join(lines, "\n") + "\n")
-	if err := errors.Join(err, file.Sync()); err != nil {
+	if lines, err = update(lines); err != nil {
 		return err
 	}
-	if err := install(file.Name(), path); err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
-	}
-	return directory.Sync()
+	return filereplace.Write(target, joinLines(lines), fileMode)
 }
+
+func joinLines(lines []string) []byte { return []byte(strings.Join(lines, "\n") + "\n") }

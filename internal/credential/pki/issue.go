@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"cmp"
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -15,7 +17,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/dimora/playhead/internal/filereplace"
 )
 
 const (
@@ -26,12 +28,20 @@ const (
 
 // Issue writes a new key and certificate to the subdirectory name of
 // authorityDirectory, replacing earlier ones. It creates the authority on first use.
-func Issue(authorityDirectory, name string, lifetime time.Duration) error {
+func Issue(ctx context.Context, authorityDirectory, name string, lifetime time.Duration) error {
 	if !filepath.IsLocal(name) || filepath.Base(name) != name || name == "." {
 		return fmt.Errorf("node name %q is not a directory name", name)
 	}
 	nodeDirectory := filepath.Join(authorityDirectory, name)
 	if err := os.MkdirAll(nodeDirectory, 0o700); err != nil {
+		return err
+	}
+	directory, err := os.Open(authorityDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := filereplace.LockDirectory(ctx, directory); err != nil {
 		return err
 	}
 	authority, err := loadOrCreateAuthority(authorityDirectory)
@@ -47,12 +57,16 @@ func Issue(authorityDirectory, name string, lifetime time.Duration) error {
 	if err := writeKeyPair(certificatePath, keyPath, template, &authority); err != nil {
 		return err
 	}
-	return writeCertificate(filepath.Join(nodeDirectory, authorityCertificateFile), authority.Leaf.Raw)
+	return writeCertificates(filepath.Join(nodeDirectory, authorityCertificateFile), authority.Certificate...)
 }
 
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 	certificatePath, keyPath := filepath.Join(directory, authorityCertificateFile), filepath.Join(directory, authorityKeyFile)
-	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Lstat(keyPath); !errors.Is(err, fs.ErrNotExist) {
+			return tls.Certificate{}, cmp.Or(err, fmt.Errorf("%s is missing: restore it, or move %s away to create a new authority",
+				authorityCertificateFile, authorityKeyFile))
+		}
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: "playhead cluster"}, NotAfter: time.Now().Add(authorityLifetime),
 			KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
@@ -82,16 +96,16 @@ func writeKeyPair(certificatePath, keyPath string, template *x509.Certificate, i
 	if err != nil {
 		return err
 	}
-	if err := writePEM(keyPath, &pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}, 0o600); err != nil {
+	if err := filereplace.Write(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
 		return err
 	}
-	return writeCertificate(certificatePath, certificate)
+	return writeCertificates(certificatePath, certificate)
 }
 
-func writeCertificate(path string, encoded []byte) error {
-	return writePEM(path, &pem.Block{Type: "CERTIFICATE", Bytes: encoded}, 0o644)
-}
-
-func writePEM(path string, block *pem.Block, mode fs.FileMode) error {
-	return renameio.WriteFile(path, pem.EncodeToMemory(block), mode, renameio.WithTempDir(filepath.Dir(path)))
+func writeCertificates(path string, certificates ...[]byte) error {
+	var text []byte
+	for _, certificate := range certificates {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	return filereplace.Write(path, text, 0o644)
 }

@@ -74,7 +74,7 @@ func testExistingChunks(t *testing.T, f *fixture) {
 	inspector.GCMKeys = append(inspector.GCMKeys, key)
 	chunks, err := inspector.DescribeChunks(t.Context(), "film.playhead", f.listChunkNames("film.playhead"))
 	require.NoError(t, err)
-	require.NoError(t, f.writer.WriteManifest(t.Context(), "film.playhead", chunks))
+	require.NoError(t, f.writer.WriteManifest(t.Context(), f.statReplaced("film.playhead"), chunks))
 	requireDefectsAreNamed(f, plaintext, encryptGCM(t, key, generateBytes(12, chunkBytes)))
 }
 
@@ -92,7 +92,7 @@ func requireEachChunkIsReadOnce(t *testing.T, cacheBytes, stepBytes int64) {
 	inspector := sealed.Inspector{Store: f.writer.Store, GCMKeys: [][]byte{key}, OnChunkVerified: func() {}}
 	chunks, err := inspector.DescribeChunks(t.Context(), "film.playhead", []string{"film/0", "film/0"})
 	require.NoError(t, err)
-	require.NoError(t, f.writer.WriteManifest(t.Context(), "film.playhead", chunks))
+	require.NoError(t, f.writer.WriteManifest(t.Context(), f.statReplaced("film.playhead"), chunks))
 	opened, err := f.openTitle("film.playhead")
 	require.NoError(t, err)
 	for step := range int64(10) {

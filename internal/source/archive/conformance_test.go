@@ -23,6 +23,7 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"Sidecars": testSidecars, "Rekey": testRekey, "SharedChunkReads": testSharedChunkReads,
 	"ChangeAfterAuthentication": testChangeAfterAuthentication, "SharedManifest": testSharedManifest,
 	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted, "UncachedCiphertext": testUncachedCiphertext,
+	"ConditionalReplacement": testConditionalReplacement,
 }
 
 func TestDirectoryConformance(t *testing.T) {

@@ -31,7 +31,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, location string) *fixture {
-	store, err := objectstore.Open(objectstore.Config{Location: location})
+	store, err := objectstore.Open(objectstore.Config{Location: location, MayBeEmpty: true})
 	require.NoError(t, err)
 	identityFile, recipient := createIdentity(t, false)
 	return &fixture{
@@ -68,13 +68,19 @@ func (f *fixture) readObject(name string) []byte {
 	return data
 }
 
+func (f *fixture) statReplaced(name string) objectstore.Object {
+	replaced, err := objectstore.StatReplaced(f.Context(), f.writer.Store, name)
+	require.NoError(f, err)
+	return replaced
+}
+
 // writeTitle stores plaintext in the format that the extension of name selects.
 func (f *fixture) writeTitle(name string, plaintext []byte) {
 	switch filepath.Ext(name) {
 	case sealed.ManifestExtension:
-		require.NoError(f, f.writer.WriteChunkedTitle(f.Context(), name, bytes.NewReader(plaintext), testChunkBytes))
+		require.NoError(f, f.writer.WriteChunkedTitle(f.Context(), f.statReplaced(name), bytes.NewReader(plaintext), testChunkBytes))
 	case sealed.AgeExtension:
-		require.NoError(f, f.writer.WriteAgeFile(f.Context(), name, bytes.NewReader(plaintext)))
+		require.NoError(f, f.writer.WriteAgeFile(f.Context(), f.statReplaced(name), bytes.NewReader(plaintext)))
 	default:
 		f.writeObject(name, plaintext)
 	}

@@ -36,7 +36,7 @@ func (f *fixture) writeGCMTitle(plaintext []byte, chunkBytes int) (key []byte) {
 	inspector := sealed.Inspector{Store: f.writer.Store, GCMKeys: [][]byte{key}, OnChunkVerified: func() {}}
 	chunks, err := inspector.DescribeChunks(f.Context(), "film.playhead", f.listChunkNames("film.playhead"))
 	require.NoError(f, err)
-	require.NoError(f, f.writer.WriteManifest(f.Context(), "film.playhead", chunks))
+	require.NoError(f, f.writer.WriteManifest(f.Context(), f.statReplaced("film.playhead"), chunks))
 	return key
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
@@ -38,8 +39,9 @@ func testRekey(t *testing.T, f *fixture) {
 		for _, expectsRewrite := range []bool{true, false} {
 			results := make(chan string, 10)
 			require.NoError(t, sealed.Rekeyer{
-				Writer: f.writer, Current: identities[0], Retired: identities[1:], Parallelism: 2,
-				OnFile: func(name string, isRewritten bool, err error) { results <- fmt.Sprint(name, isRewritten, err) },
+				Source: f.writer.Store, Recipients: f.writer.Recipients, Current: identities[0], OtherIdentities: identities[1:],
+				Parallelism: 2,
+				OnFile:      func(name string, isRewritten bool, err error) { results <- fmt.Sprint(name, isRewritten, err) },
 			}.Run(t.Context()))
 			require.Len(t, results, 2)
 			require.ElementsMatch(t, []string{<-results, <-results},
@@ -55,4 +57,14 @@ func testRekey(t *testing.T, f *fixture) {
 	}
 	f.writeTitle(name, plaintext[1:])
 	require.NotEqual(t, revision, getRevision())
+}
+
+func testConditionalReplacement(t *testing.T, f *fixture) {
+	const name = "film.mp4.age"
+	for _, size := range []int{100, 33 << 20} { // The larger takes two parts in S3.
+		replaced, plaintext := f.statReplaced(name), generateBytes(1, size)
+		require.NoError(t, f.writer.WriteAgeFile(t.Context(), replaced, bytes.NewReader(plaintext)))
+		require.ErrorIs(t, f.writer.WriteAgeFile(t.Context(), replaced, bytes.NewReader(plaintext[1:])), objectstore.ErrChanged)
+		f.requireContent(name, plaintext)
+	}
 }

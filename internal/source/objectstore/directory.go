@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"sync/atomic"
 	"syscall"
 
@@ -38,7 +36,10 @@ type directoryStore struct {
 }
 
 // sourceRoot is the source directory during one call.
-type sourceRoot struct{ *os.Root }
+type sourceRoot struct {
+	*os.Root
+	isStrict bool
+}
 
 func (*directoryStore) IsRemote() bool { return false }
 
@@ -168,65 +169,4 @@ func convertFileError(object Object, err error) error {
 	default: // errNotRegular, or a path that escapes from the root.
 		return fmt.Errorf("%w: %w", newMissingError(object), err)
 	}
-}
-
-func (s *directoryStore) Delete(_ context.Context, name string) error {
-	root, err := s.openRoot()
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	if err := cmp.Or(root.Remove(name), root.syncParent(name)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-func formatTemporaryPrefix(baseName string) string {
-	return fmt.Sprintf(".tmp-%.8x-", sha256.Sum256([]byte(baseName)))
-}
-
-func (s *directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
-	root, err := s.openRoot()
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	if err := root.MkdirAll(path.Dir(name), 0o777); err != nil {
-		return err
-	}
-	// The temporary file is hidden, so it is never listed as a title.
-	temporaryName := path.Join(path.Dir(name), formatTemporaryPrefix(path.Base(name))+rand.Text())
-	file, err := root.Create(temporaryName)
-	if err != nil {
-		return err
-	}
-	defer func() {
-		if root.Remove(temporaryName) == nil {
-			_ = root.syncParent(temporaryName) // Otherwise a power loss could restore the file of a failed Put.
-		}
-	}()
-	if replaced, statErr := root.Stat(name); statErr == nil {
-		_ = file.Chmod(replaced.Mode().Perm()) // Some file systems have no modes.
-	}
-	_, err = io.Copy(file, content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := root.Rename(temporaryName, name); err != nil {
-		return err
-	}
-	// Any directory on the path may be new.
-	for ; name != "." && err == nil; name = path.Dir(name) {
-		err = root.syncParent(name)
-	}
-	return err
-}
-
-func (r sourceRoot) syncParent(name string) error {
-	directory, err := r.Open(path.Dir(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

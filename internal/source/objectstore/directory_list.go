@@ -38,13 +38,17 @@ func (s *directoryStore) ListDirectory(_ context.Context, directory string, afte
 			return
 		}
 		defer root.Close()
+		describeEntry := sourceRoot.describeEntry
+		if s.IsStrict {
+			describeEntry = s.describeEntryStrictly
+		}
 		for batch, err := range root.readNamesAfter(directory, after) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
 			for _, name := range batch.names {
-				entry, isListed := root.describeEntry(directory, name)
+				entry, isListed := describeEntry(root, directory, name)
 				if entry.Position = strconv.FormatInt(batch.position, 10); isListed && !yield(entry, nil) {
 					return
 				}
@@ -137,8 +141,8 @@ func (r sourceRoot) readSortedNames(directory string) (names []string, isComplet
 	return names, true, nil
 }
 
-// readBatches uses the system call because os.File buffers entries and so hides
-// the offset. A directory that is missing or not permitted, such as lost+found, is empty.
+// readBatches uses the system call because os.File buffers entries and so hides the offset.
+// A directory that is missing or not permitted, such as lost+found, is empty unless r.isStrict.
 func (r sourceRoot) readBatches(directory string, position int64) iter.Seq2[nameBatch, error] {
 	readUntilStopped := func(yield func(nameBatch, error) bool) error {
 		file, err := r.OpenFile(path.Clean(directory), os.O_RDONLY|syscall.O_DIRECTORY, 0)
@@ -162,7 +166,7 @@ func (r sourceRoot) readBatches(directory string, position int64) iter.Seq2[name
 	return func(yield func(nameBatch, error) bool) {
 		cause := readUntilStopped(yield)
 		err := convertFileError(Object{Name: directory}, cause)
-		if problem.GetCode(err) == problem.SourceUnavailable && !os.IsPermission(cause) {
+		if r.isStrict && err != nil || problem.GetCode(err) == problem.SourceUnavailable && !os.IsPermission(cause) {
 			yield(nameBatch{}, err)
 		}
 	}

@@ -21,7 +21,7 @@ func (s *directoryStore) openRoot() (sourceRoot, error) {
 	if err != nil {
 		return sourceRoot{}, problem.Errorf(problem.SourceUnavailable, "open the source directory: %w", trimPath(err))
 	}
-	return sourceRoot{root}, nil
+	return sourceRoot{root, s.IsStrict}, nil
 }
 
 // recordMountedRoot remembers that root is not empty.

@@ -24,10 +24,6 @@ const (
 	maxParallelRanges = 4
 	minRangeBytes     = 1 << 20
 	listPageKeys      = 1000
-	// uploadPartBytes limits an object of unknown size to 10,000 parts, 320 GiB.
-	uploadPartBytes = 32 << 20
-	// An object of up to maxSingleUploadBytes takes one request, so a crash leaves no parts behind.
-	maxSingleUploadBytes = 256 << 20
 )
 
 // s3Store is a Store in an S3 bucket. The revision of an object is its ETag.
@@ -217,17 +213,4 @@ func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (
 		}
 		return page, err
 	})
-}
-
-func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, _ = s.Stat(ctx, name) // It finds the bucket's region, because content cannot be sent twice.
-	options := minio.PutObjectOptions{PartSize: uploadPartBytes, DisableMultipart: size >= 0 && size <= maxSingleUploadBytes}
-	if _, err := s.clients.Load().writer.Client.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
-		return fmt.Errorf("upload %q: %w", name, err)
-	}
-	return nil
-}
-
-func (s *s3Store) Delete(ctx context.Context, name string) error {
-	return s.clients.Load().writer.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 }

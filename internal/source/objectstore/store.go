@@ -31,7 +31,7 @@ type Store interface {
 	ScanRange(ctx context.Context, object Object, within source.Range, scan ScanFunc) ([]byte, error)
 	// ListDirectory yields the entries of directory ("" for the root) that follow
 	// after, which is zero or an entry yielded earlier. Its cost follows the
-	// number of entries consumed. A missing directory is empty.
+	// number of entries consumed. A missing directory is empty, or problem.TitleNotFound with Config.IsStrict.
 	ListDirectory(ctx context.Context, directory string, after Entry) iter.Seq2[Entry, error]
 	// FindSuffixes returns the suffixes that complete stem to the name of an
 	// object in the same directory and start with ".". Where that would take a
@@ -39,6 +39,9 @@ type Store interface {
 	FindSuffixes(ctx context.Context, stem string, candidates []string) ([]string, error)
 	// Put atomically and durably creates or replaces an object. size is -1 if unknown.
 	Put(ctx context.Context, name string, content io.Reader, size int64) error
+	// Replace is Put for the object replaced.Name. It fails with ErrChanged unless that object still has
+	// replaced.Revision, or is still missing if that is empty. After a lost response, the change can be its own.
+	Replace(ctx context.Context, replaced Object, content io.Reader) error
 	// Delete removes an object. It succeeds if the object is missing.
 	Delete(ctx context.Context, name string) error
 	// IsRemote reports whether each call costs a network round trip.
@@ -92,6 +95,10 @@ type Entry struct {
 	Revision string
 	// Position lets the store read again the batch of entries that holds this one.
 	Position string
+	// LinkTarget is the name without links of a linked directory, and Err is why the
+	// entry cannot be inspected. Only a store with Config.IsStrict yields such entries.
+	LinkTarget string
+	Err        error
 }
 
 // IsDirectory reports whether the entry is a subdirectory.
@@ -118,6 +125,8 @@ type Config struct {
 	ShouldUseChangeTime bool
 	// MayBeEmpty keeps an empty directory from counting as not mounted.
 	MayBeEmpty bool
+	// IsStrict makes a listing omit nothing that could hold a title. See Entry.Err.
+	IsStrict bool
 }
 
 // Open returns the store that config selects. The location need not be reachable yet.
@@ -149,13 +158,19 @@ func OpenParent(location string) (Store, string, error) {
 	if info, err := os.Stat(location); name == "" || name == "-" || (err == nil && !info.Mode().IsRegular()) {
 		return nil, "", fmt.Errorf("%q does not name a regular file", location)
 	}
-	store, err := OpenExisting(cmp.Or(parent, "."))
+	store, err := OpenStrict(cmp.Or(parent, "."))
 	return store, name, err
 }
 
 // OpenExisting is Open for a command: a directory must exist, and may be empty.
 func OpenExisting(location string) (Store, error) {
 	store, err := Open(Config{Location: location, MayBeEmpty: true})
+	return store, cmp.Or(err, CheckLocation(location))
+}
+
+// OpenStrict is OpenExisting with Config.IsStrict.
+func OpenStrict(location string) (Store, error) {
+	store, err := Open(Config{Location: location, MayBeEmpty: true, IsStrict: true})
 	return store, cmp.Or(err, CheckLocation(location))
 }
 

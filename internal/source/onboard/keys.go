@@ -3,6 +3,7 @@ package onboard
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -61,7 +63,9 @@ const delimiterSearchBytes = 64 << 10
 
 // ReadKeyTable reads CSV records of a title's directory and its keys. Records before the first key are headers.
 func ReadKeyTable(input io.Reader) (KeyTable, error) {
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), delimiterSearchBytes)
+	// The CSV reader does not end a record at a lone CR.
+	decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+	text := bufio.NewReaderSize(&lineFeedReader{input: decoded}, delimiterSearchBytes)
 	head, _ := text.Peek(delimiterSearchBytes)
 	match := delimiterPattern.FindSubmatch(head)
 	if match == nil {
@@ -80,14 +84,39 @@ func ReadKeyTable(input io.Reader) (KeyTable, error) {
 		}
 		directory := normalizeDirectory(record[0])
 		keys := table[directory]
+		var fieldErr error
 		for _, field := range record[1:] {
-			if err := keys.addKey(field); err != nil && hasKey && strings.TrimSpace(field) != "" {
-				line, _ := reader.FieldPos(0)
-				return nil, fmt.Errorf("line %d: %w", line, err)
+			if strings.TrimSpace(field) != "" {
+				fieldErr = cmp.Or(keys.addKey(field), fieldErr)
 			}
 		}
-		table[directory], hasKey = keys, hasKey || len(keys.AESKeys)+len(keys.Identities) > 0
+		if hasKey = hasKey || len(keys.AESKeys)+len(keys.Identities) > 0; hasKey && fieldErr != nil {
+			line, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, fieldErr)
+		}
+		table[directory] = keys
 	}
+}
+
+// lineFeedReader converts CR and CRLF to LF.
+type lineFeedReader struct {
+	input     io.Reader
+	isAfterCR bool
+}
+
+func (r *lineFeedReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	converted := buffer[:0]
+	for _, character := range buffer[:count] {
+		isSkipped := r.isAfterCR && character == '\n'
+		if r.isAfterCR = character == '\r'; r.isAfterCR {
+			character = '\n'
+		}
+		if !isSkipped {
+			converted = append(converted, character)
+		}
+	}
+	return len(converted), err
 }
 
 func normalizeDirectory(directory string) string { return norm.NFC.String(path.Clean(directory)) }
@@ -95,10 +124,14 @@ func normalizeDirectory(directory string) string { return norm.NFC.String(path.C
 // GetKeys implements Config.GetKeys.
 func (t KeyTable) GetKeys(_ context.Context, directory string) (Keys, error) {
 	keys := t[normalizeDirectory(directory)]
-	if len(keys.AESKeys)+len(keys.Identities) == 0 {
-		return keys, errors.New("the key table has no record DIRECTORY,KEY with a valid key for this title")
+	if len(keys.AESKeys)+len(keys.Identities) > 0 {
+		return keys, nil
 	}
-	return keys, nil
+	const message = "the key table has no record DIRECTORY,KEY with a valid key for this title"
+	if strings.ContainsFunc(directory, func(character rune) bool { return character >= utf8.RuneSelf }) {
+		return keys, errors.New(message + ". If it has one, save the table as UTF-8")
+	}
+	return keys, errors.New(message)
 }
 
 // KeyCommand is a shell command that prints the keys of the title in $1, one on each line.

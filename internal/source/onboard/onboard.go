@@ -16,12 +16,8 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
-const (
-	// parallelChunks is the number of chunks of one title that are read at a time.
-	parallelChunks = 4
-	// A title's smallest GCM chunk is read, to check the key, if it has at most 1/keyCheckDivisor of the title's bytes.
-	keyCheckDivisor = 200
-)
+// parallelChunks is the number of chunks of one title that are read at a time.
+const parallelChunks = 4
 
 // Outcome is what happened to one title.
 type Outcome int
@@ -29,8 +25,6 @@ type Outcome int
 // The outcomes.
 const (
 	Written Outcome = iota
-	// WrittenUnchecked means that checking the title's AES key would have read too much of it.
-	WrittenUnchecked
 	// Skipped means that the title already had a manifest.
 	Skipped
 	Failed
@@ -39,6 +33,8 @@ const (
 // Config configures Run.
 type Config struct {
 	Archive objectstore.Store
+	// ExcludedPatterns is that of objectstore.NewTraversal.
+	ExcludedPatterns []string
 	// Writer stores the manifest of directory NAME as NAME.playhead.
 	Writer sealed.Writer
 	// ChunkPattern is a path.Match pattern. A directory with files that match it is a title.
@@ -48,8 +44,8 @@ type Config struct {
 	AssociatedData Template
 	// AssumesComplete accepts titles whose chunks do not show that the first and the last are present.
 	AssumesComplete bool
-	// ChecksAllKeys reads one GCM chunk of each title, whatever its size. It also checks existing
-	// manifests, which ManifestIdentities open, and replaces those with a wrong key.
+	// ChecksAllKeys checks existing manifests, which ManifestIdentities open, and replaces
+	// those with a wrong key or with a last chunk that was still being copied.
 	ChecksAllKeys      bool
 	ManifestIdentities []sealed.Identity
 	// IsPortable identifies GCM chunks in S3 by their tags instead of their ETags, so that the manifests survive any copy of
@@ -58,6 +54,8 @@ type Config struct {
 	IsPortable    bool
 	Partition     Partition
 	ShouldReplace bool
+	// MayDropRecipients replaces a manifest even if it has recipients that Writer lacks.
+	MayDropRecipients bool
 	// Parallelism is the number of directories in progress, at least 1.
 	Parallelism int
 	// OnTitle is called concurrently. err is set if outcome is Failed.
@@ -69,8 +67,12 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := path.Match(config.ChunkPattern, ""); err != nil {
 		return fmt.Errorf("chunk pattern %q: %w", config.ChunkPattern, err)
 	}
+	traversal, err := objectstore.NewTraversal(config.Archive, config.ExcludedPatterns)
+	if err != nil {
+		return err
+	}
 	return objectstore.Walk(ctx, config.Parallelism, func(directory string) []string {
-		subdirectories, err := config.onboardDirectory(ctx, directory)
+		subdirectories, err := config.onboardDirectory(ctx, traversal, directory)
 		if err != nil && ctx.Err() == nil {
 			config.OnTitle(directory, Failed, err)
 		}
@@ -78,83 +80,107 @@ func Run(ctx context.Context, config Config) error {
 	})
 }
 
-func (c *Config) onboardDirectory(ctx context.Context, directory string) (subdirectories []string, _ error) {
+func (c *Config) onboardDirectory(
+	ctx context.Context, traversal *objectstore.Traversal, directory string,
+) (subdirectories []string, _ error) {
 	isOwned, mayOwnDescendants := c.Partition.locate(directory)
 	if !mayOwnDescendants {
 		return nil, nil
 	}
-	if directory != "" && isOwned && !c.ShouldReplace {
-		if isKept, err := c.checkManifest(ctx, directory+sealed.ManifestExtension); err != nil {
+	var replaced objectstore.Object
+	if directory != "" && isOwned {
+		var isKept bool
+		var err error
+		if replaced, isKept, err = c.checkManifest(ctx, directory+sealed.ManifestExtension); err != nil {
 			return nil, err
 		} else if isKept {
 			c.OnTitle(directory, Skipped, nil)
 			return nil, nil
 		}
 	}
-	objects, subdirectories, err := c.listDirectory(ctx, directory)
-	if len(objects) == 0 || directory == "" {
-		return subdirectories, err
-	} else if !isOwned {
+	listing, err := c.listDirectory(ctx, traversal, directory)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(listing.chunkByName) == 0 || directory == "":
+		c.reportUnreadableEntries(listing)
+		return listing.subdirectories, nil
+	case !isOwned:
 		return nil, nil
 	}
-	return nil, c.writeManifest(ctx, directory, objects)
+	return nil, c.writeManifest(ctx, directory, replaced, listing)
 }
 
-// checkManifest reports whether the manifest exists and needs no replacement.
-func (c *Config) checkManifest(ctx context.Context, name string) (isKept bool, _ error) {
-	if _, err := c.Writer.Store.Stat(ctx, name); problem.GetCode(err) == problem.TitleNotFound {
-		return false, nil
-	} else if err != nil || !c.ChecksAllKeys {
-		return true, err
+// checkManifest returns the state of a manifest, and whether it exists and needs no replacement.
+func (c *Config) checkManifest(ctx context.Context, name string) (replaced objectstore.Object, isKept bool, err error) {
+	replaced, err = objectstore.StatReplaced(ctx, c.Writer.Store, name)
+	if err != nil || replaced.Revision == "" || c.ShouldReplace {
+		return replaced, false, err
+	} else if !c.ChecksAllKeys {
+		return replaced, true, nil
 	}
 	manifest, err := sealed.ReadManifestFile(ctx, c.Writer.Store, name)
 	if err != nil {
-		return true, err
+		return replaced, true, err
 	}
 	title, err := manifest.OpenTitle(ctx, c.Archive, c.ManifestIdentities, nil)
 	if err != nil {
-		return true, err
+		return replaced, true, err
 	}
-	if err := title.CheckKeys(ctx); problem.GetCode(err) != problem.WrongKey {
-		return true, err
+	if err = title.CheckLastChunk(ctx); err == nil || problem.GetCode(err) == problem.WrongKey {
+		return manifest.StoredObject, err == nil, nil
 	}
-	return false, nil
+	if grownName, _ := title.FindGrownLastChunk(ctx); grownName != "" && c.isChunkName(path.Base(grownName)) {
+		return manifest.StoredObject, false, nil
+	}
+	return replaced, true, err
 }
 
-func (c *Config) listDirectory(
-	ctx context.Context, directory string,
-) (objectByName map[string]objectstore.Object, subdirectories []string, _ error) {
-	objectByName = map[string]objectstore.Object{}
-	for entry, err := range c.Archive.ListDirectory(ctx, directory, objectstore.Entry{}) {
-		switch isChunk, _ := path.Match(c.ChunkPattern, entry.Name); {
-		case err != nil:
-			return nil, nil, err
-		case entry.IsHidden():
-		case entry.IsDirectory():
-			subdirectories = append(subdirectories, path.Join(directory, entry.Name))
-		case isChunk && !sealed.IsManifestName(entry.Name):
-			objectByName[entry.Name] = objectstore.Object{
-				Name: path.Join(directory, entry.Name), Size: entry.Size, Revision: entry.Revision,
-			}
+func (c *Config) writeManifest(ctx context.Context, directory string, replaced objectstore.Object, listing listing) error {
+	for _, chunk := range listing.chunkByName {
+		if err := listing.errorByPath[chunk.Name]; err != nil {
+			return fmt.Errorf("chunk %q: %w", chunk.Name, err)
 		}
 	}
-	return objectByName, subdirectories, nil
+	if !c.MayDropRecipients {
+		if err := c.Writer.CheckRecipientsKept(ctx, replaced, c.ManifestIdentities); err != nil {
+			return err
+		}
+	}
+	chunks, err := c.outlineChunks(ctx, directory, listing.chunkByName)
+	if err != nil {
+		return err
+	}
+	if err := c.checkChunks(ctx, replaced.Name, chunks); err != nil {
+		return err
+	}
+	switch err = c.Writer.WriteManifest(ctx, replaced, chunks); {
+	case err == nil:
+		c.OnTitle(directory, Written, nil)
+	case errors.Is(err, objectstore.ErrChanged) && replaced.Revision == "" && !c.ShouldReplace:
+		if _, err = c.Writer.Store.Stat(ctx, replaced.Name); err == nil {
+			c.OnTitle(directory, Skipped, nil)
+		}
+	}
+	return err
 }
 
-func (c *Config) writeManifest(ctx context.Context, directory string, objectByName map[string]objectstore.Object) error {
+func (c *Config) outlineChunks(
+	ctx context.Context, directory string, objectByName map[string]objectstore.Object,
+) ([]*sealed.Chunk, error) {
 	names := slices.Collect(maps.Keys(objectByName))
 	if err := sealed.SortChunkNames(names); err != nil {
-		return err
+		return nil, err
 	}
 	keys, err := c.GetKeys(ctx, directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	chunks := make([]*sealed.Chunk, len(names))
 	usesETags := false
 	outlineChunk := func(ctx context.Context, index int) (err error) {
 		var chunk *sealed.Chunk
-		if object := objectByName[names[index]]; usesETags && object.Revision != "" {
+		if object := objectByName[names[index]]; usesETags {
 			chunk, err = sealed.OutlineListedChunk(object)
 		} else {
 			chunk, err = sealed.OutlineChunk(ctx, c.Archive, objectstore.Object{Name: object.Name, Size: object.Size}, keys.Identities)
@@ -169,12 +195,12 @@ func (c *Config) writeManifest(ctx context.Context, directory string, objectByNa
 		return err
 	}
 	if err := outlineChunk(ctx, 0); err != nil {
-		return err
+		return nil, err
 	}
-	if first := objectByName[names[0]]; !c.IsPortable && chunks[0].Cipher == sealed.CipherGCM && first.Revision != "" {
+	if first := objectByName[names[0]]; !c.IsPortable && chunks[0].Cipher == sealed.CipherGCM && haveDistinctETags(objectByName) {
 		current, err := c.Archive.Stat(ctx, first.Name)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		usesETags = current.Revision == first.Revision // Otherwise the server's listings have other ETags than its objects.
 	}
@@ -183,35 +209,27 @@ func (c *Config) writeManifest(ctx context.Context, directory string, objectByNa
 	for index := 1; index < len(names); index++ {
 		group.Go(func() error { return outlineChunk(groupContext, index) })
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	outcome, err := c.checkChunks(ctx, directory, chunks)
-	if err == nil {
-		err = c.Writer.WriteManifest(ctx, directory+sealed.ManifestExtension, chunks)
-	}
-	if err == nil {
-		c.OnTitle(directory, outcome, nil)
-	}
-	return err
+	return chunks, group.Wait()
 }
 
-func (c *Config) checkChunks(ctx context.Context, directory string, chunks []*sealed.Chunk) (Outcome, error) {
-	var titleBytes int64
-	for _, chunk := range chunks {
-		if titleBytes += chunk.Size; chunk.Cipher != chunks[0].Cipher {
-			return Failed, errors.New("only some of the chunks are age files")
+// haveDistinctETags reports whether the ETags can tell each chunk from the others. Some servers derive them from times or sizes.
+func haveDistinctETags(objectByName map[string]objectstore.Object) bool {
+	isUsed := map[string]bool{"": true}
+	for _, object := range objectByName {
+		if isUsed[object.Revision] {
+			return false
 		}
+		isUsed[object.Revision] = true
+	}
+	return true
+}
+
+func (c *Config) checkChunks(ctx context.Context, manifestName string, chunks []*sealed.Chunk) error {
+	if slices.ContainsFunc(chunks, func(chunk *sealed.Chunk) bool { return chunk.Cipher != chunks[0].Cipher }) {
+		return errors.New("only some of the chunks are age files")
 	}
 	if err := sealed.CheckChunkEnds(chunks); err != nil && !c.AssumesComplete {
-		return Failed, fmt.Errorf("%w: if the title is complete, pass --assume-complete", err)
+		return fmt.Errorf("%w: if the title is complete, pass --assume-complete", err)
 	}
-	switch smallest := sealed.FindSmallestChunk(chunks); {
-	case smallest.Cipher == sealed.CipherAge:
-		return Written, nil // Each header has authenticated its key.
-	case smallest.Size > titleBytes/keyCheckDivisor && !c.ChecksAllKeys:
-		return WrittenUnchecked, nil
-	default:
-		return Written, sealed.CheckKeys(ctx, c.Archive, directory+sealed.ManifestExtension, chunks)
-	}
+	return sealed.CheckLastChunk(ctx, c.Archive, manifestName, chunks)
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -29,7 +30,7 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
-const chunkBytes = 64 << 10
+const chunkBytes, lastChunkBytes = 64 << 10, 32 << 10
 
 // fixture is an archive with separate manifests. The AES key of a title is the SHA-256 of its directory.
 type fixture struct {
@@ -43,7 +44,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture { return newFixtureAt(t, t.TempDir()) }
 
 func newFixtureAt(t testing.TB, location string) *fixture {
-	f := &fixture{TB: t, plaintext: make([]byte, 3*chunkBytes+chunkBytes/2), catalogConfig: archive.Config{
+	f := &fixture{TB: t, plaintext: make([]byte, 3*chunkBytes+lastChunkBytes), catalogConfig: archive.Config{
 		Location: location, ManifestLocation: t.TempDir(), IdentityFiles: []string{filepath.Join(t.TempDir(), "key")},
 	}}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.plaintext)
@@ -94,6 +95,18 @@ func (f *fixture) runOnboarding() map[string]Outcome {
 	return outcomes
 }
 
+// writeUncheckedManifest writes what earlier releases did for a title whose end they did not authenticate.
+func (f *fixture) writeUncheckedManifest(directory string) {
+	traversal, err := objectstore.NewTraversal(f.archive, nil)
+	require.NoError(f, err)
+	listing, err := f.config.listDirectory(f.Context(), traversal, directory)
+	require.NoError(f, err)
+	chunks, err := f.config.outlineChunks(f.Context(), directory, listing.chunkByName)
+	require.NoError(f, err)
+	missing := objectstore.Object{Name: directory + sealed.ManifestExtension}
+	require.NoError(f, f.config.Writer.WriteManifest(f.Context(), missing, chunks))
+}
+
 func (f *fixture) readTitle(name string) ([]byte, error) {
 	catalog, err := archive.Open(f.catalogConfig)
 	require.NoError(f, err)
@@ -110,13 +123,14 @@ func TestOnboardingReadsLittleAndResumes(t *testing.T) {
 	require.NoError(t, f.archive.Put(t.Context(), "2019/gcm/poster-1.jpg", strings.NewReader("image"), -1))
 	writer := sealed.Writer{Store: f.archive, Recipients: f.config.Writer.Recipients}
 	for index, part := range slices.Collect(slices.Chunk(f.plaintext, chunkBytes)) {
-		require.NoError(t, writer.WriteAgeFile(t.Context(), fmt.Sprint("age/part-", index), bytes.NewReader(part)))
+		missing := objectstore.Object{Name: fmt.Sprint("age/part-", index)}
+		require.NoError(t, writer.WriteAgeFile(t.Context(), missing, bytes.NewReader(part)))
 		writer.Recipients = slices.Repeat(writer.Recipients[:1], 2) // The header then needs a second read.
 	}
-	require.Equal(t, map[string]Outcome{"2019/gcm": WrittenUnchecked, "age": Written, "gap": Failed}, f.runOnboarding())
-	require.Less(t, int(f.archive.ReadBytes.Load()), 2*len(f.plaintext)/100)
+	require.Equal(t, map[string]Outcome{"2019/gcm": Written, "age": Written, "gap": Failed}, f.runOnboarding())
+	require.Less(t, int(f.archive.ReadBytes.Load()), 2*(lastChunkBytes+len(f.plaintext)/100))
 	f.writeGCMTitle("gap")
-	require.Equal(t, map[string]Outcome{"2019/gcm": Skipped, "age": Skipped, "gap": WrittenUnchecked}, f.runOnboarding())
+	require.Equal(t, map[string]Outcome{"2019/gcm": Skipped, "age": Skipped, "gap": Written}, f.runOnboarding())
 
 	catalog, err := archive.Open(f.catalogConfig)
 	require.NoError(t, err)
@@ -138,10 +152,9 @@ func TestOnboardingReadsLittleAndResumes(t *testing.T) {
 func TestWrongAssociatedDataNeverPlays(t *testing.T) {
 	f := newFixture(t)
 	f.writeGCMTitle("film")
-	f.config.AssociatedData, f.config.ChecksAllKeys = "{path}#{index+1}", true
+	f.config.AssociatedData = "{path}#{index+1}"
 	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
-	f.config.ChecksAllKeys = false
-	f.runOnboarding()
+	f.writeUncheckedManifest("film")
 	_, err := f.readTitle("film.playhead")
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 }
@@ -153,7 +166,8 @@ func TestWrongTitleKeyIsNamedAndReplaced(t *testing.T) {
 	f.writeGCMTitle("film")
 	getRightKeys := f.config.GetKeys
 	f.config.GetKeys = func(context.Context, string) (Keys, error) { return Keys{AESKeys: [][]byte{make([]byte, 32)}}, nil }
-	f.runOnboarding()
+	require.Equal(t, map[string]Outcome{"film": Failed, "intact": Skipped}, f.runOnboarding())
+	f.writeUncheckedManifest("film")
 	_, err := f.readTitle("film.playhead")
 	require.Equal(t, problem.WrongKey, problem.GetCode(err))
 
@@ -163,6 +177,69 @@ func TestWrongTitleKeyIsNamedAndReplaced(t *testing.T) {
 	require.Equal(t, map[string]Outcome{"film": Written, "intact": Skipped}, f.runOnboarding())
 	_, err = f.readTitle("film.playhead")
 	require.NoError(t, err)
+}
+
+func TestManifestOfAPartialCopyIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.writeObject("film/part-3", f.writeGCMTitle("film")[3][:1000])
+	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+	f.writeUncheckedManifest("film")
+	f.writeGCMTitle("film")
+	f.config.ChecksAllKeys = true
+	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+	plaintext, err := f.readTitle("film.playhead")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(f.plaintext, plaintext))
+}
+
+// etagStore is a directory that lists the results of getETag, and cannot read archivedName.
+type etagStore struct {
+	objectstore.Store
+	getETag      func(name string) string
+	archivedName string
+}
+
+func (s etagStore) Stat(ctx context.Context, name string) (objectstore.Object, error) {
+	object, err := s.Store.Stat(ctx, name)
+	object.Revision = s.getETag(filepath.Base(name))
+	return object, err
+}
+
+func (s etagStore) ListDirectory(
+	ctx context.Context, directory string, after objectstore.Entry,
+) iter.Seq2[objectstore.Entry, error] {
+	return func(yield func(objectstore.Entry, error) bool) {
+		for entry, err := range s.Store.ListDirectory(ctx, directory, after) {
+			if entry.Revision = s.getETag(entry.Name); !yield(entry, err) {
+				return
+			}
+		}
+	}
+}
+
+func (s etagStore) ReadRange(ctx context.Context, object objectstore.Object, buffer []byte, offset int64) error {
+	if object.Name == s.archivedName {
+		return problem.Errorf(problem.SourceArchived, "the chunk is archived")
+	}
+	return s.Store.ReadRange(ctx, objectstore.Object{Name: object.Name}, buffer, offset)
+}
+
+func TestUnreadableChunkWithAnETagFailsOnlyItsTitle(t *testing.T) {
+	f := newFixture(t)
+	f.writeGCMTitle("archived")
+	f.writeGCMTitle("intact")
+	f.config.Archive, f.config.ChecksAllKeys = etagStore{f.archive, strings.ToUpper, "archived/part-3"}, true
+	require.Equal(t, map[string]Outcome{"archived": Failed, "intact": Written}, f.runOnboarding())
+}
+
+func TestChunksWithEqualETagsAreBoundByTheirTags(t *testing.T) {
+	f := newFixture(t)
+	objects := f.writeGCMTitle("film")
+	f.config.Archive = etagStore{Store: f.archive, getETag: func(string) string { return "constant" }}
+	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+	f.writeObject("film/part-2", objects[1])
+	_, err := f.readTitle("film.playhead")
+	require.ErrorContains(t, err, "is swapped: it holds chunk 1")
 }
 
 func TestDamageToEveryChunkIsNotAWrongKey(t *testing.T) {
@@ -186,8 +263,8 @@ func TestChunksInS3AreOnboardedFromTheListing(t *testing.T) {
 	s3test.Start(t)
 	f := newFixtureAt(t, s3test.Location)
 	objects := f.writeGCMTitle("film")
-	require.Equal(t, map[string]Outcome{"film": WrittenUnchecked}, f.runOnboarding())
-	require.EqualValues(t, 256+16, f.archive.ReadBytes.Load(), "both ends of the first chunk")
+	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+	require.EqualValues(t, 256+16+len(objects[3]), f.archive.ReadBytes.Load(), "both ends of the first chunk, and the last chunk")
 	requireIntact := func() {
 		plaintext, err := f.readTitle("film.playhead")
 		require.NoError(t, err)
@@ -277,6 +354,17 @@ func TestKeyTableDelimiters(t *testing.T) {
 	require.ErrorContains(t, err, "separated by a comma")
 }
 
+func TestKeyTableLineEnds(t *testing.T) {
+	for _, lineEnd := range []string{"\n", "\r\n", "\r"} {
+		table, err := ReadKeyTable(strings.NewReader("a," + testKey + lineEnd + "b," + strings.Repeat("08", 32) + lineEnd))
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{bytes.Repeat([]byte{7}, 32)}, table["a"].AESKeys)
+		require.Equal(t, [][]byte{bytes.Repeat([]byte{8}, 32)}, table["b"].AESKeys)
+		_, err = ReadKeyTable(strings.NewReader("title,key" + lineEnd + "a,mistyped," + testKey))
+		require.ErrorContains(t, err, "line 2")
+	}
+}
+
 func FuzzReadKeyTable(f *testing.F) {
 	f.Add("film," + testKey)
 	f.Fuzz(func(t *testing.T, text string) {
@@ -301,7 +389,7 @@ func BenchmarkOnboarding(b *testing.B) {
 		outcomes := f.runOnboarding()
 		require.Len(b, outcomes, titleCount)
 		for _, outcome := range outcomes {
-			require.Equal(b, WrittenUnchecked, outcome)
+			require.Equal(b, Written, outcome)
 		}
 	}
 	b.ReportMetric(100*float64(f.archive.ReadBytes.Load())/float64(b.N*titleCount*len(f.plaintext)), "%read")

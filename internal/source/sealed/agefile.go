@@ -51,7 +51,7 @@ func OpenAgeFile(
 	if err != nil {
 		return nil, err
 	}
-	_, err = file.LoadBlocks(ctx, source.Range{Start: (countAgeUnits(file.Size()) - 1) * AgeUnitBytes, End: file.Size()})
+	_, err = file.LoadBlocks(ctx, file.chunk.locateLastAgeUnit())
 	if errors.Is(err, errAuthentication) {
 		return nil, newTruncationError(object)
 	}

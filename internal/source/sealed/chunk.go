@@ -71,6 +71,10 @@ func countAgeUnits(plaintextBytes int64) int64 {
 	return max((plaintextBytes+AgeUnitBytes-1)/AgeUnitBytes, 1)
 }
 
+func (c *Chunk) locateLastAgeUnit() source.Range {
+	return source.Range{Start: (countAgeUnits(c.Size) - 1) * AgeUnitBytes, End: c.Size}
+}
+
 // computeHeaderBytes returns the offset of the ciphertext within the object.
 func (c *Chunk) computeHeaderBytes() int64 {
 	if c.Cipher == CipherGCM {

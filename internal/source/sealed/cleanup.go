@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
@@ -21,7 +22,7 @@ var writtenChunkPattern = regexp.MustCompile(`^` + writtenChunkPrefix + `[a-z2-7
 func ListWrittenChunks(ctx context.Context, store objectstore.Store, manifestName string) (names []string, err error) {
 	directory := getChunkDirectory(manifestName)
 	for entry, err := range store.ListDirectory(ctx, directory, objectstore.Entry{}) {
-		if err != nil {
+		if err != nil && problem.GetCode(err) != problem.TitleNotFound {
 			return nil, err
 		}
 		if writtenChunkPattern.MatchString(entry.Name) {
@@ -40,9 +41,9 @@ func (t *ChunkedTitle) ListChunkObjects() (names []string) {
 	return names
 }
 
-// DeleteChunks deletes the objects with names.
+// DeleteChunks deletes the objects with names, until one fails.
 func DeleteChunks(ctx context.Context, store objectstore.Store, names []string) error {
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChunks)
 	for _, name := range names {
 		group.Go(func() error { return store.Delete(ctx, name) })

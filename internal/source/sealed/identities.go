@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -26,6 +27,11 @@ type Identity struct {
 // GetID returns a public fingerprint of the identity.
 func (i Identity) GetID() string {
 	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, i.Recipient)))
+}
+
+// ContainsRecipient reports whether one of recipients has the public key of recipient.
+func ContainsRecipient(recipients []age.Recipient, recipient age.Recipient) bool {
+	return slices.ContainsFunc(recipients, func(other age.Recipient) bool { return fmt.Sprint(other) == fmt.Sprint(recipient) })
 }
 
 // GenerateIdentity returns a new secret key and its public key. age 1.2 and

@@ -13,27 +13,34 @@ import (
 // Media files repeat some byte value minRepeatCount times in their first keySampleBytes. Random bytes do so once in 5 million.
 const keySampleBytes, minRepeatCount = 256, 12
 
-// CheckKeys is the function CheckKeys for the chunks of an existing manifest.
-func (t *ChunkedTitle) CheckKeys(ctx context.Context) error {
-	return CheckKeys(ctx, t.store, t.manifestObject.Name, t.chunks)
+// CheckLastChunk is the function CheckLastChunk for the chunks of an existing manifest.
+func (t *ChunkedTitle) CheckLastChunk(ctx context.Context) error {
+	return CheckLastChunk(ctx, t.store, t.manifestObject.Name, t.chunks)
 }
 
-// CheckKeys authenticates the smallest chunk, unless it is an age file, whose header has authenticated its key.
-func CheckKeys(ctx context.Context, store objectstore.Store, manifestName string, chunks []*Chunk) error {
-	smallest := FindSmallestChunk(chunks)
-	if smallest.Cipher == CipherAge {
-		return nil
+// FindGrownLastChunk returns the object name of the last chunk if that is longer than the manifest says, or else "".
+func (t *ChunkedTitle) FindGrownLastChunk(ctx context.Context) (string, error) {
+	index := len(t.chunks) - 1
+	object, err := t.store.Stat(ctx, t.getObjectName(index))
+	if err != nil || object.Size <= t.chunks[index].StoredSize {
+		return "", err
 	}
-	err := smallest.authenticate(ctx, store, manifestName)
+	return object.Name, nil
+}
+
+// CheckLastChunk authenticates the end of a title: the whole last chunk, or its last unit
+// if it is an age file. That proves the key, and that the chunk is not a partial copy.
+func CheckLastChunk(ctx context.Context, store objectstore.Store, manifestName string, chunks []*Chunk) error {
+	last := chunks[len(chunks)-1]
+	err := last.authenticateEnd(ctx, store, manifestName)
 	if !errors.Is(err, errAuthentication) {
 		return err
 	}
-	return cmp.Or(checkTitleKey(ctx, store, manifestName, chunks, slices.Index(chunks, smallest)),
-		problem.Errorf(problem.SourceDamaged, "chunk %q is damaged, or has other associated data: %w", smallest.Name, err))
+	return cmp.Or(checkTitleKey(ctx, store, manifestName, chunks, len(chunks)-1), problem.Errorf(problem.SourceDamaged,
+		"chunk %q is truncated or damaged, or has other associated data: %w", last.Name, err))
 }
 
-// FindSmallestChunk returns the chunk with the least plaintext.
-func FindSmallestChunk(chunks []*Chunk) *Chunk {
+func findSmallestChunk(chunks []*Chunk) *Chunk {
 	return slices.MinFunc(chunks, func(a, b *Chunk) int { return cmp.Compare(a.Size, b.Size) })
 }
 
@@ -49,7 +56,7 @@ func checkTitleKey(ctx context.Context, store objectstore.Store, manifestName st
 	}
 	isSkipped := func(chunk *Chunk) bool { return chunk == chunks[failedIndex] || chunk.Cipher != CipherGCM }
 	if others := slices.DeleteFunc(slices.Clone(chunks), isSkipped); len(others) > 0 &&
-		!errors.Is(FindSmallestChunk(others).authenticate(ctx, store, manifestName), errAuthentication) {
+		!errors.Is(findSmallestChunk(others).authenticateEnd(ctx, store, manifestName), errAuthentication) {
 		return nil
 	}
 	return problem.Errorf(problem.WrongKey,
@@ -67,13 +74,21 @@ func (c *Chunk) readPrefix(
 		offset = 0
 	}
 	data, err := objectstore.ReadBytes(ctx, store, chunk.getObject(), offset, headerBytes+length-offset)
+	if err != nil {
+		return chunk, nil, err
+	}
 	if c.ETag != "" {
 		chunk.Nonce = data[:headerBytes]
 	}
-	return chunk, data[headerBytes-offset:], err
+	return chunk, data[headerBytes-offset:], nil
 }
 
-func (c *Chunk) authenticate(ctx context.Context, store objectstore.Store, manifestName string) error {
+func (c *Chunk) authenticateEnd(ctx context.Context, store objectstore.Store, manifestName string) error {
+	if c.Cipher == CipherAge {
+		object := objectstore.Object{Name: resolveChunkName(manifestName, c.Name)}
+		_, err := c.readAgeUnits(ctx, store, object, c.locateLastAgeUnit())
+		return err
+	}
 	chunk, ciphertext, err := c.readPrefix(ctx, store, manifestName, c.Size+tagBytes)
 	if err == nil {
 		err = chunk.authenticateGCM(ciphertext)
@@ -91,9 +106,14 @@ func (c *Chunk) startsWithRandomBytes(ctx context.Context, store objectstore.Sto
 	if err != nil {
 		return false, err
 	}
+	return areRandomBytes(aead.Seal(nil, chunk.Nonce, sample, nil)[:len(sample)]), nil // Both directions apply the same key stream.
+}
+
+// areRandomBytes takes up to keySampleBytes.
+func areRandomBytes(sample []byte) bool {
 	var counts [256]int
-	for _, value := range aead.Seal(nil, chunk.Nonce, sample, nil)[:len(sample)] { // Both directions apply the same key stream.
+	for _, value := range sample {
 		counts[value]++
 	}
-	return slices.Max(counts[:]) < minRepeatCount, nil
+	return slices.Max(counts[:]) < minRepeatCount
 }

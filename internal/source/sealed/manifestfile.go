@@ -41,7 +41,9 @@ func CheckTitleRevision(ctx context.Context, store objectstore.Store, expected o
 type ManifestFile struct {
 	// Object has the revision of StatTitle.
 	Object objectstore.Object
-	stored []byte
+	// StoredObject has the revision of the store, which a Rekeyer changes.
+	StoredObject objectstore.Object
+	stored       []byte
 }
 
 // ReadManifestFile reads a manifest in one round trip.
@@ -51,12 +53,13 @@ func ReadManifestFile(ctx context.Context, store objectstore.Store, name string)
 
 func readManifestHead(ctx context.Context, store objectstore.Store, name string, maxBytes int64) (ManifestFile, error) {
 	object, stored, err := store.ReadHead(ctx, name, maxBytes)
+	file := ManifestFile{Object: object, StoredObject: object, stored: stored}
 	if match := revisionStanzaPattern.FindSubmatch(stored[:min(len(stored), revisionHeadBytes)]); match != nil {
 		if revision, err := url.QueryUnescape(string(match[1])); err == nil {
-			object.Revision = revision
+			file.Object.Revision = revision
 		}
 	}
-	return ManifestFile{Object: object, stored: stored}, err
+	return file, err
 }
 
 // decrypt returns the JSON text of the manifest, and the identity that opened it.

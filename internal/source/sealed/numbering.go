@@ -25,6 +25,9 @@ func ListChunkNames(ctx context.Context, store objectstore.Store, manifestName s
 			return nil, err
 		}
 		if !entry.IsDirectory() && !strings.HasPrefix(entry.Name, ".") {
+			if entry.Err != nil {
+				return nil, fmt.Errorf("chunk %q: %w", entry.Name, entry.Err)
+			}
 			names = append(names, path.Join(path.Base(directory), entry.Name))
 		}
 		if len(names) > MaxChunkCount {

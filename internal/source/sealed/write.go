@@ -2,6 +2,7 @@ package sealed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -28,22 +29,43 @@ type Writer struct {
 	Recipients []age.Recipient
 }
 
-// WriteAgeFile stores plaintext as the single age file name.
-func (w Writer) WriteAgeFile(ctx context.Context, name string, plaintext io.Reader) error {
+// WriteAgeFile stores plaintext as a single age file. replaced is that of objectstore.Store.Replace, as in all methods.
+func (w Writer) WriteAgeFile(ctx context.Context, replaced objectstore.Object, plaintext io.Reader) error {
 	ciphertext, err := age.EncryptReader(plaintext, w.Recipients...)
 	if err != nil {
 		return err
 	}
-	return w.Store.Put(ctx, name, ciphertext, -1)
+	return w.Store.Replace(ctx, replaced, ciphertext)
 }
 
-// WriteChunkedTitle stores plaintext as age files of chunkBytes each, and then the manifest.
-func (w Writer) WriteChunkedTitle(ctx context.Context, manifestName string, plaintext io.Reader, chunkBytes int64) error {
+// WriteChunkedTitle stores plaintext as age files of chunkBytes each, and then the manifest. After a
+// failure it deletes those chunks, unless it has sent the manifest, which may then have been stored.
+func (w Writer) WriteChunkedTitle(ctx context.Context, replaced objectstore.Object, plaintext io.Reader, chunkBytes int64) error {
+	chunks, err := w.writeChunks(ctx, replaced.Name, plaintext, chunkBytes)
+	var names []string
+	for _, chunk := range chunks {
+		names = append(names, resolveChunkName(replaced.Name, chunk.Name))
+	}
+	if err == nil {
+		err = cmp.Or(objectstore.CheckReplaceable(ctx, w.Store, replaced), w.checkChunksExist(ctx, replaced.Name, names), ctx.Err())
+	}
+	if err == nil {
+		return w.WriteManifest(ctx, replaced, chunks)
+	}
+	if deleteErr := DeleteChunks(context.WithoutCancel(ctx), w.Store, names); deleteErr != nil {
+		return fmt.Errorf("%w. Unused chunks such as %q remain: %w", err, names[len(names)-1], deleteErr)
+	}
+	return err
+}
+
+// writeChunks also returns the chunks whose upload has failed.
+func (w Writer) writeChunks(
+	ctx context.Context, manifestName string, plaintext io.Reader, chunkBytes int64,
+) (chunks []*Chunk, _ error) {
 	// The random prefix keeps the chunks of an earlier manifest of this name intact.
 	namePrefix := path.Base(getChunkDirectory(manifestName)) + "/" + writtenChunkPrefix + strings.ToLower(rand.Text()[:8])
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChunks)
-	var chunks []*Chunk
 	var readErr error
 	for groupContext.Err() == nil {
 		var content bytes.Buffer
@@ -59,19 +81,20 @@ func (w Writer) WriteChunkedTitle(ctx context.Context, manifestName string, plai
 		chunks = append(chunks, chunk)
 		group.Go(func() error { return w.writeChunk(groupContext, manifestName, chunk, content.Bytes()) })
 	}
-	if err := errors.Join(readErr, group.Wait(), ctx.Err()); err != nil {
-		return err
-	}
+	return chunks, cmp.Or(readErr, group.Wait(), ctx.Err())
+}
+
+func (w Writer) checkChunksExist(ctx context.Context, manifestName string, names []string) error {
 	storedNames, err := ListWrittenChunks(ctx, w.Store, manifestName)
 	if err != nil {
 		return err
 	}
-	for _, chunk := range chunks {
-		if _, isStored := slices.BinarySearch(storedNames, resolveChunkName(manifestName, chunk.Name)); !isStored {
-			return fmt.Errorf("chunk %q was deleted: another run may have replaced the title", chunk.Name)
+	for _, name := range names {
+		if _, isStored := slices.BinarySearch(storedNames, name); !isStored {
+			return fmt.Errorf("chunk %q was deleted by another process", name)
 		}
 	}
-	return w.WriteManifest(ctx, manifestName, chunks)
+	return nil
 }
 
 // writeChunk stores plaintext under chunk.Name, and sets the other fields of chunk.
@@ -88,7 +111,7 @@ func (w Writer) writeChunk(ctx context.Context, manifestName string, chunk *Chun
 }
 
 // WriteManifest stores the manifest of chunks that are already stored.
-func (w Writer) WriteManifest(ctx context.Context, name string, chunks []*Chunk) error {
+func (w Writer) WriteManifest(ctx context.Context, replaced objectstore.Object, chunks []*Chunk) error {
 	document := manifest{Version: manifestVersion, Chunks: chunks}
 	if slices.ContainsFunc(chunks, func(chunk *Chunk) bool { return chunk.ETag != "" }) {
 		document.Version = manifestVersionWithETags
@@ -103,16 +126,23 @@ func (w Writer) WriteManifest(ctx context.Context, name string, chunks []*Chunk)
 	if len(text) > MaxManifestBytes {
 		return fmt.Errorf("the manifest of %d chunks has %d bytes, expected at most %d", len(chunks), len(text), MaxManifestBytes)
 	}
-	return w.writeManifestText(ctx, name, text)
+	return w.writeManifestText(ctx, replaced, text)
 }
 
-// writeManifestText encrypts in memory, because an upload of unknown size takes three requests and a large buffer.
-func (w Writer) writeManifestText(ctx context.Context, name string, text []byte, leadingStanzas ...*age.Stanza) error {
+func (w Writer) writeManifestText(
+	ctx context.Context, replaced objectstore.Object, text []byte, leadingStanzas ...*age.Stanza,
+) error {
 	stored, _, err := w.encrypt(text, leadingStanzas...)
 	if err != nil {
 		return err
 	}
-	return w.Store.Put(ctx, name, bytes.NewReader(stored), int64(len(stored)))
+	err = w.Store.Replace(ctx, replaced, bytes.NewReader(stored))
+	if errors.Is(err, objectstore.ErrChanged) {
+		if current, _ := ReadManifestFile(ctx, w.Store, replaced.Name); bytes.Equal(current.stored, stored) {
+			return nil // The request was repeated after a lost response.
+		}
+	}
+	return err
 }
 
 func (w Writer) encrypt(plaintext []byte, leadingStanzas ...*age.Stanza) (stored, fileKey []byte, _ error) {

@@ -1,0 +1,64 @@
+// Package filereplace has the steps with which a command replaces a file that other processes and accounts use.
+package filereplace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	lockRetryInterval = 2 * time.Millisecond
+	aclAttribute      = "system.posix_acl_access"
+	maxACLBytes       = 8 << 10
+)
+
+// LockDirectory waits for an exclusive advisory lock, which lasts until directory is closed.
+// On NFS, it excludes only the processes of this machine.
+func LockDirectory(ctx context.Context, directory *os.File) error {
+	for {
+		if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return os.NewSyscallError("flock", err)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for another process to unlock the directory: %w", ctx.Err())
+		case <-time.After(lockRetryInterval):
+		}
+	}
+}
+
+// CopyAccess gives file the owner, group, mode and ACL of replaced. If this account may not
+// set the owner or the group, it fails unless the mode keeps file readable for them.
+func CopyAccess(file, replaced *os.File) error {
+	expectedInfo, err := replaced.Stat()
+	if err != nil {
+		return err
+	}
+	expected, mode := expectedInfo.Sys().(*syscall.Stat_t), expectedInfo.Mode().Perm()
+	// Some file systems have no owners, modes or ACLs, and any account may set only its own groups.
+	_, _, _ = file.Chown(-1, int(expected.Gid)), file.Chown(int(expected.Uid), -1), file.Chmod(mode)
+	acl := make([]byte, maxACLBytes)
+	if count, err := unix.Fgetxattr(int(replaced.Fd()), aclAttribute, acl); err == nil {
+		if err := unix.Fsetxattr(int(file.Fd()), aclAttribute, acl[:count], 0); err != nil {
+			return fmt.Errorf("copy the ACL of the replaced file: %w", err)
+		}
+	}
+	actualInfo, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	actual := actualInfo.Sys().(*syscall.Stat_t)
+	isGroupReadable, isWorldReadable := mode&0o040 != 0, mode&0o004 != 0
+	isOwnerKept, isGroupKept := actual.Uid == expected.Uid, actual.Gid == expected.Gid
+	if isWorldReadable || isGroupReadable && isGroupKept || !isGroupReadable && isOwnerKept {
+		return nil
+	}
+	return fmt.Errorf("this account cannot keep user %d and group %d of the replaced file, which would lock them out: "+
+		"run the command as that user or as root", expected.Uid, expected.Gid)
+}

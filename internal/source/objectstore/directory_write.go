@@ -1,0 +1,112 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+
+	"github.com/dimora/playhead/internal/filereplace"
+)
+
+func (s *directoryStore) Delete(_ context.Context, name string) error {
+	root, err := s.openRoot()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := cmp.Or(root.Remove(name), root.syncParent(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func formatTemporaryPrefix(baseName string) string {
+	return fmt.Sprintf(".tmp-%.8x-", sha256.Sum256([]byte(baseName)))
+}
+
+func (s *directoryStore) Put(ctx context.Context, name string, content io.Reader, _ int64) error {
+	return s.writeFile(name, content, func(root sourceRoot, temporaryName string) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return root.Rename(temporaryName, name)
+	})
+}
+
+// Replace writes to the target of a link, so that both names keep showing the same object.
+func (s *directoryStore) Replace(ctx context.Context, replaced Object, content io.Reader) error {
+	name := replaced.Name
+	if target, err := s.resolveLinks(name); err == nil {
+		name = target
+	}
+	return s.writeFile(name, content, func(root sourceRoot, temporaryName string) error {
+		directory, err := root.Open(path.Dir(name))
+		if err != nil {
+			return err
+		}
+		defer directory.Close()
+		if err := filereplace.LockDirectory(ctx, directory); err != nil {
+			return err
+		}
+		if err := cmp.Or(CheckReplaceable(ctx, s, replaced), ctx.Err()); err != nil {
+			return err
+		}
+		return root.Rename(temporaryName, name)
+	})
+}
+
+// writeFile stores content in a temporary file, which install renames to name.
+func (s *directoryStore) writeFile(
+	name string, content io.Reader, install func(root sourceRoot, temporaryName string) error,
+) error {
+	root, err := s.openRoot()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := root.MkdirAll(path.Dir(name), 0o777); err != nil {
+		return err
+	}
+	// The temporary file is hidden, so it is never listed as a title.
+	temporaryName := path.Join(path.Dir(name), formatTemporaryPrefix(path.Base(name))+rand.Text())
+	file, err := root.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if root.Remove(temporaryName) == nil {
+			_ = root.syncParent(temporaryName) // Otherwise a power loss could restore the file of a failed Put.
+		}
+	}()
+	if replaced, openErr := root.openRegularFile(name); openErr == nil {
+		err = errors.Join(filereplace.CopyAccess(file, replaced), replaced.Close())
+	}
+	if err == nil {
+		_, err = io.Copy(file, content)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := install(root, temporaryName); err != nil {
+		return err
+	}
+	// Any directory on the path may be new.
+	for ; name != "." && err == nil; name = path.Dir(name) {
+		err = root.syncParent(name)
+	}
+	return err
+}
+
+func (r sourceRoot) syncParent(name string) error {
+	directory, err := r.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,72 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Traversal lists a store of OpenStrict for one Walk that must miss no object that a node can open.
+type Traversal struct {
+	store            Store
+	excludedPatterns []string
+	// linkTargets holds the hidden directories that a link has already led to.
+	linkTargets sync.Map
+}
+
+// NewTraversal returns a Traversal that omits the paths that match one of excludedPatterns, as in path.Match.
+func NewTraversal(store Store, excludedPatterns []string) (*Traversal, error) {
+	traversal := &Traversal{store: store}
+	for _, pattern := range excludedPatterns {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return nil, fmt.Errorf("excluded pattern %q: %w", pattern, err)
+		}
+		traversal.excludedPatterns = append(traversal.excludedPatterns, path.Clean(pattern))
+	}
+	return traversal, nil
+}
+
+// ListDirectory yields the visible entries of directory. It includes a link to a directory
+// if the Walk cannot reach that directory otherwise. It fails for an empty root.
+func (t *Traversal) ListDirectory(ctx context.Context, directory string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		isEmpty := true
+		for entry, err := range t.store.ListDirectory(ctx, directory, Entry{}) {
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			if isEmpty = isEmpty && entry.IsHidden(); t.selectEntry(directory, entry) && !yield(entry, nil) {
+				return
+			}
+		}
+		if isEmpty && directory == "" {
+			yield(Entry{}, errors.New("the location is empty, so it counts as mistyped or not mounted"))
+		}
+	}
+}
+
+func (t *Traversal) selectEntry(directory string, entry Entry) (isSelected bool) {
+	if entry.IsHidden() || t.isExcluded(path.Join(directory, entry.Name)) {
+		return false
+	} else if entry.LinkTarget == "" {
+		return true
+	}
+	if entry.LinkTarget == "." || !strings.Contains("/"+entry.LinkTarget, "/.") {
+		return false
+	}
+	_, isVisited := t.linkTargets.LoadOrStore(entry.LinkTarget, nil)
+	return !isVisited
+}
+
+func (t *Traversal) isExcluded(name string) bool {
+	return slices.ContainsFunc(t.excludedPatterns, func(pattern string) bool {
+		isMatch, _ := path.Match(pattern, name)
+		return isMatch || pattern == name
+	})
+}

@@ -1,0 +1,13 @@
+# `onboard` dropped an escrow recipient
+
+- **Found by** an independent tester (a model) of leads from reading the code.
+- **Symptom:** after `onboard --check-keys` replaced a manifest, the escrow key no longer opened it.
+- **Cause:** only `rekey` looked at the recipients of a replaced file.
+- **Fix:** without `--recipient`, `onboard`, `manifest` and `seal` refuse to replace a file with several recipients, of which
+  `--identity` lacks one.
+- **Cost:** one read for each replaced file.
+- **Test:** `TestDestructiveCommandsLoseNoTitleOrKey/onboard/unreadable/other_recipient` in e2e. `manifest` and `seal` have the
+  same case.
+
+The reproduction onboarded a wrong AES key, which is now refused. It now rewrites the manifest with that key, and still shows the
+bug on 97a6821.
