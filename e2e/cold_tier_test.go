@@ -24,13 +24,17 @@ import (
 // and stops it once "verify" finds its segments in the tier.
 func moveAllSegments(t testing.TB, dataDirectory string, arguments ...string) {
 	cluster := startClusterIn(t, dataDirectory, append(arguments, "--capacity", "1KB")...)
+	waitUntilAllMoved(t, playheadPath, dataDirectory)
+	require.NoError(t, cluster.Stop())
+}
+
+func waitUntilAllMoved(t testing.TB, program, dataDirectory string) {
 	var audit admin.Audit
 	require.Eventually(t, func() bool {
 		const maxUnnamedCount = 8 // Key records never move.
-		err := json.Unmarshal([]byte(runProgram(t, playheadPath, "verify", "--json", "--data-dir", dataDirectory)), &audit)
+		err := json.Unmarshal([]byte(runProgram(t, program, "verify", "--json", "--data-dir", dataDirectory)), &audit)
 		return err == nil && audit.ColdCount > 0 && audit.CheckedCount-audit.ColdCount <= maxUnnamedCount
 	}, startTimeout, 500*time.Millisecond)
-	require.NoError(t, cluster.Stop())
 }
 
 func requirePurgeEmptiesColdTier(t *testing.T, dataDirectory, location string, titles ...string) {

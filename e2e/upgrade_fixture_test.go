@@ -53,6 +53,8 @@ type fixtureWriter struct {
 	releaseFixture
 	program        string
 	playsOriginals bool
+	// playedIndexes, if set, replaces the first storedSegmentCount segments.
+	playedIndexes []int
 }
 
 func newFixtureWriter(t *testing.T, program string) *fixtureWriter {
@@ -153,8 +155,10 @@ func (w *fixtureWriter) playTitle(cluster *localcluster.Cluster, name string, di
 	}
 	for _, track := range tracks {
 		urls := []string{track.InitURL}
-		for index := range storedSegmentCount {
-			urls = append(urls, track.FormatSegmentURL(index))
+		for index := range track.SegmentCount {
+			if w.playedIndexes == nil && index < storedSegmentCount || slices.Contains(w.playedIndexes, index) {
+				urls = append(urls, track.FormatSegmentURL(index))
+			}
 		}
 		for _, url := range slices.DeleteFunc(urls, func(url string) bool { return url == "" }) {
 			result := sendRequest(w, http.MethodGet, cluster.Gateways[0]+url, nil)

@@ -49,3 +49,25 @@ the sizes, so the review checks the 64 smallest. A few frames that were dropped 
 | Audio phase within 4 ms | The stored phase stays | It depends on the rounding of Matroska timestamps |
 
 `TestUpgradeReplacesOnlyWrongOutput` opens a data directory in which f3079a9 played six sources in both modes.
+
+## Probe revision 3
+97a6821 stored silence, held frames and lost cues for sparse video, and took passing faults of a worker for content. Raising the revision
+alone would have superseded its right titles, because the review assumed an older release:
+
+| Assumption | Now |
+|---|---|
+| A stored segment that cannot be copied is wrong | From revision 2 on it can be a replacement, which its in-band SPS or its channels show |
+| Audio that needs a repair was dropped | Only before revision 2 |
+| An original has the fixed timescale | The stored plan says so |
+| All audio tracks are copied, or none | Each track keeps its kind |
+| The first probe knew no more than the review | The parameter sets of a full probe are kept |
+
+The new checks compare content where they can, so that they do not depend on the cause. Of the 64 smallest segments of each audio track,
+those with three silent frames in a row are encoded again, and supersede the version if the source has sound there. That also finds the silence
+from a reset connection or a broken ffprobe. A Matroska subtitle segment is rebuilt if the cue points list more cues than it has. Held frames are found
+in the index instead: a frame that is stored before one that is due 60 s earlier. A title with such a pause is superseded even if nobody played the pause.
+
+Frozen video after a fault, a flushed audio packet, and pages of two probes leave no such trace. Only a purge removes them.
+
+`TestUpgradeFromProbeRevision2ReplacesOnlyWrongOutput` opens a store in which 97a6821 played five right and five wrong sources, once with
+a move to the cold tier and once in digest-only mode. The right ones include an original, replacements, repaired audio and a full probe.

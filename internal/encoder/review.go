@@ -10,5 +10,6 @@ type Reviewer interface {
 	Review(ctx context.Context, job Job) (Probe, error)
 	// ReviewSegment compares a stored object of a copied, audio or subtitle track with the one segment
 	// of job, which has the result of Review. If the object is wrong, the error wraps segment.ErrSuperseded.
-	ReviewSegment(ctx context.Context, job Job, stored []byte) error
+	// probeRevision is that of the manifest that Review was given.
+	ReviewSegment(ctx context.Context, job Job, stored []byte, probeRevision int) error
 }

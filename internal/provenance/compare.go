@@ -67,7 +67,7 @@ func (g *Guard) compareWithEntries(ctx context.Context, title segment.TitleRef, 
 		return false, err
 	}
 	defer g.comparisons.Release(1)
-	entries, err := g.config.Store.ListCompleteEntries(ctx, title.ID)
+	entries, err := g.config.Store.ListCompleteEntries(ctx, title.ID, title.TitleVersion)
 	if err != nil {
 		return false, fmt.Errorf("list the stored segments of title %s: %w", title.ID, err)
 	}

@@ -47,7 +47,7 @@ type Store interface {
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
 	PublishContent(ctx context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error)
 	ListEntries(ctx context.Context, titleID string) ([]model.Entry, error)
-	ListCompleteEntries(ctx context.Context, titleID string) ([]model.Entry, error)
+	ListCompleteEntries(ctx context.Context, titleID string, version segment.TitleVersion) ([]model.Entry, error)
 }
 
 // Config configures a Guard.

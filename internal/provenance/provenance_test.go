@@ -58,7 +58,7 @@ func (s *fakeStore) PublishContent(_ context.Context, key segment.Key, content s
 // ListEntries returns no provenance, as for entries in a cold tier.
 func (s *fakeStore) ListEntries(context.Context, string) ([]model.Entry, error) { return nil, nil }
 
-func (s *fakeStore) ListCompleteEntries(context.Context, string) (entries []model.Entry, err error) {
+func (s *fakeStore) ListCompleteEntries(context.Context, string, segment.TitleVersion) (entries []model.Entry, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.listCount++

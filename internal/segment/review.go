@@ -2,7 +2,7 @@ package segment
 
 // ProbeRevision rises with each release whose probe adds to manifests or corrects them. A title with an older
 // manifest gets a review: a second probe, which either supersedes the version or is published at this index of TrackManifest.
-const ProbeRevision = 2
+const ProbeRevision = 3
 
 // maxPagesPerProbe separates the index pages of the probes of one version.
 const maxPagesPerProbe = 1 << 20

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -127,6 +128,8 @@ func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelecto
 func (s *server) isSelected(title index.Title, selector *storepb.TitleSelector) bool {
 	isPrefix := func(prefix string) bool { return strings.HasPrefix(title.ID, prefix) }
 	switch {
+	case len(selector.Title) > 0 && !bytes.Equal(selector.Title, title.AppendTo(nil)):
+		return false
 	case len(selector.TitleIdPrefixes) > 0 && title.ID != "" && !slices.ContainsFunc(selector.TitleIdPrefixes, isPrefix):
 		return false
 	case selector.MinUnwatchedUs == 0:

@@ -154,7 +154,11 @@ func TestPackedKeyStaysReadyAndKeepsItsProvenance(t *testing.T) {
 	watcher, events := c.startWatcher()
 	watcher.SubscribeRef(newTitle("a"))
 	require.True(t, c.receiveEvent(events, model.EventSnapshot).Ready[entry.Key.Track].Contains(7))
-	listed, err := c.client.ListCompleteEntries(c.ctx, "a")
+	otherVersion := segment.NewTitleRef("a", "other", "profile", 0).TitleVersion
+	listed, err := c.client.ListCompleteEntries(c.ctx, "a", otherVersion)
+	require.NoError(t, err)
+	require.Empty(t, listed)
+	listed, err = c.client.ListCompleteEntries(c.ctx, "a", entry.Key.Title)
 	require.NoError(t, err)
 	require.Len(t, listed, 1)
 	require.Equal(t, content.Provenance, listed[0].Provenance)

@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -62,6 +63,8 @@ type Encoder struct {
 	usesBFrames bool
 	// readsEveryPacket is set only in the copy that ProbeFully uses.
 	readsEveryPacket bool
+	// storedVideo is set only in the copy that Review uses.
+	storedVideo *media.Video
 
 	copyLimits     remux.Limits
 	prefersQuality bool

@@ -210,6 +210,12 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	}
 	packets, err := p.summarizeForProbe(search, p.file.NewSparseReader(ctx))
 	search.video.InheritedSets = search.FindChanges(nil, packets)
+	if stored := p.storedVideo; stored != nil && stored.HasAllInheritedSets && !search.video.HasAllInheritedSets &&
+		len(stored.InheritedSets) >= len(search.video.InheritedSets) {
+		// A review keeps the result of a full probe.
+		search.video.InheritedSets, search.video.HasAllInheritedSets, p.audit = stored.InheritedSets, true, nil
+		p.readsEveryPacket = true
+	}
 	if search.video.InheritedSets.CountBytes() > maxInheritedSetBytes {
 		return problem.Errorf(problem.UnsupportedMedia,
 			"the keyframes inherit more than %d bytes of parameter sets from earlier packets", maxInheritedSetBytes)
@@ -236,7 +242,12 @@ func auditHeads(ctx context.Context, job encoder.Job, extents []container.Extent
 
 // checkSeeks fails with encoder.ErrNeedsFullProbe if a job would not find the parameter sets that one of packets inherits.
 func (s *parameterSearch) checkSeeks(packets []inheritance.Packet) error {
-	for _, change := range s.FindChanges(s.video.InheritedSets, packets) {
+	return s.checkChanges(s.FindChanges(s.video.InheritedSets, packets))
+}
+
+// checkChanges fails with encoder.ErrNeedsFullProbe if a job would not find one of changes.
+func (s *parameterSearch) checkChanges(changes inheritance.Table) error {
+	for _, change := range changes {
 		// Only a mismatch of the keyframe is reliable: the other slice headers of a short GOP can all parse by chance.
 		excerpt, err := s.findFirstPackets(change.Time, 1)
 		if err != nil {

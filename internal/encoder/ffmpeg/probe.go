@@ -30,6 +30,8 @@ type titleProbe struct {
 	source           *io.SectionReader
 	file             source.File
 	readsEveryPacket bool
+	// storedVideo is that of the stored probe in a review, and otherwise nil.
+	storedVideo *media.Video
 	// audit is encoder.Probe.Audit.
 	audit func(context.Context, encoder.Job) error
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
@@ -45,7 +47,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
 		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
-		file: file, readsEveryPacket: e.readsEveryPacket,
+		file: file, readsEveryPacket: e.readsEveryPacket, storedVideo: e.storedVideo,
 	}
 	p.preloadEnds(ctx)
 	if err := p.describeSource(ctx); isDecodingFailure(err) {

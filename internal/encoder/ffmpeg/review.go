@@ -25,6 +25,7 @@ type review struct {
 	runner                          *process.Runner
 	stored, current                 *titleReader
 	storedManifest, currentManifest *segment.Manifest
+	currentPages                    container.Pages
 	// encodeFirstTrack encodes the whole track from the current probe, and discards it.
 	encodeFirstTrack func(context.Context) error
 }
@@ -43,11 +44,16 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkKeyframes,
 	},
 	1: {
-		(*review).compareStreams,
-		(*review).compareTracks,
 		(*review).checkDecoderSettings,
 		(*review).checkAudioFrames,
+	},
+	2: {
+		(*review).compareStreams,
+		(*review).compareTracks,
 		(*review).compareCopiedTracks,
+		(*review).compareScans,
+		(*review).compareInheritedSets,
+		(*review).checkReorderedPauses,
 	},
 }
 
@@ -65,24 +71,21 @@ func (e *Encoder) Review(ctx context.Context, job encoder.Job) (result encoder.P
 }
 
 func (e *Encoder) reviewProbe(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
-	// The limits apply only to tracks that the title does not have yet.
-	prober := *e
-	if prober.copyLimits.AudioBitsPerSecond = 0; len(job.Manifest.Original.Tracks) > 0 {
-		prober.copyLimits.VideoBitsPerSecond, prober.copyLimits.KeepsFixedTimescale = math.MaxInt32, true
+	stored, err := openTitle(ctx, job, e.logger)
+	if err != nil {
+		return encoder.Probe{}, err
 	}
-	if slices.ContainsFunc(job.Manifest.Tracks, func(track segment.TrackInfo) bool { return track.CopiesPackets }) {
-		prober.copyLimits.AudioBitsPerSecond = math.MaxInt32
-	}
-	result, err := prober.Probe(ctx, job.Title, job.File)
+	result, err := e.newReviewProber(job.Manifest, stored.data).Probe(ctx, job.Title, job.File)
 	if problem.GetCode(err) == problem.UnsupportedMedia {
 		return result, newDefect("%v", err)
 	} else if err != nil {
 		return result, err
 	}
-	r := &review{runner: e.runner, storedManifest: job.Manifest, currentManifest: result.Manifest}
-	if r.stored, err = openTitle(ctx, job, e.logger); err != nil {
-		return result, err
+	r := &review{
+		runner: e.runner, stored: stored, storedManifest: job.Manifest, currentManifest: result.Manifest,
+		currentPages: result.IndexPages,
 	}
+	r.keepEncodedAudio()
 	job.Manifest = result.Manifest
 	job.LoadIndexPage = result.LoadIndexPage
 	if r.current, err = openTitle(ctx, job, e.logger); err != nil {
@@ -106,6 +109,27 @@ func (e *Encoder) reviewProbe(ctx context.Context, job encoder.Job) (encoder.Pro
 	return result, err
 }
 
+// newReviewProber returns an encoder whose probe repeats the decisions that the settings of an earlier worker have made.
+func (e *Encoder) newReviewProber(manifest *segment.Manifest, data titleData) *Encoder {
+	prober := *e
+	if prober.copyLimits.AudioBitsPerSecond = math.MaxInt32; len(manifest.Original.Tracks) > 0 {
+		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
+		prober.copyLimits.KeepsFixedTimescale = data.Remux.Video.Timescale == 0
+	}
+	prober.storedVideo = data.Description.Video
+	return &prober
+}
+
+// keepEncodedAudio keeps each audio track encoded whose stored segments are.
+func (r *review) keepEncodedAudio() {
+	for _, stored := range r.storedManifest.Tracks {
+		if track := r.currentManifest.FindTrack(stored.Track); track != nil && track.CopiesPackets && !stored.CopiesPackets {
+			stored.Language, stored.Label, stored.Roles, stored.IsDefault = track.Language, track.Label, track.Roles, track.IsDefault
+			*track = stored
+		}
+	}
+}
+
 func (r *review) compareStreams(context.Context) error {
 	stored, current := r.stored.data.Description, r.current.data.Description
 	isSameStream := func(a, b *media.Stream) bool { return a.Index == b.Index }
@@ -127,7 +151,8 @@ func (r *review) compareTracks(context.Context) error {
 	for _, storedTrack := range stored.Tracks {
 		track := current.FindTrack(storedTrack.Track)
 		if storedTrack.Track.Kind() != segment.KindSubtitles && (track == nil || track.CopiesPackets != storedTrack.CopiesPackets ||
-			track.Width != storedTrack.Width || track.Height != storedTrack.Height || track.FrameRate != storedTrack.FrameRate) {
+			track.Width != storedTrack.Width || track.Height != storedTrack.Height || track.FrameRate != storedTrack.FrameRate ||
+			track.Phase != storedTrack.Phase) {
 			return newDefect("track %s has another size or frame rate now, or no longer exists", storedTrack.Track)
 		}
 	}

@@ -9,8 +9,19 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
+)
+
+const (
+	// firstRepairingRevision is the first probe revision whose release repaired audio frames, and encoded replacements.
+	firstRepairingRevision = 2
+	// An AAC frame of digital silence has at most maxSilentFrameBytes.
+	maxSilentFrameBytes, minAudibleFrameBytes = 8, 24
+	// minLostFrameCount exceeds the frames at the edge of a silence, in which two encodes can differ.
+	minLostFrameCount = 3
 )
 
 func (r *review) compareCopiedTracks(context.Context) error {
@@ -27,52 +38,137 @@ func (r *review) compareCopiedTracks(context.Context) error {
 }
 
 // ReviewSegment implements encoder.Reviewer.
-func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []byte) error {
-	return requireAllReads(job, func(job encoder.Job) error { return e.reviewStoredObject(ctx, job, stored) })
+func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []byte, probeRevision int) error {
+	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
+	return requireAllReads(job, func(job encoder.Job) error {
+		reader, err := openTitle(ctx, job, e.logger)
+		if err != nil {
+			return err
+		}
+		reader.adaptToRunner(e.runner)
+		r := &segmentReview{encoder: e, job: job, reader: reader, stored: stored, probeRevision: probeRevision}
+		switch {
+		case job.Track.Kind() == segment.KindSubtitles:
+			return r.checkSubtitles(ctx)
+		case job.Track.IsCopied():
+			return r.checkCopy(ctx)
+		default:
+			return r.checkAudio(ctx)
+		}
+	})
 }
 
-func (e *Encoder) reviewStoredObject(ctx context.Context, job encoder.Job, stored []byte) error {
-	if job.Track.Kind() == segment.KindSubtitles {
-		return e.reviewSubtitleSegment(ctx, job, stored)
-	} else if !job.Track.IsCopied() {
-		return e.reviewAudioSegment(ctx, job)
-	}
-	digest, isRecord := segment.DecodeDigestRecord(stored)
+// segmentReview compares one stored object with the source.
+type segmentReview struct {
+	encoder *Encoder
+	job     encoder.Job
+	reader  *titleReader
+	stored  []byte
+	// probeRevision is that of the manifest under review.
+	probeRevision int
+}
+
+func (r *segmentReview) newDefect(effect string) error {
+	return newDefect("segment %d of track %s %s", r.job.Segments.Start, r.job.Track, effect)
+}
+
+func (r *segmentReview) checkCopy(ctx context.Context) error {
+	digest, isRecord := segment.DecodeDigestRecord(r.stored)
 	if !isRecord {
-		digest = segment.ComputeDigest(stored)
+		digest = segment.ComputeDigest(r.stored)
 	}
-	switch rebuilt, err := e.Remux(ctx, job); {
-	case errors.Is(err, media.ErrNeedsEncode) || problem.GetCode(err) == problem.UnsupportedMedia:
+	rebuilt, err := r.encoder.Remux(ctx, r.job)
+	needsEncode := errors.Is(err, media.ErrNeedsEncode)
+	switch {
+	case needsEncode && !isRecord && r.probeRevision >= firstRepairingRevision &&
+		r.reader.data.Remux.MayBeReplacement(r.job.Track, r.stored):
+		if r.job.Track.Kind() == segment.KindAudio {
+			return r.checkSilence(ctx)
+		}
+		return nil
+	case needsEncode || problem.GetCode(err) == problem.UnsupportedMedia:
 		return newDefect("%v", err)
 	case err == nil && segment.ComputeDigest(rebuilt) != digest:
-		return newDefect("segment %d of track %s has other packets or times now", job.Segments.Start, job.Track)
+		return r.newDefect("has other packets or times now")
 	default:
 		return err
 	}
 }
 
-func (e *Encoder) reviewAudioSegment(ctx context.Context, job encoder.Job) error {
-	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
-	reader, err := openTitle(ctx, job, e.logger)
-	if err != nil {
-		return err
+func (r *segmentReview) checkAudio(ctx context.Context) error {
+	if r.probeRevision < firstRepairingRevision {
+		description := r.reader.data.Description
+		start := description.Origin + segment.GetStart(r.job.Segments.Start)
+		audio := description.ListAudioTracks()[r.job.Track.Ordinal()][0]
+		if err := r.reader.findDroppedAudio(ctx, audio, start, start+segment.Duration); err != nil {
+			return err
+		}
 	}
-	reader.adaptToRunner(e.runner)
-	description := reader.data.Description
-	start := description.Origin + segment.GetStart(job.Segments.Start)
-	return reader.findDroppedAudio(ctx, description.ListAudioTracks()[job.Track.Ordinal()][0], start, start+segment.GetStart(1))
+	return r.checkSilence(ctx)
 }
 
-// reviewSubtitleSegment finds markup that was shown as text.
-func (e *Encoder) reviewSubtitleSegment(ctx context.Context, job encoder.Job, stored []byte) error {
-	escapedBracket := []byte("&lt;")
-	if !bytes.Contains(stored, escapedBracket) {
-		return nil
+// checkSilence finds silent frames where the source has sound.
+func (r *segmentReview) checkSilence(ctx context.Context) error {
+	stored, err := fragment.ParseSamples(r.stored)
+	isSilent := func(index int) bool { return len(stored[index].Data) <= maxSilentFrameBytes }
+	if err != nil || !hasFrameRun(len(stored), isSilent) {
+		return err
 	}
-	return e.Encode(ctx, job, func(index uint32, rebuilt []byte) error {
-		if bytes.Count(rebuilt, escapedBracket) < bytes.Count(stored, escapedBracket) {
-			return newDefect("segment %d of track %s showed markup as text", index, job.Track)
+	return ignoreDamage(r.encoder.Encode(ctx, r.job, func(_ uint32, data []byte) error {
+		rebuilt, err := fragment.ParseSamples(data)
+		isLost := func(index int) bool { return isSilent(index) && len(rebuilt[index].Data) >= minAudibleFrameBytes }
+		if hasFrameRun(min(len(stored), len(rebuilt)), isLost) {
+			return r.newDefect("is silent where the source has sound")
+		}
+		return err
+	}))
+}
+
+// hasFrameRun reports whether isMatch holds for minLostFrameCount consecutive indexes below frameCount.
+func hasFrameRun(frameCount int, isMatch func(index int) bool) bool {
+	runLength := 0
+	for index := 0; index < frameCount && runLength < minLostFrameCount; index++ {
+		if runLength++; !isMatch(index) {
+			runLength = 0
+		}
+	}
+	return runLength == minLostFrameCount
+}
+
+// checkSubtitles finds markup that was shown as text, and cues that were lost.
+func (r *segmentReview) checkSubtitles(ctx context.Context) error {
+	escapedBracket, timingArrow := []byte("&lt;"), []byte(" --> ")
+	cueCount := bytes.Count(r.stored, timingArrow)
+	if mayLackCues, err := r.mayLackCues(cueCount); err != nil || !mayLackCues && !bytes.Contains(r.stored, escapedBracket) {
+		return err
+	}
+	return r.encoder.Encode(ctx, r.job, func(_ uint32, rebuilt []byte) error {
+		if bytes.Count(rebuilt, escapedBracket) < bytes.Count(r.stored, escapedBracket) {
+			return r.newDefect("showed markup as text")
+		} else if bytes.Count(rebuilt, timingArrow) > cueCount {
+			return r.newDefect("lacks a cue")
 		}
 		return nil
 	})
+}
+
+// mayLackCues reports whether a Matroska stream can have more than cueCount cues in the segment. It does not read the source.
+func (r *segmentReview) mayLackCues(cueCount int) (bool, error) {
+	index, description := r.reader.data.Matroska, r.reader.data.Description
+	if index == nil || r.job.Track.Ordinal() >= len(description.Subtitles) {
+		return false, nil
+	}
+	cuePage := index.Tracks[description.Subtitles[r.job.Track.Ordinal()].Index].Subtitles.CuePage
+	if cuePage == nil {
+		return r.reader.source.Size() <= maxSubtitleReviewBytes, nil
+	}
+	page, err := r.reader.loadPage(*cuePage)
+	start := description.Origin + segment.GetStart(r.job.Segments.Start)
+	for cue := range container.DecodeSamples(page) {
+		if index.Timescale.ConvertToDuration(cue.PTS) < start+segment.Duration &&
+			index.Timescale.ConvertToDuration(cue.PTS+max(cue.Duration, 1)) > start {
+			cueCount--
+		}
+	}
+	return cueCount < 0, err
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/mediatest"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -87,5 +89,28 @@ func TestReviewKeepsTheTracksOfACorrectTitle(t *testing.T) {
 		cues, err := title.encodeRun(t, subtitleTrack, 0, 2)
 		require.NoError(t, err)
 		require.Equal(t, storedCues, cues)
+	}
+}
+
+func TestReviewFindsTheResultsOfAFailedScan(t *testing.T) {
+	t.Parallel()
+	splice := mediatest.Splice{Codec: "h264", OtherParameters: "cqm=jvt", GOPCount: 12, Start: 5, End: 12}
+	for name, testCase := range map[string]struct {
+		data      []byte
+		editVideo func(*media.Video)
+	}{
+		"missing chunk":  {splice.Generate(t, "a.mp4"), func(video *media.Video) { video.InheritedSets = nil }},
+		"unindexed sets": {splice.Generate(t, "a.flv"), func(video *media.Video) { video.HasUnindexedInheritedSets = false }},
+		"timestamp order": {commonTimingCases["mxf_b_frames"].generateRewrittenSource(t), func(video *media.Video) {
+			video.HasUnorderedTimestamps, video.DecoderDelay = false, 0
+		}},
+	} {
+		title := probeTitle(t, testCase.data)
+		title.Manifest.RevisionLag = segment.ProbeRevision - firstRepairingRevision
+		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		require.NoError(t, err, name)
+		title.editTitleData(t, func(data *titleData) { testCase.editVideo(data.Description.Video) })
+		_, err = title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		require.ErrorIs(t, err, segment.ErrSuperseded, name)
 	}
 }

@@ -38,6 +38,12 @@ func TestReviewFindsWrongAudioAndSubtitles(t *testing.T) {
 func TestReviewOfASegmentFindsDroppedAudio(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateChannelChange(t, "anull", "pan=5.1|FL=c0"))
-	require.ErrorIs(t, title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, 1, 2), nil), segment.ErrSuperseded)
-	require.NoError(t, title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, 2, 3), nil))
+	stored, err := title.encodeRun(t, firstAudioTrack, 0, 3)
+	require.NoError(t, err)
+	reviewSegment := func(index uint32, probeRevision int) error {
+		return title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, index, index+1), stored[index], probeRevision)
+	}
+	require.ErrorIs(t, reviewSegment(1, 1), segment.ErrSuperseded)
+	require.NoError(t, reviewSegment(2, 1))
+	require.NoError(t, reviewSegment(1, firstRepairingRevision))
 }

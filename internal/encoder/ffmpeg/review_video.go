@@ -20,8 +20,6 @@ const maxChecksumBytes = 64 << 10
 
 func (r *review) compareVideo(context.Context) error {
 	switch video := r.current.data.Description.Video; {
-	case max(len(r.stored.data.Spans), 1) != max(len(r.current.data.Spans), 1):
-		return newDefect("a jump of the timestamps was missed")
 	case video == nil:
 		return nil
 	case video.Crop != media.Crop{} || video.FieldOrder != "":
@@ -46,8 +44,6 @@ func (r *review) checkDecoderSettings(context.Context) error {
 	case video != nil && r.current.data.Description.Format == "mxf" &&
 		3*video.SourceFrameDuration < 2*r.stored.data.Description.Video.SourceFrameDuration:
 		return newDefect("frames were timed at a fraction of the edit rate")
-	case video != nil && video.DecoderDelay != r.stored.data.Description.Video.DecoderDelay:
-		return newDefect("frames were timed in decoding order")
 	default:
 		return nil
 	}

@@ -33,8 +33,7 @@ func TestBrokenFFprobeFailsProbesEncodesAndReviews(t *testing.T) {
 		requireWorkerError(t, err, script)
 		_, err = title.encodeRun(t, firstAudioTrack, 1, 2)
 		requireWorkerError(t, err, script)
-		title.Manifest.RevisionLag = segment.ProbeRevision
-		requireWorkerError(t, title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, 1, 2), nil), script)
+		requireWorkerError(t, title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, 1, 2), nil, 1), script)
 	}
 }
 

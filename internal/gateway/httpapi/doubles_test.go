@@ -197,6 +197,6 @@ func (c *fakeCatalog) GetRevision(ctx context.Context, name string) (string, err
 	return revision, nil
 }
 
-func (s *fakeStore) ListCompleteEntries(ctx context.Context, titleID string) ([]model.Entry, error) {
+func (s *fakeStore) ListCompleteEntries(ctx context.Context, titleID string, _ segment.TitleVersion) ([]model.Entry, error) {
 	return s.ListEntries(ctx, titleID)
 }

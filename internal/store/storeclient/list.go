@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
 )
@@ -14,9 +15,11 @@ func (c *Client) ListEntries(ctx context.Context, titleID string) ([]model.Entry
 	return c.collectEntries(ctx, &storepb.TitleSelector{TitleIds: []string{titleID}})
 }
 
-// ListCompleteEntries is ListEntries with all fields of packed entries.
-func (c *Client) ListCompleteEntries(ctx context.Context, titleID string) ([]model.Entry, error) {
-	return c.collectEntries(ctx, &storepb.TitleSelector{TitleIds: []string{titleID}, NeedsCompleteEntries: true})
+// ListCompleteEntries is ListEntries for one version, with all fields of packed entries. A node
+// of an earlier release lists the other versions too.
+func (c *Client) ListCompleteEntries(ctx context.Context, titleID string, version segment.TitleVersion) ([]model.Entry, error) {
+	return c.collectEntries(ctx,
+		&storepb.TitleSelector{TitleIds: []string{titleID}, Title: version.AppendTo(nil), NeedsCompleteEntries: true})
 }
 
 func (c *Client) collectEntries(ctx context.Context, selector *storepb.TitleSelector) (entries []model.Entry, err error) {

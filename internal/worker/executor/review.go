@@ -21,7 +21,7 @@ const (
 	maxFullReviewBytes = 256 << 20
 	// maxDigestRecordBytes includes a seal, and is less than the size of any fragment.
 	maxDigestRecordBytes = 100
-	// reviewedAudioCount is the number of encoded audio segments that a review checks: the smallest, which can be silent.
+	// A review checks the reviewedAudioCount smallest segments of each encoded audio track, which can be silent.
 	reviewedAudioCount = 64
 	reviewConcurrency  = 4
 )
@@ -58,12 +58,13 @@ func (e *Executor) reviewSource(ctx context.Context, task Task, name string) (en
 // selectReviewedEntries keeps all entries of copied and subtitle tracks, and some of encoded audio.
 func selectReviewedEntries(entries []model.Entry) (selected []model.Entry) {
 	slices.SortStableFunc(entries, func(a, b model.Entry) int { return cmp.Compare(a.Size, b.Size) })
-	audioCount := 0
+	audioCounts := map[segment.Track]int{}
 	for _, entry := range entries {
 		if track := entry.Key.Track; track.IsCopied() || track.Kind() == segment.KindSubtitles {
 			selected = append(selected, entry)
-		} else if track.Kind() == segment.KindAudio && audioCount < reviewedAudioCount {
-			selected, audioCount = append(selected, entry), audioCount+1
+		} else if track.Kind() == segment.KindAudio && audioCounts[track] < reviewedAudioCount {
+			selected = append(selected, entry)
+			audioCounts[track]++
 		}
 	}
 	return selected
@@ -73,7 +74,7 @@ func selectReviewedEntries(entries []model.Entry) (selected []model.Entry) {
 func (e *Executor) reviewStoredSegments(
 	ctx context.Context, task Task, reviewer encoder.Reviewer, stored *segment.Manifest, probe encoder.Probe,
 ) error {
-	entries, err := e.config.Store.ListEntries(ctx, task.Title.ID)
+	entries, err := e.config.Store.ListCompleteEntries(ctx, task.Title.ID, task.Title.TitleVersion)
 	if err != nil {
 		return err
 	}
@@ -108,7 +109,7 @@ func (e *Executor) reviewStoredSegments(
 			return reviewer.ReviewSegment(ctx, encoder.Job{
 				Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
 				Track: key.Track, Segments: segment.Range{Start: key.Index, End: key.Index + 1}, Threads: 1,
-			}, object.Data)
+			}, object.Data, stored.GetProbeRevision())
 		})
 	}
 	return group.Wait()

@@ -1,0 +1,78 @@
+package ffmpeg
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// compareScans finds stored probes in which a scan of the source has failed, or has misjudged a jump of the timestamps.
+func (r *review) compareScans(context.Context) error {
+	switch stored, current := r.stored.data.Description.Video, r.current.data.Description.Video; {
+	case max(len(r.stored.data.Spans), 1) != max(len(r.current.data.Spans), 1):
+		return newDefect("a jump of the timestamps was missed, or a pause was removed")
+	case current == nil:
+		return nil
+	case current.HasUnorderedTimestamps != stored.HasUnorderedTimestamps || current.DecoderDelay != stored.DecoderDelay:
+		return newDefect("frames were timed in decoding order")
+	case current.UntimedFrameCount != stored.UntimedFrameCount:
+		return newDefect("the times of frames without a timestamp were inferred wrongly")
+	case current.HasUnindexedInheritedSets && !stored.HasUnindexedInheritedSets:
+		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
+	default:
+		return nil
+	}
+}
+
+// compareInheritedSets finds parameter sets that the jobs of the stored probe could not find.
+func (r *review) compareInheritedSets(context.Context) error {
+	video := r.current.data.Description.Video
+	if video == nil || len(video.InheritedSets) == 0 {
+		return nil
+	}
+	search := r.stored.newParameterSearch(container.NewReader(r.stored.source))
+	if search == nil {
+		return nil
+	}
+	err := search.checkChanges(video.InheritedSets)
+	if errors.Is(err, encoder.ErrNeedsFullProbe) { // The current probe has found them without one.
+		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
+	}
+	return err
+}
+
+// checkReorderedPauses finds Matroska video in which a frame is stored before one that is due over
+// media.MaxInterleaveError earlier. The jobs of the stored probe stopped reading there, and held an earlier frame.
+func (r *review) checkReorderedPauses(context.Context) error {
+	video, index := r.current.data.Description.Video, r.current.data.Matroska
+	if video == nil || index == nil || !index.HasStream(video.Index) {
+		return nil
+	}
+	extents := slices.Collect(index.ListExtents(r.currentPages, &video.Stream, r.current.source.Size()))
+	if len(extents) == 0 && r.current.source.Size() <= maxFullReviewBytes {
+		extents = []container.Extent{{Start: video.Start, End: video.End}}
+	}
+	for _, extent := range extents {
+		if extent.End-extent.Start <= media.MaxInterleaveError {
+			continue
+		}
+		excerpt, err := index.FindExcerpt(container.NewReader(r.current.source), r.current.loadPage,
+			media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: extent.Start, End: extent.End})
+		if err != nil {
+			return classifyReviewError(err)
+		}
+		latest := extent.Start
+		for _, sample := range excerpt.Samples {
+			instant := excerpt.Timescale.ConvertToDuration(sample.PTS)
+			if latest = max(latest, instant); latest-instant > media.MaxInterleaveError {
+				return newDefect("the frame at timestamp %s, which follows a pause in the file, was not shown", instant)
+			}
+		}
+	}
+	return nil
+}
