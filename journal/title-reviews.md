@@ -64,7 +64,8 @@ alone would have superseded its right titles, because the review assumed an olde
 
 The new checks compare content where they can, so that they do not depend on the cause. Of the 64 smallest segments of each audio track,
 those with three silent frames in a row are encoded again, and supersede the version if the source has sound there. That also finds the silence
-from a reset connection or a broken ffprobe. A Matroska subtitle segment is rebuilt if the cue points list more cues than it has. Held frames are found
+from a reset connection or a broken ffprobe. The text of embedded subtitles is compared with a rebuilt segment: in a source over 64 MiB,
+only if the cue points list more cues than it has, or it has a bracket. Held frames are found
 in the index instead: a frame that is stored before one that is due 60 s earlier. A title with such a pause is superseded even if nobody played the pause.
 
 Frozen video after a fault, a flushed audio packet, and pages of two probes leave no such trace. Only a purge removes them.

@@ -52,6 +52,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).compareTracks,
 		(*review).compareCopiedTracks,
 		(*review).compareScans,
+		(*review).compareStreamBounds,
 		(*review).compareInheritedSets,
 		(*review).checkReorderedPauses,
 	},

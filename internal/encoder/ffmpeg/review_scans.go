@@ -29,6 +29,23 @@ func (r *review) compareScans(context.Context) error {
 	}
 }
 
+// compareStreamBounds finds streams of which the stored probe has played other times than the source presents.
+func (r *review) compareStreamBounds(context.Context) error {
+	storedStreams := r.stored.data.Description.ListMediaStreams()
+	titleEnd := r.current.data.Description.Origin + r.currentManifest.Duration
+	for offset, stream := range r.current.data.Description.ListMediaStreams() {
+		switch stored := storedStreams[offset]; {
+		case stream.IsCut && !stored.IsCut:
+			return newDefect("packets of stream %d that its edit list hides were played", stream.Index)
+		case stream.HasUnreliableSeeks && !stored.HasUnreliableSeeks:
+			return newDefect("seeks in stream %d landed at other times, or lost the palette", stream.Index)
+		case r.current.data.Description.Format == media.FormatMP4 && min(stream.End, titleEnd) > stored.End+maxDurationChange:
+			return newDefect("stream %d was cut off at timestamp %s", stream.Index, stored.End)
+		}
+	}
+	return nil
+}
+
 // compareInheritedSets finds parameter sets that the jobs of the stored probe could not find.
 func (r *review) compareInheritedSets(context.Context) error {
 	video := r.current.data.Description.Video

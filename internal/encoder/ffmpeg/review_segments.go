@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 
 	"github.com/dimora/playhead/internal/encoder"
@@ -135,32 +136,35 @@ func hasFrameRun(frameCount int, isMatch func(index int) bool) bool {
 	return runLength == minLostFrameCount
 }
 
-// checkSubtitles finds markup that was shown as text, and cues that were lost.
+// cueDecoration matches the timing lines and the style tags of a WebVTT segment.
+var cueDecoration = regexp.MustCompile(`(?m)^\S+ --> \S+$|</?[biu]>`)
+
+// checkSubtitles finds lost cues, text that was dropped as markup, and markup that was shown as text. Review has compared
+// the cues of the sidecars. Of a large source, it rebuilds only the segments that show a sign of a defect.
 func (r *segmentReview) checkSubtitles(ctx context.Context) error {
-	escapedBracket, timingArrow := []byte("&lt;"), []byte(" --> ")
-	cueCount := bytes.Count(r.stored, timingArrow)
-	if mayLackCues, err := r.mayLackCues(cueCount); err != nil || !mayLackCues && !bytes.Contains(r.stored, escapedBracket) {
+	isEmbedded := r.job.Track.Ordinal() < len(r.reader.data.Description.Subtitles)
+	isSuspect, err := r.lacksIndexedCues(bytes.Count(r.stored, []byte(" --> ")))
+	isSuspect = isSuspect || bytes.Contains(r.stored, []byte("&lt;"))
+	if err != nil || !isSuspect && (!isEmbedded || r.reader.source.Size() > maxSubtitleReviewBytes) {
 		return err
 	}
 	return r.encoder.Encode(ctx, r.job, func(_ uint32, rebuilt []byte) error {
-		if bytes.Count(rebuilt, escapedBracket) < bytes.Count(r.stored, escapedBracket) {
-			return r.newDefect("showed markup as text")
-		} else if bytes.Count(rebuilt, timingArrow) > cueCount {
-			return r.newDefect("lacks a cue")
+		if !bytes.Equal(cueDecoration.ReplaceAll(rebuilt, nil), cueDecoration.ReplaceAll(r.stored, nil)) {
+			return r.newDefect("has other cues or text now")
 		}
 		return nil
 	})
 }
 
-// mayLackCues reports whether a Matroska stream can have more than cueCount cues in the segment. It does not read the source.
-func (r *segmentReview) mayLackCues(cueCount int) (bool, error) {
+// lacksIndexedCues reports whether the cue points of a Matroska stream list more than cueCount cues in the segment.
+func (r *segmentReview) lacksIndexedCues(cueCount int) (bool, error) {
 	index, description := r.reader.data.Matroska, r.reader.data.Description
 	if index == nil || r.job.Track.Ordinal() >= len(description.Subtitles) {
 		return false, nil
 	}
 	cuePage := index.Tracks[description.Subtitles[r.job.Track.Ordinal()].Index].Subtitles.CuePage
 	if cuePage == nil {
-		return r.reader.source.Size() <= maxSubtitleReviewBytes, nil
+		return false, nil
 	}
 	page, err := r.reader.loadPage(*cuePage)
 	start := description.Origin + segment.GetStart(r.job.Segments.Start)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -46,4 +47,39 @@ func TestReviewOfASegmentFindsDroppedAudio(t *testing.T) {
 	require.ErrorIs(t, reviewSegment(1, 1), segment.ErrSuperseded)
 	require.NoError(t, reviewSegment(2, 1))
 	require.NoError(t, reviewSegment(1, firstRepairingRevision))
+}
+
+func TestReviewOfASegmentFindsAlteredText(t *testing.T) {
+	t.Parallel()
+	cues := writeTemporaryFile(t, "a.srt", []byte("1\n00:00:00,500 --> 00:00:01,500\nAssume <i>x</i> and y.\n"))
+	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i sine=d=4 -i %s -c copy", cues))
+	job := title.newJob(segment.NewTrack(segment.KindSubtitles, 0), 0, 1)
+	segments, err := title.encodeRun(t, job.Track, 0, 1)
+	require.NoError(t, err)
+	reviewSegment := func(removed string) error {
+		stored := regexp.MustCompile(removed).ReplaceAll(segments[0], nil)
+		return title.encoder.ReviewSegment(t.Context(), job, stored, firstRepairingRevision)
+	}
+	require.NoError(t, reviewSegment("</?i>"))
+	require.ErrorIs(t, reviewSegment(" and y"), segment.ErrSuperseded)
+}
+
+func TestReviewFindsWrongStreamBounds(t *testing.T) {
+	t.Parallel()
+	for cause, testCase := range map[string]struct {
+		data       []byte
+		editStream func(*media.Stream)
+	}{
+		"was cut off": {signal{extension: "mp4"}.generateSource(t), func(stream *media.Stream) { stream.End /= 2 }},
+		"landed at other times": {
+			generateFile(t, "wav", "-f lavfi -i sine=d=4 -c:a adpcm_ms"), func(stream *media.Stream) { stream.HasUnreliableSeeks = false },
+		},
+	} {
+		title := probeTitle(t, testCase.data)
+		title.Manifest.RevisionLag = segment.ProbeRevision - firstRepairingRevision
+		title.editTitleData(t, func(data *titleData) { testCase.editStream(&data.Description.Audio[0].Stream) })
+		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		require.ErrorIs(t, err, segment.ErrSuperseded)
+		require.ErrorContains(t, err, cause)
+	}
 }
