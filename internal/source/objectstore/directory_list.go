@@ -2,14 +2,16 @@ package objectstore
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"io"
 	"iter"
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
+	"unsafe"
 
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -24,11 +26,11 @@ const (
 	maxBatchEntries = direntBatchBytes / 24
 )
 
-// nameBatch is the result of one read of a directory at the offset position.
-type nameBatch struct {
-	position int64
-	names    []string
-}
+// An Entry.Position also records the order, which a listing keeps even if its directory crosses maxSortedEntries.
+const sortedPosition, offsetsPositionFormat = "name", "%d,%d"
+
+// dirent is a name in a directory. position is an Entry.Position.
+type dirent struct{ name, position string }
 
 func (s *directoryStore) ListDirectory(_ context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
@@ -42,16 +44,14 @@ func (s *directoryStore) ListDirectory(_ context.Context, directory string, afte
 		if s.IsStrict {
 			describeEntry = s.describeEntryStrictly
 		}
-		for batch, err := range root.readNamesAfter(directory, after) {
+		for listed, err := range root.readNamesAfter(directory, after) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			for _, name := range batch.names {
-				entry, isListed := describeEntry(root, directory, name)
-				if entry.Position = strconv.FormatInt(batch.position, 10); isListed && !yield(entry, nil) {
-					return
-				}
+			entry, isListed := describeEntry(root, directory, listed.name)
+			if entry.Position = listed.position; isListed && !yield(entry, nil) {
+				return
 			}
 		}
 	}
@@ -93,47 +93,79 @@ func (s *directoryStore) FindSuffixes(_ context.Context, stem string, candidates
 	return slices.DeleteFunc(slices.Clone(candidates), isAbsent), err
 }
 
-func (r sourceRoot) readNamesAfter(directory string, after Entry) iter.Seq2[nameBatch, error] {
+func (r sourceRoot) readNamesAfter(directory string, after Entry) iter.Seq2[dirent, error] {
 	afterName := strings.TrimSuffix(after.Name, "/")
-	position, _ := strconv.ParseInt(after.Position, 10, 64)
-	return func(yield func(nameBatch, error) bool) {
-		if position == 0 {
-			if names, isComplete, err := r.readSortedNames(directory); isComplete || err != nil {
-				yield(nameBatch{names: slices.DeleteFunc(names, func(name string) bool { return name <= afterName })}, err)
+	var batchOffset, nextOffset int64
+	if _, err := fmt.Sscanf(after.Position, offsetsPositionFormat, &batchOffset, &nextOffset); err == nil {
+		return r.resumeDirents(directory, afterName, batchOffset, nextOffset)
+	}
+	return func(yield func(dirent, error) bool) {
+		var names []string
+		var isComplete bool
+		var err error
+		if afterName == "" {
+			if names, isComplete, err = r.readSortedNames(directory); !isComplete && err == nil {
+				r.readDirents(directory, 0)(yield)
 				return
 			}
 		}
-		// A signal can shorten a read, so afterName can be in a later batch than the first time.
-		var pending []nameBatch
-		pendingCount, isResumed := 0, afterName == ""
-		for batch, err := range r.readBatches(directory, position) {
-			if err != nil {
-				yield(batch, err)
-				return
-			}
-			if index := slices.Index(batch.names, afterName); index >= 0 {
-				batch.names, pending, isResumed = batch.names[index+1:], nil, true
-			}
-			pending, pendingCount = append(pending, batch), pendingCount+len(batch.names)
-			if isResumed || pendingCount >= maxBatchEntries {
-				if !yieldBatches(pending, yield) {
+		for ; err == nil; names, isComplete, err = r.readNextNames(directory, afterName) {
+			for _, afterName = range names {
+				if !yield(dirent{afterName, sortedPosition}, nil) {
 					return
 				}
-				pending = nil
+			}
+			if isComplete {
+				return
 			}
 		}
-		yieldBatches(pending, yield)
+		yield(dirent{}, err)
 	}
 }
 
-func yieldBatches(batches []nameBatch, yield func(nameBatch, error) bool) (shouldContinue bool) {
-	return !slices.ContainsFunc(batches, func(batch nameBatch) bool { return !yield(batch, nil) })
+// resumeDirents yields what follows afterName, which a read at batchOffset has returned. It searches for the name,
+// because some file systems number their entries anew after a change. If it is gone, the rest starts at nextOffset.
+func (r sourceRoot) resumeDirents(directory, afterName string, batchOffset, nextOffset int64) iter.Seq2[dirent, error] {
+	return func(yield func(dirent, error) bool) {
+		skippedCount, isResumed := 0, false
+		for listed, err := range r.readDirents(directory, batchOffset) {
+			if isResumed || err != nil {
+				if !yield(listed, err) || err != nil {
+					return
+				}
+			} else if isResumed, skippedCount = listed.name == afterName, skippedCount+1; !isResumed && skippedCount > maxBatchEntries {
+				break
+			}
+		}
+		if !isResumed {
+			r.readDirents(directory, nextOffset)(yield)
+		}
+	}
+}
+
+// readNextNames returns the first names after afterName, sorted. isComplete means that no more follow.
+func (r sourceRoot) readNextNames(directory, afterName string) (names []string, isComplete bool, _ error) {
+	var firstOmitted string
+	for listed, err := range r.readDirents(directory, 0) {
+		if err != nil {
+			return nil, false, err
+		}
+		if listed.name > afterName && (firstOmitted == "" || listed.name < firstOmitted) {
+			names = append(names, listed.name)
+		}
+		if len(names) == 2*maxSortedEntries {
+			slices.Sort(names)
+			names, firstOmitted = names[:maxSortedEntries], names[maxSortedEntries]
+		}
+	}
+	slices.Sort(names)
+	return names, firstOmitted == "", nil
 }
 
 // readSortedNames returns all names in directory, unless it has more than maxSortedEntries.
 func (r sourceRoot) readSortedNames(directory string) (names []string, isComplete bool, err error) {
-	for batch, err := range r.readBatches(directory, 0) {
-		if names = append(names, batch.names...); err != nil || len(names) > maxSortedEntries {
+	for listed, err := range r.readDirents(directory, 0) {
+		if names = append(names, listed.name); err != nil || len(names) > maxSortedEntries {
 			return nil, false, err
 		}
 	}
@@ -141,10 +173,10 @@ func (r sourceRoot) readSortedNames(directory string) (names []string, isComplet
 	return names, true, nil
 }
 
-// readBatches uses the system call because os.File buffers entries and so hides the offset.
+// readDirents uses the system call because os.File buffers entries and so hides the offset.
 // A directory that is missing or not permitted, such as lost+found, is empty unless r.isStrict.
-func (r sourceRoot) readBatches(directory string, position int64) iter.Seq2[nameBatch, error] {
-	readUntilStopped := func(yield func(nameBatch, error) bool) error {
+func (r sourceRoot) readDirents(directory string, position int64) iter.Seq2[dirent, error] {
+	readUntilStopped := func(yield func(dirent, error) bool) error {
 		file, err := r.OpenFile(path.Clean(directory), os.O_RDONLY|syscall.O_DIRECTORY, 0)
 		if err != nil {
 			return err
@@ -157,17 +189,23 @@ func (r sourceRoot) readBatches(directory string, position int64) iter.Seq2[name
 			if count <= 0 {
 				return err
 			}
-			if _, _, names := syscall.ParseDirent(buffer[:count], -1, nil); !yield(nameBatch{offset, names}, nil) {
-				return nil
+			for records := buffer[:count]; len(records) > 0; {
+				nextOffset := int64(binary.NativeEndian.Uint64(records[unsafe.Offsetof(syscall.Dirent{}.Off):]))
+				length := binary.NativeEndian.Uint16(records[unsafe.Offsetof(syscall.Dirent{}.Reclen):])
+				_, _, names := syscall.ParseDirent(records[:length], 1, nil)
+				if len(names) > 0 && !yield(dirent{names[0], fmt.Sprintf(offsetsPositionFormat, offset, nextOffset)}, nil) {
+					return nil
+				}
+				records = records[length:]
 			}
 		}
 		return err
 	}
-	return func(yield func(nameBatch, error) bool) {
+	return func(yield func(dirent, error) bool) {
 		cause := readUntilStopped(yield)
 		err := convertFileError(Object{Name: directory}, cause)
 		if r.isStrict && err != nil || problem.GetCode(err) == problem.SourceUnavailable && !os.IsPermission(cause) {
-			yield(nameBatch{}, err)
+			yield(dirent{}, err)
 		}
 	}
 }
