@@ -24,6 +24,7 @@ const (
 	// connections: roles detect failure sooner with their own heartbeats.
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
+	handshakeTimeout  = 20 * time.Second
 )
 
 // Transport holds a node's connection settings. The zero value is plaintext,
@@ -54,6 +55,7 @@ func (t Transport) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.WaitForHandlers(true),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}),
 	)...)
@@ -88,8 +90,23 @@ func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 // Serve runs server on listener until ctx is done, then closes its streams.
 func Serve(ctx context.Context, server *grpc.Server, listener net.Listener) error {
 	defer context.AfterFunc(ctx, server.Stop)()
-	if err := server.Serve(listener); err != nil && ctx.Err() == nil {
+	if err := server.Serve(closingListener{listener, ctx}); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("serve gRPC on %s: %w", listener.Addr(), err)
 	}
 	return nil
+}
+
+// closingListener closes the connections that may be in their handshake when ctx ends. grpc.Server.Stop would wait for them.
+type closingListener struct {
+	net.Listener
+	ctx context.Context
+}
+
+func (l closingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		stop := context.AfterFunc(l.ctx, func() { _ = connection.Close() })
+		time.AfterFunc(handshakeTimeout, func() { stop() })
+	}
+	return connection, err
 }
