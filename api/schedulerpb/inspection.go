@@ -41,12 +41,14 @@ type ReportReply struct {
 	Peers []Peer `json:"peers"`
 }
 
-// Audience describes a gateway's viewers of originals, who state no demand to a scheduler.
+// Audience describes a gateway's viewers who state no demand to a scheduler, such as those of originals.
 type Audience struct {
 	// ViewerCounts is keyed by title ID, and has only the most watched titles.
 	ViewerCounts map[string]int `json:"viewer_counts"`
 	// Waits holds the recent waits for copied segments that were not ready.
 	Waits histogram.Histogram `json:"waits"`
+	// DeferredCount is the number of sessions that wait for the gateway's own capacity.
+	DeferredCount int64 `json:"deferred_count,omitempty"`
 }
 
 // Departures lists the nodes that left without draining, and have not been replaced.

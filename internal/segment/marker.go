@@ -11,6 +11,8 @@ const (
 	TrackSourceCopies Track = 0x011
 	// TrackDeletions gains an object whenever the title is deleted from the source, and whenever it returns.
 	TrackDeletions Track = 0x012
+	// TrackReplacements gains an object whenever the source changes to another version, and whenever it changes back.
+	TrackReplacements Track = 0x013
 )
 
 // ErrSuperseded means that new segments would not match the stored ones of a version.
