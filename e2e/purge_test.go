@@ -16,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // rewindCommitIndex leaves a stopped node as if it had synced all its log entries, but had only learned
@@ -101,6 +103,7 @@ func TestPurgeTakesADirectoryAndRejectsAMistypedName(t *testing.T) {
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1h", "Physics 201"), "Purged 0 title")
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "Physics 201"), "Purged 2 title versions")
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, names[0]), "Purged 0 title", "a repetition is no error")
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "Physics 201"), "Purged 0 title", "nor for a directory")
 }
 
 func TestCommandsDoNotTakeAPathForTheIDOfAnotherTitle(t *testing.T) {
@@ -146,4 +149,39 @@ func TestPurgeOfUnwatchedTitlesKeepsPinnedOnes(t *testing.T) {
 	require.Regexp(t, `s~2F1.mp4 .*s/1.mp4\nPurged 1 title`, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms"))
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms", "kept.mp4"), "Purged 0 title")
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "kept.mp4"), "Purged 1 title")
+}
+
+func TestPurgeCombinesASegmentKeyWithUnwatchedFor(t *testing.T) {
+	t.Parallel()
+	archive, keyFile := writeSampleArchive(t), filepath.Join(t.TempDir(), "segment.keys")
+	keyID := strings.TrimSpace(runProgram(t, playheadPath, "keygen", "--kind", "segment", keyFile))
+	cluster := startCluster(t, append(archive.getUpArguments(), "--segment-keys", keyFile, "--restart=false", "--schedulers=1")...)
+	fetchCurrentSegment(t, cluster, "sealed.mp4.age", 0)
+	arguments := []string{"purge", "--data-dir", cluster.DataDirectory, "--segment-key", keyID, "--dry-run", "--unwatched-for=1ms"}
+	require.Contains(t, runProgram(t, playheadPath, arguments...), "would purge 0 title")
+	for _, name := range []string{"gateway-0", "scheduler-0"} { // This ends their subscriptions.
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	require.Eventually(t, func() bool { return strings.Contains(runProgram(t, playheadPath, arguments...), "sealed.mp4.age") },
+		startTimeout, serverPollInterval)
+}
+
+func TestPurgeOfADirectoryFailsWhileATitleHasNoRecordedName(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, createLinkedSource(t, "course/1.mp4"), "--worker-slots=2")
+	fetchCurrentSegment(t, cluster, "course/1.mp4", 0)
+	file, err := launcher.ReadClusterFile(cluster.DataDirectory)
+	require.NoError(t, err)
+	store, err := storeclient.New(storeclient.Config{Addresses: file.ListAddresses(launcher.RoleStore)})
+	require.NoError(t, err)
+	defer store.Close()
+	// Only a subscription tells the store the ID.
+	unnamed := segment.NewTitleRef(segment.EncodeTitleID("course/2.mp4"), "revision", "profile", 0)
+	_, _, err = store.Publish(t.Context(), unnamed.Key(segment.Track720p, 0), []byte("segment"), false)
+	require.NoError(t, err)
+	location := "--data-dir=" + cluster.DataDirectory
+	require.Regexp(t, fmt.Sprintf(`Purged 1 title(?s:.*)hash %016x`, unnamed.TitleHash),
+		runFailingProgram(t, "purge", location, "course"))
+	require.Contains(t, runProgram(t, playheadPath, "purge", location, "course/2.mp4"), "Purged 1 title")
+	runProgram(t, playheadPath, "purge", location, "course")
 }

@@ -569,10 +569,10 @@ type TitleUsage struct {
 	PackBytes int64 `protobuf:"varint,6,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
 	// The version has the marker segment.TrackSuperseded.
 	IsSuperseded bool `protobuf:"varint,7,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
-	// The part of shard_bytes that a recode onto all active nodes frees.
-	RecodableBytes int64 `protobuf:"varint,8,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The disk space of the shards by node ID, once pending drains and recodes are complete.
+	SettledNodeBytes []int64 `protobuf:"varint,8,rep,packed,name=settled_node_bytes,json=settledNodeBytes,proto3" json:"settled_node_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TitleUsage) Reset() {
@@ -654,11 +654,11 @@ func (x *TitleUsage) GetIsSuperseded() bool {
 	return false
 }
 
-func (x *TitleUsage) GetRecodableBytes() int64 {
+func (x *TitleUsage) GetSettledNodeBytes() []int64 {
 	if x != nil {
-		return x.RecodableBytes
+		return x.SettledNodeBytes
 	}
-	return 0
+	return nil
 }
 
 type EncodedEntry struct {
@@ -790,7 +790,7 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\x10min_free_percent\x18\x02 \x01(\rR\x0eminFreePercent\x12(\n" +
 	"\x10min_unwatched_us\x18\x03 \x01(\x03R\x0eminUnwatchedUs\x12\x1d\n" +
 	"\n" +
-	"pinned_ids\x18\x04 \x03(\tR\tpinnedIds\"\x97\x02\n" +
+	"pinned_ids\x18\x04 \x03(\tR\tpinnedIds\"\x9c\x02\n" +
 	"\n" +
 	"TitleUsage\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
@@ -802,8 +802,8 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\x11watched_at_unix_s\x18\x05 \x01(\x03R\x0ewatchedAtUnixS\x12\x1d\n" +
 	"\n" +
 	"pack_bytes\x18\x06 \x01(\x03R\tpackBytes\x12#\n" +
-	"\ris_superseded\x18\a \x01(\bR\fisSuperseded\x12'\n" +
-	"\x0frecodable_bytes\x18\b \x01(\x03R\x0erecodableBytes\"$\n" +
+	"\ris_superseded\x18\a \x01(\bR\fisSuperseded\x12,\n" +
+	"\x12settled_node_bytes\x18\b \x03(\x03R\x10settledNodeBytes\"$\n" +
 	"\fEncodedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\"-\n" +
 	"\x13RetireTitlesRequest\x12\x16\n" +

@@ -36,6 +36,7 @@ type gatewayClientOptions struct {
 func (o *gatewayClientOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.gatewayURL, "gateway", "", "URL of any gateway (default "+defaultGatewayURL+")")
 	flags.StringVar(&o.dataDirectory, "data-dir", "", "data directory of a running local cluster, instead of --gateway")
+	cli.MarkAlternative(flags, "data-dir", "gateway")
 	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds an operator token (default: the value of "+tokenVariable+")")
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,14 @@ import (
 	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// coldListingTimeout bounds the time by which an outage of the cold tier delays the withdrawal of titles.
+	coldListingTimeout = 3 * time.Second
+	coldRetryDelay     = time.Second
+	maxListedTitles    = 100
 )
 
 type purgeOptions struct {
@@ -48,8 +57,7 @@ func newPurgeCommand() *cobra.Command {
 }
 
 func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arguments []string) error {
-	hasSelection := len(arguments) > 0 || o.unwatchedFor >= time.Microsecond || o.selectsUnreadable || o.segmentKeyID != ""
-	if o.unwatchedFor < 0 || !hasSelection {
+	if o.unwatchedFor < 0 || (len(arguments) == 0 && !o.hasConditions()) {
 		return errors.New("name at least one title or directory, or give --unreadable, --segment-key or a positive --unwatched-for")
 	}
 	if o.segmentKeyID != "" && !keyring.IsKeyID(o.segmentKeyID) {
@@ -74,9 +82,23 @@ func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arg
 	if selection.pinnedCount > 0 {
 		command.PrintErrf("Skipped %s.\n", english.Plural(selection.pinnedCount, "pinned title version", ""))
 	}
-	if selection.unnamedCount > 0 {
+	if selection.possiblyPinnedCount > 0 {
 		command.PrintErrf("Skipped %s whose name the store has not recorded.\n",
-			english.Plural(selection.unnamedCount, "title version", ""))
+			english.Plural(selection.possiblyPinnedCount, "title version", ""))
+	}
+	return o.purgeSelection(command, store, &selection)
+}
+
+func (o *purgeOptions) purgeSelection(command *cobra.Command, store *admin.Client, selection *titleSelection) error {
+	// The cold tier is listed before the purge, after which a viewer can publish into a version that a restore has undone.
+	var coldError error
+	if !o.hasConditions() && store.HasColdTier() {
+		ctx, cancel := context.WithCancel(command.Context())
+		if !o.isDryRun {
+			defer time.AfterFunc(coldListingTimeout, cancel).Stop()
+		}
+		coldError = selection.addColdVersions(ctx, store)
+		cancel()
 	}
 	summary, err := printTitleUsage(command.OutOrStdout(), selection.titles)
 	if err != nil {
@@ -84,20 +106,21 @@ func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arg
 	}
 	if o.isDryRun {
 		fmt.Fprintf(command.OutOrStdout(), "Dry run: would purge %s.\n", summary)
-		return selection.checkArguments()
+		return errors.Join(selection.checkComplete(), coldError)
 	}
-	if err := o.purgeTitles(command, store, selection.titles); err != nil {
-		return errors.Join(selection.checkArguments(), err)
+	if err := o.purgeTitles(command, store, selection, coldError == nil); err != nil {
+		return errors.Join(selection.checkComplete(), err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Purged %s.\n", summary)
-	return selection.checkArguments()
+	return selection.checkComplete()
 }
 
-// acceptLoss cannot be undone, so it requires --unreadable or a selection that is not empty.
+// acceptLoss cannot be undone, so it requires --unreadable, or stored titles that are selected by name alone.
 // It commits the remaining log entries, which makes every earlier selection outdated.
 func (o *purgeOptions) acceptLoss(command *cobra.Command, store *admin.Client, ids []string) error {
 	if !o.selectsUnreadable {
-		if selection, err := o.selectTitles(command.Context(), store, ids); err != nil || len(selection.titles) == 0 {
+		selection, err := o.selectTitles(command.Context(), store, ids)
+		if err != nil || len(selection.titles) == 0 || o.hasConditions() {
 			return cmp.Or(err, store.CheckReadiness())
 		}
 	}
@@ -105,24 +128,55 @@ func (o *purgeOptions) acceptLoss(command *cobra.Command, store *admin.Client, i
 	return store.AcceptLoss(command.Context())
 }
 
-// purgeTitles also waits if titles is empty, so that repeating the command completes an interrupted purge.
-func (o *purgeOptions) purgeTitles(command *cobra.Command, store *admin.Client, titles []*storepb.TitleUsage) error {
-	ctx := command.Context()
-	if err := store.RetireTitles(ctx, titles); err != nil {
+// purgeTitles also waits if the selection is empty, so that repeating the command completes an interrupted purge.
+// Unless hasColdVersions is set, it calls addColdVersions until that succeeds.
+func (o *purgeOptions) purgeTitles(
+	command *cobra.Command, store *admin.Client, selection *titleSelection, hasColdVersions bool,
+) error {
+	ctx, reportWait := command.Context(), newWaitReporter(command)
+	if err := store.RetireTitles(ctx, selection.titles); err != nil {
 		return err
 	}
 	// No worker starts while a key record is unreadable. After this purge they record their keys again.
-	keyLogs, err := store.ListDestroyedTitles(ctx, &storepb.TitleSelector{TitleIds: []string{keycheck.LogTitleID}})
+	keyLogs, _, err := store.ListDestroyedTitles(ctx, &storepb.TitleSelector{TitleIds: []string{keycheck.LogTitleID}})
 	if err != nil {
 		return err
 	}
 	if err := store.RetireTitles(ctx, keyLogs); err != nil {
 		return err
 	}
-	if err := store.WaitReclaimed(ctx, newWaitReporter(command)); err != nil {
+	err = wait.NewBackoff(coldRetryDelay, coldRetryDelay).Retry(ctx, func() bool {
+		var failure error
+		if !hasColdVersions {
+			failure = selection.addColdVersions(ctx, store)
+			hasColdVersions = failure == nil
+		}
+		if failure = cmp.Or(failure, store.PurgeColdVersions(ctx, selection.coldVersions)); failure != nil {
+			reportWait(failure)
+		}
+		return failure == nil
+	})
+	if err := cmp.Or(err, store.WaitReclaimed(ctx, reportWait)); err != nil {
 		return fmt.Errorf("the purge is committed, but not every node has applied it: %w", err)
 	}
 	return nil
+}
+
+// formatTitleID returns the ID of usage, or its hash if the store has recorded none.
+func formatTitleID(usage *storepb.TitleUsage) string {
+	return cmp.Or(usage.TitleId, fmt.Sprintf("(hash %.8x)", usage.Title))
+}
+
+// formatTitleList returns the distinct IDs of up to maxListedTitles of titles, as text.
+func formatTitleList(titles []*storepb.TitleUsage) string {
+	var ids []string
+	for _, title := range titles {
+		ids = append(ids, formatTitleID(title))
+	}
+	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); len(ids) > maxListedTitles {
+		return fmt.Sprintf("%s and %d more", strings.Join(ids[:maxListedTitles], ", "), len(ids)-maxListedTitles)
+	}
+	return strings.Join(ids, ", ")
 }
 
 // listMissingTitles returns, as text, those of ids that titles does not include.
@@ -145,7 +199,7 @@ func printTitleUsage(output io.Writer, titles []*storepb.TitleUsage) (summary st
 			return "", err
 		}
 		name, _ := segment.DecodeTitleID(usage.TitleId) // The store can lack the ID.
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", cmp.Or(usage.TitleId, fmt.Sprintf("(hash %016x)", title.TitleHash)),
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", formatTitleID(usage),
 			title.Version, usage.EntryCount, humanize.Bytes(uint64(usage.ShardBytes)), formatCell(name))
 		entryCount, shardBytes, packBytes = entryCount+usage.EntryCount, shardBytes+usage.ShardBytes, packBytes+usage.PackBytes
 	}

@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/failpoint"
@@ -15,23 +18,45 @@ import (
 // titleSelection is what the arguments and flags of a purge select.
 type titleSelection struct {
 	titles []*storepb.TitleUsage
+	// coldVersions holds those of titles that the index lacks, or holds as retired.
+	coldVersions []*storepb.TitleUsage
 	// unknownIDs holds the arguments that name neither a stored or purged title nor a directory of stored ones.
 	unknownIDs []string
-	// unnamedCount is the number of title versions that were skipped because they have no recorded ID.
-	unnamedCount int
-	pinnedCount  int
+	// namedIDs holds the stored, purged and unknown titles that the arguments name, and the titles below their directories.
+	namedIDs []string
+	// unnamedTitles have no recorded ID, and may be below a directory among the arguments.
+	unnamedTitles []*storepb.TitleUsage
+	// uninspectedTitles may meet the conditions of the flags, but have segments that could not be read.
+	uninspectedTitles []*storepb.TitleUsage
+	// pinnedCount title versions were skipped because they are pinned, and possiblyPinnedCount because they have no recorded ID.
+	pinnedCount, possiblyPinnedCount int
 }
 
-func (s titleSelection) checkArguments() error {
+// checkComplete fails unless the selection is certain to hold all that the arguments and flags select.
+func (s titleSelection) checkComplete() error {
 	var names []string
 	for _, id := range s.unknownIDs {
 		name, _ := segment.DecodeTitleID(id) // parseTitle has validated it.
 		names = append(names, fmt.Sprintf("%q", name))
 	}
+	var errs []error
 	if len(names) > 0 {
-		return fmt.Errorf("the store has no segment of a title or directory %s", strings.Join(names, ", "))
+		errs = append(errs, fmt.Errorf("the store has no segment of a title or directory %s", strings.Join(names, ", ")))
 	}
-	return nil
+	if len(s.unnamedTitles) > 0 {
+		errs = append(errs, fmt.Errorf("skipped title versions that may be in the directory, but whose names the store has not "+
+			"recorded: %s; purge each title of the directory by its name", formatTitleList(s.unnamedTitles)))
+	}
+	if len(s.uninspectedTitles) > 0 {
+		errs = append(errs, fmt.Errorf("skipped titles with segments that could not be read: %s; "+
+			"repeat the command once `playhead verify` can read them", formatTitleList(s.uninspectedTitles)))
+	}
+	return errors.Join(errs...)
+}
+
+// hasConditions reports whether flags narrow the selection.
+func (o *purgeOptions) hasConditions() bool {
+	return o.unwatchedFor >= time.Microsecond || o.selectsUnreadable || o.segmentKeyID != ""
 }
 
 func (o *purgeOptions) selectTitles(
@@ -39,28 +64,72 @@ func (o *purgeOptions) selectTitles(
 ) (selection titleSelection, err error) {
 	selector := &storepb.TitleSelector{MinUnwatchedUs: o.unwatchedFor.Microseconds()}
 	if len(ids) > 0 {
-		if selector.TitleIds, err = selection.expandIDs(ctx, store, ids); err != nil || len(selector.TitleIds) == 0 {
+		selector.TitleIds, err = selection.expandIDs(ctx, store, ids)
+		if selection.namedIDs = slices.Concat(selector.TitleIds, selection.unknownIDs); err != nil || len(selector.TitleIds) == 0 {
 			return selection, err
 		}
 	}
 	selector.TitleIds = failpoint.ChooseValue(failpoint.PurgeOfAllTitles, selector.TitleIds, nil)
 	if o.selectsUnreadable {
-		selection.titles, err = store.ListDestroyedTitles(ctx, selector)
+		selection.titles, selection.uninspectedTitles, err = store.ListDestroyedTitles(ctx, selector)
 	} else {
 		selection.titles, err = store.ListTitles(ctx, selector)
 	}
 	selection.titles = slices.DeleteFunc(selection.titles, isKeyCheckLog)
+	selection.uninspectedTitles = slices.DeleteFunc(selection.uninspectedTitles, isKeyCheckLog)
+	if err == nil && o.segmentKeyID != "" && len(selection.titles) > 0 {
+		err = selection.keepTitlesOfKey(ctx, store, selector.TitleIds, strings.ToLower(o.segmentKeyID))
+	}
+	if err == nil && o.segmentKeyID != "" && o.unwatchedFor > 0 {
+		err = selection.keepListedTitles(ctx, store, selector) // The audit can take hours, in which a title may be watched.
+	}
 	if err == nil && o.unwatchedFor > 0 {
 		err = selection.excludePinnedTitles(ctx, store)
 	}
-	if err != nil || o.segmentKeyID == "" {
-		return selection, err
-	}
-	audit, err := store.Verify(ctx, selector, 1)
-	selection.titles = slices.DeleteFunc(selection.titles, func(title *storepb.TitleUsage) bool {
-		return countSealedSegments(audit, strings.ToLower(o.segmentKeyID), title) == 0
-	})
 	return selection, err
+}
+
+// keepTitlesOfKey audits the titles ids, or all titles, and keeps those with a segment under the key keyID.
+func (s *titleSelection) keepTitlesOfKey(ctx context.Context, store *admin.Client, ids []string, keyID string) error {
+	audit, err := store.Verify(ctx, &storepb.TitleSelector{TitleIds: ids}, 1)
+	s.titles = slices.DeleteFunc(s.titles, func(title *storepb.TitleUsage) bool {
+		hasKey := countSealedSegments(audit, keyID, title) > 0
+		if !hasKey && audit.UnknownKeyTitles.Contains(title) {
+			s.uninspectedTitles = append(s.uninspectedTitles, title)
+		}
+		return !hasKey
+	})
+	return err
+}
+
+// keepListedTitles keeps the titles that selector still selects.
+func (s *titleSelection) keepListedTitles(ctx context.Context, store *admin.Client, selector *storepb.TitleSelector) error {
+	listed, err := store.ListTitles(ctx, selector)
+	isListed := newVersionSet(listed)
+	s.titles = slices.DeleteFunc(s.titles, func(title *storepb.TitleUsage) bool { return !isListed[string(title.Title)] })
+	return err
+}
+
+// addColdVersions adds the versions of namedIDs that only the cold tier has.
+func (s *titleSelection) addColdVersions(ctx context.Context, store *admin.Client) error {
+	versions, err := store.ListColdVersions(ctx, s.namedIDs)
+	isSelected := newVersionSet(s.titles)
+	for _, title := range versions {
+		s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(id string) bool { return id == title.TitleId })
+		if !isSelected[string(title.Title)] {
+			s.titles, s.coldVersions = append(s.titles, title), append(s.coldVersions, title)
+		}
+	}
+	return err
+}
+
+// newVersionSet returns the set of the encoded versions of titles.
+func newVersionSet(titles []*storepb.TitleUsage) map[string]bool {
+	versions := map[string]bool{}
+	for _, title := range titles {
+		versions[string(title.Title)] = true
+	}
+	return versions
 }
 
 // excludePinnedTitles also excludes the versions without an ID, if they may be pinned.
@@ -73,7 +142,7 @@ func (s *titleSelection) excludePinnedTitles(ctx context.Context, store *admin.C
 	s.titles = slices.DeleteFunc(s.titles, func(title *storepb.TitleUsage) bool {
 		switch {
 		case title.TitleId == "":
-			s.unnamedCount++
+			s.possiblyPinnedCount++
 		case pins.Contains(title.TitleId):
 			s.pinnedCount++
 		default:
@@ -84,41 +153,72 @@ func (s *titleSelection) excludePinnedTitles(ctx context.Context, store *admin.C
 	return nil
 }
 
-// expandIDs returns those of ids that are stored or purged titles, and the stored titles below the others.
+// expandIDs returns the stored or purged titles that are among ids, or below those of ids that are no stored title.
 func (s *titleSelection) expandIDs(ctx context.Context, store *admin.Client, ids []string) ([]string, error) {
 	titles, err := store.ListTitles(ctx, &storepb.TitleSelector{TitleIds: ids})
 	if err != nil {
 		return nil, err
 	}
-	known, err := store.FindPurgedTitles(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
+	isKnown := map[string]bool{}
 	for _, title := range titles {
-		known = append(known, title.TitleId)
+		isKnown[title.TitleId] = true
 	}
-	s.unknownIDs = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(known, id) })
-	contained, err := s.expandDirectories(ctx, store)
-	return slices.Compact(slices.Sorted(slices.Values(append(known, contained...)))), err
+	// The name of a purged title can be that of a directory now.
+	selector := &storepb.TitleSelector{TitleIds: ids}
+	for _, id := range ids {
+		if !isKnown[id] {
+			selector.TitleIdPrefixes = append(selector.TitleIdPrefixes, formatDirectoryPrefix(id))
+		}
+	}
+	if len(selector.TitleIdPrefixes) > 0 {
+		if err := s.expandDirectories(ctx, store, selector, isKnown); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Sorted(maps.Keys(isKnown)), nil
 }
 
-// expandDirectories returns the IDs of the titles below unknownIDs, and removes the directories from unknownIDs.
-func (s *titleSelection) expandDirectories(ctx context.Context, store *admin.Client) (ids []string, err error) {
-	if len(s.unknownIDs) == 0 {
-		return nil, nil
+func formatDirectoryPrefix(id string) string { return id + segment.EncodeTitleID("/") }
+
+// expandDirectories adds to isKnown the purged titles of selector, and the stored titles below its prefixes.
+func (s *titleSelection) expandDirectories(
+	ctx context.Context, store *admin.Client, selector *storepb.TitleSelector, isKnown map[string]bool,
+) error {
+	purgedIDs, err := store.FindPurgedTitles(ctx, selector)
+	if err != nil {
+		return err
 	}
-	selector, separator := &storepb.TitleSelector{}, segment.EncodeTitleID("/")
-	for _, id := range s.unknownIDs {
-		selector.TitleIdPrefixes = append(selector.TitleIdPrefixes, id+separator)
+	for _, id := range purgedIDs {
+		isKnown[id] = true
 	}
-	titles, err := store.ListTitles(ctx, selector)
+	titles, err := store.ListDirectoryTitles(ctx, selector.TitleIdPrefixes)
+	var unnamed []*storepb.TitleUsage
 	for _, title := range slices.DeleteFunc(titles, isKeyCheckLog) {
 		if title.TitleId == "" {
-			s.unnamedCount++
-			continue
+			unnamed = append(unnamed, title)
+		} else {
+			isKnown[title.TitleId] = true
 		}
-		ids = append(ids, title.TitleId)
-		s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(id string) bool { return strings.HasPrefix(title.TitleId, id+separator) })
 	}
-	return ids, err
+	knownIDs := slices.Sorted(maps.Keys(isKnown))
+	for _, id := range selector.TitleIds {
+		offset, _ := slices.BinarySearch(knownIDs, formatDirectoryPrefix(id))
+		isDirectory := offset < len(knownIDs) && strings.HasPrefix(knownIDs[offset], formatDirectoryPrefix(id))
+		if isDirectory || !isKnown[id] {
+			s.unnamedTitles = unnamed
+		}
+		if !isDirectory && !isKnown[id] {
+			s.unknownIDs = append(s.unknownIDs, id)
+		}
+	}
+	// A version without an ID is no longer unnamed if its hash is that of a known title.
+	isKnownHash := map[uint64]bool{}
+	for _, id := range knownIDs {
+		isKnownHash[segment.HashTitle(id)] = true
+	}
+	s.unnamedTitles = slices.DeleteFunc(s.unnamedTitles, func(usage *storepb.TitleUsage) bool {
+		title, _ := segment.DecodeTitleVersion(usage.Title) // No ID has the hash of the zero version.
+		return isKnownHash[title.TitleHash]
+	})
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/dimora/playhead/internal/cli"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/store/admin"
@@ -27,6 +28,7 @@ func withStoreClient(command *cobra.Command, run func(*cobra.Command, *admin.Cli
 	security.AddFlags(command.Flags())
 	configured := command.Flags().StringSlice("stores", nil, "HOST:PORT of one or more store nodes")
 	dataDirectory := command.Flags().String("data-dir", "", "data directory of a running local cluster, instead of --stores")
+	cli.MarkAlternative(command.Flags(), "data-dir", "stores")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		addresses := *configured
 		if len(addresses) == 0 {

@@ -14,10 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/store/admin"
 )
 
-const (
-	keyLogTimeout       = 10 * time.Second
-	maxListedLostTitles = 100
-)
+const keyLogTimeout = 10 * time.Second
 
 // keyUsage describes the audited segments that one segment key seals.
 type keyUsage struct {
@@ -54,7 +51,7 @@ func auditKeys(
 		for _, title := range titles {
 			if count := countSealedSegments(audit, id, title); count > 0 {
 				usage.SegmentCount += count
-				usage.TitleIDs = append(usage.TitleIDs, cmp.Or(title.TitleId, fmt.Sprintf("(hash %.8x)", title.Title)))
+				usage.TitleIDs = append(usage.TitleIDs, formatTitleID(title))
 			}
 		}
 		if usage.IsLost {
@@ -81,7 +78,7 @@ func describeKeys(text *report, keys []keyUsage) {
 	for _, key := range keys {
 		if key.IsLost {
 			text.startTable(fmt.Sprintf("These titles play again after `playhead purge --segment-key %s`:", key.ID))
-			for _, id := range key.TitleIDs[:min(len(key.TitleIDs), maxListedLostTitles)] {
+			for _, id := range key.TitleIDs[:min(len(key.TitleIDs), maxListedTitles)] {
 				text.addRow(id)
 			}
 		}

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -15,6 +18,8 @@ import (
 // EnvironmentPrefix starts the name of every variable that sets a flag.
 const EnvironmentPrefix = "PLAYHEAD_"
 
+const alternativeAnnotation = "alternative"
+
 // AddSettingSources lets every flag below root also come from the environment or
 // from a YAML file named by --config. The command line takes precedence, then
 // the environment, then the file's section for the command, then its top level.
@@ -22,14 +27,55 @@ func AddSettingSources(root *cobra.Command) {
 	path := root.PersistentFlags().String("config", "",
 		"YAML file of flag values; "+EnvironmentPrefix+"FLAG_NAME variables also set flags")
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		if err := applyEnvironment(command.Flags()); err != nil || *path == "" {
+		flags := command.Flags()
+		if err := resolveAlternatives(flags, true); err != nil {
 			return err
 		}
-		if err := applyConfigFile(command, *path); err != nil {
-			return fmt.Errorf("config file %s: %w", *path, err)
+		if err := cmp.Or(applyEnvironment(flags), resolveAlternatives(flags, false)); err != nil {
+			return err
 		}
-		return nil
+		if *path != "" {
+			if err := applyConfigFile(command, *path); err != nil {
+				return fmt.Errorf("config file %s: %w", *path, err)
+			}
+		}
+		return trimLists(flags)
 	}
+}
+
+// MarkAlternative makes the flag alternative replace the flag preferred, which the caller reads first.
+// If a source of higher precedence sets alternative, preferred stays unset. The command line cannot set both.
+func MarkAlternative(flags *pflag.FlagSet, alternative, preferred string) {
+	_ = flags.SetAnnotation(preferred, alternativeAnnotation, []string{alternative}) // It fails only for an unknown flag.
+}
+
+// resolveAlternatives runs after each source. It marks a flag whose alternative is set as changed, so later sources skip it.
+func resolveAlternatives(flags *pflag.FlagSet, isCommandLine bool) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		for _, alternative := range flag.Annotations[alternativeAnnotation] {
+			if flags.Lookup(alternative).Value.String() == "" {
+				continue
+			} else if isCommandLine && flag.Value.String() != flag.DefValue {
+				err = fmt.Errorf("--%s and --%s exclude each other", flag.Name, alternative)
+			}
+			flag.Changed = true
+		}
+	})
+	return err
+}
+
+// trimLists removes the spaces around the items of comma-separated lists, as in "a:1, b:2".
+func trimLists(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if list, isList := flag.Value.(pflag.SliceValue); isList && flag.Changed && flag.Value.Type() == "stringSlice" {
+			items := list.GetSlice()
+			for offset, item := range items {
+				items[offset] = strings.TrimSpace(item)
+			}
+			err = cmp.Or(err, list.Replace(items))
+		}
+	})
+	return err
 }
 
 func applyEnvironment(flags *pflag.FlagSet) error {
@@ -51,8 +97,17 @@ func applyConfigFile(command *cobra.Command, path string) error {
 		return err
 	}
 	var section map[string]yaml.Node
-	if err := yaml.Unmarshal(text, &section); err != nil {
-		return err
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document map[string]yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		} else if len(section) > 0 && len(document) > 0 {
+			return errors.New(`it has several YAML documents, expected one: remove each "---" between them`)
+		} else if len(document) > 0 {
+			section = document
+		}
 	}
 	return applySection(command, command.Root(), section)
 }
@@ -62,8 +117,13 @@ func applyConfigFile(command *cobra.Command, path string) error {
 func applySection(running, owner *cobra.Command, section map[string]yaml.Node) error {
 	for _, child := range owner.Commands() {
 		value, exists := section[child.Name()]
-		if !exists || value.Kind != yaml.MappingNode && value.Tag != "!!null" {
+		if value.Alias != nil {
+			value = *value.Alias
+		}
+		if !exists || isFlagValue(owner, child, value) {
 			continue
+		} else if value.Kind != yaml.MappingNode && value.Tag != "!!null" {
+			return fmt.Errorf(`line %d: section %q is no mapping, expected lines of "key: value"`, value.Line, child.Name())
 		}
 		delete(section, child.Name())
 		var childSection map[string]yaml.Node
@@ -86,7 +146,18 @@ func applySection(running, owner *cobra.Command, section map[string]yaml.Node) e
 			}
 		}
 	}
+	// The section of a parent, such as that of a store node, can have a flag of the same name with another meaning.
+	if owner == running {
+		return resolveAlternatives(running.Flags(), false)
+	}
 	return nil
+}
+
+// isFlagValue reports whether value, whose key is the name of child, is meant for a flag of that name and not for child.
+func isFlagValue(owner, child *cobra.Command, value yaml.Node) bool {
+	key, _, _ := strings.Cut(value.Value, ":")
+	isMistypedSection := hasFlag(child, strings.ReplaceAll(key, "_", "-"))
+	return hasFlag(owner, child.Name()) && value.Kind == yaml.ScalarNode && value.Tag != "!!null" && !isMistypedSection
 }
 
 func hasFlag(command *cobra.Command, name string) bool {

@@ -21,6 +21,7 @@ func runWorker(t *testing.T, configText string, arguments ...string) (workerSett
 	worker.Flags().StringSliceVar(&settings.stores, "stores", []string{"default:1"}, "")
 	gateway := &cobra.Command{Use: "gateway"}
 	gateway.Flags().String("listen", "", "")
+	gateway.Flags().String("worker", "", "") // A flag can have the name of a command.
 	root := &cobra.Command{Use: "playhead", SilenceErrors: true, SilenceUsage: true}
 	root.AddCommand(worker, gateway)
 	AddSettingSources(root)
@@ -67,4 +68,76 @@ func TestErrorsNameTheKey(t *testing.T) {
 	t.Setenv("PLAYHEAD_WORKER_SLOTS", "many")
 	_, err := runWorker(t, "")
 	require.ErrorContains(t, err, "PLAYHEAD_WORKER_SLOTS")
+}
+
+func TestAlternativeOfHigherPrecedenceWins(t *testing.T) {
+	for name, test := range map[string]struct {
+		configText, variable, expectedError string
+		arguments, expectedStores           []string
+	}{
+		"flag over file":        {configText: "stores: a:1", arguments: []string{"--data-dir=trial"}},
+		"flag over variable":    {variable: "PLAYHEAD_STORES", arguments: []string{"--data-dir=trial"}},
+		"variable over file":    {configText: "stores: a:1", variable: "PLAYHEAD_DATA_DIR"},
+		"section over top":      {configText: "stores: a:1\nstore: {wait: {data-dir: trial}}"},
+		"lower alternative":     {configText: "data-dir: trial", arguments: []string{"--stores=a:1"}, expectedStores: []string{"a:1"}},
+		"same level":            {configText: "stores: a:1\ndata-dir: node", expectedStores: []string{"a:1"}},
+		"section of the parent": {configText: "stores: a:1\nstore: {data-dir: node}", expectedStores: []string{"a:1"}},
+		"both flags":            {arguments: []string{"--stores=a:1", "--data-dir=trial"}, expectedError: "exclude each other"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.variable != "" {
+				t.Setenv(test.variable, "value")
+			}
+			command := &cobra.Command{Use: "wait", Run: func(*cobra.Command, []string) {}}
+			stores := command.Flags().StringSlice("stores", nil, "")
+			command.Flags().String("data-dir", "", "")
+			MarkAlternative(command.Flags(), "data-dir", "stores")
+			parent, root := &cobra.Command{Use: "store"}, &cobra.Command{Use: "playhead", SilenceErrors: true, SilenceUsage: true}
+			parent.AddCommand(command)
+			root.AddCommand(parent)
+			AddSettingSources(root)
+			path := filepath.Join(t.TempDir(), "playhead.yaml")
+			require.NoError(t, os.WriteFile(path, []byte(test.configText), 0o600))
+			root.SetArgs(append([]string{"store", "wait", "--config", path}, test.arguments...))
+			if err := root.Execute(); test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+			} else {
+				require.NoError(t, err)
+				require.ElementsMatch(t, test.expectedStores, *stores)
+			}
+		})
+	}
+}
+
+func TestListItemsAreTrimmed(t *testing.T) {
+	requireTrimmed := func(configText string, arguments ...string) {
+		settings, err := runWorker(t, configText, arguments...)
+		require.NoError(t, err)
+		require.Equal(t, []string{"a:1", "b:2"}, settings.stores)
+	}
+	requireTrimmed("stores: a:1, b:2")
+	requireTrimmed("", "--stores", " a:1, b:2 ")
+	t.Setenv("PLAYHEAD_STORES", "a:1 ,\tb:2")
+	requireTrimmed("")
+}
+
+func TestNoFormOfASectionIsIgnored(t *testing.T) {
+	for text, expected := range map[string]string{
+		"---\nlisten: ':80'\n---\nworker:\n  worker-slots: 2": "several YAML documents",
+		"worker:\n  - worker-slots: 2":                        `line 2: section "worker" is no mapping`,
+		"worker:\n  worker-slots:2":                           `line 2: section "worker" is no mapping`,
+	} {
+		_, err := runWorker(t, text)
+		require.ErrorContains(t, err, expected)
+	}
+	for _, text := range []string{
+		"gateway: &shared {config: a}\nworker: *shared\nworker-slots: 2",
+		"---\nworker-slots: 2\nworker: http://host:80\n---\n",
+	} {
+		settings, err := runWorker(t, text)
+		require.NoError(t, err)
+		require.Equal(t, 2, settings.slots)
+	}
+	_, err := runWorker(t, "gateway: &shared {listen: ':80'}\nworker: *shared")
+	require.ErrorContains(t, err, `key "listen" is not a flag or subcommand of "playhead worker"`)
 }

@@ -64,7 +64,7 @@ func (s *server) SetDraining(ctx context.Context, request *storepb.SetDrainingRe
 		}
 		command.Nodes |= model.NewNodeSet(id)
 	}
-	results, err := s.proposeIfWritable(ctx, command)
+	results, err := s.proposeForAdmin(ctx, command)
 	switch state := s.index.GetState(); {
 	case err != nil || results[0].Outcome == index.Applied:
 		return &storepb.Empty{}, err

@@ -2,13 +2,16 @@ package store
 
 import (
 	"cmp"
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
@@ -21,7 +24,34 @@ import (
 // RecordWatchedTitles implements storepb.AdminServiceServer.
 func (s *server) RecordWatchedTitles(ctx context.Context, _ *storepb.Empty) (*storepb.NodeClock, error) {
 	clock := &storepb.NodeClock{UnixTimeUs: time.Now().UnixMicro(), UptimeUs: time.Since(s.startTime).Microseconds()}
-	return clock, s.hub.RecordAllTitles(ctx)
+	if err := s.requireQuorum(ctx); err != nil {
+		return nil, err
+	}
+	return clock, markUnavailable(s.hub.RecordAllTitles(ctx))
+}
+
+// markUnavailable gives err the code on which an admin client turns to another node. It returns nil for nil.
+func markUnavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+// requireQuorum is waitForBarrier for an admin request.
+func (s *server) requireQuorum(ctx context.Context) error {
+	return markUnavailable(s.waitForBarrier(ctx))
+}
+
+// proposeForAdmin is proposeIfWritable for an admin request. A node that cannot reach the leader fails instead of waiting.
+func (s *server) proposeForAdmin(ctx context.Context, commands ...index.Command) ([]index.Result, error) {
+	if err := s.requireQuorum(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	results, err := s.proposeIfWritable(ctx, commands...)
+	return results, markUnavailable(err)
 }
 
 // RetireTitles implements storepb.AdminServiceServer.
@@ -37,28 +67,39 @@ func (s *server) RetireTitles(ctx context.Context, request *storepb.RetireTitles
 		}
 		commands[offset] = index.RetireTitle{Title: title}
 	}
-	_, err := s.proposeIfWritable(ctx, commands...)
+	_, err := s.proposeForAdmin(ctx, commands...)
 	return &storepb.Empty{}, err
 }
 
 // WaitReclaimed implements storepb.AdminServiceServer.
-func (s *server) WaitReclaimed(ctx context.Context, _ *storepb.WaitReclaimedRequest) (*storepb.WaitReclaimedResponse, error) {
-	if err := s.waitForBarrier(ctx); err != nil {
+func (s *server) WaitReclaimed(
+	ctx context.Context, request *storepb.WaitReclaimedRequest,
+) (*storepb.WaitReclaimedResponse, error) {
+	if err := s.requireQuorum(ctx); err != nil {
 		return nil, err
 	}
 	s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // Retention must not purge titles to make up for failed uploads.
-	return &storepb.WaitReclaimedResponse{}, cmp.Or(s.reclaimQueue.WaitReclaimed(ctx), s.coldTier.WaitUntilPurged(ctx))
+	if request.ErasesUncommittedShards {
+		s.reclaimQueue.AddUnscannedFiles(s.shards)
+	}
+	if err := s.reclaimQueue.WaitReclaimed(ctx); err != nil {
+		return nil, err
+	}
+	return &storepb.WaitReclaimedResponse{ShardBytes: s.shards.GetAllocatedBytes()}, s.coldTier.WaitUntilPurged(ctx)
 }
 
 // ListTitles implements storepb.AdminServiceServer.
 func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.AdminService_ListTitlesServer) error {
+	policy := s.getSettledPolicy()
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
 		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID, WatchedAtUnixS: max(title.WatchedAt.Unix(), 0)}
 		var lastPack *model.Pack
 		err := s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
+			usage.IsSuperseded = usage.IsSuperseded || entry.Key.Track == segment.TrackSuperseded
 			if usage.EntryCount++; entry.Pack == nil {
 				shardSize := erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount))
 				usage.ShardBytes += int64(len(entry.Placement.Holders) * shardSize)
+				addSettledBytes(usage, entry, policy)
 			} else if entry.Pack != lastPack {
 				usage.PackBytes, lastPack = usage.PackBytes+int64(entry.Pack.Size), entry.Pack
 			}
@@ -72,7 +113,10 @@ func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.Admi
 }
 
 // FindPurgedTitles implements storepb.AdminServiceServer.
-func (s *server) FindPurgedTitles(_ context.Context, selector *storepb.TitleSelector) (*storepb.TitleSelector, error) {
+func (s *server) FindPurgedTitles(ctx context.Context, selector *storepb.TitleSelector) (*storepb.TitleSelector, error) {
+	if err := s.requireQuorum(ctx); err != nil && s.consensus.GetStatus().Blocker != replica.MajorityLost {
+		return nil, err
+	}
 	purged := &storepb.TitleSelector{}
 	for _, id := range selector.TitleIds {
 		if isFound, err := s.index.HasRetiredVersion(segment.HashTitle(id)); err != nil {
@@ -81,7 +125,22 @@ func (s *server) FindPurgedTitles(_ context.Context, selector *storepb.TitleSele
 			purged.TitleIds = append(purged.TitleIds, id)
 		}
 	}
+	if len(selector.TitleIdPrefixes) == 0 {
+		return purged, nil
+	}
+	for id, err := range s.index.ScanRetiredIDs() {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		} else if hasAnyPrefix(id, selector.TitleIdPrefixes) {
+			purged.TitleIds = append(purged.TitleIds, id)
+		}
+	}
+	purged.TitleIds = slices.Compact(purged.TitleIds)
 	return purged, nil
+}
+
+func hasAnyPrefix(id string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(id, prefix) })
 }
 
 // ListEntries implements storepb.AdminServiceServer.
@@ -90,7 +149,7 @@ func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.Adm
 		return s.visitEntries(title.TitleVersion, func(entry model.Entry) (err error) {
 			if entry.Pack != nil && selector.NeedsCompleteEntries {
 				if entry, err = s.coldTier.CompleteEntry(stream.Context(), entry); err != nil {
-					return fmt.Errorf("read from the cold tier: %w", err)
+					return markUnavailable(fmt.Errorf("read from the cold tier: %w", err))
 				}
 			}
 			return stream.Send(&storepb.EncodedEntry{Entry: entry.AppendTo(nil)})
@@ -100,37 +159,68 @@ func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.Adm
 
 func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelector, visit func(index.Title) error) error {
 	var unapplied unappliedTitles
-	err := s.waitForBarrier(ctx)
+	err := s.requireQuorum(ctx)
 	if err != nil && s.consensus.GetStatus().Blocker == replica.MajorityLost {
 		unapplied, err = s.findUnappliedTitles(ctx)
 	}
 	if err != nil {
 		return err
 	}
+	visitSelected := func(title index.Title) (err error) {
+		if title.ID == "" && len(selector.TitleIdPrefixes) > 0 {
+			title.ID, err = s.findTitleID(title.TitleHash)
+		}
+		if err != nil || !s.isSelected(title, selector) {
+			return cmp.Or(err, ctx.Err())
+		}
+		return visit(title)
+	}
+	if len(selector.Title) > 0 {
+		return s.visitVersion(selector.Title, visitSelected)
+	}
 	ids := selector.TitleIds
 	if len(ids) == 0 {
 		ids = []string{""}
 	}
 	for _, id := range ids {
-		err := s.visitVersions(id, unapplied, func(title index.Title) error {
-			if !s.isSelected(title, selector) {
-				return ctx.Err()
-			}
-			return visit(title)
-		})
-		if err != nil {
+		if err := s.visitVersions(id, unapplied, visitSelected); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// visitVersion visits the title version with the given encoding, unless it is retired.
+func (s *server) visitVersion(encoded []byte, visit func(index.Title) error) error {
+	version, err := segment.DecodeTitleVersion(encoded)
+	if err != nil {
+		return err
+	}
+	if _, err := s.index.Lookup(segment.Key{Title: version}); errors.Is(err, model.ErrRetired) {
+		return nil
+	}
+	title, err := s.index.GetTitle(version)
+	if err != nil {
+		return err
+	}
+	return visit(title)
+}
+
+// findTitleID returns the ID that any stored version with titleHash has recorded, or "".
+func (s *server) findTitleID(titleHash uint64) (string, error) {
+	for title, err := range s.index.ScanTitles(segment.TitleVersion{TitleHash: titleHash}) {
+		if err != nil || title.TitleHash != titleHash {
+			return "", err
+		} else if title.ID != "" {
+			return title.ID, nil
+		}
+	}
+	return "", nil
+}
+
 func (s *server) isSelected(title index.Title, selector *storepb.TitleSelector) bool {
-	isPrefix := func(prefix string) bool { return strings.HasPrefix(title.ID, prefix) }
 	switch {
-	case len(selector.Title) > 0 && !bytes.Equal(selector.Title, title.AppendTo(nil)):
-		return false
-	case len(selector.TitleIdPrefixes) > 0 && title.ID != "" && !slices.ContainsFunc(selector.TitleIdPrefixes, isPrefix):
+	case len(selector.TitleIdPrefixes) > 0 && title.ID != "" && !hasAnyPrefix(title.ID, selector.TitleIdPrefixes):
 		return false
 	case selector.MinUnwatchedUs == 0:
 		return true

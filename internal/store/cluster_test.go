@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -123,6 +124,8 @@ type testNode struct {
 	cancel      context.CancelFunc
 	running     sync.WaitGroup
 	environment *node.Node
+	// dialContext, if set before the start, opens the connections of the node.
+	dialContext func(context.Context, string) (net.Conn, error)
 }
 
 // getCounter returns the sum of a counter or a gauge over its labels.
@@ -151,6 +154,9 @@ func startNodes(nodes ...*testNode) {
 		n.cancel = cancel
 		n.environment = node.New(fmt.Sprint("store-", n.config.ID), n.cluster.logger)
 		n.environment.Transport = n.port.host.getTransport(ctx)
+		if n.dialContext != nil {
+			n.environment.Transport.DialContext = n.dialContext
+		}
 		listener := n.port.newListener()
 		n.running.Go(func() { assert.NoError(n.cluster.t, store.Serve(ctx, n.environment, n.config, listener)) })
 	}

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/cold"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -21,4 +24,46 @@ func (s *server) readPackedObject(request *storepb.Request) *storepb.Response {
 	response := s.newEntryResponse(entry, err)
 	response.Data = data
 	return response
+}
+
+func (s *server) findColdObject(name string) *storepb.Response {
+	if isFound, err := s.coldTier.FindObject(s.requestContext, name); err != nil {
+		return s.newUnavailableFailure(err)
+	} else if !isFound {
+		return &storepb.Response{Code: storepb.Code_NOT_FOUND}
+	}
+	return &storepb.Response{}
+}
+
+// ListColdVersions implements storepb.AdminServiceServer.
+func (s *server) ListColdVersions(selector *storepb.TitleSelector, stream storepb.AdminService_ListColdVersionsServer) error {
+	if err := s.requireQuorum(stream.Context()); err != nil {
+		return err
+	}
+	for _, id := range selector.TitleIds {
+		sizes, err := s.coldTier.ListVersions(stream.Context(), segment.HashTitle(id))
+		if err != nil {
+			return markUnavailable(fmt.Errorf("list the cold tier: %w", err))
+		}
+		for title, size := range sizes {
+			if err := stream.Send(&storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: id, PackBytes: size}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// DeleteColdVersions implements storepb.AdminServiceServer.
+func (s *server) DeleteColdVersions(ctx context.Context, request *storepb.RetireTitlesRequest) (*storepb.Empty, error) {
+	for _, encoded := range request.Titles {
+		title, err := segment.DecodeTitleVersion(encoded)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.coldTier.DeletePurgedVersion(ctx, title); err != nil {
+			return nil, markUnavailable(err)
+		}
+	}
+	return &storepb.Empty{}, nil
 }

@@ -64,10 +64,10 @@ func (c *testCluster) waitForNoAdvice() {
 	c.waitUntil(func() bool { return len(c.getStatus().Advice) == 0 }, "the status has no advice")
 }
 
-// listPackFiles returns all files in directory but the markers.
+// listPackFiles returns all files in the titles' directories below directory.
 func listPackFiles(directory string) (paths []string) {
 	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), "tier-") {
+		if err == nil && !entry.IsDir() && !strings.HasPrefix(filepath.Base(filepath.Dir(path)), "store-") {
 			paths = append(paths, path)
 		}
 		return nil
@@ -186,7 +186,8 @@ func TestUnmountedColdTierDestroysNothingAndDelaysAPurge(t *testing.T) {
 	_, err := c.client.Get(c.ctx, entries[0].Key)
 	require.Equal(t, problem.Busy, problem.GetCode(err))
 	audit := c.verifyStore()
-	require.EqualValues(t, len(entries), audit.UnreadableCount)
+	require.EqualValues(t, len(entries), audit.UncheckedCount)
+	require.Zero(t, audit.UnreadableCount)
 	require.Empty(t, audit.DestroyedTitles)
 	c.waitForAdvice("not mounted")
 	for index := 0; problem.GetCode(err) != problem.StoreFull; index++ {
@@ -236,7 +237,7 @@ func TestDamagedPackIsReportedAndNeverServed(t *testing.T) {
 		if name != "table" { // A node that has cached the table still reads the right bytes.
 			require.ErrorIs(t, err, model.ErrDestroyed, name)
 		}
-		destroyed, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
+		destroyed, _, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
 		require.NoError(t, err)
 		require.Len(t, destroyed, 1, name)
 		require.EqualValues(t, len(intact), destroyed[0].PackBytes)

@@ -100,7 +100,7 @@ func TestPurgeOfDestroyedTitlesEndsTheLossOfAMajority(t *testing.T) {
 	require.NoError(t, c.client.AcceptLoss(c.ctx))
 	c.waitForAdvice("purge --unreadable")
 
-	titles, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
+	titles, _, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
 	require.NoError(t, err)
 	require.Len(t, titles, 1)
 	require.NoError(t, c.client.RetireTitles(c.ctx, titles))
@@ -120,7 +120,9 @@ func TestUnreachableHolderDoesNotMakeATitleDestroyed(t *testing.T) {
 	}
 	c.publishTitle("after the election", 1)
 	audit := c.verifyStore()
-	require.EqualValues(t, 1, audit.UnreadableCount)
+	require.EqualValues(t, 1, audit.UncheckedCount)
+	require.Len(t, audit.UnreadTitles, 1)
+	require.Zero(t, audit.UnreadableCount)
 	require.Empty(t, audit.DestroyedTitles)
 }
 

@@ -3,7 +3,9 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
 func (c *testCluster) retireTitle(titleID string) {
@@ -169,5 +172,52 @@ func TestPurgeLeavesNoBytesBetweenLiveShards(t *testing.T) {
 	stored, err := os.ReadFile(c.nodes[0].listShardFiles()[0])
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(stored, []byte("secret")))
+	c.requireReadable(kept)
+}
+
+func TestPurgeErasesUncommittedShardsAlsoAfterARestart(t *testing.T) {
+	for _, restartsNodes := range []bool{false, true} {
+		t.Run(fmt.Sprint(restartsNodes), func(t *testing.T) {
+			c := startCluster(t, 1, func(config *store.Config) { config.ScrubBytesPerSecond = 1 })
+			// The kept shards are in the same file, and over 50 times as large.
+			for segmentIndex := range 100 {
+				_, _, err := c.client.Publish(c.ctx, newKey("kept", segmentIndex), newRandomBytes(10_000), false)
+				require.NoError(t, err)
+			}
+			key, data := newKey("purged", 0), bytes.Repeat([]byte("secret"), 100)
+			completed := make(chan *transport.Call, 1)
+			c.client.GetPool().GetMembers()[0].StartCall(&storepb.Request{
+				Operation: storepb.Operation_WRITE_SHARD, Key: key.AppendTo(nil), Data: data, Checksum: storepb.ComputeChecksum(data),
+			}, 0, completed)
+			require.Equal(t, storepb.Code_OK, (<-completed).Response.Code)
+			if restartsNodes {
+				stopNodes(c.nodes...)
+				startNodes(c.nodes...)
+			}
+			require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+			for _, path := range c.nodes[0].listShardFiles() {
+				stored, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.False(t, bytes.Contains(stored, []byte("secret")))
+			}
+			c.requireDurable(100)
+		})
+	}
+}
+
+func TestUnreadableShardFileWithoutReferencesDoesNotBlockAPurge(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishTitle("purged", 1)
+	path := c.nodes[0].listShardFiles()[0]
+	stopNodes(c.nodes...)
+	startNodes(c.nodes...)
+	kept := c.publishTitle("kept", 2)
+	// A link to a directory can be deleted, but not opened for reading and writing.
+	linkPath := filepath.Join(c.nodes[0].config.DataDirectory, "link")
+	require.NoError(t, os.Symlink(t.TempDir(), linkPath))
+	require.NoError(t, os.Rename(linkPath, path))
+	c.retireTitle("purged")
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	require.NoFileExists(t, path)
 	c.requireReadable(kept)
 }

@@ -69,6 +69,8 @@ func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.R
 		go func() { complete(s.lookupEntry(key, request.Operation)) }()
 	case storepb.Operation_READ_PACKED:
 		go func() { complete(s.readPackedObject(request)) }()
+	case storepb.Operation_FIND_COLD_OBJECT:
+		go func() { complete(s.findColdObject(request.ColdName)) }()
 	case storepb.Operation_RELAY:
 		go func() { complete(s.relayObject(key)) }()
 	default:
@@ -190,13 +192,16 @@ func (s *server) lookupEntry(key segment.Key, operation storepb.Operation) *stor
 	}
 	entry, err := s.index.Lookup(key)
 	isMiss := errors.Is(err, model.ErrNotFound)
-	if (isMiss && operation != storepb.Operation_LOOKUP) || (operation == storepb.Operation_REFRESH && current.Reason == "") {
+	needsBarrier := (isMiss && operation != storepb.Operation_LOOKUP) ||
+		(operation == storepb.Operation_REFRESH && current.Reason == "")
+	if needsBarrier {
 		if err := s.waitForBarrier(s.requestContext); err != nil {
 			return s.newUnavailableFailure(err)
 		}
 		entry, err = s.index.Lookup(key)
 	}
 	response := s.newEntryResponse(entry, err)
+	response.HasPassedBarrier = needsBarrier
 	if operation == storepb.Operation_GET && entry.Placement.DataShardCount == 1 && entry.Size <= upload.DefaultMaxCopyBytes {
 		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
 			// Without data, the client reads from the other holders.

@@ -11,7 +11,11 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/data/erasure"
+	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -24,7 +28,7 @@ const (
 
 // GetRetentionPolicy implements storepb.AdminServiceServer.
 func (s *server) GetRetentionPolicy(ctx context.Context, _ *storepb.Empty) (*storepb.RetentionPolicy, error) {
-	if err := s.waitForBarrier(ctx); err != nil {
+	if err := s.requireQuorum(ctx); err != nil {
 		return nil, err
 	}
 	return s.loadRetentionPolicy()
@@ -44,11 +48,34 @@ func (s *server) SetRetentionPolicy(ctx context.Context, policy *storepb.Retenti
 	if err != nil {
 		return nil, err
 	}
-	results, err := s.proposeIfWritable(ctx, index.SetRetention{Revision: policy.Revision + 1, Policy: string(encoded)})
+	results, err := s.proposeForAdmin(ctx, index.SetRetention{Revision: policy.Revision + 1, Policy: string(encoded)})
 	if err == nil && results[0].Outcome != index.Applied {
 		err = errors.New("the retention policy was changed concurrently; repeat the command")
 	}
 	return &storepb.Empty{}, err
+}
+
+// getSettledPolicy returns the placement policy after all drains, with only the nodes that can take shards now.
+func (s *server) getSettledPolicy() placement.Policy {
+	state := s.index.GetState()
+	policy := s.writer.GetPolicy(state)
+	policy.Active = state.GetRemainingNodes() & s.writer.Pool.GetView().Reachable
+	policy.FaultTolerance = (state.GetMemberSet() &^ state.DrainingNodes).GetFaultTolerance()
+	policy.IsChangingMembership = false
+	return policy
+}
+
+// addSettledBytes adds the shards of entry, after any recode that policy calls for, to usage.SettledNodeBytes.
+func addSettledBytes(usage *storepb.TitleUsage, entry model.Entry, policy placement.Policy) {
+	dataShardCount, holders := policy.PlanCode(entry.Size, policy.Active, entry.Placement)
+	if dataShardCount <= int(entry.Placement.DataShardCount) {
+		dataShardCount, holders = int(entry.Placement.DataShardCount), entry.Placement.GetNodes()
+	}
+	record := shardlog.Record{Size: erasure.GetShardSize(entry.Size, dataShardCount)}
+	for _, id := range holders.ListIDs() {
+		usage.SettledNodeBytes = append(usage.SettledNodeBytes, make([]int64, max(int(id)+1-len(usage.SettledNodeBytes), 0))...)
+		usage.SettledNodeBytes[id] += record.GetSettledBytes()
+	}
 }
 
 // runRetention makes the leader apply the retention policy, as a client of its own store.
@@ -58,7 +85,7 @@ func (s *server) runRetention(ctx context.Context, transport rpc.Transport) {
 		policy, err := s.loadRetentionPolicy()
 		members := s.writer.Pool.GetMembers()
 		if err != nil || s.consensus.GetStatus().Leader != s.config.ID || s.coldTier.IsInUse() ||
-			admin.ComputeExcessBytes(policy, members, 0) <= 0 {
+			!admin.LacksFreeSpace(policy, members) {
 			continue
 		}
 		config := storeclient.Config{Transport: transport, Logger: s.logger}

@@ -1,16 +1,20 @@
 package store_test
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 func TestRetentionPurgesSupersededThenUnwatchedTitlesAndSparesPinnedOnes(t *testing.T) {
@@ -53,4 +57,99 @@ func TestRetentionPurgesSupersededThenUnwatchedTitlesAndSparesPinnedOnes(t *test
 	applyPolicy(55, pinned, oldest, older, current)
 	applyPolicy(65, pinned, older, current)
 	applyPolicy(90, pinned, current)
+}
+
+// publishUnwatchedTitles gives each title one object of size bytes for each segment index, and a recorded ID.
+func (c *testCluster) publishUnwatchedTitles(titleCount, segmentCount, size int) {
+	watcher, events := c.startWatcher()
+	for offset := range titleCount * segmentCount {
+		_, _, err := c.client.Publish(c.ctx, newKey(fmt.Sprint(offset%titleCount), offset/titleCount), newRandomBytes(size), false)
+		require.NoError(c.t, err)
+	}
+	for number := range titleCount {
+		watcher.SubscribeRef(newTitle(fmt.Sprint(number)))
+		c.receiveEvent(events, model.EventSnapshot)
+	}
+	c.waitUntil(func() bool { return c.countTitles() == titleCount }, "all IDs are recorded")
+	watcher.Close()
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(time.Microsecond)) == titleCount }, "all titles are unwatched")
+}
+
+func (c *testCluster) countTitles() int {
+	titles, err := c.client.ListTitles(c.ctx, &storepb.TitleSelector{})
+	require.NoError(c.t, err)
+	return len(slices.DeleteFunc(titles, func(usage *storepb.TitleUsage) bool { return usage.TitleId == "" }))
+}
+
+func (c *testCluster) requireNoRetentionPurge(titleCount int) {
+	c.t.Helper()
+	_, err := c.client.ApplyRetention(c.ctx)
+	require.NoError(c.t, err)
+	require.Equal(c.t, titleCount, c.countTitles())
+}
+
+func TestConcurrentRetentionRoundsPurgeNoTitleTooMany(t *testing.T) {
+	// Each title takes a tenth of the capacity, so 55% of free space needs one purge.
+	c := startCluster(t, 1, func(config *store.Config) { config.CapacityBytes = 5_000_000 })
+	c.publishUnwatchedTitles(5, 1, 500_000)
+	c.setMinFreePercent(55)
+	var rounds sync.WaitGroup
+	for range 8 {
+		rounds.Go(func() {
+			_, err := c.client.ApplyRetention(c.ctx)
+			assert.NoError(t, err)
+		})
+		time.Sleep(30 * time.Millisecond)
+	}
+	rounds.Wait()
+	require.Equal(t, 4, c.countTitles())
+}
+
+func TestRetentionPurgesNothingForASmallNodeWhileAnotherIsDown(t *testing.T) {
+	c := startCluster(t, 3, func(config *store.Config) { config.CapacityBytes = 100_000_000 })
+	stopNodes(c.nodes[2])
+	c.nodes[2].config.CapacityBytes = 2_000_000
+	startNodes(c.nodes[2])
+	c.waitHealthy()
+	c.publishUnwatchedTitles(2, 1, 1_000_000)
+	c.setMinFreePercent(60)
+	stopNodes(c.nodes[0])
+	c.waitForState(c.nodes[0], storeclient.StateUnreachable)
+	c.requireNoRetentionPurge(2)
+}
+
+func TestRetentionPurgesNothingForTheTemporaryCopiesOfADrain(t *testing.T) {
+	// The nodes are at 25% before the drain, at 75% during it, and at 38% after the recode.
+	c := startCluster(t, 5, func(config *store.Config) { config.CapacityBytes, config.RepairBytesPerSecond = 8_000_000, 1_000_000 })
+	c.publishUnwatchedTitles(6, 2, 500_000)
+	c.setMinFreePercent(45)
+	require.NoError(t, c.client.SetDraining(c.ctx, []model.NodeID{4, 5}, true))
+	c.waitUntil(func() bool { c.requireNoRetentionPurge(6); return c.client.GetRemovedNodes().Len() == 2 }, "the nodes are removed")
+	c.requireNoRetentionPurge(6)
+}
+
+func TestRetentionPurgesNothingForHolesThatARestoreHasFilled(t *testing.T) {
+	c := startCluster(t, 1, func(config *store.Config) { config.CapacityBytes, config.ScrubBytesPerSecond = 2_000_000, 1 })
+	for segmentIndex := range 20 {
+		_, _, err := c.client.Publish(c.ctx, newKey("purged", segmentIndex), newRandomBytes(50_000), false)
+		require.NoError(t, err)
+	}
+	c.retireTitle("purged")
+	c.publishUnwatchedTitles(2, 4, 50_000)
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	c.backUpNodes(c.nodes...)() // The copy is not sparse.
+	c.waitHealthy()
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(time.Microsecond)) == 2 }, "the titles are unwatched")
+	c.setMinFreePercent(50)
+	c.requireNoRetentionPurge(2)
+	require.Less(t, c.measureShardBytes(), 1_000_000)
+}
+
+func TestRetentionPurgesNoMoreTitlesForRecordsThatShareBlocks(t *testing.T) {
+	// Each title takes 4% of the capacity, and every block holds records of all titles.
+	c := startCluster(t, 1, func(config *store.Config) { config.CapacityBytes = 100_000 })
+	c.publishUnwatchedTitles(10, 40, 45)
+	c.setMinFreePercent(66)
+	c.waitUntil(func() bool { return c.countTitles() < 10 }, "the leader applies the policy")
+	c.requireNoRetentionPurge(8)
 }

@@ -105,6 +105,9 @@ func (s *server) collectState() *storepb.NodeState {
 		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
 	}
 	state.Advice = append(s.describeUnaddedPeers(replicated, status.Lost), s.coldTier.ListAdvice()...)
+	if err := s.reclaimQueue.GetFileFailure(); err != nil {
+		state.Advice = append(state.Advice, fmt.Sprintf("store node %d %v; check or replace its disk", s.config.ID, err))
+	}
 	members := replicated.Members
 	if len(members) == 0 {
 		// Without members, a client could not show what a new cluster waits for.

@@ -43,6 +43,7 @@ const (
 	consensusDirectoryName = "consensus"
 	scrubCursorName        = "scrub-cursor.v1"
 	reclaimQueueName       = "reclaim-queue.v1"
+	coldLocationName       = "cold-location.v1"
 	watchBacklogName       = "watch-backlog.v1"
 	drainTimeout           = time.Second
 )
@@ -187,6 +188,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	})
 	s.coldTier, err = cold.New(cold.Config{
 		Location: config.ColdTier, ID: config.ID, Consensus: s.consensus, Pool: s.writer.Pool, Exchange: s.exchange,
+		LocationRecordPath:  filepath.Join(config.DataDirectory, coldLocationName),
 		RecordWatchedTitles: s.hub.RecordAllTitles, LoadRetentionPolicy: s.loadRetentionPolicy,
 		Logger: s.logger, Metrics: environment.Metrics,
 	})
@@ -258,7 +260,8 @@ func (s *server) observeChanges(changes index.Changes) {
 		}
 	}
 	for _, replacement := range changes.Replaced {
-		if replacement.New.Placement.Upload != replacement.Old.Placement.Upload {
+		oldRecord, _ := shardlog.FindRecord(replacement.Old, s.config.ID)
+		if newRecord, _ := shardlog.FindRecord(replacement.New, s.config.ID); newRecord != oldRecord {
 			s.scheduleReclamation(replacement.Old)
 		}
 		s.repairer.ObserveCommits(replacement.New)

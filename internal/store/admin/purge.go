@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,18 +10,23 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// maxEntriesPerRetirement limits the time for which one request of a purge delays publishes.
-const maxEntriesPerRetirement = 4096
+const (
+	// maxEntriesPerRetirement limits the time for which one request of a purge delays publishes.
+	maxEntriesPerRetirement = 4096
+	// maxRecordAttempts allows for elections that begin while the nodes commit their watch times.
+	maxRecordAttempts = 3
+)
 
 // ListTitles returns the stored title versions that selector selects.
 func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector) ([]*storepb.TitleUsage, error) {
@@ -33,10 +39,19 @@ func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector
 		selector = proto.CloneOf(selector)
 		selector.WatchedBeforeUnixUs = cutoff.UnixMicro()
 	}
-	var titles []*storepb.TitleUsage
-	err := c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
-		stream, err := admin.ListTitles(ctx, selector)
-		if err != nil {
+	return c.receiveTitles(ctx, func(admin storepb.AdminServiceClient) (titleStream, error) {
+		return admin.ListTitles(ctx, selector)
+	})
+}
+
+type titleStream = grpc.ServerStreamingClient[storepb.TitleUsage]
+
+func (c *Client) receiveTitles(
+	ctx context.Context, openStream func(storepb.AdminServiceClient) (titleStream, error),
+) (titles []*storepb.TitleUsage, err error) {
+	err = c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+		stream, err := openStream(admin)
+		if titles = nil; err != nil {
 			return err
 		}
 		return transport.ReceiveAll(stream, func(title *storepb.TitleUsage) error {
@@ -47,17 +62,51 @@ func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector
 	return titles, err
 }
 
+// ListDirectoryTitles returns the stored title versions whose IDs start with one of prefixes, and those without a recorded ID.
+func (c *Client) ListDirectoryTitles(ctx context.Context, prefixes []string) (titles []*storepb.TitleUsage, err error) {
+	listed, err := c.ListTitles(ctx, &storepb.TitleSelector{TitleIdPrefixes: prefixes})
+	isUnnamed := func(title *storepb.TitleUsage) bool { return title.TitleId == "" }
+	if err != nil || !slices.ContainsFunc(listed, isUnnamed) || c.GetBlocker() == storepb.Blocker_MAJORITY_LOST {
+		return listed, err
+	}
+	// A version whose first object was committed during the listing gets its ID only now.
+	if _, err := c.computeWatchCutoff(ctx, 0); err != nil {
+		return nil, err
+	}
+	for _, title := range listed {
+		current := []*storepb.TitleUsage{title}
+		if isUnnamed(title) {
+			current, err = c.receiveTitles(ctx, func(admin storepb.AdminServiceClient) (titleStream, error) {
+				return admin.ListTitles(ctx, &storepb.TitleSelector{TitleIdPrefixes: prefixes, Title: title.Title})
+			})
+		}
+		if titles = append(titles, current...); err != nil {
+			return nil, err
+		}
+	}
+	return titles, nil
+}
+
 // computeWatchCutoff makes every node commit its watch times, and returns the time before which a committed
-// one proves that the title was unwatched for minAge. A node that is down, or that restarted within
+// one proves that the title was unwatched for minAge. A node that cannot commit, or that restarted within
 // minAge, may have held times that were up to model.MaxWatchTimeLag later. The slowest clock counts.
 func (c *Client) computeWatchCutoff(ctx context.Context, minAge time.Duration) (time.Time, error) {
-	members, err := c.pool.WaitForMembers(ctx)
-	if err == nil {
-		err = c.CheckReadiness()
+	var cutoff time.Time
+	var err error
+	for range maxRecordAttempts {
+		// This waits for the end of an election.
+		if _, err = c.GetRetentionPolicy(ctx); err != nil {
+			break
+		}
+		if cutoff, err = c.recordWatchTimes(ctx, minAge); err == nil {
+			break
+		}
 	}
-	if err != nil {
-		return time.Time{}, err
-	}
+	return cutoff, err
+}
+
+func (c *Client) recordWatchTimes(ctx context.Context, minAge time.Duration) (time.Time, error) {
+	members := c.pool.GetMembers()
 	var mutex sync.Mutex
 	minTimeUs, minUptimeUs := int64(math.MaxInt64), int64(math.MaxInt64)
 	unreachable, err := c.callNodes(ctx, members, func(ctx context.Context, admin storepb.AdminServiceClient) error {
@@ -78,23 +127,31 @@ func (c *Client) computeWatchCutoff(ctx context.Context, minAge time.Duration) (
 	return time.UnixMicro(minTimeUs).Add(-minAge), err
 }
 
-// ListDestroyedTitles returns the selected title versions that are in Audit.DestroyedTitles. It reads all their shards.
-func (c *Client) ListDestroyedTitles(ctx context.Context, selector *storepb.TitleSelector) ([]*storepb.TitleUsage, error) {
+// ListDestroyedTitles returns the selected title versions that are in Audit.DestroyedTitles, and as unread
+// the others that are in Audit.UnreadTitles. It reads all their shards.
+func (c *Client) ListDestroyedTitles(
+	ctx context.Context, selector *storepb.TitleSelector,
+) (destroyed, unread []*storepb.TitleUsage, err error) {
 	audit, err := c.Verify(ctx, &storepb.TitleSelector{TitleIds: selector.TitleIds}, 1)
-	if err != nil || len(audit.DestroyedTitles) == 0 {
-		return nil, err
+	if err != nil || len(audit.DestroyedTitles)+len(audit.UnreadTitles) == 0 {
+		return nil, nil, err
 	}
 	titles, err := c.ListTitles(ctx, selector)
-	return slices.DeleteFunc(titles, func(usage *storepb.TitleUsage) bool {
-		title, err := segment.DecodeTitleVersion(usage.Title)
-		return err != nil || !audit.DestroyedTitles[title]
-	}), err
+	for _, title := range titles {
+		if audit.DestroyedTitles.Contains(title) {
+			destroyed = append(destroyed, title)
+		} else if audit.UnreadTitles.Contains(title) {
+			unread = append(unread, title)
+		}
+	}
+	return destroyed, unread, err
 }
 
-// FindPurgedTitles returns those of the titles ids of which a version has been purged.
-func (c *Client) FindPurgedTitles(ctx context.Context, ids []string) (purged []string, err error) {
+// FindPurgedTitles returns the IDs of the titles of which a version has been purged,
+// among selector.TitleIds and below selector.TitleIdPrefixes.
+func (c *Client) FindPurgedTitles(ctx context.Context, selector *storepb.TitleSelector) (purged []string, err error) {
 	err = c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
-		response, err := admin.FindPurgedTitles(ctx, &storepb.TitleSelector{TitleIds: ids})
+		response, err := admin.FindPurgedTitles(ctx, selector)
 		purged = response.GetTitleIds()
 		return err
 	})
@@ -107,40 +164,78 @@ func (c *Client) RetireTitles(ctx context.Context, titles []*storepb.TitleUsage)
 		for len(titles) > 0 {
 			request := &storepb.RetireTitlesRequest{}
 			var entryCount int64
-			for len(titles) > 0 && len(request.Titles) < storepb.MaxRetiredTitles && entryCount < maxEntriesPerRetirement {
-				entryCount += titles[0].EntryCount
-				request.Titles, titles = append(request.Titles, titles[0].Title), titles[1:]
+			for _, title := range titles[:min(len(titles), storepb.MaxRetiredTitles)] {
+				if request.Titles = append(request.Titles, title.Title); entryCount+title.EntryCount >= maxEntriesPerRetirement {
+					break
+				}
+				entryCount += title.EntryCount
 			}
 			if _, err := admin.RetireTitles(ctx, request); err != nil {
 				return err
 			}
+			titles = titles[len(request.Titles):] // After a failover, the next node gets the failed request.
 		}
 		return nil
 	})
 }
 
-// WaitReclaimed returns once every member that is not declared lost has applied
-// all earlier deletions and freed their space. It passes the cause of each failed
-// attempt to onRetry.
-func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
-	members, err := c.pool.WaitForMembers(ctx)
-	for err == nil && len(members) > 0 {
-		member, _ := c.pool.FindMember(members[0].ID)
-		if failure := c.waitNodeReclaimed(ctx, member); failure != nil {
-			onRetry(failure)
-			err = wait.Sleep(ctx, statusPollInterval)
-		} else {
-			members = members[1:]
+// ListColdVersions returns the versions of the titles ids that have objects in the cold tier. After a
+// restore, or the loss of a node during a move, the index can lack them, or hold them as retired.
+func (c *Client) ListColdVersions(ctx context.Context, ids []string) ([]*storepb.TitleUsage, error) {
+	return c.receiveTitles(ctx, func(admin storepb.AdminServiceClient) (titleStream, error) {
+		return admin.ListColdVersions(ctx, &storepb.TitleSelector{TitleIds: ids})
+	})
+}
+
+// PurgeColdVersions retires titles, and deletes all their objects from the cold tier.
+func (c *Client) PurgeColdVersions(ctx context.Context, titles []*storepb.TitleUsage) error {
+	for _, title := range titles {
+		err := c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+			request := &storepb.RetireTitlesRequest{Titles: [][]byte{title.Title}}
+			_, err := admin.RetireTitles(ctx, request)
+			if err == nil {
+				_, err = admin.DeleteColdVersions(ctx, request)
+			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+// WaitReclaimed returns once every member that is not declared lost has applied all earlier deletions, and has erased
+// their shards and those of failed uploads. It passes the cause of each failed attempt to onRetry, one at a time.
+func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
+	members, err := c.pool.WaitForMembers(ctx)
+	var mutex sync.Mutex
+	var waits errgroup.Group
+	for _, member := range members {
+		waits.Go(func() error {
+			return wait.NewBackoff(statusPollInterval, statusPollInterval).Retry(ctx, func() bool {
+				current, isMember := c.pool.FindMember(member.ID)
+				if !isMember {
+					return true // It was removed meanwhile.
+				}
+				failure := c.waitNodeReclaimed(ctx, current)
+				if failure != nil {
+					mutex.Lock()
+					defer mutex.Unlock()
+					onRetry(failure)
+				}
+				return failure == nil
+			})
+		})
+	}
+	return cmp.Or(err, waits.Wait())
 }
 
 func (c *Client) waitNodeReclaimed(ctx context.Context, member transport.Member) error {
 	switch {
 	case member.GetReachableState() != nil:
 		return c.pool.CallNode(member, func(admin storepb.AdminServiceClient) error {
-			_, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{})
+			_, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{ErasesUncommittedShards: true})
 			return err
 		})
 	case member.IsLost:

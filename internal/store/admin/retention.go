@@ -6,21 +6,17 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/unicode/norm"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
-	"github.com/dimora/playhead/internal/wait"
 )
-
-// retentionMarginPercent is freed beyond the target, so that a steady ingest causes few rounds.
-const retentionMarginPercent = 1
 
 // GetRetentionPolicy returns the current policy.
 func (c *Client) GetRetentionPolicy(ctx context.Context) (policy *storepb.RetentionPolicy, err error) {
@@ -39,51 +35,14 @@ func (c *Client) SetRetentionPolicy(ctx context.Context, policy *storepb.Retenti
 	})
 }
 
-// ComputeExcessBytes returns the shard bytes, on all nodes together, whose purge gives f+1 of members
-// the free space of policy. So a minority with small or full disks causes no purge. It ignores the nodes in excluded.
-func ComputeExcessBytes(policy *storepb.RetentionPolicy, members []transport.Member, excluded model.NodeSet) int64 {
-	var excesses []int64
-	for _, member := range members {
-		state := member.GetReachableState()
-		if state.GetCapacityBytes() == 0 || member.IsDraining || excluded.Contains(member.ID) {
-			continue
-		}
-		excess := max(state.ShardBytes-state.CapacityBytes/100*(100-int64(policy.MinFreePercent)), 0)
-		if excess > 0 {
-			excess += state.CapacityBytes / 100 * retentionMarginPercent
-		}
-		excesses = append(excesses, excess)
-	}
-	faultTolerance := transport.GetFaultTolerance(members)
-	if policy.MinFreePercent == 0 || len(excesses) <= faultTolerance {
-		return 0
-	}
-	slices.Sort(excesses)
-	return excesses[faultTolerance] * int64(len(excesses))
-}
-
 // ApplyRetention purges what the retention policy requires now, and returns that.
 func (c *Client) ApplyRetention(ctx context.Context) ([]*storepb.TitleUsage, error) {
 	policy, err := c.GetRetentionPolicy(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// Space that an earlier purge has yet to free must not count a second time.
-	unreachable, err := c.callNodes(ctx, c.pool.GetMembers(), func(ctx context.Context, admin storepb.AdminServiceClient) error {
-		if _, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{}); err != nil {
-			return status.Error(codes.Unavailable, err.Error())
-		}
-		return nil
-	})
-	if err := cmp.Or(err, wait.Sleep(ctx, statusPollInterval)); err != nil {
-		return nil, err
-	}
-	excessBytes := ComputeExcessBytes(policy, c.pool.GetMembers(), unreachable)
-	if excessBytes <= 0 {
-		return nil, nil
-	}
-	titles, err := c.selectForRetention(ctx, policy, excessBytes)
-	if err != nil {
+	titles, err := c.selectForRetention(ctx, policy)
+	if err != nil || len(titles) == 0 {
 		return nil, err
 	}
 	// The listing can take minutes, and an operator may have pinned a title since.
@@ -96,8 +55,31 @@ func (c *Client) ApplyRetention(ctx context.Context) ([]*storepb.TitleUsage, err
 	return titles, nil
 }
 
+// measureReclaimedUsage returns the shard bytes of each node that has freed all unreferenced shards.
+// Space that an earlier purge or a failed upload has yet to free must not count.
+func (c *Client) measureReclaimedUsage(ctx context.Context) (map[model.NodeID]int64, error) {
+	var mutex sync.Mutex
+	usedBytes := map[model.NodeID]int64{}
+	var calls errgroup.Group
+	for _, member := range c.pool.GetMembers() {
+		calls.Go(func() error {
+			_, err := c.callNodes(ctx, []transport.Member{member}, func(ctx context.Context, admin storepb.AdminServiceClient) error {
+				response, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{ErasesUncommittedShards: true})
+				if err == nil {
+					mutex.Lock()
+					defer mutex.Unlock()
+					usedBytes[member.ID] = response.ShardBytes
+				}
+				return nil
+			})
+			return err
+		})
+	}
+	return usedBytes, calls.Wait()
+}
+
 func (c *Client) selectForRetention(
-	ctx context.Context, policy *storepb.RetentionPolicy, excessBytes int64,
+	ctx context.Context, policy *storepb.RetentionPolicy,
 ) (selected []*storepb.TitleUsage, err error) {
 	minAge := time.Duration(policy.MinUnwatchedUs) * time.Microsecond
 	cutoff, err := c.computeWatchCutoff(ctx, minAge)
@@ -108,14 +90,24 @@ func (c *Client) selectForRetention(
 	if err != nil {
 		return nil, err
 	}
+	// The listing comes first. A concurrent purge then lowers the selection, and cannot raise it.
+	usedBytes, err := c.measureReclaimedUsage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.limitToSettledUsage(usedBytes, titles)
+	excess := computeExcess(policy, c.pool.GetMembers(), usedBytes)
+	if !excess.needsPurge() {
+		return nil, nil
+	}
 	sortForRetention(titles, minAge)
 	pins := NewPinSet(policy)
 	selector, isSelected := &storepb.TitleSelector{MinUnwatchedUs: policy.MinUnwatchedUs}, map[string]bool{}
 	for _, title := range titles {
 		// A version without an ID has no known watch time, or is a key record, or may be pinned.
-		if excessBytes > 0 && title.TitleId != "" && title.WatchedAtUnixS < cutoff.Unix() && !pins.Contains(title.TitleId) {
+		if excess.needsPurge() && title.TitleId != "" && title.WatchedAtUnixS < cutoff.Unix() && !pins.Contains(title.TitleId) {
 			selector.TitleIds, isSelected[string(title.Title)] = append(selector.TitleIds, title.TitleId), true
-			excessBytes -= title.ShardBytes
+			excess.subtractTitle(title)
 		}
 	}
 	if len(isSelected) == 0 {
@@ -129,14 +121,14 @@ func (c *Client) selectForRetention(
 }
 
 // sortForRetention puts superseded versions first, and otherwise the longest unwatched. A version
-// is superseded if another version of its title was watched over minAge later.
+// is superseded if it has that marker, or if another version of its title was watched over minAge later.
 func sortForRetention(titles []*storepb.TitleUsage, minAge time.Duration) {
 	latestTimes := map[string]int64{}
 	for _, title := range titles {
 		latestTimes[title.TitleId] = max(latestTimes[title.TitleId], title.WatchedAtUnixS)
 	}
 	getRank := func(title *storepb.TitleUsage) int {
-		if latestTimes[title.TitleId]-title.WatchedAtUnixS > int64(minAge.Seconds()) {
+		if title.IsSuperseded || latestTimes[title.TitleId]-title.WatchedAtUnixS > int64(minAge.Seconds()) {
 			return 0
 		}
 		return 1

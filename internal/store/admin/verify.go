@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -21,9 +22,12 @@ import (
 )
 
 const (
-	shardReadTimeout  = 8 * time.Second
-	verifyConcurrency = 16
-	maxListedFindings = 100
+	shardReadTimeout = 8 * time.Second
+	// maxReadAttempts is the number of timeouts of reachable nodes after which an object is unchecked.
+	maxReadAttempts    = 3
+	verifyConcurrency  = 16
+	maxListedFindings  = 100
+	maxCachedPackPolls = 1024
 )
 
 // Audit is the result of Verify.
@@ -35,27 +39,45 @@ type Audit struct {
 	// ColdCount objects are intact in the cold tier.
 	ColdCount int64 `json:"cold_count,omitempty"`
 	// AtRiskCount objects are readable, but the loss of some minority would destroy them.
-	AtRiskCount     int64 `json:"at_risk_count"`
+	AtRiskCount int64 `json:"at_risk_count"`
+	// UnreadableCount objects are unreadable even if all unreachable nodes return.
 	UnreadableCount int64 `json:"unreadable_count"`
-	// Findings describes up to maxListedFindings of the objects that are at risk or unreadable.
+	// UncheckedCount objects may be intact, but a busy or unreachable node, or the cold tier, did not return them.
+	UncheckedCount int64 `json:"unchecked_count"`
+	// Findings describes up to maxListedFindings of the objects that are at risk, unreadable or unchecked.
 	Findings []Finding `json:"findings"`
-	// DestroyedTitles holds each title version with an object that is unreadable even if all unreachable nodes return.
-	DestroyedTitles map[segment.TitleVersion]bool `json:"-"`
+	// DestroyedTitles holds each title version with an unreadable object, and UncheckedTitles each with an unchecked one.
+	DestroyedTitles, UncheckedTitles TitleSet `json:"-"`
+	// UnreadTitles holds those of UncheckedTitles that may have an unreadable object.
+	UnreadTitles TitleSet `json:"-"`
+	// UnknownKeyTitles holds each title version with an object that was not read, and may be sealed.
+	UnknownKeyTitles TitleSet `json:"-"`
 	// SealedCounts holds the number of readable objects by segment key ID and title version.
 	SealedCounts map[string]map[segment.TitleVersion]int64 `json:"-"`
+}
+
+// TitleSet is a set of title versions.
+type TitleSet map[segment.TitleVersion]bool
+
+// Contains reports whether the version of usage is in the set.
+func (s TitleSet) Contains(usage *storepb.TitleUsage) bool {
+	title, err := segment.DecodeTitleVersion(usage.Title)
+	return err == nil && s[title]
 }
 
 // Finding describes one object that fails the audit.
 type Finding struct {
 	Key        string `json:"key"`
 	IsReadable bool   `json:"readable"`
-	// IntactNodes lists the nodes that returned a correct shard. There must be RequiredCount of them.
+	// IsUnchecked means that the object counts in Audit.UncheckedCount.
+	IsUnchecked bool `json:"unchecked,omitempty"`
+	// IntactNodes lists the nodes that returned a correct shard, or found the pack. There must be RequiredCount of them.
 	IntactNodes   []int `json:"intact_nodes"`
 	RequiredCount int   `json:"required_count"`
 	// IsCold means that the object is in the cold tier, and has no shards.
-	IsCold      bool `json:"cold,omitempty"`
-	isDestroyed bool
-	keyID       string
+	IsCold bool `json:"cold,omitempty"`
+	size   int
+	keyID  string
 }
 
 func (f Finding) isDurable() bool { return f.IsReadable && len(f.IntactNodes) >= f.RequiredCount }
@@ -70,8 +92,10 @@ func (c *Client) Verify(ctx context.Context, selector *storepb.TitleSelector, sa
 	}
 	v := &verifier{client: c, audit: Audit{
 		NodeCount: len(members), FaultTolerance: transport.GetFaultTolerance(members), Findings: []Finding{},
-		DestroyedTitles: map[segment.TitleVersion]bool{}, SealedCounts: map[string]map[segment.TitleVersion]int64{},
+		DestroyedTitles: TitleSet{}, UncheckedTitles: TitleSet{}, UnreadTitles: TitleSet{}, UnknownKeyTitles: TitleSet{},
+		SealedCounts: map[string]map[segment.TitleVersion]int64{},
 	}}
+	v.packPolls = otter.Must(&otter.Options[model.PackName, transport.ColdObjectPoll]{MaximumSize: maxCachedPackPolls})
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(verifyConcurrency)
 	err = c.VisitEntries(ctx, selector, func(entry model.Entry) {
@@ -84,21 +108,17 @@ func (c *Client) Verify(ctx context.Context, selector *storepb.TitleSelector, sa
 }
 
 type verifier struct {
-	client *Client
-	mutex  sync.Mutex
-	audit  Audit
+	client    *Client
+	packPolls *otter.Cache[model.PackName, transport.ColdObjectPoll]
+	mutex     sync.Mutex
+	audit     Audit
 }
 
 func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
-	var finding Finding
-	if entry.Pack == nil {
-		finding = v.inspectShards(ctx, entry)
-	} else {
-		finding, entry.Size = v.inspectPackedObject(ctx, entry)
-	}
+	finding := v.inspectObject(ctx, entry)
 	if !finding.isDurable() {
 		// A recode, a move or a purge may have freed the shards since the entry was listed.
-		current, err := v.client.RefreshEntry(ctx, entry.Key)
+		current, err := v.findCurrentEntry(ctx, entry.Key)
 		switch {
 		case errors.Is(err, model.ErrRetired):
 			return nil
@@ -110,70 +130,120 @@ func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.audit.CheckedCount++
-	v.audit.CheckedBytes += int64(entry.Size)
+	v.audit.addFinding(entry, finding)
+	return nil
+}
+
+// findCurrentEntry accepts the newest remaining index only after the loss of a majority, when no placement can change.
+func (v *verifier) findCurrentEntry(ctx context.Context, key segment.Key) (model.Entry, error) {
+	if v.client.GetBlocker() == storepb.Blocker_MAJORITY_LOST {
+		return v.client.RefreshEntry(ctx, key)
+	}
+	return v.client.ConfirmEntry(ctx, key)
+}
+
+func (a *Audit) addFinding(entry model.Entry, finding Finding) {
+	title := entry.Key.Title
+	a.CheckedCount++
+	a.CheckedBytes += int64(finding.size)
 	if finding.keyID != "" {
-		if v.audit.SealedCounts[finding.keyID] == nil {
-			v.audit.SealedCounts[finding.keyID] = map[segment.TitleVersion]int64{}
+		if a.SealedCounts[finding.keyID] == nil {
+			a.SealedCounts[finding.keyID] = map[segment.TitleVersion]int64{}
 		}
-		v.audit.SealedCounts[finding.keyID][entry.Key.Title]++
+		a.SealedCounts[finding.keyID][title]++
+	} else if !finding.IsReadable && (entry.IsSealed || finding.IsCold) {
+		a.UnknownKeyTitles[title] = true
 	}
 	switch {
 	case finding.isDurable():
 		if finding.IsCold {
-			v.audit.ColdCount++
+			a.ColdCount++
 		}
-		return nil
+		return
+	case finding.IsUnchecked:
+		a.UncheckedCount++
+		if a.UncheckedTitles[title] = true; !finding.IsReadable {
+			a.UnreadTitles[title] = true
+		}
 	case finding.IsReadable:
-		v.audit.AtRiskCount++
+		a.AtRiskCount++
 	default:
-		v.audit.UnreadableCount++
-		if finding.isDestroyed {
-			v.audit.DestroyedTitles[entry.Key.Title] = true
+		a.UnreadableCount++
+		a.DestroyedTitles[title] = true
+	}
+	if len(a.Findings) < maxListedFindings {
+		a.Findings = append(a.Findings, finding)
+	}
+}
+
+// inspectObject repeats an inspection that a timeout has left unchecked.
+func (v *verifier) inspectObject(ctx context.Context, entry model.Entry) (finding Finding) {
+	inspect := v.inspectShards
+	if entry.Pack != nil {
+		inspect = v.inspectPackedObject
+	}
+	for range maxReadAttempts {
+		attemptContext, cancel := context.WithTimeout(ctx, shardReadTimeout)
+		finding = inspect(attemptContext, entry)
+		hasTimedOut := attemptContext.Err() != nil
+		if cancel(); !finding.IsUnchecked || !hasTimedOut {
+			break
 		}
 	}
-	if len(v.audit.Findings) < maxListedFindings {
-		v.audit.Findings = append(v.audit.Findings, finding)
-	}
-	return nil
+	return finding
 }
 
-func (v *verifier) inspectPackedObject(ctx context.Context, packed model.Entry) (finding Finding, size int) {
-	ctx, cancel := context.WithTimeout(ctx, shardReadTimeout)
-	defer cancel()
-	entry, data, err := v.client.pool.ReadPackedObject(ctx, packed, storepb.Priority_REPAIR)
-	finding = Finding{
-		Key: packed.Key.String(), IsReadable: err == nil, IntactNodes: []int{}, IsCold: true,
-		isDestroyed: errors.Is(err, model.ErrDestroyed),
+// inspectPackedObject also has a majority find the pack, which otherwise may be at the location of a minority.
+func (v *verifier) inspectPackedObject(ctx context.Context, packed model.Entry) Finding {
+	pool := v.client.pool
+	entry, data, err := pool.ReadPackedObject(ctx, packed, storepb.Priority_REPAIR)
+	finding := Finding{
+		Key: packed.Key.String(), IsReadable: err == nil, IntactNodes: []int{}, RequiredCount: v.audit.FaultTolerance + 1,
+		IsCold: true, size: entry.Size,
 	}
-	if entry.IsSealed {
-		finding.keyID = keyring.ReadKeyID(data)
-	}
-	return finding, entry.Size
-}
-
-func (v *verifier) inspectShards(ctx context.Context, entry model.Entry) Finding {
-	ctx, cancel := context.WithTimeout(ctx, shardReadTimeout)
-	defer cancel()
-	dataShardCount := int(entry.Placement.DataShardCount)
-	finding := Finding{Key: entry.Key.String(), IntactNodes: []int{}, RequiredCount: dataShardCount + v.audit.FaultTolerance}
-	shards, isDestroyed := v.client.pool.ReadAllShards(ctx, entry)
-	finding.isDestroyed = isDestroyed
-	data, err := erasure.Decode(slices.Clone(shards), dataShardCount, entry.Size)
-	if err == nil && segment.ComputeDigest(data) != entry.Digest {
-		data, err = v.client.pool.ReadObject(ctx, entry)
-	}
-	if finding.IsReadable = err == nil; !finding.IsReadable {
+	if err != nil {
+		finding.IsUnchecked = !errors.Is(err, model.ErrDestroyed)
 		return finding
 	}
 	if entry.IsSealed {
 		finding.keyID = keyring.ReadKeyID(data)
 	}
-	expectedShards := erasure.Encode(data, dataShardCount, len(shards))
+	poll, isCached := v.packPolls.GetIfPresent(packed.Pack.PackName)
+	if !isCached {
+		if poll = pool.PollColdObject(ctx, packed.Pack.FormatPath(), storepb.Code_OK); poll.IsConfirmed {
+			v.packPolls.Set(packed.Pack.PackName, poll)
+		}
+	}
+	for _, id := range poll.Confirming.ListIDs() {
+		finding.IntactNodes = append(finding.IntactNodes, int(id))
+	}
+	finding.IsUnchecked = !finding.isDurable() && poll.Denying == 0
+	return finding
+}
+
+func (v *verifier) inspectShards(ctx context.Context, entry model.Entry) Finding {
+	dataShardCount := int(entry.Placement.DataShardCount)
+	finding := Finding{
+		Key: entry.Key.String(), IntactNodes: []int{}, RequiredCount: dataShardCount + v.audit.FaultTolerance, size: entry.Size,
+	}
+	read := v.client.pool.ReadAllShards(ctx, entry)
+	data, err := erasure.Decode(slices.Clone(read.Shards), dataShardCount, entry.Size)
+	if err == nil && segment.ComputeDigest(data) != entry.Digest {
+		data, err = v.client.pool.ReadObject(ctx, entry)
+	}
+	if finding.IsReadable = err == nil; !finding.IsReadable {
+		finding.IsUnchecked = !read.IsDestroyed
+		return finding
+	}
+	if entry.IsSealed {
+		finding.keyID = keyring.ReadKeyID(data)
+	}
+	expectedShards := erasure.Encode(data, dataShardCount, len(read.Shards))
 	for _, holder := range entry.Placement.Holders {
-		if bytes.Equal(shards[holder.Shard], expectedShards[holder.Shard]) {
+		if bytes.Equal(read.Shards[holder.Shard], expectedShards[holder.Shard]) {
 			finding.IntactNodes = append(finding.IntactNodes, int(holder.Node))
 		}
 	}
+	finding.IsUnchecked = !finding.isDurable() && len(finding.IntactNodes)+read.BusyCount >= finding.RequiredCount
 	return finding
 }

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
@@ -23,6 +24,8 @@ const (
 	deletionTimeout        = time.Minute
 	// deletionReportDelay is the wait after which a purge tells its operator what it waits for.
 	deletionReportDelay = 5 * time.Second
+	// lostPackInterval is the delay between two deletions of the packs that lost members have begun.
+	lostPackInterval = 5 * time.Second
 )
 
 // deleteAbortedPacks deletes this node's share of the packs of purged titles and of failed moves.
@@ -32,7 +35,7 @@ func (t *Tier) deleteAbortedPacks(ctx context.Context) (err error) {
 	deletions.SetLimit(maxConcurrentDeletions)
 	for pending, err := range t.index.ScanPendingPacks() {
 		switch {
-		case err != nil || ctx.Err() != nil || !t.isReachable():
+		case err != nil || ctx.Err() != nil || !t.isReachable() || t.checkSharedLocation() != nil:
 			return cmp.Or(deletions.Wait(), err)
 		case pending.Node != 0 && t.shouldAbort(pending):
 			t.proposeCommand(ctx, index.AbortPack{PackName: pending.PackName, Node: t.ID})
@@ -43,14 +46,35 @@ func (t *Tier) deleteAbortedPacks(ctx context.Context) (err error) {
 	return deletions.Wait()
 }
 
-// shouldAbort leaves a pack to the member that began it, unless a purge waits. A member that
+// shouldAbort leaves a pack to the member that began it, until that is removed. A member that
 // is declared lost may only be paused, and could complete the upload after the deletion.
 func (t *Tier) shouldAbort(pending index.BeginPack) bool {
 	if _, isMoving := t.movingPacks.Load(pending.PackName); pending.Node == t.ID {
 		return !isMoving
 	}
-	state := t.index.GetState()
-	return !pending.IsCommittable(state) && (state.RemovedNodes.Contains(pending.Node) || t.isPurged(pending.Title))
+	return t.index.GetState().RemovedNodes.Contains(pending.Node)
+}
+
+// runLostPackDeletions repeats the deletion of the packs that lost members have begun. Those stay pending
+// until their member returns or is removed, so an upload that completes late is deleted too.
+func (t *Tier) runLostPackDeletions(ctx context.Context) {
+	for delay := pollInterval; wait.Sleep(ctx, delay) == nil; {
+		// A pack that is pending in a later scan than this state has not committed, and never will.
+		state := t.index.GetState()
+		if delay = pollInterval; state.LostNodes == 0 || !t.isReachable() || t.checkSharedLocation() != nil {
+			continue
+		}
+		delay = lostPackInterval
+		for pending, err := range t.index.ScanPendingPacks() {
+			isAbandoned := state.LostNodes.Contains(pending.Node) && pending.StartIndex <= state.AppliedIndex
+			if err == nil && isAbandoned && t.shouldDelete(pending) {
+				err = t.deletePendingObjects(ctx, pending)
+			}
+			if err != nil && ctx.Err() == nil {
+				t.Logger.Warn("could not delete the pack of a lost store node", "error", err)
+			}
+		}
+	}
 }
 
 func (t *Tier) shouldDelete(aborted index.BeginPack) bool {
@@ -79,25 +103,73 @@ func (t *Tier) findDeleters(pending index.BeginPack) (nodes model.NodeSet) {
 }
 
 func (t *Tier) deletePack(ctx context.Context, pending index.BeginPack) error {
-	name, tierID := pending.PackName, t.index.GetState().ColdTier.ID
-	keepsCompletePack := !t.findDeleters(pending).Contains(t.ID)
 	failpoint.PauseIfArmed(failpoint.PackDeleteHook)
-	// Every deletion succeeds in an unmounted directory.
-	err := cmp.Or(t.checkMarker(ctx, tierID), t.deleteObjects(ctx, name, keepsCompletePack), t.checkMarker(ctx, tierID))
-	if err != nil {
+	if err := t.deletePendingObjects(ctx, pending); err != nil {
 		return err
 	}
-	t.proposeCommand(ctx, index.ForgetPack{PackName: name})
+	t.proposeCommand(ctx, index.ForgetPack{PackName: pending.PackName})
 	return nil
+}
+
+func (t *Tier) deletePendingObjects(ctx context.Context, pending index.BeginPack) error {
+	keepsCompletePack := !t.findDeleters(pending).Contains(t.ID)
+	err := t.callWhileMounted(ctx, deletionTimeout, func(ctx context.Context) error {
+		return t.deleteObjects(ctx, pending.PackName, keepsCompletePack)
+	})
+	if err != nil || pending.ID != 0 {
+		return err
+	}
+	return t.confirmWithMajority(ctx, model.FormatPackDirectory(pending.Title)+"/", storepb.Code_NOT_FOUND)
+}
+
+// DeletePurgedVersion deletes all objects of a title version that this node knows as retired.
+func (t *Tier) DeletePurgedVersion(ctx context.Context, title segment.TitleVersion) error {
+	if !t.isPurged(title) {
+		return fmt.Errorf("title version %s is not retired", title.Version)
+	}
+	return t.deletePendingObjects(ctx, index.BeginPack{PackName: model.PackName{Title: title}})
+}
+
+// ListVersions returns the size of the objects of each version of the title with titleHash that has any in the tier.
+func (t *Tier) ListVersions(ctx context.Context, titleHash uint64) (map[segment.TitleVersion]int64, error) {
+	sizes := map[segment.TitleVersion]int64{}
+	if !t.IsInUse() {
+		return sizes, nil
+	}
+	parent := path.Dir(t.formatTitleDirectory(segment.TitleVersion{TitleHash: titleHash}))
+	return sizes, t.callWhileMounted(ctx, deletionTimeout, func(ctx context.Context) error {
+		if err := t.checkSharedLocation(); err != nil {
+			return err
+		}
+		for directory, err := range t.listDirectory(ctx, parent) {
+			if err != nil {
+				return err
+			}
+			versionText, hasHash := strings.CutPrefix(strings.TrimSuffix(directory.Name, "/"), fmt.Sprintf("%016x-", titleHash))
+			version, err := segment.ParseVersion(versionText)
+			if !hasHash || err != nil {
+				continue
+			}
+			title := segment.TitleVersion{TitleHash: titleHash, Version: version}
+			for entry, err := range t.listDirectory(ctx, t.formatTitleDirectory(title)) {
+				if sizes[title] += entry.Size; err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // deleteObjects deletes a pack and any partial upload of it. For the ID 0, it deletes all objects of the title version.
 func (t *Tier) deleteObjects(ctx context.Context, name model.PackName, keepsCompletePack bool) error {
 	return t.callWhileReachable(ctx, deletionTimeout, func(ctx context.Context) error {
 		directory, baseName := t.formatTitleDirectory(name.Title), path.Base(t.formatPackName(name))
-		for entry, err := range t.objects.ListDirectory(ctx, directory, objectstore.Entry{}) {
+		for entry, err := range t.listDirectory(ctx, directory) {
 			if keepsCompletePack && entry.Name == baseName {
-				t.Logger.Warn(model.KeptPackMessage, "name", t.formatPackName(name))
+				if _, isLogged := t.keptPacks.LoadOrStore(name, nil); !isLogged {
+					t.Logger.Warn(model.KeptPackMessage, "name", t.formatPackName(name))
+				}
 			} else if err == nil && (name.ID == 0 || entry.BelongsTo(baseName)) {
 				err = t.objects.Delete(ctx, path.Join(directory, entry.Name))
 			}
@@ -117,7 +189,7 @@ func (t *Tier) deleteObjects(ctx context.Context, name model.PackName, keepsComp
 func (t *Tier) WaitUntilPurged(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, deletionReportDelay)
 	defer cancel()
-	for t.hasPurgedPacks() {
+	for t.hasPurgedPacks(ctx) {
 		if wait.Sleep(ctx, pollInterval) != nil {
 			return errors.New("the purged packs are not yet deleted from the cold tier, whose faults `playhead status` names")
 		}
@@ -125,12 +197,19 @@ func (t *Tier) WaitUntilPurged(ctx context.Context) error {
 	return nil
 }
 
-func (t *Tier) hasPurgedPacks() bool {
+func (t *Tier) hasPurgedPacks(ctx context.Context) bool {
 	for pending, err := range t.index.ScanPendingPacks() {
 		if err == nil {
 			_, err = t.index.Lookup(segment.Key{Title: pending.Title})
 		}
-		if err != nil && !errors.Is(err, model.ErrNotFound) {
+		switch {
+		case err == nil || errors.Is(err, model.ErrNotFound):
+		case errors.Is(err, model.ErrRetired) && t.index.GetState().LostNodes.Contains(pending.Node):
+			// The pack of a lost member stays pending after its deletion.
+			if t.confirmWithMajority(ctx, model.FormatPackDirectory(pending.Title)+"/", storepb.Code_NOT_FOUND) != nil {
+				return true
+			}
+		default:
 			return true
 		}
 	}

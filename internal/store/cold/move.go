@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
@@ -56,7 +59,7 @@ func (m *mover) moveExcess(ctx context.Context) error {
 	worst := m.findShortage(policy)
 	if err != nil || !m.isReachable() || m.Pool.GetColdTierNodes().Reachable == 0 {
 		return err
-	} else if !worst.exceedsMargin() {
+	} else if !worst.exceedsMargin() || m.checkSharedLocation() != nil {
 		m.uploadFailure.Store(nil)
 		return nil
 	}
@@ -165,7 +168,7 @@ func (t *Tier) proposeCommand(ctx context.Context, command index.Command) bool {
 	return false
 }
 
-// uploadPack returns nil once the pack is durable, and readable, in the store's tier.
+// uploadPack returns nil once the pack is durable, with the right bytes, at the location that a majority uses.
 func (t *Tier) uploadPack(ctx context.Context, commit index.CommitPack, encodedTable []byte, entries []model.Entry) error {
 	// An upload to an unmounted directory would fill the disk of its mount point.
 	if err := t.checkMarker(ctx, commit.TierID); err != nil {
@@ -184,19 +187,40 @@ func (t *Tier) uploadPack(ctx context.Context, commit index.CommitPack, encodedT
 		_ = writer.CloseWithError(err)
 	}()
 	name := t.formatPackName(commit.PackName)
-	err := t.objects.Put(ctx, name, io.MultiReader(bytes.NewReader(encodedTable), reader), int64(commit.Size))
+	err := putVerifiedObject(ctx, t.objects, name, io.MultiReader(bytes.NewReader(encodedTable), reader), int64(commit.Size))
 	_ = reader.Close()
 	if writeError := <-writeResult; writeError != nil && !errors.Is(writeError, io.ErrClosedPipe) {
 		return writeError // The store nodes have failed, and not the tier.
 	}
 	if err == nil {
-		object, head, readError := t.objects.ReadHead(ctx, name, int64(commit.TableSize))
-		if err = readError; err == nil && (object.Size != int64(commit.Size) || !bytes.Equal(head, encodedTable)) {
-			err = fmt.Errorf("%s has another table or size after its upload: %d bytes, expected %d", name, object.Size, commit.Size)
-		}
+		err = t.confirmWithMajority(ctx, commit.FormatPath(), storepb.Code_OK)
 	}
 	recordResult(&t.uploadFailure, err)
 	return cmp.Or(err, t.checkMarker(ctx, commit.TierID))
+}
+
+// putVerifiedObject is objectstore.Store.Put, and then reads the whole object back.
+func putVerifiedObject(ctx context.Context, objects objectstore.Store, name string, content io.Reader, size int64) error {
+	uploaded := sha256.New()
+	if err := objects.Put(ctx, name, io.TeeReader(content, uploaded), size); err != nil {
+		return err
+	}
+	object, err := objects.Stat(ctx, name)
+	if err != nil {
+		return err
+	} else if object.Size != size {
+		return fmt.Errorf("%s has %d bytes after its upload, expected %d", name, object.Size, size)
+	}
+	unpinned := objectstore.Object{Name: name} // The digest makes a revision unnecessary.
+	digest, err := objects.ScanRange(ctx, unpinned, source.Range{End: size}, func(body io.Reader) ([]byte, error) {
+		stored := sha256.New()
+		_, err := io.CopyN(stored, body, size)
+		return stored.Sum(nil), err
+	})
+	if expected := uploaded.Sum(nil); err == nil && !bytes.Equal(digest, expected) {
+		return fmt.Errorf("%s has the SHA-256 %x after its upload, expected %x", name, digest, expected)
+	}
+	return err
 }
 
 // writeObjects writes the verified bytes of entries.

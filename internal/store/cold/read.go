@@ -112,15 +112,13 @@ func (t *Tier) readRange(ctx context.Context, name model.PackName, offset, lengt
 	return objectstore.ReadBytes(ctx, t.objects, objectstore.Object{Name: t.formatPackName(name)}, int64(offset), int64(length))
 }
 
-// isMissingOrTruncated checks the marker before and after the pack, because an unmounted directory lacks every pack.
-func (t *Tier) isMissingOrTruncated(ctx context.Context, pack model.Pack) bool {
-	tierID := t.index.GetState().ColdTier.ID
-	if t.checkMarker(ctx, tierID) != nil {
-		return false
-	}
-	object, err := t.objects.Stat(ctx, t.formatPackName(pack.PackName))
-	isIncomplete := problem.GetCode(err) == problem.TitleNotFound || (err == nil && object.Size < int64(pack.Size))
-	return isIncomplete && t.checkMarker(ctx, tierID) == nil
+func (t *Tier) isMissingOrTruncated(ctx context.Context, pack model.Pack) (isIncomplete bool) {
+	err := t.callWhileMounted(ctx, readTimeout, func(ctx context.Context) error {
+		object, err := t.objects.Stat(ctx, t.formatPackName(pack.PackName))
+		isIncomplete = problem.GetCode(err) == problem.TitleNotFound || (err == nil && object.Size < int64(pack.Size))
+		return nil
+	})
+	return isIncomplete && err == nil
 }
 
 // isReferenced is false for the entry of a reader that a purge has overtaken.

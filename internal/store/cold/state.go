@@ -1,7 +1,9 @@
 package cold
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -20,8 +22,9 @@ func (t *Tier) GetState() *storepb.ColdTierState {
 		return nil
 	}
 	return &storepb.ColdTierState{
-		IsReachable: t.isReachable(), IsWritable: t.isReachable() && t.uploadFailure.Load() == nil && t.deletionFailure.Load() == nil,
-		PackCount: replicated.PackCount, EntryCount: replicated.EntryCount, PackBytes: replicated.PackBytes,
+		IsReachable: t.isReachable(), ExpectsMarker: t.expectsMarker.Load(),
+		IsWritable: t.isReachable() && cmp.Or(t.locationFailure.Load(), t.uploadFailure.Load(), t.deletionFailure.Load()) == nil,
+		PackCount:  replicated.PackCount, EntryCount: replicated.EntryCount, PackBytes: replicated.PackBytes,
 	}
 }
 
@@ -36,12 +39,14 @@ func (t *Tier) ListAdvice() (advice []string) {
 	if !t.IsInUse() {
 		return nil
 	}
-	for _, failure := range []*error{new(context.Cause(t.reachability.Load())), t.uploadFailure.Load(), t.deletionFailure.Load()} {
-		if failure != nil && *failure != nil {
+	for _, failure := range []*error{
+		new(context.Cause(t.reachability.Load())), t.locationFailure.Load(), t.uploadFailure.Load(), t.deletionFailure.Load(),
+	} {
+		if failure != nil && *failure != nil && !errors.Is(*failure, errUncheckedLocation) {
 			advice = append(advice, fmt.Sprintf("store node %d cannot use the cold tier: %v", t.ID, *failure))
 		}
 	}
-	if damaged := t.damagedEntry.Load(); damaged != nil {
+	if damaged := t.damagedEntry.Load(); damaged != nil && t.checkSharedLocation() == nil {
 		advice = append(advice, damaged.advice)
 	}
 	return advice

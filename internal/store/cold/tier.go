@@ -1,13 +1,16 @@
 // Package cold moves the least recently watched objects from the store nodes to packs in object storage, and reads them back.
 //
 // A move commits index.BeginPack, uploads the pack, and commits index.CommitPack. Only that commit frees shards, and only
-// a committed index.AbortPack or a purge deletes from the tier. So a node may crash or pause at any step.
+// a committed index.AbortPack or a purge, or the loss of the moving node, deletes from the tier.
+// So a node may crash or pause at any step.
 package cold
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -49,11 +52,13 @@ var (
 // Config configures a Tier.
 type Config struct {
 	// Location is a directory or s3://BUCKET[/PREFIX]. If it is empty, the node has no access to a cold tier.
-	Location  string
-	ID        model.NodeID
-	Consensus *consensus.Node
-	Pool      *transport.Pool
-	Exchange  *transport.Server
+	Location string
+	// LocationRecordPath is the local file that holds Location once a majority has shared the tier there.
+	LocationRecordPath string
+	ID                 model.NodeID
+	Consensus          *consensus.Node
+	Pool               *transport.Pool
+	Exchange           *transport.Server
 	// RecordWatchedTitles commits the current time for each title that is watched on this node.
 	RecordWatchedTitles func(context.Context) error
 	LoadRetentionPolicy func() (*storepb.RetentionPolicy, error)
@@ -73,10 +78,16 @@ type Tier struct {
 	reachability atomic.Pointer[reachability]
 	// uploadFailure and deletionFailure are the errors of the latest attempts, or nil.
 	uploadFailure, deletionFailure atomic.Pointer[error]
+	// locationFailure is errUncheckedLocation, or the evidence that a majority does not share Location, or nil.
+	locationFailure atomic.Pointer[error]
+	// expectsMarker is storepb.ColdTierState.ExpectsMarker.
+	expectsMarker atomic.Bool
 	// damagedEntry is the latest entry that a read found damaged, or nil.
 	damagedEntry atomic.Pointer[damagedEntry]
 	// movingPacks is the set of the model.PackName values whose moves are in progress.
 	movingPacks sync.Map
+	// keptPacks is the set of the model.PackName values for which model.KeptPackMessage was logged.
+	keptPacks sync.Map
 }
 
 // reachability is a context that is cancelled, with the cause, when a check of the marker fails.
@@ -94,7 +105,10 @@ func newReachability(tierID uint64) *reachability {
 
 // CheckLocation rejects a Config.Location that can never be a cold tier. It sends no request.
 func CheckLocation(location string) error {
-	info, err := os.Stat(location)
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	// A mount that does not answer is an outage, which the running node reports.
+	info, err := callDetached(ctx, func() (os.FileInfo, error) { return os.Stat(location) })
 	if (err == nil && !info.IsDir()) || (strings.Contains(location, ":/") && !strings.HasPrefix(location, "s3://")) {
 		return fmt.Errorf("%q is neither a directory nor s3://BUCKET[/PREFIX]", location)
 	}
@@ -102,9 +116,26 @@ func CheckLocation(location string) error {
 	return err
 }
 
+// callDetached returns when ctx ends, even if call is blocked in a file system that does not answer.
+func callDetached[Result any](ctx context.Context, call func() (Result, error)) (zero Result, _ error) {
+	var result Result
+	failure := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		failure <- err
+	}()
+	select {
+	case err := <-failure:
+		return result, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
 // New returns a Tier that moves nothing until Run is called.
 func New(config Config) (*Tier, error) {
-	objects, err := objectstore.Open(objectstore.Config{Location: config.Location, MayBeEmpty: true})
+	objects, err := objectstore.Open(objectstore.Config{Location: config.Location, MayBeEmpty: true, IsStrict: true})
 	t := &Tier{
 		Config: config, index: config.Consensus.GetIndex(), objects: objects, tables: newTableCache(),
 		concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
@@ -112,8 +143,9 @@ func New(config Config) (*Tier, error) {
 	if t.reachability.Store(newReachability(0)); config.Location == "" {
 		t.reachability.Load().cancel(errNotConfigured)
 	}
+	recordResult(&t.locationFailure, errUncheckedLocation)
 	t.registerMetrics()
-	return t, err
+	return t, errors.Join(err, t.loadLocationRecord())
 }
 
 // Run checks the tier, moves objects and deletes unreferenced packs until ctx is done.
@@ -125,8 +157,12 @@ func (t *Tier) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.runChecks(ctx) })
 	tasks.Go(func() { t.runRounds(ctx, "could not create the cold tier", t.registerTier) })
+	tasks.Go(func() {
+		t.runRounds(ctx, "could not compare the locations of the cold tier", newLocationChecker(t).compareLocations)
+	})
 	tasks.Go(func() { t.runRounds(ctx, "could not move segments to the cold tier", newMover(t).moveExcess) })
 	tasks.Go(func() { t.runRounds(ctx, "could not delete packs from the cold tier", t.deleteAbortedPacks) })
+	tasks.Go(func() { t.runLostPackDeletions(ctx) })
 	tasks.Go(func() { t.runDamageChecks(ctx) })
 	tasks.Wait()
 }
@@ -180,18 +216,22 @@ func (t *Tier) checkMarker(ctx context.Context, tierID uint64) error {
 }
 
 // registerTier makes the leader's location the store's tier, if the current one is empty and most nodes cannot reach it.
-// Only one node writes each marker, so the nodes that find it share the location.
+// A marker that is missing where most nodes have found it before means an outage, such as a bare mount point.
 func (t *Tier) registerTier(ctx context.Context) (err error) {
 	current, checked := t.index.GetState().ColdTier, t.reachability.Load()
 	isMissing := current.ID == 0 || (checked.tierID == current.ID && checked.Err() != nil)
-	if !isMissing || !current.IsEmpty() || t.Consensus.GetStatus().Leader != t.ID || t.Pool.GetColdTierNodes().Reachable != 0 {
+	if !isMissing || !current.IsEmpty() || t.Consensus.GetStatus().Leader != t.ID || t.Pool.GetColdTierNodes().Reachable != 0 ||
+		(current.ID != 0 && !t.hasMajorityAtNewLocation()) {
 		return nil
 	}
 	defer func() { recordResult(&t.uploadFailure, err) }()
 	ctx, cancel := context.WithTimeout(ctx, minUploadTimeout)
 	defer cancel()
 	if !t.objects.IsRemote() {
-		if err := errors.Join(os.MkdirAll(t.Location, 0o700), database.SyncAncestors(t.Location)); err != nil {
+		_, err := callDetached(ctx, func() (any, error) {
+			return nil, errors.Join(os.MkdirAll(t.Location, 0o700), database.SyncAncestors(t.Location))
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -229,16 +269,42 @@ func (t *Tier) callWhileReachable(ctx context.Context, timeout time.Duration, ca
 	return call(ctx)
 }
 
-// formatMarkerName starts with the cluster ID, as all names do, so stores can share a location.
+// callWhileMounted is callWhileReachable between two checks of the marker,
+// because an unmounted directory lacks every object, and every deletion succeeds in it.
+func (t *Tier) callWhileMounted(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	tierID := t.index.GetState().ColdTier.ID
+	return t.callWhileReachable(ctx, timeout, func(ctx context.Context) error {
+		if err := t.checkMarker(ctx, tierID); err != nil {
+			return err
+		}
+		return cmp.Or(call(ctx), t.checkMarker(ctx, tierID))
+	})
+}
+
+// listDirectory yields no entry for a missing directory, and an error for one that cannot be read.
+func (t *Tier) listDirectory(ctx context.Context, directory string) iter.Seq2[objectstore.Entry, error] {
+	return func(yield func(objectstore.Entry, error) bool) {
+		for entry, err := range t.objects.ListDirectory(ctx, directory, objectstore.Entry{}) {
+			if problem.GetCode(err) == problem.TitleNotFound || !yield(entry, err) {
+				return
+			}
+		}
+	}
+}
+
+// formatObjectName prepends the cluster ID to name, so stores can share a location.
+func (t *Tier) formatObjectName(name string) string {
+	return fmt.Sprintf("store-%016x/%s", t.index.GetState().ClusterID, name)
+}
+
 func (t *Tier) formatMarkerName(tierID uint64) string {
-	return fmt.Sprintf("store-%016x/tier-%016x", t.index.GetState().ClusterID, tierID)
+	return t.formatObjectName(fmt.Sprintf("tier-%016x", tierID))
 }
 
 func (t *Tier) formatTitleDirectory(title segment.TitleVersion) string {
-	return fmt.Sprintf("store-%016x/%03x/%016x-%s",
-		t.index.GetState().ClusterID, title.TitleHash>>52, title.TitleHash, title.Version)
+	return t.formatObjectName(model.FormatPackDirectory(title))
 }
 
 func (t *Tier) formatPackName(name model.PackName) string {
-	return fmt.Sprintf("%s/%016x.pack", t.formatTitleDirectory(name.Title), name.ID)
+	return t.formatObjectName(name.FormatPath())
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -36,6 +37,16 @@ func (p *Pack) NewEntry(key segment.Key) Entry {
 // AppendTo appends the binary encoding of the name.
 func (n PackName) AppendTo(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(n.Title.AppendTo(buffer), n.ID)
+}
+
+// FormatPath returns the name of the pack below the store's directory in the cold tier.
+func (n PackName) FormatPath() string {
+	return fmt.Sprintf("%s/%016x.pack", FormatPackDirectory(n.Title), n.ID)
+}
+
+// FormatPackDirectory returns the directory of the packs of title, below the store's directory in the cold tier.
+func FormatPackDirectory(title segment.TitleVersion) string {
+	return fmt.Sprintf("%03x/%016x-%s", title.TitleHash>>52, title.TitleHash, title.Version)
 }
 
 // ReadPackName reverses PackName.AppendTo.

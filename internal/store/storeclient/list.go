@@ -27,19 +27,31 @@ func (c *Client) collectEntries(ctx context.Context, selector *storepb.TitleSele
 	return entries, err
 }
 
-// VisitEntries passes to visit each selected entry that was committed before the call.
+// VisitEntries passes to visit, once, each selected entry that was committed before the call.
 func (c *Client) VisitEntries(ctx context.Context, selector *storepb.TitleSelector, visit func(model.Entry)) error {
+	// After a failover, the next node repeats the stream. The entries of one title version are consecutive in it.
+	isComplete, visitedKeys := map[segment.TitleVersion]bool{}, map[segment.TitleVersion]map[segment.Key]bool{}
 	return c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
 		stream, err := admin.ListEntries(ctx, selector)
 		if err != nil {
 			return err
 		}
+		var current segment.TitleVersion
 		return transport.ReceiveAll(stream, func(encoded *storepb.EncodedEntry) error {
 			entry, err := model.DecodeEntry(encoded.Entry)
-			if err == nil {
-				visit(entry)
+			if entry.Key.Title != current {
+				delete(visitedKeys, current)
+				isComplete[current], current = true, entry.Key.Title
 			}
-			return err
+			if err != nil || isComplete[current] || visitedKeys[current][entry.Key] {
+				return err
+			}
+			if visitedKeys[current] == nil {
+				visitedKeys[current] = map[segment.Key]bool{}
+			}
+			visitedKeys[current][entry.Key] = true
+			visit(entry)
+			return nil
 		})
 	})
 }

@@ -14,28 +14,63 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// lookupEntry returns the entry and the data of the first definite response to operation.
+// lookupEntry returns the entry and the data of the response that sendLookup selects.
 func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation storepb.Operation) (model.Entry, []byte, error) {
+	response, err := c.sendLookup(ctx, key, operation, true)
+	if err != nil {
+		return model.Entry{}, nil, err
+	}
+	entry, err := decodeResponse(key, response)
+	return entry, response.Data, err
+}
+
+// ConfirmEntry is RefreshEntry for a decision that needs the current placement. It fails unless a node passes a read barrier.
+func (c *Client) ConfirmEntry(ctx context.Context, key segment.Key) (model.Entry, error) {
+	response, err := c.sendLookup(ctx, key, storepb.Operation_REFRESH, false)
+	if err != nil {
+		return model.Entry{}, err
+	}
+	return decodeResponse(key, response)
+}
+
+// sendLookup returns the first definite response to operation. The placement from a node that cannot commit may be
+// stale. If no node has a better answer to REFRESH or RELAY, and acceptsStale is set, the highest revision wins.
+func (c *Client) sendLookup(
+	ctx context.Context, key segment.Key, operation storepb.Operation, acceptsStale bool,
+) (*storepb.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	encodedKey := key.AppendTo(make([]byte, 0, segment.KeySize))
-	var lastResponse *storepb.Response
+	needsBarrier := operation == storepb.Operation_REFRESH || operation == storepb.Operation_RELAY
+	var lastResponse, staleResponse *storepb.Response
 	fanout := transport.Fanout{
 		RequiredCount: 1,
 		NewRequest:    func(int) *storepb.Request { return &storepb.Request{Operation: operation, Key: encodedKey} },
 		AcceptResponse: func(_ int, response *storepb.Response) bool {
 			lastResponse = response
-			return response.Code != storepb.Code_UNAVAILABLE
+			isStale := needsBarrier && response.Code == storepb.Code_OK && !response.HasPassedBarrier && len(response.Data) == 0
+			if isStale && acceptsStale && (staleResponse == nil || getRevision(response) > getRevision(staleResponse)) {
+				staleResponse = response
+			}
+			return response.Code != storepb.Code_UNAVAILABLE && !isStale
 		},
 	}
 	if err := retryWithBackoff(ctx, func() bool {
 		fanout.Members = placement.RotateByKey(c.pool.GetMembers(), key)
-		return fanout.SendHedged(ctx, c.lookupHedging, 0)
+		if fanout.SendHedged(ctx, c.lookupHedging, 0) {
+			return true
+		}
+		lastResponse = cmp.Or(staleResponse, lastResponse)
+		return staleResponse != nil
 	}); err != nil {
-		return model.Entry{}, nil, newUnavailableError(lastResponse.GetMessage(), err)
+		return nil, newUnavailableError(lastResponse.GetMessage(), err)
 	}
-	entry, err := decodeResponse(key, lastResponse)
-	return entry, lastResponse.Data, err
+	return lastResponse, nil
+}
+
+func getRevision(response *storepb.Response) uint32 {
+	entry, _ := model.DecodeEntry(response.Entry) // decodeResponse reports a malformed entry.
+	return entry.Revision
 }
 
 func retryWithBackoff(ctx context.Context, send func() bool) error {

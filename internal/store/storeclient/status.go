@@ -74,6 +74,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	}
 	newest := c.pool.GetNewestState()
 	status := Status{IsWritable: true, FaultTolerance: int(newest.RepairedTolerance), ColdTier: c.describeColdTier()}
+	status.SegmentCount = int64(newest.EntryCount)
 	if err := c.CheckReadiness(); err != nil {
 		status.IsWritable, status.WaitingFor = false, err.Error()
 	} else {
@@ -84,7 +85,6 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	}
 	for _, member := range members {
 		state := member.GetReachableState()
-		status.SegmentCount = max(status.SegmentCount, int64(state.GetEntryCount()))
 		status.Members = append(status.Members, client.StoreMember{
 			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, newest),
 			Name: member.GetLastState().GetName(), Version: member.GetLastState().GetVersion(), Label: formatLabel(member),

@@ -1,15 +1,27 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// failoverTimeout exceeds an election plus a timed-out read barrier on each node of a minority.
+	failoverTimeout  = 10 * time.Second
+	minFailoverDelay = 20 * time.Millisecond
+	maxFailoverDelay = 500 * time.Millisecond
 )
 
 // CallNode passes the admin service of member to call.
@@ -26,17 +38,52 @@ func (p *Pool) CallNode(member Member, call func(storepb.AdminServiceClient) err
 	return err
 }
 
-// CallWritableNode is CallNode for any member that can commit. After the loss of a majority it
-// calls a member with the newest remaining index, so that an operator can list the damage.
+// CallWritableNode is CallNode for any member that can commit, preferably the leader. While no member can, or call
+// fails with codes.Unavailable, it retries on the others for failoverTimeout. So call must be idempotent.
+// After the loss of a majority it calls a member with the newest remaining index, so that an operator can list the damage.
 func (p *Pool) CallWritableNode(ctx context.Context, call func(storepb.AdminServiceClient) error) error {
 	if _, err := p.WaitForMembers(ctx); err != nil {
 		return err
 	}
-	member, err := p.FindWritableNode()
-	if err != nil && GetBlocker(err) != storepb.Blocker_MAJORITY_LOST {
-		return err
+	var failureCounts [model.MaxNodeCount + 1]int
+	var deadline time.Time
+	for backoff := wait.NewBackoff(minFailoverDelay, maxFailoverDelay); ; {
+		member, err := p.FindWritableNode()
+		switch blocker := GetBlocker(err); {
+		case blocker == storepb.Blocker_MAJORITY_LOST:
+			return p.CallNode(member, call)
+		case blocker == storepb.Blocker_NOT_CREATED || errors.Is(err, errNoNode):
+			return err
+		case err == nil:
+			member = p.chooseAdminNode(member, failureCounts[:])
+			var code codes.Code
+			err = p.CallNode(member, func(admin storepb.AdminServiceClient) error {
+				err := call(admin)
+				code = status.Code(err)
+				return err
+			})
+			if code != codes.Unavailable {
+				return err
+			}
+			failureCounts[member.ID]++
+		}
+		if deadline = cmp.Or(deadline, time.Now().Add(failoverTimeout)); time.Now().After(deadline) || backoff.Sleep(ctx) != nil {
+			return err
+		}
 	}
-	return p.CallNode(member, call)
+}
+
+// chooseAdminNode returns the writable member with the lowest of failureCounts, which is indexed by node ID.
+// The leader wins a tie.
+func (p *Pool) chooseAdminNode(chosen Member, failureCounts []int) Member {
+	for _, member := range p.GetMembers() {
+		difference := failureCounts[member.ID] - failureCounts[chosen.ID]
+		isLeader := member.GetState().GetLeaderId() == uint32(member.ID)
+		if member.CheckPublish() == nil && (difference < 0 || (difference == 0 && isLeader)) {
+			chosen = member
+		}
+	}
+	return chosen
 }
 
 // ReceiveAll passes each message of stream to visit.

@@ -30,14 +30,6 @@ func (p *Pool) ReadWithPriority(ctx context.Context, entry model.Entry, priority
 	return nil, fmt.Errorf("the shards of %s do not match digest %s", entry.Key, entry.Digest)
 }
 
-// ReadAllShards returns the shards of entry from all holders, indexed
-// by shard. A shard that its holder did not return is nil. isDestroyed has the meaning of model.ErrDestroyed.
-func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) (shards [][]byte, isDestroyed bool) {
-	read := p.newShardRead(entry, entry.Placement.Holders, storepb.Priority_REPAIR)
-	read.SendToAll(ctx)
-	return read.shards, read.possibleCount < int(entry.Placement.DataShardCount)
-}
-
 // decodeObject decodes entry from the first of holders that answer.
 func (p *Pool) decodeObject(
 	ctx context.Context, entry model.Entry, holders []model.Holder, priority storepb.Priority,

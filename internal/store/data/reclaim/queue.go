@@ -1,8 +1,10 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -23,8 +25,14 @@ type Queue struct {
 	files map[shardlog.FileID]struct{}
 	// addedCount counts the calls of AddFiles, and reclaimedCount those whose files were reclaimed since.
 	addedCount, reclaimedCount uint64
-	packedRecords              []shardlog.Record
-	packedRecordAdded          wait.Broadcast
+	// scannedExtents holds the extent of each file at the start of its latest round in this process.
+	scannedExtents map[shardlog.FileID]shardlog.Extent
+	// fileFailure is the error of the latest round, if a file has caused it.
+	fileFailure error
+	// packedCount counts the calls of AddPackedRecord, and freedCount those whose records were freed or queued as files.
+	packedCount, freedCount uint64
+	packedRecords           []shardlog.Record
+	packedRecordAdded       wait.Broadcast
 }
 
 // AddFiles schedules files for the next round. It does not block.
@@ -40,19 +48,47 @@ func (q *Queue) AddFiles(files ...shardlog.FileID) {
 	}
 }
 
-// WaitReclaimed returns once the files that were added before the call are reclaimed.
-func (q *Queue) WaitReclaimed(ctx context.Context) error {
+// AddUnscannedFiles schedules each file of log that may hold a shard of an upload that never committed.
+func (q *Queue) AddUnscannedFiles(log *shardlog.Log) {
+	var unscanned []shardlog.FileID
+	existing := map[shardlog.FileID]shardlog.Extent{}
 	q.mutex.Lock()
-	addedCount := q.addedCount
-	for q.reclaimedCount < addedCount {
-		q.mutex.Unlock()
-		if err := wait.Sleep(ctx, pollInterval); err != nil {
-			return err
+	for _, file := range log.ListFiles() {
+		if existing[file] = q.scannedExtents[file]; existing[file] != log.GetExtent(file) {
+			unscanned = append(unscanned, file)
 		}
-		q.mutex.Lock()
 	}
+	q.scannedExtents = existing
 	q.mutex.Unlock()
-	return nil
+	q.AddFiles(unscanned...)
+}
+
+// WaitReclaimed returns once the files and records that were added before the call are reclaimed, or with GetFileFailure.
+func (q *Queue) WaitReclaimed(ctx context.Context) error {
+	if err := q.waitForCount(ctx, &q.freedCount, &q.packedCount); err != nil {
+		return err
+	}
+	return q.waitForCount(ctx, &q.reclaimedCount, &q.addedCount)
+}
+
+// waitForCount returns once completedCount has reached the current value of addedCount.
+func (q *Queue) waitForCount(ctx context.Context, completedCount, addedCount *uint64) (err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for target := *addedCount; *completedCount < target && err == nil; {
+		q.mutex.Unlock()
+		err = wait.Sleep(ctx, pollInterval)
+		q.mutex.Lock()
+		err = cmp.Or(err, q.fileFailure)
+	}
+	return err
+}
+
+// GetFileFailure returns why a shard file keeps the rounds from completing, or nil.
+func (q *Queue) GetFileFailure() error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.fileFailure
 }
 
 // Load adds the files that were queued when the previous process stopped.
@@ -97,17 +133,35 @@ func (q *Queue) Run(ctx context.Context, config Config) {
 		if len(files) == 0 {
 			continue
 		}
-		if failed, err := config.runRound(ctx, files); err != nil {
-			if ctx.Err() == nil {
-				config.Logger.Warn("could not reclaim disk space", "file_count", len(failed), "error", err)
-			}
-			q.AddFiles(failed...)
-			continue
+		failed, err := config.runRound(ctx, q.recordExtents(config.Log, files))
+		if err != nil && ctx.Err() == nil {
+			config.Logger.Warn("could not reclaim disk space", "file_count", len(failed), "error", err)
+		}
+		for _, extent := range failed {
+			q.AddFiles(extent.File)
 		}
 		q.mutex.Lock()
-		q.reclaimedCount = addedCount
+		if err == nil {
+			q.reclaimedCount, q.fileFailure = addedCount, nil
+		} else if errors.Is(err, errFileFailure) {
+			q.fileFailure = err
+		}
 		q.mutex.Unlock()
 	}
+}
+
+// recordExtents returns the current extents of files, and notes them as scanned. A failed scan is queued again.
+func (q *Queue) recordExtents(log *shardlog.Log, files []shardlog.FileID) (extents []shardlog.Extent) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.scannedExtents == nil {
+		q.scannedExtents = map[shardlog.FileID]shardlog.Extent{}
+	}
+	for _, file := range files {
+		q.scannedExtents[file] = log.GetExtent(file)
+		extents = append(extents, q.scannedExtents[file])
+	}
+	return extents
 }
 
 // IsIdle reports whether all added files have been reclaimed.

@@ -3,6 +3,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -26,6 +28,8 @@ const (
 	orphanCheckFactor = 10
 )
 
+var errFileFailure = errors.New("cannot erase unreferenced shards")
+
 // Config configures a Reclaimer.
 type Config struct {
 	ID        model.NodeID
@@ -37,23 +41,19 @@ type Config struct {
 	Logger        *slog.Logger
 }
 
-// runRound cannot race a publish. It fixes the set of records, commits an abort
+// runRound cannot race a publish. The extents fix the set of records. It commits an abort
 // of every upload that could hold a receipt for one of them, and only then asks
 // the index which records are referenced. No later command can add a reference.
-func (c Config) runRound(ctx context.Context, files []shardlog.FileID) (failed []shardlog.FileID, err error) {
-	extents := make([]shardlog.Extent, len(files))
-	for offset, file := range files {
-		extents[offset] = c.Log.GetExtent(file)
-	}
+func (c Config) runRound(ctx context.Context, extents []shardlog.Extent) (failed []shardlog.Extent, err error) {
 	abort := index.AbortUploads{BeforeIndex: c.Consensus.GetIndex().GetState().AppliedIndex + 1}
 	if err := wait.Sleep(ctx, c.UploadTimeout); err != nil {
-		return files, err
+		return extents, err
 	}
 	if _, err := c.Consensus.Propose(ctx, abort); err != nil {
-		return files, err
+		return extents, err
 	}
 	if abortIndex := c.Consensus.GetIndex().GetState().AbortIndex; abortIndex < abort.BeforeIndex {
-		return files, fmt.Errorf("the local abort index is %d, expected at least %d", abortIndex, abort.BeforeIndex)
+		return extents, fmt.Errorf("the local abort index is %d, expected at least %d", abortIndex, abort.BeforeIndex)
 	}
 	limiter := rate.NewLimiter(maxRecordsPerSecond, maxRecordsPerSecond/100)
 	for _, extent := range extents {
@@ -64,7 +64,35 @@ func (c Config) runRound(ctx context.Context, files []shardlog.FileID) (failed [
 			return c.isReferenced(record)
 		})
 		if reclaimError != nil {
-			failed, err = append(failed, extent.File), reclaimError
+			failed, err = append(failed, extent), reclaimError
+		}
+	}
+	if err == nil || ctx.Err() != nil {
+		return failed, err
+	}
+	c.Logger.Warn("could not scan shard files, so the index decides what they keep", "file_count", len(failed), "error", err)
+	return c.reclaimByIndex(ctx, limiter, failed)
+}
+
+// reclaimByIndex reads no shard file. It scans the whole index for the records that extents must keep.
+func (c Config) reclaimByIndex(
+	ctx context.Context, limiter *rate.Limiter, extents []shardlog.Extent,
+) (failed []shardlog.Extent, err error) {
+	live := map[shardlog.FileID][]shardlog.Record{}
+	for _, extent := range extents {
+		live[extent.File] = []shardlog.Record{}
+	}
+	for entry, err := range c.Consensus.GetIndex().ScanEntries(segment.Key{}) {
+		if err := cmp.Or(err, limiter.Wait(ctx)); err != nil {
+			return extents, err
+		}
+		if record, isHolder := shardlog.FindRecord(entry, c.ID); isHolder && live[record.Address.GetFile()] != nil {
+			live[record.Address.GetFile()] = append(live[record.Address.GetFile()], record)
+		}
+	}
+	for _, extent := range extents {
+		if reclaimError := c.Log.ReclaimExcept(extent, live[extent.File]); reclaimError != nil {
+			failed, err = append(failed, extent), fmt.Errorf("%w: %w", errFileFailure, reclaimError)
 		}
 	}
 	return failed, err

@@ -12,6 +12,7 @@ func (q *Queue) AddPackedRecord(record shardlog.Record) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.packedRecords = append(q.packedRecords, record)
+	q.packedCount++
 	q.packedRecordAdded.Notify()
 }
 
@@ -29,6 +30,9 @@ func (q *Queue) FreePackedRecords(ctx context.Context, log *shardlog.Log) {
 				q.AddFiles(record.Address.GetFile()) // A round retries, and logs the cause.
 			}
 		}
+		q.mutex.Lock()
+		q.freedCount += uint64(len(records))
+		q.mutex.Unlock()
 		select {
 		case <-added:
 		case <-ctx.Done():

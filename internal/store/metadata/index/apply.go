@@ -125,9 +125,11 @@ func (c RetireTitle) apply(tx *transaction) Result {
 		return nil
 	}))
 	tx.retirePacks(c.Title)
+	title, err := getTitle(tx.batch, c.Title)
+	tx.recordError(err)
 	tx.delete(encodeWatchedKey(c.Title))
 	if !failpoint.IsActive(failpoint.NoTombstone) {
-		tx.put(encodeTombstoneKey(c.Title), nil)
+		tx.put(encodeTombstoneKey(c.Title), []byte(title.ID))
 	}
 	tx.presence.retired[c.Title] = true
 	tx.changes.Retired = append(tx.changes.Retired, c.Title)

@@ -17,6 +17,7 @@ const (
 	prefixState
 	// prefixEntry and a segment key hold an Entry. prefixEntry and only a title
 	// version are the tombstone of a retired version, which has no entries.
+	// Its value is the title ID, or empty if that is unknown.
 	// The pack records of a version follow its entries: see encodePackKey.
 	prefixEntry
 	// prefixEpoch and a log index hold the ID of the epoch that starts there.

@@ -137,6 +137,24 @@ func (x *Index) ScanTitles(from segment.TitleVersion) iter.Seq2[Title, error] {
 	return scanPages(x, encodeTombstoneKey(from), []byte{prefixEntry + 1}, readRecord)
 }
 
+// ScanRetiredIDs yields the title ID of each retired version that has recorded one, under the contract of ScanEntries.
+func (x *Index) ScanRetiredIDs() iter.Seq2[string, error] {
+	readRecord := func(_ *pebble.DB, iterator *pebble.Iterator) (id string, isFound bool, err error) {
+		if isAtTombstone(iterator) {
+			id = string(iterator.Value())
+		}
+		_, err = skipTitle(iterator)
+		return id, true, err // Empty IDs count towards the page length, which bounds the time under the lock.
+	}
+	return func(yield func(string, error) bool) {
+		for id, err := range scanPages(x, []byte{prefixEntry}, []byte{prefixEntry + 1}, readRecord) {
+			if (id != "" || err != nil) && !yield(id, err) {
+				return
+			}
+		}
+	}
+}
+
 // skipTitle returns the current title version, and advances iterator to the next one.
 func skipTitle(iterator *pebble.Iterator) (segment.TitleVersion, error) {
 	title, err := segment.DecodeTitleVersion(iterator.Key()[1:titleKeySize])

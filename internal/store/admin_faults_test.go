@@ -1,0 +1,103 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+func TestIsolatedNodeHidesNoMovedObjectFromReadsOrAudits(t *testing.T) {
+	c, _ := startColdCluster(t)
+	links := c.controlPeerLinks()
+	entries := c.publishTitles("title", 2)
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {})) // Every node has applied the commits.
+	links.isolateNode(c.nodes[2])
+	c.waitForState(c.nodes[2], storeclient.StateRecovering)
+	c.moveEntries(entries)
+	for _, entry := range entries {
+		current, err := c.client.ConfirmEntry(c.ctx, entry.Key)
+		require.NoError(t, err)
+		require.NotNil(t, current.Pack)
+	}
+	c.requireReadable(entries)
+	c.requireDurable(len(entries))
+}
+
+func TestStalePlacementServesReadsButNoAuditWithoutAQuorum(t *testing.T) {
+	c := startCluster(t, 3)
+	links := c.controlPeerLinks()
+	entry := c.publishTitle("a", 1)[0]
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {})) // Every node has applied the commit.
+	for _, n := range c.nodes {
+		links.isolateNode(n)
+	}
+	c.waitUntil(func() bool { return c.client.CheckReadiness() != nil }, "no node can commit")
+	_, err := c.client.RefreshEntry(c.ctx, entry.Key)
+	require.NoError(t, err)
+	_, err = c.client.ConfirmEntry(c.ctx, entry.Key)
+	require.ErrorContains(t, err, "unavailable")
+}
+
+func TestAdminRequestsSurviveACutOfOneNode(t *testing.T) {
+	for name, cutNode := range map[string]func(*testCluster, *peerLinks){
+		"isolated leader": func(c *testCluster, links *peerLinks) { links.isolateNode(c.listLeaderFirst()[0]) },
+		"first node cannot send": func(c *testCluster, links *peerLinks) {
+			links.cutLinks(c.nodes[0], c.nodes...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			links := c.controlPeerLinks()
+			entries := c.publishTitle("a", 2)
+			watcher, events := c.startWatcher()
+			watcher.SubscribeRef(newTitle("a"))
+			c.receiveEvent(events, model.EventSnapshot)
+			cutNode(c, links)
+			require.EqualValues(t, len(entries), c.verifyStore().CheckedCount)
+			require.Empty(t, c.listUnwatchedTitles(time.Hour))
+			c.retireTitle("a")
+			_, err := c.client.ConfirmEntry(c.ctx, entries[0].Key)
+			require.ErrorIs(t, err, model.ErrRetired)
+			c.waitUntil(func() bool { return c.getStatus().SegmentCount == 0 }, "the status has the count of the newest index")
+		})
+	}
+}
+
+func TestListingVisitsEachEntryOnceIfItsNodeFails(t *testing.T) {
+	c := startCluster(t, 3)
+	// The entries exceed the flow control window, so the node is still sending when it stops.
+	const entryCount = 400
+	content := storeclient.Content{Data: []byte("data"), Provenance: newRandomBytes(storepb.MaxProvenanceBytes)}
+	for offset := range entryCount {
+		_, _, err := c.client.PublishContent(c.ctx, newKey(string(rune('a'+offset%3)), offset), content)
+		require.NoError(t, err)
+	}
+	leader := c.listLeaderFirst()[0]
+	var indexes []uint32
+	require.NoError(t, c.client.VisitEntries(c.ctx, &storepb.TitleSelector{}, func(entry model.Entry) {
+		if indexes = append(indexes, entry.Key.Index); len(indexes) == 1 {
+			stopNodes(leader)
+		}
+	}))
+	require.Len(t, indexes, entryCount)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(indexes))), entryCount)
+}
+
+func TestPurgeStopsWaitingForARemovedNode(t *testing.T) {
+	c := startCluster(t, 4)
+	c.publishTitle("a", 1)
+	stopNodes(c.nodes[3])
+	c.waitForState(c.nodes[3], storeclient.StateUnreachable)
+	c.retireTitle("a")
+	isDraining := false
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {
+		isDraining = isDraining || c.client.SetDraining(c.ctx, []model.NodeID{4}, true) == nil
+	}))
+	require.True(t, c.client.GetRemovedNodes().Contains(4))
+}

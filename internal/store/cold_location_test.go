@@ -1,0 +1,161 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
+)
+
+// relocateColdTier copies the tier as documented, but only the nodes in moved get the new location.
+func (c *testCluster) relocateColdTier(moved ...*testNode) (newDirectory string) {
+	newDirectory = filepath.Join(c.t.TempDir(), "new tier")
+	stopNodes(c.nodes...)
+	require.NoError(c.t, os.CopyFS(newDirectory, os.DirFS(c.nodes[0].config.ColdTier)))
+	for _, n := range moved {
+		n.config.ColdTier = newDirectory
+	}
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	return newDirectory
+}
+
+func TestNodeWithACopyOfTheColdTierIsNamedAndChangesNothing(t *testing.T) {
+	c, oldDirectory := startColdCluster(t)
+	c.moveEntries(c.publishTitles("before", 3))
+	c.waitUntilNoPackIsOrphaned(oldDirectory)
+	oldPacks := listPackFiles(oldDirectory)
+	newDirectory := c.relocateColdTier(c.nodes[:2]...)
+	c.waitForAdvice("store node 3 cannot use the cold tier: it has another --cold-tier")
+	entries := c.publishTitles("after", 6)
+	c.moveEntries(entries)
+	require.Equal(t, oldPacks, listPackFiles(oldDirectory))
+
+	// While the majority's location is away, only the third node answers, and it lacks the new packs.
+	require.NoError(t, os.Rename(newDirectory, newDirectory+".unmounted"))
+	destroyed, unread, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
+	require.NoError(t, err)
+	require.Empty(t, destroyed)
+	require.Len(t, unread, 6)
+	require.NoError(t, os.Rename(newDirectory+".unmounted", newDirectory))
+
+	titles, err := c.client.ListTitles(c.ctx, &storepb.TitleSelector{})
+	require.NoError(t, err)
+	require.NoError(t, c.client.RetireTitles(c.ctx, titles))
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	require.Empty(t, listPackFiles(newDirectory))
+}
+
+func TestPackThatOnlyAMinorityFindsIsAtRisk(t *testing.T) {
+	c, directory := startColdCluster(t)
+	c.moveEntries(c.publishTitle("a", 1))
+	c.waitUntilNoPackIsOrphaned(directory)
+	require.NoError(t, os.Remove(listPackFiles(c.relocateColdTier(c.nodes[:2]...))[0]))
+	audit := c.verifyStore()
+	require.EqualValues(t, 1, audit.AtRiskCount)
+	require.Empty(t, audit.DestroyedTitles)
+}
+
+func TestEmptyColdTierIsNotRecreatedOnItsMountPoint(t *testing.T) {
+	c, directory := startColdCluster(t)
+	c.waitUntil(func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
+			record, _ := os.ReadFile(filepath.Join(n.config.DataDirectory, "cold-location.v1"))
+			return len(record) == 0
+		})
+	}, "all nodes have recorded the location")
+	stopNodes(c.nodes...)
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	entries := c.publishTitle("a", 3)
+	c.setMinFreePercent(100)
+	require.Never(t, func() bool { return c.getStatus().ColdTier.IsWritable }, 2*time.Second, pollInterval)
+	c.waitForAdvice("not mounted")
+	require.NoError(t, os.Remove(directory), "nothing may be written to the mount point")
+	require.NoError(t, os.Rename(directory+".unmounted", directory))
+	c.moveEntries(entries)
+}
+
+func TestEmptyColdTierIsReplacedAtANewLocation(t *testing.T) {
+	c, _ := startColdCluster(t)
+	c.waitUntil(func() bool { return c.getStatus().ColdTier.IsWritable }, "the tier is writable")
+	stopNodes(c.nodes...)
+	newDirectory := t.TempDir()
+	for _, n := range c.nodes {
+		n.config.ColdTier = newDirectory
+	}
+	startNodes(c.nodes...)
+	c.moveEntries(c.publishTitle("a", 1))
+	require.NotEmpty(t, listPackFiles(newDirectory))
+}
+
+func TestColdVersionsThatTheIndexLacksOrHasRetiredArePurged(t *testing.T) {
+	c, directory := startColdCluster(t)
+	kept := c.publishTitle("kept", 1)
+	c.moveEntries(kept)
+	restoreNodes := c.backUpNodes(c.nodes...)
+	c.moveEntries(c.publishTitle("later", 1))
+	c.waitUntilNoPackIsOrphaned(directory)
+	backup := t.TempDir()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	restoreNodes()
+	c.waitHealthy()
+	for range 2 {
+		versions, err := c.client.ListColdVersions(c.ctx, []string{"later", "never stored"})
+		require.NoError(t, err)
+		require.Len(t, versions, 1)
+		require.NoError(t, c.client.PurgeColdVersions(c.ctx, versions))
+		require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+		require.Len(t, listPackFiles(directory), 1)
+		c.requireReadable(kept)
+		// In the second iteration, the pack is that of a retired version.
+		for _, path := range listPackFiles(backup) {
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			writeFile(t, filepath.Join(directory, path[len(backup):]), data)
+		}
+	}
+}
+
+func writeFile(t *testing.T, path string, data []byte) {
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestPartialPackOfALostNodeIsDeletedAlsoIfItAppearsAfterAPurge(t *testing.T) {
+	c, directory := startColdCluster(t)
+	links := c.controlPeerLinks()
+	entries := c.publishTitle("a", 5)
+	c.waitUntil(func() bool { return c.client.GetPool().GetColdTierNodes().Writable.Len() == 3 }, "all nodes can move")
+	c.waitHealthy() // The nodes have seen each other's states.
+	links.secondsPerByte.Store(1e-5)
+	c.setMinFreePercent(100)
+	var partialPaths []string
+	c.waitUntil(func() bool { partialPaths = listPackFiles(directory); return len(partialPaths) > 0 }, "the upload has begun")
+	mover := c.nodes[placement.RotateByKey([]model.NodeID{1, 2, 3}, segment.Key{Title: entries[0].Key.Title})[0]-1]
+	stopNodes(mover)
+	links.secondsPerByte.Store(0.0)
+	// A node that is killed or paused cannot delete its partial upload.
+	requireDeletion := func() {
+		writeFile(t, partialPaths[0], []byte("partial"))
+		c.waitUntil(func() bool { return !slices.Contains(listPackFiles(directory), partialPaths[0]) }, "the partial pack is deleted")
+	}
+	c.declareLost(mover)
+	requireDeletion()
+	c.moveEntries(entries)
+	c.requireReadable(entries)
+	c.retireTitle("a")
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	require.Empty(t, listPackFiles(directory))
+	requireDeletion()
+}

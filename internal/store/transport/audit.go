@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// ShardAudit holds the answers of all holders of an object.
+type ShardAudit struct {
+	// Shards is indexed by shard. A shard that its holder did not return is nil.
+	Shards [][]byte
+	// BusyCount holders are reachable, but have neither returned their shard nor reported it missing.
+	BusyCount int
+	// IsDestroyed has the meaning of model.ErrDestroyed.
+	IsDestroyed bool
+}
+
+// ReadAllShards requests the shards of entry from all holders.
+func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) ShardAudit {
+	read := p.newShardRead(entry, entry.Placement.Holders, storepb.Priority_REPAIR)
+	hasAnswered := make([]bool, len(read.Members))
+	read.AcceptResponse = func(offset int, response *storepb.Response) bool {
+		hasAnswered[offset] = response.Code == storepb.Code_OK || response.Code == storepb.Code_NOT_FOUND
+		return read.acceptResponse(offset, response)
+	}
+	read.SendToAll(ctx)
+	audit := ShardAudit{Shards: read.shards, IsDestroyed: read.possibleCount < int(entry.Placement.DataShardCount)}
+	for offset, member := range read.Members {
+		if !hasAnswered[offset] && member.GetReachableState() != nil {
+			audit.BusyCount++
+		}
+	}
+	return audit
+}
