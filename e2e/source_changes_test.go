@@ -146,3 +146,18 @@ func TestSidecarChangesShowWithoutANewVersion(t *testing.T) {
 	old := sendRequest(t, http.MethodGet, gateway.BaseURL+first.SubtitleTracks[0].FormatSegmentURL(0), nil)
 	require.True(t, bytes.Contains(old.Body, []byte("prima")), "the bytes of a URL changed")
 }
+
+func TestPlainVersionOfAnEncryptedTitleIsGoneOrCurrent(t *testing.T) {
+	t.Parallel()
+	directory, identityFile := t.TempDir(), filepath.Join(t.TempDir(), "key")
+	path, video := filepath.Join(directory, solidTitle), createSolidVideo(t, "black")
+	writeWithFixedTime(t, path, video)
+	runProgram(t, playheadPath, "keygen", identityFile)
+	cluster := startCluster(t, directory, "--identity", identityFile, "--worker-slots", "1")
+	plain := startSolidPlayback(t, cluster.Gateways[0])
+	first := plain.fetchSegment(0)
+	runProgram(t, playheadPath, "seal", "--force", "--identity", identityFile, path, path)
+	plain.waitForStatus(0, http.StatusGone)
+	writeWithFixedTime(t, path, video)
+	require.Equal(t, first.Body, plain.fetchSegment(0).Body)
+}

@@ -489,3 +489,22 @@ func TestSecretGivenAsPathIsNotPrinted(t *testing.T) {
 		}
 	}
 }
+
+func TestManifestRefusesChunksInTheOrderOfAPattern(t *testing.T) {
+	t.Parallel()
+	f := newCommandFixture(t)
+	formatCommand := func(numbers ...int) string {
+		line := "manifest -i key archive/film.playhead"
+		for _, number := range numbers {
+			line += fmt.Sprint(" archive/part-", number, ".age")
+		}
+		return line
+	}
+	for _, number := range []int{1, 2, 10} {
+		f.runCommand(fmt.Sprint("seal -i key first archive/part-", number, ".age"))
+	}
+	f.runFailingCommand(formatCommand(1, 10, 2), `"part-10.age" precedes "part-2.age"`)
+	f.runFailingCommand(formatCommand(10, 1, 2), `"part-10.age" precedes "part-1.age"`)
+	f.runCommand(formatCommand(1, 2, 10))
+	f.runCommand(formatCommand(2, 1) + " --force")
+}

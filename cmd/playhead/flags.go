@@ -72,9 +72,11 @@ func (f *contentFlags) openCatalog(self *node.Node) (source.Catalog, error) {
 	if f.encoder.Name == profile.NameFake {
 		return fake.Catalog{GOPs: f.encoder.FakeGOPs, HasOriginals: f.encoder.FakeOriginals}, nil
 	}
-	if err := objectstore.CheckLocation(f.archive.Location); err != nil {
-		self.Logger.Error("--source counts as not mounted until it appears", "error", err)
-	}
+	go func() { // It blocks on a hung file system.
+		if err := objectstore.CheckLocation(f.archive.Location); err != nil {
+			self.Logger.Error("--source counts as not mounted until it appears", "error", err)
+		}
+	}()
 	f.archive.Metrics = self.Metrics
 	return archive.Open(f.archive)
 }

@@ -92,5 +92,5 @@ func makeChunkNames(manifestLocation string, chunkLocations []string) ([]string,
 		}
 		names = append(names, name)
 	}
-	return names, nil
+	return names, sealed.CheckGivenOrder(names)
 }

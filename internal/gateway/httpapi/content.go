@@ -47,8 +47,8 @@ func (s *server) handleWithinBudget(c *call, handle func(*server, *call) error) 
 }
 
 // writeObject sends a verified object, with the range and conditional behaviour of RFC 9110.
-func (s *server) writeObject(c *call, track segment.Track, object *storeview.Object) error {
-	if err := s.Titles.CheckSealing(c.titleID, object); err != nil {
+func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object) error {
+	if err := s.Titles.CheckSealing(c.getContext(), c.titleID, key.Title, object); err != nil {
 		return err
 	}
 	// A response to a slow client keeps its object in memory after the cache has evicted it.
@@ -59,7 +59,7 @@ func (s *server) writeObject(c *call, track segment.Track, object *storeview.Obj
 	defer s.sendBudget.EndTransfer(transfer)
 
 	header := c.writer.Header()
-	header["Content-Type"], header["Accept-Ranges"] = contentTypes[track.Kind()], acceptRanges
+	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges
 	header["Etag"], header["Repr-Digest"] = object.ETag, object.ReprDigest
 	header["Cache-Control"] = cachePublicly
 	if object.IsSealed || s.TokenKeys != nil {

@@ -56,7 +56,7 @@ func (s *server) getSegment(c *call) error {
 		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
 	}
 	s.reportThroughput(c, wait, key, len(object.Data))
-	return s.writeObject(c, key.Track, object)
+	return s.writeObject(c, key, object)
 }
 
 // reportThroughput sets the estimate of Common Media Server Data (CTA-5006), which Shaka averages with its own.
@@ -160,6 +160,6 @@ func (s *server) getInitSegment(c *call) error {
 	if len(track.InitSegment) == 0 {
 		return problem.Errorf(codeSegmentNotFound, "track %s of title %q has no initialization segment", key.Track, c.titleID)
 	}
-	return s.writeObject(c, key.Track, storeview.NewObject(
+	return s.writeObject(c, key, storeview.NewObject(
 		storeclient.Object{Data: track.InitSegment, Digest: segment.ComputeDigest(track.InitSegment), IsSealed: manifest.IsSealed}))
 }

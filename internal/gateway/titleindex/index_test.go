@@ -31,9 +31,18 @@ func (c *memoryCatalog) setContent(err error, names ...string) {
 	c.names, c.err = names, err
 }
 
+func (c *memoryCatalog) setLatency(latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.latency = latency
+}
+
 func (c *memoryCatalog) ListDirectory(ctx context.Context, directory string) iter.Seq2[string, error] {
+	c.mutex.Lock()
+	latency := c.latency
+	c.mutex.Unlock()
 	select {
-	case <-time.After(c.latency):
+	case <-time.After(latency):
 	case <-ctx.Done():
 	}
 	c.mutex.Lock()
@@ -162,6 +171,23 @@ func TestSmallCatalogsShowChangesAtOnce(t *testing.T) {
 			require.Equal(t, []string{name}, findAll(t, index, Query{Text: "mp4"}))
 			require.Equal(t, []string{name}, findAll(t, index, Query{}))
 		}
+	})
+}
+
+func TestHungScanDoesNotDelayTheNextOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{names: []string{"old.mp4"}, latency: time.Millisecond}
+		index, query := New(t.Context(), catalog, 1<<20), Query{Text: "mp4"}
+		findAll(t, index, query)
+		time.Sleep(time.Second)
+		catalog.setLatency(time.Hour)
+		findAll(t, index, query)
+		catalog.setLatency(time.Millisecond)
+		time.Sleep(time.Hour + time.Second)
+		catalog.setContent(nil, "new.mp4")
+		findAll(t, index, query)
+		time.Sleep(time.Second)
+		require.Equal(t, []string{"new.mp4"}, findAll(t, index, query))
 	})
 }
 

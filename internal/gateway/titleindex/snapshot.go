@@ -31,9 +31,10 @@ type scan struct {
 	done    chan struct{}
 	builder *listBuilder
 	// list is that of an earlier scan if err is set.
-	list     nameList
-	err      error
-	endedAt  time.Time
+	list    nameList
+	err     error
+	endedAt time.Time
+	// duration is at most twice that of the previous scan, so that a hang of the source does not delay the next one.
 	duration time.Duration
 }
 
@@ -100,6 +101,9 @@ func (s *snapshot) runScan(current, previous *scan) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current.builder, current.endedAt, current.duration = nil, time.Now(), time.Since(startedAt)
+	if previous != nil && previous.list != nil {
+		current.duration = min(current.duration, 2*previous.duration)
+	}
 	s.finished, s.running = current, nil
 	close(current.done)
 }

@@ -1,6 +1,7 @@
 package titles
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -58,13 +59,28 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 	return problem.Errorf(problem.TitleNotFound, "title %q was deleted from the source", id)
 }
 
-// CheckSealing fails if object is in clear although title id is encrypted. Only
-// sealed objects are authenticated, so the store could have forged it.
-func (r *Resolver) CheckSealing(id string, object *storeview.Object) error {
-	if !object.IsSealed && r.describer == nil && (sealed.IsEncryptedName(id) || r.statuses.getLatest(id).value.isEncrypted) {
-		return problem.Errorf(problem.WrongKey, "title %q is encrypted, but the store holds an unsealed object of it: purge it", id)
+// CheckSealing fails if object, of a version of title id, is in clear although the title is encrypted. Only
+// sealed objects are authenticated, so the store could have forged it. An earlier version may have been a plain file.
+func (r *Resolver) CheckSealing(ctx context.Context, id string, version segment.TitleVersion, object *storeview.Object) error {
+	if object.IsSealed || r.describer != nil {
+		return nil
 	}
-	return nil
+	if !sealed.IsEncryptedName(id) {
+		status := r.statuses.getLatest(id)
+		if status.value.isEncrypted && status.value.title.TitleVersion != version {
+			status = r.statuses.reloadValue(ctx, id, sourceWaitTimeout) // Another gateway may have seen a change first.
+		}
+		if !status.value.isEncrypted {
+			return nil
+		}
+		if current, err := r.skipEndedGenerations(ctx, status.value.title); err != nil {
+			return err
+		} else if current.TitleVersion != version {
+			return cmp.Or(status.err, problem.Errorf(problem.VersionGone,
+				"title %q is now encrypted: get the title again for its new URLs", id))
+		}
+	}
+	return problem.Errorf(problem.WrongKey, "title %q is encrypted, but the store holds an unsealed object of it: purge it", id)
 }
 
 // InvalidateRevision makes the next look-up of title id ask the source.

@@ -147,12 +147,16 @@ func (r *Resolver) GetManifest(
 		return Manifest{}, err
 	}
 	return r.manifests.Get(ctx, key, otter.LoaderFunc[segment.Key, Manifest](
-		func(context.Context, segment.Key) (Manifest, error) { return r.decodeManifest(id, object) }))
+		func(ctx context.Context, _ segment.Key) (Manifest, error) {
+			return r.decodeManifest(ctx, id, version, object)
+		}))
 }
 
-func (r *Resolver) decodeManifest(id string, object *storeview.Object) (Manifest, error) {
+func (r *Resolver) decodeManifest(
+	ctx context.Context, id string, version segment.TitleVersion, object *storeview.Object,
+) (Manifest, error) {
 	manifest, err := segment.DecodeManifest(object.Data)
-	if err := cmp.Or(r.CheckSealing(id, object), err); err != nil {
+	if err := cmp.Or(r.CheckSealing(ctx, id, version, object), err); err != nil {
 		return Manifest{}, err
 	}
 	return Manifest{

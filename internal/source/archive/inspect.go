@@ -87,7 +87,7 @@ func (c *Catalog) GetSidecarRevision(ctx context.Context, name string) (string, 
 	if err := checkTitleName(name); err != nil {
 		return "", err
 	}
-	sidecars, err := findSidecars(ctx, c.store, name)
+	sidecars, err := c.findSidecars(ctx, name)
 	if err != nil || len(sidecars) == 0 {
 		return "", err
 	}

@@ -80,22 +80,18 @@ func (w *pageWalk) visitDirectory(ctx context.Context, directory string, parents
 func (w *pageWalk) visitEntry(ctx context.Context, directory string, entryPath []objectstore.Entry) error {
 	entry := entryPath[len(entryPath)-1]
 	name := joinEntryName(directory, entry)
-	isTitle := !entry.IsDirectory() && isListedTitle(name, entry.Size)
-	if manifestName := name + sealed.ManifestExtension; entry.IsDirectory() && w.manifests != nil && isVisiblePath(manifestName) {
-		_, err := w.manifests.Stat(ctx, manifestName)
-		if isTitle = err == nil; isTitle {
-			name = manifestName
-		} else if problem.GetCode(err) != problem.TitleNotFound {
-			return err
-		}
+	titleName, err := w.findTitleName(ctx, name, entry)
+	if err != nil {
+		return err
 	}
+	isTitle := titleName != ""
 	if (isTitle && len(w.names) == w.limit) || w.remainingFiles == 0 || w.remainingDirectories == 0 {
 		return errPageFull
 	}
 	w.lastPath = entryPath
 	switch {
 	case isTitle:
-		if w.names = append(w.names, name); entry.IsDirectory() {
+		if w.names = append(w.names, titleName); entry.IsDirectory() {
 			w.remainingDirectories--
 		}
 	case entry.IsDirectory() && !slices.Contains(w.names, name+sealed.ManifestExtension):
@@ -107,12 +103,48 @@ func (w *pageWalk) visitEntry(ctx context.Context, directory string, entryPath [
 	return nil
 }
 
+// findTitleName returns "" unless entry, whose path is name, stands for a title.
+// A title with a separate manifest is listed at its chunk directory, even if the source has a manifest too.
+func (w *pageWalk) findTitleName(ctx context.Context, name string, entry objectstore.Entry) (string, error) {
+	manifestName := name + sealed.ManifestExtension
+	switch {
+	case entry.IsDirectory() && w.manifests != nil && isVisiblePath(manifestName):
+		if isStored, err := isManifestStored(ctx, w.manifests, manifestName); !isStored {
+			return "", err
+		}
+		return manifestName, nil
+	case entry.IsDirectory() || !isListedTitle(name, entry.Size):
+		return "", nil
+	case w.manifests == nil || !sealed.IsManifestName(name):
+		return name, nil
+	}
+	if isStored, err := isManifestStored(ctx, w.manifests, name); !isStored {
+		return name, err
+	}
+	for _, err := range w.store.ListDirectory(ctx, strings.TrimSuffix(name, sealed.ManifestExtension), objectstore.Entry{}) {
+		return "", err
+	}
+	return name, nil
+}
+
+// isManifestStored reads a byte, because Stat takes two requests for a missing object in S3.
+func isManifestStored(ctx context.Context, store objectstore.Store, name string) (bool, error) {
+	switch _, _, err := store.ReadHead(ctx, name, 1); {
+	case err == nil, problem.GetCode(err) == problem.SourceArchived:
+		return true, nil
+	case problem.GetCode(err) == problem.TitleNotFound:
+		return false, nil
+	default:
+		return false, err
+	}
+}
+
 // visitSubdirectory is visitDirectory, unless directory is hidden or holds the chunks of a title.
 func (w *pageWalk) visitSubdirectory(ctx context.Context, directory string, parents, resumePath []objectstore.Entry) error {
 	if !isVisiblePath(directory) {
 		return nil
 	}
-	if _, err := w.store.Stat(ctx, directory+sealed.ManifestExtension); problem.GetCode(err) != problem.TitleNotFound {
+	if isStored, err := isManifestStored(ctx, w.store, directory+sealed.ManifestExtension); isStored || err != nil {
 		return err
 	}
 	return w.visitDirectory(ctx, directory, parents, resumePath)

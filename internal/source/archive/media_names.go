@@ -29,9 +29,13 @@ func isListedTitle(name string, size int64) bool {
 		return false
 	}
 	plainName := trimAgeExtension(name)
-	if sealed.IsManifestName(name) || slices.Contains(mediaExtensions, strings.ToLower(path.Ext(plainName))) {
+	if sealed.IsManifestName(name) || isMediaExtension(path.Ext(plainName)) {
 		return true
 	}
 	return (plainName != name || size >= minUntypedMediaBytes) &&
 		!otherExtensionPattern.MatchString(plainName) && !chunkNamePattern.MatchString(path.Base(plainName))
+}
+
+func isMediaExtension(extension string) bool {
+	return slices.Contains(mediaExtensions, strings.ToLower(extension))
 }

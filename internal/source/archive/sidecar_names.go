@@ -13,7 +13,6 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
@@ -21,9 +20,9 @@ var (
 	sidecarNamePattern = regexp.MustCompile(`\.(?i:srt|vtt|ass|ssa)(\.age)?$`)
 	// partTagPattern matches a tag such as ".part2", which names another title even if that is absent.
 	partTagPattern = regexp.MustCompile(`\.(?i:part|cd|disc) ?\d+\.`)
-	// containerExtensionPattern matches ".mp4", ".ts" and ".3gp", but not ".2019" or ".part2".
-	containerExtensionPattern = regexp.MustCompile(`\.\d?[A-Za-z][A-Za-z\d]{1,3}$`)
-	videoExtensionPattern     = regexp.MustCompile(`^\.(?i:mp4|m4v|mov|3gp|mkv|webm|m?2?ts|mpe?g|vob|avi|flv|wmv|ogv|mxf|dv|rm)$`)
+	// unknownExtensionPattern matches ".vid", but not ".2019" or ".E01".
+	unknownExtensionPattern = regexp.MustCompile(`\.[A-Za-z]{2,4}$`)
+	videoExtensionPattern   = regexp.MustCompile(`^\.(?i:mp4|m4v|mov|3gp|mkv|webm|m?2?ts|mpe?g|vob|avi|flv|wmv|ogv|mxf|dv|rm)$`)
 )
 
 // getCommonSuffixes returns the suffixes that are found even in a directory too
@@ -52,16 +51,24 @@ func listSuffixesOfTag(tag string) (suffixes []string) {
 }
 
 // findSidecars returns the Name and Suffix of each subtitle file of a title, sorted by Suffix.
-func findSidecars(ctx context.Context, store objectstore.Store, titleName string) ([]source.Sidecar, error) {
+func (c *Catalog) findSidecars(ctx context.Context, titleName string) ([]source.Sidecar, error) {
 	directory, baseName := path.Split(titleName)
 	stem, extension := splitTitleName(baseName)
 	candidates := slices.Concat(getCommonSuffixes(), listSuffixesOfTag(extension))
 	var sidecars []source.Sidecar
 	// macOS decomposes accented letters in file names, and other systems do not.
 	for _, stem := range slices.Compact([]string{norm.NFC.String(stem), stem, norm.NFD.String(stem)}) {
-		suffixes, err := store.FindSuffixes(ctx, directory+stem, candidates)
+		suffixes, err := c.store.FindSuffixes(ctx, directory+stem, candidates)
 		if err != nil {
 			return nil, err
+		}
+		if c.manifests != nil && slices.ContainsFunc(suffixes, sidecarNamePattern.MatchString) {
+			// Any other title must play without that store, which can be empty.
+			manifestSuffixes, err := c.manifests.FindSuffixes(ctx, directory+stem, nil)
+			if err != nil && sealed.IsManifestName(titleName) {
+				return nil, err
+			}
+			suffixes = append(suffixes, slices.DeleteFunc(manifestSuffixes, sidecarNamePattern.MatchString)...)
 		}
 		foreignPrefixes := listForeignPrefixes(suffixes, extension)
 		for _, suffix := range suffixes {
@@ -82,25 +89,39 @@ func findSidecars(ctx context.Context, store objectstore.Store, titleName string
 
 // listForeignPrefixes returns the starts of the suffixes that belong to other titles
 // among suffixes: for film.mp4, those of film.trailer.srt and film.mkv.srt, if
-// film.trailer.mp4 and film.mkv exist.
+// film.trailer.mp4, or film.trailer.playhead, and film.mkv exist.
 func listForeignPrefixes(suffixes []string, titleExtension string) (prefixes []string) {
 	for _, suffix := range suffixes {
 		switch tags, extension := splitTitleName(suffix); {
-		case extension == "" || extension != titleExtension && !videoExtensionPattern.MatchString(extension):
+		case !sealed.IsManifestName(suffix) && !isTitleSuffix(tags, extension, titleExtension):
 		case tags != "":
 			prefixes = append(prefixes, tags+".")
-		case extension != titleExtension:
+		case extension != titleExtension && extension != "":
 			prefixes = append(prefixes, extension+".")
 		}
 	}
 	return prefixes
 }
 
+// isTitleSuffix is false for a file such as film.it.ac3, which can be an audio track beside film.it.srt.
+func isTitleSuffix(tags, extension, titleExtension string) bool {
+	if extension != "" && extension == titleExtension || videoExtensionPattern.MatchString(extension) {
+		return true
+	}
+	firstTag, _, _ := strings.Cut(strings.TrimPrefix(tags, "."), ".")
+	_, err := language.Parse(firstTag)
+	return isMediaExtension(extension) && err != nil
+}
+
 // splitTitleName splits a file name, without the extensions of sealing, before its container extension.
+// The name of a manifest usually has none, so only a known one counts there.
 func splitTitleName(name string) (stem, extension string) {
-	name = strings.TrimSuffix(trimAgeExtension(name), sealed.ManifestExtension)
-	extension = containerExtensionPattern.FindString(name)
-	return strings.TrimSuffix(name, extension), extension
+	stem = strings.TrimSuffix(trimAgeExtension(name), sealed.ManifestExtension)
+	extension = path.Ext(stem)
+	if isMediaExtension(extension) || !sealed.IsManifestName(name) && unknownExtensionPattern.MatchString(stem) {
+		return strings.TrimSuffix(stem, extension), extension
+	}
+	return stem, ""
 }
 
 func trimAgeExtension(name string) string { return strings.TrimSuffix(name, sealed.AgeExtension) }

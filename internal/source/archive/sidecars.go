@@ -19,7 +19,7 @@ const (
 // ReadSidecars sets Sidecar.Err for a file that is damaged, forbidden or over the limits,
 // so that it does not stop the title from playing.
 func (f *file) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
-	sidecars, err := findSidecars(ctx, f.catalog.store, f.name)
+	sidecars, err := f.catalog.findSidecars(ctx, f.name)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +50,38 @@ func testSidecars(t *testing.T, f *fixture) {
 	require.Equal(t, map[string]string{
 		".srt": ".mp4.srt", ".English - SDH.srt": ".English - SDH.srt", ".en.1.srt": ".en.1.srt", ".fr.SRT": "decomposed",
 	}, readSidecarTexts(t, f, "names/café.mp4"))
+}
+
+// moveToManifestTree moves a manifest from the source to a separate tree.
+func moveToManifestTree(t *testing.T, f *fixture, name string) {
+	f.config.ManifestLocation = t.TempDir()
+	require.NoError(t, os.Rename(filepath.Join(f.config.Location, name), filepath.Join(f.config.ManifestLocation, name)))
+}
+
+func TestSubtitleFilesOfOtherTitlesAreNotServed(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	stemByTitle := map[string]string{
+		"Show.E01.playhead": "Show.E01", "Show.E02.playhead": "Show.E02", "Show.E03.age": "Show.E03", "Show.bio.playhead": "Show.bio",
+		"film.playhead": "film", "film.trailer.playhead": "film.trailer", "film.teaser.playhead": "film.teaser",
+		"talk.mp4": "talk", "talk.questions.mp3": "talk.questions", "clip.vid": "clip",
+	}
+	for name, stem := range stemByTitle {
+		f.writeTitle(name, []byte("video"))
+		f.writeObject(stem+".en.srt", []byte(stem))
+	}
+	f.writeObject("talk.en.ac3", []byte("audio"))
+	moveToManifestTree(t, f, "film.teaser.playhead")
+	for name, stem := range stemByTitle {
+		require.Equal(t, map[string]string{".en.srt": stem}, readSidecarTexts(t, f, name), name)
+	}
+}
+
+func TestManifestInBothTreesIsListedOnce(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.writeTitle("film.playhead", []byte("video"))
+	moveToManifestTree(t, f, "film.playhead")
+	f.writeTitle("film.playhead", []byte("video"))
+	require.Equal(t, []string{"film.playhead"}, f.listTitles(1))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.config.Location, "film")))
+	require.Equal(t, []string{"film.playhead"}, f.listTitles(1))
 }

@@ -33,6 +33,8 @@ type directoryStore struct {
 	listings *otter.Cache[listingKey, listing]
 	// mountedRoot is the directory that Location named when it was last seen with an entry.
 	mountedRoot atomic.Pointer[fs.FileInfo]
+	// mountByDirectory holds the mount on which a file was last found in each directory.
+	mountByDirectory *otter.Cache[string, mountID]
 }
 
 // sourceRoot is the source directory during one call.
@@ -51,6 +53,7 @@ func (s *directoryStore) Stat(ctx context.Context, name string) (Object, error) 
 func (s *directoryStore) ReadHead(_ context.Context, name string, maxBytes int64) (object Object, head []byte, err error) {
 	err = s.useFile(Object{Name: name}, func(root sourceRoot, file *os.File) (err error) {
 		s.recordMountedRoot(root)
+		s.recordMount(name, file)
 		if object, err = s.describeFile(file, name); err == nil {
 			head = make([]byte, min(object.Size, maxBytes))
 			_, err = file.ReadAt(head, 0)

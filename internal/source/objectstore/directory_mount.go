@@ -7,13 +7,17 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/internal/problem"
 )
 
-// maxIgnoredEntries is the most hidden entries that a directory can have and count as empty.
-const maxIgnoredEntries = 16
+const (
+	// maxIgnoredEntries is the most hidden entries that a directory can have and count as empty.
+	maxIgnoredEntries        = 16
+	maxRememberedDirectories = 100_000
+)
 
 // openRoot resolves the location again, so that a later mount becomes visible. The caller must close the result.
 func (s *directoryStore) openRoot() (sourceRoot, error) {
@@ -34,12 +38,9 @@ func (s *directoryStore) recordMountedRoot(root sourceRoot) {
 // checkMounted fails with problem.SourceUnavailable if the nearest directory above
 // the missing file name looks like a mount point without its file system.
 func (s *directoryStore) checkMounted(root sourceRoot, name string) error {
-	parent := path.Dir(name)
-	directory, err := root.OpenFile(parent, os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if err != nil && parent == name {
+	directory, parent := root.openNearestDirectory(name)
+	if directory == nil {
 		return nil
-	} else if err != nil {
-		return s.checkMounted(root, parent)
 	}
 	defer directory.Close()
 	switch {
@@ -48,10 +49,48 @@ func (s *directoryStore) checkMounted(root sourceRoot, name string) error {
 		return nil
 	case parent == "." && !s.isMountedRoot(directory):
 		return problem.Errorf(problem.SourceUnavailable, "the source directory is empty, so it counts as not mounted")
-	case isUnmodifiedSinceCreation(directory):
+	case isUnmodifiedSinceCreation(directory) && !s.wasFoundOnMountOf(directory, name):
 		return problem.Errorf(problem.SourceUnavailable, "directory %q has never held a file, so it counts as not mounted", parent)
 	}
 	return nil
+}
+
+// openNearestDirectory returns the nearest directory above name that can be opened, or nil.
+func (r sourceRoot) openNearestDirectory(name string) (directory *os.File, directoryName string) {
+	for ; name != path.Dir(name); name = path.Dir(name) {
+		if directory, err := r.OpenFile(path.Dir(name), os.O_RDONLY|syscall.O_DIRECTORY, 0); err == nil {
+			return directory, path.Dir(name)
+		}
+	}
+	return nil, ""
+}
+
+// mountID identifies a mount. Before Linux 6.8 the number is reused, so the device counts too.
+type mountID struct{ number, device uint64 }
+
+func newMountCache() *otter.Cache[string, mountID] {
+	return otter.Must(&otter.Options[string, mountID]{MaximumSize: maxRememberedDirectories})
+}
+
+func readMountID(file *os.File) (_ mountID, isKnown bool) {
+	const mask = unix.STATX_MNT_ID | unix.STATX_MNT_ID_UNIQUE
+	var status unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, mask, &status)
+	return mountID{status.Mnt_id, unix.Mkdev(status.Dev_major, status.Dev_minor)}, err == nil && status.Mask&mask != 0
+}
+
+func (s *directoryStore) recordMount(name string, file *os.File) {
+	if id, isKnown := readMountID(file); isKnown {
+		s.mountByDirectory.Set(path.Dir(name), id)
+	}
+}
+
+// wasFoundOnMountOf reports whether the files beside name were last found on the mount
+// that now holds directory. No unmount then explains why they are missing.
+func (s *directoryStore) wasFoundOnMountOf(directory *os.File, name string) bool {
+	recorded, isRecorded := s.mountByDirectory.GetIfPresent(path.Dir(name))
+	current, isKnown := readMountID(directory)
+	return isRecorded && isKnown && recorded == current
 }
 
 func (s *directoryStore) isMountedRoot(directory *os.File) bool {

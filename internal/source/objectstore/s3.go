@@ -28,7 +28,7 @@ const (
 
 // s3Store is a Store in an S3 bucket. The revision of an object is its ETag.
 type s3Store struct {
-	environment s3Environment
+	credentials *credentialAdapter
 	transport   http.RoundTripper
 	clients     atomic.Pointer[s3Clients]
 	hedging     hedge.Policy
@@ -39,7 +39,16 @@ type s3Store struct {
 
 func (*s3Store) IsRemote() bool { return true }
 
+// Stat confirms a missing object with GET, because the response to HEAD is the same for a missing bucket.
 func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
+	object, err := s.sendHeadRequest(ctx, name)
+	if problem.GetCode(err) == problem.TitleNotFound {
+		object, _, err = s.ReadHead(ctx, name, 1)
+	}
+	return object, err
+}
+
+func (s *s3Store) sendHeadRequest(ctx context.Context, name string) (Object, error) {
 	return retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client attemptClient) (Object, error) {
 		info, err := client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 		if err == nil && info.ETag == "" {
@@ -50,18 +59,14 @@ func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
 }
 
 func (s *s3Store) ReadHead(ctx context.Context, name string, maxBytes int64) (Object, []byte, error) {
-	type response struct {
-		object Object
-		head   []byte
-	}
 	var options minio.GetObjectOptions
 	options.Set("Range", fmt.Sprintf("bytes=0-%d", maxBytes-1))
-	result, err := retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client attemptClient) (response, error) {
+	result, err := retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client attemptClient) (objectHead, error) {
 		body, info, header, err := client.GetObject(ctx, s.bucket, s.prefix+name, options)
 		if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-			return response{}, nil
+			return objectHead{}, nil
 		} else if err != nil {
-			return response{}, err
+			return objectHead{}, err
 		}
 		defer body.Close()
 		if _, size, isRange := strings.Cut(header.Get("Content-Range"), "/"); isRange {
@@ -69,10 +74,10 @@ func (s *s3Store) ReadHead(ctx context.Context, name string, maxBytes int64) (Ob
 		}
 		head := make([]byte, min(max(info.Size, 0), maxBytes))
 		_, err = io.ReadFull(body, head)
-		return response{Object{Name: name, Size: info.Size, Revision: info.ETag}, head}, err
+		return objectHead{Object{Name: name, Size: info.Size, Revision: info.ETag}, head}, err
 	})
 	if err == nil && result.object.Revision == "" { // It is an empty object, or a directory.
-		result.object, err = s.Stat(ctx, name)
+		result.object, err = s.sendHeadRequest(ctx, name)
 	}
 	return result.object, result.head, err
 }

@@ -26,34 +26,43 @@ func openS3(bucketPath string) (Store, error) {
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
 	}
-	environment, err := loadS3Environment(context.Background())
+	adapter, err := loadS3Environment(context.Background())
 	if err != nil {
 		return nil, err
 	}
-	transport, err := minio.DefaultTransport(environment.endpoint.Scheme == "https")
+	transport, err := minio.DefaultTransport(true) // It also serves plain HTTP, to which a profile can change.
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = maxIdleConnections
-	store := &s3Store{environment: environment, transport: transport, bucket: bucket, prefix: prefix}
-	return store, store.selectRegion(environment.region)
+	store := &s3Store{credentials: adapter, transport: transport, bucket: bucket, prefix: prefix}
+	return store, store.selectRegion(adapter.endpoint, adapter.endpoint.region)
 }
 
 // s3Clients address the bucket in one region.
 type s3Clients struct {
 	// reader makes one attempt, because retryRequest also covers a failure within the response body.
 	reader, writer minio.Core
+	endpoint       s3Endpoint
 	region         string
 }
 
-func (s *s3Store) selectRegion(region string) (err error) {
+// loadClients follows a change of the profile's endpoint.
+func (s *s3Store) loadClients() *s3Clients {
+	if endpoint := s.credentials.getEndpoint(); endpoint != s.clients.Load().endpoint {
+		_ = s.selectRegion(endpoint, endpoint.region) // The old clients refuse every request.
+	}
+	return s.clients.Load()
+}
+
+func (s *s3Store) selectRegion(endpoint s3Endpoint, region string) (err error) {
 	newClient := func(maxAttempts int) (*minio.Client, error) {
-		return minio.New(s.environment.endpoint.Host, &minio.Options{
-			Creds: credentials.New(s.environment.credentials), Region: region, Secure: s.environment.endpoint.Scheme == "https",
+		return minio.New(endpoint.host, &minio.Options{
+			Creds: credentials.New(endpointCredentials{s.credentials, endpoint}), Region: region, Secure: endpoint.isSecure,
 			Transport: s.transport, MaxRetries: maxAttempts,
 		})
 	}
-	clients := &s3Clients{region: region}
+	clients := &s3Clients{endpoint: endpoint, region: region}
 	if clients.reader.Client, err = newClient(1); err != nil {
 		return err
 	}
@@ -76,5 +85,5 @@ func (s *s3Store) followRegion(ctx context.Context, used *s3Clients, object Obje
 		}
 	}
 	return response.StatusCode < http.StatusNotFound && response.Region != "" && response.Region != used.region &&
-		s.selectRegion(response.Region) == nil
+		s.selectRegion(used.endpoint, response.Region) == nil
 }

@@ -22,7 +22,10 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 )
 
-const credentialLogInterval = 10 * time.Second
+const (
+	credentialLogInterval                       = 10 * time.Second
+	credentialsFileVariable, configFileVariable = "AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"
+)
 
 // selectCredentialProvider returns nil for anonymous requests.
 func selectCredentialProvider(loaded aws.Config) (aws.CredentialsProvider, error) {
@@ -36,8 +39,8 @@ func selectCredentialProvider(loaded aws.Config) (aws.CredentialsProvider, error
 // listProfileFiles returns the default path of each profile file, by the variable that overrides it.
 func listProfileFiles() map[string]string {
 	return map[string]string{
-		"AWS_SHARED_CREDENTIALS_FILE": config.DefaultSharedCredentialsFilename(),
-		"AWS_CONFIG_FILE":             config.DefaultSharedConfigFilename(),
+		credentialsFileVariable: config.DefaultSharedCredentialsFilename(),
+		configFileVariable:      config.DefaultSharedConfigFilename(),
 	}
 }
 
@@ -67,50 +70,79 @@ func checkAnonymousIsIntended() error {
 	return nil
 }
 
-// credentialAdapter is a credentials.Provider on a provider of the SDK, which does the caching.
+// credentialAdapter holds a provider of the SDK, which does the caching, and the endpoint for which it is configured.
 type credentialAdapter struct {
 	logs rate.Sometimes
 
 	mutex sync.Mutex
 	// provider is nil for anonymous requests.
 	provider     aws.CredentialsProvider
+	endpoint     s3Endpoint
 	profileTexts map[string]string
 }
 
 // refreshProvider loads the configuration again if a profile file has changed, because the SDK reads them only once.
-// It keeps the previous provider while the files give no credentials, as they do during a rewrite.
-func (a *credentialAdapter) refreshProvider() aws.CredentialsProvider {
+// It keeps the previous one while the files give no credentials or have been emptied, as during a rewrite.
+func (a *credentialAdapter) refreshProvider() (aws.CredentialsProvider, s3Endpoint) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	texts := readProfileFiles()
-	if maps.Equal(texts, a.profileTexts) {
-		return a.provider
+	if maps.Equal(texts, a.profileTexts) || texts[configFileVariable] == "" && a.profileTexts[configFileVariable] != "" &&
+		texts[credentialsFileVariable] == a.profileTexts[credentialsFileVariable] {
+		return a.provider, a.endpoint
 	}
 	a.profileTexts = texts
-	var provider aws.CredentialsProvider
-	loaded, err := loadAWSConfig(context.Background())
-	if err == nil {
-		provider, err = selectCredentialProvider(loaded)
+	if err := a.reloadLocked(context.Background()); err != nil {
+		slog.Warn("the changed AWS profile files are unusable, so the previous settings stay in use", "error", err)
 	}
-	if provider != nil {
-		a.provider = provider
-	} else {
-		slog.Warn("the changed AWS profile files give no credentials, so the previous ones stay in use", "error", err)
-	}
-	return a.provider
+	return a.provider, a.endpoint
 }
 
-func (a *credentialAdapter) isAnonymous() bool { return a.refreshProvider() == nil }
+func (a *credentialAdapter) reloadLocked(ctx context.Context) error {
+	loaded, err := loadAWSConfig(ctx)
+	if err != nil {
+		return fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	endpoint, endpointErr := parseS3Endpoint(ctx, loaded)
+	provider, err := selectCredentialProvider(loaded)
+	if err := cmp.Or(endpointErr, err); err != nil {
+		return err
+	} else if provider == nil && a.provider != nil {
+		return errors.New("they give no credentials")
+	}
+	a.provider, a.endpoint = provider, endpoint
+	return nil
+}
 
-func (*credentialAdapter) IsExpired() bool { return true }
+func (a *credentialAdapter) getEndpoint() s3Endpoint {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.endpoint
+}
 
-func (a *credentialAdapter) Retrieve() (credentials.Value, error) {
+func (a *credentialAdapter) isAnonymous() bool {
+	provider, _ := a.refreshProvider()
+	return provider == nil
+}
+
+// endpointCredentials is the credentials.Provider of the clients of one endpoint.
+type endpointCredentials struct {
+	*credentialAdapter
+	clientEndpoint s3Endpoint
+}
+
+func (endpointCredentials) IsExpired() bool { return true }
+
+func (a endpointCredentials) Retrieve() (credentials.Value, error) {
 	return a.RetrieveWithCredContext(&credentials.CredContext{})
 }
 
 // RetrieveWithCredContext logs the cause of a failure, because viewers see the error.
-func (a *credentialAdapter) RetrieveWithCredContext(request *credentials.CredContext) (credentials.Value, error) {
-	provider := a.refreshProvider()
+func (a endpointCredentials) RetrieveWithCredContext(request *credentials.CredContext) (credentials.Value, error) {
+	provider, endpoint := a.refreshProvider()
+	if endpoint != a.clientEndpoint {
+		return credentials.Value{}, errors.New("the endpoint of the AWS profile has changed") // The next attempt uses the new one.
+	}
 	if provider == nil {
 		return credentials.Value{SignerType: credentials.SignatureAnonymous}, nil
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"os"
 	"strings"
@@ -24,12 +23,12 @@ const (
 	credentialRenewalMargin = time.Minute
 )
 
-// s3Environment is what the AWS environment variables and profile files select.
-type s3Environment struct {
-	endpoint *url.URL
+// s3Endpoint is the server that the AWS environment variables and profile files select.
+type s3Endpoint struct {
+	host     string
+	isSecure bool
 	// region is empty if the server must be asked.
-	region      string
-	credentials *credentialAdapter
+	region string
 }
 
 // loadAWSConfig sends no request. Its credentials never come from an instance metadata service.
@@ -39,18 +38,18 @@ func loadAWSConfig(ctx context.Context) (aws.Config, error) {
 		config.WithCredentialsCacheOptions(func(cache *aws.CredentialsCacheOptions) { cache.ExpiryWindow = credentialRenewalMargin }))
 }
 
-func loadS3Environment(ctx context.Context) (s3Environment, error) {
+func loadS3Environment(ctx context.Context) (*credentialAdapter, error) {
 	adapter := &credentialAdapter{profileTexts: readProfileFiles(), logs: rate.Sometimes{Interval: credentialLogInterval}}
-	loaded, err := loadAWSConfig(ctx)
-	if err != nil {
-		return s3Environment{}, fmt.Errorf("load the AWS configuration: %w", err)
+	return adapter, adapter.reloadLocked(ctx)
+}
+
+func parseS3Endpoint(ctx context.Context, loaded aws.Config) (s3Endpoint, error) {
+	parsed, err := url.Parse(findS3Endpoint(ctx, loaded))
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.User != nil || len(parsed.Path) > 1 {
+		return s3Endpoint{}, errors.New("AWS_ENDPOINT_URL or endpoint_url is not http://HOST[:PORT] or https://HOST[:PORT]")
 	}
-	endpoint, err := url.Parse(findS3Endpoint(ctx, loaded))
-	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || endpoint.User != nil || len(endpoint.Path) > 1 {
-		return s3Environment{}, errors.New("AWS_ENDPOINT_URL or endpoint_url is not http://HOST[:PORT] or https://HOST[:PORT]")
-	}
-	adapter.provider, err = selectCredentialProvider(loaded)
-	return s3Environment{endpoint: endpoint, region: strings.TrimPrefix(loaded.Region, globalRegion), credentials: adapter}, err
+	region := strings.TrimPrefix(loaded.Region, globalRegion)
+	return s3Endpoint{host: parsed.Host, isSecure: parsed.Scheme == "https", region: region}, nil
 }
 
 func findS3Endpoint(ctx context.Context, loaded aws.Config) string {

@@ -50,10 +50,10 @@ func retryRequest[Result any](
 		defer cancel()
 		timeout *= 2
 		result, err := hedge.Run(attemptContext, &store.hedging, expected, func(ctx context.Context, isHedge bool) (Result, error) {
-			clients := store.clients.Load()
+			clients := store.loadClients()
 			result, err := request(ctx, attemptClient{clients.reader, isHedge})
 			if store.followRegion(ctx, clients, object, err) {
-				return request(ctx, attemptClient{store.clients.Load().reader, isHedge})
+				return request(ctx, attemptClient{store.loadClients().reader, isHedge})
 			}
 			return result, err
 		})
@@ -77,7 +77,7 @@ func (s *s3Store) convertError(object Object, err error) error {
 	case response.Code == "InvalidObjectState":
 		return backoff.Permanent(problem.Errorf(problem.SourceArchived,
 			"%q is in an archive storage class: restore it in S3 first (InvalidObjectState)", object.Name))
-	case response.Code == minio.AccessDenied && s.environment.credentials.isAnonymous():
+	case response.Code == minio.AccessDenied && s.credentials.isAnonymous():
 		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
 			"read %q from S3 without credentials: %s: %w", object.Name, response.Code, fs.ErrPermission))
 	case response.Code == minio.AccessDenied:

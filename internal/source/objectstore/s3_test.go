@@ -190,7 +190,8 @@ func TestProfileSelectsTheEndpoint(t *testing.T) {
 	require.NoError(t, os.Unsetenv("AWS_ENDPOINT_URL"))
 	environment, err := loadS3Environment(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "http://127.0.0.1:9", environment.endpoint.String())
+	require.Equal(t, "127.0.0.1:9", environment.endpoint.host)
+	require.False(t, environment.endpoint.isSecure)
 }
 
 func TestBrokenCredentialsNeverBecomeAnonymous(t *testing.T) {
@@ -266,4 +267,38 @@ func (c stalledContent) Read([]byte) (int, error) {
 	_ = http.NewResponseController(c.writer).Flush()
 	<-c.request.Context().Done()
 	return 0, c.request.Context().Err()
+}
+
+func TestMissingBucketIsNotAMissingObject(t *testing.T) {
+	expectedByCode := map[string]problem.Code{"NoSuchKey": problem.TitleNotFound, "NoSuchBucket": problem.SourceUnavailable}
+	for code, expected := range expectedByCode {
+		startMock(t, func(writer http.ResponseWriter, _ *http.Request) { writeS3Error(writer, http.StatusNotFound, code) })
+		_, err := openMockStore(t).Stat(t.Context(), "film.mp4")
+		require.Equal(t, expected, problem.GetCode(err), err)
+	}
+}
+
+func TestChangedProfileSendsEachKeyToItsOwnEndpoint(t *testing.T) {
+	startMock(t, serveObject)
+	configPath := filepath.Join(t.TempDir(), "config")
+	t.Setenv("AWS_CONFIG_FILE", configPath)
+	for _, name := range []string{"AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"} {
+		t.Setenv(name, "")
+	}
+	var store Store
+	for _, key := range []string{"old", "new"} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !strings.Contains(request.Header.Get("Authorization"), "Credential="+key+"/") {
+				t.Errorf("the %s server received another server's key", key)
+			}
+			serveObject(writer, request)
+		}))
+		defer server.Close()
+		profile := fmt.Sprintf("[default]\nendpoint_url=%s\naws_access_key_id=%s\naws_secret_access_key=secret\n", server.URL, key)
+		if require.NoError(t, os.WriteFile(configPath, []byte(profile), 0o600)); store == nil {
+			store = openMockStore(t)
+		}
+		_, err := store.Stat(t.Context(), "film.mp4")
+		require.NoError(t, err)
+	}
 }

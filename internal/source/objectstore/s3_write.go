@@ -20,9 +20,9 @@ const (
 )
 
 func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, _ = s.Stat(ctx, name) // It finds the bucket's region, because content cannot be sent twice.
+	_, _ = s.sendHeadRequest(ctx, name) // It finds the bucket's region, because content cannot be sent twice.
 	options := minio.PutObjectOptions{PartSize: uploadPartBytes, DisableMultipart: size >= 0 && size <= maxSingleUploadBytes}
-	if _, err := s.clients.Load().writer.Client.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
+	if _, err := s.loadClients().writer.Client.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
 		return fmt.Errorf("upload %q: %w", name, err)
 	}
 	return nil
@@ -50,7 +50,7 @@ func (s *s3Store) Replace(ctx context.Context, replaced Object, content io.Reade
 	if err := CheckReplaceable(ctx, s, replaced); err != nil { // It also finds the bucket's region.
 		return err
 	}
-	client := s.clients.Load().writer
+	client := s.loadClients().writer
 	uploadID, err := client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
 	if err != nil {
 		return fmt.Errorf("upload %q: %w", replaced.Name, err)
@@ -93,12 +93,12 @@ func (s *s3Store) commitIfUnchanged(
 	} else {
 		condition.SetMatchETag(replaced.Revision)
 	}
-	err := commit(s.clients.Load().writer, condition)
+	err := commit(s.loadClients().writer, condition)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
 		if err := CheckReplaceable(ctx, s, replaced); err != nil {
 			return err
 		}
-		err = commit(s.clients.Load().writer, minio.PutObjectOptions{})
+		err = commit(s.loadClients().writer, minio.PutObjectOptions{})
 	}
 	switch response := minio.ToErrorResponse(err); {
 	case err == nil:
@@ -110,5 +110,5 @@ func (s *s3Store) commitIfUnchanged(
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {
-	return s.clients.Load().writer.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	return s.loadClients().writer.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 }

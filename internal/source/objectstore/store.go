@@ -48,7 +48,8 @@ type Store interface {
 	IsRemote() bool
 }
 
-// ScanFunc reads a whole range and returns a summary of it. A retry or hedge calls it again, possibly concurrently.
+// ScanFunc reads a whole range and returns a summary of it. A retry or hedge calls it again, possibly
+// concurrently. On a hung file system, it can continue after ScanRange has failed.
 type ScanFunc func(io.Reader) ([]byte, error)
 
 // RangeReader is the part of a Store that reads known objects.
@@ -80,6 +81,12 @@ type Object struct {
 	Revision string
 	// Stamp is zero if Revision changes with every edit.
 	Stamp source.Stamp
+}
+
+// objectHead holds the results of Store.ReadHead.
+type objectHead struct {
+	object Object
+	head   []byte
 }
 
 // HasStamp reports whether Stamp is set.
@@ -134,7 +141,11 @@ func Open(config Config) (Store, error) {
 	if bucketPath, isS3 := strings.CutPrefix(config.Location, s3Scheme); isS3 {
 		return openS3(bucketPath)
 	}
-	return &directoryStore{Config: config, listings: newListingCache()}, nil
+	store := &directoryStore{Config: config, listings: newListingCache(), mountByDirectory: newMountCache()}
+	if config.IsStrict { // A command waits for a slow disk.
+		return store, nil
+	}
+	return newGuardedStore(store), nil
 }
 
 // CheckLocation fails unless location is an s3:// URL or an existing directory.

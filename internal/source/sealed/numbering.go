@@ -13,7 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
-var digitsPattern = regexp.MustCompile(`\d+`)
+var digitsPattern, punctuationPattern = regexp.MustCompile(`\d+`), regexp.MustCompile(`[[:punct:] ]`)
 
 // ListChunkNames returns the visible files in the chunk directory of a manifest,
 // relative to the manifest and in natural order: "part-2" precedes "part-10".
@@ -46,15 +46,39 @@ func ListChunkNames(ctx context.Context, store objectstore.Store, manifestName s
 // SortChunkNames sorts names in natural order, and fails unless they count up from
 // 0 or 1. A manifest over a gap or a stray file would play wrong video.
 func SortChunkNames(names []string) error {
-	sortKeys := map[string]string{}
-	for _, name := range names {
-		sortKeys[name] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
-	}
-	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
+	sortNaturally(names)
 	for index := 1; index < len(names); index++ {
 		previousNumber, number := findChunkNumbers(names[index-1], names[index])
 		if number != previousNumber+1 || (number != index && number != index+1) {
 			return fmt.Errorf("chunks are not numbered consecutively from 0 or 1 at %q and %q", names[index-1], names[index])
+		}
+	}
+	return nil
+}
+
+func sortNaturally(names []string) {
+	sortKeys := map[string]string{}
+	for _, name := range names {
+		sortKeys[name] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
+}
+
+// CheckGivenOrder fails if names have the order of a shell's pattern, in which "part-10" precedes "part-2".
+func CheckGivenOrder(names []string) error {
+	// Most locales ignore punctuation.
+	compareInLocale := func(a, b string) int {
+		return cmp.Compare(punctuationPattern.ReplaceAllString(a, ""), punctuationPattern.ReplaceAllString(b, ""))
+	}
+	if !slices.IsSorted(names) && !slices.IsSortedFunc(names, compareInLocale) {
+		return nil
+	}
+	natural := slices.Clone(names)
+	sortNaturally(natural)
+	for index, name := range names {
+		if name != natural[index] {
+			return fmt.Errorf("chunk %q precedes %q, as in the expansion of a pattern: list the chunks in their order, or omit them",
+				name, natural[index])
 		}
 	}
 	return nil
