@@ -103,7 +103,8 @@ func applyConfigFile(command *cobra.Command, path string) error {
 			break
 		} else if err != nil {
 			return err
-		} else if len(section) > 0 && len(document) > 0 {
+		}
+		if len(section) > 0 && len(document) > 0 {
 			return errors.New(`it has several YAML documents, expected one: remove each "---" between them`)
 		} else if len(document) > 0 {
 			section = document

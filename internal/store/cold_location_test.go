@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
@@ -158,4 +159,19 @@ func TestPartialPackOfALostNodeIsDeletedAlsoIfItAppearsAfterAPurge(t *testing.T)
 	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
 	require.Empty(t, listPackFiles(directory))
 	requireDeletion()
+}
+
+func TestFullStoreRefusesPublishesAtOnceAfterALongOutageOfTheTier(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "tier")
+	runInVirtualTime(t, 1, configureColdTier(directory), func(c *testCluster) {
+		c.waitUntil(func() bool { return c.getStatus().ColdTier.IsWritable }, "the tier is writable")
+		require.NoError(c.t, os.Rename(directory, directory+".unmounted"))
+		startTime := time.Now()
+		var err error
+		for index := 0; err == nil; index++ {
+			_, _, err = c.client.Publish(c.ctx, newKey("a", index), newRandomBytes(1<<20), false)
+		}
+		require.Equal(c.t, problem.StoreFull, problem.GetCode(err))
+		require.InDelta(c.t, 50, time.Since(startTime).Seconds(), 10)
+	})
 }

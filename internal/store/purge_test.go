@@ -169,6 +169,8 @@ func TestPurgeLeavesNoBytesBetweenLiveShards(t *testing.T) {
 	}
 	c.retireTitle("purged")
 	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	_, _, err := c.client.Publish(c.ctx, newKey("purged", 9), []byte("late secret"), false)
+	require.ErrorIs(t, err, model.ErrRetired)
 	stored, err := os.ReadFile(c.nodes[0].listShardFiles()[0])
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(stored, []byte("secret")))

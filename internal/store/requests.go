@@ -126,6 +126,11 @@ func (s *server) writeShardIfAbsent(key segment.Key, request *storepb.Request, r
 }
 
 func (s *server) writeShard(key segment.Key, request *storepb.Request, respond func(*storepb.Response)) {
+	// A worker that was paused during a purge must not put the title's bytes back.
+	if _, isRetired := s.retiredTitles.GetIfPresent(key.Title); isRetired {
+		respond(&storepb.Response{Code: storepb.Code_KEY_TAKEN})
+		return
+	}
 	failure := s.checkWrite(request)
 	// The reported level lags, so a burst of writes would exceed the capacity.
 	usedBytes := s.shards.GetQueuedBytes() + s.shards.GetAllocatedBytes()

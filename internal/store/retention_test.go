@@ -152,4 +152,29 @@ func TestRetentionPurgesNoMoreTitlesForRecordsThatShareBlocks(t *testing.T) {
 	c.setMinFreePercent(66)
 	c.waitUntil(func() bool { return c.countTitles() < 10 }, "the leader applies the policy")
 	c.requireNoRetentionPurge(8)
+	c.setMinFreePercent(85)
+	c.waitUntil(func() bool { return c.measureShardBytes() <= 15_000+2*4096 }, "the sparse blocks are compacted")
+	require.GreaterOrEqual(t, c.countTitles(), 3)
+	c.requireDurable(40 * c.countTitles())
+}
+
+func TestRetentionPurgesASupersededVersionFirstUnlessItIsInUse(t *testing.T) {
+	c := startCluster(t, 1, func(config *store.Config) { config.CapacityBytes = 5_000_000 })
+	c.publishUnwatchedTitles(2, 1, 500_000)
+	superseded := newTitle("1")
+	watcher, events := c.startWatcher()
+	watcher.SubscribeRef(superseded)
+	c.receiveEvent(events, model.EventSnapshot)
+	_, _, err := c.client.Publish(c.ctx, superseded.Key(segment.TrackSuperseded, 0), []byte("cause"), false)
+	require.NoError(t, err)
+	watcher.SetInUse(superseded.TitleVersion, true)
+	c.receiveEvent(events, model.EventSnapshot)
+	time.Sleep(1100 * time.Millisecond) // Watch times have whole seconds.
+	require.Len(t, c.listUnwatchedTitles(time.Microsecond), 1)
+
+	watcher.SetInUse(superseded.TitleVersion, false)
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(time.Microsecond)) == 2 }, "the subscribed version is unwatched")
+	c.setMinFreePercent(85)
+	c.receiveEvent(events, model.EventRetired)
+	c.requireNoRetentionPurge(1)
 }

@@ -17,12 +17,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/cold"
 	"github.com/dimora/playhead/internal/store/data/reclaim"
 	"github.com/dimora/playhead/internal/store/data/repair"
@@ -45,6 +47,7 @@ const (
 	reclaimQueueName       = "reclaim-queue.v1"
 	coldLocationName       = "cold-location.v1"
 	watchBacklogName       = "watch-backlog.v1"
+	maxCachedRetiredTitles = 100_000
 	drainTimeout           = time.Second
 )
 
@@ -115,6 +118,8 @@ type server struct {
 	lastWriteFailure atomic.Pointer[time.Time]
 	startTime        time.Time
 	processID        uint64
+	// retiredTitles holds recently purged versions, which spares small writes an index lookup.
+	retiredTitles *otter.Cache[segment.TitleVersion, struct{}]
 	// freeBytes is the free space of the file system.
 	freeBytes atomic.Int64
 
@@ -146,6 +151,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		requestGate: semaphore.NewWeighted(math.MaxInt64),
 		relayBytes:  semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
 	}
+	s.retiredTitles = otter.Must(&otter.Options[segment.TitleVersion, struct{}]{MaximumSize: maxCachedRetiredTitles})
 	s.exchange = transport.NewServer(s)
 	// The index is opened first, because its lock keeps a second process out of the data directory.
 	s.consensus, err = consensus.Open(consensus.Config{
@@ -251,6 +257,9 @@ func (s *server) observeChanges(changes index.Changes) {
 			s.shards.MarkCommitted(record)
 		}
 	}
+	for _, title := range changes.Retired {
+		s.retiredTitles.Set(title, struct{}{})
+	}
 	for _, entry := range changes.Removed {
 		s.scheduleReclamation(entry)
 	}
@@ -267,6 +276,7 @@ func (s *server) observeChanges(changes index.Changes) {
 		s.repairer.ObserveCommits(replacement.New)
 	}
 	if changes.IsReset {
+		s.retiredTitles.InvalidateAll()
 		s.repairer.ObserveReset()
 		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 	}

@@ -72,6 +72,8 @@ func (s *fakeStore) Read(ctx context.Context, entry model.Entry) (storeclient.Ob
 	return s.Get(ctx, entry.Key)
 }
 
+func (*fakeStore) SetInUse(segment.TitleVersion, bool) {}
+
 func (s *fakeStore) SubscribeRef(title segment.TitleRef) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -49,6 +49,7 @@ func (s *server) getSegment(c *call) error {
 		}
 		return err
 	}
+	title.MarkServed(key.Title)
 	var wait time.Duration
 	if !c.heldAt.IsZero() {
 		wait = time.Since(c.heldAt)

@@ -20,6 +20,7 @@ type Title struct {
 	referenceCount atomic.Int64
 	wasUsed        atomic.Bool
 	hasFailures    atomic.Bool
+	isSuperseded   atomic.Bool
 	// hasDigestRecords means that a copied segment was stored without its bytes, which no other gateway can then provide.
 	hasDigestRecords atomic.Bool
 	// synchronized is closed by the first event. From then on isLive is false only after a purge.
@@ -28,7 +29,9 @@ type Title struct {
 
 	mutex          sync.Mutex
 	isSynchronized bool
-	ready          indexSets
+	// isInUse is the value of the last Watcher.SetInUse. wasServed means that MarkServed was called since the last sweep.
+	isInUse, wasServed bool
+	ready              indexSets
 	// established holds the objects that were ready at the start of the subscription, or have been cached since.
 	established indexSets
 	fetches     map[fetchID]*sharedFetch
@@ -112,9 +115,37 @@ func (t *Title) GetCached(key segment.Key) *Object {
 	return object
 }
 
+// MarkServed notes that a viewer got an object of version, which is this title.
+// Without that, the store does not count the subscription of a superseded version as a watch.
+func (t *Title) MarkServed(version segment.TitleVersion) {
+	if !t.isSuperseded.Load() {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.wasServed = true; !t.isInUse {
+		t.isInUse = true
+		t.view.watcher.SetInUse(version, true)
+	}
+}
+
+// expireServing undoes MarkServed if that was not called since the previous sweep.
+func (t *Title) expireServing(version segment.TitleVersion) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isInUse && !t.wasServed {
+		t.isInUse = false
+		t.view.watcher.SetInUse(version, false)
+	}
+	t.wasServed = false
+}
+
 func (t *Title) applyEvent(event model.Event) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if event.Entry.Key.Track == segment.TrackSuperseded || event.Ready[segment.TrackSuperseded].Contains(0) {
+		t.isSuperseded.Store(true)
+	}
 	switch event.Kind {
 	case model.EventReady:
 		t.ready.addKey(event.Entry.Key)

@@ -42,6 +42,7 @@ type Store interface {
 // Watcher selects the titles whose events are delivered, as storeclient.Watcher does.
 type Watcher interface {
 	SubscribeRef(title segment.TitleRef)
+	SetInUse(title segment.TitleVersion, isInUse bool)
 	Unsubscribe(title segment.TitleVersion)
 	Close()
 }
@@ -177,7 +178,7 @@ func (v *View) sweepStripe(owner *stripe) {
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	for version, title := range owner.titles {
-		if !title.wasUsed.Swap(false) {
+		if title.expireServing(version); !title.wasUsed.Swap(false) {
 			v.removeIfUnreferencedLocked(owner, version)
 		}
 	}

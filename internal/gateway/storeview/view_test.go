@@ -12,6 +12,7 @@ import (
 
 type subscriptionSet map[segment.TitleVersion]bool
 
+func (subscriptionSet) SetInUse(segment.TitleVersion, bool)      {}
 func (s subscriptionSet) SubscribeRef(title segment.TitleRef)    { s[title.TitleVersion] = true }
 func (s subscriptionSet) Unsubscribe(title segment.TitleVersion) { delete(s, title) }
 func (s subscriptionSet) Close()                                 {}

@@ -3,11 +3,15 @@ package storeclient
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/store/model"
 )
+
+// coldTierOutageTimeout is below the minute after which a worker abandons a publish.
+const coldTierOutageTimeout = 50 * time.Second
 
 // readPackedObject asks each node at most once. The nodes have retried already,
 // and waiting for an unavailable tier would occupy the gateway's permits for other reads.
@@ -28,6 +32,12 @@ func (c *Client) readPackedObject(ctx context.Context, packed model.Entry) (Obje
 
 // isFreeingSpace reports whether full nodes move segments to the cold tier, so that a publish only has to wait.
 func (c *Client) isFreeingSpace() bool { return c.pool.GetView().HasWritableColdTier }
+
+// mayFreeSpace is isFreeingSpace, and also holds during the first coldTierOutageTimeout of an outage of the tier.
+func (c *Client) mayFreeSpace() bool {
+	view := c.pool.GetView()
+	return c.HasColdTier() && (view.HasWritableColdTier || time.Since(view.ColdTierChangeTime) < coldTierOutageTimeout)
+}
 
 // HasColdTier does not block.
 func (c *Client) HasColdTier() bool { return c.describeColdTier() != nil }

@@ -29,7 +29,8 @@ const maxSlack = time.Hour
 
 // Publish makes data the object of key unless the key already has one, and
 // returns the entry that holds the key. It retries until ctx ends, except after
-// ErrRetired and, without a cold tier, problem.StoreFull. The caller must not modify data afterwards,
+// ErrRetired and, unless a cold tier may free space, problem.StoreFull.
+// The caller must not modify data afterwards,
 // because an abandoned request may still be queued.
 func (c *Client) Publish(
 	ctx context.Context, key segment.Key, data []byte, isSealed bool,
@@ -93,7 +94,7 @@ func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
 		case response == nil:
 		// NOT_FOUND follows KEY_TAKEN if the store was restored in between.
 		case response.Code == storepb.Code_UNAVAILABLE || response.Code == storepb.Code_NOT_FOUND,
-			response.Code == storepb.Code_FULL && p.HasColdTier():
+			response.Code == storepb.Code_FULL && p.mayFreeSpace():
 			lastFailure = response
 		default:
 			return decodeResponse(p.object.Key, response)

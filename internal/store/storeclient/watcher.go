@@ -36,6 +36,7 @@ type subscription struct {
 	// titleID is empty if it is unknown.
 	titleID     string
 	hasSnapshot bool
+	isInUse     bool
 }
 
 // NewWatcher returns a watcher without subscriptions. onEvent is called from one
@@ -69,9 +70,22 @@ func (w *Watcher) SubscribeRef(ref segment.TitleRef) {
 	title := ref.TitleVersion
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.subscriptions[title] = subscription{titleID: ref.ID, hasSnapshot: w.subscriptions[title].hasSnapshot}
+	subscribed := w.subscriptions[title]
+	subscribed.titleID = ref.ID
+	w.subscriptions[title] = subscribed
 	w.unsent[title] = struct{}{}
 	w.hasChanges.Notify()
+}
+
+// SetInUse sets storepb.Subscription.IsInUse of a subscribed title, which causes another snapshot. It does not block.
+func (w *Watcher) SetInUse(title segment.TitleVersion, isInUse bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if subscribed, isSubscribed := w.subscriptions[title]; isSubscribed {
+		subscribed.isInUse = isInUse
+		w.subscriptions[title], w.unsent[title] = subscribed, struct{}{}
+		w.hasChanges.Notify()
+	}
 }
 
 // Unsubscribe stops the events of title, except one that is being delivered. It does not block.
@@ -112,7 +126,7 @@ func (w *Watcher) takeRequest() *storepb.WatchRequest {
 	for title := range w.unsent {
 		if subscribed, isSubscribed := w.subscriptions[title]; isSubscribed {
 			request.Subscriptions = append(request.Subscriptions,
-				&storepb.Subscription{Title: title.AppendTo(nil), TitleId: subscribed.titleID})
+				&storepb.Subscription{Title: title.AppendTo(nil), TitleId: subscribed.titleID, IsInUse: subscribed.isInUse})
 		} else {
 			request.UnsubscribedTitles = append(request.UnsubscribedTitles, title.AppendTo(nil))
 		}
@@ -168,7 +182,8 @@ func (w *Watcher) deliverEvent(event model.Event) {
 		delete(w.outdated, event.Title)
 	}
 	if isSubscribed && event.Kind == model.EventSnapshot {
-		w.subscriptions[event.Title] = subscription{titleID: subscribed.titleID, hasSnapshot: true}
+		subscribed.hasSnapshot = true
+		w.subscriptions[event.Title] = subscribed
 	} else if event.Kind == model.EventRetired {
 		delete(w.subscriptions, event.Title)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -42,6 +43,8 @@ type View struct {
 	Writable model.NodeSet
 	// HasWritableColdTier means that some nodes can move objects to the cold tier.
 	HasWritableColdTier bool
+	// ColdTierChangeTime is when HasWritableColdTier last changed, or else when the pool was created.
+	ColdTierChangeTime time.Time
 	// Outdated is closed when the pool has a newer View.
 	Outdated chan struct{}
 
@@ -82,6 +85,10 @@ func (p *Pool) updateViewLocked(members []Member) {
 	}
 	if p.config.Local != nil {
 		view.Live = model.NodeSet(p.config.Local.GetState().GetLiveNodes())
+	}
+	view.ColdTierChangeTime = cmp.Or(previous.ColdTierChangeTime, p.creationTime)
+	if view.HasWritableColdTier != previous.HasWritableColdTier {
+		view.ColdTierChangeTime = time.Now()
 	}
 	if view.Reachable != previous.Reachable {
 		view.ReachableSince = time.Now()

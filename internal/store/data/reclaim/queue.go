@@ -124,6 +124,7 @@ func (q *Queue) takeFiles() (files []shardlog.FileID, addedCount uint64) {
 func (q *Queue) Run(ctx context.Context, config Config) {
 	defer q.takeFiles()
 	orphanCheck := rate.Sometimes{Interval: max(orphanCheckFactor*config.UploadTimeout, pollInterval)}
+	var previousCount uint64
 	for wait.Sleep(ctx, pollInterval) == nil {
 		if config.Consensus.GetStatus().Reason != "" {
 			continue
@@ -133,7 +134,13 @@ func (q *Queue) Run(ctx context.Context, config Config) {
 		if len(files) == 0 {
 			continue
 		}
-		failed, err := config.runRound(ctx, q.recordExtents(config.Log, files))
+		hasCopies := false
+		failed, err := config.runRound(ctx, q.recordExtents(config.Log, files), func(sparse []shardlog.Record) {
+			for file := range config.copyRecords(ctx, sparse) {
+				hasCopies = true
+				q.AddFiles(file)
+			}
+		})
 		if err != nil && ctx.Err() == nil {
 			config.Logger.Warn("could not reclaim disk space", "file_count", len(failed), "error", err)
 		}
@@ -142,7 +149,11 @@ func (q *Queue) Run(ctx context.Context, config Config) {
 		}
 		q.mutex.Lock()
 		if err == nil {
-			q.reclaimedCount, q.fileFailure = addedCount, nil
+			// After copies, only the next round frees the originals.
+			if q.reclaimedCount, q.fileFailure = addedCount, nil; hasCopies {
+				q.reclaimedCount = previousCount
+			}
+			previousCount = addedCount
 		} else if errors.Is(err, errFileFailure) {
 			q.fileFailure = err
 		}

@@ -44,7 +44,10 @@ type Config struct {
 // runRound cannot race a publish. The extents fix the set of records. It commits an abort
 // of every upload that could hold a receipt for one of them, and only then asks
 // the index which records are referenced. No later command can add a reference.
-func (c Config) runRound(ctx context.Context, extents []shardlog.Extent) (failed []shardlog.Extent, err error) {
+// It passes to onSparse the result of shardlog.FindSparseRecords for each file.
+func (c Config) runRound(
+	ctx context.Context, extents []shardlog.Extent, onSparse func([]shardlog.Record),
+) (failed []shardlog.Extent, err error) {
 	abort := index.AbortUploads{BeforeIndex: c.Consensus.GetIndex().GetState().AppliedIndex + 1}
 	if err := wait.Sleep(ctx, c.UploadTimeout); err != nil {
 		return extents, err
@@ -57,14 +60,21 @@ func (c Config) runRound(ctx context.Context, extents []shardlog.Extent) (failed
 	}
 	limiter := rate.NewLimiter(maxRecordsPerSecond, maxRecordsPerSecond/100)
 	for _, extent := range extents {
+		var live []shardlog.Record
 		reclaimError := c.Log.Reclaim(extent, func(record shardlog.Record) (bool, error) {
 			if err := limiter.Wait(ctx); err != nil {
 				return false, err
 			}
-			return c.isReferenced(record)
+			isReferenced, err := c.isReferenced(record)
+			if isReferenced {
+				live = append(live, record)
+			}
+			return isReferenced, err
 		})
 		if reclaimError != nil {
 			failed, err = append(failed, extent), reclaimError
+		} else {
+			onSparse(shardlog.FindSparseRecords(extent, live))
 		}
 	}
 	if err == nil || ctx.Err() != nil {

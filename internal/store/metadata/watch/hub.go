@@ -54,6 +54,13 @@ type subscribedTitle struct {
 	id string
 	// Only a title with entries has a watch time, so that requests for unknown versions leave no record.
 	hasEntries bool
+	// Gateways subscribe to a superseded version to find the next one. So only its users, a subset of subscribers, watch it.
+	isSuperseded bool
+	users        []*stream
+}
+
+func (t subscribedTitle) isWatched() bool {
+	return t.hasEntries && (!t.isSuperseded || len(t.users) > 0)
 }
 
 // NewHub returns a hub without streams. The caller must call Run.
@@ -91,7 +98,7 @@ func (h *Hub) markSubscribedTitles() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for title, subscribed := range h.titles {
-		if subscribed.hasEntries {
+		if subscribed.isWatched() {
 			h.recorder.markWatched(title, subscribed.id, nil)
 		}
 	}
@@ -99,7 +106,7 @@ func (h *Hub) markSubscribedTitles() {
 
 // observeEntries notes that a subscribed title has entries. If its committed watch time is old, it returns
 // true and queues the snapshot for subscriber once the new time is durable, so that no crash can hide the watch.
-func (h *Hub) observeEntries(subscriber *stream, recorded index.Title) (isDeferred bool) {
+func (h *Hub) observeEntries(subscriber *stream, recorded index.Title, isSuperseded bool) (isDeferred bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	title := recorded.TitleVersion
@@ -107,9 +114,9 @@ func (h *Hub) observeEntries(subscriber *stream, recorded index.Title) (isDeferr
 	if !isSubscribed {
 		return false
 	}
-	subscribed.hasEntries = true
+	subscribed.hasEntries, subscribed.isSuperseded = true, subscribed.isSuperseded || isSuperseded
 	h.titles[title] = subscribed
-	if !recorded.WatchedAt.IsZero() && time.Since(recorded.WatchedAt) > maxRecordAge {
+	if subscribed.isWatched() && !recorded.WatchedAt.IsZero() && time.Since(recorded.WatchedAt) > maxRecordAge {
 		h.recorder.markWatched(title, subscribed.id, func() { subscriber.queueSnapshot(title) })
 		return true
 	}
@@ -133,8 +140,8 @@ func (h *Hub) PublishChanges(changes index.Changes) {
 		if !isSubscribed {
 			continue
 		}
-		if !subscribed.hasEntries {
-			subscribed.hasEntries = true
+		if isMarker := entry.Key.Track == segment.TrackSuperseded; isMarker || !subscribed.hasEntries {
+			subscribed.hasEntries, subscribed.isSuperseded = true, subscribed.isSuperseded || isMarker
 			h.titles[entry.Key.Title] = subscribed
 			h.recorder.markWatched(entry.Key.Title, subscribed.id, nil)
 		}
@@ -152,7 +159,7 @@ func (h *Hub) PublishChanges(changes index.Changes) {
 	}
 }
 
-func (h *Hub) subscribe(subscriber *stream, title segment.TitleVersion, id string) error {
+func (h *Hub) subscribe(subscriber *stream, title segment.TitleVersion, id string, isInUse bool) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(subscriber.titles) >= maxSubscriptions {
@@ -164,8 +171,18 @@ func (h *Hub) subscribe(subscriber *stream, title segment.TitleVersion, id strin
 		subscribed.subscribers = append(subscribed.subscribers, subscriber)
 	}
 	subscribed.id = cmp.Or(id, subscribed.id)
+	if h.removeUserLocked(subscriber, title, &subscribed); isInUse {
+		subscribed.users = append(subscribed.users, subscriber)
+	}
 	h.titles[title] = subscribed
 	return nil
+}
+
+func (h *Hub) removeUserLocked(subscriber *stream, title segment.TitleVersion, subscribed *subscribedTitle) {
+	if offset := slices.Index(subscribed.users, subscriber); offset >= 0 {
+		subscribed.users = slices.Delete(subscribed.users, offset, offset+1)
+		h.recorder.markWatched(title, subscribed.id, nil)
+	}
 }
 
 func (h *Hub) unsubscribe(subscriber *stream, title segment.TitleVersion) {
@@ -177,13 +194,14 @@ func (h *Hub) unsubscribe(subscriber *stream, title segment.TitleVersion) {
 func (h *Hub) unsubscribeLocked(subscriber *stream, title segment.TitleVersion) {
 	delete(subscriber.titles, title)
 	subscribed := h.titles[title]
+	h.removeUserLocked(subscriber, title, &subscribed)
 	subscribed.subscribers = slices.DeleteFunc(subscribed.subscribers, func(other *stream) bool { return other == subscriber })
 	if len(subscribed.subscribers) > 0 {
 		h.titles[title] = subscribed
 		return
 	}
 	delete(h.titles, title)
-	if subscribed.hasEntries {
+	if subscribed.isWatched() {
 		h.recorder.markWatched(title, subscribed.id, nil)
 	}
 }

@@ -141,7 +141,7 @@ func (s *stream) addSubscription(subscription *storepb.Subscription, response *s
 	if subscription.TitleId != "" && segment.HashTitle(subscription.TitleId) != title.TitleHash {
 		subscription.TitleId = ""
 	}
-	if err := s.hub.subscribe(s, title, subscription.TitleId); err != nil {
+	if err := s.hub.subscribe(s, title, subscription.TitleId, subscription.IsInUse); err != nil {
 		return err
 	}
 	return s.addSnapshot(title, response, true)
@@ -157,7 +157,8 @@ func (s *stream) addSnapshot(title segment.TitleVersion, response *storepb.Watch
 		return err
 	}
 	if canDefer && len(ready) > 0 {
-		if recorded, err := s.hub.config.Index.GetTitle(title); err != nil || s.hub.observeEntries(s, recorded) {
+		recorded, err := s.hub.config.Index.GetTitle(title)
+		if err != nil || s.hub.observeEntries(s, recorded, ready[segment.TrackSuperseded].Contains(0)) {
 			return err
 		}
 	}
