@@ -187,12 +187,14 @@ func (f *commandFixture) startSealFromPipe(flags, output string) *runningCommand
 	return command
 }
 
-// lockDirectory stops each command just before it replaces a file in name, until the result is closed.
-func (f *commandFixture) lockDirectory(name string) io.Closer {
-	directory, err := os.Open(f.getPath(name))
+// lockDirectory stops each command just before it replaces a file in name, until unlock is called.
+func (f *commandFixture) lockDirectory(name string) (unlock func()) {
+	directory, err := os.OpenRoot(f.getPath(name))
 	require.NoError(f, err)
-	require.NoError(f, filereplace.LockDirectory(f.Context(), directory))
-	return directory
+	f.Cleanup(func() { _ = directory.Close() })
+	unlock, err = filereplace.LockDirectory(f.Context(), directory)
+	require.NoError(f, err)
+	return unlock
 }
 
 func (f *commandFixture) listFiles(pattern string) []string {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -55,6 +56,7 @@ var destructiveCommandCases = map[string]map[string]func(*commandFixture){
 	"keygen": {
 		"unreadable/encrypted file": addKeyToEncryptedFile,
 		"interrupted/commit":        interruptKeygen,
+		"concurrent/cluster":        addKeyInLockedDataDirectory,
 		"concurrent/addition":       addKeysConcurrently,
 	},
 	"certs": {
@@ -125,8 +127,7 @@ func sealTitleWithoutChunk(f *commandFixture) {
 // interruptSeal ends the input before the signal arrives, as Ctrl-C can do to a pipeline.
 func interruptSeal(f *commandFixture, name string) {
 	f.runCommand("seal -i key first archive/" + name)
-	lock := f.lockDirectory("archive")
-	defer lock.Close()
+	defer f.lockDirectory("archive")()
 	command := f.startSealFromPipe("--force", "archive/"+name)
 	require.NoError(f, command.input.Close())
 	require.NoError(f, command.Process.Signal(syscall.SIGINT))
@@ -209,16 +210,16 @@ func replaceManifestWithEscrow(line string) func(*commandFixture) {
 }
 
 // startManifestCommit returns a command that waits to replace the manifest of the input "second".
-func startManifestCommit(f *commandFixture, line string) (_ *runningCommand, unlock func() error) {
+func startManifestCommit(f *commandFixture, line string) (_ *runningCommand, unlock func()) {
 	f.runCommand("seal -i key second archive/film.playhead")
 	f.writeGCMChunks("archive/film")
 	if strings.HasPrefix(line, "manifest") {
 		line += " archive/film/part-0 archive/film/part-1 archive/film/part-2"
 	}
-	lock := f.lockDirectory("archive")
+	unlock = f.lockDirectory("archive")
 	command := f.startCommand(line)
 	f.waitForFile("archive/.tmp*")
-	return command, lock.Close
+	return command, unlock
 }
 
 func interruptManifestCommit(line string) func(*commandFixture) {
@@ -226,7 +227,7 @@ func interruptManifestCommit(line string) func(*commandFixture) {
 		command, unlock := startManifestCommit(f, line)
 		require.NoError(f, command.Process.Signal(syscall.SIGTERM))
 		f.requireFailure(command)
-		require.NoError(f, unlock())
+		unlock()
 		f.requireTitle("film.playhead", "key", "second")
 	}
 }
@@ -236,7 +237,7 @@ func replaceManifestDuringCommit(line string) func(*commandFixture) {
 		f.runCommand("seal -i key second archive/newer.playhead")
 		command, unlock := startManifestCommit(f, line)
 		f.renameFile("archive/newer.playhead", "archive/film.playhead")
-		require.NoError(f, unlock())
+		unlock()
 		f.requireFailure(command, "another process")
 		f.requireTitle("film.playhead", "key", "second")
 	}
@@ -361,20 +362,20 @@ func rotateKeyAsRoot(f *commandFixture) {
 }
 
 // startRekeyCommit returns a command that waits to replace the manifest of the input "first".
-func startRekeyCommit(f *commandFixture) (_ *runningCommand, unlock func() error) {
+func startRekeyCommit(f *commandFixture) (_ *runningCommand, unlock func()) {
 	f.runCommand("seal -i key first archive/film.playhead")
 	f.rotateKey()
-	lock := f.lockDirectory("archive")
+	unlock = f.lockDirectory("archive")
 	command := f.startCommand("rekey archive -i key")
 	f.waitForFile("archive/.tmp*")
-	return command, lock.Close
+	return command, unlock
 }
 
 func interruptRekey(f *commandFixture) {
 	command, unlock := startRekeyCommit(f)
 	require.NoError(f, command.Process.Signal(syscall.SIGINT))
 	f.requireFailure(command, "keep the old keys")
-	require.NoError(f, unlock())
+	unlock()
 	f.runCommand("rekey archive -i key")
 	f.requireTitle("film.playhead", "new-key", "first")
 }
@@ -383,7 +384,7 @@ func rekeyDuringReplacement(f *commandFixture) {
 	f.runCommand("seal -i key second archive/.newer.playhead")
 	command, unlock := startRekeyCommit(f)
 	f.renameFile("archive/.newer.playhead", "archive/film.playhead")
-	require.NoError(f, unlock())
+	unlock()
 	f.requireSuccess(command)
 	f.requireTitle("film.playhead", "new-key", "second")
 }
@@ -403,13 +404,24 @@ func addKeyToEncryptedFile(f *commandFixture) {
 }
 
 func interruptKeygen(f *commandFixture) {
-	before, lock := f.readFile("key"), f.lockDirectory(".")
-	defer lock.Close()
+	before := f.readFile("key")
+	defer f.lockDirectory(".")()
 	command := f.startCommand("keygen --add key")
 	require.NoError(f, command.Process.Signal(syscall.SIGINT))
 	require.Error(f, command.Wait())
 	require.Empty(f, command.stdout.String())
 	require.Equal(f, before, f.readFile("key"))
+}
+
+// addKeyInLockedDataDirectory holds the lock that "playhead up" holds on its data directory.
+func addKeyInLockedDataDirectory(f *commandFixture) {
+	directory, err := os.Open(f.directory)
+	require.NoError(f, err)
+	defer directory.Close()
+	require.NoError(f, syscall.Flock(int(directory.Fd()), syscall.LOCK_EX))
+	command := f.startCommand("keygen --add key")
+	defer time.AfterFunc(commandStepTimeout, func() { _ = command.Process.Kill() }).Stop()
+	f.requireSuccess(command)
 }
 
 // runConcurrently starts all command lines at once, and returns the outputs.

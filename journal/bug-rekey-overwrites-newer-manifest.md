@@ -6,7 +6,7 @@
 - **Fix:** `Store.Replace` commits only over the revision that was read: with `If-Match` or `If-None-Match` in S3, and under
   `flock` in a directory. `rekey` then reads the manifest again, up to three times. The condition uses the ETag, not the revision
   in the stanza. A server that ignores or refuses the headers gets a comparison just before the commit.
-- **Cost:** none in requests. On NFS the lock covers one machine, so two machines keep a window from the comparison to the rename.
+- **Cost:** none in requests. In a directory, a lock file is created and removed for each commit.
 - **Test:** `TestDestructiveCommandsLoseNoTitleOrKey/rekey/concurrent/replacement` in e2e.
   `TestReplaceSendsItsConditionWithTheCommit` in internal/source/objectstore.
 

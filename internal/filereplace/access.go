@@ -1,37 +1,17 @@
-// Package filereplace has the steps with which a command replaces a file that other processes and accounts use.
 package filereplace
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	lockRetryInterval = 2 * time.Millisecond
-	aclAttribute      = "system.posix_acl_access"
-	maxACLBytes       = 8 << 10
+	aclAttribute = "system.posix_acl_access"
+	maxACLBytes  = 8 << 10
 )
-
-// LockDirectory waits for an exclusive advisory lock, which lasts until directory is closed.
-// On NFS, it excludes only the processes of this machine.
-func LockDirectory(ctx context.Context, directory *os.File) error {
-	for {
-		if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
-			return os.NewSyscallError("flock", err)
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait for another process to unlock the directory: %w", ctx.Err())
-		case <-time.After(lockRetryInterval):
-		}
-	}
-}
 
 // CopyAccess gives file the owner, group, mode and ACL of replaced. If this account may not
 // set the owner or the group, it fails unless the mode keeps file readable for them.

@@ -125,14 +125,16 @@ func updateLines(ctx context.Context, path string, update func(lines []string) (
 	if err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(target))
+	directory, err := os.OpenRoot(filepath.Dir(target))
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	if err := filereplace.LockDirectory(ctx, directory); err != nil {
+	unlock, err := filereplace.LockDirectory(ctx, directory)
+	if err != nil {
 		return err
 	}
+	defer unlock()
 	lines, err := readLines(target)
 	if err != nil {
 		return err

@@ -36,14 +36,16 @@ func Issue(ctx context.Context, authorityDirectory, name string, lifetime time.D
 	if err := os.MkdirAll(nodeDirectory, 0o700); err != nil {
 		return err
 	}
-	directory, err := os.Open(authorityDirectory)
+	directory, err := os.OpenRoot(authorityDirectory)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	if err := filereplace.LockDirectory(ctx, directory); err != nil {
+	unlock, err := filereplace.LockDirectory(ctx, directory)
+	if err != nil {
 		return err
 	}
+	defer unlock()
 	authority, err := loadOrCreateAuthority(authorityDirectory)
 	if err != nil {
 		return fmt.Errorf("certificate authority in %s: %w", authorityDirectory, err)

@@ -46,14 +46,16 @@ func (s *directoryStore) Replace(ctx context.Context, replaced Object, content i
 		name = target
 	}
 	return s.writeFile(name, content, func(root sourceRoot, temporaryName string) error {
-		directory, err := root.Open(path.Dir(name))
+		directory, err := root.OpenRoot(path.Dir(name))
 		if err != nil {
 			return err
 		}
 		defer directory.Close()
-		if err := filereplace.LockDirectory(ctx, directory); err != nil {
+		unlock, err := filereplace.LockDirectory(ctx, directory)
+		if err != nil {
 			return err
 		}
+		defer unlock()
 		if err := cmp.Or(CheckReplaceable(ctx, s, replaced), ctx.Err()); err != nil {
 			return err
 		}
