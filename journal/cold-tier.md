@@ -79,6 +79,5 @@ and waits for its slowest pack. System calls take 44% of the CPU time, and SHA-2
 ## Left open
 - Moves were not measured on separate machines, nor with a large index, which each plan scans.
 - Nothing moves back, so each gateway cache miss of a title that becomes popular again costs a request to the tier.
-- No scrub reads the tier. An upload is checked by its size and table: `Content-MD5` would need the whole pack in memory.
+- No scrub reads the tier.
 - A response waits for its grant in memory, bounded only by the gateways' read limits. Holding a permit until then would let a paused gateway take all of them.
-- If a title is purged while its lost mover is paused, and that mover wakes and crashes right after its upload, the pack stays.
