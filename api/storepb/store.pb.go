@@ -962,9 +962,11 @@ type NodeState struct {
 	// The Member.incarnation of this process. Zero until it has applied its own start.
 	Incarnation uint64 `protobuf:"varint,40,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Why the node's disk completes no writes. Empty if it does.
-	DiskFault     string `protobuf:"bytes,41,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskFault string `protobuf:"bytes,41,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	// A read of the node's disk is overdue, so readers should prefer the other nodes.
+	HasStalledReads bool `protobuf:"varint,42,opt,name=has_stalled_reads,json=hasStalledReads,proto3" json:"has_stalled_reads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -1198,6 +1200,13 @@ func (x *NodeState) GetDiskFault() string {
 		return x.DiskFault
 	}
 	return ""
+}
+
+func (x *NodeState) GetHasStalledReads() bool {
+	if x != nil {
+		return x.HasStalledReads
+	}
+	return false
 }
 
 type ColdTierState struct {
@@ -1844,7 +1853,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xd5\b\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x81\t\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1885,7 +1894,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\tcold_tier\x18\x1e \x01(\v2 .playhead.store.v1.ColdTierStateR\bcoldTier\x12 \n" +
 	"\vincarnation\x18( \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"disk_fault\x18) \x01(\tR\tdiskFault\"\xd9\x01\n" +
+	"disk_fault\x18) \x01(\tR\tdiskFault\x12*\n" +
+	"\x11has_stalled_reads\x18* \x01(\bR\x0fhasStalledReads\"\xd9\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	minGain           = 1.5
 	maxLostTime       = 7 * stateRefreshInterval
 	inclusionDuration = time.Second
+	// A node gets no publishes while its storepb.NodeLoad.StallSeconds exceeds that of f+1 others by maxExtraStallSeconds.
+	maxExtraStallSeconds = 0.5
 	// idleBytesPerSecond is the lowest speed, so that all nodes of an idle store are equally fast.
 	idleBytesPerSecond = 100e3
 )
@@ -71,6 +74,7 @@ func (t *availabilityTracker) updateVote(
 			unmeasured |= model.NewNodeSet(member.ID)
 		}
 	}
+	live &^= t.findStalledNodes(live, replicated.GetFaultTolerance())
 	if !reachable.HasMajorityOf(replicated.GetMemberSet()) {
 		t.isolationTime = time.Now()
 	}
@@ -82,6 +86,19 @@ func (t *availabilityTracker) updateVote(
 		t.current = model.Availability{Live: live, Slow: slow &^ unmeasured}
 	}
 	return t.current
+}
+
+// findStalledNodes finds what speeds cannot show: an idle node is as slow as one whose disk or proposals hang.
+func (t *availabilityTracker) findStalledNodes(live model.NodeSet, faultTolerance int) (stalled model.NodeSet) {
+	getStall := func(node model.NodeID) float32 { return t.nodes[node].lastState.GetLoad().GetStallSeconds() }
+	nodes := live.ListIDs()
+	slices.SortFunc(nodes, func(left, right model.NodeID) int { return cmp.Compare(getStall(left), getStall(right)) })
+	for _, node := range nodes[min(faultTolerance, len(nodes)):] {
+		if getStall(node)-getStall(nodes[faultTolerance]) > maxExtraStallSeconds {
+			stalled |= model.NewNodeSet(node)
+		}
+	}
+	return stalled
 }
 
 // updateSlowNodes returns the slow nodes. A node that is neither in measured nor in silent keeps its lostTime.

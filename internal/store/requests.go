@@ -181,11 +181,8 @@ func (s *server) readRecord(record shardlog.Record) ([]byte, error) {
 		s.metrics.shardReadBytes.Add(float64(len(data)))
 		return data, nil
 	}
-	// A reader with a stale placement is no evidence of damage.
-	entry, _ := s.index.Lookup(record.Key)
-	if referenced, _ := shardlog.FindRecord(entry, s.config.ID); referenced == record {
+	if s.repairer.ReportFailedRead(record) {
 		s.metrics.shardReadFailures.Inc()
-		s.repairer.ReportSuspect(record.Key)
 	}
 	return nil, err
 }

@@ -27,7 +27,11 @@ const (
 	replacementReserveBytes = indexReserveBytes / 2
 	// writeFailureBackoff is the time after a failed write for which uploads leave this node out.
 	writeFailureBackoff = 2 * time.Second
-	shutdownReason      = "the node is shutting down"
+	// maxDiskStall is the duration of one read or write from which the disk counts as failed.
+	maxDiskStall = 5 * time.Second
+	// maxReadStall is the duration of one read from which readers avoid the node.
+	maxReadStall   = 500 * time.Millisecond
+	shutdownReason = "the node is shutting down"
 )
 
 // watermarks holds the share of the capacity at which each storepb.DiskLevel above normal begins.
@@ -68,6 +72,9 @@ func (s *server) refreshState() {
 	if previous.GetSlowNodes() != state.SlowNodes {
 		s.logger.Warn("the set of slow store nodes changed", "nodes", fmt.Sprintf("%d", model.NodeSet(state.SlowNodes).ListIDs()))
 	}
+	if previous.GetDiskFault() == "" && state.DiskFault != "" {
+		s.logger.Error("the disk is failing", "fault", state.DiskFault)
+	}
 	if previous.GetDiskLevel() != state.DiskLevel {
 		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),
 			"shard_bytes", state.ShardBytes, "capacity_bytes", state.CapacityBytes)
@@ -98,7 +105,11 @@ func (s *server) collectState() *storepb.NodeState {
 	state.DiskLevel = computeDiskLevel(state.ShardBytes, state.CapacityBytes)
 	failureTime := s.lastWriteFailure.Load()
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
-	state.AcceptsShards = status.CanWrite && !isDiskFailing
+	state.Load.StallSeconds = float32(max(status.WriteStall, status.ProposalStall, s.shards.GetWriteStall()).Seconds())
+	state.HasStalledReads = s.shards.GetReadStall() > maxReadStall
+	state.DiskFault = s.describeDiskFault(status.WriteStall)
+	state.Repair.IsComplete = state.Repair.IsComplete && state.DiskFault == ""
+	state.AcceptsShards = status.CanWrite && !isDiskFailing && s.shards.GetFault() == nil
 	vote := s.availability.updateVote(state, s.writer.Pool.GetMembers(), replicated)
 	state.LiveNodes, state.SlowNodes = uint32(vote.Live), uint32(vote.Slow)
 	if state.DiskLevel >= storepb.DiskLevel_DISK_REFUSES_SOON && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
@@ -123,6 +134,20 @@ func (s *server) collectState() *storepb.NodeState {
 		})
 	}
 	return state
+}
+
+// describeDiskFault returns the storepb.NodeState.DiskFault. logStall is the age of the Raft log's write in progress.
+func (s *server) describeDiskFault(logStall time.Duration) string {
+	switch fault := s.shards.GetFault(); {
+	case fault != nil:
+		return fault.Error()
+	case max(logStall, s.shards.GetWriteStall()) > maxDiskStall:
+		return fmt.Sprintf("a write has not completed within %s", maxDiskStall)
+	case s.shards.GetReadStall() > maxDiskStall:
+		return fmt.Sprintf("a read has not completed within %s", maxDiskStall)
+	default:
+		return ""
+	}
 }
 
 // describeUnaddedPeers names the nodes of an interrupted growth. A recovery after quorum loss would wait for them.

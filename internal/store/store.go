@@ -46,6 +46,7 @@ const (
 	scrubCursorName        = "scrub-cursor.v1"
 	reclaimQueueName       = "reclaim-queue.v1"
 	coldLocationName       = "cold-location.v1"
+	suspectFilesName       = "suspect-files.v1"
 	watchBacklogName       = "watch-backlog.v1"
 	maxCachedRetiredTitles = 100_000
 	drainTimeout           = time.Second
@@ -190,7 +191,8 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	s.writer.Pool.EnableFrequentHeartbeats()
 	s.repairer = repair.New(repair.Config{
 		ID: config.ID, Consensus: s.consensus, Log: s.shards, Writer: &s.writer, Exchange: s.exchange,
-		BytesPerSecond: config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
+		SuspectFilesPath: filepath.Join(config.DataDirectory, suspectFilesName),
+		BytesPerSecond:   config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
 	})
 	s.coldTier, err = cold.New(cold.Config{
 		Location: config.ColdTier, ID: config.ID, Consensus: s.consensus, Pool: s.writer.Pool, Exchange: s.exchange,
@@ -235,6 +237,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
 		s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run, s.coldTier.Run,
+		s.repairer.MonitorFiles, s.repairer.ProbeDisk,
 		func(ctx context.Context) { s.reclaimQueue.FreePackedRecords(ctx, s.shards) },
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {

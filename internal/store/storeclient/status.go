@@ -116,6 +116,10 @@ func listAdvice(members []transport.Member) (advice []string) {
 		if state.GetWaitingFor() == "" {
 			advice = append(advice, state.GetAdvice()...)
 		}
+		if fault := state.GetDiskFault(); fault != "" {
+			advice = append(advice, fmt.Sprintf("store node %d has a failing disk (%s): repair or replace it, "+
+				"or stop the node and run `playhead store declare-lost %[1]d`", member.ID, fault))
+		}
 		if state.GetRepair().GetHasDestroyedEntries() {
 			advice = append(advice, destroyedAdvice)
 		}
@@ -161,5 +165,8 @@ func IsPending(member client.StoreMember) bool {
 }
 
 func formatLabel(member transport.Member) string {
+	if name := member.GetLastState().GetName(); name != "" {
+		return fmt.Sprintf("store node %d (%s, %s)", member.ID, name, member.Address)
+	}
 	return fmt.Sprintf("store node %d (%s)", member.ID, member.Address)
 }

@@ -12,6 +12,7 @@ import (
 type stateSummary struct {
 	isReachable, canCommit, acceptsShards   bool
 	isColdTierReachable, isColdTierWritable bool
+	hasStalledReads                         bool
 	availability                            model.Availability
 	diskLevel                               storepb.DiskLevel
 	blocker                                 storepb.Blocker
@@ -28,6 +29,7 @@ func summarizeState(state *storepb.NodeState) stateSummary {
 		availability: model.Availability{Live: model.NodeSet(state.LiveNodes), Slow: model.NodeSet(state.SlowNodes)},
 		diskLevel:    state.DiskLevel, leaderID: state.LeaderId, membershipIndex: state.MembershipIndex, clusterID: state.ClusterId,
 		isColdTierReachable: state.ColdTier.GetIsReachable(), isColdTierWritable: state.ColdTier.GetIsWritable(),
+		hasStalledReads: state.HasStalledReads,
 	}
 }
 

@@ -69,7 +69,7 @@ func (c *Connection) GetState() *storepb.NodeState {
 
 // IsResponsive reports whether the node is connected and has recently answered as quickly as others.
 func (c *Connection) IsResponsive() bool {
-	if c.GetReachableState() == nil {
+	if !c.canServeReads() {
 		return false
 	}
 	c.mutex.Lock()
@@ -80,11 +80,16 @@ func (c *Connection) IsResponsive() bool {
 	return c.overdueCount == 0 && c.penaltyEnd.IsZero()
 }
 
-// isStalled reports whether the node is unreachable or has an overdue call.
+func (c *Connection) canServeReads() bool {
+	state := c.GetReachableState()
+	return state != nil && !state.HasStalledReads
+}
+
+// isStalled reports whether the node is unreachable, or has an overdue call or disk read.
 func (c *Connection) isStalled() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.overdueCount > 0 || c.GetReachableState() == nil
+	return c.overdueCount > 0 || !c.canServeReads()
 }
 
 func (c *Connection) countCalls() int {

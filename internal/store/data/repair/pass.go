@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
+	"github.com/dimora/playhead/internal/store/transport/grant"
 )
 
 const (
@@ -108,7 +109,7 @@ func (p *pass) checkKeys(ctx context.Context, keys keySet) {
 		case err == nil:
 			p.checkEntry(ctx, entry, p.isIntact)
 		case !errors.Is(err, model.ErrNotFound) && !errors.Is(err, model.ErrRetired):
-			p.ReportSuspect(key)
+			p.reportSuspect(key)
 		}
 	}
 }
@@ -161,27 +162,34 @@ func (r *Repairer) isOutdated(entry model.Entry) bool {
 	return errors.Is(err, model.ErrRetired) || current.Revision > entry.Revision
 }
 
-func (r *Repairer) recodeObject(ctx context.Context, object upload.Object) (model.Upload, error) {
-	_, outbound := r.Exchange.GetQueues()
-	releaseGrant, err := outbound.AcquireForRepair(ctx, codedBytesPerByte*len(object.Data))
+// runTransfer calls transfer once queue has granted byteCount. The timeout begins then: under load the wait for the
+// grant can exceed it, and every repair would reach the head of the queue only to expire.
+func runTransfer[Result any](
+	ctx context.Context, queue *grant.Queue, byteCount int, transfer func(context.Context) (Result, error),
+) (result Result, err error) {
+	releaseGrant, err := queue.AcquireForRepair(ctx, byteCount)
 	if err != nil {
-		return model.Upload{}, err
+		return result, err
 	}
 	defer releaseGrant()
-	return r.Writer.NewUpload(object).WriteShards(ctx)
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	return transfer(ctx)
+}
+
+// lacksSpaceFor reports whether this node has never held record, and has used its whole capacity. The watermarks do
+// not apply, because the disk that this one replaces may have passed them.
+func (r *Repairer) lacksSpaceFor(record shardlog.Record) bool {
+	self, isMember := r.Writer.Pool.FindMember(r.ID)
+	usedBytes := r.Log.GetAllocatedBytes() + r.Log.GetQueuedBytes()
+	return isMember && !r.Log.Contains(record) && usedBytes >= self.GetState().GetCapacityBytes()
 }
 
 func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found defect) error {
-	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
-	defer cancel()
-	inbound, _ := r.Exchange.GetQueues()
-	releaseGrant, err := inbound.AcquireForRepair(ctx, entry.Size)
-	if err != nil {
-		r.deferRepair(entry.Key, found) // Publishes have used the whole link.
-		return nil
-	}
-	data, err := r.Writer.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
-	releaseGrant()
+	inbound, outbound := r.Exchange.GetQueues()
+	data, err := runTransfer(ctx, inbound, entry.Size, func(ctx context.Context) ([]byte, error) {
+		return r.Writer.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
+	})
 	if err != nil && r.isOutdated(entry) {
 		r.deferRepair(entry.Key, found) // A recode, a move or a purge freed the shards, so they are not destroyed.
 		return nil
@@ -193,22 +201,26 @@ func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found def
 	successCount := r.restoredCount
 	record, isHolder := shardlog.FindRecord(entry, r.ID)
 	// A replacement disk can be too small for the shards of its predecessor.
-	mustMove := isHolder && !r.Log.Contains(record) && r.Writer.GetPolicy(r.Writer.GetState()).Full.Contains(r.ID)
+	mustMove := isHolder && r.lacksSpaceFor(record)
 	if mustMove {
 		object.Previous.Holders = slices.DeleteFunc(slices.Clone(entry.Placement.Holders),
 			func(holder model.Holder) bool { return holder.Node == r.ID })
 	}
 	if found == missingShard && !mustMove {
 		object.Upload = entry.Placement.Upload
-		command.Upload, err = r.Writer.RewriteShard(ctx, object, int(entry.Placement.DataShardCount), record.Index, r.ID)
+		writeContext, cancel := context.WithTimeout(ctx, repairTimeout)
+		defer cancel()
+		command.Upload, err = r.Writer.RewriteShard(writeContext, object, int(entry.Placement.DataShardCount), record.Index, r.ID)
 	} else {
 		object.Upload, successCount = model.UploadID(rand.Uint64()), r.recodedCount
-		command.Upload, err = r.recodeObject(ctx, object)
+		command.Upload, err = runTransfer(ctx, outbound, codedBytesPerByte*len(data), r.Writer.NewUpload(object).WriteShards)
 	}
 	if err != nil {
 		return fmt.Errorf("repair %s: %w", entry.Key, err)
 	}
 	failpoint.PauseIfArmed(failpoint.CommitHook)
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
 	results, err := r.Consensus.Propose(ctx, command)
 	if err != nil {
 		return fmt.Errorf("repair %s: %w", entry.Key, err)

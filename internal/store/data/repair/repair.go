@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,8 +45,10 @@ type Config struct {
 	Exchange  *transport.Server
 	// BytesPerSecond limits the object bytes that this node repairs.
 	BytesPerSecond int
-	Logger         *slog.Logger
-	Metrics        prometheus.Registerer
+	// SuspectFilesPath names the file that lists the shard files with unrepaired damage.
+	SuspectFilesPath string
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
 }
 
 // Repairer runs the repairs of one node.
@@ -56,6 +59,13 @@ type Repairer struct {
 	restoredCount, recodedCount, failedCount prometheus.Counter
 	// lastUnavailableTime belongs to the goroutine of Run.
 	lastUnavailableTime time.Time
+	suspectFileAdded    wait.Signal
+	// hasFailedRead is set until the next probe of the disk.
+	hasFailedRead atomic.Bool
+
+	// saveMutex guards savedFiles, which is the content of SuspectFilesPath.
+	saveMutex  sync.Mutex
+	savedFiles []shardlog.FileID
 
 	mutex sync.Mutex
 	// audited is the membership for which the last audit of the index completed.
@@ -65,6 +75,7 @@ type Repairer struct {
 	improvedIndex uint64
 	// suspects may violate the durability rule, and degraded keys only waste space.
 	suspects, degraded keySet
+	suspectFiles       map[shardlog.FileID]bool
 	// isRepairing is set while suspects that were taken from the set are in progress.
 	isRepairing bool
 	// The remaining fields describe the latest pass.
@@ -82,10 +93,13 @@ func New(config Config) *Repairer {
 	repairs := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "playhead_store_repairs_total", Help: "Repairs of index entries: restored, recoded or failed.",
 	}, []string{"result"})
-	return &Repairer{
+	r := &Repairer{
 		Config: config, limiter: newByteLimiter(config.BytesPerSecond), restoredCount: repairs.WithLabelValues("restored"),
 		recodedCount: repairs.WithLabelValues("recoded"), failedCount: repairs.WithLabelValues("failed"),
+		suspectFiles: map[shardlog.FileID]bool{}, suspectFileAdded: wait.NewSignal(),
 	}
+	r.loadSuspectFiles()
+	return r
 }
 
 func (r *Repairer) getMembership(state *model.State) membership {
@@ -111,8 +125,8 @@ func (r *Repairer) hasRequiredWorkLocked(state *model.State) bool {
 	return !r.suspects.isEmpty() || (!r.degraded.isEmpty() && needsSpace && !state.IsRepaired())
 }
 
-// ReportSuspect schedules a check of key, whose shard failed a read. It does not block.
-func (r *Repairer) ReportSuspect(key segment.Key) {
+// reportSuspect schedules a check of key. It does not block.
+func (r *Repairer) reportSuspect(key segment.Key) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.suspects.add(key)
@@ -200,11 +214,14 @@ func (r *Repairer) runPass(ctx context.Context) error {
 		if canImprove {
 			r.improvedIndex = p.membership.membershipIndex
 		}
+		if r.suspects.isEmpty() && ctx.Err() == nil {
+			clear(r.suspectFiles)
+		}
 	}
 	return cmp.Or(auditError, err)
 }
 
-// auditIndex checks every entry against the sizes of the local files. It reads no shard that is present.
+// auditIndex checks every entry against the sizes of the local files. It reads only the shards in suspect files.
 func (r *Repairer) auditIndex(ctx context.Context, p *pass) error {
 	state := r.Consensus.GetIndex().GetState()
 	entryCount, scannedCount := state.EntryCount-state.ColdTier.EntryCount, uint64(0)
@@ -215,7 +232,7 @@ func (r *Repairer) auditIndex(ctx context.Context, p *pass) error {
 		if r.getMembership(r.Consensus.GetIndex().GetState()) != p.membership {
 			return errMembershipChanged
 		}
-		p.checkEntry(ctx, entry, r.Log.Contains)
+		p.checkEntry(ctx, entry, r.isPresent)
 		scannedCount++
 		r.mutex.Lock()
 		// The scan also meets entries that were committed after it began.

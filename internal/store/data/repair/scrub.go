@@ -39,10 +39,13 @@ func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerS
 			return err
 		}
 		if !r.isIntact(record) {
-			r.ReportSuspect(entry.Key)
+			r.ReportFailedRead(record)
 		}
 		if time.Since(lastSaveTime) >= cursorSaveInterval {
 			lastSaveTime = time.Now()
+			if err := r.saveSuspectFiles(); err != nil {
+				return err
+			}
 			if err := os.WriteFile(cursorPath, entry.Key.AppendTo(nil), 0o600); err != nil {
 				return err
 			}

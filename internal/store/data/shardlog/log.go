@@ -34,6 +34,8 @@ type fileState struct {
 	isOpen bool
 	// uncommittedBytes is the size of the records appended since the last TakeFilesWithOrphans, less those committed.
 	uncommittedBytes int64
+	// missingBytes is the part of size that the latest CheckFiles did not find.
+	missingBytes int64
 }
 
 // Log is the shard storage of one node. It is safe for concurrent use.
@@ -47,8 +49,13 @@ type Log struct {
 	// freeMutex keeps Reclaim and FreeRecord from both subtracting one block from allocatedBytes.
 	freeMutex sync.Mutex
 
+	reads, writes operationTracker
+	fault         atomic.Pointer[error]
+
 	mutex sync.Mutex
 	files map[FileID]fileState
+	// damagedFiles holds the next result of CheckFiles.
+	damagedFiles map[FileID]struct{}
 }
 
 // Open opens or creates the log in directory.
@@ -60,7 +67,7 @@ func Open(directory string) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{
-		directory: directory, files: map[FileID]fileState{},
+		directory: directory, files: map[FileID]fileState{}, damagedFiles: map[FileID]struct{}{},
 		smallAppends: make(chan pendingAppend, maxQueuedAppends), largeAppends: make(chan pendingAppend, maxQueuedAppends),
 	}
 	if err := log.loadFileStates(); err != nil {
@@ -120,6 +127,7 @@ func (l *Log) Read(record Record) ([]byte, error) {
 	if !l.Contains(record) {
 		return nil, ErrCorrupt
 	}
+	defer l.reads.finishOperation(l.reads.startOperation())
 	// Opening for each read needs no descriptor cache, and notices a deleted file.
 	// os.Open would add system calls that try to register the file with the poller.
 	descriptor, err := unix.Open(l.getPath(record.Address.GetFile()), unix.O_RDONLY|unix.O_CLOEXEC, 0)

@@ -69,6 +69,7 @@ func (l *Log) GetExtent(id FileID) Extent {
 func (l *Log) Reclaim(extent Extent, isLive func(Record) (bool, error)) error {
 	file, err := os.OpenFile(l.getPath(extent.File), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
+		l.reportDamage(extent.File)
 		l.forgetFile(extent.File)
 		return nil
 	} else if err != nil {

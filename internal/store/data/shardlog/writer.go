@@ -84,6 +84,7 @@ func (l *Log) runWriter(queue <-chan pendingAppend) {
 		if err != nil {
 			// After a failed sync the kernel may have dropped pages, so a later success would mean nothing.
 			w.closeFile()
+			l.fault.Store(new(err))
 		}
 		l.queuedBytes.Add(-int64(byteCount))
 		for _, pending := range batch {
@@ -110,6 +111,8 @@ func fillBatch(batch []pendingAppend, queue <-chan pendingAppend) (filled []pend
 
 // writeBatch assigns the addresses of batch, whose records total byteCount, and syncs them.
 func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
+	defer w.log.writes.finishOperation(w.log.writes.startOperation())
+	w.closeDamagedFile()
 	if w.file == nil || w.size+byteCount > failpoint.ChooseValue(failpoint.SmallBuffers, int64(maxFileBytes), 1<<20) {
 		if err := w.createFile(); err != nil {
 			return err
@@ -157,6 +160,15 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 		state.uncommittedBytes += byteCount
 	})
 	return nil
+}
+
+// closeDamagedFile leaves a file that was deleted or truncated. An append would hide the truncation behind a hole.
+func (w *writer) closeDamagedFile() {
+	var info unix.Stat_t
+	if w.file != nil && (unix.Fstat(int(w.file.Fd()), &info) != nil || info.Nlink == 0 || info.Size < w.size) {
+		w.log.reportDamage(w.id)
+		w.closeFile()
+	}
 }
 
 func (w *writer) createFile() (err error) {

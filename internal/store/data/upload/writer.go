@@ -48,15 +48,22 @@ func (w *Writer) GetPolicy(state *model.State) placement.Policy {
 		Active: state.GetActiveNodes(), FaultTolerance: state.GetFaultTolerance(),
 		MaxCopyBytes: int(w.Pool.GetNewestState().GetMaxCopyBytes()), IsChangingMembership: !state.IsRepaired(),
 	}
+	// A node that is restoring its shards needs its free space for them, and will be as full as the others.
+	var restoring model.NodeSet
 	for _, member := range w.Pool.GetMembers() {
 		switch reported, node := member.GetState(), model.NewNodeSet(member.ID); {
 		case reported.GetDiskLevel() == storepb.DiskLevel_DISK_FULL:
 			policy.Full, policy.NearlyFull = policy.Full|node, policy.NearlyFull|node
 		case reported.GetDiskLevel() != storepb.DiskLevel_DISK_NORMAL:
 			policy.NearlyFull |= node
+		case reported != nil && !reported.Repair.GetIsComplete() && !policy.IsChangingMembership:
+			restoring |= node
 		case float64(reported.GetShardBytes()) < maxSpaciousRatio*float64(reported.GetCapacityBytes()):
 			policy.Spacious |= node
 		}
+	}
+	if policy.NearlyFull != 0 {
+		policy.NearlyFull |= restoring
 	}
 	policy.FaultTolerance -= failpoint.ChooseValue(failpoint.OneShardTooFew, 0, 1)
 	return policy

@@ -49,6 +49,9 @@ func (p *Peer) AddTransfer(transfer *Transfer) {
 	p.applyChange(func() {
 		p.queue.lastSequenceNumber++
 		transfer.peer, transfer.sequenceNumber, transfer.queueTime = p, p.queue.lastSequenceNumber, time.Now()
+		if transfer.Priority == storepb.Priority_REPAIR && !p.hasWaitingRepairLocked() {
+			p.queue.repairPeers = append(p.queue.repairPeers, p)
+		}
 		index, _ := slices.BinarySearchFunc(p.waiting, transfer, compareTransfers)
 		p.waiting = slices.Insert(p.waiting, index, transfer)
 		if transfer.Priority != storepb.Priority_REPAIR {
@@ -107,6 +110,8 @@ func (p *Peer) removeWaitingLocked(transfer *Transfer) {
 	}
 	if transfer.Priority != storepb.Priority_REPAIR {
 		p.queue.waitingCount--
+	} else if !p.hasWaitingRepairLocked() {
+		p.queue.repairPeers = slices.DeleteFunc(p.queue.repairPeers, func(peer *Peer) bool { return peer == p })
 	}
 }
 

@@ -99,6 +99,9 @@ type Queue struct {
 	// waitingCount leaves repairs out.
 	waitingCount int
 	localPeer    *Peer
+	// repairPeers have a waiting repair. The first is the next to spend repairCreditBytes.
+	repairPeers       []*Peer
+	repairCreditBytes int
 }
 
 // NewQueue returns an empty Queue. The caller calls Tick several times a second.
@@ -172,15 +175,22 @@ func (q *Queue) grantTransfersLocked() {
 		if peer.isSilent() {
 			continue
 		}
-		peer.removeWaitingLocked(transfer)
-		transfer.state, transfer.grantTime = inTransit, time.Now()
-		q.transfersInTransit[transfer] = struct{}{}
-		q.addTransitBytesLocked(transfer, transfer.ByteCount)
-		q.grantedBytes += int64(transfer.ByteCount)
-		peer.addGrantedBytesLocked(transfer.ByteCount)
-		peer.restoreEligibilityLocked()
-		transfer.OnGranted()
+		if q.grantTransferLocked(transfer); transfer.Priority != storepb.Priority_REPAIR {
+			q.grantReservedRepairsLocked(transfer.ByteCount)
+		}
 	}
+}
+
+// grantTransferLocked requires that the transfer's peer is not in eligiblePeers.
+func (q *Queue) grantTransferLocked(transfer *Transfer) {
+	transfer.peer.removeWaitingLocked(transfer)
+	transfer.state, transfer.grantTime = inTransit, time.Now()
+	q.transfersInTransit[transfer] = struct{}{}
+	q.addTransitBytesLocked(transfer, transfer.ByteCount)
+	q.grantedBytes += int64(transfer.ByteCount)
+	transfer.peer.addGrantedBytesLocked(transfer.ByteCount)
+	transfer.peer.restoreEligibilityLocked()
+	transfer.OnGranted()
 }
 
 // adjustLimitLocked is the controller of LEDBAT (RFC 6817). The clamp keeps a minority of slow peers from lowering the limit.

@@ -1,6 +1,8 @@
 package grant
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,6 +101,36 @@ func TestEveryTransferIsGrantedAndNothingLeaks(t *testing.T) {
 		}
 		require.Zero(t, [...]int{
 			q.transitBytes, q.repairTransitBytes, q.waitingCount, q.activePeerCount, len(q.waitingPeers), len(q.eligiblePeers),
+			len(q.repairPeers),
 		})
+	})
+}
+
+func TestRepairsOfEachPeerGetAShareOfASaturatedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const byteCount, roundCount = 100_000, 900
+		q := NewQueue(200 * time.Nanosecond)
+		repairingPeers := []*Peer{q.localPeer, q.NewPeer(), q.NewPeer()}
+		for range roundCount {
+			addTransfer(q.NewPeer(), byteCount, storepb.Priority_URGENT, 0)
+			addTransfer(repairingPeers[1], byteCount, storepb.Priority_URGENT, 0)
+			for _, peer := range repairingPeers {
+				addTransfer(peer, byteCount, storepb.Priority_REPAIR, 0)
+			}
+		}
+		repairCounts := map[*Peer]int{}
+		for range roundCount {
+			oldest := slices.MinFunc(slices.Collect(maps.Keys(q.transfersInTransit)), func(left, right *Transfer) int {
+				return left.grantTime.Compare(right.grantTime)
+			})
+			if oldest.Priority == storepb.Priority_REPAIR {
+				repairCounts[oldest.peer]++
+			}
+			time.Sleep(time.Millisecond)
+			oldest.Finish(false)
+		}
+		for _, peer := range repairingPeers {
+			require.InDelta(t, roundCount/(repairCreditDivisor+1)/len(repairingPeers), repairCounts[peer], 3)
+		}
 	})
 }

@@ -36,7 +36,8 @@ type batch struct {
 	// term is that of the leader which received the last of attemptCount attempts.
 	term         uint64
 	attemptCount int
-	retryTick    int
+	// termTick is the time of the first attempt in term.
+	termTick, retryTick int
 }
 
 type proposalQueue struct {
@@ -63,7 +64,9 @@ func (v *voter) submitProposals() {
 		if batch.term == status.GetTerm() && v.tick < batch.retryTick {
 			continue
 		}
-		batch.term = status.GetTerm()
+		if batch.term != status.GetTerm() {
+			batch.term, batch.termTick = status.GetTerm(), v.tick
+		}
 		switch err := v.raft.Propose(batch.payload); {
 		case err != nil: // The leader is transferring leadership or has too many uncommitted entries.
 			batch.retryTick = v.tick + 1

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -29,6 +30,10 @@ type Status struct {
 	Blocker Blocker
 	// Incarnation is that of this start, or 0 until the index holds it.
 	Incarnation uint64
+	// WriteStall is the age of the log write in progress.
+	WriteStall time.Duration
+	// ProposalStall is the time for which the leader has been in contact without the oldest forwarded proposal being applied.
+	ProposalStall time.Duration
 	// Addresses holds, by ID, the address at which this node contacts each member. An unknown one is empty.
 	Addresses [model.MaxNodeCount + 1]string
 }
@@ -56,6 +61,9 @@ func (r *Replica) GetStatus() Status {
 		Term: hardState.Term, CommitIndex: hardState.Commit, Lost: hardState.Lost.ListIDs(),
 		IsRecovering: r.recovery != nil, CanRead: r.canRead, CanWrite: r.canRead && r.incarnation > 0, Incarnation: r.incarnation,
 	}
+	if r.writer.isBusy {
+		status.WriteStall = time.Duration(r.tick-r.writer.startTick) * TickInterval
+	}
 	for _, member := range r.state.Members {
 		status.Addresses[member.ID] = r.getAddress(member.ID)
 	}
@@ -78,6 +86,8 @@ func (r *Replica) GetStatus() Status {
 		}
 	} else if !status.CanWrite {
 		status.Reason = "committing the start of this node"
+	} else if batches := r.proposals.batches; len(batches) > 0 && status.Leader != r.ID && batches[0].term == status.Term {
+		status.ProposalStall = time.Duration(max(r.voter.election.contactTick-batches[0].termTick, 0)) * TickInterval
 	}
 	return status
 }

@@ -168,3 +168,23 @@ func TestScenarioLaggingFollowerCopiesSnapshotWithoutAQuorum(t *testing.T) {
 	require.NoError(t, violation)
 	require.Positive(t, sim.coverage["snapshot"])
 }
+
+func TestScenarioFollowerReportsItsStalledProposalsAndWrites(t *testing.T) {
+	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
+		leader, follower := nodes[0], nodes[1]
+		sim.blockLinks(newNodeSet(follower), newNodeSet(leader))
+		follower.propose(func([]index.Result) {})
+		sim.runFor(time.Second)
+		require.Greater(t, follower.getStatus().ProposalStall, 900*time.Millisecond)
+		sim.healNetwork()
+		sim.requireProgress("the proposal", func() bool { return follower.getStatus().ProposalStall == 0 })
+
+		follower.diskStallEndTime = sim.now + time.Minute
+		sim.commitTitle(leader, 1)
+		sim.runFor(time.Second)
+		require.Greater(t, follower.getStatus().WriteStall, 900*time.Millisecond)
+		require.Zero(t, leader.getStatus().WriteStall)
+	})
+	require.NoError(t, violation)
+}

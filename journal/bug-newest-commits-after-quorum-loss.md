@@ -1,0 +1,10 @@
+# The newest commits can be unreadable after a quorum loss
+
+**Found by:** a review (by a model) of the journal and the documents.
+
+**Tried:** All three nodes were killed at once, and two were started again: 6 runs under 8 publishers, with 3,016 ready
+segments, and 6 runs just after a single fetch. Every segment was readable, before and after `declare-lost`.
+
+**Result:** It did not occur, although the window of one tick and one sync exists. It needs a majority to fail at once, and
+loses nothing: the entries are on a majority's disks, and are served once the remaining nodes return or are declared lost.
+[consensus-recovery.md](consensus-recovery.md) explains why neither those reads nor commits can safely start sooner.
