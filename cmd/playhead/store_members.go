@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
 const storeProgressInterval = 2 * time.Second
@@ -88,10 +90,16 @@ func newStoreRemoveCommand() *cobra.Command {
 				return err
 			}
 		}
+		members, err := store.GetPool().WaitForMembers(command.Context())
+		if err != nil {
+			return err
+		}
 		if err := store.SetDraining(command.Context(), ids, !*shouldCancel); err != nil {
 			return err
 		}
-		if err := waitForHealthyStore(command, store); err != nil {
+		if err := waitForHealthyStore(command, store); errors.Is(err, model.ErrFull) && !*shouldCancel {
+			return fmt.Errorf("%w; `playhead store remove --cancel %s` undoes the drain", err, strings.Join(arguments, " "))
+		} else if err != nil {
 			return err
 		}
 		for _, id := range ids {
@@ -99,14 +107,24 @@ func newStoreRemoveCommand() *cobra.Command {
 			case isRemoved && *shouldCancel:
 				return fmt.Errorf("store node %d was already removed", id)
 			case isRemoved:
-				fmt.Fprintf(command.OutOrStdout(),
-					"Store node %d is removed. Stop it, and delete its data directory and its entry in every --peers.\n", id)
+				fmt.Fprintf(command.OutOrStdout(), "Store node %d is removed. Stop %s, and delete its --data-dir "+
+					"and its entry in every --peers.\n", id, describeStoreProcess(members, id))
 			case !*shouldCancel:
 				return fmt.Errorf("the removal of store node %d was cancelled, by an operator or by the loss of another node", id)
 			}
 		}
 		return nil
 	})
+}
+
+// describeStoreProcess includes the name because that of a node of `playhead up`, and its directory, differ from its ID.
+func describeStoreProcess(members []transport.Member, id model.NodeID) string {
+	for _, member := range members {
+		if name := member.GetLastState().GetName(); member.ID == id && name != "" {
+			return fmt.Sprintf("the process named %s (--id %d)", name, id)
+		}
+	}
+	return fmt.Sprintf("the process with --id %d, whose name may have another number", id)
 }
 
 func newStoreAddCommand() *cobra.Command {

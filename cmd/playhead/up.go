@@ -83,7 +83,9 @@ func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err e
 	if err != nil {
 		return err
 	}
-	config.DataDirectory = resolvePath(workingDirectory, config.DataDirectory)
+	if config.DataDirectory, err = resolveDataDirectory(workingDirectory, config.DataDirectory); err != nil {
+		return err
+	}
 	// Every setting reaches a node through its argv, so that the argv alone restarts it.
 	config.Environment = slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, cli.EnvironmentPrefix)

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/dimora/playhead/internal/launcher"
 )
 
 // perNodeFlags are the role flags that differ between nodes, so up sets them itself.
@@ -53,5 +56,24 @@ func resolvePath(workingDirectory, path string) string {
 	if path == "" || path == "-" || filepath.IsAbs(path) || strings.Contains(path, "://") {
 		return path
 	}
+	// Join would remove each ".." with the element before it, which names another directory if that element is a link.
+	elements := strings.Split(path, "/")
+	for count := len(elements); count > 0; count-- {
+		if elements[count-1] != ".." {
+			continue
+		}
+		if parent, err := filepath.EvalSymlinks(workingDirectory + "/" + strings.Join(elements[:count], "/")); err == nil {
+			return filepath.Join(parent, strings.Join(elements[count:], "/"))
+		}
+	}
 	return filepath.Join(workingDirectory, path)
+}
+
+// resolveDataDirectory refuses to create a second store if an earlier release, which used Join, has one at path.
+func resolveDataDirectory(workingDirectory, path string) (string, error) {
+	resolved, joined := resolvePath(workingDirectory, path), filepath.Join(workingDirectory, path)
+	if !filepath.IsAbs(path) && launcher.HasStore(joined) && !launcher.HasStore(resolved) {
+		return "", fmt.Errorf("--data-dir %s is %s, but %s holds a store: pass an absolute path", path, resolved, joined)
+	}
+	return resolved, nil
 }

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -22,4 +25,19 @@ func TestDefaultWorkerCountDependsOnEncoder(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, counts[launcher.RoleWorker], arguments)
 	}
+}
+
+func TestParentOfALinkedWorkingDirectoryIsThatOfItsTarget(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	link := filepath.Join(root, "link")
+	require.NoError(t, errors.Join(os.MkdirAll(root+"/disk/work", 0o700), os.Symlink("disk/work", link)))
+	for path, expected := range map[string]string{
+		"../archive": "/disk/archive", "..": "/disk", "../new/../archive": "/disk/archive", "films/": "/link/films",
+	} {
+		require.Equal(t, root+expected, resolvePath(link, path), path)
+	}
+	require.NoError(t, errors.Join(os.Mkdir(root+"/state", 0o700), os.WriteFile(root+"/state/layout.json", nil, 0o600)))
+	_, err = resolveDataDirectory(link, "../state")
+	require.ErrorContains(t, err, root+"/state holds a store")
 }

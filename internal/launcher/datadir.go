@@ -20,7 +20,8 @@ const (
 
 // layout is what a data directory remembers between runs.
 type layout struct {
-	Format     int `json:"format"`
+	Format int `json:"format"`
+	// StoreCount is the highest node ID. Removed nodes keep being started, because a restore can make them members again.
 	StoreCount int `json:"stores"`
 	// IsCreating is true until the store exists. From then on, empty node directories are an error.
 	IsCreating bool `json:"creating,omitempty"`
@@ -50,7 +51,8 @@ func HasStore(directory string) bool {
 }
 
 // resolveLayout records and returns the layout to run. A requestedStoreCount of
-// zero selects the count that directory already has.
+// zero selects the count that directory already has. Only the running store knows
+// its removed nodes, so checkStoreCount completes the comparison.
 func resolveLayout(directory string, requestedStoreCount int) (layout, error) {
 	path := filepath.Join(directory, layoutFileName)
 	var stored layout
@@ -61,11 +63,8 @@ func resolveLayout(directory string, requestedStoreCount int) (layout, error) {
 		return stored, err
 	case stored.Format != layoutFormat:
 		return stored, fmt.Errorf("%s has format %d, expected %d", path, stored.Format, layoutFormat)
-	case requestedStoreCount == 0 || requestedStoreCount == stored.StoreCount:
+	case requestedStoreCount <= stored.StoreCount:
 		return stored, nil
-	case requestedStoreCount < stored.StoreCount:
-		return stored, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
-			requestedStoreCount, directory, stored.StoreCount)
 	default:
 		stored.StoreCount, stored.IsGrowing = requestedStoreCount, true
 	}

@@ -51,6 +51,8 @@ type Config struct {
 type launcher struct {
 	config Config
 	layout layout
+	// requestedStoreCount is the number of members that the operator asked for, or 0.
+	requestedStoreCount int
 	// failStartUp ends Run with the given cause.
 	failStartUp context.CancelCauseFunc
 
@@ -68,6 +70,13 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	if err = runCluster(ctx, config); errors.Is(err, errLayoutChanged) {
+		return runCluster(ctx, config)
+	}
+	return err
+}
+
+func runCluster(ctx context.Context, config Config) error {
 	storeLayout, err := resolveLayout(config.DataDirectory, config.NodeCounts[RoleStore])
 	if err != nil {
 		return err
@@ -75,6 +84,7 @@ func Run(ctx context.Context, config Config) error {
 	if !storeLayout.IsCreating && !hasStoreFiles(config.DataDirectory) {
 		return newEmptyStoreError(config.DataDirectory)
 	}
+	l := &launcher{layout: storeLayout, requestedStoreCount: config.NodeCounts[RoleStore]}
 	config.NodeCounts = maps.Clone(config.NodeCounts)
 	config.NodeCounts[RoleStore] = storeLayout.StoreCount
 	var ports freeport.Allocator
@@ -85,7 +95,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	runContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	err = (&launcher{config: config, layout: storeLayout, cluster: cluster, failStartUp: cancel}).runNodes(runContext)
+	l.config, l.cluster, l.failStartUp = config, cluster, cancel
+	err = l.runNodes(runContext)
 	if ctx.Err() != nil {
 		return err
 	}
@@ -139,6 +150,9 @@ func (l *launcher) superviseNode(ctx context.Context, offset int, node Node) {
 		err := os.MkdirAll(node.DataDir, 0o700)
 		if err == nil {
 			err = runProcess(ctx, node, log, l.config.Environment, func(pid int) { l.recordPID(offset, pid) })
+		}
+		if node.Role == RoleStore {
+			err = fmt.Errorf("store node %d: %w", offset+1, err) // Names count from 0, and IDs from 1.
 		}
 		if ctx.Err() != nil || !l.reportExit(err) {
 			return

@@ -28,7 +28,10 @@ const (
 	growthAdviceTimeout = time.Minute
 )
 
-var errNeedsOperator = errors.New("the store needs an operator")
+var (
+	errNeedsOperator = errors.New("the store needs an operator")
+	errLayoutChanged = errors.New("the cluster must start again with more store nodes")
+)
 
 func hasStoreFiles(directory string) bool {
 	paths, _ := fs.Glob(os.DirFS(directory), RoleStore+"-*/*") // The pattern is valid.
@@ -67,7 +70,12 @@ func (l *launcher) waitForCluster(ctx context.Context, nodes []Node, storeAddres
 		timeout = growthAdviceTimeout
 	}
 	go func() { cancel(l.monitorStore(ctx, store, timeout)) }()
-	if err := l.growStore(ctx, store, storeAddresses, reportWait); err != nil {
+	if err := l.checkStoreCount(ctx, store, reportWait); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	if err := l.growStore(ctx, store, storeAddresses, reportWait); errors.Is(err, model.ErrFull) {
+		return fmt.Errorf("%w: %w", errNeedsOperator, err)
+	} else if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	for offset, node := range nodes {
@@ -96,27 +104,57 @@ func (l *launcher) monitorStore(ctx context.Context, store *admin.Client, advice
 	return ctx.Err()
 }
 
+// checkStoreCount compares the requested number of members with the layout, whose removed nodes do not count.
+// It returns errLayoutChanged after it has added nodes to the layout.
+func (l *launcher) checkStoreCount(ctx context.Context, store *admin.Client, reportWait func(error)) error {
+	if l.requestedStoreCount == 0 {
+		return nil
+	}
+	if err := retryUntilSuccess(ctx, store.CheckReadiness, reportWait); err != nil {
+		return err
+	}
+	removedCount := store.GetRemovedNodes().Len()
+	switch highestID := l.requestedStoreCount + removedCount; {
+	case highestID == l.layout.StoreCount:
+		return nil
+	case highestID < l.layout.StoreCount:
+		return fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
+			l.requestedStoreCount, l.config.DataDirectory, l.layout.StoreCount-removedCount)
+	case highestID > model.MaxNodeCount:
+		return fmt.Errorf("--stores is %d, expected at most %d, because the IDs of %d removed nodes cannot be used again",
+			l.requestedStoreCount, model.MaxNodeCount-removedCount, removedCount)
+	default:
+		l.layout.StoreCount, l.layout.IsGrowing = highestID, true
+		return cmp.Or(writeLayout(l.config.DataDirectory, l.layout), errLayoutChanged)
+	}
+}
+
+func retryUntilSuccess(ctx context.Context, attempt func() error, reportWait func(error)) error {
+	return wait.NewBackoff(readinessPollInterval, readinessPollInterval).Retry(ctx, func() bool {
+		err := attempt()
+		if err != nil {
+			reportWait(err)
+		}
+		return err == nil
+	})
+}
+
 // growStore adds the nodes that are not members, as after a restore from before a growth. During a
 // growth it also waits for the repair. If ctx is done first, the next run resumes the growth.
 func (l *launcher) growStore(ctx context.Context, store *admin.Client, addresses []string, reportWait func(error)) error {
-	if l.layout.IsGrowing {
-		l.printf("growing the store to %d nodes", len(addresses))
-	}
-	err := wait.NewBackoff(readinessPollInterval, readinessPollInterval).Retry(ctx, func() bool {
+	err := retryUntilSuccess(ctx, func() error {
 		err := store.CheckReadiness()
 		for ordinal, address := range addresses {
 			if id := model.NodeID(ordinal + 1); err == nil && !store.GetRemovedNodes().Contains(id) {
 				err = store.AddMember(ctx, id, address)
 			}
 		}
-		if err != nil {
-			reportWait(err)
-		}
-		return err == nil
-	})
+		return err
+	}, reportWait)
 	if err != nil || !l.layout.IsGrowing {
 		return err
 	}
+	l.printf("growing the store to %d nodes", len(addresses)-store.GetRemovedNodes().Len())
 	err = store.WaitHealthy(ctx, func(status storeclient.Status) { reportWait(errors.New(admin.DescribeWait(status))) })
 	if err != nil {
 		return err

@@ -126,7 +126,7 @@ func newFromConfig(role string, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node := New(config.Name, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	node := New(config.Name, slog.New(slog.NewJSONHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: level})))
 	node.Transport, node.IsInsecure = transport, config.Security.IsInsecure
 	node.registerMetrics()
 	return node, nil

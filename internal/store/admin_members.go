@@ -64,6 +64,11 @@ func (s *server) SetDraining(ctx context.Context, request *storepb.SetDrainingRe
 		}
 		command.Nodes |= model.NewNodeSet(id)
 	}
+	if command.IsDraining {
+		if err := s.checkDrainSpace(command.Nodes); err != nil {
+			return nil, err
+		}
+	}
 	results, err := s.proposeForAdmin(ctx, command)
 	switch state := s.index.GetState(); {
 	case err != nil || results[0].Outcome == index.Applied:

@@ -109,3 +109,13 @@ func TestGrowthThatCannotFitEndsTheWaitAndResumesAfterTheAdvice(t *testing.T) {
 	c.waitHealthy()
 	c.requireDurable(entryCount)
 }
+
+func TestDrainThatWouldFillTheRemainingNodesIsRefused(t *testing.T) {
+	const objectBytes, objectCount = 300_000, 12
+	c := startCluster(t, 5, func(config *store.Config) { config.CapacityBytes = 10 * objectBytes })
+	c.publishToAllNodes(objectCount, objectBytes)
+	require.ErrorContains(t, c.client.SetDraining(c.ctx, []model.NodeID{4, 5}, true), "would need at least 11 MB")
+	require.NoError(t, c.client.SetDraining(c.ctx, []model.NodeID{5}, true))
+	c.waitHealthy()
+	c.requireDurable(objectCount)
+}

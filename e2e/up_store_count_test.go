@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+)
+
+func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, buildFakeArguments()...)
+	directory := cluster.DataDirectory
+	fetchSyntheticSegment(t, cluster, 0)
+	require.Contains(t, runProgram(t, playheadPath, "store", "remove", "--data-dir", directory, "2"), "named store-1 (--id 2)")
+	require.NoError(t, cluster.Stop())
+	requireStartFailure(t, "a store of 2 nodes", directory, buildFakeArguments("--stores=1")...)
+	for _, test := range []struct{ count, expected string }{{"2", "any 0 of 2 nodes"}, {"3", "any 1 of 3 nodes"}} {
+		cluster = startClusterIn(t, directory, buildFakeArguments("--stores="+test.count)...)
+		require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", directory), test.expected)
+		require.NoError(t, cluster.Stop())
+	}
+}
+
+func TestUpServesAfterAGrowthThatLacksSpace(t *testing.T) {
+	t.Parallel()
+	arguments := buildFakeArguments("--capacity=1MB", "--fake-segment-bytes=30000")
+	cluster := startCluster(t, append(arguments, "--stores=2")...)
+	expected := fetchSyntheticSegment(t, cluster, 0)
+	title, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetTitle(t.Context(), "synthetic-1")
+	require.NoError(t, err)
+	for index, status := 0, 0; status != http.StatusInsufficientStorage; index++ {
+		require.Less(t, index, 500, "the store is not full")
+		status = sendRequest(t, http.MethodGet, cluster.Gateways[0]+title.Renditions[0].FormatSegmentURL(index), nil).Status
+	}
+	require.NoError(t, cluster.Stop())
+
+	cluster = startClusterIn(t, cluster.DataDirectory, append(arguments, "--stores=3")...) // f rises from 0 to 1.
+	require.Equal(t, expected.Data, fetchSyntheticSegment(t, cluster, 0).Data)
+	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "synthetic-1")
+}
