@@ -7,7 +7,7 @@ segments.
 
 **Cause:** Names count from 0 and IDs from 1, and no output related them.
 
-**Fix:** `store remove` and the status give the name with the ID, and `up` gives the ID when a store node ends. Renaming the
+**Fix:** `store remove` gives the name with the ID, and `up` gives the ID when a store node ends. Renaming the
 directories would break existing data directories and scripts.
 
 **Cost:** None.

@@ -165,8 +165,5 @@ func IsPending(member client.StoreMember) bool {
 }
 
 func formatLabel(member transport.Member) string {
-	if name := member.GetLastState().GetName(); name != "" {
-		return fmt.Sprintf("store node %d (%s, %s)", member.ID, name, member.Address)
-	}
 	return fmt.Sprintf("store node %d (%s)", member.ID, member.Address)
 }
