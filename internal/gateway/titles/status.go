@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/sealed"
-	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 const (
@@ -19,9 +19,6 @@ const (
 	statusRefreshInterval = 10 * time.Second
 	statusLifetime        = 45 * time.Second
 	statusRetryInterval   = 2 * time.Second
-	// maxDeletionRecords bounds what gateways store while their copies of the source disagree. It is even.
-	maxDeletionRecords = 64
-	recordTimeout      = time.Second
 )
 
 // sourceStatus is the state of a title in the source. It is zero if that is unknown.
@@ -32,6 +29,8 @@ type sourceStatus struct {
 	notFoundErr                    error
 	isEncrypted, isEncryptionKnown bool
 	chunks                         endChunks
+	// isRecorded is shared by consecutive equal statuses. It is set once the markers of all stored versions agree with them.
+	isRecorded *atomic.Bool
 }
 
 func (s sourceStatus) hasTitle() bool { return s.title.ID != "" }
@@ -44,7 +43,7 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 	}
 	status := r.lookUpStatus(ctx, id)
 	if status.value.notFoundErr != nil {
-		r.recordDeletion(id, version, true)
+		r.recordDeletion(id, version)
 		return status.value.notFoundErr
 	} else if status.err == nil {
 		return nil
@@ -53,7 +52,7 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 	defer cancel()
 	title := r.config.View.AcquireTitle(id, version)
 	defer title.Release()
-	if err := title.WaitUntilSynchronized(ctx); err != nil || countDeletionRecords(title)%2 == 0 {
+	if err := title.WaitUntilSynchronized(ctx); err != nil || countMarkers(title, segment.TrackDeletions)%2 == 0 {
 		return err
 	}
 	return problem.Errorf(problem.TitleNotFound, "title %q was deleted from the source", id)
@@ -113,8 +112,7 @@ func (r *Resolver) loadStatus(ctx context.Context, id string, previous sourceSta
 	}
 	revision, err := r.config.Catalog.GetRevision(ctx, name)
 	if problem.GetCode(err) == problem.TitleNotFound {
-		r.startAudit(previous, true)
-		return sourceStatus{notFoundErr: err}, nil
+		return r.startAudit(id, previous, sourceStatus{notFoundErr: err}), nil
 	} else if err != nil {
 		return sourceStatus{}, err
 	}
@@ -127,46 +125,9 @@ func (r *Resolver) loadStatus(ctx context.Context, id string, previous sourceSta
 	}
 	status.chunks, err = r.checkEndChunks(ctx, status.title, previous.chunks)
 	if problem.GetCode(err) == problem.TitleNotFound {
-		r.startAudit(status, true)
-		return sourceStatus{notFoundErr: err, chunks: status.chunks}, nil
-	} else if err == nil {
-		r.startAudit(status, false)
+		return r.startAudit(id, previous, sourceStatus{notFoundErr: err, chunks: status.chunks}), nil
+	} else if err != nil {
+		return status, err
 	}
-	return status, err
-}
-
-// startAudit brings what the store says about the title's current version up to date
-// with the source, in the background. The next refresh of the status repeats a failed audit.
-func (r *Resolver) startAudit(status sourceStatus, isDeleted bool) {
-	if r.describer != nil || !status.hasTitle() {
-		return
-	}
-	r.audits.DoChan(status.title.ID, func() (any, error) {
-		title, err := r.skipEndedGenerations(r.lifetime, status.title)
-		if err == nil && r.recordDeletion(title.ID, title.TitleVersion, isDeleted) && !isDeleted {
-			err = r.guard.CheckTitle(r.lifetime, title)
-		}
-		return nil, err
-	})
-}
-
-// recordDeletion tells the gateways that cannot reach the source whether a probed version is deleted.
-func (r *Resolver) recordDeletion(id string, version segment.TitleVersion, isDeleted bool) (isProbed bool) {
-	ctx, cancel := context.WithTimeout(r.lifetime, recordTimeout)
-	defer cancel()
-	title := r.config.View.AcquireTitle(id, version)
-	defer title.Release()
-	if title.WaitUntilSynchronized(ctx) != nil || !title.IsReady(segment.TrackManifest, 0) {
-		return false
-	}
-	if count := countDeletionRecords(title); (count%2 == 1) != isDeleted && count < maxDeletionRecords {
-		content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339)}
-		_, _, _ = r.config.Store.PublishContent(ctx, version.Key(segment.TrackDeletions, count), content) // The next call retries.
-	}
-	return true
-}
-
-// countDeletionRecords returns an odd number for a deleted title.
-func countDeletionRecords(title *storeview.Title) uint32 {
-	return title.FindNextMissing([]segment.Track{segment.TrackDeletions}, 0)
+	return r.startAudit(id, previous, status), nil
 }

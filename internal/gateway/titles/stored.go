@@ -10,8 +10,9 @@ import (
 
 // storedVersion is a version that has a manifest.
 type storedVersion struct {
-	title  segment.TitleRef
-	origin segment.Origin
+	title      segment.TitleRef
+	origin     segment.Origin
+	isReplaced bool
 }
 
 // restoreStatus takes the last known version of title id, and its sidecars, from the
@@ -20,10 +21,11 @@ func (r *Resolver) restoreStatus(ctx context.Context, id string) (restored sourc
 	versions := r.listStoredVersions(ctx, id)
 	index := slices.IndexFunc(versions, func(version storedVersion) bool {
 		_, isSubtitleVersion := version.title.GetSidecarRevision()
-		return !isSubtitleVersion
+		return !isSubtitleVersion && !version.isReplaced
 	})
 	// Versions without an origin have no order, and the wrong one would be a replaced video.
-	if index < 0 || versions[index].origin.ProbedAt.IsZero() && index < len(versions)-1 {
+	isCandidate := func(version storedVersion) bool { return !version.isReplaced }
+	if index < 0 || versions[index].origin.ProbedAt.IsZero() && slices.ContainsFunc(versions[index+1:], isCandidate) {
 		return restored
 	}
 	r.sidecars.updateLatest(id, func(sidecars *observation[sidecarStatus]) {
@@ -46,6 +48,7 @@ func (r *Resolver) listStoredVersions(ctx context.Context, id string) (versions 
 	if err != nil {
 		return nil
 	}
+	counts := countEntries(entries)
 	for _, entry := range entries {
 		if entry.Key != entry.Key.Title.Key(segment.TrackManifest, 0) {
 			continue
@@ -58,7 +61,7 @@ func (r *Resolver) listStoredVersions(ctx context.Context, id string) (versions 
 		}
 		versions = append(versions, storedVersion{origin: manifest.Origin, title: segment.TitleRef{
 			TitleVersion: entry.Key.Title, ID: id, Revision: manifest.Origin.Revision, Generation: manifest.Origin.Generation,
-		}})
+		}, isReplaced: counts[entry.Key.Title.Key(segment.TrackReplacements, 0)]%2 == 1})
 	}
 	slices.SortFunc(versions, func(a, b storedVersion) int { return b.origin.ProbedAt.Compare(a.origin.ProbedAt) })
 	return versions

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
@@ -49,16 +50,17 @@ type Resolver struct {
 	manifests *otter.Cache[segment.Key, Manifest]
 	reviews   *otter.Cache[segment.TitleVersion, reviewAttempt]
 
-	guard       *provenance.Guard
-	audits      singleflight.Group
-	lifetime    context.Context
-	endLifetime context.CancelFunc
+	guard         *provenance.Guard
+	audits        singleflight.Group
+	markerUpdates *semaphore.Weighted
+	lifetime      context.Context
+	endLifetime   context.CancelFunc
 }
 
 // NewResolver returns a resolver. The caller must Close it.
 func NewResolver(config Config) *Resolver {
 	r := &Resolver{
-		config: config, reviews: newReviewCache(),
+		config: config, reviews: newReviewCache(), markerUpdates: semaphore.NewWeighted(maxMarkerUpdates),
 		guard: provenance.NewGuard(provenance.Config{Catalog: config.Catalog, Store: config.Store, Profile: config.Profile}),
 		manifests: otter.Must(&otter.Options[segment.Key, Manifest]{
 			MaximumWeight: manifestCacheBytes,
