@@ -1,20 +1,42 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net"
 
 	"google.golang.org/grpc/peer"
+
+	"github.com/dimora/playhead/internal/rpc"
 )
 
-// resolveAddress replaces an unspecified host in the address that a node has stated by the origin of its call.
-func resolveAddress(stream context.Context, address string) string {
+// resolveAddressLocked replaces an unspecified host in the address that a node has stated by the origin of its call. A node on
+// this machine can call through loopback, so it gets externalHost. isProvisional means that no such host is known yet.
+func (s *server) resolveAddressLocked(stream context.Context, address string) (resolved string, isProvisional bool) {
 	host, port, _ := net.SplitHostPort(address)
-	if origin, isKnown := peer.FromContext(stream); isKnown && net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(origin.Addr.String())
-		return net.JoinHostPort(host, port)
+	origin, isKnown := peer.FromContext(stream)
+	if !isKnown || !net.ParseIP(host).IsUnspecified() {
+		return address, false
 	}
-	return address
+	if host, _, _ = net.SplitHostPort(origin.Addr.String()); rpc.IsLoopback(origin.Addr.String()) {
+		host, isProvisional = cmp.Or(s.externalHost, host), s.externalHost == ""
+	}
+	return net.JoinHostPort(host, port), isProvisional
+}
+
+// learnExternalHostLocked sets externalHost from a new stream, and makes the workers with a provisional address register again.
+func (s *server) learnExternalHostLocked(stream context.Context) {
+	origin, isKnown := peer.FromContext(stream)
+	if s.externalHost != "" || !isKnown || rpc.IsLoopback(origin.LocalAddr.String()) {
+		return
+	}
+	s.externalHost, _, _ = net.SplitHostPort(origin.LocalAddr.String())
+	for _, connected := range s.workers {
+		if connected.hasProvisionalAddress {
+			connected.outbox.Close(fmt.Errorf("other machines need the host %s instead of %s", s.externalHost, connected.address))
+		}
+	}
 }
 
 // updateWorkerAddressesLocked lists the workers that the dispatcher considers healthy, unless they drain.

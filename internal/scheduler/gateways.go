@@ -42,6 +42,7 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 	time.Sleep(registrationPeriod - time.Since(s.startedAt))
 	sender := &gateway{outbox: stream.NewOutbox[*schedulerpb.DemandReply](demands.Context()), silentTicks: 1}
 	s.update(func(time.Duration) {
+		s.learnExternalHostLocked(demands.Context())
 		s.connectionCount++
 		sender.id = dispatch.GatewayID(s.connectionCount)
 		s.gateways[sender.id], sender.workerChanges = sender, s.listWorkerAddressesLocked()

@@ -24,9 +24,9 @@ func (s *server) ExchangeReports(ctx context.Context, request *schedulerpb.Docum
 	if err := json.Unmarshal(request.GetJson(), &report); err != nil {
 		return nil, err
 	}
-	report.Peer.Address = resolveAddress(ctx, report.Peer.Address)
 	encoded, err := json.Marshal(readLocked(s, func() (reply schedulerpb.ReportReply) {
 		now := time.Since(s.startedAt)
+		report.Peer.Address, _ = s.resolveAddressLocked(ctx, report.Peer.Address)
 		maps.DeleteFunc(s.audiences, func(_ string, old reportedAudience) bool { return now-old.receivedAt > audienceLifetime })
 		s.audiences[report.GatewayName] = reportedAudience{report.Audience, report.Peer, now}
 		for _, reported := range s.audiences {

@@ -84,6 +84,8 @@ type server struct {
 	workerAddresses           map[string]int
 	gatewayNodes, workerNodes nodeTable
 	audiences                 map[string]reportedAudience
+	// externalHost is the first address of this machine, other than loopback, that a node has dialled.
+	externalHost string
 	// unflushedGateways lists the gateways that have unsent session states.
 	unflushedGateways []*gateway
 	// connectionCount numbers the streams of gateways and workers.

@@ -14,7 +14,7 @@ type workerStream struct {
 	outbox  *stream.Outbox[queuedAssignment]
 	address string
 	// isListed means that gateways and other workers are told to use address.
-	isListed, isDraining, knowsOwnAddress bool
+	isListed, isDraining, knowsOwnAddress, hasProvisionalAddress bool
 	// peerChanges is the next schedulerpb.Assignment.PeerChanges.
 	peerChanges map[string]bool
 }
@@ -39,6 +39,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 	var id dispatch.WorkerID
 	var name string
 	s.update(func(time.Duration) {
+		s.learnExternalHostLocked(reports.Context())
 		s.connectionCount++
 		id = dispatch.WorkerID(s.connectionCount)
 		s.workers[id], sender.peerChanges = sender, s.listWorkerAddressesLocked()
@@ -72,7 +73,7 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {
 				if report.Registration != nil && sender.address == "" {
-					sender.address = resolveAddress(reports.Context(), report.Registration.Address)
+					sender.address, sender.hasProvisionalAddress = s.resolveAddressLocked(reports.Context(), report.Registration.Address)
 					report.Registration.Address = sender.address
 					s.setWorkerListedLocked(sender, true)
 				}
