@@ -23,7 +23,7 @@ type Status struct {
 	MustWait Distribution `json:"must_wait_s"`
 	// OverdueCount is the number of must segments that are still missing after 3 s.
 	OverdueCount int64 `json:"overdue_count"`
-	// WaitingSessionCount is the number of sessions, on all gateways, that wait for admission.
+	// WaitingSessionCount is the number of sessions, on all gateways, that wait for admission or for their gateway.
 	WaitingSessionCount int64 `json:"waiting_session_count"`
 	// AdmissionLimit is the capacity that they wait for: LimitWorkers, LimitStore or LimitGateways.
 	AdmissionLimit string `json:"admission_limit,omitempty"`

@@ -50,7 +50,10 @@ func reportAudience(
 	ctx context.Context, router *schedulerclient.Router, table *sessions.Table, monitor *health.Monitor, group *peercache.Group,
 ) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
-		audience := schedulerpb.Audience{ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits()}
+		audience := schedulerpb.Audience{
+			ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits(),
+			DeferredCount: table.EstimateWaitingCount(),
+		}
 		if group == nil {
 			router.ExchangeReports(ctx, audience, schedulerpb.Peer{})
 		} else {

@@ -48,6 +48,8 @@ type startLimiter struct {
 	deferredCount atomic.Int64
 	// waitExpiries is indexed by that hash. A collision only lengthens a retry delay.
 	waitExpiries [1 << 16]time.Duration
+	// retryDeadlines is indexed likewise. A session counts as waiting until then, unless it starts.
+	retryDeadlines [1 << 16]time.Duration
 	// pacingTime is the time for which the CPU delay has exceeded pacingDelay.
 	pacingTime time.Duration
 	// refillCount is the number of grants below which a session starts without credit.
@@ -104,6 +106,7 @@ func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostp
 	grant := &startGrant{limiter: l, nameHash: nameHash}
 	l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
 	l.grantCounts[nameHash]++
+	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = 0
 	return grant, 0
 }
 
@@ -117,7 +120,9 @@ func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (
 		wait = 0 // The first retry is early, in case the queue is about to end.
 	}
 	*expiry = now + 2*maxRetryDelay
-	return ComputeRetryDelay(wait, l.lastRetryAt-now)
+	retryDelay = ComputeRetryDelay(wait, l.lastRetryAt-now)
+	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = now + retryDelay + minRetryDelay
+	return retryDelay
 }
 
 // suspendExcessLocked ends the latest grants before the delay reaches the clients' timeouts, whose retries would add load.
@@ -206,6 +211,20 @@ func (t *Table) ScheduleRetry(name string) time.Duration {
 
 // CountDeferredStarts returns the number of retries that were scheduled.
 func (t *Table) CountDeferredStarts() int64 { return t.starts.deferredCount.Load() }
+
+// EstimateWaitingCount returns the number of sessions that were refused and are expected to retry.
+func (t *Table) EstimateWaitingCount() int64 {
+	t.starts.mutex.Lock()
+	defer t.starts.mutex.Unlock()
+	now, totalCount, freeCount := time.Since(t.createdAt), float64(len(t.starts.retryDeadlines)), 0.0
+	for _, deadline := range &t.starts.retryDeadlines {
+		if deadline <= now {
+			freeCount++
+		}
+	}
+	// Linear counting allows for the collisions.
+	return int64(math.Round(totalCount * math.Log(totalCount/max(freeCount, 1))))
+}
 
 // EndSession withdraws the demand of session id, and frees its share of the gateway.
 func (t *Table) EndSession(id ID) {

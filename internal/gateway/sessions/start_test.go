@@ -64,3 +64,15 @@ func TestLastingCPUDelaySuspendsTheLatestSessionsAndSpacesTheirRetries(t *testin
 		require.Len(t, startSessions(table, 900), 90, "ended sessions are replaced while the queue drains")
 	})
 }
+
+func TestRefusedSessionsCountAsWaitingUntilTheirRetryIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(nil)
+		startSessions(table, 1000)
+		require.Zero(t, table.EstimateWaitingCount())
+		addSamples(table, 3*time.Second, 0, time.Second)
+		require.InEpsilon(t, len(startSessions(table, 30_000)), table.EstimateWaitingCount(), 0.05)
+		time.Sleep(time.Minute)
+		require.Zero(t, table.EstimateWaitingCount())
+	})
+}

@@ -106,6 +106,7 @@ func mergeStatus(parts []schedulerpb.SchedulerStatus) client.Status {
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)
 	}
 	merged.HotTitles, merged.MustWait = mergeViewers(parts)
+	addDeferredSessions(&merged, mergeAudiences(parts))
 	slices.Sort(merged.BusyTiers)
 	merged.BusyTiers = slices.Compact(merged.BusyTiers)
 	merged.Nodes = mergeNodes(merged.Nodes)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -71,19 +72,39 @@ func listHotTitles(viewerCounts map[string]int, maxCount int) []client.HotTitle 
 // mergeViewers combines the viewers of encodes with those of originals, whom every scheduler reports.
 func mergeViewers(parts []schedulerpb.SchedulerStatus) ([]client.HotTitle, client.Distribution) {
 	var waits histogram.Histogram
-	viewerCounts, audiences := map[string]int{}, map[string]schedulerpb.Audience{}
+	viewerCounts := map[string]int{}
 	for _, part := range parts {
-		maps.Copy(audiences, part.Audiences)
 		waits.Merge(part.MustWaits)
 		for _, title := range part.Status.HotTitles {
 			viewerCounts[title.ID] += title.ViewerCount
 		}
 	}
-	for _, audience := range audiences {
+	for _, audience := range mergeAudiences(parts) {
 		waits.Merge(audience.Waits)
 		for id, count := range audience.ViewerCounts {
 			viewerCounts[id] += count
 		}
 	}
 	return listHotTitles(viewerCounts, hotTitleCount), waits.Summarize()
+}
+
+// mergeAudiences is keyed by the name of a gateway.
+func mergeAudiences(parts []schedulerpb.SchedulerStatus) map[string]schedulerpb.Audience {
+	audiences := map[string]schedulerpb.Audience{}
+	for _, part := range parts {
+		maps.Copy(audiences, part.Audiences)
+	}
+	return audiences
+}
+
+// addDeferredSessions adds the sessions that wait for a gateway, which no scheduler knows, to status.
+func addDeferredSessions(status *client.Status, audiences map[string]schedulerpb.Audience) {
+	for _, name := range slices.Sorted(maps.Keys(audiences)) {
+		if count := audiences[name].DeferredCount; count > 0 {
+			status.WaitingSessionCount += count
+			status.Faults = append(status.Faults, client.Fault{
+				Health: client.HealthOverloaded, Detail: fmt.Sprintf("%s is saturated, and %d sessions wait: add gateways", name, count),
+			})
+		}
+	}
 }

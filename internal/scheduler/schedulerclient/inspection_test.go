@@ -1,0 +1,22 @@
+package schedulerclient
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/client"
+)
+
+func TestStatusCountsTheSessionsThatWaitForAGatewayOnce(t *testing.T) {
+	part := schedulerpb.SchedulerStatus{
+		Status:    client.Status{WaitingSessionCount: 1},
+		Audiences: map[string]schedulerpb.Audience{"gateway-0": {}, "gateway-1": {DeferredCount: 70}},
+	}
+	status := mergeStatus([]schedulerpb.SchedulerStatus{part, part})
+	require.EqualValues(t, 72, status.WaitingSessionCount)
+	require.Equal(t, []client.Fault{
+		{Health: client.HealthOverloaded, Detail: "gateway-1 is saturated, and 70 sessions wait: add gateways"},
+	}, status.Faults)
+}
