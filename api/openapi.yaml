@@ -263,7 +263,12 @@ components:
         titles:
           type: array
           items: {type: object, required: [id, name], properties: {id: {type: string}, name: {type: string}}}
-        directories: {type: array, description: Paths of subdirectories. They count toward limit., items: {type: string}}
+        directories:
+          type: array
+          description: >-
+            Paths of subdirectories, for the parameter directory. They count toward limit.
+            A byte that is not UTF-8 appears as U+FFFD and two hexadecimal digits.
+          items: {type: string}
         next_cursor: {type: string, description: Empty after the last page.}
 
     Title:

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
 const (
@@ -49,6 +50,10 @@ func (s *server) putDemand(c *call) error {
 	tracks, trackErr := selectTracks(&document, manifest.Manifest)
 	if err := cmp.Or(err, trackErr); err != nil {
 		return err
+	}
+	if video := manifest.FindTrack(tracks[0]); tracks[0].IsAligned() {
+		index := manifest.GetTimeline(video).FindIndex(statement.Position)
+		statement.JoinedSources = fragment.NewCut(manifest.Manifest, video, index).Sources
 	}
 	for _, track := range tracks {
 		if manifest.FindTrack(track).Version != 0 {

@@ -158,3 +158,17 @@ func TestViewersOfOneAlignedSegmentShareOneJoin(t *testing.T) {
 		require.Less(h, after.TotalAlloc-before.TotalAlloc, uint64(viewerCount*len(source)), "a join has 4.5 times a source's size")
 	})
 }
+
+func TestDemandForAnAlignedTrackCoversAllSourcesOfThePlayheadsSegment(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.addOriginal()
+		for position, expected := range map[int]demand.Window{
+			9: newWindow(demand.Must, 4, 9), 17: newWindow(demand.Must, 4, 11), 999: newWindow(demand.Must, 495, 500),
+		} {
+			require.Equal(h, 200, h.putDemand(fmt.Sprint(`"rendition": "360p-aligned", "position_s": `, position, `, "windows": [`,
+				`{"tier": "must", "start_s": `, position-1, `, "end_s": `, position+4, "}]")).Code)
+			require.Contains(h, h.requireOneDemand().Windows, expected)
+			time.Sleep(time.Minute)
+		}
+	})
+}

@@ -221,3 +221,14 @@ func TestIsolatedGatewayServesOnlyItsCache(t *testing.T) {
 		require.Equal(h, 200, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
 	}, func(config *Config) { config.GetClusterContext = func() context.Context { return cluster } })
 }
+
+func TestRequestForAMissingTrackIsNoDemand(t *testing.T) {
+	runTest(t, func(h *harness) {
+		waitForResponse := h.startHeldGet(formatTrackURL(film, "5.m4s?session=minted_1"))
+		h.publishSegment(5)
+		require.Equal(h, 200, waitForResponse().Code)
+		h.requireProblem(h.sendGet(formatFilmURL("1080p/6.m4s?session=minted_1")), 404, codeTrackNotFound)
+		time.Sleep(time.Second)
+		require.Equal(h, []segment.Track{segment.Track360p}, h.requireOneDemand().Tracks)
+	})
+}

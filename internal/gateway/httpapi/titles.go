@@ -30,7 +30,8 @@ func (s *server) listTitles(c *call) error {
 		return problem.Errorf(codeInvalidRequest, "limit is %.40q, expected a positive integer", c.query.Get("limit"))
 	}
 	query := titleindex.Query{
-		Directory: c.query.Get("directory"), Text: c.query.Get("q"), Cursor: c.query.Get("cursor"), Limit: min(limit, maxPageSize),
+		Directory: unescapeDirectory(c.query.Get("directory")), Text: c.query.Get("q"),
+		Cursor: c.query.Get("cursor"), Limit: min(limit, maxPageSize),
 	}
 	var page titleindex.Page
 	switch name := c.query.Get("name"); {
@@ -48,7 +49,10 @@ func (s *server) listTitles(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	list := client.TitleList{Titles: []client.TitleSummary{}, Directories: replaceNil(page.Directories), NextCursor: page.NextCursor}
+	list := client.TitleList{Titles: []client.TitleSummary{}, Directories: []string{}, NextCursor: page.NextCursor}
+	for _, name := range page.Directories {
+		list.Directories = append(list.Directories, escapeDirectory(name))
+	}
 	for _, name := range page.Titles {
 		list.Titles = append(list.Titles, client.TitleSummary{ID: segment.EncodeTitleID(name), Name: name})
 	}

@@ -44,6 +44,9 @@ func (v *Viewer) ObserveRequest(now time.Duration, key segment.Key, hint Hint) {
 // ObserveJoinedRequest is ObserveRequest for a response that is joined from key and the extraCount segments after it.
 func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraCount uint32, hint Hint) {
 	e := v.getEstimate(key.Track)
+	if e.demandTitle.lacksTrack(key) {
+		return // The request is about to fail, and must not move the demand to its track.
+	}
 	if isPredecessor(key, e.latestKey) && v.findHeldRequest(key) != nil {
 		return // Shaka has two requests open, and its retry of the first is not a seek.
 	}

@@ -23,6 +23,8 @@ type Statement struct {
 	SubtitleTracks  []segment.Track
 	SubtitleVersion *segment.TitleRef
 	Position        time.Duration
+	// JoinedSources holds the segments from which that of an aligned track at Position is joined. It is empty for other tracks.
+	JoinedSources segment.Range
 	// Rate is zero for a pause. Rates above MaxRate count as MaxRate.
 	Rate float64
 	// Intervals is nil for the default windows.
@@ -93,6 +95,13 @@ func (v *Viewer) buildStatedDemand(now time.Duration) demand.Demand {
 		if interval.Start < interval.End {
 			indexes := segment.Range{Start: segment.ToIndex(interval.Start), End: segment.CountSegments(interval.End)}
 			windows = appendCappedWindows(windows, limits, demand.Window{Tier: interval.Tier, Range: indexes})
+		}
+	}
+	if sources := v.statement.JoinedSources; !sources.IsEmpty() && !v.wasThrottled {
+		for offset, window := range windows {
+			if window.Contains(limits.start) {
+				windows[offset].Range = segment.Range{Start: min(window.Start, sources.Start), End: max(window.End, sources.End)}
+			}
 		}
 	}
 	stated := v.stated.buildDemand(v.stated.updatedAt, v.statement.Title, v.statement.Tracks, v.stated.position, windows)

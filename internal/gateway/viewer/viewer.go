@@ -45,11 +45,17 @@ type Title struct {
 	SourceCosts segment.SourceCosts
 	// CopiedAudio lists the tracks that have segment.TrackInfo.CopiesPackets.
 	CopiedAudio []segment.Track
+	// manifest is nil if it is unknown.
+	manifest *segment.Manifest
+}
+
+func (t *Title) lacksTrack(key segment.Key) bool {
+	return t.manifest != nil && t.TitleVersion == key.Title && t.manifest.FindTrack(key.Track) == nil
 }
 
 // NewTitle returns the Title of a probed version.
 func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
-	title := Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts}
+	title := Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts, manifest: manifest}
 	for index := range manifest.Tracks {
 		if track := &manifest.Tracks[index]; track.CopiesPackets {
 			title.CopiedAudio = append(title.CopiedAudio, track.Track)
