@@ -103,3 +103,21 @@ func TestHungSourceNeverDelaysATitleInUse(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierSubtitlesOfTheCurrentVersionAreStillEncoded(t *testing.T) {
+	runTest(t, func(h *harness) {
+		publishSubtitles := func(title segment.TitleRef) (segment.TitleRef, string) {
+			subtitles, manifest := title.DeriveSubtitleVersion("earlier", profile), *filmManifest
+			manifest.Origin = segment.Origin{Revision: subtitles.Revision, SidecarRevision: "earlier"}
+			h.publishManifest(subtitles, &manifest, false)
+			return subtitles, filmURL + "/" + subtitles.Version.String() + "/subtitles-0/7.vtt"
+		}
+		_, url := publishSubtitles(segment.NewTitleRef(filmID, "replaced", profile, 0))
+		h.requireProblem(h.sendGet(url), 410, "version_gone")
+		subtitles, url := publishSubtitles(film)
+		waitForResponse := h.startHeldGet(url)
+		require.Equal(h, subtitles, h.requireOneDemand().Title)
+		h.store.publishObject(subtitles.Key(segment.NewTrack(segment.KindSubtitles, 0), 7), []byte("cue"), false)
+		require.Equal(h, "cue", waitForResponse().Body.String())
+	})
+}

@@ -59,6 +59,20 @@ func (r *Resolver) findStoredSubtitleVersion(ctx context.Context, title segment.
 	return subtitles
 }
 
+// findEarlierSubtitleVersion returns version if it was probed for any sidecars of title, and has not ended.
+// Its viewers can play on, because its probe has stored the cues.
+func (r *Resolver) findEarlierSubtitleVersion(
+	ctx context.Context, title segment.TitleRef, version segment.Version,
+) (subtitles segment.TitleRef, isFound bool) {
+	stored := segment.TitleVersion{TitleHash: title.TitleHash, Version: version}
+	manifest, err := r.GetManifest(ctx, title.ID, stored, func() error { return model.ErrNotFound })
+	if err != nil || title.Revision == "" {
+		return subtitles, false
+	}
+	subtitles, err = r.skipEndedGenerations(ctx, title.DeriveSubtitleVersion(manifest.Origin.SidecarRevision, r.config.Profile))
+	return subtitles, err == nil && subtitles.Version == version
+}
+
 // ReplaceSubtitles returns m with the subtitle tracks and the warnings of replacement, the manifest of version.
 func (m Manifest) ReplaceSubtitles(version segment.TitleRef, replacement Manifest) Manifest {
 	isSubtitles := func(track segment.TrackInfo) bool { return track.Track.Kind() == segment.KindSubtitles }

@@ -84,13 +84,16 @@ func (r *Resolver) FindCurrentVersion(ctx context.Context, id string) (segment.T
 }
 
 // RequireCurrentVersion is FindCurrentVersion for a version that is about to be
-// encoded. It fails with problem.VersionGone if the title has another version.
+// encoded. It fails with problem.VersionGone unless that is the current version or supplies subtitles to it.
 func (r *Resolver) RequireCurrentVersion(ctx context.Context, id string, version segment.Version) (segment.TitleRef, error) {
 	current, err := r.FindCurrentVersion(ctx, id)
 	if err != nil || current.Version == version && current.Revision != "" {
 		return current, err
 	}
 	if subtitles := r.findStoredSubtitleVersion(ctx, current); subtitles.Version == version && subtitles.Revision != "" {
+		return subtitles, nil
+	}
+	if subtitles, isFound := r.findEarlierSubtitleVersion(ctx, current, version); isFound {
 		return subtitles, nil
 	}
 	// Another gateway may have seen a change first.
