@@ -17,6 +17,9 @@ replaces a running node.
 **Rejected:** Refusing unknown `--peers` breaks `up`, which has new ports at each start. Never using recorded addresses loses
 a node that was replaced at a new address.
 
+**Failed attempt:** The first version also refused a node that had just been removed, since its recorded address had become
+empty. 9 of 500 simulation seeds showed it (`TestScenarioRemovedNodeIsNoDuplicate`).
+
 **Cost:** A directory that moves to a new address joins up to 1 s after its old process stopped. A moved node needs a running
 member in `--peers`. A copy that is given the live `--peers` while its original is down cannot be told from a move, and
 becomes the member.

@@ -43,7 +43,7 @@ func (r *Replica) recordSenderAddress(message *consensuspb.Message) {
 	peer := &r.peers[getSender(message)]
 	member, isMember := r.state.FindMember(getSender(message))
 	if message.GetAddress() == member.Address {
-		peer.recordedAddressTick = r.tick
+		peer.recordedAddress, peer.recordedAddressTick = member.Address, r.tick
 	}
 	if r.voter == nil || r.incarnation == 0 || !isMember || message.GetNonce() == member.Nonce || message.GetRaft() != nil {
 		peer.address = message.GetAddress()
@@ -89,8 +89,9 @@ func (c *recovery) listOtherAddresses(id model.NodeID) []string {
 // isDuplicate reports whether message is a poll from a used directory, for a member that is running at another address.
 func (r *Replica) isDuplicate(message *consensuspb.Message) bool {
 	member, _ := r.state.FindMember(getSender(message))
-	return message.GetPoll() != nil && !message.GetPoll().GetIsBlank() && message.GetAddress() != member.Address &&
-		r.tick-r.peers[getSender(message)].recordedAddressTick < silenceTicks
+	peer := &r.peers[getSender(message)]
+	isRunning := peer.recordedAddress == member.Address && r.tick-peer.recordedAddressTick < silenceTicks
+	return isRunning && message.GetPoll() != nil && !message.GetPoll().GetIsBlank() && message.GetAddress() != member.Address
 }
 
 // handleDuplicateRefusal ends the replica once members have refused it for duplicateTimeoutTicks.

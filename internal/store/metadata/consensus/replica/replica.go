@@ -75,7 +75,8 @@ type Config struct {
 type peer struct {
 	address         string
 	lastMessageTick int
-	// recordedAddressTick is the time of the latest message from the address that the index records for the peer.
+	// recordedAddressTick is the time of the latest message from recordedAddress, which the index then held for the peer.
+	recordedAddress     string
 	recordedAddressTick int
 	// poll is the latest poll, received at pollTick.
 	poll     *consensuspb.Message

@@ -188,3 +188,18 @@ func TestScenarioFollowerReportsItsStalledProposalsAndWrites(t *testing.T) {
 	})
 	require.NoError(t, violation)
 }
+
+func TestScenarioRemovedNodeIsNoDuplicate(t *testing.T) {
+	_, violation := simulate(1, 5, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
+		leader, lagging, removed := nodes[0], nodes[1], nodes[2]
+		i := &injector{cluster: sim, members: newNodeSet(nodes...), targetMembers: newNodeSet(nodes...) &^ newNodeSet(removed)}
+		sim.scheduleRepeatedly(50*time.Millisecond, time.Hour, i.advanceMembership)
+		sim.blockLinks(newNodeSet(leader), newNodeSet(lagging))
+		sim.runFor(6 * time.Second)
+		sim.healNetwork()
+		sim.runFor(2 * time.Second)
+		require.Contains(t, removed.getStatus().Reason, "removed from the store")
+	})
+	require.NoError(t, violation)
+}
