@@ -2,13 +2,16 @@ package source
 
 import "context"
 
+// ArchivedSidecarsSeparator follows, in a sidecar revision, the revision that the sidecars have while none is archived.
+const ArchivedSidecarsSeparator = "+"
+
 // Inspector is a Catalog whose titles can change in ways that their revision does
 // not show. Its methods need no decryption key.
 type Inspector interface {
 	// IsEncrypted reports whether File.IsEncrypted would be true for the title.
 	IsEncrypted(ctx context.Context, name string) (bool, error)
 	// GetSidecarRevision returns a token that changes whenever a sidecar of the
-	// title is added, changed or removed. It is empty if the title has none.
+	// title is added, changed, removed, archived or restored. It is empty if the title has none.
 	GetSidecarRevision(ctx context.Context, name string) (string, error)
 	// OpenStamped is Catalog.Open, but returns nil unless the result would be a StampedFile.
 	OpenStamped(ctx context.Context, name, revision string) (StampedFile, error)

@@ -2,10 +2,13 @@ package titles
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -43,8 +46,20 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 		r.RefreshSidecars(ctx, title.ID)()
 	}
 	sidecars := r.sidecars.getLatest(title.ID).value
-	if !sidecars.isKnown || sidecars.revision == manifest.sidecarRevision {
+	restoredRevision, _, hasArchived := strings.Cut(sidecars.revision, source.ArchivedSidecarsSeparator)
+	if !sidecars.isKnown || restoredRevision == manifest.sidecarRevision {
 		return title, nil
+	}
+	if hasArchived { // Tracks that were stored before their files were archived still play.
+		restored, err := r.skipEndedGenerations(ctx, title.DeriveSubtitleVersion(restoredRevision, r.config.Profile))
+		if err == nil {
+			_, err = r.GetManifest(ctx, title.ID, restored.TitleVersion, func() error { return model.ErrNotFound })
+		}
+		if !errors.Is(err, model.ErrNotFound) {
+			return restored, err
+		} else if sidecars.revision == manifest.sidecarRevision {
+			return title, nil
+		}
 	}
 	return r.skipEndedGenerations(ctx, title.DeriveSubtitleVersion(sidecars.revision, r.config.Profile))
 }

@@ -92,28 +92,45 @@ func (c *Catalog) GetSidecarRevision(ctx context.Context, name string) (string, 
 		return "", err
 	}
 	revisions := make([][2]string, min(len(sidecars), maxSidecarCount))
+	isArchived := make([]bool, len(revisions))
 	var group errgroup.Group
 	group.SetLimit(parallelSidecarStats)
 	for offset, sidecar := range sidecars[:len(revisions)] {
-		group.Go(func() error {
-			revisions[offset] = [2]string{sidecar.Name, c.readExactRevision(ctx, path.Join(path.Dir(name), sidecar.Name))}
-			return ctx.Err()
+		group.Go(func() (err error) {
+			revisions[offset][0] = sidecar.Name
+			revisions[offset][1], isArchived[offset], err = c.readExactRevision(ctx, path.Join(path.Dir(name), sidecar.Name))
+			if isFaultOfSidecar(err) { // Its empty token hides no change of the others.
+				return ctx.Err()
+			}
+			return err
 		})
 	}
-	err = group.Wait()
-	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", revisions))), err
+	if err := group.Wait(); err != nil {
+		return "", err
+	}
+	revision := fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", revisions)))
+	if slices.Contains(isArchived, true) {
+		revision += source.ArchivedSidecarsSeparator + fmt.Sprintf("%.4x", sha256.Sum256(fmt.Append(nil, isArchived)))
+	}
+	return revision, nil
 }
 
-// readExactRevision returns a token for the content of a sidecar. All unreadable
-// files have the empty token, so that one of them hides no change of the others.
-func (c *Catalog) readExactRevision(ctx context.Context, name string) string {
+// readExactRevision returns a token for the content of a sidecar, which is empty after an error.
+func (c *Catalog) readExactRevision(ctx context.Context, name string) (revision string, isArchived bool, _ error) {
+	if c.store.IsRemote() {
+		object, _, err := c.store.ReadHead(ctx, name, 1)
+		if isArchived = problem.GetCode(err) == problem.SourceArchived; isFaultOfSidecar(err) {
+			object, err = c.store.Stat(ctx, name)
+		}
+		return object.Revision, isArchived, err
+	}
 	object, err := c.store.Stat(ctx, name)
-	if err != nil || c.store.IsRemote() || object.Size > maxSidecarBytes {
-		return object.Revision
+	if err != nil || object.Size > maxSidecarBytes {
+		return object.Revision, false, err
 	}
 	data, err := objectstore.ReadBytes(ctx, c.store, object, 0, object.Size)
 	if err != nil {
-		return ""
+		return "", false, err
 	}
-	return fmt.Sprintf("%x", sha256.Sum256(data))
+	return fmt.Sprintf("%x", sha256.Sum256(data)), false, nil
 }

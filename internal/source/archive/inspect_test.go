@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
 // fileTimeResolution exceeds a kernel tick.
@@ -78,4 +80,23 @@ func TestUnmountedDirectoryDiffersFromDeletedTitle(t *testing.T) {
 	require.NoError(t, os.Rename(mountPoint, disk.config.Location))
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 	requireCode("set/film.mp4", problem.SourceUnavailable)
+}
+
+// failingStore fails each read of a range with err.
+type failingStore struct {
+	objectstore.Store
+	err error
+}
+
+func (s failingStore) ReadRange(context.Context, objectstore.Object, []byte, int64) error {
+	return s.err
+}
+
+func TestFailedReadOfASidecarIsNoChange(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.writeObject("film.srt", []byte("text"))
+	catalog, err := New(failingStore{f.writer.Store, problem.Errorf(problem.SourceUnavailable, "I/O error")}, f.config)
+	require.NoError(t, err)
+	_, err = catalog.GetSidecarRevision(t.Context(), "film.mp4")
+	requireProblem(t, err, problem.SourceUnavailable, "I/O error")
 }

@@ -32,12 +32,17 @@ func (f *file) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
 			return sidecars[:index+1], nil
 		}
 		sidecar.Data, sidecar.Err = f.readSidecar(ctx, path.Join(path.Dir(f.name), sidecar.Name), remainingBytes)
-		if sidecar.Err != nil && !problem.GetCode(sidecar.Err).IsPermanent() && !errors.Is(sidecar.Err, fs.ErrPermission) {
+		if sidecar.Err != nil && !isFaultOfSidecar(sidecar.Err) {
 			return nil, sidecar.Err
 		}
 		remainingBytes -= int64(len(sidecar.Data))
 	}
 	return sidecars, nil
+}
+
+// isFaultOfSidecar reports whether err lasts until somebody repairs the file. Any other error says nothing about it.
+func isFaultOfSidecar(err error) bool {
+	return problem.GetCode(err).IsPermanent() || errors.Is(err, fs.ErrPermission)
 }
 
 func (f *file) readSidecar(ctx context.Context, name string, maxBytes int64) ([]byte, error) {

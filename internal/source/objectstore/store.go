@@ -134,6 +134,8 @@ type Config struct {
 	MayBeEmpty bool
 	// IsStrict makes a listing omit nothing that could hold a title. See Entry.Err.
 	IsStrict bool
+	// HasNoTimeouts makes the calls of a directory wait for a slow or hung file system, whatever their context.
+	HasNoTimeouts bool
 }
 
 // Open returns the store that config selects. The location need not be reachable yet.
@@ -142,7 +144,7 @@ func Open(config Config) (Store, error) {
 		return openS3(bucketPath)
 	}
 	store := &directoryStore{Config: config, listings: newListingCache(), mountByDirectory: newMountCache()}
-	if config.IsStrict { // A command waits for a slow disk.
+	if config.HasNoTimeouts {
 		return store, nil
 	}
 	return newGuardedStore(store), nil
@@ -179,9 +181,9 @@ func OpenExisting(location string) (Store, error) {
 	return store, cmp.Or(err, CheckLocation(location))
 }
 
-// OpenStrict is OpenExisting with Config.IsStrict.
+// OpenStrict is OpenExisting with Config.IsStrict and Config.HasNoTimeouts.
 func OpenStrict(location string) (Store, error) {
-	store, err := Open(Config{Location: location, MayBeEmpty: true, IsStrict: true})
+	store, err := Open(Config{Location: location, MayBeEmpty: true, IsStrict: true, HasNoTimeouts: true})
 	return store, cmp.Or(err, CheckLocation(location))
 }
 
