@@ -42,7 +42,7 @@ func (o *workerOptions) runAfterKeyCheck(
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return keycheck.RecordIdentities(ctx, store, titles) })
+	group.Go(func() error { return keycheck.RecordKeys(ctx, store, titles, o.segmentKeys) })
 	group.Go(func() error { return runRole(ctx) })
 	return group.Wait()
 }

@@ -84,6 +84,7 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 	if config.Writer.Store, err = objectstore.OpenExisting(cmp.Or(o.manifestLocation, location)); err != nil {
 		return fmt.Errorf("--manifests: %w", err)
 	}
+	config.HasSeparateManifests = o.manifestLocation != "" && o.manifestLocation != location
 	if config.Writer.Recipients, err = o.loadRecipients(); err != nil {
 		return err
 	}

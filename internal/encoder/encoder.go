@@ -14,8 +14,8 @@ import (
 // use. Both calls return promptly once ctx is done, and errors that a viewer
 // should see carry a problem.Code.
 type Encoder interface {
-	// Probe describes a title. The result is deterministic, because the store
-	// can keep the pages of one probe and the manifest of another.
+	// Probe describes a title. Its pages are deterministic, because a version is superseded
+	// if the store keeps the manifest of one probe and a different page of another.
 	Probe(ctx context.Context, title segment.TitleRef, file source.File) (Probe, error)
 	// Encode calls emit once for each segment of the job, in order, as soon as
 	// that segment is complete and its timing is validated. emit owns data.

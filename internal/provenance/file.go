@@ -84,6 +84,10 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 	if f.stamped == nil {
 		return nil
 	}
+	// After a restore during the publish, this stores the copy's record again.
+	if err := waitForCheck(ctx, f.title, f.guard.startCheck(f.title, f.stamped, true)); err != nil {
+		return err
+	}
 	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.
 	if current == nil {
 		return nil

@@ -34,8 +34,6 @@ const (
 	recordIndexCount = 1 << 28
 	// clockMargin allows for coarse file times, and for the offset between the clocks of two machines.
 	clockMargin = 2 * time.Second
-	// acceptanceLifetime bounds the time for which a store that was restored from a backup lacks a record.
-	acceptanceLifetime = 5 * time.Minute
 	// checkTimeout allows a comparison to read 40 GB at 25 MB/s.
 	checkTimeout             = 30 * time.Minute
 	maxConcurrentComparisons = 4
@@ -46,6 +44,8 @@ const (
 type Store interface {
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
 	PublishContent(ctx context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error)
+	// GetEpoch changes whenever the store can have been restored from a backup.
+	GetEpoch() uint64
 	ListEntries(ctx context.Context, titleID string) ([]model.Entry, error)
 	ListCompleteEntries(ctx context.Context, titleID string, version segment.TitleVersion) ([]model.Entry, error)
 }
@@ -75,13 +75,15 @@ type copyRecord struct {
 type copyKey struct {
 	title segment.TitleVersion
 	stamp source.Stamp
+	// epoch is that of the store, because a restore can undo the copy's record.
+	epoch uint64
 }
 
 // Guard checks source files against title versions. It is safe for concurrent use.
 type Guard struct {
 	config      Config
 	hostName    string
-	accepted    *otter.Cache[copyKey, time.Time]
+	accepted    *otter.Cache[copyKey, struct{}]
 	hashers     *otter.Cache[hasherKey, *blockHasher]
 	checks      singleflight.Group
 	comparisons *semaphore.Weighted
@@ -92,7 +94,7 @@ func NewGuard(config Config) *Guard {
 	hostName, _ := os.Hostname() // Machines without a name count as one, and so compare more.
 	return &Guard{
 		config: config, hostName: hostName, comparisons: semaphore.NewWeighted(maxConcurrentComparisons),
-		accepted: otter.Must(&otter.Options[copyKey, time.Time]{MaximumSize: maxAcceptedCopies}), hashers: newHasherCache(),
+		accepted: otter.Must(&otter.Options[copyKey, struct{}]{MaximumSize: maxAcceptedCopies}), hashers: newHasherCache(),
 	}
 }
 
@@ -141,8 +143,8 @@ func waitForCheck(ctx context.Context, title segment.TitleRef, results <-chan si
 // startCheck returns nil if file is already accepted. A check outlives the task
 // that started it, because a long comparison would otherwise never end.
 func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, isPublisher bool) <-chan singleflight.Result {
-	key := copyKey{title.TitleVersion, file.GetStamp()}
-	if acceptedAt, _ := g.accepted.GetIfPresent(key); time.Since(acceptedAt) < acceptanceLifetime {
+	key := copyKey{title.TitleVersion, file.GetStamp(), g.config.Store.GetEpoch()}
+	if _, isAccepted := g.accepted.GetIfPresent(key); isAccepted {
 		return nil
 	}
 	return g.checks.DoChan(fmt.Sprint(key), func() (any, error) {
@@ -154,7 +156,7 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, isPu
 		} else if !isMatch {
 			return nil, g.rejectCopy(ctx, title, key.stamp)
 		}
-		g.accepted.Set(key, time.Now())
+		g.accepted.Set(key, struct{}{})
 		return nil, nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,7 +35,10 @@ type fakeStore struct {
 	mutex     sync.Mutex
 	contents  map[segment.Key]storeclient.Content
 	listCount int
+	epoch     atomic.Uint64
 }
+
+func (s *fakeStore) GetEpoch() uint64 { return s.epoch.Load() }
 
 func (s *fakeStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
 	s.mutex.Lock()
@@ -306,4 +310,14 @@ func BenchmarkReadSegment(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestEditAfterARestoreSupersedes(t *testing.T) {
+	worker, _ := newMachines(t)
+	require.NoError(t, worker.encodeSegment(0, 1))
+	clear(worker.store.contents)
+	worker.store.epoch.Add(1)
+	require.NoError(t, worker.encodeSegment(0, 1))
+	worker.writeFile(blockBytes + editOffset)
+	worker.requireSuperseded(0, worker.encodeSegment(0, 3))
 }

@@ -29,6 +29,8 @@ type Manifest struct {
 	ReviewIndex uint32 `json:"review_index,omitempty"`
 	// PagesHash is set if the index pages were published concurrently with the manifest, and so can be missing.
 	PagesHash uint64 `json:"pages_hash,omitempty"`
+	// PageDigests holds 8 bytes of the hash of each index page, which another probe of the version can have published first.
+	PageDigests []byte `json:"page_digests,omitempty"`
 	// RevisionLag is ProbeRevision less the revision with which the manifest was stored.
 	RevisionLag int `json:"-"`
 	// EncoderData is private to the encoder that probed the title.

@@ -137,7 +137,9 @@ func TestWatcherReportsARestoreButNotARestart(t *testing.T) {
 		event = <-events
 		require.NotEqual(t, model.EventReset, event.Kind)
 	}
+	epoch := c.client.GetEpoch()
 	restoreNodes()
 	c.receiveEvent(events, model.EventReset)
+	require.NotEqual(t, epoch, c.client.GetEpoch())
 	require.Empty(t, c.receiveEvent(events, model.EventSnapshot).Ready)
 }

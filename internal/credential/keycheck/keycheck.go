@@ -75,18 +75,35 @@ func checkFirstTitles(ctx context.Context, catalog *archive.Catalog) error {
 		"wrong key: --identity decrypts no title of the source (tried %d, starting with %q)", len(names), names[0])
 }
 
-// RecordIdentities records each identity of catalog once it has decrypted a title,
-// so a wrong one is never recorded. It returns when ctx is done.
-func RecordIdentities(ctx context.Context, store Store, catalog *archive.Catalog) error {
-	log := recordLog{store: store, name: identityLogName}
-	for {
+// RecordKeys records each identity of catalog once it has decrypted a title, so a wrong one is never recorded. A restore
+// of the store can undo records, so it repeats them, and that of the active one of keys, in each new epoch of the store.
+// keys can be nil. It returns when ctx is done.
+func RecordKeys(ctx context.Context, store Store, catalog *archive.Catalog, keys *keyring.Keyring) error {
+	recordsByLog := map[string][]record{}
+	if keys != nil {
+		recordsByLog[segmentKeyLogName] = []record{{KeyID: keys.GetActiveID()}}
+	}
+	ticker := time.NewTicker(retryInterval)
+	defer ticker.Stop()
+	for recordedEpoch := uint64(0); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case use := <-catalog.GetIdentityUses():
 			own := record{KeyID: use.IdentityID, TitleID: segment.EncodeTitleID(use.TitleName)}
-			if err := log.synchronize(ctx, own, func(record) error { return nil }); err != nil {
-				return err
+			recordsByLog[identityLogName] = append(recordsByLog[identityLogName], own)
+		case <-ticker.C:
+			if store.GetEpoch() == recordedEpoch {
+				continue
+			}
+		}
+		recordedEpoch = store.GetEpoch()
+		for name, records := range recordsByLog {
+			log := recordLog{store: store, name: name}
+			for _, own := range records {
+				if err := log.synchronize(ctx, own, func(record) error { return nil }); err != nil {
+					return err
+				}
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +28,10 @@ type memoryStore struct {
 	objects sync.Map
 	// getErrors are returned by the next calls of Get.
 	getErrors []error
+	epoch     atomic.Uint64
 }
+
+func (s *memoryStore) GetEpoch() uint64 { return s.epoch.Load() }
 
 func (s *memoryStore) Get(ctx context.Context, key segment.Key) (object storeclient.Object, err error) {
 	if len(s.getErrors) > 0 {
@@ -106,7 +110,7 @@ func TestIdentities(t *testing.T) {
 	require.NoError(t, startWorker(wrongFile), "it decrypts a title, and nothing is recorded yet")
 
 	catalog := openCatalog(rightFile)
-	go func() { _ = RecordIdentities(t.Context(), store, catalog) }()
+	go func() { _ = RecordKeys(t.Context(), store, catalog, nil) }()
 	revision, err := catalog.GetRevision(t.Context(), "film.age")
 	require.NoError(t, err)
 	_, err = catalog.Open(t.Context(), "film.age", revision)
@@ -117,4 +121,22 @@ func TestIdentities(t *testing.T) {
 
 	require.NoError(t, startWorker(sealToNewIdentity("film.age")), "the old identity is not required after resealing")
 	require.NoError(t, startWorker(rightFile), "one title with another key stops no worker")
+}
+
+func TestActiveKeyIsRecordedAgainAfterARestore(t *testing.T) {
+	store := &memoryStore{}
+	used, err := keyring.Load(writeKeyFile(t, keyring.GenerateKey()))
+	require.NoError(t, err)
+	catalog, err := archive.Open(archive.Config{Location: t.TempDir()})
+	require.NoError(t, err)
+	require.NoError(t, CheckSegmentKeys(t.Context(), store, used))
+	go func() { _ = RecordKeys(t.Context(), store, catalog, used) }()
+
+	store.objects.Clear()
+	store.epoch.Add(1)
+	require.Eventually(t, func() bool {
+		log := recordLog{store: store, name: segmentKeyLogName}
+		return log.synchronize(t.Context(), record{}, func(record) error { return nil }) == nil &&
+			log.isRecorded(record{KeyID: used.GetActiveID()})
+	}, time.Minute, time.Millisecond)
 }

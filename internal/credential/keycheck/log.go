@@ -29,6 +29,7 @@ type Store interface {
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
 	Read(ctx context.Context, entry model.Entry) (storeclient.Object, error)
 	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
+	GetEpoch() uint64
 }
 
 // IsLogTitle reports whether the store keeps key records, and not segments, under title.

@@ -49,6 +49,8 @@ func (s *fakeStore) ListEntries(_ context.Context, titleID string) (entries []mo
 	return entries, nil
 }
 
+func (*fakeStore) GetEpoch() uint64 { return 0 }
+
 func (s *fakeStore) purgeVersion(title segment.TitleVersion) {
 	s.mutex.Lock()
 	s.retired[title] = true

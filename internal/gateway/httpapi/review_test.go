@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // publishOutdatedManifest replaces the manifest of film by one without a probe revision.
@@ -64,5 +66,20 @@ func TestUnansweredReviewDelaysPlaybackOnce(t *testing.T) {
 			require.Equal(h, []segment.Track{segment.TrackManifest}, h.requireOneDemand().Tracks)
 			time.Sleep(40 * time.Second)
 		}
+	})
+}
+
+func TestManifestIsReadAgainAfterARestore(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishOutdatedManifest()
+		require.Equal(h, "init", h.sendGet(formatTrackURL(film, "init.mp4")).Body.String())
+		h.store.onEvent(model.Event{Kind: model.EventReset})
+		reprobed := *filmManifest
+		reprobed.Tracks = slices.Clone(reprobed.Tracks)
+		reprobed.Tracks[0].InitSegment = []byte("other")
+		encoded, err := segment.EncodeManifest(&reprobed)
+		require.NoError(h, err)
+		h.store.publishObject(film.Key(segment.TrackManifest, 0), encoded, false)
+		require.Equal(h, "other", h.sendGet(formatTrackURL(film, "init.mp4")).Body.String())
 	})
 }

@@ -14,7 +14,11 @@ func (v *View) resetTitles() {
 		owner.mutex.Unlock()
 	}
 	v.cache.InvalidateAll()
+	v.resetCount.Add(1)
 }
+
+// GetResetCount returns the number of restores of the store that the view has seen. It ends the validity of derived caches.
+func (v *View) GetResetCount() uint64 { return v.resetCount.Load() }
 
 func (t *Title) clearReadiness() (wasPurged bool) {
 	t.mutex.Lock()

@@ -80,6 +80,7 @@ type View struct {
 
 	contact    atomic.Pointer[storeContact]
 	titleCount atomic.Int64
+	resetCount atomic.Uint64
 }
 
 type stripe struct {

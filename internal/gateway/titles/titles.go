@@ -30,6 +30,12 @@ type Manifest struct {
 	sidecarRevision string
 }
 
+// manifestKey identifies the content of a manifest. After a restore of the store, another probe can have the same key.
+type manifestKey struct {
+	segment.Key
+	resetCount uint64
+}
+
 // Config holds the collaborators of a Resolver.
 type Config struct {
 	Catalog source.Catalog
@@ -47,7 +53,7 @@ type Resolver struct {
 	inspector source.Inspector
 	statuses  *poller[sourceStatus]
 	sidecars  *poller[sidecarStatus]
-	manifests *otter.Cache[segment.Key, Manifest]
+	manifests *otter.Cache[manifestKey, Manifest]
 	reviews   *otter.Cache[segment.TitleVersion, reviewAttempt]
 
 	guard         *provenance.Guard
@@ -62,9 +68,9 @@ func NewResolver(config Config) *Resolver {
 	r := &Resolver{
 		config: config, reviews: newReviewCache(), markerUpdates: semaphore.NewWeighted(maxMarkerUpdates),
 		guard: provenance.NewGuard(provenance.Config{Catalog: config.Catalog, Store: config.Store, Profile: config.Profile}),
-		manifests: otter.Must(&otter.Options[segment.Key, Manifest]{
+		manifests: otter.Must(&otter.Options[manifestKey, Manifest]{
 			MaximumWeight: manifestCacheBytes,
-			Weigher:       func(_ segment.Key, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
+			Weigher:       func(_ manifestKey, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
 		}),
 	}
 	r.describer, _ = config.Catalog.(source.Describer)
@@ -140,19 +146,19 @@ func (r *Resolver) GetManifest(
 		manifest, err := r.describer.Describe(name)
 		return Manifest{Manifest: manifest}, err
 	}
-	key := version.GetReviewKey()
+	key := manifestKey{version.GetReviewKey(), r.config.View.GetResetCount()}
 	for key.Index > 0 && !title.IsReady(key.Track, key.Index) {
 		key.Index--
 	}
 	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && title.IsReady(key.Track, key.Index) {
 		return manifest, nil
 	}
-	object, err := title.Fetch(ctx, key, onMissing)
+	object, err := title.Fetch(ctx, key.Key, onMissing)
 	if err != nil {
 		return Manifest{}, err
 	}
-	return r.manifests.Get(ctx, key, otter.LoaderFunc[segment.Key, Manifest](
-		func(ctx context.Context, _ segment.Key) (Manifest, error) {
+	return r.manifests.Get(ctx, key, otter.LoaderFunc[manifestKey, Manifest](
+		func(ctx context.Context, _ manifestKey) (Manifest, error) {
 			return r.decodeManifest(ctx, id, version, object)
 		}))
 }

@@ -9,25 +9,24 @@ import (
 )
 
 // manifestOverlay is an archive whose chunk manifests may be in a separate store, under the same names.
+// A manifest in the archive takes precedence, because that is where seal and manifest replace a title.
 type manifestOverlay struct {
 	objectstore.Store
 	manifests objectstore.Store
 }
 
 func (o manifestOverlay) Stat(ctx context.Context, name string) (objectstore.Object, error) {
-	if sealed.IsManifestName(name) {
-		if object, err := o.manifests.Stat(ctx, name); problem.GetCode(err) != problem.TitleNotFound {
-			return object, err
-		}
+	object, err := o.Store.Stat(ctx, name)
+	if sealed.IsManifestName(name) && problem.GetCode(err) == problem.TitleNotFound {
+		return o.manifests.Stat(ctx, name)
 	}
-	return o.Store.Stat(ctx, name)
+	return object, err
 }
 
 func (o manifestOverlay) ReadHead(ctx context.Context, name string, maxBytes int64) (objectstore.Object, []byte, error) {
-	if sealed.IsManifestName(name) {
-		if object, head, err := o.manifests.ReadHead(ctx, name, maxBytes); problem.GetCode(err) != problem.TitleNotFound {
-			return object, head, err
-		}
+	object, head, err := o.Store.ReadHead(ctx, name, maxBytes)
+	if sealed.IsManifestName(name) && problem.GetCode(err) == problem.TitleNotFound {
+		return o.manifests.ReadHead(ctx, name, maxBytes)
 	}
-	return o.Store.ReadHead(ctx, name, maxBytes)
+	return object, head, err
 }

@@ -37,6 +37,8 @@ type Config struct {
 	ExcludedPatterns []string
 	// Writer stores the manifest of directory NAME as NAME.playhead.
 	Writer sealed.Writer
+	// HasSeparateManifests means that Writer has another store than Archive, whose own manifests take precedence.
+	HasSeparateManifests bool
 	// ChunkPattern is a path.Match pattern. A directory with files that match it is a title.
 	ChunkPattern string
 	// GetKeys returns the keys of the title in directory. It is called concurrently.
@@ -108,7 +110,25 @@ func (c *Config) onboardDirectory(
 	case !isOwned:
 		return nil, nil
 	}
+	if isShadowed, err := c.hasArchiveManifest(ctx, directory); err != nil {
+		return nil, err
+	} else if isShadowed && (c.ShouldReplace || replaced.Revision != "") {
+		return nil, fmt.Errorf("the source has its own %q, which takes precedence over --manifests: delete it first",
+			directory+sealed.ManifestExtension)
+	} else if isShadowed {
+		c.OnTitle(directory, Skipped, nil)
+		return nil, nil
+	}
 	return nil, c.writeManifest(ctx, directory, replaced, listing)
+}
+
+// hasArchiveManifest reports whether a manifest in the archive would hide a separate one of directory.
+func (c *Config) hasArchiveManifest(ctx context.Context, directory string) (bool, error) {
+	if !c.HasSeparateManifests {
+		return false, nil
+	}
+	object, err := objectstore.StatReplaced(ctx, c.Archive, directory+sealed.ManifestExtension)
+	return object.Revision != "", err
 }
 
 // checkManifest returns the state of a manifest, and whether it exists and needs no replacement.

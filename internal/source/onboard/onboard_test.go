@@ -394,3 +394,22 @@ func BenchmarkOnboarding(b *testing.B) {
 	}
 	b.ReportMetric(100*float64(f.archive.ReadBytes.Load())/float64(b.N*titleCount*len(f.plaintext)), "%read")
 }
+
+func TestManifestInTheArchiveTakesPrecedence(t *testing.T) {
+	f := newFixture(t)
+	f.config.HasSeparateManifests = true
+	f.writeGCMTitle("film")
+	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+
+	separate := f.config
+	f.plaintext[100]++
+	f.writeGCMTitle("film")
+	f.config.Writer.Store, f.config.HasSeparateManifests = f.archive, false
+	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+	plaintext, err := f.readTitle("film.playhead")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(f.plaintext, plaintext))
+
+	f.config, f.config.ShouldReplace = separate, true
+	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+}

@@ -81,6 +81,9 @@ func (c *Client) Close() { c.pool.Close() }
 // GetPool returns the connections to the nodes.
 func (c *Client) GetPool() *transport.Pool { return c.pool }
 
+// GetEpoch is transport.Pool.GetEpoch.
+func (c *Client) GetEpoch() uint64 { return c.pool.GetEpoch() }
+
 // Lookup returns the entry of key from one node. ErrNotFound is only a hint, since that node may lag.
 func (c *Client) Lookup(ctx context.Context, key segment.Key) (model.Entry, error) {
 	entry, _, err := c.lookupEntry(ctx, key, storepb.Operation_LOOKUP)

@@ -51,6 +51,7 @@ type Pool struct {
 	newestState           atomic.Pointer[storepb.NodeState]
 	lastStreamError       atomic.Pointer[error]
 	view                  atomic.Pointer[View]
+	epoch                 atomic.Uint64
 	readHedging           *hedge.Policy
 	packedHedging         *hedge.Policy
 
@@ -103,6 +104,10 @@ func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) 
 
 // GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.
 func (p *Pool) GetMembers() []Member { return *p.members.Load() }
+
+// GetEpoch counts the streams that have become usable or have ended. A restore restarts the nodes, so
+// whatever was read from the store during an epoch is still stored for as long as that epoch lasts.
+func (p *Pool) GetEpoch() uint64 { return p.epoch.Load() }
 
 // GetNewestState returns the state from which GetMembers was derived, or nil.
 func (p *Pool) GetNewestState() *storepb.NodeState { return p.newestState.Load() }

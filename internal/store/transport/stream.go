@@ -51,6 +51,7 @@ func (p *Pool) maintainStream(ctx context.Context, connection *Connection) {
 		p.lastStreamError.Store(&err)
 		if connection.state.Swap(nil) != nil && ctx.Err() == nil {
 			backoff.Reset()
+			p.epoch.Add(1)
 			p.config.Logger.Warn("lost the connection to a store node", "address", connection.Address, "error", err)
 		}
 		p.UpdateMembers()
@@ -134,6 +135,7 @@ func (s *clientStream) receiveResponses() error {
 			}
 			// A node without a cluster ID gets no requests, because it can join another cluster before its next state.
 			if s.connection.state.Load().GetClusterId() == 0 && batch.State.ClusterId != 0 {
+				s.pool.epoch.Add(1)
 				s.connection.setRequestQueue(s.requests)
 			}
 			s.connection.state.Store(batch.State)

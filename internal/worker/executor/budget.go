@@ -42,7 +42,7 @@ func (e *Executor) computeRemuxWeight(job encoder.Job, isReplacement bool) int64
 
 func estimateManifestBytes(manifest *segment.Manifest) int {
 	const fixedBytes, bytesPerStartTime = 8 << 10, 8
-	size := fixedBytes + len(manifest.EncoderData) + len(manifest.SourceCosts)
+	size := fixedBytes + len(manifest.EncoderData) + len(manifest.SourceCosts) + len(manifest.PageDigests)
 	for _, track := range manifest.Original.Tracks {
 		size += bytesPerStartTime * len(track.Starts)
 	}

@@ -16,17 +16,28 @@ import (
 
 const sharedReadTimeout = 3 * time.Second
 
-func newManifestCache(limit memory.Limit) *otter.Cache[segment.Key, *segment.Manifest] {
-	return otter.Must(&otter.Options[segment.Key, *segment.Manifest]{
+// cacheKey identifies the content of an object, which its key alone does not after a restore, or between two probes.
+type cacheKey struct {
+	segment.Key
+	// validator is the digest of an index page, if its manifest has that, and otherwise the store's epoch.
+	validator uint64
+}
+
+func (e *Executor) newEpochKey(key segment.Key) cacheKey {
+	return cacheKey{key, e.config.Store.GetEpoch()}
+}
+
+func newManifestCache(limit memory.Limit) *otter.Cache[cacheKey, *segment.Manifest] {
+	return otter.Must(&otter.Options[cacheKey, *segment.Manifest]{
 		MaximumWeight: uint64(scaleBudget(manifestCacheBytes, limit)),
-		Weigher:       func(_ segment.Key, manifest *segment.Manifest) uint32 { return uint32(estimateManifestBytes(manifest)) },
+		Weigher:       func(_ cacheKey, manifest *segment.Manifest) uint32 { return uint32(estimateManifestBytes(manifest)) },
 	})
 }
 
-func newIndexPageCache(limit memory.Limit) *otter.Cache[segment.Key, []byte] {
-	return otter.Must(&otter.Options[segment.Key, []byte]{
+func newIndexPageCache(limit memory.Limit) *otter.Cache[cacheKey, []byte] {
+	return otter.Must(&otter.Options[cacheKey, []byte]{
 		MaximumWeight: uint64(scaleBudget(indexPageCacheBytes, limit)),
-		Weigher:       func(_ segment.Key, page []byte) uint32 { return uint32(segment.KeySize + len(page)) },
+		Weigher:       func(_ cacheKey, page []byte) uint32 { return uint32(segment.KeySize + len(page)) },
 	})
 }
 
@@ -46,14 +57,14 @@ func (e *Executor) loadManifest(
 }
 
 func (e *Executor) loadManifestAt(ctx context.Context, key segment.Key, isSealed bool) (*segment.Manifest, error) {
-	load := func(ctx context.Context, key segment.Key) (*segment.Manifest, error) {
+	load := func(ctx context.Context, _ cacheKey) (*segment.Manifest, error) {
 		encoded, err := e.readSharedObject(ctx, key, isSealed)
 		if err != nil {
 			return nil, err
 		}
 		return segment.DecodeManifest(encoded)
 	}
-	return e.manifests.Get(ctx, key, otter.LoaderFunc[segment.Key, *segment.Manifest](load))
+	return e.manifests.Get(ctx, e.newEpochKey(key), otter.LoaderFunc[cacheKey, *segment.Manifest](load))
 }
 
 // readSharedObject reads for all tasks that wait on one cache entry, so the

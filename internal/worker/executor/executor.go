@@ -3,9 +3,11 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -77,9 +79,10 @@ type Task struct {
 	// ready, whichever worker's version won.
 	OnPublished func(index uint32, err error)
 
-	// file and monitor are set by Execute.
-	file    *provenance.File
-	monitor *inputMonitor
+	// file, monitor and usedProbe are set by Execute.
+	file      *provenance.File
+	monitor   *inputMonitor
+	usedProbe *atomic.Pointer[usedProbe]
 	// prefersFewRequests sends each index page of a probe once, to a store node that writes its copies.
 	prefersFewRequests bool
 }
@@ -94,8 +97,8 @@ func (t Task) reportOpened() {
 type Executor struct {
 	config     Config
 	guard      *provenance.Guard
-	manifests  *otter.Cache[segment.Key, *segment.Manifest]
-	indexPages *otter.Cache[segment.Key, []byte]
+	manifests  *otter.Cache[cacheKey, *segment.Manifest]
+	indexPages *otter.Cache[cacheKey, []byte]
 
 	remuxBudget     *semaphore.Weighted
 	audits          *semaphore.Weighted
@@ -145,7 +148,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	if err != nil {
 		return problem.Errorf(problem.TitleNotFound, "%w", err)
 	}
-	task.monitor = newInputMonitor(task.OnBlocked)
+	task.monitor, task.usedProbe = newInputMonitor(task.OnBlocked), &atomic.Pointer[usedProbe]{}
 	e.startIndexPrefetch(ctx, task, name)
 	file, err := monitorRead(task.monitor, func() (source.File, error) {
 		return e.config.Catalog.Open(ctx, name, title.GetSourceRevision())
@@ -163,7 +166,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 
 func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encoder.Job, error) {
 	manifest, err := monitorRead(task.monitor, func() (*segment.Manifest, error) {
-		return e.loadManifest(ctx, task.Title.TitleVersion, name, task.file.IsEncrypted())
+		return e.loadTaskManifest(ctx, task, name)
 	})
 	if err != nil {
 		return encoder.Job{}, fmt.Errorf("load the manifest of title %s: %w", task.Title.ID, err)
@@ -203,7 +206,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 	default:
 		return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
 			packed, err := e.packPart(ctx, job, task.file, data)
-			if err == nil {
+			if err = cmp.Or(err, e.checkUsedProbe(ctx, task)); err == nil {
 				task.OnEncoded(index, packed)
 			}
 			return err
@@ -259,9 +262,11 @@ func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key,
 	}
 	if content.Provenance, err = task.file.GetProvenance(ctx); err != nil {
 		return false, err
+	} else if err := e.checkUsedProbe(ctx, task); err != nil {
+		return false, err
 	}
 	if _, isWinner, err = e.config.Store.PublishContent(ctx, key, content); err != nil {
 		return false, fmt.Errorf("publish %s: %w", key, err)
 	}
-	return isWinner, task.file.ConfirmPublish(ctx, content.Provenance)
+	return isWinner, cmp.Or(task.file.ConfirmPublish(ctx, content.Provenance), e.confirmUsedProbe(ctx, task))
 }

@@ -90,7 +90,12 @@ func TestTaskOfAnotherProfileIsRefused(t *testing.T) {
 	require.ErrorContains(t, executor.Execute(t.Context(), task), "same --encoder")
 }
 
-type emptyStore struct{ provenance.Store }
+// baseStore is a store that is never restored.
+type baseStore struct{ provenance.Store }
+
+func (baseStore) GetEpoch() uint64 { return 0 }
+
+type emptyStore struct{ baseStore }
 
 func (emptyStore) Get(context.Context, segment.Key) (storeclient.Object, error) {
 	return storeclient.Object{}, model.ErrNotFound
@@ -106,7 +111,7 @@ func TestManifestThatTheStoreLostIsBusy(t *testing.T) {
 	}
 }
 
-type destroyedStore struct{ provenance.Store }
+type destroyedStore struct{ baseStore }
 
 func (destroyedStore) Get(context.Context, segment.Key) (storeclient.Object, error) {
 	return storeclient.Object{}, model.ErrDestroyed

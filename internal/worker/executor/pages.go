@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -37,6 +38,25 @@ func hashPages(pages [][]byte) uint64 {
 	return hash.Sum64()
 }
 
+// pageDigestBytes is the size of an element of segment.Manifest.PageDigests.
+const pageDigestBytes = 8
+
+// findPageDigest fails for the manifest of an earlier release.
+func findPageDigest(manifest *segment.Manifest, number uint32) (digest uint64, isKnown bool) {
+	if offset := int(number) * pageDigestBytes; offset+pageDigestBytes <= len(manifest.PageDigests) {
+		return binary.BigEndian.Uint64(manifest.PageDigests[offset:]), true
+	}
+	return 0, false
+}
+
+func (e *Executor) newPageKey(title segment.TitleVersion, manifest *segment.Manifest, number uint32) cacheKey {
+	key := manifest.GetIndexPageKey(title, number)
+	if digest, isKnown := findPageDigest(manifest, number); isKnown {
+		return cacheKey{key, digest}
+	}
+	return e.newEpochKey(key)
+}
+
 // publishProbe publishes the manifest of a first probe together with its pages, so that a viewer waits
 // for one commit. That of a review follows its pages, because they cannot be rebuilt from the source alone.
 func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Probe) error {
@@ -44,6 +64,9 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 	manifest := probe.Manifest
 	if manifest.ReviewIndex == 0 {
 		manifest.PagesHash = hashPages(probe.IndexPages)
+	}
+	for _, page := range probe.IndexPages {
+		manifest.PageDigests = binary.BigEndian.AppendUint64(manifest.PageDigests, xxhash.Sum64(page))
 	}
 	encodedManifest, err := segment.EncodeManifest(manifest)
 	if err != nil {
@@ -62,7 +85,7 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 
 func (e *Executor) cachePages(task Task, manifest *segment.Manifest, pages [][]byte) (totalBytes int) {
 	for number, page := range pages {
-		e.indexPages.Set(manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(number)), page)
+		e.indexPages.Set(e.newPageKey(task.Title.TitleVersion, manifest, uint32(number)), page)
 		totalBytes += len(page)
 	}
 	return totalBytes
@@ -97,16 +120,19 @@ func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(con
 func (e *Executor) loadPage(
 	ctx context.Context, title segment.TitleVersion, manifest *segment.Manifest, number uint32, isSealed bool,
 ) ([]byte, error) {
-	load := func(ctx context.Context, key segment.Key) ([]byte, error) {
+	load := func(ctx context.Context, key cacheKey) ([]byte, error) {
 		deadline, backoff := time.Now().Add(pageTimeout), wait.NewBackoff(minPageRetryDelay, maxPageRetryDelay)
 		for ; ; _ = backoff.Sleep(context.WithoutCancel(ctx)) {
-			page, err := e.readSharedObject(ctx, key, isSealed)
+			page, err := e.readSharedObject(ctx, key.Key, isSealed)
+			if digest, isKnown := findPageDigest(manifest, number); err == nil && isKnown && xxhash.Sum64(page) != digest {
+				return nil, fmt.Errorf("%w: index page %d belongs to another probe than the manifest", segment.ErrSuperseded, number)
+			}
 			if manifest.PagesHash == 0 || !errors.Is(err, model.ErrNotFound) || time.Now().After(deadline) {
 				return page, err
 			}
 		}
 	}
-	return e.indexPages.Get(ctx, manifest.GetIndexPageKey(title, number), otter.LoaderFunc[segment.Key, []byte](load))
+	return e.indexPages.Get(ctx, e.newPageKey(title, manifest, number), otter.LoaderFunc[cacheKey, []byte](load))
 }
 
 // rebuildPage repeats the probe of manifest, and publishes all of its pages in the background.
@@ -131,8 +157,9 @@ func (e *Executor) rebuildPage(ctx context.Context, task Task, manifest *segment
 func (e *Executor) startIndexPrefetch(ctx context.Context, task Task, name string) {
 	title := task.Title.TitleVersion
 	lister, isLister := e.config.Encoder.(encoder.PageLister)
-	if _, isCached := e.manifests.GetIfPresent(title.Key(segment.TrackManifest, 0)); isCached || !isLister ||
-		task.Track == segment.TrackManifest || !sealed.IsEncryptedName(name) {
+	if !isLister || task.Track == segment.TrackManifest || !sealed.IsEncryptedName(name) {
+		return
+	} else if _, isCached := e.manifests.GetIfPresent(e.newEpochKey(title.Key(segment.TrackManifest, 0))); isCached {
 		return
 	}
 	go func() {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
-	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -21,7 +20,7 @@ import (
 
 // slowPageStore commits index pages after pageDelay, and other objects at once.
 type slowPageStore struct {
-	provenance.Store
+	baseStore
 	objects   *sync.Map
 	pageDelay time.Duration
 }

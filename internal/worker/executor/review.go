@@ -32,7 +32,7 @@ func (e *Executor) reviewSource(ctx context.Context, task Task, name string) (en
 	if !isReviewer {
 		return e.probeSource(ctx, task, name)
 	}
-	stored, err := e.loadManifest(ctx, task.Title.TitleVersion, name, task.file.IsEncrypted())
+	stored, err := e.loadTaskManifest(ctx, task, name)
 	if err != nil {
 		return encoder.Probe{}, err
 	}

@@ -24,6 +24,8 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 	}
 	if _, err := task.file.GetProvenance(ctx); err != nil || !isDefect {
 		return cmp.Or(err, failure)
+	} else if err := e.checkUsedProbe(ctx, task); err != nil {
+		return err // The defect is that of a probe that is no longer stored.
 	}
 	return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, formatSupersessionCause(failure)), failure)
 }

@@ -1,0 +1,92 @@
+package executor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+var errProbeReplaced = problem.Errorf(problem.Busy, "the title was probed again after a restore of the store")
+
+// usedProbe is the first manifest of the version that a task works on. A restore can undo it, and
+// the next probe can choose other tracks, which the task's segments would not match.
+type usedProbe struct {
+	manifest *segment.Manifest
+	// epoch is one in which the store held manifest.
+	epoch uint64
+}
+
+// loadTaskManifest is loadManifest, and sets task.usedProbe.
+func (e *Executor) loadTaskManifest(ctx context.Context, task Task, name string) (*segment.Manifest, error) {
+	if _, isDescriber := e.config.Catalog.(source.Describer); !isDescriber && task.usedProbe.Load() == nil {
+		used, err := e.loadStoredProbe(ctx, task)
+		if err != nil {
+			return nil, err
+		}
+		task.usedProbe.CompareAndSwap(nil, used)
+	}
+	return e.loadManifest(ctx, task.Title.TitleVersion, name, task.file.IsEncrypted())
+}
+
+func (e *Executor) loadStoredProbe(ctx context.Context, task Task) (_ *usedProbe, err error) {
+	stored := &usedProbe{epoch: e.config.Store.GetEpoch()}
+	stored.manifest, err = e.loadManifestAt(ctx, task.Title.Key(segment.TrackManifest, 0), task.file.IsEncrypted())
+	return stored, err
+}
+
+// checkUsedProbe fails unless the store still holds task.usedProbe. It reads the store only in a new epoch.
+func (e *Executor) checkUsedProbe(ctx context.Context, task Task) error {
+	used := task.usedProbe.Load()
+	if used == nil || used.epoch == e.config.Store.GetEpoch() {
+		return nil
+	}
+	stored, err := e.loadStoredProbe(ctx, task)
+	if err != nil {
+		return err
+	} else if !isSameProbe(used.manifest, stored.manifest) {
+		return errProbeReplaced
+	}
+	task.usedProbe.Store(stored)
+	return nil
+}
+
+// confirmUsedProbe follows a publish, whose retries can have reached a restored store. It stores
+// the manifest again if that is missing, and supersedes the version if another has its key.
+func (e *Executor) confirmUsedProbe(ctx context.Context, task Task) error {
+	err := e.checkUsedProbe(ctx, task)
+	if errors.Is(err, model.ErrNotFound) && !task.usedProbe.Load().manifest.IsOutdated() {
+		if err = e.republishUsedProbe(ctx, task); err == nil {
+			err = e.checkUsedProbe(ctx, task)
+		}
+	}
+	if errors.Is(err, errProbeReplaced) {
+		return fmt.Errorf("%w: %w", e.guard.SupersedeVersion(ctx, task.Title, []byte("restore")), err)
+	}
+	return err
+}
+
+func (e *Executor) republishUsedProbe(ctx context.Context, task Task) error {
+	encoded, err := segment.EncodeManifest(task.usedProbe.Load().manifest)
+	if err != nil {
+		return err
+	}
+	task.usedProbe = &atomic.Pointer[usedProbe]{}
+	return e.publishObject(ctx, task, segment.TrackManifest, 0, encoded)
+}
+
+func isSameProbe(a, b *segment.Manifest) bool {
+	encodeWithoutTime := func(manifest segment.Manifest) []byte {
+		manifest.Origin.ProbedAt = time.Time{}
+		encoded, _ := segment.EncodeManifest(&manifest) // It was decoded from this form.
+		return encoded
+	}
+	return bytes.Equal(encodeWithoutTime(*a), encodeWithoutTime(*b))
+}
