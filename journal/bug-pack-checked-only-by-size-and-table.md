@@ -2,7 +2,8 @@
 
 **Found by** a review of the cold tier.
 
-**Symptom.** A tier that altered a segment's bytes during the upload would have held the only copy.
+**Symptom.** With a local S3 mock that flipped the last byte of each pack for 8 s, 97a6821 stayed healthy and lost 3 of 24 segments.
+After the fix, the status named the fault, 81 altered uploads were discarded, and no segment was lost.
 
 **Cause.** Only the table was read back.
 

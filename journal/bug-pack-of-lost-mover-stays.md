@@ -12,6 +12,8 @@ nobody.
 objects every 5 s. As before, only a node that has run since the pack began deletes a complete one, unless the title is purged. A repeated
 purge by name lists the tier too.
 
+Both seeds then passed, once each.
+
 **Cost.** Three requests every 5 s for each such record, of which a node leaves at most 16.
 
 **Test.** TestPartialPackOfALostNodeIsDeletedAlsoIfItAppearsAfterAPurge.

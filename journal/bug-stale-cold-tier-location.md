@@ -11,6 +11,9 @@
 each start of a member, a node also writes an empty object with a random name. If the others do not find it, the status names the node, and
 it neither moves nor deletes. `verify` reports a pack that only a minority finds as at risk.
 
+At first, a purge then waited for ever if only a minority had `--cold-tier`. A tier that no majority has ever shared needs no confirmation
+(TestPurgeDoesNotWaitForATierThatOnlyAMinorityHas).
+
 **Rejected.** Comparing the flags' texts: one share can have different paths, and one path different disks.
 
 **Cost.** Three requests to the tier on each node of a majority, for each pack and each purged version. Not timed.

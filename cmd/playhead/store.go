@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -103,6 +104,9 @@ func (f *coldTierFlag) Set(location string) error {
 	return cold.CheckLocation(location)
 }
 
+// thousandsPattern rejects a decimal comma, which humanize.ParseBytes would drop: 1,5TB is not 15 TB.
+var thousandsPattern = regexp.MustCompile(`^([^,]*|[1-9]\d{0,2}(,\d{3})+([^,\d][^,]*)?)$`)
+
 // byteCountFlag is a pflag.Value for sizes such as 64KiB and 2TB.
 type byteCountFlag int
 
@@ -118,7 +122,7 @@ func (f *byteCountFlag) String() string {
 
 func (f *byteCountFlag) Set(text string) error {
 	count, err := humanize.ParseBytes(text)
-	if err != nil || count > math.MaxInt {
+	if err != nil || count > math.MaxInt || !thousandsPattern.MatchString(text) {
 		return errors.New("expected a size such as 64KiB or 2TB")
 	}
 	*f = byteCountFlag(count)

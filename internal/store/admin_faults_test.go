@@ -40,6 +40,10 @@ func TestStalePlacementServesReadsButNoAuditWithoutAQuorum(t *testing.T) {
 	c.waitUntil(func() bool { return c.client.CheckReadiness() != nil }, "no node can commit")
 	_, err := c.client.RefreshEntry(c.ctx, entry.Key)
 	require.NoError(t, err)
+	startTime := time.Now()
+	_, err = c.client.ListEntries(c.ctx, "a")
+	require.Error(t, err)
+	require.Less(t, time.Since(startTime), 8*time.Second, "a viewer's request would have timed out")
 	_, err = c.client.ConfirmEntry(c.ctx, entry.Key)
 	require.ErrorContains(t, err, "unavailable")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
 // relocateColdTier copies the tier as documented, but only the nodes in moved get the new location.
@@ -174,4 +175,34 @@ func TestFullStoreRefusesPublishesAtOnceAfterALongOutageOfTheTier(t *testing.T) 
 		require.Equal(c.t, problem.StoreFull, problem.GetCode(err))
 		require.InDelta(c.t, 50, time.Since(startTime).Seconds(), 10)
 	})
+}
+
+func TestPurgeDoesNotWaitForATierThatOnlyAMinorityHas(t *testing.T) {
+	// Each node has its own directory, so only the leader finds its marker. The others then drop the flag.
+	c := startCluster(t, 3, configureColdTier(""))
+	c.publishTitle("a", 1)
+	stopNodes(c.nodes...)
+	for _, n := range c.nodes {
+		n.config.ColdTier = t.TempDir()
+	}
+	startNodes(c.nodes...)
+	offset := -1
+	c.waitUntil(func() bool {
+		offset = slices.IndexFunc(c.client.GetPool().GetMembers(), func(member transport.Member) bool {
+			return member.GetState().GetColdTier().GetIsReachable()
+		})
+		return offset >= 0
+	}, "a node has registered its tier")
+	others := slices.Delete(slices.Clone(c.nodes), offset, offset+1)
+	stopNodes(others...)
+	for _, n := range others {
+		n.config.ColdTier = ""
+	}
+	startNodes(others...)
+	c.waitHealthy()
+	versions, err := c.client.ListColdVersions(c.ctx, []string{"a"})
+	require.NoError(t, err)
+	require.Empty(t, versions)
+	c.retireTitle("a")
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
 }

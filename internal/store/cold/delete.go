@@ -35,7 +35,7 @@ func (t *Tier) deleteAbortedPacks(ctx context.Context) (err error) {
 	deletions.SetLimit(maxConcurrentDeletions)
 	for pending, err := range t.index.ScanPendingPacks() {
 		switch {
-		case err != nil || ctx.Err() != nil || !t.isReachable() || t.checkSharedLocation() != nil:
+		case err != nil || ctx.Err() != nil || !t.isReachable() || (t.checkSharedLocation() != nil && !t.isNeverShared()):
 			return cmp.Or(deletions.Wait(), err)
 		case pending.Node != 0 && t.shouldAbort(pending):
 			t.proposeCommand(ctx, index.AbortPack{PackName: pending.PackName, Node: t.ID})
@@ -116,7 +116,7 @@ func (t *Tier) deletePendingObjects(ctx context.Context, pending index.BeginPack
 	err := t.callWhileMounted(ctx, deletionTimeout, func(ctx context.Context) error {
 		return t.deleteObjects(ctx, pending.PackName, keepsCompletePack)
 	})
-	if err != nil || pending.ID != 0 {
+	if err != nil || pending.ID != 0 || t.isNeverShared() {
 		return err
 	}
 	return t.confirmWithMajority(ctx, model.FormatPackDirectory(pending.Title)+"/", storepb.Code_NOT_FOUND)
@@ -133,7 +133,7 @@ func (t *Tier) DeletePurgedVersion(ctx context.Context, title segment.TitleVersi
 // ListVersions returns the size of the objects of each version of the title with titleHash that has any in the tier.
 func (t *Tier) ListVersions(ctx context.Context, titleHash uint64) (map[segment.TitleVersion]int64, error) {
 	sizes := map[segment.TitleVersion]int64{}
-	if !t.IsInUse() {
+	if !t.IsInUse() || (t.isNeverShared() && t.isConfiguredOnMinority()) {
 		return sizes, nil
 	}
 	parent := path.Dir(t.formatTitleDirectory(segment.TitleVersion{TitleHash: titleHash}))

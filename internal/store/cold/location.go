@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/store/metadata/database"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
 var (
@@ -125,6 +127,25 @@ func (t *Tier) hasMajorityAtNewLocation() bool {
 		}
 	}
 	return nodes.HasMajorityOf(t.index.GetState().GetMemberSet())
+}
+
+// isNeverShared reports whether the tier has no packs, and a majority neither reaches it nor has shared it before.
+// No move can have completed then, and a purge must not wait for a majority.
+func (t *Tier) isNeverShared() bool {
+	expectsMarker := func(member transport.Member) bool { return member.GetLastState().GetColdTier().GetExpectsMarker() }
+	return t.index.GetState().ColdTier.PackCount == 0 && t.Pool.GetColdTierNodes().Reachable == 0 &&
+		!t.expectsMarker.Load() && !slices.ContainsFunc(t.Pool.GetMembers(), expectsMarker)
+}
+
+// isConfiguredOnMinority reports whether most members run without a cold tier.
+func (t *Tier) isConfiguredOnMinority() bool {
+	var unconfigured model.NodeSet
+	for _, member := range t.Pool.GetMembers() {
+		if state := member.GetReachableState(); state != nil && state.ColdTier == nil {
+			unconfigured |= model.NewNodeSet(member.ID)
+		}
+	}
+	return unconfigured.HasMajorityOf(t.index.GetState().GetMemberSet())
 }
 
 // formatLocationRecord gives all spellings of one path the same record.

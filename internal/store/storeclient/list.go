@@ -11,7 +11,14 @@ import (
 
 // ListEntries returns the entries of all versions of a title that were committed before the call.
 // It does not need the cold tier, so packed entries are incomplete.
+// Viewers wait for it, so it fails at once if no node can commit.
 func (c *Client) ListEntries(ctx context.Context, titleID string) ([]model.Entry, error) {
+	if _, err := c.pool.WaitForMembers(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.CheckReadiness(); err != nil && transport.GetBlocker(err) != storepb.Blocker_MAJORITY_LOST {
+		return nil, err
+	}
 	return c.collectEntries(ctx, &storepb.TitleSelector{TitleIds: []string{titleID}})
 }
 
