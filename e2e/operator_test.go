@@ -89,8 +89,9 @@ func TestOperatorCommandsNameAWrongArgument(t *testing.T) {
 		"the title lasts 1200s":              {"warm", "synthetic-0", "--from", "1h"},
 		"expected a position after --from 9": {"warm", "synthetic-0", "--from", "9", "--to", "3"},
 		`position "1:75" is not a time`:      {"explain", "synthetic-0", "1:75"},
-		`--gateway is "8080"`:                {"status", "--gateway", "8080"},
+		"exclude each other":                 {"status", "--gateway", "http://127.0.0.1:1"},
 	} {
 		require.Contains(t, runFailingProgram(t, append(arguments, location)...), expected)
 	}
+	require.Contains(t, runFailingProgram(t, "status", "--gateway", "8080"), `--gateway is "8080"`)
 }
