@@ -1,6 +1,6 @@
 # A gateway that started during a source outage served the wrong version or a deleted title
 
-- **Found by** a model that read the journal's limits.
+- **Found by** a model that read the journal's limits, and repeated on the programs of 97a6821.
 - **Symptom:** after a rollback to an older file, it served the newer version. It also served a deleted title for which another gateway had
   answered 404.
 - **Cause:** it took the version that was probed last. A deletion was recorded only by a gateway that had known the title, and only for one

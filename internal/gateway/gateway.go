@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titleindex"
@@ -84,6 +85,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	defer flushAccessLog()
 	var maxResponseBytes int64
 	config.CacheBytes, maxResponseBytes = fitIntoMemory(memory.ReadLimit(), config.CacheBytes, n.Logger)
+	sendBudget := sendbudget.New(min(maxResponseBytes, int64(memory.ReadCapacity()/4)))
 
 	// The components outlive ctx, because draining requests still need their demand and events.
 	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
@@ -94,6 +96,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
+	components.Go(func() { paceCollector(componentContext, view.CountCacheBytes, sendBudget) })
 	workers := workerclient.NewPool(n.Transport, config.Unsealer, n.Logger)
 	components.Go(func() { workers.Run(componentContext) })
 	router, table, err := startSessions(componentContext, &components, view, config.Store, schedulerclient.Config{
@@ -121,7 +124,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	httpapi.RegisterRoutes(mux, httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
-		MaxResponseBytes: maxResponseBytes, GetClusterContext: cluster.getContext,
+		SendBudget: sendBudget, GetClusterContext: cluster.getContext,
 		TitleIndex: titleindex.New(componentContext, config.Catalog, memory.ReadLimit().FitSize(maxTitleIndexBytes, 8)),
 		Monitor:    monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	})
@@ -165,6 +168,11 @@ func fitIntoMemory(limit memory.Limit, requestedBytes uint64, logger *slog.Logge
 		logger.Warn("--cache-bytes is reduced to half of the memory limit", "cache_bytes", cacheBytes)
 	}
 	return cacheBytes, limit.FitSize(max(minResponseBytes, int64(cacheBytes)), 4)
+}
+
+// paceCollector counts the segments being sent like cached ones, so that garbage does not double what stalled clients hold.
+func paceCollector(ctx context.Context, countCacheBytes func() int64, sendBudget *sendbudget.Budget) {
+	memory.PaceCollector(ctx, func() int64 { return countCacheBytes() + sendBudget.CountBytes() })
 }
 
 func parseTrustedProxies(texts []string) (networks []netip.Prefix, _ error) {

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +22,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -165,4 +168,17 @@ func TestHeadersAreLimitedTo16KiB(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expected, response.StatusCode)
 	}
+}
+
+func TestSegmentsBeingSentPermitLittleGarbage(t *testing.T) {
+	t.Setenv("GOGC", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	budget := sendbudget.New(1 << 30)
+	defer budget.EndTransfer(budget.StartTransfer(make([]byte, 256<<20), nil))
+	runtime.GC()
+	synctest.Test(t, func(t *testing.T) {
+		go paceCollector(t.Context(), func() int64 { return 0 }, budget)
+		time.Sleep(time.Second)
+	})
+	require.Less(t, debug.SetGCPercent(100), 50)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway/peercache"
 	"github.com/dimora/playhead/internal/gateway/storeview"
-	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -45,6 +44,5 @@ func startView(
 	components.Go(func() {
 		view.MonitorStore(ctx, func() bool { return isStoreReachable(ctx, config.Store) && watcher.IsCurrent() })
 	})
-	components.Go(func() { memory.PaceCollector(ctx, view.CountCacheBytes) })
 	return view, group, nil
 }

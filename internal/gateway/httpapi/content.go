@@ -40,8 +40,8 @@ func (s *server) handleWithinBudget(c *call, handle func(*server, *call) error) 
 		if !isOverBudget {
 			return err
 		}
-		if s.sendBudget.WaitForCapacity(c.getContext(), overBudget.byteCount) != nil {
-			return problem.Errorf(problem.Busy, "the gateway is already sending its limit of %d bytes", s.MaxResponseBytes)
+		if s.SendBudget.WaitForCapacity(c.getContext(), overBudget.byteCount) != nil {
+			return problem.Errorf(problem.Busy, "the gateway is already sending %d bytes, near its limit", s.SendBudget.CountBytes())
 		}
 	}
 }
@@ -52,11 +52,11 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 		return err
 	}
 	// A response to a slow client keeps its object in memory after the cache has evicted it.
-	transfer := s.sendBudget.StartTransfer(object.Data, coalesce.GetConnection(c.request))
+	transfer := s.SendBudget.StartTransfer(object.Data, coalesce.GetConnection(c.request))
 	if transfer == nil {
 		return overBudgetError{byteCount: int64(len(object.Data))}
 	}
-	defer s.sendBudget.EndTransfer(transfer)
+	defer s.SendBudget.EndTransfer(transfer)
 
 	header := c.writer.Header()
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges

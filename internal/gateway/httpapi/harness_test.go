@@ -19,6 +19,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/health"
+	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
@@ -85,7 +86,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 		GatewayName: "gateway-0", Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Catalog: h.catalog, View: view,
 		Titles:   titles.NewResolver(titles.Config{Catalog: h.catalog, Profile: profile, View: view, Store: h.store}),
-		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, MaxResponseBytes: 1 << 30,
+		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, SendBudget: sendbudget.New(1 << 30),
 		GetClusterContext: context.Background, Monitor: &health.Monitor{}, Forecast: &health.DiskForecast{}, Workers: &h.workers,
 	}
 	for _, option := range options {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -199,7 +200,7 @@ func TestSlowClientsHoldABoundedNumberOfBytes(t *testing.T) {
 		close(writer.unblock)
 		synctest.Wait()
 		require.Equal(h, 200, h.sendGet(formatTrackURL(film, "1.m4s")).Code)
-	}, func(config *Config) { config.MaxResponseBytes = 10 })
+	}, func(config *Config) { config.SendBudget = sendbudget.New(10) })
 }
 
 func TestIsolatedGatewayServesOnlyItsCache(t *testing.T) {

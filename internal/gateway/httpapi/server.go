@@ -75,15 +75,14 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// TokenKeys is nil if every request is allowed.
 	TokenKeys *token.Keys
-	// MaxResponseBytes bounds the total size of the distinct segments that are being sent.
-	MaxResponseBytes int64
+	// SendBudget bounds the total size of the distinct segments that are being sent.
+	SendBudget *sendbudget.Budget
 }
 
 type server struct {
 	Config
 	authenticator   *authenticator
 	counters        counters
-	sendBudget      *sendbudget.Budget
 	prefetchPermits *semaphore.Weighted
 }
 
@@ -126,7 +125,7 @@ var routes = []route{
 // RegisterRoutes adds every path under /v1/ to mux, and the API's metrics to config.Metrics.
 func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s := &server{
-		Config: config, authenticator: newAuthenticator(config.TokenKeys), sendBudget: sendbudget.New(config.MaxResponseBytes),
+		Config: config, authenticator: newAuthenticator(config.TokenKeys),
 		prefetchPermits: semaphore.NewWeighted(maxPrefetchCount),
 	}
 	s.registerMetrics()

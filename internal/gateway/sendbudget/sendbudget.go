@@ -81,6 +81,13 @@ func (b *Budget) EndTransfer(transfer *Transfer) {
 	}
 }
 
+// CountBytes returns the size of the bodies that are being sent.
+func (b *Budget) CountBytes() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.usedBytes
+}
+
 // WaitForCapacity closes stalled connections until byteCount bytes are free, or ctx is done.
 func (b *Budget) WaitForCapacity(ctx context.Context, byteCount int64) error {
 	for !b.reclaimCapacity(byteCount) {
