@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -80,9 +81,14 @@ func ListSeekingInputs(
 	} else if timeRange.Kind == segment.KindAudio {
 		margin = time.Second
 	}
+	var flags []string
+	if description.Format == media.FormatMPEGTS && strings.HasPrefix(timeRange.Stream.Codec, "aac") {
+		// The demuxer would time the frames within a PES packet by the first sample rate of the stream.
+		flags = []string{"-fflags", "+nofillin"}
+	}
 	newInput := func(seekArguments ...string) Input {
 		arguments := slices.Concat(
-			[]string{"-f", description.Format, "-probesize", fmt.Sprint(analysisBytes)},
+			flags, []string{"-f", description.Format, "-probesize", fmt.Sprint(analysisBytes)},
 			[]string{"-analyzeduration", fmt.Sprint(analysisDuration.Microseconds())},
 			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", "0:" + description.FormatSelector(timeRange.Stream)})
 		return Input{

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
@@ -27,6 +29,8 @@ const (
 	// downmixOptions make aresample mix to stereo without clipping.
 	downmixOptions = "ochl=stereo:osf=fltp:rematrix_maxval=1"
 )
+
+var mpegAudioCodecs = []string{"mp1", "mp2", "mp3"}
 
 // audioSpan is the audio that one process encodes.
 type audioSpan struct {
@@ -79,7 +83,11 @@ func (s audioSpan) buildFilter(in input.Input) string {
 // sourceStart, cuts off what precedes it and applies the gains. It passes nothing if the input starts late.
 func (s audioSpan) buildTimestampFilter(in input.Input) string {
 	shift := s.sourceStart - s.countSamples(in.TimestampOffset)
-	filter := fmt.Sprintf("asettb=1/sr,asetpts='PTS-round(%d*SR/%d)'", shift, s.audio.SampleRate)
+	filter := "asettb=1/sr"
+	if slices.Contains(mpegAudioCodecs, s.audio.Codec) {
+		filter += "," + buildRateChangeFilter()
+	}
+	filter += fmt.Sprintf(",asetpts='PTS-round(%d*SR/%d)'", shift, s.audio.SampleRate)
 	if step := s.audio.FrameStep; step > 0 {
 		// Containers round timestamps, to a millisecond in Matroska. ld(1) is the distance to the frame grid.
 		filter += fmt.Sprintf(",asetpts='st(0,PTS+NB_SAMPLES+(%d));st(1,round(ld(0)/%d)*%[2]d-ld(0));"+
@@ -104,6 +112,17 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 		return fmt.Sprintf("%s,atrim=start_pts=%d:end_pts=%d", filter, start, max(s.countSamples(s.audio.End)-s.sourceStart, start))
 	}
 	return filter + ",atrim=start_pts=0"
+}
+
+// buildRateChangeFilter corrects the first MPEG audio frame after a change of the sample rate. ffmpeg 5.1 labels
+// it with the old rate, but counts its timestamp at the new one. ld(0) is the end of the frame before it.
+func buildRateChangeFilter() string {
+	var matches []string
+	for _, rate := range []int{8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000} {
+		matches = append(matches, fmt.Sprintf("lt(abs(PTS*SR/%d-ld(0)),NB_SAMPLES*4)", rate))
+	}
+	return fmt.Sprintf("asetpts='st(0,if(N*gt(abs(PTS-ld(0)),NB_SAMPLES*8)*(%s),ld(0),PTS)+NB_SAMPLES)-NB_SAMPLES'",
+		strings.Join(matches, "+"))
 }
 
 // buildResamplingFilter fills gaps with silence and converts exactly the samples of the span to the output format.

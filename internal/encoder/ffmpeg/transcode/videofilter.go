@@ -44,13 +44,21 @@ func buildTimingFilter(video *media.Video, in input.Input, origin time.Duration,
 	return fmt.Sprintf("%s,tpad=stop=-1:stop_mode=clone,trim=start_pts=0:end_pts=%d", filter, endFrame-firstFrame)
 }
 
+// referenceInventingCodecs report picture types, but ffmpeg 7 outputs a grey frame without one for a missing reference.
+var referenceInventingCodecs = []string{
+	"mpeg1video", "mpeg2video", "mpeg4", "msmpeg4v1", "msmpeg4v2", "msmpeg4v3", "wmv1", "wmv2", "wmv3", "vc1",
+	"h263", "h263p", "h263i", "flv1", "rv10", "rv20", "rv30", "rv40",
+}
+
 // buildInputFilter drops the frames that a seek has left without references or a true timestamp. Its time base is 1 µs.
 func buildInputFilter(video *media.Video, in input.Input) string {
 	filter := buildStartFilter("1")
 	if in.MayStartLate {
 		// Containers flag keyframes wrongly, so the decoder decides, unless it reports no picture types.
 		condition := "key+not(pict_type)"
-		if video.Codec == "h264" && in.Command.Feed == nil {
+		if slices.Contains(referenceInventingCodecs, video.Codec) {
+			condition = "key"
+		} else if video.Codec == "h264" && in.Command.Feed == nil {
 			condition = fmt.Sprintf("key*lt(t,%f)", (video.End - in.TimestampOffset - video.ComputeRecoveryDuration()).Seconds())
 		}
 		filter = buildStartFilter(condition)
