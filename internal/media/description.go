@@ -17,6 +17,7 @@ const (
 	FormatMPEGTS    = "mpegts"
 	FormatMPEGPS    = "mpeg"
 	FormatMPEGVideo = "mpegvideo"
+	FormatFLV       = "flv"
 )
 
 // maxDiscardedAudio is the longest audio before the first video frame that is not played.

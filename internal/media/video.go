@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,12 +15,19 @@ const minInterlacedSize = 16
 // interlaceableCodecs can change from progressive to interlaced frames within a stream.
 var interlaceableCodecs = []string{"h264", "mpeg2video", "mpeg4", "vc1", "dvvideo", "prores", "dnxhd", "ffv1"}
 
+// resizableCodecs can change the size or aspect ratio of frames within a stream.
+var resizableCodecs = []string{
+	"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "vc1", "dvvideo", "vp8", "vp9", "av1", "h263", "flv1", "mjpeg",
+}
+
 // Video describes a video stream.
 type Video struct {
 	Stream
 	// Width and Height are the stored dimensions, without Crop.
 	Width, Height int
 	Crop          Crop `json:",omitzero"`
+	// HasLaterSize means that the first frames, and so the codec configuration, have another size.
+	HasLaterSize bool `json:",omitempty"`
 	// PixelAspectRatio is the width of a stored pixel divided by its height.
 	PixelAspectRatio float64
 	// FollowsAspectChanges means that each decoded frame states its own ratio, which the container does not override.
@@ -60,6 +68,14 @@ type Video struct {
 	ReorderDepth       int  `json:"-"`
 }
 
+// FrameFormat holds the properties of a decoded frame that can change within a stream. They are those of Video.
+type FrameFormat struct {
+	Width, Height int
+	// PixelAspectRatio is 0 if unknown, and the colour properties are "unknown".
+	PixelAspectRatio                          float64
+	ColorSpace, ColorPrimaries, ColorTransfer string
+}
+
 // Crop counts the pixels at each edge of a decoded frame that the container hides.
 type Crop struct{ Left, Top, Right, Bottom int }
 
@@ -89,6 +105,34 @@ func (v *Video) UseDecodeTimes() {
 // ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
 func (v *Video) ComputeAspectRatio() float64 {
 	return float64(v.Width) * v.PixelAspectRatio / float64(v.Height)
+}
+
+// CanChangeSize reports whether the codec allows frames of another size or aspect ratio than the first.
+func (v *Video) CanChangeSize() bool { return slices.Contains(resizableCodecs, v.Codec) }
+
+// AdoptFormat describes the video by a frame that is larger than its first ones.
+func (v *Video) AdoptFormat(frame FrameFormat) {
+	if v.FollowsAspectChanges {
+		v.PixelAspectRatio = cmp.Or(frame.PixelAspectRatio, 1)
+	} else {
+		v.PixelAspectRatio = v.ComputeAspectRatio() * float64(frame.Height) / float64(frame.Width)
+	}
+	v.Width, v.Height, v.HasLaterSize = frame.Width, frame.Height, true
+	for name, frameName := range map[*string]string{
+		&v.ColorSpace: frame.ColorSpace, &v.ColorPrimaries: frame.ColorPrimaries, &v.ColorTransfer: frame.ColorTransfer,
+	} {
+		if frameName != "unknown" {
+			*name = frameName
+		}
+	}
+}
+
+// ListSampleTimes returns the timestamps in the middle of count equal passages.
+func (v *Video) ListSampleTimes(count int) (times []time.Duration) {
+	for index := range time.Duration(count) {
+		times = append(times, v.Start+(v.End-v.Start)*(2*index+1)/time.Duration(2*count))
+	}
+	return times
 }
 
 // CanBecomeInterlaced reports whether interlaced frames can follow progressive ones.

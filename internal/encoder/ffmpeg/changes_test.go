@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -70,4 +71,139 @@ func TestSeekInMPEG4StartsAtAKeyframe(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, recordingPart{0, 12, "-c:v mpeg4 -q:v 2 -bf 2 -g 140 -sc_threshold 1000000000 -an"}.generateSource(t, "ts"))
 	require.Equal(t, listNumbers(0, 300), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
+}
+
+const fastHEVCOptions = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1 "
+
+// generateColorPart returns frameCount frames of orange in the colours and with the tags of standard.
+func generateColorPart(t *testing.T, extension, standard string, frameCount int, options string) []byte {
+	pixel, tags := orange.convertToYCbCr(0.2126, 0.0722), "colorspace=bt709:color_primaries=bt709:color_trc=bt709"
+	switch standard {
+	case "BT.601":
+		pixel, tags = orange.convertToYCbCr(0.299, 0.114), "colorspace=smpte170m:color_primaries=smpte170m:color_trc=smpte170m"
+	case "PQ":
+		pixel = orange.mapComponents(func(value float64) float64 { return encodePQ(math.Pow(value, 2.4)) }).convertToYCbCr(0.2627, 0.0593)
+		tags = "colorspace=bt2020nc:color_primaries=bt709:color_trc=smpte2084"
+	}
+	return generateFile(t, extension, "-f lavfi -i color=s=160x96:r=25,lutyuv=%.0f:%.0f:%.0f -vf setparams=%s -frames:v %d -g 25 %s",
+		pixel[0], pixel[1], pixel[2], tags, frameCount, options)
+}
+
+var orange = color{0.75, 0.45, 0.25}
+
+func requireOrangeFrames(t *testing.T, track []byte, frameCount int, redWeight, blueWeight float64) {
+	const frameBytes = 6
+	expected := orange.convertToYCbCr(redWeight, blueWeight)
+	pixels := runFFmpeg(t, track, "-xerror -i - -vf crop=2:2 -fps_mode passthrough -f rawvideo -")
+	require.Len(t, pixels, frameCount*frameBytes)
+	for number := range frameCount {
+		pixel := pixels[number*frameBytes+3:][:3]
+		require.InDeltaSlice(t, expected[:], pixel, 3, "frame %d is %v, expected %.0f", number, pixel, expected)
+	}
+}
+
+func generateColorChanges(t *testing.T, extension, options, first, second string) []byte {
+	partExtension := "ts"
+	if extension == "webm" {
+		partExtension = extension
+	}
+	return concatenateParts(t, extension, generateColorPart(t, partExtension, first, 21, options),
+		generateColorPart(t, partExtension, second, 104, options), generateColorPart(t, partExtension, first, 50, options))
+}
+
+func TestColorsFollowEachFrame(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ extension, options, first, second string }{
+		"H.264 in MPEG-TS":  {"ts", h264Options, "BT.709", "BT.601"},
+		"MPEG-2 in MPEG-TS": {"ts", "-q:v 2", "BT.601", "BT.709"},
+		"H.264 in MP4":      {"mp4", h264Options, "BT.601", "BT.709"},
+		"HEVC in Matroska":  {"mkv", fastHEVCOptions, "BT.709", "PQ"},
+		"HEVC in MPEG-TS":   {"ts", fastHEVCOptions, "PQ", "BT.601"},
+		"VP9 in WebM":       {"webm", "-c:v libvpx-vp9 -deadline realtime -crf 10", "BT.709", "BT.601"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := newTestTitle(t, generateColorChanges(t, test.extension, test.options, test.first, test.second))
+			title.openEncoder(t, Config{ResidentEncoderPath: residentEncoderPath, UsesBFrames: test.extension == "mp4"})
+			var err error
+			title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+			require.NoError(t, err)
+			track := title.encodeTrack(t, segment.Track360p, 4)
+			requireContiguousTimestamps(t, track)
+			requireOrangeFrames(t, track, 175, 0.2126, 0.0722)
+			joined, err := title.joinParts(2, title.encodePartsInJobs(t, 2, 3, func(int) int { return 3 }))
+			require.NoError(t, err)
+			requireOrangeFrames(t, slices.Concat(title.Manifest.Tracks[0].InitSegment, joined), 50, 0.2126, 0.0722)
+		})
+	}
+}
+
+func TestReplacementHasTheColorsOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	// With the filler, the probe reads only some of the packets.
+	const options = "-c:v libx264 -b:v 6M -maxrate 6M -bufsize 1M -x264-params filler=1"
+	title := probeWithOriginal(t, concatenateParts(t, "mp4",
+		generateColorPart(t, "ts", "BT.601", 300, options), generateColorPart(t, "ts", "BT.709", 50, options)))
+	segments, isReplaced := title.buildOriginal(t)
+	require.NotEmpty(t, isReplaced)
+	requireOrangeFrames(t, slices.Concat(segments...), 350, 0.299, 0.114)
+}
+
+func generateTaggedProRes(t *testing.T) []byte {
+	return generateColorPart(t, "mov", "BT.709", 5, "-c:v prores_ks -movflags write_colr "+
+		"-bsf:v prores_metadata=colorspace=unknown:color_primaries=unknown:color_trc=unknown")
+}
+
+func TestProResTakesItsColorsFromTheContainer(t *testing.T) {
+	t.Parallel()
+	requireOrangeFrames(t, probeTitle(t, generateTaggedProRes(t)).encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
+}
+
+// generateOrientedSource returns frames that filter has turned, and an SEI message with the h264_metadata options that undo it.
+func generateOrientedSource(t *testing.T, extension, filter, options string) []byte {
+	options = h264Options + "-an -bsf:v h264_metadata=display_orientation=insert:" + options
+	return signal{extension: extension, videoFilter: filter, options: options}.generateSource(t)
+}
+
+func TestOrientationMessageIsApplied(t *testing.T) {
+	t.Parallel()
+	for extension, test := range map[string][2]string{
+		"ts": {"hflip,vflip", "rotate=180"}, "m2ts": {"hflip", "flip=horizontal"}, "flv": {"transpose=clock", "rotate=90"},
+		"mp4": {"transpose=cclock", "rotate=-90"}, "mkv": {"vflip", "flip=vertical"},
+	} {
+		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateOrientedSource(t, extension, test[0], test[1]))
+			require.Equal(t, listNumbers(0, 163), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
+			title.openEncoder(t, Config{})
+			require.Equal(t, listNumbers(0, 163), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 4)))
+		})
+	}
+}
+
+func generateGrowingPicture(t *testing.T, extension, partExtension, options string) []byte {
+	generatePart := func(size string, seconds int) []byte {
+		return generateFile(t, partExtension,
+			"-f lavfi -i color=s=%s:r=5:d=%d,drawbox=(iw-ih/3)/2:ih/3:ih/3:ih/3:white:fill -g 5 %s", size, seconds, options)
+	}
+	return concatenateParts(t, extension, generatePart("240x180", 22), generatePart("1280x720", 14))
+}
+
+func TestRenditionsFitAPictureThatGrows(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string][3]string{
+		"VP8 in WebM":       {"webm", "webm", "-c:v libvpx -deadline realtime -cpu-used 8"},
+		"VP9 in MP4":        {"mp4", "webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8"},
+		"H.264 in MPEG-TS":  {"ts", "ts", h264Options},
+		"H.264 in Matroska": {"mkv", "ts", h264Options},
+		"HEVC in MP4":       {"mp4", "ts", fastHEVCOptions},
+		"MPEG-2 in MPEG-PS": {"vob", "ts", "-q:v 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateGrowingPicture(t, test[0], test[1], test[2]))
+			require.NotNil(t, title.Manifest.FindTrack(segment.Track720p))
+			title.requireCentredSquare(t)
+		})
+	}
 }

@@ -74,12 +74,7 @@ func TestSquareStaysSquareWhenTheFormatChanges(t *testing.T) {
 	for _, format := range formats {
 		t.Run(format.extension+"_pixel_aspect_ratio", func(t *testing.T) {
 			t.Parallel()
-			title := probeTitle(t, generateAspectChange(t, format.extension, format.options))
-			const libavformatOfFFmpeg8 = 62_000
-			if runner := title.encoder.runner; runner.IsFFmpeg6OrLater() && runner.GetVersion() < libavformatOfFFmpeg8 {
-				t.Skip("the filters of ffmpeg 6 and 7 keep the first pixel aspect ratio of a job")
-			}
-			title.requireCentredSquare(t)
+			probeTitle(t, generateAspectChange(t, format.extension, format.options)).requireCentredSquare(t)
 		})
 		t.Run(format.extension+"_orientation", func(t *testing.T) {
 			t.Parallel()

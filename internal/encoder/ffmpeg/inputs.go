@@ -173,7 +173,8 @@ func (r *titleReader) buildVideoInput(
 ) input.Input {
 	video := r.data.Description.Video
 	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
-	isConstant := err == nil && !inheritsSets && hasConstantFormat(reader, excerpt, video.Codec, configuration)
+	isConstant := err == nil && !inheritsSets && !video.HasLaterSize &&
+		hasConstantFormat(reader, excerpt, video.Codec, configuration)
 	isDisposable := func(payload []byte) bool {
 		return video.Codec == "h264" && container.IsDisposableH264(payload, video.NALLengthSize)
 	}

@@ -71,7 +71,6 @@ func transcodeColor(t *testing.T, pixel color, tags string) color {
 
 func TestColorIsConvertedToBT709(t *testing.T) {
 	t.Parallel()
-	orange := color{0.75, 0.45, 0.25}
 	light := orange.mapComponents(func(value float64) float64 { return math.Pow(value, 2.4) })
 	wideLight := color{ // ITU-R BT.2087
 		0.6274*light[0] + 0.3293*light[1] + 0.0433*light[2],

@@ -24,10 +24,8 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 		}
 		video.FollowsAspectChanges = container.HasBitstreamAspectRatio(video, configuration, prefix)
 	}
-	// Broadcasts and discs change the pixel aspect ratio.
-	if video.FollowsAspectChanges && video.PixelAspectRatio != 1 && p.runner.IgnoresAspectChanges() {
-		p.data.Description.Warnings = append(p.data.Description.Warnings,
-			"with ffmpeg 6 or 7, a change of the pixel aspect ratio distorts the rest of a job's segments: use 5.1 or 9")
+	if err := p.adoptLargestPicture(ctx); err != nil {
+		return err
 	}
 	if !p.data.MP4.HasStream(video.Index) {
 		return probe.Scanner{Runner: p.runner, Source: p.source, Description: p.data.Description}.CorrectFrameRate(ctx)

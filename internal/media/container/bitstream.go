@@ -8,6 +8,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/hevc"
+	"github.com/Eyevinn/mp4ff/sei"
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/h264"
@@ -42,31 +43,69 @@ func IsZeroFilled(codec string, packet []byte) bool {
 // MayChangeFormat reports whether the keyframe that starts with prefix can differ in size,
 // aspect ratio or scan type from what configuration, the codec's configuration record, states.
 func MayChangeFormat(codec string, configuration, prefix []byte) bool {
-	lengthFieldOffset, isSupported := map[string]int{"h264": 4, "hevc": 21}[codec]
-	if !isSupported || lengthFieldOffset >= len(configuration) {
-		return true
-	}
-	for unit := range h264.ListUnits(prefix, int(configuration[lengthFieldOffset]&3)+1) {
-		isSPS := codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS ||
-			codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS
-		if isSPS && !bytes.Contains(configuration, bytes.TrimRight(unit, "\x00")) {
-			return true
-		}
-	}
-	return false
+	units, isSupported := listSPSUnits(codec, configuration, prefix)
+	return !isSupported || slices.ContainsFunc(units, func(unit []byte) bool { return !bytes.Contains(configuration, unit) })
 }
 
-// FindConstantSPS returns the only SPS of an AVC configuration record, if it has a VUI and the first packet does not replace it.
+// LacksSPS reports whether the keyframe that starts with prefix is H.264 or HEVC without an SPS of its own.
+func LacksSPS(codec string, configuration, prefix []byte) bool {
+	units, isSupported := listSPSUnits(codec, configuration, prefix)
+	return isSupported && len(units) == 0
+}
+
+func listSPSUnits(codec string, configuration, prefix []byte) (units [][]byte, isSupported bool) {
+	lengthFieldOffset, isSupported := map[string]int{"h264": 4, "hevc": 21}[codec]
+	if !isSupported || lengthFieldOffset >= len(configuration) {
+		return nil, false
+	}
+	for unit := range h264.ListUnits(prefix, int(configuration[lengthFieldOffset]&3)+1) {
+		if codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS ||
+			codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS {
+			units = append(units, bytes.TrimRight(unit, "\x00"))
+		}
+	}
+	return units, true
+}
+
+// sizeHeaders holds, by codec, the byte range of a keyframe that states its size and is otherwise constant.
+var sizeHeaders = map[string][2]int{"vp8": {3, 10}, "vp9": {0, 8}, "av1": {0, 12}, "mpeg1video": {0, 8}, "mpeg2video": {0, 8}}
+
+// FindSizeHeader returns the bytes of keyframe that state its size, or nil if their position is unknown.
+func FindSizeHeader(codec string, keyframe []byte) []byte {
+	if bounds, isKnown := sizeHeaders[codec]; isKnown && len(keyframe) >= bounds[1] {
+		return keyframe[bounds[0]:bounds[1]]
+	}
+	return nil
+}
+
+// FindConstantSPS returns the only SPS of an AVC configuration record, if it has a VUI and the first
+// packet neither replaces it nor states an orientation.
 func FindConstantSPS(configuration []byte, reader *Reader, firstPacketOffset int64) *avc.SPS {
 	record, recordErr := avc.DecodeAVCDecConfRec(configuration)
 	prefix, readErr := reader.ReadRange(firstPacketOffset, PacketPrefixBytes)
-	if recordErr != nil || readErr != nil || len(record.SPSnalus) != 1 || MayChangeFormat("h264", configuration, prefix) {
+	if recordErr != nil || readErr != nil || len(record.SPSnalus) != 1 || MayChangeFormat("h264", configuration, prefix) ||
+		hasOrientationMessage(prefix) {
 		return nil
 	}
 	if sps, err := avc.ParseSPSNALUnit(record.SPSnalus[0], true); err == nil && sps.VUI != nil {
 		return sps
 	}
 	return nil
+}
+
+// hasOrientationMessage reports whether the H.264 packet that starts with prefix has a display orientation SEI message.
+func hasOrientationMessage(prefix []byte) bool {
+	const orientationType = 47
+	for unit := range h264.ListUnits(prefix, h264.LengthSize) {
+		if avc.GetNaluType(unit[0]) != avc.NALU_SEI {
+			continue
+		}
+		messages, _ := sei.ExtractSEIData(bytes.NewReader(unit[1:])) // A damaged message has no effect.
+		if slices.ContainsFunc(messages, func(message sei.SEIData) bool { return message.Type() == orientationType }) {
+			return true
+		}
+	}
+	return false
 }
 
 // HasNonIDRSlice reports whether an H.264 packet holds a picture that does not reset the decoder.

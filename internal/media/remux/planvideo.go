@@ -136,6 +136,8 @@ func checkPicture(video *media.Video, sps *avc.SPS) error {
 		return newRefusal("the video is mirrored")
 	case max(video.PixelAspectRatio, 1/video.PixelAspectRatio) > maxPixelAspectRatio:
 		return newRefusal("the pixel aspect ratio is %.3g, expected 1/%d to %[2]d", video.PixelAspectRatio, maxPixelAspectRatio)
+	case video.HasLaterSize:
+		return newRefusal("the picture size changes from %dx%d to %dx%d", sps.Width, sps.Height, video.Width, video.Height)
 	case int(sps.Width) != video.Width || int(sps.Height) != video.Height:
 		return newRefusal("the container changes the picture size of %dx%d", sps.Width, sps.Height)
 	case !slices.Contains(playableTransfers, video.ColorTransfer) || !slices.Contains(playablePrimaries, video.ColorPrimaries) ||

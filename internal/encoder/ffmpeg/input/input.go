@@ -35,6 +35,26 @@ type Input struct {
 	MayLosePackets bool
 }
 
+// BuildProbeCommand returns a command with which ffprobe reads the packets of the input up to its timestamp end.
+func (in Input) BuildProbeCommand(end time.Duration) process.Command {
+	command, start := process.Command{IsProbe: true, Source: in.Command.Source, Feed: in.Command.Feed}, ""
+	for rest := in.Command.Arguments; len(rest) > 0; rest = rest[1:] {
+		switch rest[0] {
+		case "-noaccurate_seek":
+		case "-seek_timestamp", "-codec_whitelist", "-codec_whitelist:v", "-bsf:v":
+			rest = rest[1:]
+		case "-ss":
+			start, rest = rest[1], rest[1:]
+		case "-map":
+			command.Arguments, rest = append(command.Arguments, "-select_streams", strings.TrimPrefix(rest[1], "0:")), rest[1:]
+		default:
+			command.Arguments = append(command.Arguments, rest[0])
+		}
+	}
+	command.Arguments = append(command.Arguments, "-read_intervals", fmt.Sprint(start, "%", end.Microseconds(), "us"))
+	return command
+}
+
 // NewPipedCommand returns the command of an input to which feed writes an MP4 or Matroska file with one stream.
 func NewPipedCommand(feed func(io.Writer) error) process.Command {
 	arguments := []string{

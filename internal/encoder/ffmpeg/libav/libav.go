@@ -27,7 +27,7 @@ var (
 )
 
 func init() {
-	C.av_log_set_level(C.AV_LOG_WARNING)
+	C.av_log_set_level(C.AV_LOG_INFO) // The showinfo filter reports at this level.
 	C.av_log_set_flags(C.AV_LOG_PRINT_LEVEL)
 }
 

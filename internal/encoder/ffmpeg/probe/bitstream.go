@@ -43,6 +43,9 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 			return err
 		}
 	}
+	if report.Codec == "prores" && (report.ColorSpace == "" || report.ColorSpace == "gbr") {
+		return s.readContainerColors(ctx)
+	}
 	isMPEGVideo := report.Codec == "mpeg1video" || report.Codec == "mpeg2video"
 	if s.Description.Format == media.FormatMPEGPS && !isMPEGVideo && s.hasSharedPackets(report) {
 		setFrameRate(s.Description.Video, cmp.Or(report.AverageFrameRate, report.BaseFrameRate)) // The bitstream states the former.
@@ -51,6 +54,20 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 	if mayHaveUnorderedTimestamps(report) && (!isMPEGVideo || !s.Description.IsMPEG()) {
 		return s.checkTimestampOrder(ctx)
 	}
+	return nil
+}
+
+// readContainerColors restores the container's colour description, which the decoder has replaced with an empty one.
+func (s Scanner) readContainerColors(ctx context.Context) error {
+	video := s.Description.Video
+	head, err := readReport(ctx, s.Runner, newCommand(s.Source, "-nofind_stream_info", "-of", "json",
+		"-select_streams", s.Description.FormatSelector(&video.Stream), "-show_entries", "stream"))
+	if err != nil || len(head.Streams) == 0 {
+		return err
+	}
+	declared := head.Streams[0]
+	video.ColorSpace, video.ColorPrimaries = declared.ColorSpace, cmp.Or(video.ColorPrimaries, declared.ColorPrimaries)
+	video.ColorTransfer = cmp.Or(video.ColorTransfer, declared.ColorTransfer)
 	return nil
 }
 

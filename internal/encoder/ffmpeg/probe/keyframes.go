@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
 )
 
 // mpegScanPacketCount reaches a keyframe after a seek in an MPEG stream, which ignores keyframes.
@@ -14,8 +17,14 @@ const mpegScanPacketCount = 60
 // keyframeSkippingCodecs have decoders that can skip every frame but keyframes.
 var keyframeSkippingCodecs = []string{"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "h263", "vp8"}
 
+var keyframeArguments = []string{
+	"-skip_frame", "nokey", "-skip_loop_filter", "all", "-show_entries", "packet=pts_time,pos:frame=pts_time,pkt_dts_time," +
+		"key_frame,width,height,sample_aspect_ratio,interlaced_frame,color_space,color_primaries,color_transfer",
+}
+
 // Keyframe describes a frame that the decoder has identified as a keyframe.
 type Keyframe struct {
+	media.FrameFormat
 	Time               time.Duration
 	DisplayAspectRatio float64
 	IsInterlaced       bool
@@ -38,25 +47,49 @@ func (s Scanner) ScanKeyframes(ctx context.Context) (scan KeyframeScan, err erro
 	} else if s.Description.IsMPEG() {
 		intervals = s.formatIntervals(mpegScanPacketCount)
 	}
-	err = s.scanVideo(ctx, scan.addRecord, "-skip_frame", "nokey", "-read_intervals", intervals, "-show_entries",
-		"packet=pts_time,pos:frame=pts_time,key_frame,width,height,sample_aspect_ratio,interlaced_frame")
+	err = s.scanVideo(ctx, scan.addRecord, append([]string{"-read_intervals", intervals}, keyframeArguments...)...)
 	return scan, err
 }
 
+// SampleKeyframes returns the keyframes at which seeks to positions land or, without positions, all keyframes.
+// ffprobe 5.1 crashes at a stream that its analysis has not found, so a source without a stream list must be short.
+func (s Scanner) SampleKeyframes(ctx context.Context, positions ...time.Duration) ([]Keyframe, error) {
+	var scan KeyframeScan
+	arguments := []string{"-f", s.Description.Format, "-analyzeduration", "100G"}
+	if len(positions) > 0 {
+		arguments = []string{"-read_intervals", formatPositions(positions, 2)}
+	}
+	err := s.scanVideo(ctx, scan.addRecord, append(arguments, keyframeArguments...)...)
+	return scan.Keyframes, err
+}
+
+// ListKeyframes returns the keyframes of the stream and the intervals that a command of ffprobe selects.
+func ListKeyframes(ctx context.Context, runner *process.Runner, command process.Command) ([]Keyframe, error) {
+	var scan KeyframeScan
+	command.Arguments = slices.Concat(keyframeArguments, command.Arguments)
+	err := scanRecords(ctx, runner, command, scan.addRecord)
+	return scan.Keyframes, err
+}
+
 func (s *KeyframeScan) addRecord(record scanRecord) {
-	instant, _ := record.getTime("pts_time")
 	if !record.isFrame() {
+		instant, _ := record.getTime("pts_time")
 		if s.PacketTimes = append(s.PacketTimes, instant); record.getField("pos") == "N/A" {
 			s.SharedPacketCount++
 		}
 	} else if record.getField("key_frame") == "1" {
 		var pixelRatio ratio
 		_ = pixelRatio.UnmarshalText([]byte(record.getField("sample_aspect_ratio"))) // Never fails.
-		width, _ := strconv.ParseFloat(record.getField("width"), 64)
-		height, _ := strconv.ParseFloat(record.getField("height"), 64)
+		width, _ := strconv.Atoi(record.getField("width"))
+		height, _ := strconv.Atoi(record.getField("height"))
+		instant, _ := record.getTime("pts_time", "pkt_dts_time")
 		s.Keyframes = append(s.Keyframes, Keyframe{
-			Time: instant, DisplayAspectRatio: width * cmp.Or(pixelRatio.getValue(), 1) / height,
+			Time: instant, DisplayAspectRatio: float64(width) * cmp.Or(pixelRatio.getValue(), 1) / float64(height),
 			IsInterlaced: record.getField("interlaced_frame") == "1",
+			FrameFormat: media.FrameFormat{
+				Width: width, Height: height, PixelAspectRatio: pixelRatio.getValue(), ColorSpace: record.getField("color_space"),
+				ColorPrimaries: record.getField("color_primaries"), ColorTransfer: record.getField("color_transfer"),
+			},
 		})
 	}
 }

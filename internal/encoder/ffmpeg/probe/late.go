@@ -12,18 +12,15 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 )
 
-const (
-	formatFLV = "flv"
-	// firstUnlistedIndex is added to the ID of a stream that has no index, because no header lists it.
-	firstUnlistedIndex = 1000
-)
+// firstUnlistedIndex is added to the ID of a stream that has no index, because no header lists it.
+const firstUnlistedIndex = 1000
 
 // exhaustiveAnalysisArguments let ffprobe read on until it has found the streams that an FLV header declares.
 var exhaustiveAnalysisArguments = []string{"-analyzeduration", "100G", "-probesize", "256M"}
 
 func lacksDeclaredFLVStream(source *io.SectionReader, head *report) (bool, error) {
 	const flagsOffset, videoFlag, audioFlag = 4, 1, 4
-	if head.Format.Name != formatFLV {
+	if head.Format.Name != media.FormatFLV {
 		return false, nil
 	}
 	flags := []byte{0}

@@ -102,7 +102,7 @@ func describeHead(
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
 	for _, stream := range description.ListMediaStreams() {
-		if description.Start = min(description.Start, stream.Start.Round(time.Microsecond)); description.Format == formatFLV {
+		if description.Start = min(description.Start, stream.Start.Round(time.Microsecond)); description.Format == media.FormatFLV {
 			stream.StartOffset = stream.FirstPacketOffset
 		}
 	}
@@ -139,11 +139,16 @@ func newHeadCommand(source *io.SectionReader, arguments ...string) process.Comma
 		"-of", "json", "-skip_loop_filter", "all",
 		"-read_intervals", fmt.Sprint("%+#", media.HeadPacketCount), "-show_entries",
 		"format=format_name,start_time,duration:program=program_id:stream:packet=stream_index,pts,dts,pos,flags:"+
-			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame")...)
+			"frame=stream_index,best_effort_timestamp,nb_samples,interlaced_frame,width,height,"+
+			"color_space,color_primaries,color_transfer:frame_side_data=displaymatrix")...)
 }
 
 func readHead(ctx context.Context, runner *process.Runner, source *io.SectionReader, arguments ...string) (*report, error) {
-	output, err := runner.ReadOutput(ctx, newHeadCommand(source, arguments...), maxReportBytes)
+	return readReport(ctx, runner, newHeadCommand(source, arguments...))
+}
+
+func readReport(ctx context.Context, runner *process.Runner, command process.Command) (*report, error) {
+	output, err := runner.ReadOutput(ctx, command, maxReportBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -54,15 +54,18 @@ type streamReport struct {
 	ColorRange        string `json:"color_range"`
 	ColorPrimaries    string `json:"color_primaries"`
 	ColorTransfer     string `json:"color_transfer"`
-	SideData          []struct {
-		DisplayMatrix string `json:"displaymatrix"`
-		// DolbyVisionCompatibility identifies the standard that the base layer conforms to. 0 is none.
-		DolbyVisionCompatibility int `json:"dv_bl_signal_compatibility_id"`
-		DolbyVisionProfile       int `json:"dv_profile"`
-	} `json:"side_data_list"`
+
+	SideData []sideDataReport `json:"side_data_list"`
 
 	// packets and frames are the first ones of the stream.
 	packets, frames []entryReport
+}
+
+type sideDataReport struct {
+	DisplayMatrix string `json:"displaymatrix"`
+	// DolbyVisionCompatibility identifies the standard that the base layer conforms to. 0 is none.
+	DolbyVisionCompatibility int `json:"dv_bl_signal_compatibility_id"`
+	DolbyVisionProfile       int `json:"dv_profile"`
 }
 
 // entryReport is a packet or a decoded frame.
@@ -78,6 +81,14 @@ type entryReport struct {
 	Timestamp    *int64 `json:"best_effort_timestamp"`
 	SampleCount  int64  `json:"nb_samples"`
 	IsInterlaced int    `json:"interlaced_frame"`
+
+	Width          int    `json:"width"`
+	Height         int    `json:"height"`
+	ColorSpace     string `json:"color_space"`
+	ColorPrimaries string `json:"color_primaries"`
+	ColorTransfer  string `json:"color_transfer"`
+
+	SideData []sideDataReport `json:"side_data_list"`
 }
 
 // setEntries keeps the entries that belong to the stream.

@@ -55,19 +55,31 @@ func (s Scanner) isComplete() bool {
 
 // formatIntervals returns ffprobe's read intervals for packetCount packets at each position.
 func (s Scanner) formatIntervals(packetCount int) string {
-	video, intervals := s.Description.Video, fmt.Sprint("%+#", packetCount)
-	for index := range time.Duration(scanIntervalCount) {
-		position := video.Start + (video.End-video.Start)*(2*index+1)/(2*scanIntervalCount)
-		intervals += fmt.Sprintf(",%f%%+#%d", position.Seconds(), packetCount)
+	return fmt.Sprint("%+#", packetCount, ",", formatPositions(s.Description.Video.ListSampleTimes(scanIntervalCount), packetCount))
+}
+
+func formatPositions(positions []time.Duration, packetCount int) string {
+	var intervals []string
+	for _, position := range positions {
+		intervals = append(intervals, fmt.Sprintf("%f%%+#%d", position.Seconds(), packetCount))
 	}
-	return intervals
+	return strings.Join(intervals, ",")
 }
 
 // scanVideo calls visit for each packet or frame that ffprobe reports when given arguments.
 func (s Scanner) scanVideo(ctx context.Context, visit func(scanRecord), arguments ...string) error {
-	selector := s.Description.FormatSelector(&s.Description.Video.Stream)
-	command := newCommand(s.Source, append(arguments, "-of", "compact", "-select_streams", selector)...)
-	err := s.Runner.Run(ctx, command, func(output io.Reader) error {
+	return s.scanStream(ctx, &s.Description.Video.Stream, visit, arguments...)
+}
+
+func (s Scanner) scanStream(ctx context.Context, stream *media.Stream, visit func(scanRecord), arguments ...string) error {
+	command := newCommand(s.Source, append(arguments, "-select_streams", s.Description.FormatSelector(stream))...)
+	return scanRecords(ctx, s.Runner, command, visit)
+}
+
+// scanRecords calls visit for each packet or frame that a command of ffprobe reports.
+func scanRecords(ctx context.Context, runner *process.Runner, command process.Command, visit func(scanRecord)) error {
+	command.Arguments = append([]string{"-of", "compact"}, command.Arguments...)
+	err := runner.Run(ctx, command, func(output io.Reader) error {
 		lines := bufio.NewScanner(output)
 		for lines.Scan() {
 			if record := scanRecord(lines.Text()); record.isFrame() || strings.HasPrefix(lines.Text(), "packet|") {

@@ -14,11 +14,6 @@ import (
 // formatASF stores only the DTS of H.264.
 const formatASF = "asf"
 
-// resizableCodecs can change the size or aspect ratio of frames within a stream.
-var resizableCodecs = []string{
-	"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "vc1", "dvvideo", "vp8", "vp9", "av1", "h263", "flv1", "mjpeg",
-}
-
 // blockSkippingCodecs copy blocks from the previous frame, and their decoders report every frame as a keyframe.
 var blockSkippingCodecs = []string{"rpza", "smc", "msvideo1", "msrle", "cinepak"}
 
@@ -28,6 +23,12 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		PixelAspectRatio: cmp.Or(report.SampleAspectRatio.getValue(), 1), NALLengthSize: report.NALLengthSize,
 		ColorSpace: report.ColorSpace, ColorPrimaries: report.ColorPrimaries, ColorTransfer: report.ColorTransfer,
 		IsFullRange: report.ColorRange == "pc",
+	}
+	// ffprobe describes the stream by the last frame that it has decoded.
+	if len(report.frames) > 0 && report.frames[0].Width > 0 && (video.Codec == "h264" || video.Codec == "hevc") {
+		first := report.frames[0]
+		video.ColorSpace, video.ColorPrimaries, video.ColorTransfer = first.ColorSpace, first.ColorPrimaries, first.ColorTransfer
+		video.HasLaterSize = first.Width != video.Width || first.Height != video.Height
 	}
 	// A capture can start in the middle of a GOP.
 	for _, packet := range report.packets {
@@ -42,7 +43,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 			break
 		}
 	}
-	video.FollowsAspectChanges = slices.Contains(resizableCodecs, video.Codec)
+	video.FollowsAspectChanges = video.CanChangeSize()
 	video.HasUnknownKeyframes = slices.Contains(blockSkippingCodecs, video.Codec) && !report.hasPredictedPackets()
 	describeInterlacing(report, format, video)
 	if format == "mxf" && report.BaseFrameRate.getValue() < report.AverageFrameRate.getValue() {
@@ -55,7 +56,17 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
 		video.UseDecodeTimes()
 	}
-	for _, sideData := range report.SideData {
+	describeOrientation(report, video)
+	return video
+}
+
+// describeOrientation applies the display matrix of the container or, without one, the orientation message of the first frame.
+func describeOrientation(report *streamReport, video *media.Video) {
+	matrices := report.SideData
+	if len(report.frames) > 0 && (video.Codec == "h264" || video.Codec == "hevc") {
+		matrices = slices.Concat(report.frames[0].SideData, matrices)
+	}
+	for _, sideData := range matrices {
 		// The matrix displays the stored point (x, y) at (a*x + c*y, b*x + d*y).
 		var a, b, c, d, unused float64
 		_, err := fmt.Sscan(strings.ReplaceAll(sideData.DisplayMatrix, ":", ""), &unused, &a, &b, &unused, &unused, &c, &d)
@@ -67,7 +78,6 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		}
 		video.IsFlippedHorizontally, video.IsFlippedVertically = a < 0, d < 0
 	}
-	return video
 }
 
 // firstFields maps ffprobe's field orders to the field that is displayed first.

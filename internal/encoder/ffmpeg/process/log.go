@@ -18,6 +18,14 @@ const maxLogBytes = 1024
 // logArguments make a process tag each line with its level, and write every repetition of it.
 var logArguments = []string{"-v", "repeat+level+warning"}
 
+// ListFrameLogArguments returns the options with which ffmpeg passes the lines of a showinfo filter to Command.VisitLogLine.
+func ListFrameLogArguments() []string {
+	return []string{"-v", "repeat+level+info", "-hide_banner", "-nostats"}
+}
+
+// infoPrefix matches the start of a line below the level of warnings.
+var infoPrefix = regexp.MustCompile(`^(\[[^]]* @ \w+\] )*\[info\] `)
+
 // logInternals matches the parts of a log that mean nothing to a viewer.
 var logInternals = regexp.MustCompile(
 	`\[[^]]* @ \w+\] |\[(warning|error|fatal|panic)\] |http://\S+ |pipe:0: |Format not on whitelist '.*'`)
@@ -32,7 +40,9 @@ type logReader struct {
 	// errorTail holds the last maxLogBytes of the lines that are not warnings.
 	errorTail []byte
 	hasLines  bool
-	detector  faultDetector
+	// isInInfo means that the last line was below the level of warnings, and isLineOpen that it had no end.
+	isInInfo, isLineOpen bool
+	detector             faultDetector
 	// fault is the first error of detector.
 	fault     error
 	visitLine func(line string)
@@ -73,7 +83,21 @@ func (l *logReader) drainPipe(descriptor uintptr) (hasEnded bool) {
 	}
 }
 
+// skipInfo reports whether line is below the level of warnings, or continues such a message, which can quote the source.
+func (l *logReader) skipInfo(line string) bool {
+	prefix := infoPrefix.FindString(line)
+	l.isInInfo = prefix != "" || l.isInInfo && (l.isLineOpen || strings.HasPrefix(line, " "))
+	l.isLineOpen = !strings.HasSuffix(line, "\n")
+	if strings.HasPrefix(prefix, "[Parsed_showinfo") && l.visitLine != nil {
+		l.visitLine(strings.TrimSpace(line[len(prefix):]))
+	}
+	return l.isInInfo
+}
+
 func (l *logReader) addLine(line string) {
+	if l.skipInfo(line) {
+		return
+	}
 	message := logInternals.ReplaceAllString(line, "")
 	if l.visitLine != nil {
 		l.visitLine(strings.TrimSpace(message))

@@ -24,7 +24,7 @@ const (
 	// ProgramName is the file name of the child.
 	ProgramName = "playhead-encoder"
 	// ProtocolArgument is the only argument of the child. It changes with the protocol.
-	ProtocolArgument = "--protocol=4"
+	ProtocolArgument = "--protocol=5"
 	// SocketDescriptor is the child's end of the socket.
 	SocketDescriptor = 3
 	// TransferBytes is the size of the pipes for media, and of the reads of the child. Each read wakes the worker.

@@ -95,13 +95,5 @@ func (j *Job) decodeSeparately(ctx context.Context, span audioSpan, in input.Inp
 	in.MayStartLate = false // The caller has seen that the input starts in time.
 	filter := fmt.Sprintf("%s,aresample=%d:%s", span.buildTimestampFilter(in), span.audio.SampleRate, downmixOptions)
 	decoder := j.buildCommand(in.Command, filter, []string{"-c:a", "pcm_f32le", "-f", "nut"})
-	return process.Command{
-		Arguments: []string{"-f", "nut", "-i", "pipe:0"},
-		Feed: func(stdin io.Writer) error {
-			return j.Runner.Run(ctx, decoder, func(output io.Reader) error {
-				_, err := io.Copy(stdin, output)
-				return err
-			})
-		},
-	}
+	return process.Command{Arguments: []string{"-f", "nut", "-i", "pipe:0"}, Feed: j.pipeOutput(ctx, decoder)}
 }

@@ -68,6 +68,16 @@ func (j *Job) buildCommand(command process.Command, filter string, outputArgumen
 	return command
 }
 
+// pipeOutput returns a process.Command.Feed that writes the output of command.
+func (j *Job) pipeOutput(ctx context.Context, command process.Command) func(io.Writer) error {
+	return func(stdin io.Writer) error {
+		return j.Runner.Run(ctx, command, func(output io.Reader) error {
+			_, err := io.Copy(stdin, output)
+			return err
+		})
+	}
+}
+
 // computePriority orders the encodes that compete for a core, also those of
 // different workers on one machine. The range is moderate, because a job can
 // become urgent while it runs and an unprivileged process cannot lower niceness.

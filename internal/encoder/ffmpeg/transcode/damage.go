@@ -61,6 +61,11 @@ func newDamageMonitor(in input.Input, end time.Duration) *damageMonitor {
 func (m *damageMonitor) visitLine(line string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// The message of another thread can land within a line of reportFilter.
+	if position := strings.Index(line, resident.CorruptFrameMessage); position > 0 &&
+		(strings.HasPrefix(line, "n:") || strings.HasPrefix(line, "color_range:")) {
+		line = line[position:]
+	}
 	switch {
 	case line == acceptedMessage:
 		m.hasStarted = true

@@ -3,9 +3,7 @@ package transcode
 import (
 	"context"
 	"fmt"
-	"strings"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -27,9 +25,13 @@ func EncodeReplacement(ctx context.Context, job *Job, video media.Video, paramet
 	return EncodeVideo(ctx, job, &video)
 }
 
-// buildReplacementFilter is buildPictureFilter without the conversions that the init segment leaves to the player.
-func buildReplacementFilter(video *media.Video, in input.Input) string {
-	colorRange := "tv"
+// buildReplacementFilter gives frames that need conversion the size and the colours that the init segment states.
+func buildReplacementFilter(video *media.Video, conversion ColorConversion) string {
+	filter, colorRange := fmt.Sprintf("scale=%d:%d", video.Width, video.Height), "tv"
+	if stated := InferConversion(video); conversion != stated {
+		filter = fmt.Sprintf("%s,%s:in_color_matrix=bt709:out_color_matrix=%s",
+			buildScaleFilter(video, conversion, video.Width, video.Height, false), filter, stated.matrix)
+	}
 	if video.IsFullRange {
 		colorRange = "pc"
 	}
@@ -39,9 +41,8 @@ func buildReplacementFilter(video *media.Video, in input.Input) string {
 		}
 		return name
 	}
-	return strings.Join(append(listGeometryFilters(video, in), fmt.Sprintf(
-		"scale=%d:%d:out_range=%s,setsar=r=%f:max=65535,format=yuv420p,"+
-			"setparams=field_mode=prog:range=%s:colorspace=%s:color_primaries=%s:color_trc=%s",
-		video.Width, video.Height, colorRange, video.PixelAspectRatio,
-		colorRange, video.GetSDRMatrix(), selectName(video.ColorPrimaries), selectName(video.ColorTransfer))), ",")
+	return fmt.Sprintf("%s:out_range=%s,setsar=r=%f:max=65535,format=yuv420p,"+
+		"setparams=field_mode=prog:range=%s:colorspace=%s:color_primaries=%s:color_trc=%s",
+		filter, colorRange, video.PixelAspectRatio,
+		colorRange, video.GetSDRMatrix(), selectName(video.ColorPrimaries), selectName(video.ColorTransfer))
 }

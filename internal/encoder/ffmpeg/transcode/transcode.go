@@ -40,7 +40,14 @@ type Job struct {
 	replacementParameters string
 	// isEncoderBound means that decoding is a small share of the work.
 	isEncoderBound bool
+	// heldSamples holds the first frames of the next segment or part, if several processes encode it.
+	heldSamples []fmp4.Sample
+	// selection, if set, narrows a job of one segment or part to the frames of one such process.
+	selection *frameRange
 }
+
+// frameRange holds the frames from start up to end.
+type frameRange struct{ start, end int64 }
 
 func (j *Job) getTrackInfo() *segment.TrackInfo { return j.Manifest.FindTrack(j.Track) }
 
@@ -63,6 +70,9 @@ func (j *Job) computeFirstFrame(index uint32) int64 {
 
 // computeFrameRange returns the frames of the job's part of the segments from j.Segments.Start up to endIndex.
 func (j *Job) computeFrameRange(endIndex uint32) (firstFrame, endFrame int64) {
+	if j.selection != nil {
+		return j.selection.start, j.selection.end
+	}
 	return j.Part.Select(j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(endIndex))
 }
 

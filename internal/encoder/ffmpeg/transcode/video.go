@@ -21,57 +21,152 @@ import (
 // EncodeVideo encodes the segments of a video rendition in one process, so that each source frame is decoded once.
 // For a part it emits a fragment with the frames of that part, or no bytes if the part has no frame.
 func EncodeVideo(ctx context.Context, job *Job, video *media.Video) error {
-	if err := job.emitEmptyParts(); err != nil || job.Segments.IsEmpty() {
+	return EncodeVideoUntil(ctx, job, video, math.MaxInt64)
+}
+
+// EncodeVideoUntil is EncodeVideo for the frames before endFrame. The job holds those of an incomplete segment or part.
+// It starts another process wherever the source needs other filters.
+func EncodeVideoUntil(ctx context.Context, job *Job, video *media.Video, endFrame int64) error {
+	job.isEncoderBound = job.checkEncoderBound(video)
+	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
+	run := &videoRun{Job: job, video: video, format: frameFormat{conversion: InferConversion(video)}}
+	for limit, retriedFrame := endFrame, int64(-1); ; {
+		if err := job.emitEmptyParts(); err != nil || job.Segments.IsEmpty() || job.findNextFrame() >= endFrame {
+			return err
+		} else if job.findNextFrame() >= limit {
+			limit = endFrame
+		}
+		err := run.encodeUntil(ctx, limit)
+		switch change, isChange := errors.AsType[*formatChangeError](err); {
+		case !isChange && err != nil:
+			return err
+		case !isChange:
+		case change.frameNumber > job.findNextFrame():
+			limit = change.frameNumber
+		case change.frameNumber == retriedFrame:
+			return fmt.Errorf("%w: two decodes of frame %d differ in their colours", ErrWrongFrames, retriedFrame)
+		default:
+			run.format, retriedFrame = change.format, change.frameNumber
+		}
+	}
+}
+
+// videoRun encodes the frames of a job that have one format.
+type videoRun struct {
+	*Job
+	video  *media.Video
+	format frameFormat
+	// removesOrientation selects Job.removeOrientation.
+	removesOrientation bool
+}
+
+// encodeUntil encodes the rest of the job or, if that exceeds endFrame, of its next segment or part up to endFrame.
+func (r *videoRun) encodeUntil(ctx context.Context, endFrame int64) error {
+	if _, jobEnd := r.computeJobFrames(); jobEnd <= endFrame && len(r.heldSamples) == 0 {
+		return r.encodeFrames(ctx)
+	}
+	job, single := r.Job, *r.Job
+	defer func() { r.Job = job }()
+	_, segmentEnd := job.computeFrameRange(job.Segments.Start + 1)
+	single.Segments.End, single.NextParts = job.Segments.Start+1, nil
+	single.selection, r.Job = &frameRange{job.findNextFrame(), min(endFrame, segmentEnd)}, &single
+	if err := r.encodeFrames(ctx); err != nil {
 		return err
 	}
-	firstFrame, endFrame := job.computeJobFrames()
-	timeRange := job.buildVideoTimeRange(video, firstFrame, endFrame)
-	job.isEncoderBound = job.checkEncoderBound(video)
-	hasBFrames := fmp4.HasEditList(job.getTrackInfo().InitSegment)
-	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
-	attempt := func(in input.Input) error {
-		// An earlier attempt can have emitted segments.
-		firstFrame, _ := job.computeJobFrames()
-		command := job.buildVideoCommand(video, in, hasBFrames)
-		monitor := newDamageMonitor(in, video.End-job.Origin)
-		command.VisitLogLine = monitor.visitLine
-		return job.Runner.Run(ctx, command, func(output io.Reader) error {
-			return job.emitVideoSegments(flv.NewReader(output), monitor, firstFrame, hasBFrames)
-		})
+	if job.heldSamples, job.hasInBandHeaders = single.heldSamples, single.hasInBandHeaders; endFrame < segmentEnd {
+		return nil
 	}
-	err := job.TryInputs(ctx, timeRange, attempt)
-	if errors.Is(err, ErrForeignHeaders) && !job.hasInBandHeaders {
-		job.hasInBandHeaders = true
-		if err = job.TryInputs(ctx, timeRange, attempt); err == nil {
-			job.Headers.addForeign(job.getTrackInfo().InitSegment)
+	job.heldSamples = nil
+	return job.emitSamples(job.newVideoClock(), single.heldSamples)
+}
+
+func (r *videoRun) encodeFrames(ctx context.Context) error {
+	firstFrame, endFrame := r.computeJobFrames()
+	timeRange := r.buildVideoTimeRange(r.video, firstFrame, endFrame)
+	attempt := func(in input.Input) error {
+		err := r.encodeInput(ctx, in)
+		if errors.Is(err, errGraphRestarted) && !r.removesOrientation && orientationRemovers[r.video.Codec] != "" {
+			r.removesOrientation = true
+			return r.encodeInput(ctx, in)
+		}
+		return err
+	}
+	err := r.TryInputs(ctx, timeRange, attempt)
+	if errors.Is(err, ErrForeignHeaders) && !r.hasInBandHeaders {
+		r.hasInBandHeaders = true
+		if err = r.TryInputs(ctx, timeRange, attempt); err == nil {
+			r.Headers.addForeign(r.getTrackInfo().InitSegment)
 		}
 	}
 	return err
 }
 
-// buildVideoCommand returns the command that encodes the segments which the job still has.
-func (j *Job) buildVideoCommand(video *media.Video, in input.Input, hasBFrames bool) process.Command {
-	firstFrame, endFrame := j.computeJobFrames()
-	track := *j.getTrackInfo()
-	buildFilter := func() string {
-		filter := buildTimingFilter(video, in, j.Origin, firstFrame, endFrame) + "," +
-			buildPictureFilter(video, in, &track, j.Runner.HasZscale())
-		if endFrame < j.computeFirstFrame(j.Segments.End) && !hasBFrames {
+// encodeInput encodes the frames that the job still has. An earlier attempt can have emitted segments.
+func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
+	if in.HasConstantFormat {
+		r.format = frameFormat{conversion: InferConversion(r.video)}
+	} else if err := r.followAspectRatio(ctx, r.video, in, &r.format); err != nil {
+		return err
+	}
+	firstFrame, _ := r.computeJobFrames()
+	damage := newDamageMonitor(in, r.video.End-r.Origin)
+	formats := &formatMonitor{video: r.video, format: r.format, firstFrame: firstFrame}
+	command := in.Command
+	if in.Command.VisitLogLine = damage.visitLine; r.removesOrientation {
+		command = r.removeOrientation(ctx, r.video, in)
+	}
+	command = r.buildVideoCommand(command, in)
+	command.VisitLogLine = func(line string) {
+		damage.visitLine(line)
+		formats.visitLine(line)
+	}
+	err := r.Runner.Run(ctx, command, func(output io.Reader) error {
+		return r.emitVideoSegments(flv.NewReader(output), damage, formats)
+	})
+	if _, hasExited := errors.AsType[*process.ExitError](err); hasExited {
+		return cmp.Or(formats.checkFrames(0), err)
+	}
+	return err
+}
+
+// buildVideoCommand completes command, which reads in, so that it encodes the frames that the job still has.
+func (r *videoRun) buildVideoCommand(command process.Command, in input.Input) process.Command {
+	firstFrame, endFrame := r.computeJobFrames()
+	video, track := r.video, *r.getTrackInfo()
+	hasBFrames := fmp4.HasEditList(track.InitSegment)
+	buildFilter := func(reportsFormat bool) string {
+		filter := buildTimingFilter(video, in, r.Origin, firstFrame, endFrame)
+		if reportsFormat {
+			filter += "," + reportFilter
+		}
+		filter += "," + buildPictureFilter(video, in, r.format, &track, r.Runner.HasZscale())
+		if endFrame < r.computeFirstFrame(r.Segments.End) && !hasBFrames {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
 		}
 		return filter
 	}
-	settings := j.buildVideoSettings(hasBFrames)
-	settings.SkipsDeblocking = video.Codec == "h264" && !j.PrefersQuality
-	command := j.buildEncodeCommand(in.Command, buildFilter(), settings)
+	settings := r.buildVideoSettings(hasBFrames)
+	settings.SkipsDeblocking = video.Codec == "h264" && !r.PrefersQuality
+	command = r.buildEncodeCommand(command, buildFilter(true), settings)
+	command.Arguments = append(process.ListFrameLogArguments(), command.Arguments...)
 	source, output := resize.Size{Width: video.Width, Height: video.Height}, resize.Size{Width: track.Width, Height: track.Height}
-	if !j.PrefersQuality && needsOnlyResizing(video) && !video.IsTransposed &&
+	if !r.PrefersQuality && needsOnlyResizing(video, r.format.conversion) && !video.IsTransposed &&
 		source != output && resize.IsSupported(source, output) {
-		track.Width, track.Height = source.Width, source.Height
-		command.Request.Filter, settings.OutputSize = buildFilter(), &output
+		track.Width, track.Height, settings.OutputSize = source.Width, source.Height, &output
 	}
+	command.Request.Filter = buildFilter(!in.HasConstantFormat) // playhead-encoder never restarts its graph.
 	return command
+}
+
+func (j *Job) newVideoClock() fmp4.Clock {
+	return fmp4.NewVideoClock(j.getTrackInfo().FrameRate, fmp4.HasEditList(j.getTrackInfo().InitSegment))
+}
+
+// findNextFrame returns the first frame of the job that is not encoded.
+func (j *Job) findNextFrame() int64 {
+	firstFrame, _ := j.computeFrameRange(j.Segments.End)
+	return firstFrame + int64(len(j.heldSamples))
 }
 
 // emitEmptyParts emits the leading parts that have no frame.
@@ -104,25 +199,15 @@ func (j *Job) buildVideoTimeRange(video *media.Video, firstFrame, endFrame int64
 	return timeRange
 }
 
-// emitVideoSegments emits the segments of the job from packets whose time 0 is firstFrame.
-func (j *Job) emitVideoSegments(packets *flv.Reader, monitor *damageMonitor, firstFrame int64, hasBFrames bool) error {
-	track := j.getTrackInfo()
-	clock := fmp4.NewVideoClock(track.FrameRate, hasBFrames)
-	framesPerSecond := float64(track.FrameRate.Frames) / float64(track.FrameRate.Seconds)
-	for !j.Segments.IsEmpty() {
-		start, end := j.computeFrameRange(j.Segments.Start + 1)
-		var samples []fmp4.Sample
-		for range end - start {
-			packet, err := packets.ReadPacket()
-			if errors.Is(err, io.EOF) {
-				break
-			} else if err != nil {
-				return err
-			}
-			number := firstFrame + int64(math.Round(packet.PresentationTime.Seconds()*framesPerSecond))
-			samples = append(samples, fmp4.Sample{Data: packet.Data, FrameNumber: number, IsKeyframe: packet.IsKeyframe})
+// emitVideoSegments emits the segments of the job, or holds its selection, from packets whose time 0 is its first frame.
+func (j *Job) emitVideoSegments(packets *flv.Reader, damage *damageMonitor, formats *formatMonitor) error {
+	for firstFrame, _ := j.computeJobFrames(); !j.Segments.IsEmpty(); {
+		samples, err := j.readSamples(packets, formats, firstFrame)
+		if err != nil {
+			return err
 		}
-		if err := cmp.Or(monitor.checkSegment(j.Segments.Start), validateSamples(samples, start, end)); err != nil {
+		start, end := j.computeFrameRange(j.Segments.Start + 1)
+		if err := cmp.Or(damage.checkSegment(j.Segments.Start), validateSamples(samples, start, end)); err != nil {
 			return err
 		}
 		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {
@@ -131,7 +216,11 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, monitor *damageMonitor, fir
 		if err := renumberIDRPictures(packets.Configuration, samples); err != nil {
 			return err
 		}
-		if err := j.emitSamples(clock, samples); err != nil {
+		if j.selection != nil {
+			j.heldSamples = append(j.heldSamples, samples...)
+			return nil
+		}
+		if err := j.emitSamples(j.newVideoClock(), samples); err != nil {
 			return err
 		}
 		if err := j.emitEmptyParts(); err != nil {
@@ -139,6 +228,24 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, monitor *damageMonitor, fir
 		}
 	}
 	return nil
+}
+
+// readSamples returns the packets of the next segment or part, or fewer at the end of packets, whose time 0 is firstFrame.
+func (j *Job) readSamples(packets *flv.Reader, formats *formatMonitor, firstFrame int64) (samples []fmp4.Sample, _ error) {
+	rate := j.getTrackInfo().FrameRate
+	framesPerSecond := float64(rate.Frames) / float64(rate.Seconds)
+	start, end := j.computeFrameRange(j.Segments.Start + 1)
+	for range end - start {
+		packet, err := packets.ReadPacket()
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		} else if formatErr := formats.checkFrames(end); formatErr != nil || err != nil {
+			return samples, formatErr
+		}
+		number := firstFrame + int64(math.Round(packet.PresentationTime.Seconds()*framesPerSecond))
+		samples = append(samples, fmp4.Sample{Data: packet.Data, FrameNumber: number, IsKeyframe: packet.IsKeyframe})
+	}
+	return samples, nil
 }
 
 // validateSamples checks that samples hold each frame from start up to end once, and that the first is a keyframe.

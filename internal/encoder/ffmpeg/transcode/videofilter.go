@@ -1,7 +1,6 @@
 package transcode
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,8 +35,8 @@ func buildTimingFilter(video *media.Video, in input.Input, origin time.Duration,
 	// Output frame n of the fps filter is the last input frame before time n+1.
 	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
 	// Earlier frames all get the first microsecond, so that the last of them is output even if no frame follows.
-	filter := fmt.Sprintf("%s,%s,setpts='max(PTS-(%d),1)',fps=%d/%d:round=down:eof_action=pass",
-		clearMatrixFilter, buildInputFilter(video, in), shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
+	filter := fmt.Sprintf("%s,setpts='max(PTS-(%d),1)',fps=%d/%d:round=down:eof_action=pass",
+		buildInputFilter(video, in), shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
 	if !in.MayStartLate {
 		filter += ":start_time=0" // The first source frame is repeated until it is due.
 	}
@@ -114,16 +113,19 @@ func buildLetterboxFilter(video *media.Video) string {
 }
 
 // buildPictureFilter makes frames progressive, upright and BT.709, in the size of track.
-func buildPictureFilter(video *media.Video, in input.Input, track *segment.TrackInfo, hasZscale bool) string {
-	if track.Track.IsCopied() {
-		return buildReplacementFilter(video, in)
+func buildPictureFilter(video *media.Video, in input.Input, format frameFormat, track *segment.TrackInfo, hasZscale bool) string {
+	filters := []string{clearMatrixFilter}
+	if format.pixelAspectRatio > 0 {
+		filters = append(filters, fmt.Sprintf("setsar=r=%f:max=65535", format.pixelAspectRatio))
 	}
-	filters := listGeometryFilters(video, in)
+	if filters = append(filters, listGeometryFilters(video, in)...); track.Track.IsCopied() {
+		return strings.Join(append(filters, buildReplacementFilter(video, format.conversion)), ",")
+	}
 	width, height := track.Width, track.Height
 	if video.IsTransposed {
 		width, height = height, width
 	}
-	filters = append(filters, buildScaleFilter(video, width, height, hasZscale))
+	filters = append(filters, buildScaleFilter(video, format.conversion, width, height, hasZscale))
 	if video.IsTransposed {
 		filters = append(filters, "transpose=cclock_flip")
 	}
@@ -134,66 +136,4 @@ func buildPictureFilter(video *media.Video, in input.Input, track *segment.Track
 		filters = append(filters, "vflip")
 	}
 	return strings.Join(append(filters, outputFormatFilter), ",")
-}
-
-// scalerMatrices maps ffprobe's colour spaces to the names that the scale filter has for their matrices.
-var scalerMatrices = map[string]string{
-	"bt709": "bt709", "bt470bg": "bt601", "smpte170m": "bt601", "fcc": "fcc", "smpte240m": "smpte240m",
-	"bt2020nc": "bt2020", "bt2020c": "bt2020",
-}
-
-// wideGamutPrimaries are converted. The primaries of standard definition are so
-// close to BT.709 that players and broadcast converters treat them as equal.
-var wideGamutPrimaries = []string{"bt2020", "smpte431", "smpte432"}
-
-// hdrLuminance maps HDR transfer functions to expressions for the light of the
-// signal ld(0), relative to the reference white of 203 cd/m² (ITU-R BT.2100 and BT.2408).
-var hdrLuminance = map[string]string{
-	"smpte2084":    "10000/203*pow(max(st(0,pow(ld(0),1/78.84375))-0.8359375,0)/(18.8515625-18.6875*ld(0)),16384/2610)",
-	"arib-std-b67": "1000/203*pow(if(lte(ld(0),0.5),ld(0)*ld(0)/3,(exp((ld(0)-0.55991073)/0.17883277)+0.28466892)/12),1.2)",
-}
-
-// toneCurve maps the light ld(1) to an SDR signal. It is linear up to half of
-// reference white and approaches peak white hyperbolically above that.
-const toneCurve = "pow(if(lt(ld(1),0.5),ld(1),1-0.25/ld(1)),1/2.4)"
-
-// inferColors returns the source's matrix, by its name in scalerMatrices, and its primaries.
-func inferColors(video *media.Video) (matrix, primaries string) {
-	defaultMatrix, primaries := "bt709", video.ColorPrimaries
-	if hdrLuminance[video.ColorTransfer] != "" {
-		defaultMatrix, primaries = "bt2020", cmp.Or(primaries, "bt2020")
-	} else if video.IsStandardDefinition() {
-		defaultMatrix = "bt601"
-	}
-	return cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix), primaries
-}
-
-func needsOnlyResizing(video *media.Video) bool {
-	matrix, primaries := inferColors(video)
-	return video.PixelFormat == "yuv420p" && matrix == "bt709" && hdrLuminance[video.ColorTransfer] == "" &&
-		!slices.Contains(wideGamutPrimaries, primaries)
-}
-
-// buildScaleFilter resizes frames and converts them to limited-range BT.709.
-func buildScaleFilter(video *media.Video, width, height int, hasZscale bool) string {
-	matrix, primaries := inferColors(video)
-	if hasZscale && needsOnlyResizing(video) && video.Width%2 == 0 && video.Height%2 == 0 {
-		// zscale has the same bicubic kernel at a third of the cost, but cannot follow
-		// a change of size or pixel format. The scale filter passes unchanged frames through.
-		const kernel = "f=bicubic:param_a=0:param_b=0.6"
-		return fmt.Sprintf("scale=%d:%d,format=yuv420p,zscale=w=%d:h=%d:%s:r=limited:threads=%d,format=yuv420p",
-			video.Width, video.Height, width, height, kernel, maxResizeThreads)
-	}
-	const toBT709 = "out_color_matrix=bt709:out_range=tv"
-	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, matrix)
-	if luminance, isHDR := hdrLuminance[video.ColorTransfer]; isHDR {
-		curve := fmt.Sprintf("'st(0,min(val/1023,1));st(1,%s);1023*%s+0.5'", luminance, toneCurve)
-		filter += fmt.Sprintf(",format=gbrp10le,lutrgb=r=%[1]s:g=%[1]s:b=%[1]s,scale=%s", curve, toBT709)
-	} else {
-		filter += ":" + toBT709
-	}
-	if slices.Contains(wideGamutPrimaries, primaries) {
-		filter += ",format=yuv420p10le,colorspace=all=bt709:range=tv:format=yuv420p:iall=bt709:irange=tv:iprimaries=" + primaries
-	}
-	return filter + ",format=yuv420p"
 }

@@ -27,6 +27,10 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	track := j.getTrackInfo()
 	// The parts of a segment share its rate buffer, so that they have the same peak together.
 	bufferStart, bufferEnd := j.Part.Select(0, int64(computeBufferBits(track)))
+	if j.selection != nil {
+		start, end := j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(j.Segments.End)
+		bufferStart, bufferEnd = 0, int64(computeBufferBits(track))*(j.selection.end-j.selection.start)/(end-start)
+	}
 	// x264 could choose a lower level for a smaller buffer. The codec string ends with that of the init segment.
 	level, _ := strconv.ParseUint(track.Codec[max(len(track.Codec)-2, 0):], 16, 8)
 	bFrameCount := 0

@@ -1,0 +1,170 @@
+package transcode
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
+)
+
+// reportFilter logs the format of each frame, without its side data.
+const reportFilter = "sidedata=mode=delete,showinfo=checksum=0"
+
+// The lines of reportFilter: two for each frame, and one for each configuration of the filter graph.
+var (
+	frameLine = regexp.MustCompile(`^n: *\d+ pts: *(\d+) .* s:(\d+)x(\d+) `)
+	colorLine = regexp.MustCompile(`^color_range:\w+ color_space:([\w-]+) color_primaries:([\w-]+) color_trc:([\w-]+)$`)
+)
+
+const graphLinePrefix = "config in time_base"
+
+// errGraphRestarted means that ffmpeg has rebuilt the filter graph, which counts frames, for another display matrix.
+var errGraphRestarted = fmt.Errorf("%w: the frames change their display matrix", ErrWrongFrames)
+
+// orientationRemovers holds, by codec, the bitstream filter that removes display orientation SEI messages.
+var orientationRemovers = map[string]string{
+	"h264": "h264_metadata=display_orientation=remove", "hevc": "filter_units=remove_types=39",
+}
+
+// frameFormat holds the properties of source frames that one filter graph cannot follow.
+type frameFormat struct {
+	conversion ColorConversion
+	// pixelAspectRatio is 0 if the filters take it from each frame.
+	pixelAspectRatio float64
+}
+
+// formatChangeError means that the output frames from frameNumber on need the filters for format.
+type formatChangeError struct {
+	frameNumber int64
+	format      frameFormat
+}
+
+func (e *formatChangeError) Error() string {
+	return fmt.Sprintf("the source has the format %+v from frame %d on", e.format, e.frameNumber)
+}
+
+// formatMonitor finds, in the log of reportFilter, the first frame that needs another conversion than that of format.
+type formatMonitor struct {
+	video  *media.Video
+	format frameFormat
+	// firstFrame is the output frame with timestamp 0.
+	firstFrame int64
+
+	mutex sync.Mutex
+	// frameNumber, width and height belong to the frame whose colours the next line states.
+	frameNumber   int64
+	width, height int
+	graphCount    int
+	change        *formatChangeError
+}
+
+func (m *formatMonitor) visitLine(line string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if strings.HasPrefix(line, graphLinePrefix) {
+		m.graphCount++
+	} else if match := frameLine.FindStringSubmatch(line); match != nil {
+		timestamp, _ := strconv.ParseInt(match[1], 10, 64)
+		m.frameNumber = m.firstFrame + timestamp
+		m.width, _ = strconv.Atoi(match[2])
+		m.height, _ = strconv.Atoi(match[3])
+	} else if match := colorLine.FindStringSubmatch(line); match != nil && m.change == nil && m.width > 0 {
+		format := m.format
+		format.conversion = InferFrameConversion(m.video, media.FrameFormat{
+			Width: m.width, Height: m.height, ColorSpace: match[1], ColorPrimaries: match[2], ColorTransfer: match[3],
+		})
+		if format != m.format {
+			m.change = &formatChangeError{frameNumber: m.frameNumber, format: format}
+		}
+	}
+}
+
+// checkFrames fails if one of the frames so far that precede endFrame has passed the wrong filters.
+func (m *formatMonitor) checkFrames(endFrame int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.graphCount > 1 {
+		return errGraphRestarted
+	} else if m.change != nil && m.change.frameNumber < endFrame {
+		return m.change
+	}
+	return nil
+}
+
+// InferFrameConversion is InferConversion for one decoded frame of video.
+func InferFrameConversion(video *media.Video, frame media.FrameFormat) ColorConversion {
+	selectName := func(frameName, streamName string) string {
+		if !slices.Contains([]string{"unknown", "reserved", "gbr"}, frameName) {
+			return frameName
+		} else if video.Codec == "h264" || video.Codec == "hevc" {
+			return "" // The probe has taken the names of the stream from these decoders too.
+		}
+		return streamName
+	}
+	return InferConversion(&media.Video{
+		Width: frame.Width - video.Crop.Left - video.Crop.Right, Height: frame.Height - video.Crop.Top - video.Crop.Bottom,
+		ColorSpace:     selectName(frame.ColorSpace, video.ColorSpace),
+		ColorPrimaries: selectName(frame.ColorPrimaries, video.ColorPrimaries),
+		ColorTransfer:  selectName(frame.ColorTransfer, video.ColorTransfer),
+	})
+}
+
+// anamorphicCodecs can change the pixel aspect ratio at a keyframe.
+var anamorphicCodecs = []string{"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "vc1", "dvvideo"}
+
+// followAspectRatio sets format.pixelAspectRatio for ffmpeg 6 and 7, whose filters see only that of the first
+// decoded frame. It fails with a formatChangeError if the frames that the job still has differ in it.
+func (j *Job) followAspectRatio(ctx context.Context, video *media.Video, in input.Input, format *frameFormat) error {
+	if !j.Runner.IgnoresAspectChanges() || !video.FollowsAspectChanges || !slices.Contains(anamorphicCodecs, video.Codec) {
+		return nil
+	}
+	firstFrame, endFrame := j.computeJobFrames()
+	origin := j.Origin - in.TimestampOffset
+	keyframes, err := probe.ListKeyframes(ctx, j.Runner, in.BuildProbeCommand(origin+computeSamplingTime(video, endFrame)))
+	if err != nil {
+		return err
+	}
+	for number := firstFrame; number < endFrame && len(keyframes) > 0; number++ {
+		for len(keyframes) > 1 && keyframes[1].Time <= origin+computeSamplingTime(video, number) {
+			keyframes = keyframes[1:]
+		}
+		if ratio := cmp.Or(keyframes[0].PixelAspectRatio, 1); number == firstFrame {
+			format.pixelAspectRatio = ratio
+		} else if ratio != format.pixelAspectRatio {
+			return &formatChangeError{frameNumber: number, format: *format}
+		}
+	}
+	return nil
+}
+
+// removeOrientation returns the input command for the packets of in without their display orientation
+// messages. A second process copies them, because ffmpeg 5.1 and 6 have no bitstream filters for inputs.
+func (j *Job) removeOrientation(ctx context.Context, video *media.Video, in input.Input) process.Command {
+	// The pipe has neither negative nor wrapping timestamps.
+	offset := 10*time.Hour - (j.Origin - in.TimestampOffset + computeSamplingTime(video, j.findNextFrame())).Truncate(time.Second)
+	filters, format := orientationRemovers[video.Codec], "nut"
+	if in.Command.Feed != nil {
+		filters += ",setts=pts=PTS:dts=STARTPTS-600/TB+N" // ffmpeg would alter each PTS that is below its guess of the DTS.
+	} else if in.MayLosePackets {
+		format = media.FormatMPEGTS // A packet can lack timestamps.
+	}
+	command := in.Command
+	command.Suspension, command.Priority = j.Suspension, j.computePriority()
+	command.Arguments = slices.Concat([]string{"-copyts"}, command.Arguments, []string{
+		"-c", "copy", "-bsf:v", filters, "-output_ts_offset", fmt.Sprint(offset.Seconds()), "-max_delay", "0", "-f", format, "pipe:1",
+	})
+	return process.Command{
+		Arguments: []string{"-itsoffset", fmt.Sprint(-offset.Seconds()), "-strict", "1", "-f", format, "-i", "pipe:0"},
+		Feed:      j.pipeOutput(ctx, command),
+	}
+}
