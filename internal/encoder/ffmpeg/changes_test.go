@@ -207,3 +207,50 @@ func TestRenditionsFitAPictureThatGrows(t *testing.T) {
 		})
 	}
 }
+
+// reviewProbeOfRevision2 reviews the title as if 97a6821 had probed it.
+func (title *testTitle) reviewProbeOfRevision2(t *testing.T) error {
+	title.Manifest.RevisionLag = segment.ProbeRevision - 2
+	_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+	return err
+}
+
+func TestReviewFindsIgnoredFormats(t *testing.T) {
+	t.Parallel()
+	for cause, generateSource := range map[string]func(*testing.T) []byte{
+		"colours at timestamp": func(t *testing.T) []byte { return generateColorChanges(t, "ts", h264Options, "BT.709", "BT.601") },
+		"change of the colours": func(t *testing.T) []byte {
+			return generateColorChanges(t, "mkv", fastHEVCOptions, "BT.709", "PQ")
+		},
+		"colours of the first": generateTaggedProRes,
+		"orientation":          func(t *testing.T) []byte { return generateOrientedSource(t, "mp4", "hflip,vflip", "rotate=180") },
+		"sample rate": func(t *testing.T) []byte {
+			return concatenateParts(t, "ts", recordingPart{0, 7, mainOptions + "-ar 24000"}.generateSource(t, "ts"),
+				recordingPart{7, 7, mainOptions}.generateSource(t, "ts"))
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateSource(t))
+			title.editTitleData(t, func(data *titleData) {
+				video := data.Description.Video
+				if video.IsFlippedHorizontally, video.IsFlippedVertically = false, false; video.Codec == "prores" {
+					video.ColorSpace = ""
+				}
+			})
+			err := title.reviewProbeOfRevision2(t)
+			require.ErrorIs(t, err, segment.ErrSuperseded)
+			require.ErrorContains(t, err, cause)
+		})
+	}
+}
+
+func TestReviewKeepsConstantFormats(t *testing.T) {
+	t.Parallel()
+	for _, source := range []signal{
+		{extension: "ts"}, {extension: "vob", options: "-q:v 3"}, {extension: "avi", options: "-bf 2"}, {extension: "flv"},
+		{extension: "webm", options: "-c:v libvpx -deadline realtime"}, {extension: "mkv", options: hevcOptions},
+	} {
+		require.NoError(t, probeTitle(t, source.generateSource(t)).reviewProbeOfRevision2(t), source.extension)
+	}
+}

@@ -82,7 +82,7 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 	configuration, _ := index.ReadCodecConfiguration(s.loadPage, video.Index) // Most codecs have none.
 	_, first, err := s.readKeyframe(container.NewReader(s.source), video.Start)
 	// Encoders that change the size of H.264 or HEVC put an SPS in every keyframe.
-	if err != nil || s.skipsUnchanged && len(video.InheritedSets) == 0 && container.LacksSPS(video.Codec, configuration, first) {
+	if err != nil || len(video.InheritedSets) == 0 && container.LacksSPS(video.Codec, configuration, first) {
 		return nil, ignoreDamage(err)
 	}
 	return s.collectKeyframes(func(ordinal int) ([]probe.Keyframe, error) {

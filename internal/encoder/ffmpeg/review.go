@@ -55,6 +55,9 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).compareStreamBounds,
 		(*review).compareInheritedSets,
 		(*review).checkReorderedPauses,
+		(*review).checkPictureFormats,
+		(*review).checkMPEG4Seeks,
+		(*review).checkSampleRates,
 	},
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -18,7 +19,7 @@ const mpegScanPacketCount = 60
 var keyframeSkippingCodecs = []string{"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "h263", "vp8"}
 
 var keyframeArguments = []string{
-	"-skip_frame", "nokey", "-skip_loop_filter", "all", "-show_entries", "packet=pts_time,pos:frame=pts_time,pkt_dts_time," +
+	"-skip_frame", "nokey", "-skip_loop_filter", "all", "-show_entries", "packet=pts_time,pos,flags:frame=pts_time,pkt_dts_time," +
 		"key_frame,width,height,sample_aspect_ratio,interlaced_frame,color_space,color_primaries,color_transfer",
 }
 
@@ -37,6 +38,8 @@ type KeyframeScan struct {
 	PacketTimes []time.Duration
 	// SharedPacketCount counts the frames that start in the same container packet as the frame before them.
 	SharedPacketCount int
+	// FlaggedPacketCount counts the packets that the demuxer takes for keyframes.
+	FlaggedPacketCount int
 }
 
 // ScanKeyframes decodes the keyframes of a small source, or a sample of those of a large one.
@@ -76,6 +79,9 @@ func (s *KeyframeScan) addRecord(record scanRecord) {
 		instant, _ := record.getTime("pts_time")
 		if s.PacketTimes = append(s.PacketTimes, instant); record.getField("pos") == "N/A" {
 			s.SharedPacketCount++
+		}
+		if strings.HasPrefix(record.getField("flags"), "K") {
+			s.FlaggedPacketCount++
 		}
 	} else if record.getField("key_frame") == "1" {
 		var pixelRatio ratio

@@ -39,6 +39,9 @@ func (r *Runner) GetVersion() int { return r.installation.Load().version }
 // IsFFmpeg6OrLater reports whether the installed version is at least 6.0.
 func (r *Runner) IsFFmpeg6OrLater() bool { return r.GetVersion() >= libavformatOfFFmpeg6 }
 
+// IsFFmpeg7OrLater reports whether the installed version is at least 7.0.
+func (r *Runner) IsFFmpeg7OrLater() bool { return r.GetVersion() >= libavformatOfFFmpeg7 }
+
 // IgnoresAspectChanges reports whether the filters never see a change of the pixel aspect ratio, as in ffmpeg 6 and 7.
 func (r *Runner) IgnoresAspectChanges() bool {
 	return r.IsFFmpeg6OrLater() && r.GetVersion() < libavformatOfFFmpeg8

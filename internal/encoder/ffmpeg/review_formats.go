@@ -1,0 +1,90 @@
+package ffmpeg
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+const (
+	// formatSampleCount is the number of positions at which a review looks for another format.
+	formatSampleCount = 8
+	// audioSampleBytes holds the program tables and several audio packets of a transport stream.
+	audioSampleBytes = 2 << 20
+)
+
+// checkPictureFormats finds video whose frames were converted with other colours, or shown with another shape, than they state.
+func (r *review) checkPictureFormats(ctx context.Context) error {
+	stored, current := r.stored.data.Description.Video, r.current.data.Description.Video
+	switch {
+	case current == nil:
+		return nil
+	case current.IsTransposed != stored.IsTransposed || current.IsFlippedHorizontally != stored.IsFlippedHorizontally ||
+		current.IsFlippedVertically != stored.IsFlippedVertically:
+		return newDefect("the orientation that the frames state was ignored")
+	case transcode.InferConversion(current) != transcode.InferConversion(stored):
+		return newDefect("the colours of the first frames were converted wrongly")
+	case !current.CanChangeSize():
+		return nil
+	}
+	r.current.runner = r.runner
+	keyframes, err := keyframeSampler{titleReader: r.current, count: formatSampleCount}.sampleKeyframes(ctx)
+	for _, keyframe := range keyframes {
+		if transcode.InferFrameConversion(current, keyframe.FrameFormat) != transcode.InferConversion(stored) {
+			return newDefect("the change of the colours at timestamp %s was ignored", keyframe.Time)
+		}
+		// The version of this worker's ffmpeg stands for that of the workers that encoded the title.
+		if change := math.Abs(keyframe.PixelAspectRatio/current.PixelAspectRatio - 1); r.runner.IgnoresAspectChanges() &&
+			current.FollowsAspectChanges && keyframe.PixelAspectRatio > 0 && change > transcode.MaxAspectChange {
+			return newDefect("the change of the pixel aspect ratio at timestamp %s was ignored", keyframe.Time)
+		}
+	}
+	return err
+}
+
+// checkMPEG4Seeks finds titles in which a seek of ffmpeg 7 or later, if this worker has it, started at a predicted frame.
+func (r *review) checkMPEG4Seeks(ctx context.Context) error {
+	description := r.current.data.Description
+	if description.Video == nil || description.Video.Codec != "mpeg4" || !r.runner.IsFFmpeg7OrLater() {
+		return nil
+	}
+	if !description.IsMPEG() {
+		scan, err := probe.Scanner{Runner: r.runner, Source: r.current.source, Description: description}.ScanKeyframes(ctx)
+		if err != nil || scan.FlaggedPacketCount <= len(scan.Keyframes) {
+			return classifyReviewError(err)
+		}
+	}
+	return newDefect("decoding started at MPEG-4 frames that are no keyframes")
+}
+
+// checkSampleRates finds AAC in a transport stream that was chopped after a change of its sample rate.
+func (r *review) checkSampleRates(ctx context.Context) error {
+	description, source := r.current.data.Description, r.current.source
+	isAAC := func(audio *media.Audio) bool { return strings.HasPrefix(audio.Codec, "aac") }
+	if description.Format != media.FormatMPEGTS || !slices.ContainsFunc(description.Audio, isAAC) {
+		return nil
+	}
+	for ordinal := range int64(sizeSampleCount) {
+		offset := source.Size() * (2*ordinal + 1) / (2 * sizeSampleCount)
+		sample, err := probe.Describe(ctx, r.runner, io.NewSectionReader(source, offset, min(audioSampleBytes, source.Size()-offset)))
+		if isDamage(err) || problem.GetCode(err) == problem.UnsupportedMedia {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, audio := range description.Audio {
+			hasOtherRate := func(other *media.Audio) bool { return other.ID == audio.ID && other.SampleRate != audio.SampleRate }
+			if isAAC(audio) && slices.ContainsFunc(sample.Audio, hasOtherRate) {
+				return newDefect("audio stream %d was chopped after a change of its sample rate", audio.Index)
+			}
+		}
+	}
+	return nil
+}
