@@ -12,7 +12,9 @@ import (
 // produceAudio emits the segments of job.
 func (r *titleReader) produceAudio(ctx context.Context, job *transcode.Job) error {
 	track := job.Manifest.FindTrack(job.Track)
-	if !track.CopiesPackets {
+	if r.data.Passages != nil {
+		return r.encodeJoinedAudio(ctx, job)
+	} else if !track.CopiesPackets {
 		return r.encodeAudio(ctx, job)
 	}
 	for end := job.Segments.End; job.Segments.Start < end; {
@@ -40,5 +42,6 @@ func (r *titleReader) encodeAudio(ctx context.Context, job *transcode.Job) error
 	if job.Track.IsCopied() {
 		phase = r.data.Remux.Audio[ordinal].Phase
 	}
-	return transcode.EncodeAudio(ctx, job, r.data.Description.ListAudioTracks()[ordinal], phase)
+	source := transcode.AudioSource{Streams: r.data.Description.ListAudioTracks()[ordinal], Origin: job.Origin, TryInputs: job.TryInputs}
+	return transcode.EncodeAudio(ctx, job, []transcode.AudioSource{source}, phase)
 }

@@ -55,6 +55,7 @@ func TestAudioFollowsAChangeOfTheSampleRate(t *testing.T) {
 	}{
 		{"ts", "mp2", 32000, 48000}, {"ts", "aac", 24000, 48000}, {"ts", "aac", 48000, 32000},
 		{"flv", "mp3", 22050, 44100}, {"mp3", "mp3", 22050, 44100}, {"mkv", "mp2", 44100, 48000},
+		{"aac", "aac", 44100, 48000},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
@@ -69,7 +70,8 @@ func TestAudioFollowsAChangeOfTheSampleRate(t *testing.T) {
 // ffmpeg 7 outputs a grey frame of an unknown type in place of a missing reference.
 func TestSeekInMPEG4StartsAtAKeyframe(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, recordingPart{0, 12, "-c:v mpeg4 -q:v 2 -bf 2 -g 140 -sc_threshold 1000000000 -an"}.generateSource(t, "ts"))
+	const options = "-c:v mpeg4 -q:v 2 -bf 2 -g 140 -sc_threshold 1000000000 -an"
+	title := probeTitle(t, recordingPart{0, 12, options}.generateSource(t, "ts"))
 	require.Equal(t, listNumbers(0, 300), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
 }
 
@@ -82,8 +84,8 @@ func generateColorPart(t *testing.T, extension, standard string, frameCount int,
 	case "BT.601":
 		pixel, tags = orange.convertToYCbCr(0.299, 0.114), "colorspace=smpte170m:color_primaries=smpte170m:color_trc=smpte170m"
 	case "PQ":
-		pixel = orange.mapComponents(func(value float64) float64 { return encodePQ(math.Pow(value, 2.4)) }).convertToYCbCr(0.2627, 0.0593)
-		tags = "colorspace=bt2020nc:color_primaries=bt709:color_trc=smpte2084"
+		pixel = orange.mapComponents(func(value float64) float64 { return encodePQ(math.Pow(value, 2.4)) })
+		pixel, tags = pixel.convertToYCbCr(0.2627, 0.0593), "colorspace=bt2020nc:color_primaries=bt709:color_trc=smpte2084"
 	}
 	return generateFile(t, extension, "-f lavfi -i color=s=160x96:r=25,lutyuv=%.0f:%.0f:%.0f -vf setparams=%s -frames:v %d -g 25 %s",
 		pixel[0], pixel[1], pixel[2], tags, frameCount, options)

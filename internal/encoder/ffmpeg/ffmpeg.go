@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -151,13 +152,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	reader.adaptToRunner(e.runner)
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs,
-		Headers: e.headers, PrefersQuality: e.prefersQuality,
-		Emit: func(index uint32, data []byte) error {
-			if wait := reader.waitForSeekCheck.Load(); wait != nil && (*wait)() != nil {
-				return (*wait)()
-			}
-			return emit(index, data)
-		},
+		Headers: e.headers, PrefersQuality: e.prefersQuality, Emit: reader.emitAfterSeekCheck(emit),
 	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
 	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {
@@ -168,7 +163,9 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if err == nil && !transcodeJob.Segments.IsEmpty() {
 		err = reader.encodeRun(ctx, transcodeJob)
 	}
-	if isDecodingFailure(err) {
+	if errors.Is(err, mpeg.ErrProgramChanged) {
+		err = fmt.Errorf("%w: %w", encoder.ErrNeedsFullProbe, err)
+	} else if isDecodingFailure(err) {
 		err = problem.Errorf(problem.SourceDamaged, "the source cannot be decoded: %w", err)
 	}
 	if err != nil {
@@ -183,6 +180,8 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 	case segment.KindVideo:
 		if job.Track.IsCopied() {
 			return r.encodeReplacement(ctx, job)
+		} else if r.data.Passages != nil {
+			return r.encodeJoinedVideo(ctx, job)
 		}
 		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
 	case segment.KindAudio:

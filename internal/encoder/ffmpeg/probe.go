@@ -50,9 +50,9 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		file: file, readsEveryPacket: e.readsEveryPacket, storedVideo: e.storedVideo,
 	}
 	p.preloadEnds(ctx)
-	if err := p.describeSource(ctx); isDecodingFailure(err) {
-		return encoder.Probe{}, problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
-	} else if err != nil {
+	if err := classifyDescriptionError(p.describeSource(ctx)); err != nil {
+		return encoder.Probe{}, err
+	} else if err := p.joinPassages(ctx); err != nil {
 		return encoder.Probe{}, err
 	}
 	manifest, err := p.buildManifest(ctx, file)
@@ -64,6 +64,13 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		manifest.EncoderData, err = json.Marshal(p.data)
 	}
 	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, Audit: p.audit}, err
+}
+
+func classifyDescriptionError(err error) error {
+	if isDecodingFailure(err) {
+		return problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
+	}
+	return err
 }
 
 // preloadEnds starts to read the end of the source, where most indexes are, together with its start.
@@ -134,11 +141,13 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 }
 
 func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segment.Manifest, error) {
-	if err := p.indexSource(ctx); err != nil {
-		return nil, err
-	}
-	if err := p.refineVideo(ctx); err != nil {
-		return nil, err
+	if p.data.Passages == nil {
+		if err := p.indexSource(ctx); err != nil {
+			return nil, err
+		}
+		if err := p.refineVideo(ctx); err != nil {
+			return nil, err
+		}
 	}
 	tracks, err := listMediaTracks(p.data.Description, p.usesBFrames)
 	if err != nil {

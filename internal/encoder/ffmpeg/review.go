@@ -48,6 +48,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkAudioFrames,
 	},
 	2: {
+		(*review).comparePassages,
 		(*review).compareStreams,
 		(*review).compareTracks,
 		(*review).compareCopiedTracks,

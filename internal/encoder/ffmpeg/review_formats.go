@@ -20,6 +20,13 @@ const (
 	audioSampleBytes = 2 << 20
 )
 
+func (r *review) comparePassages(context.Context) error {
+	if count := len(r.current.data.Passages); count != len(r.stored.data.Passages) {
+		return newDefect("the %d passages of the source were played as one, or with a wrong timestamp", count)
+	}
+	return nil
+}
+
 // checkPictureFormats finds video whose frames were converted with other colours, or shown with another shape, than they state.
 func (r *review) checkPictureFormats(ctx context.Context) error {
 	stored, current := r.stored.data.Description.Video, r.current.data.Description.Video

@@ -30,7 +30,7 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 	streams := description.Subtitles
 	description.Subtitles = nil
 	for _, stream := range streams {
-		if !subtitles.IsSupportedCodec(stream.Codec) || !p.data.getIndex().HasStream(stream.Index) {
+		if !subtitles.IsSupportedCodec(stream.Codec) || p.data.Passages == nil && !p.data.getIndex().HasStream(stream.Index) {
 			description.Warnings = append(description.Warnings, probe.FormatSubtitleWarning(stream.Index, stream.Codec))
 			continue
 		}
@@ -67,10 +67,13 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	streams, ordinal := r.data.Description.Subtitles, job.Track.Ordinal()
 	if ordinal >= len(streams) {
 		return r.readSidecarCues(ordinal - len(streams))
+	} else if r.data.Passages != nil {
+		return r.readJoinedCues(ctx, job)
 	}
+	origin := r.data.Description.Origin
 	timeRange := media.TimeRange{
 		Stream: streams[ordinal], Kind: segment.KindSubtitles,
-		Start: job.Origin + segment.GetStart(job.Segments.Start), End: job.Origin + segment.GetStart(job.Segments.End),
+		Start: origin + segment.GetStart(job.Segments.Start), End: origin + segment.GetStart(job.Segments.End),
 	}
 	if timeRange.Stream.Codec == subtitles.CodecCEA608 {
 		return r.decodeCaptions(ctx, job.Runner, timeRange)

@@ -33,6 +33,10 @@ type titleData struct {
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
 	mpeg.Layout
+	// Program is set for a transport stream whose program maps were only sampled.
+	Program *mpeg.Program `json:",omitempty"`
+	// Passages is set instead of the fields above for a joined source. Description then only lists the tracks.
+	Passages []passage `json:",omitempty"`
 	// Remux is nil unless the title has copied tracks.
 	Remux *remux.Plan `json:",omitempty"`
 	// SidecarPages holds the page number of each sidecar's cues.
@@ -103,7 +107,7 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	if len(data.MP4) > 0 {
 		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, 2)))
 	}
-	program := mpeg.SelectStreams(source.NewReader(ctx, job.File), data.Description.ProgramStreamIDs)
+	program := mpeg.SelectStreams(mpeg.WatchProgram(source.NewReader(ctx, job.File), data.Program), data.Description.ProgramStreamIDs)
 	return &titleReader{
 		data: data, source: mpeg.ApplySpans(program, data.Spans),
 		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
@@ -118,5 +122,23 @@ func (r *titleReader) adaptToRunner(runner *process.Runner) {
 	if r.freezesAspectRatio = runner.IsFFmpeg6OrLater(); r.freezesAspectRatio && r.data.Description.Format == media.FormatMPEGVideo {
 		video := r.data.Description.Video // A seek would restart the timestamps at 0.
 		video.UntimedFrameCount = int((video.End - video.Start) / video.SourceFrameDuration)
+	}
+}
+
+// finishSeekCheck returns the result of the latest startSeekCheck, if there was one.
+func (r *titleReader) finishSeekCheck() error {
+	if wait := r.waitForSeekCheck.Load(); wait != nil {
+		return (*wait)()
+	}
+	return nil
+}
+
+// emitAfterSeekCheck returns a function that calls emit unless finishSeekCheck fails.
+func (r *titleReader) emitAfterSeekCheck(emit func(index uint32, data []byte) error) func(index uint32, data []byte) error {
+	return func(index uint32, data []byte) error {
+		if err := r.finishSeekCheck(); err != nil {
+			return err
+		}
+		return emit(index, data)
 	}
 }

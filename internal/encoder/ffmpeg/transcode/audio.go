@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -34,15 +36,32 @@ func DescribeAudioTrack() (segment.TrackInfo, error) {
 	}, err
 }
 
+// AudioSource holds the streams of a track in one passage of a source. The other fields are those of Job.
+type AudioSource struct {
+	Streams   []*media.Audio
+	Origin    time.Duration
+	TryInputs InputIterator
+}
+
 // EncodeAudio encodes the segments of an audio track. Time in which the source has no audio is silent.
 // The track states its sample rate and channels, and its packet 0 starts at sample phase of the media time.
-func EncodeAudio(ctx context.Context, job *Job, streams []*media.Audio, phase int64) error {
+func EncodeAudio(ctx context.Context, job *Job, sources []AudioSource, phase int64) error {
 	track := job.getTrackInfo()
-	origin := job.Origin + ComputeFrameTime(segment.FrameRate{Frames: track.FrameRate.Frames, Seconds: 1}, phase)
+	delay := ComputeFrameTime(segment.FrameRate{Frames: track.FrameRate.Frames, Seconds: 1}, phase)
 	firstPacket, endPacket := job.computeFirstFrame(job.Segments.Start), job.computeFirstFrame(job.Segments.End)
 	var spans []audioSpan
-	for _, audio := range streams {
-		spans = append(spans, newAudioSpan(audio, track, origin, firstPacket-preRollPacketCount, endPacket+postRollPacketCount))
+	addSpan := func(audio *media.Audio, source AudioSource) {
+		span := newAudioSpan(audio, track, source.Origin+delay, firstPacket-preRollPacketCount, endPacket+postRollPacketCount)
+		span.tryInputs = source.TryInputs
+		spans = append(spans, span)
+	}
+	for _, source := range sources {
+		for _, audio := range source.Streams {
+			addSpan(audio, source)
+		}
+	}
+	if spans == nil {
+		addSpan(&media.Audio{SampleRate: outputSampleRate, Stream: media.Stream{Start: math.MaxInt64}}, AudioSource{})
 	}
 	run, span := audioRun{Job: job, phase: phase, firstPacket: firstPacket - preRollPacketCount - primingPacketCount}, spans[0]
 	if len(spans) > 1 {
@@ -52,7 +71,7 @@ func EncodeAudio(ctx context.Context, job *Job, streams []*media.Audio, phase in
 		}
 		return run.encodePackets(ctx, command, "anull")
 	}
-	return job.tryAudioInputs(ctx, span, func(in input.Input) error {
+	return span.tryAudioInputs(ctx, func(in input.Input) error {
 		err := run.encodePackets(ctx, in.Command, span.buildFilter(in))
 		if errors.Is(err, ErrWrongFrames) && len(run.packets) > 0 {
 			return run.encodePackets(ctx, job.decodeSeparately(ctx, span, in), span.buildResamplingFilter())
@@ -80,12 +99,12 @@ func CheckAudioDecodes(ctx context.Context, job *Job, file []byte) error {
 	return err
 }
 
-func (j *Job) tryAudioInputs(ctx context.Context, span audioSpan, attempt func(input.Input) error) error {
-	timeRange := span.getTimeRange()
-	if timeRange.End < span.audio.Start || timeRange.Start > span.audio.End {
+func (s audioSpan) tryAudioInputs(ctx context.Context, attempt func(input.Input) error) error {
+	timeRange := s.getTimeRange()
+	if timeRange.End < s.audio.Start || timeRange.Start > s.audio.End {
 		return attempt(input.NewEmptyAudioInput())
 	}
-	return j.TryInputs(ctx, timeRange, attempt)
+	return s.tryInputs(ctx, timeRange, attempt)
 }
 
 // decodeSeparately returns an input of uniform PCM that a second process

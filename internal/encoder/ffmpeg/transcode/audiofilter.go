@@ -35,6 +35,7 @@ var mpegAudioCodecs = []string{"mp1", "mp2", "mp3"}
 // audioSpan is the audio that one process encodes.
 type audioSpan struct {
 	audio      *media.Audio
+	tryInputs  InputIterator
 	outputRate int64
 	isMono     bool
 	// sourceStart is the source timestamp, in source samples, at which resampling

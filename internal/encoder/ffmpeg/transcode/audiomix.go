@@ -29,7 +29,7 @@ func (j *Job) mixStreams(ctx context.Context, spans []audioSpan) (process.Comman
 	sum := make([]float32, 2*(spans[0].outputEnd-spans[0].outputStart))
 	samples := make([]float32, len(sum))
 	for _, span := range spans {
-		err := j.tryAudioInputs(ctx, span, func(in input.Input) error {
+		err := span.tryAudioInputs(ctx, func(in input.Input) error {
 			command := j.buildCommand(in.Command, span.buildFilter(in), []string{"-f", "f32le"})
 			output, err := j.Runner.ReadOutput(ctx, command, binary.Size(samples))
 			if err != nil {

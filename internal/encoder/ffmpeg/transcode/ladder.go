@@ -36,3 +36,19 @@ func ListRenditions(video *media.Video) []segment.TrackInfo {
 func scaleDimension(length, scale float64) int {
 	return 2 * max(min(int(math.Round(length*scale/2)), int(math.Round(length))/2), 1)
 }
+
+// fitPicture returns the largest size within that of track that has about the aspect ratio of the displayed picture.
+func fitPicture(video *media.Video, track *segment.TrackInfo) (width, height int) {
+	ratio := video.ComputeAspectRatio()
+	if video.IsTransposed {
+		ratio = 1 / ratio
+	}
+	switch change := ratio * float64(track.Height) / float64(track.Width); {
+	case change < 1-MaxAspectChange:
+		return scaleDimension(float64(track.Width), change), track.Height
+	case change > 1+MaxAspectChange:
+		return track.Width, scaleDimension(float64(track.Height), 1/change)
+	default:
+		return track.Width, track.Height
+	}
+}

@@ -20,19 +20,23 @@ import (
 // ErrWrongFrames means that an input did not yield exactly the frames of the job.
 var ErrWrongFrames = errors.New("decoded frames do not cover the segment")
 
+// InputIterator calls attempt with one input for timeRange after another, for as
+// long as it fails with ErrWrongFrames or a process.ExitError.
+type InputIterator func(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error
+
 // Job is an encoder.Job with what is needed to carry it out.
 type Job struct {
 	encoder.Job
 	Runner *process.Runner
 	// Origin is the source timestamp of media time 0.
-	Origin time.Duration
-	// TryInputs calls attempt with one input for timeRange after another, for as
-	// long as it fails with ErrWrongFrames or a process.ExitError.
-	TryInputs func(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error
+	Origin    time.Duration
+	TryInputs InputIterator
 	Emit      func(index uint32, data []byte) error
 	Headers   *HeaderCache
 	// PrefersQuality rules out resident.Video.RateControl, SkipsDeblocking and OutputSize.
 	PrefersQuality bool
+	// PadsPicture means that the track can have another aspect ratio than the video.
+	PadsPicture bool
 
 	// hasInBandHeaders puts the SPS and PPS before each keyframe.
 	hasInBandHeaders bool

@@ -134,12 +134,16 @@ func (r *videoRun) buildVideoCommand(command process.Command, in input.Input) pr
 	firstFrame, endFrame := r.computeJobFrames()
 	video, track := r.video, *r.getTrackInfo()
 	hasBFrames := fmp4.HasEditList(track.InitSegment)
+	var padFilter string
+	if width, height := fitPicture(video, &track); r.PadsPicture && (width != track.Width || height != track.Height) {
+		padFilter, track.Width, track.Height = fmt.Sprintf(",pad=%d:%d:-1:-1", track.Width, track.Height), width, height
+	}
 	buildFilter := func(reportsFormat bool) string {
 		filter := buildTimingFilter(video, in, r.Origin, firstFrame, endFrame)
 		if reportsFormat {
 			filter += "," + reportFilter
 		}
-		filter += "," + buildPictureFilter(video, in, r.format, &track, r.Runner.HasZscale())
+		filter += "," + buildPictureFilter(video, in, r.format, &track, r.Runner.HasZscale()) + padFilter
 		if endFrame < r.computeFirstFrame(r.Segments.End) && !hasBFrames {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
@@ -151,7 +155,7 @@ func (r *videoRun) buildVideoCommand(command process.Command, in input.Input) pr
 	command = r.buildEncodeCommand(command, buildFilter(true), settings)
 	command.Arguments = append(process.ListFrameLogArguments(), command.Arguments...)
 	source, output := resize.Size{Width: video.Width, Height: video.Height}, resize.Size{Width: track.Width, Height: track.Height}
-	if !r.PrefersQuality && needsOnlyResizing(video, r.format.conversion) && !video.IsTransposed &&
+	if !r.PrefersQuality && needsOnlyResizing(video, r.format.conversion) && !video.IsTransposed && padFilter == "" &&
 		source != output && resize.IsSupported(source, output) {
 		track.Width, track.Height, settings.OutputSize = source.Width, source.Height, &output
 	}

@@ -25,7 +25,9 @@ const samplingBias = 7 * time.Microsecond
 // shows: the middle of the first source frame that it covers, so that rounded
 // source timestamps select the same frame as exact ones.
 func computeSamplingTime(video *media.Video, frameNumber int64) time.Duration {
-	return ComputeFrameTime(video.FrameRate, frameNumber) + video.SourceFrameDuration/2 + samplingBias
+	// A passage of a joined source can have longer frames than the output.
+	frameDuration := min(video.SourceFrameDuration, ComputeFrameTime(video.FrameRate, 1)+media.TimestampPrecision)
+	return ComputeFrameTime(video.FrameRate, frameNumber) + frameDuration/2 + samplingBias
 }
 
 // buildTimingFilter selects the output frames [firstFrame, endFrame) and gives

@@ -25,8 +25,8 @@ var streamTrackTypes = []int64{trackTypeVideo, trackTypeAudio, trackTypeSubtitle
 
 // Metadata holds the top-level elements that a probe needs.
 type Metadata struct {
-	segmentOffset, firstCluster, fileSize int64
-	elements                              map[uint64]element
+	segmentOffset, segmentEnd, firstCluster, fileSize int64
+	elements                                          map[uint64]element
 }
 
 // BuildIndex indexes the streams of description and sets their media.Stream.End.
@@ -100,7 +100,8 @@ func buildFileHeader(timestampScale int64, entry element) []byte {
 func ReadMetadata(reader *container.Reader) (*Metadata, error) {
 	file := &Metadata{fileSize: reader.Size(), elements: map[uint64]element{}}
 	for {
-		next, err := file.readElement(reader, file.firstCluster)
+		start := file.firstCluster
+		next, err := file.readElement(reader, start)
 		if err != nil {
 			return nil, err
 		}
@@ -111,7 +112,10 @@ func ReadMetadata(reader *container.Reader) (*Metadata, error) {
 		}
 		file.firstCluster = next.getEnd()
 		if next.id == idSegment {
-			file.segmentOffset, file.firstCluster = next.offset, next.offset
+			file.segmentOffset, file.segmentEnd, file.firstCluster = next.offset, next.getEnd(), next.offset
+			if next.size == 1<<(7*(next.offset-start-4))-1 { // All bits of the size are set.
+				file.segmentEnd = unknownSize
+			}
 		}
 	}
 	for seek := range file.elements[idSeekHead].listChildren(idSeek) {

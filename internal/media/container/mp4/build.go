@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -32,6 +33,8 @@ type trackBuilder struct {
 	decodeTime      int64
 	lastPTS, endPTS int64
 	edits           editList
+	// restartDelay is added to the decode times of fragments, so that they do not fall.
+	restartDelay time.Duration
 	// runBytes counts the current run of peakSampleCount samples.
 	sampleCount, runBytes, peakRunBytes int64
 	encoders                            []*container.SampleEncoder
@@ -69,6 +72,9 @@ type Tables struct {
 	// movie is the moov box, which has movieSize bytes at movieOffset.
 	movie                  box
 	movieOffset, movieSize int64
+	// laterFiles holds the files that follow the first, and restartDelay is the largest of trackBuilder.restartDelay.
+	laterFiles   []laterFile
+	restartDelay time.Duration
 }
 
 // ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
@@ -89,6 +95,11 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 			payload, err = reader.CopyRange(offset+headerSize, size-headerSize)
 			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
 			tables.addMovie(payload)
+		} else if boxType == "ftyp" && tables.builders != nil {
+			tables.laterFiles = append(tables.laterFiles, laterFile{offset: offset})
+		} else if boxType == "moov" && len(tables.laterFiles) > 0 {
+			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
+			tables.addLaterMovie(payload)
 		} else if boxType == "moof" {
 			reader.PlanReads()
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)

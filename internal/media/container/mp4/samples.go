@@ -98,10 +98,13 @@ func (b *trackBuilder) addFragmentSamples(fragment box, fragmentOffset, dataEnd 
 	duration := header.readField(hasDefaultDuration, b.defaults.getWord(3))
 	size := header.readField(hasDefaultSize, b.defaults.getWord(4))
 	defaultFlags := header.readField(hasDefaultFlags, b.defaults.getWord(5))
+	if header.getWord(0)&hasBaseOffset != 0 {
+		b.tables.separateLaterFile()
+	}
 	if decodeTime := fragment.findBox("tfdt"); decodeTime.getVersion() == 1 {
-		b.decodeTime = decodeTime.getDoubleWord(1)
+		b.setDecodeTime(decodeTime.getDoubleWord(1))
 	} else if decodeTime != nil {
-		b.decodeTime = decodeTime.getWord(1)
+		b.setDecodeTime(decodeTime.getWord(1))
 	}
 	dataEnd = base
 	for runBox := range fragment.listChildren("trun") {

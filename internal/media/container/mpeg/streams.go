@@ -13,6 +13,16 @@ const (
 
 // findPID returns the PID of the transport packet whose payload starts with the PES header at position of data.
 func findPID(data []byte, position int) int64 {
+	if start := findPacketStart(data, position); start >= 0 {
+		return parsePID(data[start:])
+	}
+	return unknownStreamID
+}
+
+func parsePID(packet []byte) int64 { return int64(packet[1]&0x1F)<<8 | int64(packet[2]) }
+
+// findPacketStart returns the position of the transport packet that starts a unit with its payload at position of data, or -1.
+func findPacketStart(data []byte, position int) int {
 	const headerBytes, unitStartFlag, adaptationFlag = 4, 0x40, 0x20
 	for start := position - headerBytes; start >= max(position-transportPacketBytes, 0); start-- {
 		packet, payloadOffset := data[start:], headerBytes
@@ -20,10 +30,10 @@ func findPID(data []byte, position int) int64 {
 			payloadOffset += 1 + int(packet[headerBytes])
 		}
 		if packet[0] == transportSyncByte && packet[1]&unitStartFlag != 0 && start+payloadOffset == position {
-			return int64(packet[1]&0x1F)<<8 | int64(packet[2])
+			return start
 		}
 	}
-	return unknownStreamID
+	return -1
 }
 
 // findProgramStreamID returns ffmpeg's ID of the video or audio stream to which a packet of a program stream belongs.

@@ -1,0 +1,120 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	fragmentOptions = " -movflags frag_keyframe+empty_moov"
+	webmOptions     = "-c:v libvpx -deadline realtime -b:v 500k -c:a libopus "
+	nextPIDOptions  = " -mpegts_start_pid 0x200 -tables_version 1"
+)
+
+// joinedSource has recordings of 5 and 7 seconds.
+type joinedSource struct {
+	extension, firstOptions, secondOptions string
+	// skipHeader, if set, returns the second file without its header.
+	skipHeader func(data []byte) []byte
+}
+
+func (s joinedSource) generateSource(t *testing.T) []byte {
+	second := recordingPart{5, 7, s.firstOptions + " " + s.secondOptions}.generateSource(t, s.extension)
+	if s.skipHeader != nil {
+		second = s.skipHeader(second)
+	}
+	return slices.Concat(recordingPart{0, 5, s.firstOptions}.generateSource(t, s.extension), second)
+}
+
+func skipFLVHeader(data []byte) []byte { return data[13:] }
+
+func skipMovie(data []byte) []byte { return data[bytes.Index(data, []byte("moof"))-4:] }
+
+func TestJoinedRecordingsPlayInOrder(t *testing.T) {
+	t.Parallel()
+	const continued = " -output_ts_offset 5"
+	for name, source := range map[string]joinedSource{
+		"Ogg Vorbis":                  {extension: "ogg", firstOptions: "-vn -c:a libvorbis", secondOptions: "-ar 22050 -ac 2"},
+		"Ogg Opus with one serial":    {extension: "ogg", firstOptions: "-vn -c:a libopus -fflags +bitexact"},
+		"Ogg Theora":                  {extension: "ogv", firstOptions: "-c:v libtheora -q:v 8 -c:a libvorbis"},
+		"FLV files":                   {extension: "flv", firstOptions: mainOptions},
+		"FLV after a reconnect":       {"flv", "-q:v 2 -c:a mp3 -ar 44100", "", skipFLVHeader},
+		"FLV with another SPS":        {"flv", mainOptions, "-s 320x192 -profile:v baseline" + continued, skipFLVHeader},
+		"FLV with a larger picture":   {"flv", "-q:v 2 -c:a mp3 -ar 44100", "-s 640x384" + continued, skipFLVHeader},
+		"MP4":                         {extension: "mp4", firstOptions: mainOptions, secondOptions: hevcOptions},
+		"fragmented MP4":              {extension: "mp4", firstOptions: mainOptions + "-bf 0" + fragmentOptions},
+		"fragments after a reconnect": {"mp4", mainOptions + "-bf 0" + fragmentOptions + "+default_base_moof+skip_trailer", "", skipMovie},
+		"Matroska":                    {extension: "mkv", firstOptions: mainOptions, secondOptions: "-c:a flac"},
+		"live WebM":                   {extension: "webm", firstOptions: webmOptions + "-live 1"},
+		"MPEG-TS with other PIDs":     {extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions + continued},
+		"MPEG-TS with other codecs":   {extension: "ts", firstOptions: "-q:v 2", secondOptions: h264Options + "-c:a ac3" + continued},
+		"M2TS with other codecs":      {extension: "m2ts", firstOptions: h264Options + "-c:a ac3", secondOptions: hevcOptions},
+		"large MPEG-TS":               {extension: "ts", firstOptions: mainOptions + "-muxrate 50M", secondOptions: nextPIDOptions},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, source.generateSource(t))
+			require.InDelta(t, 12, title.Manifest.Duration.Seconds(), 0.15)
+			if title.checkTones(t, 5); source.extension == "ogg" {
+				return
+			}
+			numbers := decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2))
+			require.Equal(t, fmt.Sprint(listNumbers(0, 300)), fmt.Sprint(slices.Compact(numbers)))
+			require.NotContains(t, title.warnings.String(), " error=")
+		})
+	}
+}
+
+func TestPassagesKeepTheirShapeAndTheirTracks(t *testing.T) {
+	t.Parallel()
+	subRip := writeTemporaryFile(t, "a.srt", []byte("1\n00:00:01,000 --> 00:00:02,500\nsecond part\n"))
+	title := probeTitle(t, slices.Concat(
+		generateSquare(t, "mkv", "180x320", h264Options+"-r 10"),
+		generateSquare(t, "mkv", "640x360", "-f lavfi -i sine=d=3 -i "+subRip+mainOptions)))
+	title.requireCentredSquare(t)
+	require.Equal(t, segment.FrameRate{Frames: 25, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
+	require.Less(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 0))), float32(0.001))
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 2))), float32(0.05))
+	require.NotContains(t, title.encodeCues(t, 0), "second part")
+	require.Contains(t, title.encodeCues(t, 2), "second part")
+}
+
+func TestPassageBetweenTwoSamplesNeedsAFullProbe(t *testing.T) {
+	t.Parallel()
+	const padded = h264Options + "-an -bf 0 -muxrate 50M"
+	title := probeTitle(t, slices.Concat(
+		recordingPart{0, 6, padded}.generateSource(t, "ts"),
+		recordingPart{6, 2, h264Options + "-an -bf 0 -output_ts_offset 6" + nextPIDOptions}.generateSource(t, "ts"),
+		recordingPart{8, 7, padded + " -output_ts_offset 8"}.generateSource(t, "ts")))
+	_, err := title.encodeRun(t, segment.Track360p, 3, 4)
+	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
+	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
+	require.NoError(t, err)
+	require.Equal(t, 15*time.Second, title.Manifest.Duration)
+	require.Equal(t, listNumbers(150, 200), title.decodeSegment(t, 3))
+}
+
+func TestUnplayablePassageIsNamed(t *testing.T) {
+	t.Parallel()
+	recording := recordingPart{0, 2, mainOptions}.generateSource(t, "mkv")
+	subRip := writeTemporaryFile(t, "a.srt", []byte("1\n00:00:01,000 --> 00:00:02,500\ntext\n"))
+	title := probeTitle(t, slices.Concat(recording, generateFile(t, "mkv", "-i %s", subRip), recording))
+	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "part 2 of the 3 joined recordings is not played")
+	require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 1))
+}
+
+func TestReviewFindsJoinedRecordings(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, joinedSource{extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions}.generateSource(t))
+	title.editTitleData(t, func(data *titleData) { data.Passages = nil })
+	require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
+}

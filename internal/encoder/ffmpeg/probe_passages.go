@@ -1,0 +1,168 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/joined"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	// maxPassageRangeCount bounds the processes of a probe, and the size of the manifest.
+	maxPassageRangeCount = 1024
+	passageConcurrency   = 4
+)
+
+// findPassages returns the recordings that were joined in the source, or nil. It also returns the program of
+// each, or of the whole source, if the search of a transport stream can have missed a passage.
+func (p *titleProbe) findPassages(ctx context.Context) (passages []container.Passage, programs []mpeg.Program, err error) {
+	content := source.NewReader(ctx, p.file)
+	switch description, reader := p.data.Description, container.NewReader(content); {
+	case p.tables != nil:
+		passages = p.tables.ListPassages()
+	case p.metadata != nil:
+		passages, err = p.metadata.FindPassages(reader)
+	case description.Format == "ogg":
+		passages, err = joined.FindOggPassages(reader)
+	case description.Format == "aac":
+		passages, err = joined.FindADTSPassages(reader)
+	case description.Format == media.FormatFLV:
+		passages, err = joined.FindFLVPassages(reader)
+	case description.Format == media.FormatMPEGTS:
+		passages, programs, err = mpeg.FindPassages(content, description.ListMediaStreams()[0].ID, p.readsEveryPacket)
+		if p.readsEveryPacket || content.Size() <= container.MaxScannedBytes {
+			programs = nil
+		}
+	}
+	return passages, programs, ignoreDamage(err)
+}
+
+// joinPassages probes each passage of a joined source as a file, and describes the title by all of them.
+func (p *titleProbe) joinPassages(ctx context.Context) error {
+	passages, programs, err := p.findPassages(ctx)
+	if passages == nil && programs != nil {
+		p.data.Program = &programs[0]
+	}
+	if passages == nil || err != nil {
+		return err
+	} else if count := len(slices.Concat(passages...)); count > maxPassageRangeCount {
+		return problem.Errorf(problem.UnsupportedMedia, "the timestamps or the streams of the source restart so often "+
+			"that it has %d pieces, expected at most %d: remux it", count, maxPassageRangeCount)
+	}
+	probes, durations, errs := make([]*titleProbe, len(passages)), make([]time.Duration, len(passages)), make([]error, len(passages))
+	var group errgroup.Group
+	group.SetLimit(passageConcurrency)
+	for index, ranges := range passages {
+		group.Go(func() error {
+			probes[index], durations[index], errs[index] = p.probePassage(ctx, ranges, p.readsEveryPacket)
+			return nil
+		})
+	}
+	_ = group.Wait() // errs holds the results.
+	p.data = titleData{Format: titleDataFormat}
+	var warnings []string
+	for index, probed := range probes {
+		if err := errs[index]; problem.GetCode(err) == problem.UnsupportedMedia {
+			warnings = append(warnings, fmt.Sprintf("part %d of the %d joined recordings is not played: %.300v", index+1, len(probes), err))
+			continue
+		} else if err != nil {
+			return err
+		} else if programs != nil {
+			probed.data.Program = &programs[index]
+		}
+		p.addPassage(probed, passages[index], durations[index])
+		warnings = append(warnings, probed.data.Description.Warnings...)
+	}
+	if p.data.Passages == nil {
+		return errs[0]
+	}
+	p.data.Description = describePassages(p.data.Passages)
+	p.data.Description.Warnings = slices.Compact(warnings)
+	return nil
+}
+
+// probePassage returns the probe and the duration of a passage. It reads every packet of one that would need an audit.
+func (p *titleProbe) probePassage(
+	ctx context.Context, ranges container.Passage, readsEveryPacket bool,
+) (*titleProbe, time.Duration, error) {
+	file := &passageFile{File: p.file, ranges: ranges}
+	probed := &titleProbe{
+		runner: p.runner, logger: p.logger, source: source.NewReader(ctx, file), file: file,
+		data: titleData{Format: titleDataFormat}, readsEveryPacket: readsEveryPacket,
+	}
+	if err := classifyDescriptionError(probed.describeSource(ctx)); err != nil {
+		return nil, 0, err
+	}
+	manifest, err := probed.buildManifest(ctx, file)
+	if err != nil {
+		return nil, 0, err
+	} else if probed.audit != nil && !readsEveryPacket {
+		return p.probePassage(ctx, ranges, true)
+	} else if description := probed.data.Description; description.Video == nil {
+		// The manifest has rounded the duration to AAC frames, which would be audible between two links of an album.
+		if exact := description.Audio[0].End - description.Origin; (exact - manifest.Duration).Abs() < maxDurationChange {
+			return probed, exact, nil
+		}
+	}
+	return probed, manifest.Duration, nil
+}
+
+// addPassage lets a passage follow the others.
+func (p *titleProbe) addPassage(probed *titleProbe, ranges container.Passage, duration time.Duration) {
+	added := passage{Ranges: ranges, FirstPage: p.pages.AddPages(probed.pages...), Data: probed.data}
+	if count := len(p.data.Passages); count > 0 {
+		added.Start = p.data.Passages[count-1].End
+	}
+	description := added.Data.Description
+	for _, audio := range description.Audio {
+		audio.Start, audio.End, audio.IsCut = max(audio.Start, description.Origin), min(audio.End, description.Origin+duration), true
+	}
+	added.End, description.Origin = added.Start+duration, description.Origin-added.Start
+	p.data.Passages = append(p.data.Passages, added)
+}
+
+// describePassages returns the tracks and the end of a joined title: the largest picture, the highest frame
+// rate, which it gives to the video of each passage, and the audio and subtitles of the passage that has most.
+func describePassages(passages []passage) *media.Description {
+	first := passages[0].Data.Description
+	title := &media.Description{Format: first.Format, Start: first.Start, Origin: first.Origin}
+	var videos []*media.Video
+	for _, current := range passages {
+		description := current.Data.Description
+		if description.Video != nil {
+			videos = append(videos, description.Video)
+		}
+		if len(description.ListAudioTracks()) > len(title.ListAudioTracks()) {
+			title.Audio = nil
+			for _, audio := range description.Audio {
+				title.Audio = append(title.Audio, new(*audio))
+			}
+		}
+		if len(description.Subtitles) > len(title.Subtitles) {
+			title.Subtitles = description.Subtitles
+		}
+	}
+	if videos != nil {
+		rate := slices.MaxFunc(videos, func(a, b *media.Video) int {
+			return cmp.Compare(a.FrameRate.Frames*b.FrameRate.Seconds, b.FrameRate.Frames*a.FrameRate.Seconds)
+		}).FrameRate
+		for _, video := range videos {
+			video.FrameRate = rate
+		}
+		title.Video = new(*slices.MaxFunc(videos, func(a, b *media.Video) int { return cmp.Compare(a.Width*a.Height, b.Width*b.Height) }))
+	}
+	for _, stream := range title.ListMediaStreams() {
+		stream.Start, stream.End, stream.IsCut = title.Origin, title.Origin+passages[len(passages)-1].End, false
+	}
+	return title
+}

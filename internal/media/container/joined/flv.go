@@ -1,0 +1,196 @@
+package joined
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	// flvHeaderBytes includes the size of the preceding tag, as does each tag in this package.
+	flvHeaderBytes, tagHeaderBytes, tagTrailerBytes = 13, 11, 4
+	timestampOffset, timestampBytes                 = 4, 4
+	audioTag, videoTag, scriptTag                   = 8, 9, 18
+	// maxJitterMilliseconds is the largest fall of the timestamps of one stream that is no restart.
+	maxJitterMilliseconds = 1000
+	indexSearchBytes      = 4 << 10
+)
+
+var flvSignature = []byte("FLV\x01")
+
+type flvTag struct {
+	source.Range
+	kind         byte
+	milliseconds int64
+	// format holds the codec and, for Sorenson H.263, the picture size. configuration is set for a sequence header.
+	format, configuration []byte
+}
+
+// flvSplitter assigns the tags of a file to passages.
+type flvSplitter struct {
+	reader   *container.Reader
+	passages []container.Passage
+	// header is the latest file header, and configurations holds the latest sequence header of each kind.
+	header         source.Range
+	configurations map[byte]flvTag
+	// previous holds the latest frame of each kind in the current passage. It is empty if the next frame starts a passage.
+	previous  map[byte]flvTag
+	hasRepair bool
+}
+
+// FindFLVPassages splits a file wherever its timestamps restart or its codec configuration changes, which a seek would miss.
+// In each passage, a timestamp that disagrees with both of its neighbours is replaced. The result is nil for a regular file.
+func FindFLVPassages(reader *container.Reader) ([]container.Passage, error) {
+	head, err := reader.ReadAtMost(0, indexSearchBytes)
+	// ffmpeg reads all of a file without an index anyway. A muxer that wrote one has seen the whole recording.
+	if err != nil || reader.Size() > container.MaxScannedBytes && bytes.Contains(head, []byte("filepositions")) {
+		return nil, err
+	}
+	s := &flvSplitter{reader: reader}
+	for offset := int64(0); offset < reader.Size(); {
+		s.header = source.Range{Start: offset, End: offset + flvHeaderBytes}
+		s.configurations, s.previous = map[byte]flvTag{}, map[byte]flvTag{}
+		if offset, err = s.addTags(s.header.End); err != nil {
+			return nil, err
+		}
+		offset, err = reader.FindSignature(offset, reader.Size(), flvSignature, flvHeaderBytes, func(header []byte) bool {
+			return string(header[len(flvSignature)+1:]) == "\x00\x00\x00\x09\x00\x00\x00\x00"
+		})
+		if err != nil {
+			return nil, err
+		} else if len(s.previous) > 0 {
+			s.extendPassage(offset) // ffmpeg can read on after damage.
+		}
+	}
+	if len(s.passages) < 2 && !s.hasRepair {
+		return nil, nil
+	}
+	return s.passages, nil
+}
+
+// addTags adds the tags from offset on, and returns the offset of the first bytes that are no complete tag.
+func (s *flvSplitter) addTags(offset int64) (int64, error) {
+	for {
+		tag, err := readTag(s.reader, offset)
+		if err != nil || tag.kind == 0 {
+			return offset, err
+		}
+		if offset = tag.End; tag.configuration != nil {
+			if known, isKnown := s.configurations[tag.kind]; isKnown && !bytes.Equal(known.configuration, tag.configuration) {
+				clear(s.previous)
+			}
+			s.configurations[tag.kind] = tag
+		} else if tag.format != nil {
+			if err := s.addFrame(tag); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+func (s *flvSplitter) addFrame(tag flvTag) error {
+	previous, hasPrevious := s.previous[tag.kind]
+	if distance := tag.milliseconds - previous.milliseconds; hasPrevious && max(distance, -distance) > maxJitterMilliseconds {
+		next, err := s.findNextFrame(tag)
+		if err != nil {
+			return err
+		}
+		if step := next.milliseconds - previous.milliseconds; next.kind != 0 && step >= 0 && step <= maxJitterMilliseconds {
+			s.replaceTimestamp(tag, previous)
+			return nil
+		} else if distance < 0 {
+			clear(s.previous)
+		}
+	}
+	if len(s.previous) == 0 || hasPrevious && !bytes.Equal(tag.format, previous.format) {
+		clear(s.previous)
+		passage := container.Passage{s.header}
+		for _, kind := range slices.Sorted(maps.Keys(s.configurations)) {
+			passage = append(passage, s.configurations[kind].Range)
+		}
+		s.passages = append(s.passages, append(passage, tag.Range))
+	}
+	s.extendPassage(tag.End)
+	s.previous[tag.kind] = tag
+	return nil
+}
+
+func (s *flvSplitter) extendPassage(end int64) {
+	passage := s.passages[len(s.passages)-1]
+	passage[len(passage)-1].End = end
+}
+
+// replaceTimestamp adds tag to the current passage, with the bytes of the timestamp of previous.
+func (s *flvSplitter) replaceTimestamp(tag, previous flvTag) {
+	s.extendPassage(tag.Start + timestampOffset)
+	last := len(s.passages) - 1
+	s.hasRepair, s.passages[last] = true, append(s.passages[last],
+		source.Range{Start: previous.Start + timestampOffset, End: previous.Start + timestampOffset + timestampBytes},
+		source.Range{Start: tag.Start + timestampOffset + timestampBytes, End: tag.End})
+}
+
+// findNextFrame returns the frame that follows tag in its stream, or a zero tag if none follows closely.
+func (s *flvSplitter) findNextFrame(tag flvTag) (next flvTag, err error) {
+	const maxTagCount = 100
+	next = tag
+	for range maxTagCount {
+		if next, err = readTag(s.reader, next.End); err != nil || next.kind == 0 || next.kind == tag.kind && next.format != nil {
+			return next, err
+		}
+	}
+	return flvTag{}, nil
+}
+
+// readTag returns a zero tag unless a complete one starts at offset.
+func readTag(reader *container.Reader, offset int64) (tag flvTag, _ error) {
+	header, err := reader.ReadAtMost(offset, tagHeaderBytes)
+	if err != nil || len(header) < tagHeaderBytes || header[0] != audioTag && header[0] != videoTag && header[0] != scriptTag {
+		return tag, err
+	}
+	size := int64(container.ParseUint(header[1:timestampOffset]))
+	tag = flvTag{
+		Range: source.Range{Start: offset, End: offset + tagHeaderBytes + size + tagTrailerBytes}, kind: header[0],
+		milliseconds: int64(int32(header[7])<<24) | int64(container.ParseUint(header[timestampOffset:7])),
+	}
+	if tag.End > reader.Size() {
+		return flvTag{}, nil
+	}
+	body, err := reader.ReadRange(offset+tagHeaderBytes, size+tagTrailerBytes)
+	// Some muxers leave the header out of the size in the trailer, or write 0.
+	if err != nil || !slices.Contains([]int64{size + tagHeaderBytes, size, 0}, int64(container.ParseUint(body[size:]))) {
+		return flvTag{}, err
+	}
+	tag.parseBody(body[:size])
+	return tag, nil
+}
+
+// parseBody sets format for a frame, and configuration for a sequence header.
+func (t *flvTag) parseBody(body []byte) {
+	const aacCodec, sorensonCodec, avcCodec, hevcCodec, extendedFlag, commandFrame, sorensonHeaderBytes = 10, 2, 7, 12, 0x80, 5, 10
+	if len(body) < 2 || t.kind == scriptTag {
+		return
+	}
+	codec, packetType, hasPacketType := body[0]>>4, body[1], body[0]>>4 == aacCodec
+	if t.kind == videoTag {
+		codec = body[0] & 0x0F
+		if hasPacketType = codec == avcCodec || codec == hevcCodec; body[0]&extendedFlag != 0 {
+			codec, packetType, hasPacketType = extendedFlag, map[byte]byte{0: 0, 1: 1, 3: 1, 2: 2, 4: 2, 5: 2}[codec], true
+		}
+	}
+	switch {
+	case hasPacketType && packetType == 0:
+		t.configuration = bytes.Clone(body[1:])
+	case hasPacketType && packetType != 1 || t.kind == videoTag && body[0]>>4&7 == commandFrame:
+	case t.kind == videoTag && codec == sorensonCodec && len(body) >= sorensonHeaderBytes:
+		// The size code is bits 30 to 32 of the picture header. The codes 0 and 1 precede a width and a height of 8 or 16 bits.
+		bits := container.ParseUint(body[4:sorensonHeaderBytes]) << 22
+		bits >>= 61 - map[uint64]int{0: 16, 1: 32}[bits>>61]
+		t.format = binary.BigEndian.AppendUint64([]byte{codec}, bits)
+	default:
+		t.format = []byte{codec}
+	}
+}

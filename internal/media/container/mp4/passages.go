@@ -1,0 +1,77 @@
+package mp4
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+// maxFragmentOverlap is the largest fall of the decode time between two fragments that is no restart.
+const maxFragmentOverlap = time.Second
+
+// laterFile starts with an ftyp box after the first moov box.
+type laterFile struct {
+	offset   int64
+	hasMovie bool
+	// isSeparate means that the tracks of the first file cannot hold its samples.
+	isSeparate bool
+}
+
+// addLaterMovie takes the moov box of the latest file. A live stream can repeat it before each fragment.
+func (t *Tables) addLaterMovie(movie box) {
+	listFormats := func(movie box) (formats [][]byte) {
+		for track := range movie.listChildren("trak") {
+			timescale := track.findBox("mdia", "mdhd").getWordAfterTimes()
+			formats = append(formats, buildWords(timescale), track.findBox("mdia", "minf", "stbl", "stsd"))
+		}
+		return formats
+	}
+	t.laterFiles[len(t.laterFiles)-1].hasMovie = true
+	if movie.findBox("mvex") == nil || movie.findBox("trak", "mdia", "minf", "stbl", "stsz").getWord(2) > 0 ||
+		!slices.EqualFunc(listFormats(movie), listFormats(t.movie), bytes.Equal) {
+		t.separateLaterFile()
+	}
+}
+
+func (t *Tables) separateLaterFile() {
+	if last := len(t.laterFiles) - 1; last >= 0 && t.laterFiles[last].hasMovie {
+		t.laterFiles[last].isSeparate = true
+	}
+}
+
+// ListPassages returns the files that were joined in the source, or nil.
+func (t *Tables) ListPassages() []container.Passage {
+	var offsets []int64
+	for _, file := range t.laterFiles {
+		if file.isSeparate {
+			offsets = append(offsets, file.offset)
+		}
+	}
+	return container.SplitAt(offsets, t.fileSize)
+}
+
+// setDecodeTime applies a tfdt box. After a restart of the timestamps, all tracks continue where the longest has ended.
+func (b *trackBuilder) setDecodeTime(ticks int64) {
+	timescale := b.getTimescale()
+	isRestart := func() bool {
+		return timescale.ConvertToDuration(b.decodeTime-ticks)-b.restartDelay > maxFragmentOverlap
+	}
+	if isRestart() {
+		b.tables.separateLaterFile()
+		if b.restartDelay = b.tables.restartDelay; isRestart() {
+			for _, other := range b.tables.builders {
+				end := other.getTimescale().ConvertToDuration(other.decodeTime)
+				b.restartDelay = max(b.restartDelay, end-timescale.ConvertToDuration(ticks))
+			}
+			b.tables.restartDelay = b.restartDelay
+		}
+	}
+	b.decodeTime = ticks + int64(math.Round(b.restartDelay.Seconds()*float64(timescale)))
+}
+
+func (b *trackBuilder) getTimescale() container.Timescale {
+	return container.Timescale(max(b.media.findBox("mdhd").getWordAfterTimes(), 1))
+}
