@@ -12,14 +12,15 @@ import (
 // scanMPEG reduces a transport or program stream to one program with a continuous clock, and adds its late streams.
 func (p *titleProbe) scanMPEG(ctx context.Context) error {
 	head := p.data.Description
-	program := mpeg.SelectStreams(p.source, head.ProgramStreamIDs)
+	filter := mpeg.NewOutlierFilter(mpeg.SelectStreams(p.source, head.ProgramStreamIDs), head)
+	program := filter.OpenView()
 	layout, lateStreams, err := mpeg.ScanLayout(program, head)
 	if err != nil {
 		return err
 	}
 	applyLayout := func(layout mpeg.Layout) (err error) {
 		p.data.Layout, p.data.Description, p.source = layout, head, mpeg.ApplySpans(program, layout.Spans)
-		if len(layout.Spans) > 0 || len(head.ProgramStreamIDs) > 0 {
+		if len(layout.Spans) > 0 || len(head.ProgramStreamIDs) > 0 || filter.HasOutlier() {
 			p.data.Description, err = probe.Describe(ctx, p.runner, p.source)
 		}
 		return err

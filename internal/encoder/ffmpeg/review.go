@@ -55,6 +55,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).compareScans,
 		(*review).compareStreamBounds,
 		(*review).compareInheritedSets,
+		(*review).checkOutliers,
 		(*review).checkReorderedPauses,
 		(*review).checkPictureFormats,
 		(*review).checkMPEG4Seeks,

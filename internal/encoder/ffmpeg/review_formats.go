@@ -10,7 +10,9 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -23,6 +25,37 @@ const (
 func (r *review) comparePassages(context.Context) error {
 	if count := len(r.current.data.Passages); count != len(r.stored.data.Passages) {
 		return newDefect("the %d passages of the source were played as one, or with a wrong timestamp", count)
+	}
+	return nil
+}
+
+// checkOutliers finds a wrong timestamp, up to which the picture froze or the sound was silent. Only MP4 has a table of them.
+func (r *review) checkOutliers(context.Context) error {
+	data, source, hasOutlier := r.current.data, r.current.source, false
+	for _, track := range data.MP4 {
+		hasOutlier = hasOutlier || track.HasOutlier
+	}
+	if r.current.outliers != nil && source.Size() <= maxFullReviewBytes {
+		if _, err := io.Copy(io.Discard, io.NewSectionReader(source, 0, source.Size())); err != nil {
+			return err
+		}
+		hasOutlier = r.current.outliers.HasOutlier()
+	}
+	if data.Matroska != nil && source.Size() <= maxFullReviewBytes {
+		for ordinal, stream := range data.Description.ListMediaStreams() {
+			timeRange := media.TimeRange{Stream: stream, Kind: segment.KindAudio, Start: stream.Start, End: stream.End}
+			if ordinal == 0 && data.Description.Video != nil {
+				timeRange.Kind = segment.KindVideo
+			}
+			excerpt, err := data.Matroska.FindExcerpt(container.NewReader(source), r.current.loadPage, timeRange)
+			if err != nil {
+				return ignoreDamage(err)
+			}
+			hasOutlier = hasOutlier || excerpt.HasOutlier
+		}
+	}
+	if hasOutlier {
+		return newDefect("one packet has a wrong timestamp, which was taken for a gap")
 	}
 	return nil
 }

@@ -81,6 +81,8 @@ func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
 type titleReader struct {
 	data   titleData
 	source *io.SectionReader
+	// outliers is the filter in source, if that is an MPEG stream.
+	outliers *mpeg.OutlierFilter
 	// openSource returns another reader of an indexed source, with its own read plan.
 	openSource func() *io.SectionReader
 	loadPage   container.PageLoader
@@ -108,8 +110,13 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, 2)))
 	}
 	program := mpeg.SelectStreams(mpeg.WatchProgram(source.NewReader(ctx, job.File), data.Program), data.Description.ProgramStreamIDs)
+	var outliers *mpeg.OutlierFilter
+	if data.Description.IsMPEG() {
+		outliers = mpeg.NewOutlierFilter(program, data.Description)
+		program = outliers.OpenView()
+	}
 	return &titleReader{
-		data: data, source: mpeg.ApplySpans(program, data.Spans),
+		data: data, outliers: outliers, source: mpeg.ApplySpans(program, data.Spans),
 		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
 		loadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
 		logger:     logger.With("title", job.Title.ID, "track", job.Track),

@@ -103,6 +103,8 @@ type Muxer interface {
 type Excerpt struct {
 	Samples   []Sample
 	Timescale Timescale
+	// HasOutlier means that the search has replaced the timestamp of a packet: see OutlierRepair.
+	HasOutlier bool
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.
 	PayloadOffset int
 	// Decompress is set for subtitles that the container compresses.

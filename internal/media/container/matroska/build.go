@@ -199,14 +199,7 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 	}
 	reader.PlanReads(container.Sample{Offset: offset, Size: reader.Size() - offset})
 	lastSamples, endOffsets := map[int64]container.Sample{}, map[int64]int64{}
-	err = scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
-		endOffsets[trackNumber] = sample.Offset + sample.Size
-		if last, exists := lastSamples[trackNumber]; !exists || sample.PTS >= last.PTS {
-			lastSamples[trackNumber] = sample
-		}
-		return true
-	})
-	if err != nil {
+	if err := i.scanLastBlocks(reader, offset, lastSamples, endOffsets); err != nil {
 		return err
 	}
 	streams, ends := description.ListMediaStreams(), map[int]time.Duration{}
@@ -237,6 +230,28 @@ func (i *Index) measureEnds(reader *container.Reader, loadPage container.PageLoa
 		return fmt.Errorf("%w: no video or audio block after offset %d", container.ErrUnsupported, offset)
 	}
 	return nil
+}
+
+// scanLastBlocks sets, by track number, the block with the highest timestamp and the end of the last block from offset on.
+func (i *Index) scanLastBlocks(
+	reader *container.Reader, offset int64, lastSamples map[int64]container.Sample, endOffsets map[int64]int64,
+) error {
+	repairs := map[int64]*container.OutlierRepair{}
+	err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
+		if endOffsets[trackNumber] = sample.Offset + sample.Size; repairs[trackNumber] == nil {
+			repairs[trackNumber] = &container.OutlierRepair{Timescale: i.Timescale, Visit: func(sample container.Sample) bool {
+				if last, exists := lastSamples[trackNumber]; !exists || sample.PTS >= last.PTS {
+					lastSamples[trackNumber] = sample
+				}
+				return true
+			}}
+		}
+		return repairs[trackNumber].AddSample(sample)
+	})
+	for _, repair := range repairs {
+		repair.Flush()
+	}
+	return err
 }
 
 // estimateLastBlock returns the duration of the last audio block. Its last frame

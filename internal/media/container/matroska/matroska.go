@@ -55,11 +55,12 @@ func (i *Index) FindExcerpt(
 	if track.PCM != nil {
 		timeRange.Start, timeRange.End = timeRange.Start-pcmMargin, timeRange.End+pcmMargin
 	}
-	samples, err := trackSearch{index: i, reader: reader, loadPage: loadPage, timeRange: timeRange}.findSamples()
+	search := &trackSearch{index: i, reader: reader, loadPage: loadPage, timeRange: timeRange}
+	samples, err := search.findSamples()
 	if err != nil {
 		return nil, err
 	}
-	excerpt := &container.Excerpt{Samples: samples, Timescale: i.Timescale, PayloadOffset: flagsBytes}
+	excerpt := &container.Excerpt{Samples: samples, Timescale: i.Timescale, PayloadOffset: flagsBytes, HasOutlier: search.hasOutlier}
 	headerPage := track.HeaderPage
 	if track.PCM != nil {
 		if err := removeLacing(reader, excerpt); err != nil {

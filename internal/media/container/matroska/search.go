@@ -26,15 +26,17 @@ type trackSearch struct {
 	reader    *container.Reader
 	loadPage  container.PageLoader
 	timeRange media.TimeRange
+	// hasOutlier is container.Excerpt.HasOutlier.
+	hasOutlier bool
 }
 
-func (s trackSearch) getTrack() Track { return s.index.Tracks[s.timeRange.Stream.Index] }
+func (s *trackSearch) getTrack() Track { return s.index.Tracks[s.timeRange.Stream.Index] }
 
-func (s trackSearch) getStart() int64 { return s.index.Timescale.ConvertToTicks(s.timeRange.Start) }
+func (s *trackSearch) getStart() int64 { return s.index.Timescale.ConvertToTicks(s.timeRange.Start) }
 
 // findSamples returns the result of a container.Selection over all blocks of the track.
 // It omits an audio block that precedes the time range by a long gap.
-func (s trackSearch) findSamples() ([]container.Sample, error) {
+func (s *trackSearch) findSamples() ([]container.Sample, error) {
 	for margin := time.Duration(0); ; margin = max(4*margin, time.Second) {
 		offset, err := s.index.findCluster(s.reader, s.loadPage, s.index.Timescale.ConvertToTicks(s.timeRange.Start-margin))
 		if err != nil {
@@ -60,7 +62,7 @@ func (s trackSearch) findSamples() ([]container.Sample, error) {
 }
 
 // scanTrack is scanBlocks up to the last block of the track. It corrects the keyframe flags of audio.
-func (s trackSearch) scanTrack(offset int64, visit func(isOwn bool, sample container.Sample) bool) error {
+func (s *trackSearch) scanTrack(offset int64, visit func(isOwn bool, sample container.Sample) bool) error {
 	track := s.getTrack()
 	end := cmp.Or(track.EndOffset, math.MaxInt64)
 	return scanBlocks(s.reader, offset, func(trackNumber int64, sample container.Sample) bool {
@@ -71,20 +73,22 @@ func (s trackSearch) scanTrack(offset int64, visit func(isOwn bool, sample conta
 }
 
 // selectSamples runs a container.Selection from the cluster at offset on.
-func (s trackSearch) selectSamples(offset int64) ([]container.Sample, error) {
+func (s *trackSearch) selectSamples(offset int64) ([]container.Sample, error) {
 	selection := container.Selection{Start: s.getStart(), End: s.index.Timescale.ConvertToTicks(s.timeRange.End)}
 	gap := audioGap{search: s, ownOffset: offset}
+	repair := container.OutlierRepair{Timescale: s.index.Timescale, Visit: selection.AddSample}
 	var gapErr error
 	err := s.scanTrack(offset, func(isOwn bool, sample container.Sample) bool {
 		if isOwn {
 			gap.ownOffset = sample.Offset
-			return selection.AddSample(sample)
+			return repair.AddSample(sample)
 		}
 		var isLong bool
 		isLong, gapErr = gap.isLong(sample.Offset, sample.PTS-selection.End)
 		return !isLong && gapErr == nil
 	})
-	if errors.Is(err, container.ErrUnsupported) && len(selection.GetSamples()) > 0 {
+	repair.Flush()
+	if s.hasOutlier = repair.RepairCount > 0; errors.Is(err, container.ErrUnsupported) && len(selection.GetSamples()) > 0 {
 		// ffmpeg would skip to the next cluster, and the filters would hide the loss.
 		err = fmt.Errorf("%w: %s", container.ErrOverwritten, err.Error())
 	}
@@ -92,7 +96,7 @@ func (s trackSearch) selectSamples(offset int64) ([]container.Sample, error) {
 }
 
 // findEarlierCluster steps back from the cluster at offset, and returns one that no needed audio block precedes.
-func (s trackSearch) findEarlierCluster(offset int64) (int64, error) {
+func (s *trackSearch) findEarlierCluster(offset int64) (int64, error) {
 	gap := audioGap{search: s, ownOffset: offset}
 	for high := offset; high > s.index.FirstCluster; {
 		cluster, err := s.index.findClusterBefore(s.reader, high, offset-high)
@@ -117,13 +121,13 @@ func (s trackSearch) findEarlierCluster(offset int64) (int64, error) {
 }
 
 // startsInTime reports whether the track has a keyframe at or before the start time, from cluster up to endOffset.
-func (s trackSearch) startsInTime(cluster container.Sample, endOffset int64) (bool, error) {
+func (s *trackSearch) startsInTime(cluster container.Sample, endOffset int64) (bool, error) {
 	keyframe, err := s.findKeyframe(cluster.Offset, endOffset)
 	return keyframe != nil && keyframe.PTS <= s.getStart(), err
 }
 
 // findKeyframe returns the track's first keyframe from the cluster at offset up to endOffset, or nil.
-func (s trackSearch) findKeyframe(offset, endOffset int64) (keyframe *container.Sample, err error) {
+func (s *trackSearch) findKeyframe(offset, endOffset int64) (keyframe *container.Sample, err error) {
 	err = s.scanTrack(offset, func(isOwn bool, sample container.Sample) bool {
 		if isOwn && sample.IsKeyframe && sample.Offset < endOffset {
 			keyframe = &sample
@@ -135,7 +139,7 @@ func (s trackSearch) findKeyframe(offset, endOffset int64) (keyframe *container.
 
 // audioGap bounds a search through bytes that hold no block of an audio track, which can be most of a film.
 type audioGap struct {
-	search trackSearch
+	search *trackSearch
 	// ownOffset is where the search has last met the track, or where it began.
 	ownOffset int64
 	// isUnbounded means that the file is known not to be interleaved.
@@ -155,7 +159,7 @@ func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
 }
 
 // isInterleaved reports whether the file has cues, and the track is not far ahead of the first ones or far behind the last ones.
-func (s trackSearch) isInterleaved() (isInterleaved bool, err error) {
+func (s *trackSearch) isInterleaved() (isInterleaved bool, err error) {
 	if s.index.CuePage == nil {
 		return false, nil
 	}

@@ -46,6 +46,35 @@ func (t *Tables) findEditEnd(builder *trackBuilder) time.Duration {
 	return movieTimescale.ConvertToDuration(builder.edits.end)
 }
 
+// setEnd corrects the end of an indexed stream by its samples. It also corrects a start that an outlier has set.
+func (t *Tables) setEnd(description *media.Description, stream *media.Stream, track Track) {
+	builder, video := t.builders[stream.ID], description.Video
+	convertTicks := func(ticks int64) time.Duration { return track.Timescale.ConvertToDuration(ticks + track.Shift) }
+	if video == nil || stream != &video.Stream {
+		if t.isFragmented {
+			stream.End = convertTicks(builder.endPTS)
+		}
+		return
+	}
+	// A duration is the distance to the next decode time, so that of a pause can belong to a frame that is shown after it.
+	end := convertTicks(builder.endPTS)
+	if lastEnd := convertTicks(builder.lastPTS + builder.lastDuration); end > lastEnd+boundTolerance {
+		end = lastEnd
+	}
+	switch {
+	case t.isFragmented:
+		video.End = end
+	case builder.hasOutlier:
+		video.End = min(end, t.findEditEnd(builder))
+	default:
+		t.extendToLastFrame(video, track)
+	}
+	if builder.hasOutlier && video.Start >= video.End {
+		video.Start = convertTicks(track.PageStarts[0])
+		description.SetOrigin()
+	}
+}
+
 // extendToLastFrame corrects video.End, the sum of the sample durations. With
 // B-frames at a variable rate, frames can be presented long after that time.
 func (t *Tables) extendToLastFrame(video *media.Video, track Track) {

@@ -24,28 +24,40 @@ const (
 	maxSampleCount = 8 << 20
 )
 
+// pageBuilder encodes samples into pages.
+type pageBuilder struct {
+	encoders   []*container.SampleEncoder
+	pageStarts []int64
+	// lastPTS is the highest PTS, and endPTS the highest end of a sample.
+	lastPTS, endPTS int64
+}
+
 // trackBuilder encodes the samples of one track into pages.
 type trackBuilder struct {
+	pageBuilder
 	// media is the mdia box, and defaults is the trex box.
 	media, defaults box
 	isInvalid       bool
 	tables          *Tables
 	decodeTime      int64
-	lastPTS, endPTS int64
-	edits           editList
+	// lastDuration is that of the last sample in decoding order.
+	lastDuration int64
+	// maxCompositionOffset is the largest magnitude, and hasOutlier means that repairOutliers has changed a sample.
+	maxCompositionOffset int64
+	hasOutlier           bool
+	edits                editList
 	// restartDelay is added to the decode times of fragments, so that they do not fall.
 	restartDelay time.Duration
 	// runBytes counts the current run of peakSampleCount samples.
 	sampleCount, runBytes, peakRunBytes int64
-	encoders                            []*container.SampleEncoder
-	pageStarts                          []int64
 	// limit is zero if the track is too short to truncate.
 	limit tableLimit
 }
 
 func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int64) {
 	sample.PTS = b.decodeTime + compositionOffset
-	b.decodeTime += sample.Duration
+	b.decodeTime, b.lastDuration = b.decodeTime+sample.Duration, sample.Duration
+	b.maxCompositionOffset = max(b.maxCompositionOffset, compositionOffset, -compositionOffset)
 	b.tables.sampleCount++
 	b.isInvalid = b.isInvalid || b.tables.sampleCount > maxSampleCount
 	// The last fragment of an interrupted recording is incomplete.
@@ -55,6 +67,10 @@ func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int6
 	if b.sampleCount, b.runBytes = b.sampleCount+1, b.runBytes+sample.Size; b.sampleCount%peakSampleCount == 0 {
 		b.peakRunBytes, b.runBytes = max(b.peakRunBytes, b.runBytes), 0
 	}
+	b.encodeSample(sample)
+}
+
+func (b *pageBuilder) encodeSample(sample container.Sample) {
 	b.lastPTS, b.endPTS = max(b.lastPTS, sample.PTS), max(b.endPTS, sample.PTS+sample.Duration)
 	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
 		encoder := &container.SampleEncoder{Page: make([]byte, 0, min(len(b.encoders), 1)*usualPageBytes)}
@@ -168,21 +184,18 @@ func (t *Tables) BuildIndex(description *media.Description, pages *container.Pag
 			continue
 		}
 		timescale := builder.media.findBox("mdhd").getWordAfterTimes()
-		track := Track{Timescale: container.Timescale(timescale), PageStarts: builder.pageStarts}
 		first, isFound := builder.findSample(stream.FirstPacketOffset)
-		if !isFound || track.Timescale == 0 {
+		if !isFound || timescale == 0 {
 			continue
 		}
+		builder.repairOutliers()
+		track := Track{Timescale: container.Timescale(timescale), PageStarts: builder.pageStarts, HasOutlier: builder.hasOutlier}
 		track.Shift, track.PeakSampleBytes = stream.FirstPacketPTS-first.PTS, builder.peakRunBytes/peakSampleCount
 		track.HeaderPage = pages.AddPages(buildHeader(builder.media))
 		for _, encoder := range builder.encoders {
 			pages.AddPages(encoder.Page)
 		}
-		if t.isFragmented {
-			stream.End = track.Timescale.ConvertToDuration(builder.endPTS + track.Shift)
-		} else if video := description.Video; video != nil && stream == &video.Stream {
-			t.extendToLastFrame(video, track)
-		}
+		t.setEnd(description, stream, track)
 		index[stream.Index] = track
 	}
 	if !t.isFragmented {

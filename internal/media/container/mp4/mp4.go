@@ -22,6 +22,8 @@ type Track struct {
 	HeaderPage uint32
 	// PageStarts holds the PTS of the keyframe with which each sample page starts.
 	PageStarts []int64
+	// HasOutlier means that the pages replace a PTS of the source.
+	HasOutlier bool `json:",omitempty"`
 	// PeakSampleBytes is the highest mean size of peakSampleCount samples. It is known only during the probe.
 	PeakSampleBytes int64 `json:"-"`
 }

@@ -57,7 +57,7 @@ func (t *Tables) ListPassages() []container.Passage {
 func (b *trackBuilder) setDecodeTime(ticks int64) {
 	timescale := b.getTimescale()
 	isRestart := func() bool {
-		return timescale.ConvertToDuration(b.decodeTime-ticks)-b.restartDelay > maxFragmentOverlap
+		return timescale.ConvertToDuration(b.decodeTime-b.lastDuration-ticks)-b.restartDelay > maxFragmentOverlap
 	}
 	if isRestart() {
 		b.tables.separateLaterFile()

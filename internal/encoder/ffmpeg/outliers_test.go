@@ -1,0 +1,166 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	videoStreamID, audioStreamID = 0xE0, 0xC0
+	// The PES header has the bits 29 to 22 of the PTS and the DTS at these offsets.
+	presentationByte, decodeByte = 10, 15
+)
+
+// flipTimestampBit moves a timestamp of one PES header by 50 or 100 minutes. A negative index counts from the end.
+func flipTimestampBit(streamID byte, index, offset int, mask byte) func(*testing.T, []byte) []byte {
+	return func(t *testing.T, data []byte) []byte {
+		headers := slices.DeleteFunc(bytes.Split(data, []byte{0, 0, 1, streamID})[1:], func(rest []byte) bool {
+			return len(rest) < decodeByte || rest[2]>>6 != 2 || rest[3]>>6 < 2 || offset == decodeByte && rest[3]>>6 != 3
+		})
+		require.NotEmpty(t, headers)
+		headers[(index+len(headers))%len(headers)][offset-4] ^= mask
+		return data
+	}
+}
+
+// shiftCompositionOffset adds ticks to the first entry of the ctts box from index on that has one sample.
+func shiftCompositionOffset(index, ticks int) func(*testing.T, []byte) []byte {
+	return func(_ *testing.T, data []byte) []byte {
+		entry := data[bytes.LastIndex(data, []byte("ctts"))+12+8*index:]
+		for binary.BigEndian.Uint32(entry) != 1 {
+			entry = entry[8:]
+		}
+		binary.BigEndian.PutUint32(entry[4:], binary.BigEndian.Uint32(entry[4:])+uint32(ticks))
+		return data
+	}
+}
+
+// delayPacket remuxes a source with a PTS of the video that is seconds too high.
+func delayPacket(extension string, index, seconds int) func(*testing.T, []byte) []byte {
+	return func(t *testing.T, data []byte) []byte {
+		return generateFile(t, extension, `-i %s -c copy -bsf:v setts=dts=DTS:pts=PTS+not(N-%d)*%d/TB`,
+			writeTemporaryFile(t, "source", data), index, seconds)
+	}
+}
+
+// setTagTime sets the timestamp of a tag in the middle of an FLV file.
+func setTagTime(kind, highByte byte) func(*testing.T, []byte) []byte {
+	return func(_ *testing.T, data []byte) []byte {
+		tag := data[13:]
+		for len(tag) > len(data)/2 || tag[0] != kind {
+			tag = tag[15+binary.BigEndian.Uint32(tag)&0xFFFFFF:]
+		}
+		tag[4], tag[5] = highByte, 0
+		return data
+	}
+}
+
+// shiftBlock moves a block of a Matroska track with lacing off by 20 s. Its cluster starts at time 0.
+func shiftBlock(trackNumber byte, milliseconds, shift int16) func(*testing.T, []byte) []byte {
+	return func(t *testing.T, data []byte) []byte {
+		for time := milliseconds; time < milliseconds+100; time++ {
+			for _, flags := range []byte{0, 0x80} {
+				if position := bytes.Index(data, []byte{0x80 | trackNumber, byte(time >> 8), byte(time), flags}); position > 0 {
+					binary.BigEndian.PutUint16(data[position+1:], uint16(time+shift))
+					return data
+				}
+			}
+		}
+		require.Fail(t, "no block found")
+		return nil
+	}
+}
+
+type outlierSource struct {
+	extension, options string
+	damage             func(*testing.T, []byte) []byte
+}
+
+func (s outlierSource) generateSource(t *testing.T) []byte {
+	return s.damage(t, recordingPart{0, 12, s.options}.generateSource(t, s.extension))
+}
+
+const (
+	// At 1 hour, the bit 28 of a timestamp is set and the bit 29 is not.
+	lowerMask, higherMask = 1 << 6, 1 << 7
+	broadcastOptions      = mainOptions + "-output_ts_offset 3600"
+	oneClusterOptions     = mainOptions + "-g 999 -cluster_time_limit 30000"
+)
+
+var outlierSources = map[string]outlierSource{
+	"TS first audio low":       {"ts", broadcastOptions, flipTimestampBit(audioStreamID, 0, presentationByte, lowerMask)},
+	"TS first audio high":      {"ts", broadcastOptions + " -c:a mp2", flipTimestampBit(audioStreamID, 0, presentationByte, higherMask)},
+	"TS audio":                 {"ts", broadcastOptions, flipTimestampBit(audioStreamID, 30, presentationByte, higherMask)},
+	"TS last audio":            {"ts", broadcastOptions, flipTimestampBit(audioStreamID, -1, presentationByte, higherMask)},
+	"TS first video":           {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 0, presentationByte, higherMask)},
+	"TS first video without B": {"ts", broadcastOptions + " -bf 0", flipTimestampBit(videoStreamID, 0, presentationByte, lowerMask)},
+	"TS video PTS":             {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 112, presentationByte, higherMask)},
+	"TS video DTS":             {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 90, decodeByte, lowerMask)},
+	"TS video without B":       {"ts", broadcastOptions + " -bf 0", flipTimestampBit(videoStreamID, 112, presentationByte, higherMask)},
+	"TS late video":            {"ts", broadcastOptions, flipTimestampBit(videoStreamID, -3, presentationByte, higherMask)},
+	"TS last video":            {"ts", broadcastOptions, flipTimestampBit(videoStreamID, -1, presentationByte, higherMask)},
+	"M2TS HEVC":                {"m2ts", hevcOptions + "-c:a ac3", flipTimestampBit(videoStreamID, 160, presentationByte, higherMask)},
+	"PS audio":                 {"vob", "-q:v 2", flipTimestampBit(audioStreamID, 20, presentationByte, higherMask)},
+	"PS video":                 {"vob", "-q:v 2", flipTimestampBit(videoStreamID, 8, presentationByte, higherMask)},
+	"MP4 without edit list":    {"mp4", mainOptions + "-use_editlist 0", shiftCompositionOffset(80, 9000*12800)},
+	"MP4 first frame":          {"mp4", mainOptions + "-use_editlist 0", shiftCompositionOffset(0, 9000*12800)},
+	"MP4 negative offset":      {"mp4", mainOptions, shiftCompositionOffset(130, -4*12800)},
+	"MP4 HEVC":                 {"mp4", hevcOptions, delayPacket("mp4", 113, 600)},
+	"MP4 late frame":           {"mp4", mainOptions, delayPacket("mp4", 292, 600)},
+	"Matroska video":           {"mkv", oneClusterOptions, shiftBlock(1, 4400, 20000)},
+	"Matroska audio":           {"mkv", oneClusterOptions, shiftBlock(2, 4400, 20000)},
+	"Matroska early video":     {"mkv", oneClusterOptions, shiftBlock(1, 8400, -8000)},
+	"Matroska keyframe":        {"mp4", mainOptions, delayPacket("mkv", 111, 600)},
+	"Matroska late frame":      {"mp4", mainOptions, delayPacket("mkv", 292, 600)},
+	"FLV video":                {"flv", mainOptions, setTagTime(9, 0x40)},
+	"FLV audio":                {"flv", mainOptions, setTagTime(8, 0)},
+}
+
+func TestTimestampOutlierCostsAtMostOnePacket(t *testing.T) {
+	t.Parallel()
+	for name, source := range outlierSources {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, source.generateSource(t))
+			skippedCount := 0
+			if name == "TS first video" {
+				skippedCount = 4 // The title starts with the first frame that has a timestamp.
+			}
+			require.InDelta(t, 12-float64(skippedCount)/25, title.Manifest.Duration.Seconds(), 0.15)
+			numbers := decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2))
+			var wrongFrames []string
+			for index, number := range numbers {
+				if number != min(index+skippedCount, 299) {
+					wrongFrames = append(wrongFrames, fmt.Sprint(index, ":", number))
+				}
+			}
+			assert.LessOrEqual(t, len(wrongFrames), 2, wrongFrames)
+			for index := range uint32(5) {
+				samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, index))
+				assert.InDelta(t, 2*index+1, measureToneTime(samples), 0.3, "tone of segment %d", index)
+			}
+		})
+	}
+}
+
+func TestReviewFindsTimestampOutliers(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"TS video PTS", "MP4 negative offset", "Matroska video", "Matroska audio"} {
+		title := probeTitle(t, outlierSources[name].generateSource(t))
+		require.ErrorContains(t, title.reviewProbeOfRevision2(t), "wrong timestamp", name)
+	}
+}
+
+func TestFragmentedRecordingEndsWithItsLastFrame(t *testing.T) {
+	t.Parallel()
+	source := sparseSource{extension: "mp4", options: x264Options + " -c:a aac" + fragmentOptions, videoGap: interval{20, 297}}
+	require.InDelta(t, sparseSeconds, probeTitle(t, source.generateSource(t)).Manifest.Duration.Seconds(), 2.5)
+}
