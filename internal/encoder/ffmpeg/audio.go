@@ -42,6 +42,7 @@ func (r *titleReader) encodeAudio(ctx context.Context, job *transcode.Job) error
 	if job.Track.IsCopied() {
 		phase = r.data.Remux.Audio[ordinal].Phase
 	}
-	source := transcode.AudioSource{Streams: r.data.Description.ListAudioTracks()[ordinal], Origin: job.Origin, TryInputs: job.TryInputs}
+	streams := r.data.Description.ListAudioTracks()[ordinal]
+	source := transcode.AudioSource{Streams: streams, Origin: job.Origin, TryInputs: job.TryInputs}
 	return transcode.EncodeAudio(ctx, job, []transcode.AudioSource{source}, phase)
 }

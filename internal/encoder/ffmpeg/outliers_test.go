@@ -16,14 +16,14 @@ import (
 const (
 	videoStreamID, audioStreamID = 0xE0, 0xC0
 	// The PES header has the bits 29 to 22 of the PTS and the DTS at these offsets.
-	presentationByte, decodeByte = 10, 15
+	ptsByte, dtsByte = 10, 15
 )
 
 // flipTimestampBit moves a timestamp of one PES header by 50 or 100 minutes. A negative index counts from the end.
 func flipTimestampBit(streamID byte, index, offset int, mask byte) func(*testing.T, []byte) []byte {
 	return func(t *testing.T, data []byte) []byte {
 		headers := slices.DeleteFunc(bytes.Split(data, []byte{0, 0, 1, streamID})[1:], func(rest []byte) bool {
-			return len(rest) < decodeByte || rest[2]>>6 != 2 || rest[3]>>6 < 2 || offset == decodeByte && rest[3]>>6 != 3
+			return len(rest) < dtsByte || rest[2]>>6 != 2 || rest[3]>>6 < 2 || offset == dtsByte && rest[3]>>6 != 3
 		})
 		require.NotEmpty(t, headers)
 		headers[(index+len(headers))%len(headers)][offset-4] ^= mask
@@ -43,11 +43,11 @@ func shiftCompositionOffset(index, ticks int) func(*testing.T, []byte) []byte {
 	}
 }
 
-// delayPacket remuxes a source with a PTS of the video that is seconds too high.
-func delayPacket(extension string, index, seconds int) func(*testing.T, []byte) []byte {
+// delayPacket remuxes a source with a PTS of the video that is 10 minutes too high.
+func delayPacket(extension string, index int) func(*testing.T, []byte) []byte {
 	return func(t *testing.T, data []byte) []byte {
-		return generateFile(t, extension, `-i %s -c copy -bsf:v setts=dts=DTS:pts=PTS+not(N-%d)*%d/TB`,
-			writeTemporaryFile(t, "source", data), index, seconds)
+		return generateFile(t, extension, `-i %s -c copy -bsf:v setts=dts=DTS:pts=PTS+not(N-%d)*600/TB`,
+			writeTemporaryFile(t, "source", data), index)
 	}
 }
 
@@ -63,7 +63,7 @@ func setTagTime(kind, highByte byte) func(*testing.T, []byte) []byte {
 	}
 }
 
-// shiftBlock moves a block of a Matroska track with lacing off by 20 s. Its cluster starts at time 0.
+// shiftBlock adds shift to the first block of a track from milliseconds on, in a cluster that starts at time 0.
 func shiftBlock(trackNumber byte, milliseconds, shift int16) func(*testing.T, []byte) []byte {
 	return func(t *testing.T, data []byte) []byte {
 		for time := milliseconds; time < milliseconds+100; time++ {
@@ -96,30 +96,30 @@ const (
 )
 
 var outlierSources = map[string]outlierSource{
-	"TS first audio low":       {"ts", broadcastOptions, flipTimestampBit(audioStreamID, 0, presentationByte, lowerMask)},
-	"TS first audio high":      {"ts", broadcastOptions + " -c:a mp2", flipTimestampBit(audioStreamID, 0, presentationByte, higherMask)},
-	"TS audio":                 {"ts", broadcastOptions, flipTimestampBit(audioStreamID, 30, presentationByte, higherMask)},
-	"TS last audio":            {"ts", broadcastOptions, flipTimestampBit(audioStreamID, -1, presentationByte, higherMask)},
-	"TS first video":           {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 0, presentationByte, higherMask)},
-	"TS first video without B": {"ts", broadcastOptions + " -bf 0", flipTimestampBit(videoStreamID, 0, presentationByte, lowerMask)},
-	"TS video PTS":             {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 112, presentationByte, higherMask)},
-	"TS video DTS":             {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 90, decodeByte, lowerMask)},
-	"TS video without B":       {"ts", broadcastOptions + " -bf 0", flipTimestampBit(videoStreamID, 112, presentationByte, higherMask)},
-	"TS late video":            {"ts", broadcastOptions, flipTimestampBit(videoStreamID, -3, presentationByte, higherMask)},
-	"TS last video":            {"ts", broadcastOptions, flipTimestampBit(videoStreamID, -1, presentationByte, higherMask)},
-	"M2TS HEVC":                {"m2ts", hevcOptions + "-c:a ac3", flipTimestampBit(videoStreamID, 160, presentationByte, higherMask)},
-	"PS audio":                 {"vob", "-q:v 2", flipTimestampBit(audioStreamID, 20, presentationByte, higherMask)},
-	"PS video":                 {"vob", "-q:v 2", flipTimestampBit(videoStreamID, 8, presentationByte, higherMask)},
+	"TS first audio low":       {"ts", broadcastOptions, flipTimestampBit(audioStreamID, 0, ptsByte, lowerMask)},
+	"TS first audio high":      {"ts", broadcastOptions + " -c:a mp2", flipTimestampBit(audioStreamID, 0, ptsByte, higherMask)},
+	"TS audio":                 {"ts", broadcastOptions, flipTimestampBit(audioStreamID, 30, ptsByte, higherMask)},
+	"TS last audio":            {"ts", broadcastOptions, flipTimestampBit(audioStreamID, -1, ptsByte, higherMask)},
+	"TS first video":           {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 0, ptsByte, higherMask)},
+	"TS first video without B": {"ts", broadcastOptions + " -bf 0", flipTimestampBit(videoStreamID, 0, ptsByte, lowerMask)},
+	"TS video PTS":             {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 112, ptsByte, higherMask)},
+	"TS video DTS":             {"ts", broadcastOptions, flipTimestampBit(videoStreamID, 90, dtsByte, lowerMask)},
+	"TS video without B":       {"ts", broadcastOptions + " -bf 0", flipTimestampBit(videoStreamID, 112, ptsByte, higherMask)},
+	"TS late video":            {"ts", broadcastOptions, flipTimestampBit(videoStreamID, -3, ptsByte, higherMask)},
+	"TS last video":            {"ts", broadcastOptions, flipTimestampBit(videoStreamID, -1, ptsByte, higherMask)},
+	"M2TS HEVC":                {"m2ts", hevcOptions + "-c:a ac3", flipTimestampBit(videoStreamID, 160, ptsByte, higherMask)},
+	"PS audio":                 {"vob", "-q:v 2", flipTimestampBit(audioStreamID, 20, ptsByte, higherMask)},
+	"PS video":                 {"vob", "-q:v 2", flipTimestampBit(videoStreamID, 8, ptsByte, higherMask)},
 	"MP4 without edit list":    {"mp4", mainOptions + "-use_editlist 0", shiftCompositionOffset(80, 9000*12800)},
 	"MP4 first frame":          {"mp4", mainOptions + "-use_editlist 0", shiftCompositionOffset(0, 9000*12800)},
 	"MP4 negative offset":      {"mp4", mainOptions, shiftCompositionOffset(130, -4*12800)},
-	"MP4 HEVC":                 {"mp4", hevcOptions, delayPacket("mp4", 113, 600)},
-	"MP4 late frame":           {"mp4", mainOptions, delayPacket("mp4", 292, 600)},
+	"MP4 HEVC":                 {"mp4", hevcOptions, delayPacket("mp4", 113)},
+	"MP4 late frame":           {"mp4", mainOptions, delayPacket("mp4", 292)},
 	"Matroska video":           {"mkv", oneClusterOptions, shiftBlock(1, 4400, 20000)},
 	"Matroska audio":           {"mkv", oneClusterOptions, shiftBlock(2, 4400, 20000)},
 	"Matroska early video":     {"mkv", oneClusterOptions, shiftBlock(1, 8400, -8000)},
-	"Matroska keyframe":        {"mp4", mainOptions, delayPacket("mkv", 111, 600)},
-	"Matroska late frame":      {"mp4", mainOptions, delayPacket("mkv", 292, 600)},
+	"Matroska keyframe":        {"mp4", mainOptions, delayPacket("mkv", 111)},
+	"Matroska late frame":      {"mp4", mainOptions, delayPacket("mkv", 292)},
 	"FLV video":                {"flv", mainOptions, setTagTime(9, 0x40)},
 	"FLV audio":                {"flv", mainOptions, setTagTime(8, 0)},
 }

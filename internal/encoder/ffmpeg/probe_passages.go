@@ -73,7 +73,8 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 	var warnings []string
 	for index, probed := range probes {
 		if err := errs[index]; problem.GetCode(err) == problem.UnsupportedMedia {
-			warnings = append(warnings, fmt.Sprintf("part %d of the %d joined recordings is not played: %.300v", index+1, len(probes), err))
+			warnings = append(warnings,
+				fmt.Sprintf("part %d of the %d joined recordings is not played: %.300v", index+1, len(probes), err))
 			continue
 		} else if err != nil {
 			return err
@@ -159,7 +160,8 @@ func describePassages(passages []passage) *media.Description {
 		for _, video := range videos {
 			video.FrameRate = rate
 		}
-		title.Video = new(*slices.MaxFunc(videos, func(a, b *media.Video) int { return cmp.Compare(a.Width*a.Height, b.Width*b.Height) }))
+		compareAreas := func(a, b *media.Video) int { return cmp.Compare(a.Width*a.Height, b.Width*b.Height) }
+		title.Video = new(*slices.MaxFunc(videos, compareAreas))
 	}
 	for _, stream := range title.ListMediaStreams() {
 		stream.Start, stream.End, stream.IsCut = title.Origin, title.Origin+passages[len(passages)-1].End, false

@@ -109,7 +109,8 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	if len(data.MP4) > 0 {
 		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, 2)))
 	}
-	program := mpeg.SelectStreams(mpeg.WatchProgram(source.NewReader(ctx, job.File), data.Program), data.Description.ProgramStreamIDs)
+	program := mpeg.WatchProgram(source.NewReader(ctx, job.File), data.Program)
+	program = mpeg.SelectStreams(program, data.Description.ProgramStreamIDs)
 	var outliers *mpeg.OutlierFilter
 	if data.Description.IsMPEG() {
 		outliers = mpeg.NewOutlierFilter(program, data.Description)

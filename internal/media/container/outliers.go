@@ -111,7 +111,8 @@ func (r *OutlierRepair) findMissingTime() (ticks int64, isOnlyHole bool) {
 		ticks = (times[rank-1] + times[rank]) / 2
 	}
 	// Reordering leaves further holes at both ends of times, which are further from rank.
-	for index, distance := max(rank-MaxReorderDistance-1, 0), len(times); index < min(rank+MaxReorderDistance, len(intervals)); index++ {
+	distance := len(times)
+	for index := max(rank-MaxReorderDistance-1, 0); index < min(rank+MaxReorderDistance, len(intervals)); index++ {
 		if 2*intervals[index] < 3*usual {
 			continue
 		}

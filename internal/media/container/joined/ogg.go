@@ -26,7 +26,8 @@ type oggPage struct {
 // findPage returns the first page in [start, end), or one whose offset is end.
 func findPage(reader *container.Reader, start, end int64) (page oggPage, err error) {
 	page.offset, err = reader.FindSignature(start, end, pageSignature, pageHeaderBytes, func(header []byte) bool {
-		page.serial, page.sequence = binary.LittleEndian.Uint32(header[serialOffset:]), binary.LittleEndian.Uint32(header[sequenceOffset:])
+		page.serial = binary.LittleEndian.Uint32(header[serialOffset:])
+		page.sequence = binary.LittleEndian.Uint32(header[sequenceOffset:])
 		page.isFirst = header[flagsOffset] == firstPageFlag && page.sequence == 0
 		return header[flagsOffset] < 8
 	})

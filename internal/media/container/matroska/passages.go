@@ -68,9 +68,10 @@ func (m *Metadata) mayRestart(reader *container.Reader) (bool, error) {
 
 // findLaterCluster is searchCluster up to the end of the source, with small first reads.
 func findLaterCluster(reader *container.Reader, start int64) (cluster container.Sample, err error) {
-	cluster.Offset, err = reader.FindSignature(start, reader.Size(), clusterSignature, maxClusterPrefixBytes, func(data []byte) (isValid bool) {
+	parseTime := func(data []byte) (isValid bool) {
 		cluster.PTS, isValid = parseClusterTime(data)
 		return isValid
-	})
+	}
+	cluster.Offset, err = reader.FindSignature(start, reader.Size(), clusterSignature, maxClusterPrefixBytes, parseTime)
 	return cluster, err
 }

@@ -106,17 +106,18 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 			break
 		}
 		var payload box
-		if boxType == "moov" && tables.builders == nil {
+		switch {
+		case boxType == "moov" && tables.builders == nil:
 			reader.PlanReads(container.Sample{Offset: offset, Size: size + firstPacketsBytes})
 			payload, err = reader.CopyRange(offset+headerSize, size-headerSize)
 			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
 			tables.addMovie(payload)
-		} else if boxType == "ftyp" && tables.builders != nil {
+		case boxType == "ftyp" && tables.builders != nil:
 			tables.laterFiles = append(tables.laterFiles, laterFile{offset: offset})
-		} else if boxType == "moov" && len(tables.laterFiles) > 0 {
+		case boxType == "moov" && len(tables.laterFiles) > 0:
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
 			tables.addLaterMovie(payload)
-		} else if boxType == "moof" {
+		case boxType == "moof":
 			reader.PlanReads()
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
 			tables.addFragment(payload, offset)

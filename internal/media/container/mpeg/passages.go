@@ -78,7 +78,8 @@ func joinSection(data []byte, position, packetSize int) []byte {
 	const packetHeaderBytes, lengthEnd = 4, 3
 	size := lengthEnd + int(binary.BigEndian.Uint16(data[position+1:])&0x0FFF)
 	section := slices.Clone(data[position:min(max(transportPacketBytes, position), len(data))])
-	for start := packetSize; len(section) < size && start+transportPacketBytes <= min(len(data), maxMapSpanBytes); start += packetSize {
+	lastStart := min(len(data), maxMapSpanBytes) - transportPacketBytes
+	for start := packetSize; len(section) < size && start <= lastStart; start += packetSize {
 		if packet := data[start:][:transportPacketBytes]; packet[0] == transportSyncByte && parsePID(packet) == parsePID(data) {
 			section = append(section, packet[packetHeaderBytes:]...)
 		}
@@ -218,12 +219,12 @@ func (s *passageSearch) sampleSource(low int64) error {
 		for s.isReplacement(sample) {
 			high := sample.offset
 			for end := high; end-low > scanBytes; {
-				middle, err := s.findMap((low + end) / 2)
-				if err != nil {
+				switch middle, err := s.findMap((low + end) / 2); {
+				case err != nil:
 					return err
-				} else if s.isReplacement(middle) {
+				case s.isReplacement(middle):
 					end, high = (low+end)/2, min(middle.offset, high)
-				} else {
+				default:
 					low = (low + end) / 2
 				}
 			}
