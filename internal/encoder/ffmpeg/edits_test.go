@@ -74,6 +74,21 @@ func TestEditListHidesAudio(t *testing.T) {
 	}
 }
 
+func TestEditOfDurationZeroPresentsTheRest(t *testing.T) {
+	t.Parallel()
+	for index, options := range []string{mainOptions, x265Options + aacOptions, "-c:v mpeg4 -q:v 3 -c:a pcm_s16le"} {
+		data := signal{extension: "mov", options: options}.generateSource(t)
+		for ordinal := range 2 {
+			data = rewriteTrack(t, data, ordinal, func(track *mp4.TrakBox) {
+				track.Edts.Elst[0].Version, track.Edts.Elst[0].Entries[0].SegmentDuration = byte(index%2), 0
+			})
+		}
+		title := probeTitle(t, data)
+		require.Equal(t, listNumbers(0, 163), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)), options)
+		require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))), options)
+	}
+}
+
 func TestAudioLastsAsLongAsItsSampleTable(t *testing.T) {
 	t.Parallel()
 	for _, options := range []string{mainOptions, h264Options + "-c:a pcm_s16le", "-vn" + aacOptions} {

@@ -43,22 +43,24 @@ func TestJoinedRecordingsPlayInOrder(t *testing.T) {
 	t.Parallel()
 	const continued = " -output_ts_offset 5"
 	for name, source := range map[string]joinedSource{
-		"Ogg Vorbis":                  {extension: "ogg", firstOptions: "-vn -c:a libvorbis", secondOptions: "-ar 22050 -ac 2"},
-		"Ogg Opus with one serial":    {extension: "ogg", firstOptions: "-vn -c:a libopus -fflags +bitexact"},
-		"Ogg Theora":                  {extension: "ogv", firstOptions: "-c:v libtheora -q:v 8 -c:a libvorbis"},
-		"FLV files":                   {extension: "flv", firstOptions: mainOptions},
-		"FLV after a reconnect":       {"flv", "-q:v 2 -c:a mp3 -ar 44100", "", skipFLVHeader},
-		"FLV with another SPS":        {"flv", mainOptions, "-s 320x192 -profile:v baseline" + continued, skipFLVHeader},
-		"FLV with a larger picture":   {"flv", "-q:v 2 -c:a mp3 -ar 44100", "-s 640x384" + continued, skipFLVHeader},
-		"MP4":                         {extension: "mp4", firstOptions: mainOptions, secondOptions: hevcOptions},
-		"fragmented MP4":              {extension: "mp4", firstOptions: mainOptions + "-bf 0" + fragmentOptions},
-		"fragments after a reconnect": {"mp4", mainOptions + "-bf 0" + fragmentOptions + "+default_base_moof+skip_trailer", "", skipMovie},
-		"Matroska":                    {extension: "mkv", firstOptions: mainOptions, secondOptions: "-c:a flac"},
-		"live WebM":                   {extension: "webm", firstOptions: webmOptions + "-live 1"},
-		"MPEG-TS with other PIDs":     {extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions + continued},
-		"MPEG-TS with other codecs":   {extension: "ts", firstOptions: "-q:v 2", secondOptions: h264Options + "-c:a ac3" + continued},
-		"M2TS with other codecs":      {extension: "m2ts", firstOptions: h264Options + "-c:a ac3", secondOptions: hevcOptions},
-		"large MPEG-TS":               {extension: "ts", firstOptions: mainOptions + "-muxrate 50M", secondOptions: nextPIDOptions},
+		"Ogg Vorbis":                {extension: "ogg", firstOptions: "-vn -c:a libvorbis", secondOptions: "-ar 22050 -ac 2"},
+		"Ogg Opus with one serial":  {extension: "ogg", firstOptions: "-vn -c:a libopus -fflags +bitexact"},
+		"Ogg Theora":                {extension: "ogv", firstOptions: "-c:v libtheora -q:v 8 -c:a libvorbis"},
+		"FLV files":                 {extension: "flv", firstOptions: mainOptions},
+		"FLV after a reconnect":     {"flv", "-q:v 2 -c:a mp3 -ar 44100", "", skipFLVHeader},
+		"FLV with another SPS":      {"flv", mainOptions, "-s 320x192 -profile:v baseline" + continued, skipFLVHeader},
+		"FLV with a larger picture": {"flv", "-q:v 2 -c:a mp3 -ar 44100", "-s 640x384" + continued, skipFLVHeader},
+		"MP4":                       {extension: "mp4", firstOptions: mainOptions, secondOptions: hevcOptions},
+		"fragmented MP4":            {extension: "mp4", firstOptions: mainOptions + "-bf 0" + fragmentOptions},
+		"fragments after a reconnect": {
+			"mp4", mainOptions + "-bf 0" + fragmentOptions + "+default_base_moof+skip_trailer", "", skipMovie,
+		},
+		"Matroska":                  {extension: "mkv", firstOptions: mainOptions, secondOptions: "-c:a flac"},
+		"live WebM":                 {extension: "webm", firstOptions: webmOptions + "-live 1"},
+		"MPEG-TS with other PIDs":   {extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions + continued},
+		"MPEG-TS with other codecs": {extension: "ts", firstOptions: "-q:v 2", secondOptions: h264Options + "-c:a ac3" + continued},
+		"M2TS with other codecs":    {extension: "m2ts", firstOptions: h264Options + "-c:a ac3", secondOptions: hevcOptions},
+		"large MPEG-TS":             {extension: "ts", firstOptions: mainOptions + "-muxrate 50M", secondOptions: nextPIDOptions},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -88,6 +88,7 @@ func (p *titleProbe) preloadEnds(ctx context.Context) {
 func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
 	reader := container.NewReader(p.source)
 	if p.tables, err = mp4.ReadTables(reader); err == nil {
+		p.data.Patches, p.source = p.tables.Patches, mp4.ApplyPatches(p.source, p.tables.Patches)
 		return p.tables.DescribePlainFile(reader), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err

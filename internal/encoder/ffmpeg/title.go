@@ -37,6 +37,8 @@ type titleData struct {
 	Program *mpeg.Program `json:",omitempty"`
 	// Passages is set instead of the fields above for a joined source. Description then only lists the tracks.
 	Passages []passage `json:",omitempty"`
+	// Patches corrects an MP4 file for ffmpeg.
+	Patches []mp4.Patch `json:",omitempty"`
 	// Remux is nil unless the title has copied tracks.
 	Remux *remux.Plan `json:",omitempty"`
 	// SidecarPages holds the page number of each sidecar's cues.
@@ -109,7 +111,7 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	if len(data.MP4) > 0 {
 		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, 2)))
 	}
-	program := mpeg.WatchProgram(source.NewReader(ctx, job.File), data.Program)
+	program := mpeg.WatchProgram(mp4.ApplyPatches(source.NewReader(ctx, job.File), data.Patches), data.Program)
 	program = mpeg.SelectStreams(program, data.Description.ProgramStreamIDs)
 	var outliers *mpeg.OutlierFilter
 	if data.Description.IsMPEG() {

@@ -17,21 +17,24 @@ type editList struct {
 	starts []int64
 	// end is the sum of all durations in ticks of the movie, or 0 if the list does not end the track.
 	end int64
+	// isOpen means that the last entry presents media, and has the duration 0.
+	isOpen bool
 }
 
 func parseEditList(edits box) (list editList) {
 	const emptyEdit = -1
-	isOpen := false
+	hasNoEnd := false
 	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
 		duration, start := edits.getWord(2+3*entry), int64(int32(edits.getWord(3+3*entry)))
 		if edits.getVersion() == 1 {
 			duration, start = edits.getDoubleWord(2+5*entry), edits.getDoubleWord(4+5*entry)
 		}
-		if list.end, isOpen = list.end+duration, duration == 0; start != emptyEdit {
+		list.isOpen = duration == 0 && start != emptyEdit
+		if list.end, hasNoEnd = list.end+duration, duration == 0; start != emptyEdit {
 			list.starts = append(list.starts, start)
 		}
 	}
-	if isOpen {
+	if hasNoEnd {
 		list.end = 0
 	}
 	return list

@@ -81,6 +81,9 @@ func (b *pageBuilder) encodeSample(sample container.Sample) {
 
 // Tables holds the samples of a file before they are related to ffmpeg's streams.
 type Tables struct {
+	// Patches corrects the file for ffmpeg.
+	Patches []Patch
+
 	builders     map[int64]*trackBuilder
 	sampleCount  int
 	isFragmented bool
@@ -111,7 +114,9 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 			reader.PlanReads(container.Sample{Offset: offset, Size: size + firstPacketsBytes})
 			payload, err = reader.CopyRange(offset+headerSize, size-headerSize)
 			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
-			tables.addMovie(payload)
+			if tables.addMovie(payload); tables.movie.findBox("mvex") == nil {
+				tables.closeOpenEdits(offset + headerSize)
+			}
 		case boxType == "ftyp" && tables.builders != nil:
 			tables.laterFiles = append(tables.laterFiles, laterFile{offset: offset})
 		case boxType == "moov" && len(tables.laterFiles) > 0:
