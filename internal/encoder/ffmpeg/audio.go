@@ -44,5 +44,13 @@ func (r *titleReader) encodeAudio(ctx context.Context, job *transcode.Job) error
 	}
 	streams := r.data.Description.ListAudioTracks()[ordinal]
 	source := transcode.AudioSource{Streams: streams, Origin: job.Origin, TryInputs: job.TryInputs}
-	return transcode.EncodeAudio(ctx, job, []transcode.AudioSource{source}, phase)
+	// Only the decoder can tell a small frame of 5.1 from one of mono.
+	isIndexedAAC := streams[0].Codec == "aac" && r.data.getIndex().HasStream(streams[0].Index)
+	job.RejectsUndecodedAudio = isIndexedAAC && !r.hasAudioDecoderFailed
+	err := transcode.EncodeAudio(ctx, job, []transcode.AudioSource{source}, phase)
+	if errors.Is(err, transcode.ErrUndecodedAudio) {
+		r.hasAudioDecoderFailed = true
+		return r.encodeAudio(ctx, job)
+	}
+	return err
 }

@@ -47,7 +47,7 @@ func (r *titleReader) repairAudio(ctx context.Context, timeRange media.TimeRange
 		GridOrigin: timescale.ConvertToDuration(audio.FramePhase) + audio.CodecDelay,
 	}.ReadFrames(findFrame(timescale.ConvertToTicks(timeRange.Start)), findFrame(timescale.ConvertToTicks(timeRange.End)))
 	if err == nil {
-		err = repair.findChannels(ctx, r.runner)
+		err = repair.findChannels(ctx, r.runner, r.hasAudioDecoderFailed)
 	}
 	isMoved := func(frame audioframes.Frame) bool { return frame.IsMoved }
 	if err != nil || repair.channels == nil && !slices.ContainsFunc(repair.frames, isMoved) {
@@ -72,8 +72,8 @@ type audioRepair struct {
 	channels []byte
 }
 
-// findChannels sets r.channels.
-func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner) error {
+// findChannels sets r.channels. It decodes frames that all look as declared only if hasDecoderFailed.
+func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner, hasDecoderFailed bool) error {
 	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(r.record))
 	isLowComplexity := err == nil && configuration.ObjectType == aac.AAClc &&
 		int64(configuration.SamplingFrequency) == r.audio.SampleRate
@@ -83,7 +83,7 @@ func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner) 
 	for _, frame := range r.frames {
 		r.channels = append(r.channels, audioframes.InferChannelConfiguration(frame.Data, configuration.ChannelConfiguration))
 	}
-	if bytes.Count(r.channels, []byte{configuration.ChannelConfiguration}) == len(r.channels) {
+	if bytes.Count(r.channels, []byte{configuration.ChannelConfiguration}) == len(r.channels) && !hasDecoderFailed {
 		r.channels = nil
 		return nil
 	}

@@ -86,6 +86,20 @@ func TestAudioContinuesAcrossAChangeOfChannels(t *testing.T) {
 	}
 }
 
+func TestSmallSurroundFramesInAMonoTrackArePlayed(t *testing.T) {
+	t.Parallel()
+	generatePart := func(start, seconds int, filter string) []byte {
+		return recordingPart{start, seconds, "-vn -c:a aac -b:a 64k -af " + filter}.generateSource(t, "aac")
+	}
+	audio := slices.Concat(generatePart(0, 5, "anull"), generatePart(5, 5, "pan=5.1|FL=c0|FR=c0|FC=c0|BL=c0|BR=c0"))
+	video := recordingPart{0, 10, h264Options + "-an"}.generateSource(t, "mp4")
+	data := generateFile(t, "mp4", "-i %s -i %s -c copy",
+		writeTemporaryFile(t, "video.mp4", video), writeTemporaryFile(t, "audio.aac", audio))
+	for _, maxCopiedBitrate := range []int{0, remux.DefaultMaxAudioBitsPerSecond} {
+		probeWithLimits(t, data, remux.Limits{AudioBitsPerSecond: maxCopiedBitrate}).checkTones(t, 5)
+	}
+}
+
 func TestAudioWithIrregularTimestampsIsContinuous(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct{ codecOptions, timestamps string }{

@@ -143,6 +143,68 @@ func TestRandomAccessMatchesSequentialDecode(t *testing.T) {
 	}
 }
 
+// drawSparseSource returns slides or a recording with a pause, whose tracks can be far apart in the file.
+func drawSparseSource(random *rand.Rand) sparseSource {
+	source := sparseSource{extension: drawElement(random, "mkv", "mkv", "mp4", "mov", "ts", "nut")}
+	source.frameInterval = drawElement(random, 1, 2, 4, 5)
+	source.options = fmt.Sprint(drawElement(random, x264Options, x264Options+" -bf 0", x265Options), " -g ", 2+random.IntN(40),
+		" -c:a ", drawElement(random, "aac", "ac3 -ar 32000"), " -max_interleave_delta ", drawElement(random, "0", "1", "10M"))
+	if start := float64(10 + 2*random.IntN(50)); random.IntN(2) == 0 {
+		source.videoGap = interval{start, start + float64(random.IntN(150))}
+	} else if source.extension == "mkv" {
+		source.audioGap = interval{start, start + float64(2*random.IntN(75))}
+	}
+	if source.extension == "mkv" {
+		// The reversal makes the muxer store one track after the other.
+		const reencode = "-fps_mode vfr -c:v ffv1 -c:a flac "
+		source.secondOptions = drawElement(random, "", "-c copy -live 1", reencode+"-vf reverse,reverse")
+	}
+	return source
+}
+
+func TestRandomAccessToSparseVideoMatchesSequentialDecode(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*differentialSeedCount/2; seed++ {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			source := drawSparseSource(random)
+			t.Logf("%+v", source)
+			title := probeTitle(t, source.generateSource(t))
+			require.InDelta(t, sparseSeconds, title.Manifest.Duration.Seconds(), float64(source.frameInterval))
+			for range 5 {
+				index := random.Uint32N(sparseSeconds/2 - 3)
+				frames := decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, index))
+				require.Equal(t, source.findFrame(2*int(index)+1), frames[len(frames)-1], "frame of segment %d", index)
+				source.checkTone(t, title, index)
+			}
+		})
+	}
+}
+
+func TestRandomAccessToEditedVideoMatchesSequentialDecode(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*differentialSeedCount/2; seed++ {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2))
+			codec := drawElement(random, videoCodecs[:6]...)
+			source := signal{extension: drawElement(random, "mp4", "mov"), options: fmt.Sprint(
+				codec.options, " ", drawElement(random, codec.variants...), " -g ", 3+random.IntN(80), aacOptions)}
+			// The audio starts over 5 s before the edited video, or with it, so that media time 0 stays where it is.
+			hidden := drawElement(random, interval{0.2 * float64(1+random.IntN(28)), signalSeconds},
+				interval{0, 5.2 + 0.2*float64(random.IntN(5))})
+			t.Logf("%s without %v: %s", source.extension, hidden, source.options)
+			data := rewriteTrack(t, source.generateSource(t), 0, hideSeconds(hidden))
+			title, shown := probeTitle(t, data), decodeFrameNumbers(t, data)
+			for index, number := range decodeFrameNumbers(t, title.encodeRandomly(t, random, segment.Track360p)) {
+				require.Equal(t, min(max(index, shown[0]), shown[len(shown)-1]), number, "frame %d", index)
+			}
+			require.NoError(t, primedAudio.checkSamples(decodeSamples(t, title.encodeRandomly(t, random, firstAudioTrack))))
+		})
+	}
+}
+
 // ffprobe reports a base rate of 30 fps for this source, because pairs of packets have the same DTS.
 func TestMXFIsTimedByItsEditRate(t *testing.T) {
 	t.Parallel()

@@ -70,6 +70,16 @@ func TestSeekIntoALongMatroskaSubtitleShowsIt(t *testing.T) {
 	}
 }
 
+func TestSeekShowsTheLongerOfTwoSimultaneousSubtitles(t *testing.T) {
+	t.Parallel()
+	text := writeTemporaryFile(t, "a.srt", []byte("1\n00:00:03,000 --> 00:00:04,000\nshort\n\n"+
+		"2\n00:00:03,000 --> 00:00:51,000\nlong\n\n3\n00:00:20,000 --> 00:00:21,000\nlater\n"))
+	for _, codec := range []string{"srt", "ass"} {
+		title := probeTitle(t, generateFile(t, "mkv", "%s -i %s -g 10 -c:s %s", longVideoInput, text, codec))
+		require.Equal(t, "00:00:03.000 --> 00:00:51.000\nlong\n\n", title.encodeCues(t, 20), codec)
+	}
+}
+
 func TestClosedCaptionTrackBecomesWebVTT(t *testing.T) {
 	t.Parallel()
 	// The pop-on caption "OO" is still shown at the last packet that the probe reads.

@@ -95,6 +95,8 @@ type titleReader struct {
 	freezesAspectRatio bool
 	// hasDecoderFailed is set by retryWithInheritedSets.
 	hasDecoderFailed bool
+	// hasAudioDecoderFailed is set by encodeAudio.
+	hasAudioDecoderFailed bool
 	// waitForSeekCheck is set by startSeekCheck.
 	waitForSeekCheck atomic.Pointer[func() error]
 }

@@ -158,10 +158,16 @@ func mayReorderFrames(sps *avc.SPS) bool {
 func (p *videoPlan) inspectPackets(source *Source, segments []span, byteCount int64) error {
 	last := segments[len(segments)-1]
 	if byteCount <= MaxFullyInspectedBytes {
+		frameCount := 0
 		for _, inspected := range segments {
-			if _, err := p.readPictures(source, inspected.start, inspected.end); err != nil {
+			pictures, err := p.readPictures(source, inspected.start, inspected.end)
+			if frameCount += len(pictures); err != nil {
 				return err
 			}
+		}
+		// The decoder holds these frames until the end of the stream, which hls.js signals beside audio only once it plays.
+		if depth := source.Description.Video.ReorderDepth; frameCount <= depth && len(source.Description.Audio) > 0 {
+			return newRefusal("the video has %d frames, expected more than its reorder depth of %d", frameCount, depth)
 		}
 		return nil
 	}

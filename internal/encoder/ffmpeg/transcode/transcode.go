@@ -35,6 +35,8 @@ type Job struct {
 	Headers   *HeaderCache
 	// PrefersQuality rules out resident.Video.RateControl, SkipsDeblocking and OutputSize.
 	PrefersQuality bool
+	// RejectsUndecodedAudio makes an audio frame that the decoder rejects fail with ErrUndecodedAudio, instead of being silent.
+	RejectsUndecodedAudio bool
 	// PadsPicture means that the track can have another aspect ratio than the video.
 	PadsPicture bool
 

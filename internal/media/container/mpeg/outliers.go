@@ -12,6 +12,8 @@ import (
 const (
 	// maxNeighbourTicks is the distance within which one timestamp confirms another.
 	maxNeighbourTicks = ticksPerSecond
+	// neighbourCount headers on each side of a header confirm it without a further read.
+	neighbourCount = 4
 	// maxContextBytes is how far on each side of a header its neighbours are searched.
 	maxContextBytes = 4 << 20
 )
@@ -21,6 +23,8 @@ type OutlierFilter struct {
 	source      *io.SectionReader
 	isTransport bool
 	hasOutlier  atomic.Bool
+	// recent holds the last headers of a read, which spare a short read after it the search for neighbours.
+	recent atomic.Pointer[[]header]
 }
 
 // NewOutlierFilter returns the filter for a transport or program stream.
@@ -45,8 +49,10 @@ func (f *OutlierFilter) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	var outliers []header
 	headers := identifyHeaders(data, start, f.isTransport)
+	known := f.exchangeRecentHeaders(headers)
 	for index, h := range headers {
-		if h.hasNeighbours(headers[max(index-4, 0):min(index+5, len(headers))], maxNeighbourTicks) {
+		if h.hasNeighbours(headers[max(index-neighbourCount, 0):min(index+1+neighbourCount, len(headers))], maxNeighbourTicks) ||
+			h.hasNeighbours(known, maxNeighbourTicks) {
 			continue
 		} else if isOutlier, err := f.checkHeader(h); err != nil {
 			return 0, err
@@ -59,6 +65,23 @@ func (f *OutlierFilter) ReadAt(buffer []byte, offset int64) (int, error) {
 		removeTimestamps(data[h.offset-start:], h.fields)
 	}
 	return copy(buffer, data[offset-start:]), nil
+}
+
+// exchangeRecentHeaders replaces f.recent with the last of headers, if there are any, and returns the earlier ones near them.
+func (f *OutlierFilter) exchangeRecentHeaders(headers []header) []header {
+	if len(headers) == 0 {
+		return nil
+	}
+	latest := slices.Clone(headers[max(len(headers)-neighbourCount, 0):])
+	for index := range latest {
+		latest[index].fields = slices.Clone(latest[index].fields)
+	}
+	if earlier := f.recent.Swap(&latest); earlier != nil {
+		if distance := headers[0].offset - (*earlier)[0].offset; max(distance, -distance) < scanBytes {
+			return *earlier
+		}
+	}
+	return nil
 }
 
 // removeTimestamps replaces fields, which are those of packet, with stuffing.

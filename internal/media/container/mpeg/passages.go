@@ -17,6 +17,8 @@ const (
 	mapHeaderBytes, checksumBytes, entryHeaderBytes = 12, 4, 5
 	// maxMapSpanBytes covers the packets of a section, and those of other streams between them.
 	maxMapSpanBytes = 8 << 10
+	// mapSampleCount is the number of evenly spaced program maps that the probe reads of a large source.
+	mapSampleCount = intervalCount / 2
 )
 
 // ErrProgramChanged means that a transport stream replaces one of its streams at an offset that the probe has not read.
@@ -141,7 +143,7 @@ type passageSearch struct {
 // It samples a source over container.MaxScannedBytes unless readsAll is set: see WatchProgram.
 func FindPassages(source *io.SectionReader, streamID int64, readsAll bool) ([]container.Passage, []Program, error) {
 	s := &passageSearch{source: source}
-	head, err := s.readMaps(0, maxSearchBytes/2)
+	head, err := s.readMaps(0, scanBytes)
 	first := slices.IndexFunc(head, func(current programMap) bool {
 		return slices.ContainsFunc(current.Streams, func(stream uint32) bool { return int64(uint16(stream)) == streamID })
 	})
@@ -204,11 +206,11 @@ func (s *passageSearch) findMap(start int64) (programMap, error) {
 
 // sampleSource bisects the range between each two samples whose maps differ.
 func (s *passageSearch) sampleSource(low int64) error {
-	samples := make([]programMap, container.SampleCount)
+	samples := make([]programMap, mapSampleCount)
 	var group errgroup.Group
 	for index := range int64(len(samples)) {
 		group.Go(func() (err error) {
-			samples[index], err = s.findMap(min(s.source.Size()*(index+1)/container.SampleCount, s.source.Size()-scanBytes))
+			samples[index], err = s.findMap(min(s.source.Size()*(index+1)/mapSampleCount, s.source.Size()-scanBytes))
 			return err
 		})
 	}
