@@ -25,6 +25,7 @@ var destructiveCommandCases = map[string]map[string]func(*commandFixture){
 		"concurrent/replacement":        forEachSealedFormat(sealDuringReplacement),
 		"concurrent/deletion":           forEachSealedFormat(sealDuringDeletion),
 		"unreadable/for another owner":  forEachSealedFormat(sealAsRoot),
+		"unreadable/linked manifest":    sealThroughLink,
 		"unreadable/chunk of the input": sealTitleWithoutChunk,
 	},
 	"manifest": {
@@ -46,6 +47,12 @@ var destructiveCommandCases = map[string]map[string]func(*commandFixture){
 	"rekey": {
 		"unreadable/paths":             reportUnreadablePaths("rekey archive -i key"),
 		"unreadable/unlisted titles":   rekeyUnlistedTitles,
+		"unreadable/empty directory":   rekeyEmptiedDirectory,
+		"unreadable/listed chunk":      rekeyListedChunk,
+		"unreadable/moved manifest":    rekeyChunksWithoutManifest,
+		"unreadable/nested manifests":  rekeyNestedManifests,
+		"interrupted/rotation":         rekeyBeforePromotion,
+		"concurrent/move":              rekeyDuringMove,
 		"unreadable/age files":         rekeyAgeFilesByContent,
 		"unreadable/other location":    rekeyOneOfTwoLocations,
 		"unreadable/other recipient":   rekeyWithRepeatedKeys,
@@ -101,6 +108,7 @@ func sealWithoutIdentity(f *commandFixture) {
 func sealOverEscrowRecipient(f *commandFixture, name string) {
 	f.runCommand("seal -r KEY,ESCROW first archive/" + name)
 	f.runFailingCommand("seal --force -i key archive/"+name+" archive/"+name, "pass each with --recipient")
+	f.runFailingCommand("seal --force -i key -r ESCROW archive/"+name+" archive/"+name, "also the key that --identity has")
 	f.runCommand("seal --force -i key -r KEY,ESCROW archive/" + name + " archive/" + name)
 	f.requireTitle(name, "escrow", "first")
 }
@@ -333,7 +341,7 @@ func rekeyOneOfTwoLocations(f *commandFixture) {
 	f.runCommand(onboardCommandPrefix + "--aes-keys aes --manifests manifests")
 	f.runCommand("seal -i key first archive/sealed.playhead")
 	f.rotateKey()
-	f.runFailingCommand("rekey archive -i key", `"gcm/": it seems to hold AES chunks`)
+	f.runFailingCommand("rekey archive -i key", `"gcm/": it seems to hold chunks`)
 	f.runFailingCommand("rekey manifests -i key", "pass the cluster's source")
 	f.runCommand("rekey archive --manifests manifests -i key")
 	for _, name := range []string{"gcm.playhead", "age.playhead", "sealed.playhead"} {
@@ -387,6 +395,65 @@ func rekeyDuringReplacement(f *commandFixture) {
 	unlock()
 	f.requireSuccess(command)
 	f.requireTitle("film.playhead", "new-key", "second")
+}
+
+func rekeyEmptiedDirectory(f *commandFixture) {
+	f.runCommand("seal -i key first archive/film.playhead")
+	f.createDirectory("archive/disk")
+	require.NoError(f, os.Chtimes(f.getPath("archive/disk"), time.Time{}, time.Unix(1e9, 0)))
+	f.runFailingCommand("rekey archive -i key", `"disk/": the directory is empty`)
+}
+
+func rekeyListedChunk(f *commandFixture) {
+	f.runCommand("seal -i key first archive/morning.ts.age")
+	f.runCommand("manifest -i key archive/day.playhead archive/morning.ts.age")
+	f.rotateKey()
+	f.runFailingCommand("rekey archive -i key", `"morning.ts.age": only an old key opens it as a title`)
+}
+
+func rekeyChunksWithoutManifest(f *commandFixture) {
+	f.runCommand("seal -i key first archive/film.playhead")
+	f.renameFile("archive/film.playhead", "archive/renamed.playhead")
+	f.runCommand("rekey archive -i key")
+	f.runCommand("seal -i key first archive/talk.playhead")
+	f.renameFile("archive/talk.playhead", "talk.playhead")
+	f.runFailingCommand("rekey archive -i key", `"talk/": it seems to hold chunks`)
+}
+
+func rekeyNestedManifests(f *commandFixture) {
+	f.writeGCMChunks("archive/film")
+	f.createDirectory("archive/[manifests")
+	f.runCommand(onboardCommandPrefix + "--aes-keys aes --manifests archive/[manifests")
+	f.rotateKey()
+	require.Contains(f, f.runCommand("rekey archive -i key --manifests ./archive/[manifests/"), "1 rekeyed")
+}
+
+func rekeyBeforePromotion(f *commandFixture) {
+	f.runCommand("seal -i key first archive/film.playhead")
+	f.runCommand("keygen --add key")
+	f.runFailingCommand("rekey archive -i key", "keygen --promote")
+}
+
+// rekeyDuringMove adds a title to the root, which rekey has already listed.
+func rekeyDuringMove(f *commandFixture) {
+	f.runCommand("seal -i key second moved.playhead")
+	command, unlock := startRekeyCommit(f)
+	f.renameFile("moved", "archive/moved")
+	f.renameFile("moved.playhead", "archive/moved.playhead")
+	unlock()
+	f.requireSuccess(command)
+	f.requireTitle("moved.playhead", "new-key", "second")
+}
+
+func sealThroughLink(f *commandFixture) {
+	f.createDirectory("archive/.manifests")
+	for name, target := range map[string]string{"film.playhead": ".manifests/film.playhead", "talk.playhead": "talk.v1"} {
+		f.runCommand("seal -i key first archive/" + name)
+		f.renameFile("archive/"+name, "archive/"+target)
+		require.NoError(f, os.Symlink(target, f.getPath("archive/"+name)))
+		f.runFailingCommand("seal --force -i key second archive/"+name, "is a link")
+		f.requireTitle(name, "key", "first")
+	}
 }
 
 func addKeyToEncryptedFile(f *commandFixture) {

@@ -108,7 +108,7 @@ func (o keygenOptions) appendKey(ctx context.Context, path string, lines []strin
 	if err := cmp.Or(err, o.checkKeyFile(path)); err != nil {
 		return err
 	}
-	return keyfile.Append(ctx, path, lines...)
+	return keyfile.Append(ctx, path, append(lines, keyfile.PendingMark)...)
 }
 
 func isBinaryCharacter(character rune) bool { return unicode.IsControl(character) && character != '\t' }

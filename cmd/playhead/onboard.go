@@ -51,7 +51,7 @@ manifest are skipped, so an interrupted run resumes.`,
 		"associated data of each chunk, with {path}, {directory}, {file}, {index}, {index+1}, {index:be32} or {index:be64}")
 	flags.BoolVar(&config.AssumesComplete, "assume-complete", false, "accept titles whose first or last chunk could be missing")
 	flags.BoolVar(&config.ChecksAllKeys, "check-keys", false,
-		"check existing manifests, and replace those with a wrong AES key or a partial last chunk")
+		"check existing manifests, and replace those with a wrong AES key or a partial chunk")
 	flags.BoolVar(&config.IsPortable, "portable", false,
 		"read the tag of each AES chunk in S3, so that the manifests stay valid if ETags change")
 	flags.StringArrayVar(&config.ExcludedPatterns, "exclude", nil, excludeUsage)
@@ -85,13 +85,14 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 		return fmt.Errorf("--manifests: %w", err)
 	}
 	config.HasSeparateManifests = o.manifestLocation != "" && o.manifestLocation != location
+	config.ExcludedPatterns = appendNestedLocation(config.ExcludedPatterns, location, o.manifestLocation)
 	if config.Writer.Recipients, err = o.loadRecipients(); err != nil {
 		return err
 	}
 	if config.ManifestIdentities, err = sealed.LoadIdentities(o.identityFiles); err != nil {
 		return err
 	}
-	config.ShouldReplace, config.MayDropRecipients = o.shouldReplace, len(o.recipients) > 0
+	config.ShouldReplace, config.AreRecipientsExplicit = o.shouldReplace, len(o.recipients) > 0
 	return o.selectKeySource()
 }
 

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/dimora/playhead/internal/credential/keyfile"
+	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -56,11 +56,15 @@ is 0 only if every file was inspected, and none needs an old key.`,
 
 func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
 	rekeyer := sealed.Rekeyer{
-		ExcludedPatterns: options.excludedPatterns, SuspectsOtherManifests: options.manifestLocation == "", Parallelism: parallelRekeys,
+		ExcludedPatterns:       appendNestedLocation(options.excludedPatterns, location, options.manifestLocation),
+		SuspectsOtherManifests: options.manifestLocation == "", IsListedName: archive.IsListedName, Parallelism: parallelRekeys,
 	}
 	identities, err := sealed.LoadIdentities(options.identityFiles)
 	if err != nil || len(identities) == 0 {
 		return rekeyer, fmt.Errorf("--identity: %w", cmp.Or(err, errors.New("expected a key file")))
+	}
+	if err := keyfile.CheckPromoted(options.identityFiles[0]); err != nil {
+		return rekeyer, fmt.Errorf("--identity: %w", err)
 	}
 	rekeyer.Current, rekeyer.OtherIdentities = identities[0], identities[1:]
 	options.recipients = append([]string{fmt.Sprint(rekeyer.Current.Recipient)}, options.recipients...)
@@ -76,12 +80,6 @@ func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
 		}
 	}
 	return rekeyer, nil
-}
-
-func isSameLocation(first, second string) bool {
-	firstInfo, _ := os.Stat(first)
-	secondInfo, _ := os.Stat(second)
-	return strings.TrimSuffix(first, "/") == strings.TrimSuffix(second, "/") || os.SameFile(firstInfo, secondInfo)
 }
 
 func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer) error {

@@ -116,7 +116,7 @@ func openSealInput(ctx context.Context, location string, identityFiles []string)
 		return reader, -1, nil
 	}
 	store, name, err := objectstore.OpenParent(location)
-	if err != nil {
+	if err := cmp.Or(err, checkManifestLink(location, false)); err != nil {
 		return nil, 0, err
 	}
 	catalog, err := archive.New(store, archive.Config{IdentityFiles: identityFiles})

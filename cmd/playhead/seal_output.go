@@ -55,6 +55,9 @@ func (o sealOutputOptions) openWriter(
 	if writer.Recipients, err = o.loadRecipients(); err != nil {
 		return writer, replaced, err
 	}
+	if err := checkManifestLink(location, true); err != nil {
+		return writer, replaced, fmt.Errorf("OUTPUT: %w", err)
+	}
 	if writer.Store, replaced.Name, err = objectstore.OpenParent(location); err != nil {
 		return writer, replaced, fmt.Errorf("OUTPUT: %w", err)
 	}
@@ -63,12 +66,10 @@ func (o sealOutputOptions) openWriter(
 		return writer, replaced, fmt.Errorf("OUTPUT: %w", err)
 	case replaced.Revision != "" && !o.shouldReplace:
 		return writer, replaced, fmt.Errorf("%s exists: pass --force to replace it", location)
-	case len(o.recipients) > 0:
-		return writer, replaced, nil
 	}
 	identities, err := sealed.LoadIdentities(o.identityFiles)
 	if err == nil {
-		err = writer.CheckRecipientsKept(ctx, replaced, identities)
+		err = writer.CheckRecipientsKept(ctx, replaced, identities, len(o.recipients) > 0)
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", location, err)

@@ -19,7 +19,7 @@ func Create(path string, content []byte, mode fs.FileMode) error {
 func Write(path string, content []byte, mode fs.FileMode) error {
 	target, err := filepath.EvalSymlinks(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Create(path, content, mode)
+		return writeFile(path, content, mode, nil, os.Rename)
 	} else if err != nil {
 		return err
 	}

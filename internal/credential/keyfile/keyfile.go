@@ -23,6 +23,8 @@ const (
 	fileMode     = 0o600
 	// promotionMark follows the keys that were in the file at the latest promotion.
 	promotionMark = "# The first key is newer than the others above this line."
+	// PendingMark follows a key that was added for a rotation, until the next promotion.
+	PendingMark = "# The key above is not yet promoted."
 )
 
 // ErrAlreadyPromoted means that no key was added since the latest promotion.
@@ -100,6 +102,7 @@ func PromoteLast(ctx context.Context, path, keyPrefix string) error {
 }
 
 func promoteLastKey(lines []string, path, keyPrefix string) ([]string, error) {
+	lines = slices.DeleteFunc(lines, isPendingMark)
 	isKey := func(line string) bool { return strings.HasPrefix(strings.TrimSpace(line), keyPrefix) }
 	for keyIndex, line := range slices.Backward(lines) {
 		if isPromotionMark(line) && slices.ContainsFunc(lines, isKey) {
@@ -116,6 +119,18 @@ func promoteLastKey(lines []string, path, keyPrefix string) ([]string, error) {
 	}
 	return nil, fmt.Errorf("key file %s has no line that starts with %s", path, keyPrefix)
 }
+
+// CheckPromoted fails if the newest key of a rotation is not yet the first one.
+func CheckPromoted(path string) error {
+	lines, err := readLines(path)
+	if index := slices.IndexFunc(lines, isPendingMark); index >= 0 {
+		return fmt.Errorf("the first key of %s is still the old one: run keygen --promote, or delete line %d if it is not",
+			path, index+1)
+	}
+	return err
+}
+
+func isPendingMark(line string) bool { return strings.TrimSpace(line) == PendingMark }
 
 func isPromotionMark(line string) bool { return strings.TrimSpace(line) == promotionMark }
 

@@ -39,3 +39,6 @@ func isListedTitle(name string, size int64) bool {
 func isMediaExtension(extension string) bool {
 	return slices.Contains(mediaExtensions, strings.ToLower(extension))
 }
+
+// IsListedName reports whether a file of that name is listed as a title if it is large enough.
+func IsListedName(name string) bool { return isListedTitle(name, minUntypedMediaBytes) }

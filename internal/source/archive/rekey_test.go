@@ -2,7 +2,10 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
+	"io"
 	"testing"
 
 	"filippo.io/age"
@@ -66,5 +69,22 @@ func testConditionalReplacement(t *testing.T, f *fixture) {
 		require.NoError(t, f.writer.WriteAgeFile(t.Context(), replaced, bytes.NewReader(plaintext)))
 		require.ErrorIs(t, f.writer.WriteAgeFile(t.Context(), replaced, bytes.NewReader(plaintext[1:])), objectstore.ErrChanged)
 		f.requireContent(name, plaintext)
+	}
+}
+
+// lossyStore is a remote store that repeats each replacement, as after a lost response.
+type lossyStore struct{ objectstore.Store }
+
+func (lossyStore) IsRemote() bool { return true }
+
+func (s lossyStore) Replace(ctx context.Context, replaced objectstore.Object, content io.Reader) error {
+	return cmp.Or(s.Store.Replace(ctx, replaced, content), objectstore.ErrChanged)
+}
+
+func TestOwnWriteIsNoConflict(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.writer.Store = lossyStore{f.writer.Store}
+	for _, name := range nameOfEachFormat {
+		f.writeTitle(name, generateBytes(1, 10_000))
 	}
 }

@@ -13,6 +13,9 @@ import (
 
 // Traversal lists a store of OpenStrict for one Walk that must miss no object that a node can open.
 type Traversal struct {
+	// RefusesEmptyDirectories fails each empty directory, which could be a mount point or a faulty response.
+	RefusesEmptyDirectories bool
+
 	store            Store
 	excludedPatterns []string
 	// linkTargets holds the hidden directories that a link has already led to.
@@ -41,12 +44,14 @@ func (t *Traversal) ListDirectory(ctx context.Context, directory string) iter.Se
 				yield(Entry{}, err)
 				return
 			}
-			if isEmpty = isEmpty && entry.IsHidden(); t.selectEntry(directory, entry) && !yield(entry, nil) {
+			if isEmpty = isEmpty && entry.IsHidden() && !t.store.IsRemote(); t.selectEntry(directory, entry) && !yield(entry, nil) {
 				return
 			}
 		}
 		if isEmpty && directory == "" {
 			yield(Entry{}, errors.New("the location is empty, so it counts as mistyped or not mounted"))
+		} else if isEmpty && t.RefusesEmptyDirectories && path.Base(directory) != lostAndFoundName {
+			yield(Entry{}, errors.New("the directory is empty, so it counts as not mounted"))
 		}
 	}
 }

@@ -119,7 +119,9 @@ func (r *lineFeedReader) Read(buffer []byte) (int, error) {
 	return len(converted), err
 }
 
-func normalizeDirectory(directory string) string { return norm.NFC.String(path.Clean(directory)) }
+func normalizeDirectory(directory string) string {
+	return norm.NFC.String(path.Clean(strings.TrimSpace(directory)))
+}
 
 // GetKeys implements Config.GetKeys.
 func (t KeyTable) GetKeys(_ context.Context, directory string) (Keys, error) {

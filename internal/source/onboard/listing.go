@@ -21,7 +21,9 @@ func (c *Config) isChunkName(baseName string) bool {
 	return isMatch && !sealed.IsManifestName(baseName)
 }
 
-func (c *Config) listDirectory(ctx context.Context, traversal *objectstore.Traversal, directory string) (listing, error) {
+func (c *Config) listDirectory(
+	ctx context.Context, traversal *objectstore.Traversal, directory string, stopsAtFirstChunk bool,
+) (listing, error) {
 	result := listing{chunkByName: map[string]objectstore.Object{}, errorByPath: map[string]error{}}
 	for entry, err := range traversal.ListDirectory(ctx, directory) {
 		if err != nil {
@@ -36,6 +38,9 @@ func (c *Config) listDirectory(ctx context.Context, traversal *objectstore.Trave
 		if !entry.IsDirectory() && c.isChunkName(entry.Name) {
 			result.chunkByName[entry.Name] = objectstore.Object{
 				Name: path.Join(directory, entry.Name), Size: entry.Size, Revision: entry.Revision,
+			}
+			if stopsAtFirstChunk {
+				break
 			}
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -47,7 +46,7 @@ type Config struct {
 	// AssumesComplete accepts titles whose chunks do not show that the first and the last are present.
 	AssumesComplete bool
 	// ChecksAllKeys checks existing manifests, which ManifestIdentities open, and replaces
-	// those with a wrong key or with a last chunk that was still being copied.
+	// those with a wrong key or with a chunk that was still being copied.
 	ChecksAllKeys      bool
 	ManifestIdentities []sealed.Identity
 	// IsPortable identifies GCM chunks in S3 by their tags instead of their ETags, so that the manifests survive any copy of
@@ -56,8 +55,8 @@ type Config struct {
 	IsPortable    bool
 	Partition     Partition
 	ShouldReplace bool
-	// MayDropRecipients replaces a manifest even if it has recipients that Writer lacks.
-	MayDropRecipients bool
+	// AreRecipientsExplicit is that of sealed.Writer.CheckRecipientsKept.
+	AreRecipientsExplicit bool
 	// Parallelism is the number of directories in progress, at least 1.
 	Parallelism int
 	// OnTitle is called concurrently. err is set if outcome is Failed.
@@ -84,42 +83,53 @@ func Run(ctx context.Context, config Config) error {
 
 func (c *Config) onboardDirectory(
 	ctx context.Context, traversal *objectstore.Traversal, directory string,
-) (subdirectories []string, _ error) {
+) (subdirectories []string, err error) {
 	isOwned, mayOwnDescendants := c.Partition.locate(directory)
 	if !mayOwnDescendants {
 		return nil, nil
 	}
 	var replaced objectstore.Object
 	if directory != "" && isOwned {
-		var isKept bool
-		var err error
-		if replaced, isKept, err = c.checkManifest(ctx, directory+sealed.ManifestExtension); err != nil {
+		if replaced, err = objectstore.StatReplaced(ctx, c.Writer.Store, directory+sealed.ManifestExtension); err != nil {
 			return nil, err
-		} else if isKept {
-			c.OnTitle(directory, Skipped, nil)
-			return nil, nil
 		}
 	}
-	listing, err := c.listDirectory(ctx, traversal, directory)
-	switch {
-	case err != nil:
+	isKept := replaced.Revision != "" && !c.ShouldReplace
+	listing, err := c.listDirectory(ctx, traversal, directory, isKept && !c.ChecksAllKeys)
+	if err != nil {
 		return nil, err
-	case len(listing.chunkByName) == 0 || directory == "":
-		c.reportUnreadableEntries(listing)
-		return listing.subdirectories, nil
-	case !isOwned:
-		return nil, nil
 	}
+	isTitle := len(listing.chunkByName) > 0 && directory != ""
+	if !isTitle {
+		c.reportUnreadableEntries(listing)
+		subdirectories = listing.subdirectories
+	}
+	if isKept && c.ChecksAllKeys {
+		needsRepair, err := c.needsRepair(ctx, directory, replaced, listing)
+		if err != nil {
+			return subdirectories, err
+		}
+		isKept = !needsRepair
+	}
+	if isKept {
+		c.OnTitle(directory, Skipped, nil)
+	} else if isTitle && isOwned {
+		err = c.onboardTitle(ctx, directory, replaced, listing)
+	}
+	return subdirectories, err
+}
+
+func (c *Config) onboardTitle(ctx context.Context, directory string, replaced objectstore.Object, listing listing) error {
 	if isShadowed, err := c.hasArchiveManifest(ctx, directory); err != nil {
-		return nil, err
+		return err
 	} else if isShadowed && (c.ShouldReplace || replaced.Revision != "") {
-		return nil, fmt.Errorf("the source has its own %q, which takes precedence over --manifests: delete it first",
+		return fmt.Errorf("the source has its own %q, which takes precedence over --manifests: delete it first",
 			directory+sealed.ManifestExtension)
 	} else if isShadowed {
 		c.OnTitle(directory, Skipped, nil)
-		return nil, nil
+		return nil
 	}
-	return nil, c.writeManifest(ctx, directory, replaced, listing)
+	return c.writeManifest(ctx, directory, replaced, listing)
 }
 
 // hasArchiveManifest reports whether a manifest in the archive would hide a separate one of directory.
@@ -131,47 +141,20 @@ func (c *Config) hasArchiveManifest(ctx context.Context, directory string) (bool
 	return object.Revision != "", err
 }
 
-// checkManifest returns the state of a manifest, and whether it exists and needs no replacement.
-func (c *Config) checkManifest(ctx context.Context, name string) (replaced objectstore.Object, isKept bool, err error) {
-	replaced, err = objectstore.StatReplaced(ctx, c.Writer.Store, name)
-	if err != nil || replaced.Revision == "" || c.ShouldReplace {
-		return replaced, false, err
-	} else if !c.ChecksAllKeys {
-		return replaced, true, nil
-	}
-	manifest, err := sealed.ReadManifestFile(ctx, c.Writer.Store, name)
-	if err != nil {
-		return replaced, true, err
-	}
-	title, err := manifest.OpenTitle(ctx, c.Archive, c.ManifestIdentities, nil)
-	if err != nil {
-		return replaced, true, err
-	}
-	if err = title.CheckLastChunk(ctx); err == nil || problem.GetCode(err) == problem.WrongKey {
-		return manifest.StoredObject, err == nil, nil
-	}
-	if grownName, _ := title.FindGrownLastChunk(ctx); grownName != "" && c.isChunkName(path.Base(grownName)) {
-		return manifest.StoredObject, false, nil
-	}
-	return replaced, true, err
-}
-
 func (c *Config) writeManifest(ctx context.Context, directory string, replaced objectstore.Object, listing listing) error {
 	for _, chunk := range listing.chunkByName {
 		if err := listing.errorByPath[chunk.Name]; err != nil {
 			return fmt.Errorf("chunk %q: %w", chunk.Name, err)
 		}
 	}
-	if !c.MayDropRecipients {
-		if err := c.Writer.CheckRecipientsKept(ctx, replaced, c.ManifestIdentities); err != nil {
-			return err
-		}
+	if err := c.Writer.CheckRecipientsKept(ctx, replaced, c.ManifestIdentities, c.AreRecipientsExplicit); err != nil {
+		return err
 	}
 	chunks, err := c.outlineChunks(ctx, directory, listing.chunkByName)
 	if err != nil {
 		return err
 	}
-	if err := c.checkChunks(ctx, replaced.Name, chunks); err != nil {
+	if err := c.checkChunks(ctx, replaced, chunks); err != nil {
 		return err
 	}
 	switch err = c.Writer.WriteManifest(ctx, replaced, chunks); {
@@ -242,14 +225,4 @@ func haveDistinctETags(objectByName map[string]objectstore.Object) bool {
 		isUsed[object.Revision] = true
 	}
 	return true
-}
-
-func (c *Config) checkChunks(ctx context.Context, manifestName string, chunks []*sealed.Chunk) error {
-	if slices.ContainsFunc(chunks, func(chunk *sealed.Chunk) bool { return chunk.Cipher != chunks[0].Cipher }) {
-		return errors.New("only some of the chunks are age files")
-	}
-	if err := sealed.CheckChunkEnds(chunks); err != nil && !c.AssumesComplete {
-		return fmt.Errorf("%w: if the title is complete, pass --assume-complete", err)
-	}
-	return sealed.CheckLastChunk(ctx, c.Archive, manifestName, chunks)
 }

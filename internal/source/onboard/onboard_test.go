@@ -96,10 +96,11 @@ func (f *fixture) runOnboarding() map[string]Outcome {
 }
 
 // writeUncheckedManifest writes what earlier releases did for a title whose end they did not authenticate.
-func (f *fixture) writeUncheckedManifest(directory string) {
+func (f *fixture) writeUncheckedManifest() {
+	const directory = "film"
 	traversal, err := objectstore.NewTraversal(f.archive, nil)
 	require.NoError(f, err)
-	listing, err := f.config.listDirectory(f.Context(), traversal, directory)
+	listing, err := f.config.listDirectory(f.Context(), traversal, directory, false)
 	require.NoError(f, err)
 	chunks, err := f.config.outlineChunks(f.Context(), directory, listing.chunkByName)
 	require.NoError(f, err)
@@ -154,7 +155,7 @@ func TestWrongAssociatedDataNeverPlays(t *testing.T) {
 	f.writeGCMTitle("film")
 	f.config.AssociatedData = "{path}#{index+1}"
 	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
-	f.writeUncheckedManifest("film")
+	f.writeUncheckedManifest()
 	_, err := f.readTitle("film.playhead")
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 }
@@ -167,7 +168,7 @@ func TestWrongTitleKeyIsNamedAndReplaced(t *testing.T) {
 	getRightKeys := f.config.GetKeys
 	f.config.GetKeys = func(context.Context, string) (Keys, error) { return Keys{AESKeys: [][]byte{make([]byte, 32)}}, nil }
 	require.Equal(t, map[string]Outcome{"film": Failed, "intact": Skipped}, f.runOnboarding())
-	f.writeUncheckedManifest("film")
+	f.writeUncheckedManifest()
 	_, err := f.readTitle("film.playhead")
 	require.Equal(t, problem.WrongKey, problem.GetCode(err))
 
@@ -181,15 +182,55 @@ func TestWrongTitleKeyIsNamedAndReplaced(t *testing.T) {
 
 func TestManifestOfAPartialCopyIsReplaced(t *testing.T) {
 	f := newFixture(t)
-	f.writeObject("film/part-3", f.writeGCMTitle("film")[3][:1000])
+	last := f.writeGCMTitle("film")[3]
+	f.writeObject("film/part-3", last[:1000])
 	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
-	f.writeUncheckedManifest("film")
-	f.writeGCMTitle("film")
+	f.writeUncheckedManifest()
+	f.writeObject("film/part-3", last)
 	f.config.ChecksAllKeys = true
 	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
 	plaintext, err := f.readTitle("film.playhead")
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(f.plaintext, plaintext))
+}
+
+func TestPartialMiddleChunkIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.writeObject("film/part-1", f.writeGCMTitle("film")[1][:1000])
+	f.config.AssumesComplete = true
+	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+}
+
+func TestKeysOfChunksInAnotherOrderAreRefusedAndRepaired(t *testing.T) {
+	f := newFixture(t)
+	var keys [][]byte
+	for index, part := range slices.Collect(slices.Chunk(f.plaintext, chunkBytes)) {
+		keys = append(keys, bytes.Repeat([]byte{byte(index)}, 32))
+		block, _ := aes.NewCipher(keys[index])
+		aead, _ := cipher.NewGCMWithRandomNonce(block)
+		f.writeObject(fmt.Sprint("film/part-", index), aead.Seal(nil, nil, part, fmt.Appendf(nil, "film#%d", index)))
+	}
+	requireOutcome := func(expected Outcome, aesKeys ...[]byte) {
+		t.Helper()
+		f.config.GetKeys = func(context.Context, string) (Keys, error) { return Keys{AESKeys: aesKeys}, nil }
+		require.Equal(t, map[string]Outcome{"film": expected}, f.runOnboarding())
+	}
+	requireOutcome(Failed, keys[0], keys[2], keys[1], keys[3])
+	f.writeUncheckedManifest()
+	f.config.ChecksAllKeys = true
+	requireOutcome(Written, keys...)
+	requireOutcome(Skipped, keys[2], keys[1], keys[0], keys[3])
+	f.config.ShouldReplace = true
+	requireOutcome(Failed, keys[2], keys[1], keys[0], keys[3])
+	_, err := f.readTitle("film.playhead")
+	require.NoError(t, err)
+}
+
+func TestTitlesBelowASealedTitleAreOnboarded(t *testing.T) {
+	f := newFixture(t)
+	f.writeGCMTitle("physics/lecture")
+	require.NoError(t, f.config.Writer.Store.Put(t.Context(), "physics.playhead", strings.NewReader("trailer"), -1))
+	require.Equal(t, map[string]Outcome{"physics": Skipped, "physics/lecture": Written}, f.runOnboarding())
 }
 
 // etagStore is a directory that lists the results of getETag, and cannot read archivedName.
@@ -356,7 +397,7 @@ func TestKeyTableDelimiters(t *testing.T) {
 
 func TestKeyTableLineEnds(t *testing.T) {
 	for _, lineEnd := range []string{"\n", "\r\n", "\r"} {
-		table, err := ReadKeyTable(strings.NewReader("a," + testKey + lineEnd + "b," + strings.Repeat("08", 32) + lineEnd))
+		table, err := ReadKeyTable(strings.NewReader("a," + testKey + lineEnd + " b ," + strings.Repeat("08", 32) + lineEnd))
 		require.NoError(t, err)
 		require.Equal(t, [][]byte{bytes.Repeat([]byte{7}, 32)}, table["a"].AESKeys)
 		require.Equal(t, [][]byte{bytes.Repeat([]byte{8}, 32)}, table["b"].AESKeys)

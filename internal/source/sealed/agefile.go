@@ -52,7 +52,7 @@ func OpenAgeFile(
 		return nil, err
 	}
 	_, err = file.LoadBlocks(ctx, file.chunk.locateLastAgeUnit())
-	if errors.Is(err, errAuthentication) {
+	if errors.Is(err, ErrAuthentication) {
 		return nil, newTruncationError(object)
 	}
 	return file, err
@@ -123,7 +123,7 @@ func (f *AgeFile) LocateExtent(int64) source.Range {
 // LoadBlocks implements blockcache.Content.
 func (f *AgeFile) LoadBlocks(ctx context.Context, block source.Range) ([]byte, error) {
 	plaintext, err := f.chunk.readAgeUnits(ctx, f.store, f.object, block)
-	if errors.Is(err, errAuthentication) {
+	if errors.Is(err, ErrAuthentication) {
 		return nil, problem.Errorf(problem.SourceDamaged,
 			"%q has a damaged chunk in plaintext bytes %d to %d: %w", f.object.Name, block.Start, block.End, err)
 	}

@@ -39,7 +39,8 @@ const (
 	gcmNonceBytes = 12
 )
 
-var errAuthentication = errors.New("authentication failed")
+// ErrAuthentication means that stored bytes and their key do not match.
+var ErrAuthentication = errors.New("authentication failed")
 
 // Chunk holds everything that is needed to decrypt any range of one encrypted
 // object with a single read. The ciphertext is at the end of the object, after
@@ -83,7 +84,7 @@ func (c *Chunk) computeHeaderBytes() int64 {
 	return c.StoredSize - c.Size - countAgeUnits(c.Size)*tagBytes
 }
 
-// readAgeUnits returns whole units of the plaintext of an age chunk, or errAuthentication.
+// readAgeUnits returns whole units of the plaintext of an age chunk, or ErrAuthentication.
 func (c *Chunk) readAgeUnits(
 	ctx context.Context, store objectstore.RangeReader, object objectstore.Object, units source.Range,
 ) ([]byte, error) {
@@ -112,7 +113,7 @@ func (c *Chunk) authenticateGCM(ciphertext []byte) error {
 	}
 	_, err = aead.Open(ciphertext[:0], c.Nonce, ciphertext, c.AssociatedData)
 	if err != nil || !bytes.HasSuffix(ciphertext, c.Tag) {
-		return errAuthentication
+		return ErrAuthentication
 	}
 	return nil
 }
@@ -138,7 +139,7 @@ func (c *Chunk) decryptAgeUnits(ciphertext []byte, unitIndex int64) ([]byte, err
 		}
 		opened, err := aead.Open(unit[:0], nonce[:], unit, nil)
 		if err != nil {
-			return nil, errAuthentication
+			return nil, ErrAuthentication
 		}
 		plaintext = append(plaintext, opened...)
 	}

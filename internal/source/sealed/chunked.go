@@ -141,7 +141,7 @@ func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (
 		return fmt.Sprintf("is truncated: it has %d bytes, expected %d", object.Size, expected.StoredSize), nil
 	case !isExpectedObject && expected.ETag != "":
 		return "is damaged or foreign: its ETag has changed. After a copy of the archive, run playhead onboard --force", nil
-	case errors.Is(cause, errAuthentication):
+	case errors.Is(cause, ErrAuthentication):
 		return "is damaged, or has other associated data: " + cause.Error(),
 			checkTitleKey(ctx, store, t.manifestObject.Name, t.chunks, index)
 	}

@@ -54,7 +54,7 @@ func NewGCMReader(holder *SliceHolder, peerReadShare float64) *GCMReader {
 
 func (r *GCMReader) isShared(chunk *Chunk) bool { return r.peers != nil && chunk.Size > minSliceBytes }
 
-// readBlocks returns the plaintext of whole blocks within one slice of chunk, or errAuthentication.
+// readBlocks returns the plaintext of whole blocks within one slice of chunk, or ErrAuthentication.
 func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Chunk, blocks source.Range) ([]byte, error) {
 	key, err := gcmrange.NewKey(chunk.Key)
 	if err != nil {
@@ -92,7 +92,7 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 	}
 	if !isAuthentic(data) {
 		if data, err = readArchive(); err != nil || !isAuthentic(data) {
-			return nil, cmp.Or(err, errAuthentication)
+			return nil, cmp.Or(err, ErrAuthentication)
 		}
 	}
 	key.Decrypt(data, data, authentic.nonce, blocks.Start)
@@ -112,7 +112,7 @@ func (r *GCMReader) authenticateChunk(
 		digests, err = r.holder.getDigests(ctx, identity, slice, options)
 		return digests, "", err
 	})
-	if !errors.Is(err, errAuthentication) {
+	if !errors.Is(err, ErrAuthentication) {
 		return authentic, err
 	}
 	return combineDigests(key, chunk, func(slice chunkSlice) (sliceDigests, string, error) {
@@ -122,7 +122,7 @@ func (r *GCMReader) authenticateChunk(
 	})
 }
 
-// combineDigests calls getDigests for all slices of chunk concurrently. It returns errAuthentication unless they match the tag.
+// combineDigests calls getDigests for all slices of chunk concurrently. It returns ErrAuthentication unless they match the tag.
 func combineDigests(
 	key gcmrange.Key, chunk *Chunk, getDigests func(chunkSlice) (_ sliceDigests, address string, _ error),
 ) (authenticChunk, error) {
@@ -150,7 +150,7 @@ func combineDigests(
 		message.Nonce, message.Tag = results[0].StoredNonce, storedTag
 	}
 	if combined.nonce = message.Nonce; !bytes.Equal(storedTag, message.Tag) || !key.MatchesTag(message, combined.digests) {
-		return authenticChunk{}, errAuthentication
+		return authenticChunk{}, ErrAuthentication
 	}
 	return combined, nil
 }

@@ -13,31 +13,18 @@ import (
 // Media files repeat some byte value minRepeatCount times in their first keySampleBytes. Random bytes do so once in 5 million.
 const keySampleBytes, minRepeatCount = 256, 12
 
-// CheckLastChunk is the function CheckLastChunk for the chunks of an existing manifest.
-func (t *ChunkedTitle) CheckLastChunk(ctx context.Context) error {
-	return CheckLastChunk(ctx, t.store, t.manifestObject.Name, t.chunks)
-}
+// GetChunks returns the chunks of the manifest, which the caller must not change.
+func (t *ChunkedTitle) GetChunks() []*Chunk { return t.chunks }
 
-// FindGrownLastChunk returns the object name of the last chunk if that is longer than the manifest says, or else "".
-func (t *ChunkedTitle) FindGrownLastChunk(ctx context.Context) (string, error) {
-	index := len(t.chunks) - 1
-	object, err := t.store.Stat(ctx, t.getObjectName(index))
-	if err != nil || object.Size <= t.chunks[index].StoredSize {
-		return "", err
-	}
-	return object.Name, nil
-}
-
-// CheckLastChunk authenticates the end of a title: the whole last chunk, or its last unit
-// if it is an age file. That proves the key, and that the chunk is not a partial copy.
-func CheckLastChunk(ctx context.Context, store objectstore.Store, manifestName string, chunks []*Chunk) error {
-	last := chunks[len(chunks)-1]
-	err := last.authenticateEnd(ctx, store, manifestName)
-	if !errors.Is(err, errAuthentication) {
+// CheckChunk authenticates the chunk at index, or only its last unit if it is an age
+// file. That proves its key, and that it is not a partial copy.
+func CheckChunk(ctx context.Context, store objectstore.Store, manifestName string, chunks []*Chunk, index int) error {
+	err := chunks[index].authenticateEnd(ctx, store, manifestName)
+	if !errors.Is(err, ErrAuthentication) {
 		return err
 	}
-	return cmp.Or(checkTitleKey(ctx, store, manifestName, chunks, len(chunks)-1), problem.Errorf(problem.SourceDamaged,
-		"chunk %q is truncated or damaged, or has other associated data: %w", last.Name, err))
+	return cmp.Or(checkTitleKey(ctx, store, manifestName, chunks, index), problem.Errorf(problem.SourceDamaged,
+		"chunk %q is truncated or damaged, or has another key or other associated data: %w", chunks[index].Name, err))
 }
 
 func findSmallestChunk(chunks []*Chunk) *Chunk {
@@ -56,7 +43,7 @@ func checkTitleKey(ctx context.Context, store objectstore.Store, manifestName st
 	}
 	isSkipped := func(chunk *Chunk) bool { return chunk == chunks[failedIndex] || chunk.Cipher != CipherGCM }
 	if others := slices.DeleteFunc(slices.Clone(chunks), isSkipped); len(others) > 0 &&
-		!errors.Is(findSmallestChunk(others).authenticateEnd(ctx, store, manifestName), errAuthentication) {
+		!errors.Is(findSmallestChunk(others).authenticateEnd(ctx, store, manifestName), ErrAuthentication) {
 		return nil
 	}
 	return problem.Errorf(problem.WrongKey,

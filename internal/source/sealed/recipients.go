@@ -12,31 +12,34 @@ import (
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
-// CheckRecipientsKept fails if the age file replaced has several recipients, and a write would
-// drop one that is not among identities, such as an escrow key. Any other object passes.
-func (w Writer) CheckRecipientsKept(ctx context.Context, replaced objectstore.Object, identities []Identity) error {
-	if replaced.Revision == "" {
+// CheckRecipientsKept fails if the age file replaced has several recipients, and a write would drop one that is
+// not among identities, such as an escrow key. If the operator has listed the recipients, it fails only
+// if they seem to be those others alone, so that no identity would open the file. Any other object passes.
+func (w Writer) CheckRecipientsKept(
+	ctx context.Context, replaced objectstore.Object, identities []Identity, areExplicit bool,
+) error {
+	isRecipient := func(identity Identity) bool { return ContainsRecipient(w.Recipients, identity.Recipient) }
+	if replaced.Revision == "" || areExplicit && (len(identities) == 0 || slices.ContainsFunc(identities, isRecipient)) {
 		return nil
 	}
 	head, err := objectstore.ReadBytes(ctx, w.Store, replaced, 0, min(replaced.Size, maxHeaderBytes))
 	if err != nil {
 		return err
 	}
-	return w.checkRecipients(head, identities)
+	ownCount, foreignCount := countStanzas(head, identities)
+	if !areExplicit && foreignCount > 0 && ownCount+foreignCount > 1 || ownCount > 0 && len(w.Recipients) <= foreignCount {
+		return fmt.Errorf("%w, and also the key that --identity has, %.62s", newRecipientError(foreignCount), identities[0].Recipient)
+	}
+	return nil
 }
 
-// checkRecipients takes the start of an age file. It compares counts, because stanzas do not name their recipients.
+func newRecipientError(foreignCount int) error {
+	return fmt.Errorf("it is also encrypted to %d keys that --identity lacks: pass each with --recipient", foreignCount)
+}
+
+// checkRecipients takes the start of an age file that one of identities opens. It compares
+// counts, because stanzas do not name their recipients.
 func (w Writer) checkRecipients(head []byte, identities []Identity) error {
-	stanzas := listKeyStanzas(head)
-	if len(stanzas) < 2 {
-		return nil
-	}
-	foreignStanzas := slices.DeleteFunc(stanzas, func(stanza *age.Stanza) bool {
-		return slices.ContainsFunc(identities, func(identity Identity) bool {
-			_, err := identity.secret.Unwrap([]*age.Stanza{stanza})
-			return err == nil
-		})
-	})
 	foreignRecipients := map[string]bool{}
 	for _, recipient := range w.Recipients {
 		foreignRecipients[fmt.Sprint(recipient)] = true
@@ -44,10 +47,25 @@ func (w Writer) checkRecipients(head []byte, identities []Identity) error {
 	for _, identity := range identities {
 		delete(foreignRecipients, fmt.Sprint(identity.Recipient))
 	}
-	if len(foreignStanzas) > len(foreignRecipients) {
-		return fmt.Errorf("it is also encrypted to %d keys that --identity lacks: pass each with --recipient", len(foreignStanzas))
+	if _, foreignCount := countStanzas(head, identities); foreignCount > len(foreignRecipients) {
+		return newRecipientError(foreignCount)
 	}
 	return nil
+}
+
+// countStanzas returns the number of stanzas with the file key that one of identities opens, and of the others.
+func countStanzas(head []byte, identities []Identity) (ownCount, foreignCount int) {
+	stanzas := listKeyStanzas(head)
+	for _, stanza := range stanzas {
+		opensStanza := func(identity Identity) bool {
+			_, err := identity.secret.Unwrap([]*age.Stanza{stanza})
+			return err == nil
+		}
+		if slices.ContainsFunc(identities, opensStanza) {
+			ownCount++
+		}
+	}
+	return ownCount, len(stanzas) - ownCount
 }
 
 // listKeyStanzas returns the stanzas that hold the file key, or none if head does not start with an age header.

@@ -21,8 +21,10 @@ type Rekeyer struct {
 	Source objectstore.Store
 	// Manifests is the separate store of manifests, or nil if there is none.
 	Manifests objectstore.Store
-	// SuspectsOtherManifests fails a directory that seems to hold AES chunks, and has no manifest in either store.
+	// SuspectsOtherManifests fails a directory that seems to hold chunks, and has no manifest in either store.
 	SuspectsOtherManifests bool
+	// IsListedName reports whether nodes can list a file as a title. It is needed for chunks outside their chunk directory.
+	IsListedName func(name string) bool
 	// ExcludedPatterns is that of objectstore.NewTraversal.
 	ExcludedPatterns []string
 	// Recipients has that of Current.

@@ -15,24 +15,33 @@ import (
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
 
-// minSuspectedChunks is the number of numbered files of ciphertext at which a directory counts as a title.
-const minSuspectedChunks = 2
+const (
+	// minSuspectedChunks is the number of numbered files of ciphertext at which a directory counts as a title.
+	minSuspectedChunks = 2
+	maxRekeyPasses     = 4
+)
 
 // Errors which mean that a Rekeyer was given only one of the two locations of an archive.
 var (
 	ErrChunksNotFound = errors.New("the source holds the chunks of none of the manifests: " +
 		"pass the cluster's source as LOCATION, and its tree of manifests as --manifests")
-	ErrManifestNotFound = errors.New("it seems to hold AES chunks, but has no manifest: " +
+	ErrManifestNotFound = errors.New("it seems to hold chunks, but has no manifest: " +
 		"pass the cluster's --manifests, or --manifests LOCATION if it has none")
 )
 
-// rekeyWalk is the state of one Rekeyer.Run.
+var errListedChunk = errors.New("only an old key opens it as a title, but a manifest lists it as a chunk: " +
+	"do not seal it in place, but to another name if it is needed as a title, and then pass --exclude")
+
+// rekeyWalk is the state of one pass of Rekeyer.Run.
 type rekeyWalk struct {
 	Rekeyer
 	slots chan struct{}
 	// outlyingChunks holds the names of chunks outside the chunk directory of their manifest.
 	// Such a manifest is in a directory above them, so it has been read before they are listed.
-	outlyingChunks sync.Map
+	// A chunk of a Writer is represented by its directory.
+	outlyingChunks          sync.Map
+	isRepeated              bool
+	hasRewritten, hasFailed atomic.Bool
 }
 
 // manifestTree is a store during a rekeyWalk.
@@ -43,16 +52,23 @@ type manifestTree struct {
 	hasManifests, hasChunks atomic.Bool
 }
 
-// Run visits both stores. A file that fails does not stop it. If it succeeds and OnFile
-// has received no error, no object that a node can open needs a retired key.
-func (r Rekeyer) Run(ctx context.Context) (err error) {
-	walk := &rekeyWalk{Rekeyer: r, slots: make(chan struct{}, r.Parallelism)}
-	if r.Manifests != nil {
-		err = walk.visitStore(ctx, r.Manifests, func(string, []string) {})
+// Run visits both stores. A file that fails does not stop it. If it succeeds and OnFile has received no error, no object
+// that a node can open needs a retired key. A title can move during a pass, so one that rewrites is followed by another.
+func (r Rekeyer) Run(ctx context.Context) error {
+	for passIndex := range maxRekeyPasses {
+		walk := &rekeyWalk{Rekeyer: r, slots: make(chan struct{}, r.Parallelism), isRepeated: passIndex > 0}
+		if err := walk.visitStores(ctx); err != nil || walk.hasFailed.Load() || !walk.hasRewritten.Load() {
+			return err
+		}
 	}
-	return cmp.Or(err, walk.visitStore(ctx, r.Source, func(directory string, names []string) {
-		walk.checkFiles(ctx, directory, names)
-	}))
+	return fmt.Errorf("each of %d passes found manifests under an old key: stop the process that writes them", maxRekeyPasses)
+}
+
+func (w *rekeyWalk) visitStores(ctx context.Context) (err error) {
+	if w.Manifests != nil {
+		err = w.visitStore(ctx, w.Manifests, func(string, []string) {})
+	}
+	return cmp.Or(err, w.visitStore(ctx, w.Source, func(directory string, names []string) { w.checkFiles(ctx, directory, names) }))
 }
 
 // visitStore rewrites the manifests of each directory, and then calls visitFiles with the names of its other files.
@@ -63,6 +79,7 @@ func (w *rekeyWalk) visitStore(
 	if err != nil {
 		return err
 	}
+	traversal.RefusesEmptyDirectories = true
 	tree := &manifestTree{store: store, traversal: traversal}
 	err = objectstore.Walk(ctx, w.Parallelism, func(directory string) []string {
 		manifestNames, fileNames, subdirectories := w.listDirectory(ctx, tree, directory)
@@ -89,7 +106,7 @@ func (w *rekeyWalk) listDirectory(
 			subdirectories = append(subdirectories, name)
 		case IsManifestName(name):
 			manifestNames = append(manifestNames, name)
-		case !writtenChunkPattern.MatchString(entry.Name):
+		default:
 			fileNames = append(fileNames, name)
 		}
 	}
@@ -101,7 +118,9 @@ func (w *rekeyWalk) visitManifest(ctx context.Context, tree *manifestTree, name 
 	w.reportFile(ctx, name, isRewritten, err)
 	chunkNames := listChunkObjects(name, text)
 	for _, chunkName := range chunkNames {
-		if path.Dir(chunkName) != getChunkDirectory(name) && !writtenChunkPattern.MatchString(path.Base(chunkName)) {
+		if directory := path.Dir(chunkName); directory != getChunkDirectory(name) && isWrittenChunk(chunkName) {
+			w.outlyingChunks.Store(directory, nil)
+		} else if directory != getChunkDirectory(name) {
 			w.outlyingChunks.Store(chunkName, nil)
 		}
 	}
@@ -115,7 +134,9 @@ func (w *rekeyWalk) visitManifest(ctx context.Context, tree *manifestTree, name 
 
 // checkFiles inspects by content each of the files names in directory that no manifest lists as a chunk.
 func (w *rekeyWalk) checkFiles(ctx context.Context, directory string, names []string) {
-	if len(names) == 0 {
+	_, hasOutlyingChunks := w.outlyingChunks.Load(directory)
+	hasUnownedChunks := w.SuspectsOtherManifests && !hasOutlyingChunks && slices.ContainsFunc(names, isWrittenChunk)
+	if names = slices.DeleteFunc(names, isWrittenChunk); len(names) == 0 && !hasUnownedChunks {
 		return
 	}
 	isChunk, err := w.findListedChunks(ctx, directory)
@@ -123,22 +144,31 @@ func (w *rekeyWalk) checkFiles(ctx context.Context, directory string, names []st
 		w.reportFile(ctx, directory+"/", false, fmt.Errorf("its manifest is needed to tell chunks from titles: %w", err))
 		return
 	}
+	isOutlyingChunk := func(name string) bool {
+		_, isStored := w.outlyingChunks.Load(name)
+		return isStored
+	}
 	names = slices.DeleteFunc(names, func(name string) bool {
-		_, isOutlyingChunk := w.outlyingChunks.Load(name)
-		return isOutlyingChunk || isChunk[name]
+		return isChunk[name] || isOutlyingChunk(name) && !w.IsListedName(name)
 	})
 	var suspectedCount atomic.Int64
 	w.visitConcurrently(ctx, names, func(name string) {
-		if isCiphertext, err := w.checkAgeFile(ctx, name); !errors.Is(err, ErrNotEncrypted) {
+		switch isCiphertext, err := w.checkAgeFile(ctx, name); {
+		case errors.Is(err, ErrNeedsReseal) && isOutlyingChunk(name):
+			w.reportFile(ctx, name, false, errListedChunk)
+		case !errors.Is(err, ErrNotEncrypted):
 			w.reportFile(ctx, name, false, err)
-		} else if isCiphertext && strings.ContainsAny(path.Base(name), "0123456789") {
+		case isCiphertext && !isOutlyingChunk(name) && strings.ContainsAny(path.Base(name), "0123456789"):
 			suspectedCount.Add(1)
 		}
 	})
-	if w.SuspectsOtherManifests && directory != "" && len(isChunk) == 0 && suspectedCount.Load() >= minSuspectedChunks {
+	hasUnownedChunks = hasUnownedChunks || w.SuspectsOtherManifests && suspectedCount.Load() >= minSuspectedChunks
+	if hasUnownedChunks && directory != "" && len(isChunk) == 0 {
 		w.reportFile(ctx, directory+"/", false, ErrManifestNotFound)
 	}
 }
+
+func isWrittenChunk(name string) bool { return writtenChunkPattern.MatchString(path.Base(name)) }
 
 // findListedChunks returns the object names in the manifests, of either store, whose chunk directory is directory.
 func (w *rekeyWalk) findListedChunks(ctx context.Context, directory string) (map[string]bool, error) {
@@ -190,7 +220,12 @@ func (w *rekeyWalk) visitConcurrently(ctx context.Context, names []string, visit
 }
 
 func (w *rekeyWalk) reportFile(ctx context.Context, name string, isRewritten bool, err error) {
-	if ctx.Err() == nil {
+	if err != nil {
+		w.hasFailed.Store(true)
+	} else if isRewritten {
+		w.hasRewritten.Store(true)
+	}
+	if ctx.Err() == nil && (!w.isRepeated || isRewritten || err != nil) {
 		w.OnFile(name, isRewritten, err)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -35,7 +34,7 @@ func (w Writer) WriteAgeFile(ctx context.Context, replaced objectstore.Object, p
 	if err != nil {
 		return err
 	}
-	return w.Store.Replace(ctx, replaced, ciphertext)
+	return w.replaceObject(ctx, replaced, ciphertext)
 }
 
 // WriteChunkedTitle stores plaintext as age files of chunkBytes each, and then the manifest. After a
@@ -136,13 +135,27 @@ func (w Writer) writeManifestText(
 	if err != nil {
 		return err
 	}
-	err = w.Store.Replace(ctx, replaced, bytes.NewReader(stored))
-	if errors.Is(err, objectstore.ErrChanged) {
-		if current, _ := ReadManifestFile(ctx, w.Store, replaced.Name); bytes.Equal(current.stored, stored) {
-			return nil // The request was repeated after a lost response.
+	return w.replaceObject(ctx, replaced, bytes.NewReader(stored))
+}
+
+// replaceObject succeeds if S3 has stored the age file although its response was lost. The header is unique.
+func (w Writer) replaceObject(ctx context.Context, replaced objectstore.Object, ciphertext io.Reader) error {
+	head := headRecorder(make([]byte, 0, HeadBytes))
+	err := w.Store.Replace(ctx, replaced, io.TeeReader(ciphertext, &head))
+	if err != nil && len(head) > 0 && w.Store.IsRemote() {
+		if _, stored, _ := w.Store.ReadHead(context.WithoutCancel(ctx), replaced.Name, HeadBytes); bytes.Equal(stored, head) {
+			return nil
 		}
 	}
 	return err
+}
+
+// headRecorder keeps the first bytes that are written, up to its capacity.
+type headRecorder []byte
+
+func (h *headRecorder) Write(data []byte) (int, error) {
+	*h = append(*h, data[:min(len(data), cap(*h)-len(*h))]...)
+	return len(data), nil
 }
 
 func (w Writer) encrypt(plaintext []byte, leadingStanzas ...*age.Stanza) (stored, fileKey []byte, _ error) {

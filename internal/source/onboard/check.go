@@ -1,0 +1,73 @@
+package onboard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// checkChunks authenticates the last chunk, and those that may be partial or that would lose a right key.
+func (c *Config) checkChunks(ctx context.Context, replaced objectstore.Object, chunks []*sealed.Chunk) error {
+	if slices.ContainsFunc(chunks, func(chunk *sealed.Chunk) bool { return chunk.Cipher != chunks[0].Cipher }) {
+		return errors.New("only some of the chunks are age files")
+	}
+	if err := sealed.CheckChunkEnds(chunks); err != nil && !c.AssumesComplete {
+		return fmt.Errorf("%w: if the title is complete, pass --assume-complete", err)
+	}
+	keyIndexes, err := c.listUnprovenKeys(ctx, replaced, chunks)
+	if err != nil {
+		return err
+	}
+	for _, index := range slices.Concat([]int{len(chunks) - 1}, listShortChunks(chunks[:len(chunks)-1]), keyIndexes) {
+		if err := sealed.CheckChunk(ctx, c.Archive, replaced.Name, chunks, index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listShortChunks returns the indexes of the chunks below a size that at least half of them have.
+func listShortChunks(chunks []*sealed.Chunk) (indexes []int) {
+	countBySize, usualSize := map[int64]int{}, int64(0)
+	for _, chunk := range chunks {
+		if countBySize[chunk.Size]++; 2*countBySize[chunk.Size] >= len(chunks) {
+			usualSize = max(usualSize, chunk.Size)
+		}
+	}
+	for index, chunk := range chunks {
+		if chunk.Size < usualSize {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// listUnprovenKeys returns, for a title with several AES keys, the indexes at which the manifest replaced is not
+// known to have the same key. For a new title it returns only the middle one, which a table in another order has wrong.
+func (c *Config) listUnprovenKeys(
+	ctx context.Context, replaced objectstore.Object, chunks []*sealed.Chunk,
+) (indexes []int, _ error) {
+	lastKey := chunks[len(chunks)-1].Key
+	hasOtherKey := func(chunk *sealed.Chunk) bool { return !bytes.Equal(chunk.Key, lastKey) }
+	if chunks[0].Cipher != sealed.CipherGCM || !slices.ContainsFunc(chunks, hasOtherKey) {
+		return nil, nil
+	} else if replaced.Revision == "" {
+		return []int{(len(chunks) - 1) / 2}, nil
+	}
+	oldChunks, err := c.readChunks(ctx, replaced)
+	if err != nil && !problem.GetCode(err).IsPermanent() {
+		return nil, err
+	}
+	for index, chunk := range chunks[:len(chunks)-1] {
+		if index >= len(oldChunks) || !bytes.Equal(chunk.Key, oldChunks[index].Key) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, nil
+}
