@@ -14,4 +14,4 @@ so the space does become free.
 **Cost.** One consensus command for each rewritten record, at most 2,000 a second on a node, and one more round of 3 s for a purge that
 causes any. Blocks of small records can stay half empty.
 
-**Test.** TestRetentionPurgesNoMoreTitlesForRecordsThatShareBlocks.
+**Test.** TestRetentionPurgesNoMoreTitlesForRecordsThatShareBlocks, TestCompactionKeepsSmallObjectsThroughConcurrentReadsAndRestarts.

@@ -223,3 +223,29 @@ func TestUnreadableShardFileWithoutReferencesDoesNotBlockAPurge(t *testing.T) {
 	require.NoFileExists(t, path)
 	c.requireReadable(kept)
 }
+
+func TestCompactionKeepsSmallObjectsThroughConcurrentReadsAndRestarts(t *testing.T) {
+	c := startCluster(t, 3, func(config *store.Config) { config.UploadTimeout = 100 * time.Millisecond })
+	const titleCount, segmentCount = 8, 60
+	var kept []model.Entry
+	for offset := range titleCount * segmentCount {
+		entry, _, err := c.client.Publish(c.ctx, newKey(fmt.Sprint(offset%titleCount), offset/titleCount), newRandomBytes(150), false)
+		if require.NoError(t, err); offset%titleCount == 0 {
+			kept = append(kept, entry)
+		}
+	}
+	initialBytes := c.measureShardBytes()
+	for number := 1; number < titleCount; number++ {
+		c.retireTitle(fmt.Sprint(number))
+		c.requireReadable(kept)
+		restarted := c.nodes[number%len(c.nodes)]
+		stopNodes(restarted)
+		c.requireReadable(kept)
+		startNodes(restarted)
+	}
+	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+	require.Less(t, c.measureShardBytes(), initialBytes*2/3)
+	c.waitHealthy()
+	c.requireDurable(len(kept))
+	c.requireReadable(kept)
+}
