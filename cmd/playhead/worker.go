@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/slicerpc"
+	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/worker"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
@@ -158,6 +160,11 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		}
 		return worker.Run(ctx, self, worker.Config{
 			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: urgency,
+			IsStoreReachable: func() bool {
+				return slices.ContainsFunc(store.GetPool().GetMembers(), func(member transport.Member) bool {
+					return member.GetReachableState() != nil
+				})
+			},
 			Listener: listener, Remuxer: tasks, IsBusy: urgency.IsBusy, Peers: peers,
 			Slices: sliceServer, OnPeers: sliceClient.SetPeers, FindNextHop: sliceClient.FindNextHop,
 		})

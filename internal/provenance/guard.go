@@ -170,6 +170,12 @@ func (g *Guard) checkCopy(
 	}
 	firstKey := title.Key(segment.TrackSourceCopies, 0)
 	first, err := g.readRecord(ctx, firstKey)
+	if errors.Is(err, model.ErrNotFound) && !isPublisher {
+		// A record would bring back a version that a restore has undone.
+		if _, err := g.config.Store.Get(ctx, title.Key(segment.TrackManifest, 0)); errors.Is(err, model.ErrNotFound) {
+			return true, nil
+		}
+	}
 	if errors.Is(err, model.ErrNotFound) {
 		if err = g.publishRecord(ctx, firstKey, own); err == nil {
 			first, err = g.readRecord(ctx, firstKey)

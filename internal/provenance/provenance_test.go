@@ -321,3 +321,9 @@ func TestEditAfterARestoreSupersedes(t *testing.T) {
 	worker.writeFile(blockBytes + editOffset)
 	worker.requireSuperseded(0, worker.encodeSegment(0, 3))
 }
+
+func TestGatewayRecordsNothingForAVersionThatARestoreHasUndone(t *testing.T) {
+	gateway, _ := newMachines(t)
+	require.NoError(t, gateway.guard.CheckTitle(t.Context(), gateway.getTitle(1)))
+	require.Empty(t, gateway.store.contents)
+}

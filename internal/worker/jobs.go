@@ -8,8 +8,10 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
@@ -76,7 +78,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		w.logFailure(ctx, started, err)
 		w.update(func(now time.Duration) {
 			// The manager ignores this for a job that has finished or was cancelled.
-			w.manager.HandleFailed(now, started.ID, cmp.Or(err, errMissingSegments))
+			w.manager.HandleFailed(now, started.ID, cmp.Or(convertStoreOutage(err), errMissingSegments))
 			delete(w.jobs, started.ID)
 		})
 	})
@@ -106,9 +108,17 @@ func (w *worker) StartJoin(started claim.Join) {
 func (w *worker) handlePublished(owner *stageTimer, index uint32, err error) {
 	w.logFailure(w.lifetime, owner.Claim, err)
 	w.update(func(now time.Duration) {
-		w.manager.HandlePublished(now, owner.ID, index, err)
+		w.manager.HandlePublished(now, owner.ID, index, convertStoreOutage(err))
 		w.reportStagesLocked(owner)
 	})
+}
+
+// convertStoreOutage turns an outage of the store into an error that viewers retry, and that names no node.
+func convertStoreOutage(err error) error {
+	if errors.Is(err, storeclient.ErrUnavailable) && problem.GetCode(err) == problem.Internal {
+		return problem.Errorf(problem.Busy, "%w", storeclient.ErrUnavailable)
+	}
+	return err
 }
 
 // logFailure logs err, unless it is nil or the result of cancelling ctx.

@@ -90,7 +90,7 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 			"track", segment.Track(request.GetTrack()).String(), "index", request.GetIndex(), "error", err)
 		if errors.Is(err, media.ErrNeedsEncode) && request.GetShouldPublish() {
 			return &workerpb.RemuxResponse{NeedsEncode: true}, nil
-		} else if problem.GetCode(err) == problem.Internal && errors.Is(err, context.DeadlineExceeded) {
+		} else if err = convertStoreOutage(err); problem.GetCode(err) == problem.Internal && errors.Is(err, context.DeadlineExceeded) {
 			err = problem.Errorf(problem.Busy, "%w", err) // The store has not answered.
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.GetCode(err)), Message: err.Error()}}, nil

@@ -48,6 +48,8 @@ type Config struct {
 	Cores    int
 	Settings profile.Settings
 	Executor Executor
+	// IsStoreReachable, if set, must not block.
+	IsStoreReachable func() bool
 	// Listener, if set, accepts gateways for Remuxer, and other workers. Run closes it.
 	Listener net.Listener
 	Remuxer  Remuxer
@@ -112,7 +114,11 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 		}
 		running.goroutines.Go(func() { running.maintainStream(scheduler, connection) })
 	}
-	running.goroutines.Go(func() { stream.RunTicker(lifetime, func() { running.update(running.manager.Tick) }) })
+	tick := func(now time.Duration) {
+		running.manager.RecordStoreState(config.IsStoreReachable == nil || config.IsStoreReachable())
+		running.manager.Tick(now)
+	}
+	running.goroutines.Go(func() { stream.RunTicker(lifetime, func() { running.update(tick) }) })
 	self.SetReadinessCheck(running.checkReadiness)
 	<-ctx.Done()
 	running.drain()

@@ -53,7 +53,7 @@ type Config struct {
 	ResidentEncoderPath string
 	// IdleProcessCount is the number of resident processes that New starts.
 	IdleProcessCount int
-	// MaxResidentBytes bounds the memory that resident processes keep between encodes. Zero is no bound.
+	// MaxResidentBytes bounds the threads of encodes, and the memory that resident processes keep between them. Zero is no bound.
 	MaxResidentBytes int64
 }
 
@@ -150,6 +150,11 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 		return err
 	}
 	reader.adaptToRunner(e.runner)
+	if video := reader.data.Description.Video; job.Track.Kind() == segment.KindVideo {
+		var release func()
+		job.Threads, release = e.runner.ReserveVideoEncode(job.Threads, video.Width*video.Height)
+		defer release()
+	}
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs,
 		Headers: e.headers, PrefersQuality: e.prefersQuality, Emit: reader.emitAfterSeekCheck(emit),

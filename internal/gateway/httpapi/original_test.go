@@ -101,7 +101,7 @@ func TestOnlyTheCommittedVersionOfACopiedSegmentIsSent(t *testing.T) {
 					publish()
 				}
 				if response := h.sendGet(formatFilmURL("original/3.m4s")); expected == "" {
-					h.requireProblem(response, http.StatusUnprocessableEntity, problem.SourceDamaged)
+					h.requireProblem(response, http.StatusBadGateway, problem.SourceUnavailable)
 				} else {
 					require.Equal(h, expected, response.Body.String())
 				}

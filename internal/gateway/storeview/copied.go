@@ -49,7 +49,7 @@ func (t *Title) loadCopied(ctx context.Context, key segment.Key, remux RemuxFunc
 		built, _, err = remux(ctx, false)
 	}
 	if err == nil && built.Digest != expected {
-		err = problem.Errorf(problem.SourceDamaged,
+		err = problem.Errorf(problem.SourceUnavailable,
 			"segment %d of track %s differs from its committed digest: the source has changed", key.Index, key.Track)
 	}
 	// The caller refuses an unsealed object of an encrypted title, and so also an unsealed record.

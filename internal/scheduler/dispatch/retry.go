@@ -28,11 +28,13 @@ type retry struct {
 func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool {
 	failed := held.track.pending[index].failure
 	t.retries = slices.DeleteFunc(t.retries, func(listed retry) bool { return listed.failure == failed })
-	if code := problem.GetCode(failed.err); code == problem.StoreFull || code == problem.Busy ||
-		slices.Contains(failed.workers, held.holder) {
+	if code := problem.GetCode(failed.err); code == problem.StoreFull || code == problem.Busy {
 		return false
 	}
-	failed.workers = append(failed.workers, held.holder)
+	// A worker that fails again, while the others are busy, confirms nothing.
+	if !slices.Contains(failed.workers, held.holder) {
+		failed.workers = append(failed.workers, held.holder)
+	}
 	isPermanent = isPermanent && problem.GetCode(failed.err) != problem.VersionGone // Several workers can have outdated copies.
 	if count := len(failed.workers); count >= maxAttempts || isPermanent && count >= confirmingWorkerCount ||
 		t.pool.findTargetExcept(failed.workers...) == nil {

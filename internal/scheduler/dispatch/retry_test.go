@@ -40,6 +40,8 @@ func TestARetryDoesNotWaitLongForAnotherWorker(t *testing.T) {
 		return append(h.reportSlots(2, -time.Minute), h.reportSlots(1, claim.IdleSlack)...)
 	})
 	h.failClaim(requireClaims(t, "a:199", retries)[0])
+	require.Empty(t, h.failures, "a repeat by the same worker confirms nothing")
+	h.failClaim(requireClaims(t, "a:199", h.sendReport(2, claim.Report{RequestCount: 1}))[0])
 	require.Equal(t, []error{errDamaged}, h.failures)
 }
 

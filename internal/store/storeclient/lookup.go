@@ -3,6 +3,7 @@ package storeclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -77,9 +78,12 @@ func retryWithBackoff(ctx context.Context, send func() bool) error {
 	return wait.NewBackoff(minRetryDelay, maxRetryDelay).Retry(ctx, send)
 }
 
+// ErrUnavailable means that no node has given a definite answer in time.
+var ErrUnavailable = errors.New("the store is unavailable")
+
 // newUnavailableError wraps the error that ended the retries. lastFailure may be empty.
 func newUnavailableError(lastFailure string, retryError error) error {
-	return fmt.Errorf("the store is unavailable: %s: %w", cmp.Or(lastFailure, "no node responds"), retryError)
+	return fmt.Errorf("%w: %s: %w", ErrUnavailable, cmp.Or(lastFailure, "no node responds"), retryError)
 }
 
 func decodeResponse(key segment.Key, response *storepb.Response) (model.Entry, error) {

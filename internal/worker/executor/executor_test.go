@@ -183,3 +183,35 @@ func (r *countingRemuxer) Remux(ctx context.Context, job encoder.Job) ([]byte, e
 	r.byteCount.Add(int64(len(data)))
 	return data, err
 }
+
+func TestRebuildFromADamagedCopyIsAFailureOfTheWorker(t *testing.T) {
+	executor := New(Config{
+		Catalog: fake.Catalog{HasOriginals: true}, Profile: testProfile, Encoder: fake.Encoder{},
+		Store: recordStore{data: segment.EncodeDigestRecord(segment.ComputeDigest([]byte("stored")))},
+	})
+	defer executor.Close()
+	_, err := executor.Remux(t.Context(),
+		&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)})
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+}
+
+// unprobedStore has no object, and its publishes block.
+type unprobedStore struct{ *blockingStore }
+
+func (unprobedStore) Get(context.Context, segment.Key) (storeclient.Object, error) {
+	return storeclient.Object{}, model.ErrNotFound
+}
+
+func TestProbeCallEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		executor := New(Config{
+			Catalog: fake.Catalog{}, Profile: testProfile, Encoder: fake.Encoder{}, Store: unprobedStore{&blockingStore{}},
+		})
+		defer executor.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), publishTimeout/2)
+		defer cancel()
+		startTime := time.Now()
+		require.ErrorIs(t, executor.Probe(ctx, testTitle), context.DeadlineExceeded)
+		require.Equal(t, publishTimeout/2, time.Since(startTime))
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -36,8 +37,8 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		}
 		defer e.remuxBudget.Release(weight)
 		response.Data, err = e.buildCopiedSegment(ctx, job, request.GetShouldEncode())
-		if !request.GetShouldPublish() && job.Manifest.ReviewIndex > 0 && (err == nil || errors.Is(err, media.ErrNeedsEncode)) {
-			err = cmp.Or(e.checkDigestRecord(ctx, task.Title.Key(task.Track, index), response.GetData()), err)
+		if !request.GetShouldPublish() && (err == nil || errors.Is(err, media.ErrNeedsEncode)) {
+			err = cmp.Or(e.checkRebuild(ctx, job, response.GetData()), err)
 		}
 		if err != nil {
 			return err
@@ -56,6 +57,20 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		}
 		return err
 	})
+}
+
+// checkRebuild compares a rebuilt segment with its digest record. Unless a review has skipped that
+// record, a difference is a fault of this worker's copy, and the gateway asks another worker.
+func (e *Executor) checkRebuild(ctx context.Context, job encoder.Job, rebuilt []byte) error {
+	err := e.checkDigestRecord(ctx, job.Title.Key(job.Track, job.Segments.Start), rebuilt)
+	if job.Manifest.ReviewIndex > 0 && job.File.Size() > maxFullReviewBytes {
+		return err
+	} else if errors.Is(err, segment.ErrSuperseded) {
+		return problem.Errorf(problem.SourceUnavailable,
+			"segment %d of track %s differs from its committed digest: the worker's copy of the source has changed",
+			job.Segments.Start, job.Track)
+	}
+	return nil // The gateway compares the digest too.
 }
 
 func (e *Executor) buildCopiedSegment(ctx context.Context, job encoder.Job, shouldEncode bool) (built []byte, err error) {
@@ -83,5 +98,10 @@ func (e *Executor) Probe(ctx context.Context, title segment.TitleRef) error {
 	if err != nil {
 		return err
 	}
-	return <-published
+	select {
+	case err := <-published:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

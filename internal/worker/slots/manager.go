@@ -73,6 +73,8 @@ type Manager struct {
 	meanCost   average.Moving
 	tickCount  int
 	isDraining bool
+	// storelessTickCount is the number of ticks since the worker last reached the store.
+	storelessTickCount int
 	// sendsPartUntil is the time until which another worker may be getting the latest part.
 	sendsPartUntil time.Duration
 	// slotBuffer is reused by computeSlots.
@@ -268,6 +270,13 @@ func (m *Manager) Tick(now time.Duration) {
 	m.reconcile()
 }
 
+// RecordStoreState can precede each Tick. A claim of real video waits for its manifest, and never gets as far as a publish.
+func (m *Manager) RecordStoreState(isReachable bool) {
+	if m.storelessTickCount++; isReachable {
+		m.storelessTickCount = 0
+	}
+}
+
 // Drain stops taking claims. Running jobs end after their current segment, and all others are released.
 func (m *Manager) Drain(now time.Duration) {
 	m.advanceTime(now)
@@ -318,7 +327,8 @@ func (m *Manager) reconcile() {
 }
 
 func (m *Manager) isTakingClaims() bool {
-	return !m.isDraining && (len(m.publishes) == 0 || m.tickCount-m.publishes[0].startTick < maxPublishTicks)
+	return !m.isDraining && m.storelessTickCount < maxPublishTicks &&
+		(len(m.publishes) == 0 || m.tickCount-m.publishes[0].startTick < maxPublishTicks)
 }
 
 func (m *Manager) isPublishBacklogged() bool {

@@ -260,3 +260,20 @@ func TestAnInputBoundClaimRunsBesideMustWork(t *testing.T) {
 	require.Zero(t, h.CountBusySlots())
 	require.False(t, h.IsIdle())
 }
+
+func TestAWorkerWithoutTheStoreOffersNoSlots(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	advanceTicks := func(duration time.Duration, isReachable bool) {
+		for range duration / claim.TickInterval {
+			h.RecordStoreState(isReachable)
+			h.advanceTime(claim.TickInterval)
+			h.answerReports(0, claim.IdleSlack)
+		}
+	}
+	advanceTicks(2*time.Second, false)
+	require.NotEmpty(t, h.lastReports[0].Slots)
+	advanceTicks(2*time.Second, false)
+	require.Empty(t, h.lastReports[0].Slots)
+	advanceTicks(time.Second, true)
+	require.NotEmpty(t, h.lastReports[0].Slots)
+}

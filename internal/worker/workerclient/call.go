@@ -27,6 +27,8 @@ const (
 	// These are the expected durations for hedge.Run.
 	// That of a remux covers the authentication of a chunk, which a hedge cannot shorten.
 	expectedRemuxTime, expectedReplacementTime = 240 * time.Millisecond, 2 * time.Second
+	// replacementHedgesPerSecond refills the hedge credit, because only a hedge leaves a worker whose encode hangs.
+	replacementHedgesPerSecond = 0.5
 	// A request that found no hedge credit moves to the next worker after timeoutLatencyRatio times the mean latency.
 	timeoutLatencyRatio, minRequestTimeout = 10, 1500 * time.Millisecond
 )

@@ -63,7 +63,8 @@ type worker struct {
 func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *Pool {
 	return &Pool{
 		transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{},
-		failedWorkers: otter.Must(&otter.Options[segment.Key, []*worker]{MaximumSize: maxFailedSegments}),
+		replacementHedging: hedge.Policy{CreditPerSecond: replacementHedgesPerSecond},
+		failedWorkers:      otter.Must(&otter.Options[segment.Key, []*worker]{MaximumSize: maxFailedSegments}),
 	}
 }
 

@@ -32,3 +32,47 @@ func (p *pool) exceedsBudgetLocked(process *residentProcess) bool {
 	}
 	return totalBytes > p.maxBytes
 }
+
+// These are measured for a source of referencePixels. journal/bug-worker-exceeds-1-gib.md has the values.
+const (
+	referencePixels = 1920 * 1080
+	// encodeBaseBytes is the memory of a video encode with one thread, to which each further one adds encodeThreadBytes.
+	encodeBaseBytes, encodeThreadBytes = 200 << 20, 40 << 20
+	// sparedEncodeCount one-thread encodes must fit beside one with several threads, which they can preempt.
+	sparedEncodeCount = 2
+)
+
+// ReserveVideoEncode returns the number of threads, up to maxThreadCount, whose memory the limit leaves to an encode of
+// frames with pixelCount pixels. It ends the idle processes that no longer fit. The caller must call release after the encode.
+func (r *Runner) ReserveVideoEncode(maxThreadCount, pixelCount int) (threadCount int, release func()) {
+	p := &r.pool
+	if p.maxBytes == 0 {
+		return maxThreadCount, func() {}
+	}
+	pixels := int64(max(pixelCount, referencePixels/4))
+	baseBytes, threadBytes := encodeBaseBytes*pixels/referencePixels, encodeThreadBytes*pixels/referencePixels
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	spareBytes := p.maxBytes - p.reservedBytes - baseBytes - sparedEncodeCount*encodeBaseBytes
+	threadCount = int(max(min(1+spareBytes/threadBytes, int64(maxThreadCount)), 1))
+	reservedBytes := baseBytes + int64(threadCount-1)*threadBytes
+	p.reservedBytes += reservedBytes
+	p.evictOverBudgetLocked()
+	return threadCount, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.reservedBytes -= reservedBytes
+	}
+}
+
+// evictOverBudgetLocked keeps the idle processes that were used last, as far as they fit beside the reservations.
+func (p *pool) evictOverBudgetLocked() {
+	totalBytes := p.reservedBytes
+	for index, process := range slices.Backward(p.idle) {
+		if totalBytes += process.measurePrivateBytes(); totalBytes > p.maxBytes {
+			process.idleTimer.Stop()
+			_ = process.kill()
+			p.idle = slices.Delete(p.idle, index, index+1)
+		}
+	}
+}

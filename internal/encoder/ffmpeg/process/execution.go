@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
@@ -125,7 +126,11 @@ func (e *execution) waitForEnd() {
 }
 
 // supervise stops and continues the process as suspension changes, and ends the command when e.ctx is done.
+// It repeats its signal, because a process that something else has stopped would hold its claim until the encode's timeout.
 func (e *execution) supervise(suspension *encoder.Suspension) {
+	const signalInterval = 500 * time.Millisecond
+	ticker := time.NewTicker(signalInterval)
+	defer ticker.Stop()
 	for e.ctx.Err() == nil {
 		isSuspended, changed := suspension.GetState()
 		signal := syscall.SIGCONT
@@ -135,6 +140,7 @@ func (e *execution) supervise(suspension *encoder.Suspension) {
 		_ = e.child.getProcess().Signal(signal) // Fails only if the process has exited.
 		select {
 		case <-changed:
+		case <-ticker.C:
 		case <-e.ctx.Done():
 		}
 	}

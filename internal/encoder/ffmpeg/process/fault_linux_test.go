@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"os/exec"
@@ -9,9 +10,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 )
 
@@ -63,4 +66,38 @@ func TestSignalDoesNotMakeFFmpegFlush(t *testing.T) {
 	hasFailed, err := started.waitForStatus()
 	require.NoError(t, err)
 	require.False(t, hasFailed)
+}
+
+func TestProcessThatAnotherHasStoppedIsContinued(t *testing.T) {
+	runner, pid := newRunner(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, runner.Run(ctx, newFilterCommand(t, endlessFilter, nil), func(output io.Reader) error {
+		if _, err := output.Read(make([]byte, 1)); err != nil {
+			return err
+		}
+		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+		_, err := io.CopyN(io.Discard, output, 2*resident.TransferBytes) // More than the pipe holds.
+		return err
+	}))
+}
+
+func TestEncodesFitIntoTheMemoryLimit(t *testing.T) {
+	runner, pid := newRunner(t)
+	const limit = (1+sparedEncodeCount)*encodeBaseBytes + 3*encodeThreadBytes
+	runner.LimitMemory(limit)
+	var threadCounts []int
+	var releases []func()
+	for range 1 + sparedEncodeCount {
+		require.Equal(t, pid, getIdlePID(t, runner))
+		threadCount, release := runner.ReserveVideoEncode(32, referencePixels)
+		threadCounts, releases = append(threadCounts, threadCount), append(releases, release)
+	}
+	require.Equal(t, []int{4, 1, 1}, threadCounts)
+	waitForState(t, pid, "X")
+	for _, release := range releases {
+		release()
+	}
+	threadCount, _ := runner.ReserveVideoEncode(2, referencePixels)
+	require.Equal(t, 2, threadCount)
 }

@@ -94,6 +94,8 @@ type pool struct {
 	isClosed bool
 	// measured holds the processes, idle or not, that count towards maxBytes.
 	measured []*residentProcess
+	// reservedBytes is the estimated memory of the video encodes in progress, also of those that launch ffmpeg.
+	reservedBytes int64
 }
 
 // takeIdle returns nil if no process is idle.
