@@ -10,7 +10,7 @@ committed the start of any process with a member's ID, and the copies' repairs t
 
 **Fix:** `replica/addresses.go`. A node whose own address differs from the recorded one uses no recorded address until its
 start is committed, and no node uses that of a lost member. A copy commits only when each member has started in it or is
-lost, so it never learns a live address. If its `--peers` do name the live store, members refuse a used directory at a new
+lost, so it never polls a live address. If its `--peers` do name the live store, members refuse a used directory at a new
 address while the member answers at its recorded one, and the copy becomes inactive after 3 s. An empty directory still
 replaces a running node.
 

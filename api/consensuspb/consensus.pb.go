@@ -962,8 +962,10 @@ func (x *Refusal) GetCause() Refusal_Cause {
 
 // RemovalNotice is sent to former members, which a restore from a backup may have made a store again.
 type RemovalNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsReply       bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// The addresses of the sender's members that are not lost, indexed by node ID.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1005,13 @@ func (x *RemovalNotice) GetIsReply() bool {
 		return x.IsReply
 	}
 	return false
+}
+
+func (x *RemovalNotice) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
 }
 
 var File_consensuspb_consensus_proto protoreflect.FileDescriptor
@@ -1091,9 +1100,10 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x03\x12\f\n" +
 	"\bEXPELLED\x10\x04\x12\r\n" +
-	"\tDUPLICATE\x10\x05\"*\n" +
+	"\tDUPLICATE\x10\x05\"H\n" +
 	"\rRemovalNotice\x12\x19\n" +
-	"\bis_reply\x18\x01 \x01(\bR\aisReply2m\n" +
+	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses2m\n" +
 	"\x10ConsensusService\x12Y\n" +
 	"\x0eStreamMessages\x12#.playhead.consensus.v1.MessageBatch\x1a .playhead.consensus.v1.StreamEnd(\x01B,Z*github.com/dimora/playhead/api/consensuspbb\x06proto3"
 

@@ -58,7 +58,11 @@ func (c *ClusterFile) ListAddresses(role string) []string {
 // ReadClusterFile returns the description of the cluster that runs in dataDirectory.
 func ReadClusterFile(dataDirectory string) (*ClusterFile, error) {
 	var cluster ClusterFile
-	if err := readJSON(filepath.Join(dataDirectory, ClusterFileName), &cluster); err != nil {
+	err := readJSON(filepath.Join(dataDirectory, ClusterFileName), &cluster)
+	if err == nil {
+		err = checkLocked(dataDirectory) // A copy of the directory has the file too, with the addresses of the original.
+	}
+	if err != nil {
 		return nil, fmt.Errorf("no cluster is running in %s: %w", dataDirectory, err)
 	}
 	return &cluster, nil

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,7 @@ import (
 const (
 	layoutFileName = "layout.json"
 	layoutFormat   = 1
+	lockTimeout    = time.Second
 	// DefaultStoreCount is the number of store nodes in a new data directory.
 	DefaultStoreCount = 3
 )
@@ -38,10 +40,33 @@ func lockDataDirectory(directory string) (*os.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	// checkLocked holds the lock for a moment.
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(readinessPollInterval) {
+		if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil || time.Now().After(deadline) {
+			break
+		}
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("--data-dir %s is in use by another cluster: %w", directory, err), lock.Close())
 	}
 	return lock, nil
+}
+
+// checkLocked returns an error unless a launcher holds the lock of directory.
+func checkLocked(directory string) error {
+	lock, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	switch err := unix.Flock(int(lock.Fd()), unix.LOCK_SH|unix.LOCK_NB); {
+	case errors.Is(err, unix.EWOULDBLOCK):
+		return nil
+	case err != nil:
+		return err
+	default:
+		return fmt.Errorf("its %s is from a copied or killed `playhead up`", ClusterFileName)
+	}
 }
 
 // HasStore reports whether a cluster has been started in directory.

@@ -31,9 +31,12 @@ func TestClientPrefersTheLatestIncarnationToAConfiguredAddress(t *testing.T) {
 	for _, oldIncarnation := range []uint64{0, 5} {
 		pool := NewPool(Config{})
 		pool.config.Addresses = []string{"old"}
-		members := []*storepb.Member{{Id: 1, Address: "new", Incarnation: 9}}
+		peer := &storepb.Member{Id: 2, Address: "peer", Incarnation: 3}
+		members := []*storepb.Member{{Id: 1, Address: "new", Incarnation: 9}, peer}
+		pool.connections["peer"] = &Connection{Address: "peer", stop: func() {}}
 		for address, state := range map[string]*storepb.NodeState{
-			"old": {Id: 1, Incarnation: oldIncarnation}, "new": {Id: 1, Incarnation: 9, Members: members},
+			"old": {Id: 1, Incarnation: oldIncarnation, Members: []*storepb.Member{{Id: 1, Address: "old", Incarnation: 5}, peer}},
+			"new": {Id: 1, Incarnation: 9, Members: members, AppliedIndex: 9},
 		} {
 			pool.connections[address] = &Connection{Address: address, stop: func() {}}
 			pool.connections[address].state.Store(state)

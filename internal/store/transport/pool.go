@@ -61,6 +61,9 @@ type Pool struct {
 	connections map[string]*Connection
 	// pinnedClusterID is the one cluster that a client uses. It is 0 until a node can commit.
 	pinnedClusterID uint64
+	// configuredCount is the most configured addresses that the current deployment has had.
+	configuredCount int
+	isConnecting    bool
 }
 
 const (
@@ -74,7 +77,7 @@ const (
 // NewPool starts to connect in the background.
 func NewPool(config Config) *Pool {
 	pool := &Pool{
-		config: config, creationTime: time.Now(), connections: map[string]*Connection{},
+		config: config, creationTime: time.Now(), connections: map[string]*Connection{}, isConnecting: true,
 		readHedging: NewHedgePolicy(), packedHedging: NewHedgePolicy(),
 	}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
@@ -89,6 +92,7 @@ func NewPool(config Config) *Pool {
 	for _, address := range config.Addresses {
 		pool.connectLocked(address)
 	}
+	pool.goroutines.Go(pool.finishConnecting)
 	return pool
 }
 
@@ -191,15 +195,12 @@ func (p *Pool) UpdateMembers() {
 	defer func() { p.updateViewLocked(p.GetMembers()) }()
 	var newest *storepb.NodeState
 	connectionByID := map[uint32]*Connection{}
-	for _, connection := range p.connections {
-		state := connection.GetState()
-		if state == nil || p.checkClusterLocked(state) != nil {
-			continue
-		}
+	states := p.collectStatesLocked()
+	for connection, state := range states {
 		if other := connectionByID[state.Id]; other == nil || p.isPreferred(connection, other) {
 			connectionByID[state.Id] = connection
 		}
-		if len(state.Members) > 0 && (newest == nil || state.AppliedIndex > newest.AppliedIndex) {
+		if newest == nil || state.AppliedIndex > newest.AppliedIndex {
 			newest = state
 		}
 	}
@@ -217,9 +218,15 @@ func (p *Pool) UpdateMembers() {
 			}
 		}
 		used = append(used, connection)
+		if state := connection.GetState(); state != nil && states[connection] == nil && !isSameDeployment(state, newest) {
+			connection = &Connection{Address: connection.Address, calls: map[uint64]*Call{}} // The member is unreachable.
+		}
 		members[offset] = Member{
 			ID: model.NodeID(member.Id), IsLost: member.IsLost, IsDraining: member.IsDraining, Connection: connection,
 		}
+	}
+	if newest.AppliedIndex > 0 {
+		p.configuredCount = max(p.configuredCount, p.countConfiguredAddressesLocked(newest))
 	}
 	p.newestState.Store(newest)
 	p.members.Store(&members)

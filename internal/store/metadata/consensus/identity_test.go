@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -132,4 +133,24 @@ func TestOneOfTwoNodesExitsOnAForeignDirectoryWithoutServingIt(t *testing.T) {
 			require.Empty(t, c.nodes[2].runErr)
 		})
 	}
+}
+
+func TestCopyAtTheAddressOfARemovedNodeStaysApart(t *testing.T) {
+	t.Parallel()
+	live, copied := createClusterAndCopy(t)
+	ctx := live.newContext()
+	_, err := live.nodes[1].Propose(ctx, index.SetDraining{Nodes: model.NewNodeSet(3), IsDraining: true})
+	require.NoError(t, err)
+	_, err = live.nodes[1].Propose(ctx, index.CompleteRepair{MembershipIndex: live.nodes[1].GetIndex().GetState().MembershipIndex})
+	require.NoError(t, err)
+	for _, id := range []model.NodeID{1, 2} {
+		live.waitForStatus(id, func(consensus.Status) bool { return live.nodes[id].GetIndex().GetState().RemovedNodes != 0 })
+	}
+	live.stopNodes(3)
+	copied.listeners[3] = live.listeners[3]
+	copied.startNodes(1, 2, 3)
+	copied.commitTitle(3, 1)
+	time.Sleep(500 * time.Millisecond) // The live nodes send a notice every 50 ms.
+	copied.requireOwnMembers()
+	live.requireOwnMembers()
 }

@@ -17,8 +17,8 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 		return false
 	}
 	notice := message.GetRemovalNotice()
-	if notice != nil && message.GetClusterId() != r.clusterID {
-		return false // The address of a removed node may be used for a new store.
+	if notice != nil && (message.GetClusterId() != r.clusterID || r.isFromOtherDeployment(notice)) {
+		return false // The address of a removed node may be used for a new store, or for a copy of this one.
 	}
 	if message.GetRefusal() != nil {
 		r.handleRefusal(message)

@@ -12,9 +12,35 @@ import (
 func (r *Replica) notifyRemovedNodes() {
 	if r.tick%pollTicks == 0 && r.hasReplayed && r.state.GetMemberSet().Contains(r.ID) {
 		for _, id := range r.state.RemovedNodes.ListIDs() {
-			r.sendMessage(id, newRemovalNotice(false))
+			notice := newRemovalNotice(false)
+			notice.GetRemovalNotice().Addresses = r.listMemberAddresses()
+			r.sendMessage(id, notice)
 		}
 	}
+}
+
+func (r *Replica) listMemberAddresses() []string {
+	addresses := make([]string, model.MaxNodeCount+1)
+	for _, id := range (r.state.GetMemberSet() &^ r.state.LostNodes).ListIDs() {
+		addresses[id] = r.getAddress(id)
+	}
+	return addresses
+}
+
+// isFromOtherDeployment reports whether the sender of notice has most of the nodes that both know at other addresses. Then
+// one side is a copy that runs beside the store, and not a restore of it, although it uses the address of a removed node.
+func (r *Replica) isFromOtherDeployment(notice *consensuspb.RemovalNotice) bool {
+	balance := 0
+	for id, address := range notice.GetAddresses()[:min(len(notice.GetAddresses()), len(r.peers))] {
+		switch own := r.getAddress(model.NodeID(id)); {
+		case address == "" || own == "" || model.NodeID(id) == r.ID:
+		case address == own:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance < 0
 }
 
 func newRemovalNotice(isReply bool) *consensuspb.Message {

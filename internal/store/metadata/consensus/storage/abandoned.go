@@ -33,7 +33,8 @@ func (s *Storage) checkAbandoned() error {
 	case err != nil:
 		return err
 	default:
-		return fmt.Errorf("%w; start it with an empty directory or, to undo the restore, erase the restored nodes and delete %s",
+		return fmt.Errorf("%w; to keep this node's newer data, stop and erase the restored nodes and delete %s; "+
+			"to keep the restore, start this node with an empty directory",
 			ErrAbandoned, s.getAbandonedMarkerPath())
 	}
 }
