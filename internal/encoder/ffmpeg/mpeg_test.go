@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -124,4 +127,28 @@ func TestLastFrameOfSlowReorderedVideoIsKept(t *testing.T) {
 	slides := signal{extension: "ts", options: h264Options + "-an -frames:v 33", videoFilter: "setpts='N+49*max(N-29,0)'"}
 	title := probeTitle(t, slides.generateSource(t))
 	require.Equal(t, listNumbers(0, 33), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
+}
+
+func TestTeletextClockDoesNotHideAJump(t *testing.T) {
+	t.Parallel()
+	// AC-3 packets stand for teletext, which has the same stream ID.
+	const options, teletextPID = h264Options + "-c:a ac3 -output_ts_offset ", 0x101
+	data := slices.Concat(
+		recordingPart{0, 12, options + "10"}.generateSource(t, "ts"), recordingPart{12, 12, options + "622"}.generateSource(t, "ts"))
+	for _, packet := range bytes.Split(data, []byte{0, 0, 1, 0xBD})[1:] {
+		packet[ptsByte-4] ^= higherMask
+	}
+	layout, _, err := mpeg.ScanLayout(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), &media.Description{
+		Format: media.FormatMPEGTS, Listed: []media.ListedStream{{ID: teletextPID, Type: "subtitle", Codec: "dvb_teletext"}},
+	})
+	require.NoError(t, err)
+	require.Len(t, layout.Spans, 2)
+}
+
+// The first frame after the pause starts in the packet of an earlier one, and so has no PTS.
+func TestPauseOfAProgramStreamHoldsTheFrameBeforeIt(t *testing.T) {
+	t.Parallel()
+	const options = `-vf select=lt(mod(t\,4)\,2),scale=320:180:flags=neighbor -fps_mode vfr -c:v mpeg2video -q:v 3`
+	title := probeTitle(t, recordingPart{0, 10, options}.generateSource(t, "mpg"))
+	require.Equal(t, []int{49}, slices.Compact(title.decodeSegment(t, 1)))
 }

@@ -51,7 +51,8 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 		setFrameRate(s.Description.Video, cmp.Or(report.AverageFrameRate, report.BaseFrameRate)) // The bitstream states the former.
 		return s.countFrames(ctx)
 	}
-	if mayHaveUnorderedTimestamps(report) && (!isMPEGVideo || !s.Description.IsMPEG()) {
+	if mayHaveUnorderedTimestamps(report) && hasNominalRate(report, s.Description.Video) &&
+		(!isMPEGVideo || !s.Description.IsMPEG()) {
 		return s.checkTimestampOrder(ctx)
 	}
 	return nil
@@ -101,6 +102,14 @@ func mayHaveUnorderedTimestamps(report *streamReport) bool {
 		}
 	}
 	return report.ReorderDepth > 0 && report.hasPredictedPackets()
+}
+
+// hasNominalRate reports whether counting the first frames, whose PTS rise, gives about their times.
+func hasNominalRate(report *streamReport, video *media.Video) bool {
+	const maxDrift = 2 * time.Second
+	first, last := report.packets[0], report.packets[len(report.packets)-1]
+	counted := time.Duration(len(report.packets)-1) * video.SourceFrameDuration
+	return report.convertTimestamp(*last.PTS-*first.PTS) < counted+max(counted/2, maxDrift)
 }
 
 func (s *streamReport) hasPredictedPackets() bool {

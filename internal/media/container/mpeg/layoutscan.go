@@ -21,6 +21,11 @@ type LateStream struct {
 // ScanLayout returns the layout of source, and the streams that description lacks.
 func ScanLayout(source *io.SectionReader, description *media.Description) (layout Layout, lateStreams []LateStream, err error) {
 	s := &search{source: source, isTransport: description.Format == media.FormatMPEGTS, firstOffsets: map[int64]int64{}}
+	for _, stream := range description.Listed {
+		if stream.Codec != "" && stream.Type != "video" && stream.Type != "audio" {
+			s.ignoredIDs = append(s.ignoredIDs, stream.ID)
+		}
+	}
 	bounds, err := s.findSpans()
 	if len(bounds) == 0 || err != nil {
 		return layout, nil, err

@@ -16,6 +16,8 @@ const (
 	intraPicture, bidirectionalPicture                  = 1, 3
 	// videoHeaderBytes covers a start code and the fields after it that are parsed.
 	videoHeaderBytes = 10
+	// minPauseSeconds exceeds the error of a time that is inferred from frame durations.
+	minPauseSeconds = 0.25
 )
 
 // frameRates is indexed by frame_rate_code. The codes from 9 on are conventions of some encoders.
@@ -31,6 +33,8 @@ type elementaryStream struct {
 type packetTimestamp struct {
 	offset  int
 	seconds float64
+	// delaySeconds is the distance from the DTS.
+	delaySeconds float64
 }
 
 // frame is a frame picture or two field pictures.
@@ -41,6 +45,8 @@ type frame struct {
 	hasSequenceHeader, lacksSecondField   bool
 	// seconds is the presentation time, or NaN.
 	seconds, durationSeconds float64
+	// delaySeconds is that of the frame's packetTimestamp. flushSeconds is the decode time of the next reference frame, or NaN.
+	delaySeconds, flushSeconds float64
 }
 
 // frameParser splits a stream into frames, from the first sequence header on.
@@ -71,7 +77,7 @@ func (p *frameParser) addHeader(offset int, code byte, body []byte) {
 		}
 		if code == pictureCode {
 			p.next.pictureStart, p.next.lastPictureStart, p.next.pictureType = offset, offset, body[1]>>3&7
-			p.next.seconds, p.next.durationSeconds = math.NaN(), 1/p.frameRate
+			p.next.seconds, p.next.flushSeconds, p.next.durationSeconds = math.NaN(), math.NaN(), 1/p.frameRate
 			p.frames, p.next = append(p.frames, *p.next), nil
 		}
 	}
@@ -105,7 +111,7 @@ func (s *elementaryStream) parseFrames() []frame {
 		for current := &parser.frames[index]; len(timestamps) > 0 && timestamps[0].offset <= current.lastPictureStart; {
 			// Muxers disagree about a packet that starts within the headers of a frame.
 			if timestamps[0].offset <= current.start {
-				current.seconds = timestamps[0].seconds
+				current.seconds, current.delaySeconds = timestamps[0].seconds, timestamps[0].delaySeconds
 			}
 			timestamps = timestamps[1:]
 		}
@@ -120,6 +126,7 @@ func (s *elementaryStream) listSamples(reference time.Duration) (samples []conta
 	lastSkippedPicture := bytes.LastIndex(s.data[:firstSequence], pictureStartCode)
 	s.timestamps = slices.DeleteFunc(s.timestamps, func(t packetTimestamp) bool { return t.offset <= lastSkippedPicture })
 	frames := s.parseFrames()
+	setFlushTimes(frames)
 	if !interpolateTimes(sortByPresentation(frames)) {
 		return nil
 	}
@@ -135,6 +142,19 @@ func (s *elementaryStream) listSamples(reference time.Duration) (samples []conta
 		})
 	}
 	return samples
+}
+
+// setFlushTimes sets frame.flushSeconds. A reference frame is presented when the next one is decoded.
+func setFlushTimes(frames []frame) {
+	var previous *frame
+	for index := range frames {
+		if current := &frames[index]; current.pictureType != bidirectionalPicture {
+			if previous != nil && current.delaySeconds > 0 {
+				previous.flushSeconds = current.seconds - current.delaySeconds
+			}
+			previous = current
+		}
+	}
 }
 
 // sortByPresentation delays each reference frame until the next one.
@@ -155,8 +175,10 @@ func interpolateTimes(presented []*frame) bool {
 		presented[index].seconds = presented[index+1].seconds - presented[index].durationSeconds
 	}
 	for index := max(first, 0) + 1; index < len(presented); index++ {
-		if previous := presented[index-1]; math.IsNaN(presented[index].seconds) {
-			presented[index].seconds = previous.seconds + previous.durationSeconds
+		if previous, current := presented[index-1], presented[index]; math.IsNaN(current.seconds) {
+			if current.seconds = previous.seconds + previous.durationSeconds; current.flushSeconds > current.seconds+minPauseSeconds {
+				current.seconds = current.flushSeconds
+			}
 		}
 	}
 	return first >= 0

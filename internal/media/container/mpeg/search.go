@@ -43,6 +43,8 @@ type search struct {
 	ticksPerByte   float64
 	bisectionCount int
 	spans          []Span
+	// ignoredIDs holds the streams that are neither video nor audio. Teletext, for one, can have another clock.
+	ignoredIDs []int64
 
 	mutex sync.Mutex
 	// firstOffsets maps the ID of each stream to its earliest header that was read.
@@ -87,7 +89,9 @@ func (s *search) findSpans() (bounds []header, err error) {
 // readHeaders returns the bytes and the headers in [start, end).
 func (s *search) readHeaders(start, end int64) ([]byte, []header, error) {
 	data, err := readRange(s.source, start, end)
-	headers := identifyHeaders(data, start, s.isTransport)
+	headers := slices.DeleteFunc(identifyHeaders(data, start, s.isTransport), func(h header) bool {
+		return slices.Contains(s.ignoredIDs, h.id)
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, h := range headers {

@@ -68,7 +68,8 @@ func readElementaryStream(
 			return true
 		}
 		if !math.IsNaN(seconds) {
-			stream.timestamps = append(stream.timestamps, packetTimestamp{offset: len(stream.data), seconds: seconds})
+			stream.timestamps = append(stream.timestamps,
+				packetTimestamp{offset: len(stream.data), seconds: seconds, delaySeconds: measureReorderDelay(packet)})
 		}
 		if stream.data = append(stream.data, findPayload(packet)...); seconds > (end - reference).Seconds() {
 			laterCount++
@@ -76,4 +77,12 @@ func readElementaryStream(
 		return laterCount < 2 // One reference picture can precede the B-pictures of an earlier time.
 	})
 	return stream, err
+}
+
+// measureReorderDelay returns how many seconds the DTS of a packet that has a PTS precedes it.
+func measureReorderDelay(packet []byte) float64 {
+	var head [maxHeaderBytes]byte
+	copy(head[:], packet)
+	h := header{fields: findTimestampFields(head[:])}
+	return float64(subtractTimestamps(h.getPresentationTime(), h.getDecodeTime())) / ticksPerSecond
 }
