@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -205,4 +207,31 @@ func TestPurgeDoesNotWaitForATierThatOnlyAMinorityHas(t *testing.T) {
 	require.Empty(t, versions)
 	c.retireTitle("a")
 	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
+}
+
+func TestStatusNamesEveryDamagedPackAlsoAfterARestart(t *testing.T) {
+	c, directory := startColdCluster(t)
+	c.moveEntries(slices.Concat(c.publishTitle("a", 1), c.publishTitle("b", 1), c.publishTitle("c", 1)))
+	c.waitUntilNoPackIsOrphaned(directory)
+	missing := map[string][]byte{}
+	for _, path := range listPackFiles(directory) {
+		data, err := os.ReadFile(path)
+		require.NoError(t, errors.Join(err, os.Remove(path)))
+		missing[path] = data
+	}
+	require.EqualValues(t, 3, c.verifyStore().UnreadableCount)
+	stopNodes(c.nodes...)
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	c.waitUntil(func() bool {
+		advice := strings.Join(c.getStatus().Advice, "\n")
+		for path, data := range missing {
+			if strings.Contains(advice, filepath.Base(path)) {
+				writeFile(t, path, data)
+				delete(missing, path)
+			}
+		}
+		return len(missing) == 0
+	}, "the status has named all packs")
+	c.waitForNoAdvice()
 }

@@ -47,6 +47,7 @@ const (
 	reclaimQueueName       = "reclaim-queue.v1"
 	coldLocationName       = "cold-location.v1"
 	suspectFilesName       = "suspect-files.v1"
+	damagedPacksName       = "damaged-packs.v1"
 	watchBacklogName       = "watch-backlog.v1"
 	maxCachedRetiredTitles = 100_000
 	drainTimeout           = time.Second
@@ -197,6 +198,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	s.coldTier, err = cold.New(cold.Config{
 		Location: config.ColdTier, ID: config.ID, Consensus: s.consensus, Pool: s.writer.Pool, Exchange: s.exchange,
 		LocationRecordPath:  filepath.Join(config.DataDirectory, coldLocationName),
+		DamagedPacksPath:    filepath.Join(config.DataDirectory, damagedPacksName),
 		RecordWatchedTitles: s.hub.RecordAllTitles, LoadRetentionPolicy: s.loadRetentionPolicy,
 		Logger: s.logger, Metrics: environment.Metrics,
 	})

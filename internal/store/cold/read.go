@@ -12,7 +12,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -81,7 +80,7 @@ func (t *Tier) readPack(
 		return err
 	})
 	if errors.Is(err, ErrDamaged) && t.isReferenced(packed) {
-		t.recordDamage(packed)
+		t.damage.addEntry(packed)
 	}
 	return err
 }
@@ -125,29 +124,4 @@ func (t *Tier) isMissingOrTruncated(ctx context.Context, pack model.Pack) (isInc
 func (t *Tier) isReferenced(packed model.Entry) bool {
 	current, _ := t.index.Lookup(packed.Key)
 	return current.Pack != nil && *current.Pack == *packed.Pack
-}
-
-type damagedEntry struct {
-	model.Entry
-	advice string
-}
-
-func (t *Tier) recordDamage(packed model.Entry) {
-	command := "playhead purge --unreadable"
-	if title, _ := t.index.GetTitle(packed.Key.Title); title.ID != "" {
-		command += " --ids -- " + title.ID // Without a title, the command reads the whole tier.
-	}
-	t.damagedEntry.Store(&damagedEntry{packed, fmt.Sprintf(
-		"%s is missing or damaged in the cold tier: restore it, or run `%s`", t.formatPackName(packed.Pack.PackName), command)})
-}
-
-// runDamageChecks clears damagedEntry once its pack is restored or purged.
-func (t *Tier) runDamageChecks(ctx context.Context) {
-	for wait.Sleep(ctx, checkInterval) == nil {
-		if damaged := t.damagedEntry.Load(); damaged != nil {
-			if _, _, err := t.ReadObject(ctx, damaged.Entry, true); err == nil || !t.isReferenced(damaged.Entry) {
-				t.damagedEntry.CompareAndSwap(damaged, nil)
-			}
-		}
-	}
 }

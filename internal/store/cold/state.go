@@ -46,8 +46,8 @@ func (t *Tier) ListAdvice() (advice []string) {
 			advice = append(advice, fmt.Sprintf("store node %d cannot use the cold tier: %v", t.ID, *failure))
 		}
 	}
-	if damaged := t.damagedEntry.Load(); damaged != nil && t.checkSharedLocation() == nil {
-		advice = append(advice, damaged.advice)
+	if damage := t.describeDamage(); damage != "" && t.checkSharedLocation() == nil {
+		advice = append(advice, damage)
 	}
 	return advice
 }

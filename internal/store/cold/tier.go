@@ -55,10 +55,12 @@ type Config struct {
 	Location string
 	// LocationRecordPath is the local file that holds Location once a majority has shared the tier there.
 	LocationRecordPath string
-	ID                 model.NodeID
-	Consensus          *consensus.Node
-	Pool               *transport.Pool
-	Exchange           *transport.Server
+	// DamagedPacksPath is the local file that keeps the damaged packs across a restart.
+	DamagedPacksPath string
+	ID               model.NodeID
+	Consensus        *consensus.Node
+	Pool             *transport.Pool
+	Exchange         *transport.Server
 	// RecordWatchedTitles commits the current time for each title that is watched on this node.
 	RecordWatchedTitles func(context.Context) error
 	LoadRetentionPolicy func() (*storepb.RetentionPolicy, error)
@@ -82,8 +84,7 @@ type Tier struct {
 	locationFailure atomic.Pointer[error]
 	// expectsMarker is storepb.ColdTierState.ExpectsMarker.
 	expectsMarker atomic.Bool
-	// damagedEntry is the latest entry that a read found damaged, or nil.
-	damagedEntry atomic.Pointer[damagedEntry]
+	damage        damageQueue
 	// movingPacks is the set of the model.PackName values whose moves are in progress.
 	movingPacks sync.Map
 	// keptPacks is the set of the model.PackName values for which model.KeptPackMessage was logged.
@@ -144,6 +145,9 @@ func New(config Config) (*Tier, error) {
 		t.reachability.Load().cancel(errNotConfigured)
 	}
 	recordResult(&t.locationFailure, errUncheckedLocation)
+	if err := t.damage.loadEntries(config.DamagedPacksPath); err != nil {
+		t.Logger.Warn("could not load the list of damaged packs, which `playhead verify` finds again", "error", err)
+	}
 	t.registerMetrics()
 	return t, errors.Join(err, t.loadLocationRecord())
 }

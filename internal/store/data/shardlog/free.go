@@ -20,7 +20,7 @@ func (l *Log) FreeRecord(record Record) error {
 	}
 	file, err := os.OpenFile(l.getPath(extent.File), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return l.checkDirectory()
 	} else if err != nil {
 		return err
 	}

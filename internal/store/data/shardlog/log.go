@@ -41,6 +41,7 @@ type fileState struct {
 // Log is the shard storage of one node. It is safe for concurrent use.
 type Log struct {
 	directory      string
+	directoryInfo  fs.FileInfo
 	allocatedBytes atomic.Int64
 	queuedBytes    atomic.Int64
 	// Small shards have their own queue, so that they never wait for a large write.
@@ -80,7 +81,10 @@ func Open(directory string) (*Log, error) {
 	return log, nil
 }
 
-func (l *Log) loadFileStates() error {
+func (l *Log) loadFileStates() (err error) {
+	if l.directoryInfo, err = os.Stat(l.directory); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(l.directory)
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ type Extent struct {
 	size int64
 	// isWholeFile means that the file cannot grow.
 	isWholeFile bool
+	// missingBytes makes the extent of a file that has come back differ from that of its absence.
+	missingBytes int64
 }
 
 // ListFiles returns the files of the log in no particular order.
@@ -60,7 +62,7 @@ func (l *Log) TakeFilesWithOrphans() (files []FileID) {
 func (l *Log) GetExtent(id FileID) Extent {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return Extent{File: id, size: l.files[id].size, isWholeFile: !l.files[id].isOpen}
+	return Extent{File: id, size: l.files[id].size, isWholeFile: !l.files[id].isOpen, missingBytes: l.files[id].missingBytes}
 }
 
 // Reclaim frees every block of extent that overlaps no record for which isLive
@@ -69,13 +71,15 @@ func (l *Log) GetExtent(id FileID) Extent {
 func (l *Log) Reclaim(extent Extent, isLive func(Record) (bool, error)) error {
 	file, err := os.OpenFile(l.getPath(extent.File), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		l.reportDamage(extent.File)
-		l.forgetFile(extent.File)
-		return nil
+		l.reportDamage(extent.File) // Its state stays, because the file may come back.
+		return l.checkDirectory()
 	} else if err != nil {
 		return err
 	}
 	defer file.Close()
+	if extent, err = l.checkExtent(extent, file); err != nil {
+		return err
+	}
 	scanner := &extentScanner{log: l, file: file, extent: extent, buffer: make([]byte, searchBytes)}
 	liveEnd, err := scanner.punchGaps(isLive)
 	if err != nil {
@@ -85,6 +89,30 @@ func (l *Log) Reclaim(extent Extent, isLive func(Record) (bool, error)) error {
 		return scanner.punchHole(liveEnd, extent.size)
 	}
 	return l.removeFile(extent.File)
+}
+
+// checkExtent fails if file lacks a part of extent, because a scan could then miss live records.
+// It registers a file that was absent when the log was opened, and returns the extent of that.
+func (l *Log) checkExtent(extent Extent, file *os.File) (Extent, error) {
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+	case info.Size() < extent.size:
+		err = fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), info.Size(), extent.size)
+	case extent.size == 0 && extent.isWholeFile:
+		extent.size = info.Size()
+		l.updateFile(extent.File, func(state *fileState) { state.size, state.allocatedBytes = info.Size(), getAllocatedBytes(info) })
+	}
+	return extent, err
+}
+
+// checkDirectory fails unless the log's directory is the one that it opened. Only there is a missing file an erased one.
+func (l *Log) checkDirectory() error {
+	info, err := os.Stat(l.directory)
+	if err == nil && !os.SameFile(info, l.directoryInfo) {
+		return fmt.Errorf("%s is not the directory that the node opened: mount that, or restart the node", l.directory)
+	}
+	return err
 }
 
 // removeFile accepts a missing file, because Reclaim and FreeRecord can both find it empty.

@@ -2,6 +2,8 @@ package shardlog
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"os"
 	"slices"
 )
@@ -16,6 +18,9 @@ func (r Record) GetSettledBytes() int64 {
 
 // ReclaimExcept is Reclaim for a file that cannot be read. live must hold every record of extent that is referenced.
 func (l *Log) ReclaimExcept(extent Extent, live []Record) error {
+	if _, err := os.Lstat(l.getPath(extent.File)); errors.Is(err, fs.ErrNotExist) {
+		return l.checkDirectory()
+	}
 	if len(live) == 0 && extent.isWholeFile {
 		return l.removeFile(extent.File)
 	}

@@ -1,0 +1,62 @@
+package shardlog
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFileThatWasAbsentKeepsItsLiveRecordsAndLosesTheOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		// movesDirectory is an unmount, and leavesMountPoint one that leaves an empty directory.
+		movesDirectory, leavesMountPoint, reopensLog bool
+	}{
+		"file":                     {},
+		"directory":                {movesDirectory: true},
+		"mount point":              {movesDirectory: true, leavesMountPoint: true},
+		"file absent at the start": {reopensLog: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, awayPath := filepath.Join(t.TempDir(), "shards"), filepath.Join(t.TempDir(), "away")
+			log := openLog(t, directory)
+			records := appendShards(t, log, 10_000, 10_000)
+			log.Close()
+			file := records[0].Address.GetFile()
+			reclaimFile := func() error {
+				return log.Reclaim(log.GetExtent(file), func(record Record) (bool, error) { return record == records[0], nil })
+			}
+			movedPath := log.getPath(file)
+			if test.movesDirectory {
+				movedPath = directory
+			}
+			require.NoError(t, os.Rename(movedPath, awayPath))
+			if test.leavesMountPoint {
+				require.NoError(t, os.Mkdir(directory, 0o700))
+			} else if test.reopensLog {
+				log = openLog(t, directory)
+				log.Close()
+			}
+			for _, err := range []error{reclaimFile(), log.FreeRecord(records[1]), log.ReclaimExcept(log.GetExtent(file), nil)} {
+				require.Equal(t, test.movesDirectory, err != nil, err)
+			}
+			require.NoError(t, os.RemoveAll(movedPath))
+			require.NoError(t, os.Rename(awayPath, movedPath))
+			require.NoError(t, reclaimFile())
+			_, err := log.Read(records[0])
+			require.NoError(t, err)
+			_, err = log.Read(records[1])
+			require.ErrorIs(t, err, ErrCorrupt)
+		})
+	}
+}
+
+func TestIncompleteFileIsNotReclaimedByAScan(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	file := appendShards(t, log, 10_000)[0].Address.GetFile()
+	log.Close()
+	require.NoError(t, os.Truncate(log.getPath(file), 0)) // A copy of the file has only begun.
+	require.Error(t, log.Reclaim(log.GetExtent(file), func(Record) (bool, error) { return true, nil }))
+	require.FileExists(t, log.getPath(file))
+}
