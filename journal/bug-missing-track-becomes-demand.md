@@ -5,5 +5,5 @@
 - **Cause:** a request moves the estimated playhead, and its demand, to its track before the track is checked.
 - **Fix:** the estimate ignores a track that the manifest of its demand lacks. Reading the manifest first was rejected, because cached
   segments need none.
-- **Cost:** a session keeps a reference to its title's manifest; not measured.
+- **Cost:** a list of tracks for each statement and held request; not measured.
 - **Test:** `TestRequestForAMissingTrackIsNoDemand` in internal/gateway/httpapi.

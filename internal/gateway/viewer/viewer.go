@@ -45,19 +45,21 @@ type Title struct {
 	SourceCosts segment.SourceCosts
 	// CopiedAudio lists the tracks that have segment.TrackInfo.CopiesPackets.
 	CopiedAudio []segment.Track
-	// manifest is nil if it is unknown.
-	manifest *segment.Manifest
+	// tracks lists the encoded tracks, or is nil if they are unknown. A reference to the manifest would keep it in memory.
+	tracks []segment.Track
 }
 
 func (t *Title) lacksTrack(key segment.Key) bool {
-	return t.manifest != nil && t.TitleVersion == key.Title && t.manifest.FindTrack(key.Track) == nil
+	return t.tracks != nil && t.TitleVersion == key.Title && !slices.Contains(t.tracks, key.Track)
 }
 
 // NewTitle returns the Title of a probed version.
 func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
-	title := Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts, manifest: manifest}
+	title := Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts}
+	title.tracks = make([]segment.Track, len(manifest.Tracks))
 	for index := range manifest.Tracks {
-		if track := &manifest.Tracks[index]; track.CopiesPackets {
+		track := &manifest.Tracks[index]
+		if title.tracks[index] = track.Track; track.CopiesPackets {
 			title.CopiedAudio = append(title.CopiedAudio, track.Track)
 		}
 	}
