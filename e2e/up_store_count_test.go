@@ -17,7 +17,11 @@ func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
 	require.Contains(t, runProgram(t, playheadPath, "store", "remove", "--data-dir", directory, "2"), "named store-1 (--id 2)")
 	require.NoError(t, cluster.Stop())
 	requireStartFailure(t, "a store of 2 nodes", directory, buildFakeArguments("--stores=1")...)
-	for _, test := range []struct{ count, expected string }{{"2", "any 0 of 2 nodes"}, {"3", "any 1 of 3 nodes"}} {
+	for _, test := range []struct{ count, expected string }{
+		{"3", "any 0 of 2 nodes"}, // The count from before the removal does not undo it.
+		{"2", "any 0 of 2 nodes"},
+		{"3", "any 1 of 3 nodes"},
+	} {
 		cluster = startClusterIn(t, directory, buildFakeArguments("--stores="+test.count)...)
 		require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", directory), test.expected)
 		require.NoError(t, cluster.Stop())

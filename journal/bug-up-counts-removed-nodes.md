@@ -9,6 +9,10 @@
 **Fix:** Once the store answers, `up` adds its removed nodes to the requested count. It starts again with more IDs if
 necessary, and refuses a count below that of the members.
 
-**Cost:** A growth after a removal starts the cluster twice. The old count, passed after a removal, grows the store again.
+**Failed attempt:** The first version also grew the store when the command from before the removal was repeated, as a service
+manager does. `layout.json` now has the last requested count in an optional field, and an unchanged count only prints the
+number of members.
+
+**Cost:** A growth after a removal starts the cluster twice.
 
 **Test:** `TestUpCountsMembersAndNotRemovedNodes`.

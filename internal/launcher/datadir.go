@@ -25,6 +25,8 @@ type layout struct {
 	Format int `json:"format"`
 	// StoreCount is the highest node ID. Removed nodes keep being started, because a restore can make them members again.
 	StoreCount int `json:"stores"`
+	// RequestedCount is the latest --stores that the store has matched. It is 0 while that equals StoreCount.
+	RequestedCount int `json:"requested,omitempty"`
 	// IsCreating is true until the store exists. From then on, empty node directories are an error.
 	IsCreating bool `json:"creating,omitempty"`
 	// IsGrowing is true until all StoreCount nodes are members and hold their share of the old segments.
@@ -91,6 +93,7 @@ func resolveLayout(directory string, requestedStoreCount int) (layout, error) {
 	case requestedStoreCount <= stored.StoreCount:
 		return stored, nil
 	default:
+		stored.RequestedCount = cmp.Or(stored.RequestedCount, stored.StoreCount)
 		stored.StoreCount, stored.IsGrowing = requestedStoreCount, true
 	}
 	return stored, writeLayout(directory, stored)

@@ -114,17 +114,25 @@ func (l *launcher) checkStoreCount(ctx context.Context, store *admin.Client, rep
 		return err
 	}
 	removedCount := store.GetRemovedNodes().Len()
+	previousCount, memberCount := cmp.Or(l.layout.RequestedCount, l.layout.StoreCount), l.layout.StoreCount-removedCount
 	switch highestID := l.requestedStoreCount + removedCount; {
+	case highestID == l.layout.StoreCount && l.requestedStoreCount == previousCount:
+		return nil
 	case highestID == l.layout.StoreCount:
+		l.layout.RequestedCount = l.requestedStoreCount
+		return writeLayout(l.config.DataDirectory, l.layout)
+	case highestID > l.layout.StoreCount && l.requestedStoreCount == previousCount: // A repeated command must not undo a removal.
+		l.printf("--stores is still %d, but `playhead store remove` has left %d nodes; to grow again, start once with --stores %[2]d",
+			l.requestedStoreCount, memberCount)
 		return nil
 	case highestID < l.layout.StoreCount:
 		return fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
-			l.requestedStoreCount, l.config.DataDirectory, l.layout.StoreCount-removedCount)
+			l.requestedStoreCount, l.config.DataDirectory, memberCount)
 	case highestID > model.MaxNodeCount:
 		return fmt.Errorf("--stores is %d, expected at most %d, because the IDs of %d removed nodes cannot be used again",
 			l.requestedStoreCount, model.MaxNodeCount-removedCount, removedCount)
 	default:
-		l.layout.StoreCount, l.layout.IsGrowing = highestID, true
+		l.layout.StoreCount, l.layout.RequestedCount, l.layout.IsGrowing = highestID, l.requestedStoreCount, true
 		return cmp.Or(writeLayout(l.config.DataDirectory, l.layout), errLayoutChanged)
 	}
 }
