@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/bench/workload"
+	"github.com/dimora/playhead/internal/credential/keyfile"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/profile"
 )
@@ -143,6 +144,7 @@ func (g *gatewayFlags) openGateways() (*load.Gateways, error) {
 	}
 	token, err := os.ReadFile(g.tokenPath)
 	if err != nil {
+		err = cmp.Or(keyfile.CheckPath(g.tokenPath), err)
 		return nil, fmt.Errorf("--token-file: %w", err)
 	}
 	return load.NewGateways(g.baseURLs, strings.Trim(string(token), "\ufeff \t\r\n"))

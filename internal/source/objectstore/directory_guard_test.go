@@ -109,3 +109,16 @@ func TestAbandonedCallsEndAndLeaveTheBufferAlone(t *testing.T) {
 		require.Equal(t, problem.SourceUnavailable, problem.GetCode(listErr))
 	})
 }
+
+func TestDirectoriesOfNodesFollowTheirContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, isStrict := range []bool{false, true} {
+		store, err := Open(Config{Location: t.TempDir(), IsStrict: isStrict})
+		require.NoError(t, err)
+		require.IsType(t, guardedStore{}, store)
+		store.(guardedStore).guard.threads = nil // No call can start.
+		_, err = store.Stat(ctx, "film.mp4")
+		require.ErrorIs(t, err, context.Canceled)
+	}
+}

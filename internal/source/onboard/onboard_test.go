@@ -174,7 +174,9 @@ func TestWrongTitleKeyIsNamedAndReplaced(t *testing.T) {
 
 	f.config.ChecksAllKeys = true
 	require.Equal(t, map[string]Outcome{"film": Failed, "intact": Skipped}, f.runOnboarding())
-	f.config.GetKeys = getRightKeys
+	f.config.GetKeys, f.config.ChunkPattern = getRightKeys, "mistyped-*"
+	require.Equal(t, map[string]Outcome{"film": Failed, "intact": Skipped}, f.runOnboarding())
+	f.config.ChunkPattern = "part-*"
 	require.Equal(t, map[string]Outcome{"film": Written, "intact": Skipped}, f.runOnboarding())
 	_, err = f.readTitle("film.playhead")
 	require.NoError(t, err)
