@@ -726,8 +726,10 @@ type Response struct {
 	StaleNodes uint32 `protobuf:"varint,10,opt,name=stale_nodes,json=staleNodes,proto3" json:"stale_nodes,omitempty"`
 	// The index was read after a read barrier. A node that cannot commit answers REFRESH and RELAY without one.
 	HasPassedBarrier bool `protobuf:"varint,30,opt,name=has_passed_barrier,json=hasPassedBarrier,proto3" json:"has_passed_barrier,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The NOT_FOUND of a shard stands for an I/O error or an absent directory, after which the shard may be intact.
+	MayBeTransient bool `protobuf:"varint,31,opt,name=may_be_transient,json=mayBeTransient,proto3" json:"may_be_transient,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -840,6 +842,13 @@ func (x *Response) GetStaleNodes() uint32 {
 func (x *Response) GetHasPassedBarrier() bool {
 	if x != nil {
 		return x.HasPassedBarrier
+	}
+	return false
+}
+
+func (x *Response) GetMayBeTransient() bool {
+	if x != nil {
+		return x.MayBeTransient
 	}
 	return false
 }
@@ -1830,7 +1839,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x12 \x01(\x06R\tprocessId\x12!\n" +
 	"\fpacked_entry\x18\x1e \x01(\fR\vpackedEntry\x12\x1b\n" +
-	"\tcold_name\x18\x1f \x01(\tR\bcoldNameJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xf9\x02\n" +
+	"\tcold_name\x18\x1f \x01(\tR\bcoldNameJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xa3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x17.playhead.store.v1.CodeR\x04code\x12\x18\n" +
@@ -1846,7 +1855,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vstale_nodes\x18\n" +
 	" \x01(\rR\n" +
 	"staleNodes\x12,\n" +
-	"\x12has_passed_barrier\x18\x1e \x01(\bR\x10hasPassedBarrier\"\x8e\x01\n" +
+	"\x12has_passed_barrier\x18\x1e \x01(\bR\x10hasPassedBarrier\x12(\n" +
+	"\x10may_be_transient\x18\x1f \x01(\bR\x0emayBeTransient\"\x8e\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +

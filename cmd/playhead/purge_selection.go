@@ -49,7 +49,7 @@ func (s titleSelection) checkComplete() error {
 	}
 	if len(s.uninspectedTitles) > 0 {
 		errs = append(errs, fmt.Errorf("skipped titles with segments that could not be read: %s; "+
-			"repeat the command once `playhead verify` can read them", formatTitleList(s.uninspectedTitles)))
+			"repeat the command once `playhead verify` can read them, or purge them by name", formatTitleList(s.uninspectedTitles)))
 	}
 	return errors.Join(errs...)
 }

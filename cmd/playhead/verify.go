@@ -60,8 +60,8 @@ func checkAuditComplete(ctx context.Context, store *admin.Client, selector *stor
 	}
 	titles, err := store.ListTitles(ctx, selector)
 	titles = slices.DeleteFunc(titles, func(title *storepb.TitleUsage) bool { return !audit.UncheckedTitles.Contains(title) })
-	return errors.Join(fmt.Errorf("%d of %d segments could not be checked, because a store node or the cold tier is busy or "+
-		"unreachable; repeat the command for %s", audit.UncheckedCount, audit.CheckedCount, formatTitleList(titles)), err)
+	return errors.Join(fmt.Errorf("%d of %d segments could not be checked, because a store node or the cold tier is busy, "+
+		"unreachable or failing; repeat the command for %s", audit.UncheckedCount, audit.CheckedCount, formatTitleList(titles)), err)
 }
 
 func describeAudit(text *report, audit verifyResult) {

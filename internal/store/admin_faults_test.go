@@ -1,6 +1,9 @@
 package store_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -104,4 +107,24 @@ func TestPurgeStopsWaitingForARemovedNode(t *testing.T) {
 		isDraining = isDraining || c.client.SetDraining(c.ctx, []model.NodeID{4}, true) == nil
 	}))
 	require.True(t, c.client.GetRemovedNodes().Contains(4))
+}
+
+func TestShardsBehindAnIOErrorOrAnUnmountAreNotDestroyed(t *testing.T) {
+	c := startCluster(t, 1)
+	entries := c.publishTitle("a", 1)
+	requireUnchecked := func() {
+		destroyed, unread, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
+		require.NoError(t, err)
+		require.Empty(t, destroyed)
+		require.Len(t, unread, 1)
+	}
+	path, awayPath := c.nodes[0].listShardFiles()[0], filepath.Join(c.nodes[0].config.DataDirectory, "away")
+	require.NoError(t, os.Rename(filepath.Dir(path), awayPath))
+	requireUnchecked()
+	require.NoError(t, os.Rename(awayPath, filepath.Dir(path)))
+	// A directory opens like a file, and each read of it fails.
+	require.NoError(t, errors.Join(os.Rename(path, awayPath), os.Mkdir(path, 0o700)))
+	requireUnchecked()
+	require.NoError(t, errors.Join(os.Remove(path), os.Rename(awayPath, path)))
+	c.requireReadable(entries)
 }

@@ -64,10 +64,15 @@ func (c *testCluster) waitForNoAdvice() {
 	c.waitUntil(func() bool { return len(c.getStatus().Advice) == 0 }, "the status has no advice")
 }
 
-// listPackFiles returns all files in the titles' directories below directory.
+// listPackFiles returns all files in directory but the markers and the probes, whose temporary files are empty.
 func listPackFiles(directory string) (paths []string) {
 	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && !strings.HasPrefix(filepath.Base(filepath.Dir(path)), "store-") {
+		if err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), "tier-") {
+			return nil
+		}
+		info, err := entry.Info()
+		isBesideMarker := strings.HasPrefix(filepath.Base(filepath.Dir(path)), "store-")
+		if isProbe := isBesideMarker && strings.HasPrefix(entry.Name(), ".tmp-") && (err != nil || info.Size() == 0); !isProbe {
 			paths = append(paths, path)
 		}
 		return nil

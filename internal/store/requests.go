@@ -164,7 +164,9 @@ func (s *server) readShard(key segment.Key, request *storepb.Request) *storepb.R
 		Size: int(min(request.Size, storepb.MaxObjectBytes)),
 	})
 	if errors.Is(err, shardlog.ErrCorrupt) {
-		return storepb.NewFailure(storepb.Code_NOT_FOUND, "store node %d: %v", s.config.ID, err)
+		response := storepb.NewFailure(storepb.Code_NOT_FOUND, "store node %d: %v", s.config.ID, err)
+		response.MayBeTransient = errors.Is(err, shardlog.ErrInaccessible)
+		return response
 	} else if err != nil {
 		return s.newUnavailableFailure(err)
 	}

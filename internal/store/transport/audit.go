@@ -13,7 +13,7 @@ type ShardAudit struct {
 	Shards [][]byte
 	// BusyCount holders are reachable, but have neither returned their shard nor reported it missing.
 	BusyCount int
-	// IsDestroyed has the meaning of model.ErrDestroyed.
+	// IsDestroyed has the meaning of model.ErrDestroyed. A shard behind an I/O error does not count as gone.
 	IsDestroyed bool
 }
 
@@ -23,7 +23,7 @@ func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) ShardAudit 
 	hasAnswered := make([]bool, len(read.Members))
 	read.AcceptResponse = func(offset int, response *storepb.Response) bool {
 		hasAnswered[offset] = response.Code == storepb.Code_OK || response.Code == storepb.Code_NOT_FOUND
-		return read.acceptResponse(offset, response)
+		return !response.MayBeTransient && read.acceptResponse(offset, response)
 	}
 	read.SendToAll(ctx)
 	audit := ShardAudit{Shards: read.shards, IsDestroyed: read.possibleCount < int(entry.Placement.DataShardCount)}

@@ -60,3 +60,21 @@ func TestIncompleteFileIsNotReclaimedByAScan(t *testing.T) {
 	require.Error(t, log.Reclaim(log.GetExtent(file), func(Record) (bool, error) { return true, nil }))
 	require.FileExists(t, log.getPath(file))
 }
+
+func TestReclaimErasesARecordWithADamagedHeader(t *testing.T) {
+	for damagedOffset := range 3 {
+		log := openLog(t, t.TempDir())
+		records := appendShards(t, log, 300, 300, 300)
+		log.Close()
+		damaged := records[damagedOffset]
+		path := log.getPath(damaged.Address.GetFile())
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[damaged.Address.getOffset()] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		reclaimAll(t, log, map[Record]bool{records[(damagedOffset+1)%3]: true, records[(damagedOffset+2)%3]: true})
+		content, err = os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, make([]byte, headerSize+damaged.Size), content[damaged.Address.getOffset():damaged.getEndOffset()])
+	}
+}

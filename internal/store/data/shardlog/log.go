@@ -26,6 +26,9 @@ const fileNameFormat = "%016x.v1"
 // ErrCorrupt means that a record is missing or fails its checksums.
 var ErrCorrupt = errors.New("the shard is missing or corrupt")
 
+// ErrInaccessible is the ErrCorrupt of an I/O error or an absent directory. It calls for a repair, but proves no loss.
+var ErrInaccessible = fmt.Errorf("%w", ErrCorrupt)
+
 type fileState struct {
 	// size is the end of the last synced record.
 	size           int64
@@ -135,15 +138,18 @@ func (l *Log) Read(record Record) ([]byte, error) {
 	// Opening for each read needs no descriptor cache, and notices a deleted file.
 	// os.Open would add system calls that try to register the file with the poller.
 	descriptor, err := unix.Open(l.getPath(record.Address.GetFile()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EACCES) {
+	switch {
+	case errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EACCES):
 		return nil, err // These say nothing about the record.
-	} else if err != nil {
+	case errors.Is(err, unix.ENOENT) && l.checkDirectory() == nil:
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrInaccessible, err)
 	}
 	defer unix.Close(descriptor)
 	buffer := make([]byte, headerSize+record.Size)
 	if _, err := unix.Pread(descriptor, buffer, record.Address.getOffset()); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: %w", ErrInaccessible, err)
 	}
 	stored, checksum, ok := decodeHeader(buffer, record.Address)
 	if !ok || stored != record || checksum != storepb.ComputeChecksum(buffer[headerSize:]) {

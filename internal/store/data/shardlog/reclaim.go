@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -169,19 +170,30 @@ func (s *extentScanner) findRecord(offset int64) (Record, error) {
 			return Record{}, err
 		}
 		if count < headerSize {
+			s.markSkippedBytes(offset, count)
 			break
 		}
 		for start := range count - headerSize + 1 {
 			address := Address(s.extent.File) + Address(offset) + Address(start)
 			if record, _, ok := decodeHeader(s.buffer[start:count], address); ok {
+				s.markSkippedBytes(offset, start)
 				return record, nil
 			}
 		}
+		s.markSkippedBytes(offset, count-headerSize+1)
 		if offset, err = s.seek(offset+int64(count-headerSize+1), unix.SEEK_DATA); err != nil {
 			return Record{}, err
 		}
 	}
 	return Record{}, io.EOF
+}
+
+// markSkippedBytes takes the first count bytes of the buffer, read at offset, for an
+// unreferenced record unless they are zero. They may be a purged shard with a damaged header.
+func (s *extentScanner) markSkippedBytes(offset int64, count int) {
+	if bytes.Count(s.buffer[:count], []byte{0}) < count {
+		s.deadEnd = offset + int64(count)
+	}
 }
 
 // seek returns the first offset of data or of a hole at or after offset, or the end of the extent.
