@@ -8,8 +8,9 @@ type Reviewer interface {
 	// LoadIndexPage. The result is deterministic, and its segments play beside those
 	// of job.Manifest. If those are wrong, the error wraps segment.ErrSuperseded.
 	Review(ctx context.Context, job Job) (Probe, error)
-	// ReviewSegment compares a stored object of a copied, audio or subtitle track with the one segment
-	// of job, which has the result of Review. If the object is wrong, the error wraps segment.ErrSuperseded.
+	// ReviewSegment compares a stored object with the one segment
+	// of job, which has the result of Review, or the stored probe if that lacked a chunk.
+	// If the object is wrong, the error wraps segment.ErrSuperseded.
 	// probeRevision is that of the manifest that Review was given.
 	ReviewSegment(ctx context.Context, job Job, stored []byte, probeRevision int) error
 }

@@ -1,15 +1,18 @@
 package provenance
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 const (
@@ -46,14 +49,36 @@ func (g *Guard) recordSeveralCopies(ctx context.Context, title segment.TitleRef,
 	return g.publishRecord(ctx, key, own)
 }
 
+// hasSeveralCopies reports whether workers publish the version from more than one copy of its source.
+func (g *Guard) hasSeveralCopies(ctx context.Context, title segment.TitleRef) (bool, error) {
+	_, err := g.readRecord(ctx, title.Key(segment.TrackSourceCopies, severalCopiesIndex))
+	if errors.Is(err, model.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// announceReads stores provenance in an entry of its own, at the first free index from its hash on.
+func (g *Guard) announceReads(ctx context.Context, title segment.TitleRef, provenance []byte) error {
+	content := storeclient.Content{Data: []byte{readSetFormat}, Provenance: provenance}
+	for index := severalCopiesIndex + 1 + uint32(xxhash.Sum64(provenance)%recordIndexCount); ; index++ {
+		entry, isWinner, err := g.config.Store.PublishContent(ctx, title.Key(segment.TrackSourceCopies, index), content)
+		if err != nil || isWinner || bytes.Equal(entry.Provenance, provenance) {
+			return err
+		}
+	}
+}
+
 // compareWithOtherCopies fails unless file matches all that other copies have added to the version. A copy that matched
-// once can differ in a block that is encoded later, so this runs before each publish, and after it for concurrent ones.
+// once can differ in a block that is encoded later, so each publish needs a comparison.
 func (g *Guard) compareWithOtherCopies(ctx context.Context, title segment.TitleRef, file source.StampedFile) error {
-	if _, err := g.readRecord(ctx, title.Key(segment.TrackSourceCopies, severalCopiesIndex)); errors.Is(err, model.ErrNotFound) {
-		return nil
-	} else if err != nil {
+	if hasSeveralCopies, err := g.hasSeveralCopies(ctx, title); !hasSeveralCopies {
 		return err
 	}
+	return g.requireMatchingEntries(ctx, title, file)
+}
+
+func (g *Guard) requireMatchingEntries(ctx context.Context, title segment.TitleRef, file source.StampedFile) error {
 	isMatch, err := g.compareWithEntries(ctx, title, file)
 	if err == nil && !isMatch {
 		return g.rejectCopy(ctx, title, file.GetStamp())

@@ -2,6 +2,7 @@ package provenance
 
 import (
 	"context"
+	"sync"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -16,6 +17,8 @@ type File struct {
 	// stamped is nil if nothing is recorded.
 	stamped source.StampedFile
 	hasher  blockHasher
+	// announcedEpochs holds, by provenance, the store's epoch in which PreparePublish has announced it.
+	announcedEpochs sync.Map
 }
 
 // TrackFile wraps the source of title, and starts to check it while the task runs.
@@ -45,13 +48,41 @@ func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 }
 
 // GetProvenance returns the provenance of everything read so far, or nil if nothing is
-// recorded. It fails unless the file matches the version, so it must precede each publish.
+// recorded. It fails unless the file matches the version.
 func (f *File) GetProvenance(ctx context.Context) ([]byte, error) {
 	provenance, err := f.GetPartProvenance(ctx)
 	if err != nil || f.stamped == nil {
 		return nil, err
 	}
 	return provenance, f.guard.compareWithOtherCopies(ctx, f.title, f.stamped)
+}
+
+// PreparePublish is GetProvenance for a publish, which it must precede. If the version has several copies, it announces
+// the reads in the store and compares again, so that of two concurrent publishers at least one sees the other's.
+func (f *File) PreparePublish(ctx context.Context) ([]byte, error) {
+	provenance, err := f.GetPartProvenance(ctx)
+	if err != nil || f.stamped == nil || f.isAnnounced(provenance) {
+		return provenance, err
+	}
+	epoch := f.guard.config.Store.GetEpoch()
+	if hasSeveralCopies, err := f.guard.hasSeveralCopies(ctx, f.title); !hasSeveralCopies {
+		return provenance, err
+	}
+	// A copy that is known to differ must not announce blocks that the others would then have to match.
+	if err := f.guard.requireMatchingEntries(ctx, f.title, f.stamped); err != nil {
+		return nil, err
+	} else if err := f.guard.announceReads(ctx, f.title, provenance); err != nil {
+		return nil, err
+	} else if err := f.guard.requireMatchingEntries(ctx, f.title, f.stamped); err != nil {
+		return nil, err
+	}
+	f.announcedEpochs.Store(string(provenance), epoch)
+	return provenance, nil
+}
+
+func (f *File) isAnnounced(provenance []byte) bool {
+	epoch, _ := f.announcedEpochs.Load(string(provenance))
+	return epoch == f.guard.config.Store.GetEpoch()
 }
 
 // GetPartProvenance is GetProvenance for output that another task publishes, after AdoptProvenance.
@@ -78,7 +109,7 @@ func (f *File) AdoptProvenance(ctx context.Context, provenance []byte) error {
 	return err
 }
 
-// ConfirmPublish must follow each publish. If the file was replaced after GetProvenance,
+// ConfirmPublish must follow each publish. If the file was replaced after PreparePublish,
 // a comparison may have missed the new entry, so it supersedes the version if the two differ.
 func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 	if f.stamped == nil {
@@ -89,7 +120,7 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 		return err
 	}
 	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.
-	if current == nil {
+	if current == nil || current.GetStamp() == f.stamped.GetStamp() && f.isAnnounced(provenance) {
 		return nil
 	} else if current.GetStamp() == f.stamped.GetStamp() {
 		return f.guard.compareWithOtherCopies(ctx, f.title, f.stamped)

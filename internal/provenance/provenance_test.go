@@ -56,7 +56,7 @@ func (s *fakeStore) PublishContent(_ context.Context, key segment.Key, content s
 	if !isTaken {
 		s.contents[key] = content
 	}
-	return model.Entry{Key: key}, !isTaken, nil
+	return model.Entry{Key: key, Provenance: s.contents[key].Provenance}, !isTaken, nil
 }
 
 // ListEntries returns no provenance, as for entries in a cold tier.
@@ -132,7 +132,7 @@ func (m *machine) publishSegment(file *File, index int, provenance []byte) error
 // encodeSegment publishes a segment that is made from the block at index.
 func (m *machine) encodeSegment(generation uint32, index int) error {
 	file := m.readBlock(generation, index)
-	provenance, err := file.GetProvenance(m.Context())
+	provenance, err := file.PreparePublish(m.Context())
 	if err != nil {
 		return err
 	}
@@ -326,4 +326,15 @@ func TestGatewayRecordsNothingForAVersionThatARestoreHasUndone(t *testing.T) {
 	gateway, _ := newMachines(t)
 	require.NoError(t, gateway.guard.CheckTitle(t.Context(), gateway.getTitle(1)))
 	require.Empty(t, gateway.store.contents)
+}
+
+func TestConcurrentPublishesOfKnownCopiesNeverBothBecomeVisible(t *testing.T) {
+	first, second := newMachines(t)
+	second.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
+	require.NoError(t, first.encodeSegment(0, 1))
+	require.NoError(t, second.encodeSegment(0, 2))
+	_, err := first.readBlock(0, 4).PreparePublish(t.Context())
+	require.NoError(t, err)
+	second.requireSuperseded(0, second.encodeSegment(0, 5))
+	require.NotContains(t, second.store.contents, second.getTitle(0).Key(segment.Track360p, 5))
 }

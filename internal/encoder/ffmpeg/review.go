@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -68,12 +69,11 @@ func newDefect(format string, arguments ...any) error {
 }
 
 // Review implements encoder.Reviewer.
-func (e *Encoder) Review(ctx context.Context, job encoder.Job) (result encoder.Probe, _ error) {
-	err := requireAllReads(job, func(job encoder.Job) (err error) {
-		result, err = e.reviewProbe(process.MarkConfidential(ctx, job.File.IsEncrypted()), job)
-		return err
-	})
-	return result, err
+func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
+	recorder := &unreadRecorder{File: job.File}
+	job.File = recorder
+	result, err := e.reviewProbe(process.MarkConfidential(ctx, job.File.IsEncrypted()), job)
+	return result, cmp.Or(recorder.getFirstError(), err) // A failed read can also be the cause of a difference.
 }
 
 func (e *Encoder) reviewProbe(ctx context.Context, job encoder.Job) (encoder.Probe, error) {

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -41,22 +42,25 @@ func (r *review) compareCopiedTracks(context.Context) error {
 // ReviewSegment implements encoder.Reviewer.
 func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []byte, probeRevision int) error {
 	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
-	return requireAllReads(job, func(job encoder.Job) error {
-		reader, err := openTitle(ctx, job, e.logger)
-		if err != nil {
-			return err
-		}
-		reader.adaptToRunner(e.runner)
-		r := &segmentReview{encoder: e, job: job, reader: reader, stored: stored, probeRevision: probeRevision}
-		switch {
-		case job.Track.Kind() == segment.KindSubtitles:
-			return r.checkSubtitles(ctx)
-		case job.Track.IsCopied():
-			return r.checkCopy(ctx)
-		default:
-			return r.checkAudio(ctx)
-		}
-	})
+	recorder := &unreadRecorder{File: job.File}
+	job.File = recorder
+	reader, err := openTitle(ctx, job, e.logger)
+	if err != nil {
+		return err
+	}
+	reader.adaptToRunner(e.runner)
+	r := &segmentReview{encoder: e, job: job, reader: reader, stored: stored, probeRevision: probeRevision}
+	switch {
+	case job.Track.Kind() == segment.KindSubtitles:
+		err = r.checkSubtitles(ctx)
+	case job.Track.IsCopied():
+		err = r.checkCopy(ctx)
+	case job.Track.Kind() == segment.KindVideo:
+		err = r.checkHeldFrame(ctx)
+	default:
+		err = r.checkAudio(ctx)
+	}
+	return cmp.Or(err, recorder.getFirstError())
 }
 
 // segmentReview compares one stored object with the source.

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -73,14 +72,11 @@ func (r recordedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// requireAllReads calls operation with job, and fails if one of its reads did, although operation has ignored that.
-func requireAllReads(job encoder.Job, operation func(encoder.Job) error) error {
-	recorder := &unreadRecorder{File: job.File}
-	job.File = recorder
-	err := operation(job)
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	return cmp.Or(recorder.firstErr, err)
+// getFirstError returns nil if no read has failed.
+func (r *unreadRecorder) getFirstError() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.firstErr
 }
 
 // selectRanges returns at most maxUnreadRangeCount evenly spaced ones of the recorded ranges.

@@ -260,7 +260,7 @@ func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key,
 	if task.Tier != demand.Must && !task.IsDue {
 		content.IsDeferrable, content.Slack = task.Tier == demand.Background, task.Slack
 	}
-	if content.Provenance, err = task.file.GetProvenance(ctx); err != nil {
+	if content.Provenance, err = task.file.PreparePublish(ctx); err != nil {
 		return false, err
 	} else if err := e.checkUsedProbe(ctx, task); err != nil {
 		return false, err

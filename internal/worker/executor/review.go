@@ -6,11 +6,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -23,7 +25,9 @@ const (
 	maxDigestRecordBytes = 100
 	// A review checks the reviewedAudioCount smallest segments of each encoded audio track, which can be silent.
 	reviewedAudioCount = 64
-	reviewConcurrency  = 4
+	// Of encoded video, it checks the smallest segments, which can be frozen, and evenly spaced others, as slides need.
+	smallestVideoCount, spacedVideoCount = 8, 16
+	reviewConcurrency                    = 4
 )
 
 // reviewSource returns the probe that replaces the outdated manifest of the task's title.
@@ -40,7 +44,11 @@ func (e *Executor) reviewSource(ctx context.Context, task Task, name string) (en
 		job := encoder.Job{Title: task.Title, Manifest: stored, File: file, LoadIndexPage: e.newPageLoader(task, stored)}
 		return reviewer.Review(ctx, job)
 	})
-	if err != nil {
+	if problem.GetCode(err) == problem.SourceDamaged && probe.Manifest != nil {
+		// The review cannot pass, but the other chunks can show that a stored segment is wrong. Its probe has
+		// succeeded, so the next version would play.
+		return probe, cmp.Or(e.reviewStoredSegments(ctx, task, reviewer, stored, stored, e.newPageLoader(task, stored)), err)
+	} else if err != nil {
 		return probe, err
 	}
 	// Gateways take the subtitles from another version unless the revision is that of the current sidecars.
@@ -52,50 +60,61 @@ func (e *Executor) reviewSource(ctx context.Context, task Task, name string) (en
 	case stored.Origin.Revision != "":
 		probe.Manifest.Origin.SidecarRevision = stored.Origin.SidecarRevision
 	}
-	return probe, e.reviewStoredSegments(ctx, task, reviewer, stored, probe)
+	return probe, e.reviewStoredSegments(ctx, task, reviewer, stored, probe.Manifest, probe.LoadIndexPage)
 }
 
-// selectReviewedEntries keeps all entries of copied and subtitle tracks, and some of encoded audio.
+// selectReviewedEntries keeps all entries of copied and subtitle tracks, and some of encoded ones.
 func selectReviewedEntries(entries []model.Entry) (selected []model.Entry) {
 	slices.SortStableFunc(entries, func(a, b model.Entry) int { return cmp.Compare(a.Size, b.Size) })
 	audioCounts := map[segment.Track]int{}
+	var videos []model.Entry
 	for _, entry := range entries {
 		if track := entry.Key.Track; track.IsCopied() || track.Kind() == segment.KindSubtitles {
 			selected = append(selected, entry)
 		} else if track.Kind() == segment.KindAudio && audioCounts[track] < reviewedAudioCount {
 			selected = append(selected, entry)
 			audioCounts[track]++
+		} else if track.Kind() == segment.KindVideo {
+			videos = append(videos, entry)
 		}
 	}
-	return selected
+	smallest, others := videos[:min(len(videos), smallestVideoCount)], videos[min(len(videos), smallestVideoCount):]
+	slices.SortStableFunc(others, func(a, b model.Entry) int { return cmp.Compare(a.Key.Index, b.Key.Index) })
+	count := min(len(others), spacedVideoCount)
+	for ordinal := range count {
+		selected = append(selected, others[(2*ordinal+1)*len(others)/(2*count)])
+	}
+	return append(selected, smallest...)
 }
 
 // reviewStoredSegments finds faults at positions that viewers have played, but a probe does not read.
 func (e *Executor) reviewStoredSegments(
-	ctx context.Context, task Task, reviewer encoder.Reviewer, stored *segment.Manifest, probe encoder.Probe,
+	ctx context.Context, task Task, reviewer encoder.Reviewer, stored, current *segment.Manifest,
+	loadPage func(context.Context, uint32) ([]byte, error),
 ) error {
 	entries, err := e.config.Store.ListCompleteEntries(ctx, task.Title.ID, task.Title.TitleVersion)
 	if err != nil {
 		return err
 	}
 	entries = slices.DeleteFunc(entries, func(entry model.Entry) bool {
-		return entry.Key.Title != task.Title.TitleVersion || probe.Manifest.FindTrack(entry.Key.Track) == nil
+		return entry.Key.Title != task.Title.TitleVersion || current.FindTrack(entry.Key.Track) == nil
 	})
 	entries = selectReviewedEntries(entries)
 	// A track that nobody has played can get another initialization segment, so its title stays warm.
 	for _, entry := range entries {
 		track := entry.Key.Track
-		if info := stored.FindTrack(track); info != nil && !bytes.Equal(info.InitSegment, probe.Manifest.FindTrack(track).InitSegment) {
+		if info := stored.FindTrack(track); info != nil && !bytes.Equal(info.InitSegment, current.FindTrack(track).InitSegment) {
 			return fmt.Errorf("%w: track %s has another initialization segment now", segment.ErrSuperseded, track)
 		}
 	}
 	getStart := func(key segment.Key) time.Duration {
-		return probe.Manifest.GetTimeline(probe.Manifest.FindTrack(key.Track)).GetStart(key.Index)
+		return current.GetTimeline(current.FindTrack(key.Track)).GetStart(key.Index)
 	}
 	// In this order, the tracks share their reads of the source.
 	slices.SortFunc(entries, func(a, b model.Entry) int { return cmp.Compare(getStart(a.Key), getStart(b.Key)) })
 	group, ctx := errgroup.WithContext(source.LimitReadAhead(ctx, 0))
 	group.SetLimit(reviewConcurrency)
+	var damage atomic.Pointer[error] // It does not end the search for a defect.
 	for _, entry := range entries {
 		key := entry.Key
 		if key.Track.IsCopied() && entry.Size <= maxDigestRecordBytes && task.file.Size() > maxFullReviewBytes {
@@ -106,13 +125,21 @@ func (e *Executor) reviewStoredSegments(
 			if err != nil {
 				return err
 			}
-			return reviewer.ReviewSegment(ctx, encoder.Job{
-				Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
+			err = reviewer.ReviewSegment(ctx, encoder.Job{
+				Title: task.Title, Manifest: current, File: task.getEncoderFile(), LoadIndexPage: loadPage,
 				Track: key.Track, Segments: segment.Range{Start: key.Index, End: key.Index + 1}, Threads: 1,
 			}, object.Data, stored.GetProbeRevision())
+			if problem.GetCode(err) == problem.SourceDamaged {
+				damage.CompareAndSwap(nil, &err)
+				return nil
+			}
+			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || damage.Load() == nil {
+		return err
+	}
+	return *damage.Load()
 }
 
 // checkDigestRecord finds a wrong segment of an earlier release among those that its review has skipped.

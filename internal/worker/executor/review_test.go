@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -25,7 +27,8 @@ func TestReviewSelectsEveryCopyAndTheSmallestAudio(t *testing.T) {
 	for _, entry := range selectReviewedEntries(entries) {
 		indexes[entry.Key.Track] = append(indexes[entry.Key.Track], entry.Key.Index)
 	}
-	require.Len(t, indexes, 2)
+	require.Len(t, indexes[segment.Track360p], smallestVideoCount+spacedVideoCount)
+	require.Contains(t, indexes[segment.Track360p], uint32(silentIndex))
 	require.Len(t, indexes[segment.TrackOriginal], segmentCount)
 	require.Len(t, indexes[audio], reviewedAudioCount)
 	require.Contains(t, indexes[audio], uint32(silentIndex))
@@ -59,6 +62,44 @@ func TestReviewReadsTheSizesOfPackedEntries(t *testing.T) {
 	defer executor.Close()
 	manifest := &segment.Manifest{Original: segment.Original{Tracks: []segment.TrackInfo{{Track: segment.TrackOriginal}}}}
 	task := Task{Title: testTitle, file: executor.guard.TrackFile(testTitle, largeFile{})}
-	err := executor.reviewStoredSegments(t.Context(), task, rejectingReviewer{}, manifest, encoder.Probe{Manifest: manifest})
+	err := executor.reviewStoredSegments(t.Context(), task, rejectingReviewer{}, manifest, manifest, nil)
 	require.ErrorIs(t, err, segment.ErrSuperseded)
+}
+
+// damagedReviewer lacks a chunk, which only the first segment needs. All others are wrong.
+type damagedReviewer struct{ fake.Encoder }
+
+var errMissingChunk = problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")
+
+func (damagedReviewer) Review(context.Context, encoder.Job) (encoder.Probe, error) {
+	return encoder.Probe{Manifest: &segment.Manifest{}}, errMissingChunk
+}
+
+func (damagedReviewer) ReviewSegment(_ context.Context, job encoder.Job, _ []byte, _ int) error {
+	if job.Segments.Start == 0 {
+		return errMissingChunk
+	}
+	return segment.ErrSuperseded
+}
+
+func (s *restorableStore) ListCompleteEntries(context.Context, string, segment.TitleVersion) (entries []model.Entry, _ error) {
+	for key := range s.objects.Range {
+		entries = append(entries, model.Entry{Key: key.(segment.Key)})
+	}
+	return entries, nil
+}
+
+func TestReviewThatLacksAChunkStillFindsAWrongSegment(t *testing.T) {
+	store := newRestorableStore()
+	require.NoError(t, store.newWorker(t, pageEncoder{})(segment.TrackManifest))
+	executor := New(Config{
+		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store, Encoder: damagedReviewer{},
+	})
+	defer executor.Close()
+	task, _, _ := newTestTask(segment.TrackManifest, segment.ProbeRevision+1)
+	task.Segments.Start = segment.ProbeRevision
+	for index, expected := range []error{errMissingChunk, segment.ErrSuperseded} {
+		store.objects.Store(testTitle.Key(segment.Track720p, uint32(index)), []byte("stored"))
+		require.ErrorIs(t, executor.Execute(t.Context(), task), expected)
+	}
 }

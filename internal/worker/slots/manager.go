@@ -14,11 +14,12 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/profile"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
-	// encodeTimeout bounds the slot time of one segment or probe.
-	encodeTimeout = 5 * time.Minute
+	// encodeTimeout bounds the slot time of one segment. probeTimeout lets a full probe or a review read 40 GB at 12 MB/s.
+	encodeTimeout, probeTimeout = 5 * time.Minute, time.Hour
 	// maxPublishTicks is the age of an unfinished publish at which the worker stops
 	// taking claims. It is longer than an election in the store.
 	maxPublishTicks = int(2500 * time.Millisecond / claim.TickInterval)
@@ -263,8 +264,12 @@ func (m *Manager) Tick(now time.Duration) {
 		schedulerLink.tick(m.hasClaimsOf(schedulerLink))
 	}
 	for _, held := range slices.Concat(m.running, m.inputBound) {
-		if held.busyTime+held.readTime > encodeTimeout {
-			m.failJob(held, problem.Errorf(problem.Internal, "encode of segment %d exceeded %s", held.nextIndex, encodeTimeout))
+		timeout := encodeTimeout
+		if held.Track == segment.TrackManifest {
+			timeout = probeTimeout
+		}
+		if held.busyTime+held.readTime > timeout {
+			m.failJob(held, problem.Errorf(problem.Internal, "encode of segment %d exceeded %s", held.nextIndex, timeout))
 		}
 	}
 	m.reconcile()

@@ -277,3 +277,19 @@ func TestAWorkerWithoutTheStoreOffersNoSlots(t *testing.T) {
 	advanceTicks(time.Second, true)
 	require.NotEmpty(t, h.lastReports[0].Slots)
 }
+
+func TestAProbeMayOutlastTheTimeoutOfAnEncode(t *testing.T) {
+	h := newHarness(t, 2, 1)
+	probe := newClaim(2, 0, 1)
+	probe.Track = segment.TrackManifest
+	h.pushClaims(0, newClaim(1, 0, 1), probe)
+	tickUntilElapsed := func(duration time.Duration) {
+		for end := h.now + duration; h.now < end; h.now += 10 * claim.TickInterval {
+			h.Tick(h.now)
+		}
+	}
+	tickUntilElapsed(10 * time.Minute)
+	require.Equal(t, 1, h.CountBusySlots())
+	tickUntilElapsed(time.Hour)
+	require.Zero(t, h.CountBusySlots())
+}
