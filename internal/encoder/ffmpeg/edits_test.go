@@ -74,6 +74,21 @@ func TestEditListHidesAudio(t *testing.T) {
 	}
 }
 
+func TestFinalEmptyEditHidesTheRest(t *testing.T) {
+	t.Parallel()
+	const shownSeconds = 2.4
+	endWithEmptyEdit := func(track *mp4.TrakBox) {
+		hideSeconds(interval{shownSeconds, signalSeconds})(track)
+		edits := track.Edts.Elst[0]
+		edits.Entries = append(edits.Entries, mp4.ElstEntry{SegmentDuration: 4100, MediaTime: -1, MediaRateInteger: 1})
+	}
+	data := signal{extension: "mp4"}.generateSource(t)
+	title := probeTitle(t, rewriteTrack(t, data, 0, endWithEmptyEdit))
+	require.Equal(t, listNumbers(0, 25*shownSeconds), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
+	samples := decodeSamples(t, probeTitle(t, rewriteTrack(t, data, 1, endWithEmptyEdit)).encodeTrack(t, firstAudioTrack, 1))
+	require.NoError(t, sweepExpectation{silence: interval{shownSeconds, signalSeconds}}.checkSamples(samples))
+}
+
 func TestEditOfDurationZeroPresentsTheRest(t *testing.T) {
 	t.Parallel()
 	for index, options := range []string{mainOptions, x265Options + aacOptions, "-c:v mpeg4 -q:v 3 -c:a pcm_s16le"} {

@@ -74,7 +74,8 @@ func (r *titleReader) attemptInput(in input.Input, timeRange media.TimeRange, at
 // selectDemultiplexer returns nil if only ffmpeg can find the packets of timeRange.
 func (r *titleReader) selectDemultiplexer(timeRange media.TimeRange) func(media.TimeRange) (input.Input, error) {
 	switch description, video, isVideo := r.data.Description, r.data.Description.Video, timeRange.Kind == segment.KindVideo; {
-	case isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes):
+	case timeRange.Stream.HasUnreliableSeeks,
+		isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes):
 		return nil
 	case r.data.getIndex().HasStream(timeRange.Stream.Index):
 		return r.buildIndexedInput

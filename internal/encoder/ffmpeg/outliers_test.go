@@ -51,11 +51,20 @@ func delayPacket(extension string, index int) func(*testing.T, []byte) []byte {
 	}
 }
 
-// setTagTime sets the timestamp of a tag in the middle of an FLV file.
-func setTagTime(kind, highByte byte) func(*testing.T, []byte) []byte {
+// shiftDecodeTime adds ticks to the tfdt box at index.
+func shiftDecodeTime(index int, ticks int64) func(*testing.T, []byte) []byte {
+	return func(_ *testing.T, data []byte) []byte {
+		field := bytes.Split(data, []byte("tfdt"))[1+index][4:]
+		binary.BigEndian.PutUint64(field, binary.BigEndian.Uint64(field)+uint64(ticks))
+		return data
+	}
+}
+
+// setTagTime sets the timestamp of the first frame of an FLV file that has kind and follows a share of the bytes.
+func setTagTime(kind byte, share float64, highByte byte) func(*testing.T, []byte) []byte {
 	return func(_ *testing.T, data []byte) []byte {
 		tag := data[13:]
-		for len(tag) > len(data)/2 || tag[0] != kind {
+		for float64(len(data)-len(tag)) < share*float64(len(data)) || tag[0] != kind || tag[12] == 0 {
 			tag = tag[15+binary.BigEndian.Uint32(tag)&0xFFFFFF:]
 		}
 		tag[4], tag[5] = highByte, 0
@@ -120,8 +129,11 @@ var outlierSources = map[string]outlierSource{
 	"Matroska early video":     {"mkv", oneClusterOptions, shiftBlock(1, 8400, -8000)},
 	"Matroska keyframe":        {"mp4", mainOptions, delayPacket("mkv", 111)},
 	"Matroska late frame":      {"mp4", mainOptions, delayPacket("mkv", 292)},
-	"FLV video":                {"flv", mainOptions, setTagTime(9, 0x40)},
-	"FLV audio":                {"flv", mainOptions, setTagTime(8, 0)},
+	"FLV video":                {"flv", mainOptions, setTagTime(9, 0.5, 0x40)},
+	"FLV first audio":          {"flv", mainOptions, setTagTime(8, 0, 0x40)},
+	"MP4 late fragment":        {"mp4", mainOptions + "-bf 0" + fragmentOptions + "+delay_moov", shiftDecodeTime(6, 9000*12800)},
+	"MP4 early fragment":       {"mp4", mainOptions + "-bf 0" + fragmentOptions + "+delay_moov", shiftDecodeTime(10, -5*12800)},
+	"FLV audio":                {"flv", mainOptions, setTagTime(8, 0.5, 0)},
 }
 
 func TestTimestampOutlierCostsAtMostOnePacket(t *testing.T) {

@@ -63,3 +63,12 @@ func TestInterruptedMXFPlaysToItsLastPacket(t *testing.T) {
 		})
 	}
 }
+
+// The decoder's state depends on all earlier packets.
+func TestADPCMWithoutBlockHeadersMatchesASequentialDecode(t *testing.T) {
+	t.Parallel()
+	for _, extension := range []string{"avi", "mkv"} {
+		title := probeTitle(t, signal{extension: extension, options: "-c:v mpeg4 -c:a adpcm_yamaha"}.generateSource(t))
+		require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))), extension)
+	}
+}

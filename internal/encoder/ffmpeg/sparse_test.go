@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -198,4 +199,31 @@ func TestMatroskaSubtitlesBesideSparseVideo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func generateSlowSlides(t *testing.T, extension string) []byte {
+	return generateFile(t, extension,
+		"-f lavfi -i color=s=%dx2:r=1/20:d=240,format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',"+
+			"scale=160:96:flags=neighbor,format=yuv420p %s", barCount, x264Options)
+}
+
+func (title *testTitle) requireSlowSlides(t *testing.T, indexes ...uint32) {
+	for _, index := range indexes {
+		require.Equal(t, []int{int(index / 10)}, slices.Compact(title.decodeSegment(t, index)), "segment %d", index)
+	}
+}
+
+// A remux can give reordered frames rising timestamps. Counting such frames works only at the nominal rate, here 1 fps.
+func TestCutSlidesKeepTheirTimes(t *testing.T) {
+	t.Parallel()
+	data := rewriteTrack(t, generateSlowSlides(t, "mp4"), 0, func(track *mp4.TrakBox) {
+		clear(track.Mdia.Minf.Stbl.Ctts.SampleOffset)
+		track.Edts.Elst[0].Entries[0].MediaTime = 0
+	})
+	probeTitle(t, data).requireSlowSlides(t, 3, 8)
+}
+
+func TestSlowReorderedSlidesInAVIKeepTheirTimes(t *testing.T) {
+	t.Parallel()
+	probeTitle(t, generateSlowSlides(t, "avi")).requireSlowSlides(t, 3, 15, 35, 78, 105, 115)
 }

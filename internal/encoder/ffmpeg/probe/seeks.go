@@ -15,9 +15,15 @@ var randomIndexKey = []byte{0x06, 0x0E, 0x2B, 0x34, 0x02, 0x05, 0x01, 0x01, 0x0D
 // constantSizeCodecs have frames of one size, which the header of an MXF file states.
 var constantSizeCodecs = []string{"dvvideo", "rawvideo", "v210"}
 
+// continuousCodecs predict each sample from the one before, and have no block header that restores that state.
+var continuousCodecs = []string{"adpcm_yamaha", "adpcm_aica", "adpcm_ct", "adpcm_ima_oki", "adpcm_ima_ws"}
+
 // markUnreliableSeeks sets Stream.HasUnreliableSeeks.
 func (s Scanner) markUnreliableSeeks(ctx context.Context) error {
 	description := s.Description
+	for _, audio := range description.Audio {
+		audio.HasUnreliableSeeks = slices.Contains(continuousCodecs, audio.Codec)
+	}
 	switch description.Format {
 	case "wav", "w64":
 		// The demuxer seeks by the header's byte rate, which for ADPCM is rounded or arbitrary.

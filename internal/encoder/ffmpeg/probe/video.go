@@ -55,6 +55,9 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	if format == "avi" || format == media.FormatMPEGVideo ||
 		format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
 		video.UseDecodeTimes()
+		if rate := report.BaseFrameRate.getValue(); rate > 0 && rate < minFrameRate {
+			video.DecoderDelay = convertSeconds(float64(video.ReorderDepth) / rate) // SourceFrameDuration is that of the output.
+		}
 	}
 	describeOrientation(report, video)
 	return video

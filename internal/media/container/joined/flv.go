@@ -107,16 +107,29 @@ func (s *flvSplitter) addFrame(tag flvTag) error {
 		}
 	}
 	if len(s.previous) == 0 || hasPrevious && !bytes.Equal(tag.format, previous.format) {
-		clear(s.previous)
-		passage := container.Passage{s.header}
-		for _, kind := range slices.Sorted(maps.Keys(s.configurations)) {
-			passage = append(passage, s.configurations[kind].Range)
+		s.startPassage(tag)
+	}
+	if !hasPrevious {
+		// The first frame of a stream has only one neighbour. After a restart, it can belong to the time before.
+		if next, err := s.findNextFrame(tag); err != nil {
+			return err
+		} else if next.kind != 0 && tag.milliseconds-next.milliseconds > maxJitterMilliseconds {
+			s.replaceTimestamp(tag, next)
+			tag.milliseconds = next.milliseconds
 		}
-		s.passages = append(s.passages, append(passage, tag.Range))
 	}
 	s.extendPassage(tag.End)
 	s.previous[tag.kind] = tag
 	return nil
+}
+
+func (s *flvSplitter) startPassage(first flvTag) {
+	clear(s.previous)
+	passage := container.Passage{s.header}
+	for _, kind := range slices.Sorted(maps.Keys(s.configurations)) {
+		passage = append(passage, s.configurations[kind].Range)
+	}
+	s.passages = append(s.passages, append(passage, first.Range))
 }
 
 func (s *flvSplitter) extendPassage(end int64) {
@@ -124,12 +137,12 @@ func (s *flvSplitter) extendPassage(end int64) {
 	passage[len(passage)-1].End = end
 }
 
-// replaceTimestamp adds tag to the current passage, with the bytes of the timestamp of previous.
-func (s *flvSplitter) replaceTimestamp(tag, previous flvTag) {
+// replaceTimestamp adds tag to the current passage, with the bytes of the timestamp of neighbour.
+func (s *flvSplitter) replaceTimestamp(tag, neighbour flvTag) {
 	s.extendPassage(tag.Start + timestampOffset)
 	last := len(s.passages) - 1
 	s.hasRepair, s.passages[last] = true, append(s.passages[last],
-		source.Range{Start: previous.Start + timestampOffset, End: previous.Start + timestampOffset + timestampBytes},
+		source.Range{Start: neighbour.Start + timestampOffset, End: neighbour.Start + timestampOffset + timestampBytes},
 		source.Range{Start: tag.Start + timestampOffset + timestampBytes, End: tag.End})
 }
 

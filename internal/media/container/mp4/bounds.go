@@ -15,7 +15,7 @@ const boundTolerance = 100 * time.Millisecond
 type editList struct {
 	// starts holds the media time of each entry that presents media.
 	starts []int64
-	// end is the sum of all durations in ticks of the movie, or 0 if the list does not end the track.
+	// end is that of the last such entry in ticks of the movie, or 0 if the list does not end the track.
 	end int64
 	// isOpen means that the last entry presents media, and has the duration 0.
 	isOpen bool
@@ -23,18 +23,17 @@ type editList struct {
 
 func parseEditList(edits box) (list editList) {
 	const emptyEdit = -1
-	hasNoEnd := false
+	var total int64
 	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
 		duration, start := edits.getWord(2+3*entry), int64(int32(edits.getWord(3+3*entry)))
 		if edits.getVersion() == 1 {
 			duration, start = edits.getDoubleWord(2+5*entry), edits.getDoubleWord(4+5*entry)
 		}
-		list.isOpen = duration == 0 && start != emptyEdit
-		if list.end, hasNoEnd = list.end+duration, duration == 0; start != emptyEdit {
-			list.starts = append(list.starts, start)
+		if total, list.isOpen = total+duration, duration == 0 && start != emptyEdit; start != emptyEdit {
+			list.starts, list.end = append(list.starts, start), total
 		}
 	}
-	if hasNoEnd {
+	if list.isOpen {
 		list.end = 0
 	}
 	return list

@@ -48,6 +48,9 @@ type trackBuilder struct {
 	edits                editList
 	// restartDelay is added to the decode times of fragments, so that they do not fall.
 	restartDelay time.Duration
+	// lastJump is the distance of the decode time of lastFragment from the end of the fragment before it.
+	lastJump     time.Duration
+	lastFragment fragmentID
 	// runBytes counts the current run of peakSampleCount samples.
 	sampleCount, runBytes, peakRunBytes int64
 	// limit is zero if the track is too short to truncate.
@@ -94,11 +97,22 @@ type Tables struct {
 	// laterFiles holds the files that follow the first, and restartDelay is the largest of trackBuilder.restartDelay.
 	laterFiles   []laterFile
 	restartDelay time.Duration
+	outliers     map[fragmentID]bool
 }
 
 // ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
 func ReadTables(reader *container.Reader) (*Tables, error) {
-	tables := Tables{fileSize: reader.Size()}
+	outliers := map[fragmentID]bool{}
+	tables, err := readBoxes(reader, outliers)
+	if err == nil && len(outliers) > 0 {
+		return readBoxes(reader, outliers)
+	}
+	return tables, err
+}
+
+// readBoxes ignores the decode time of each fragment in outliers, and adds those that it finds.
+func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables, error) {
+	tables := Tables{fileSize: reader.Size(), outliers: outliers}
 	for offset := int64(0); ; {
 		header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
 		if err != nil {

@@ -1,6 +1,8 @@
 package mp4
 
 import (
+	"time"
+
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -22,4 +24,19 @@ func (b *trackBuilder) repairOutliers() {
 	if repair.Flush(); repair.RepairCount > 0 {
 		b.pageBuilder, b.hasOutlier = repaired, true
 	}
+}
+
+// fragmentID identifies a traf box by its moof box and its track.
+type fragmentID struct{ offset, trackID int64 }
+
+// checkDecodeTime reports whether the decode time of a fragment, which is jump after the end of the one before
+// it, is known to be wrong. It records that earlier fragment as an outlier if jump reverses that fragment's jump.
+func (b *trackBuilder) checkDecodeTime(id fragmentID, jump time.Duration) (isOutlier bool) {
+	if isOutlier = b.tables.outliers[id]; isOutlier {
+		b.hasOutlier, jump = true, 0
+	} else if b.lastJump.Abs() > maxFragmentOverlap && (jump+b.lastJump).Abs() < maxFragmentOverlap {
+		b.tables.outliers[b.lastFragment], jump = true, 0
+	}
+	b.lastFragment, b.lastJump = id, jump
+	return isOutlier
 }

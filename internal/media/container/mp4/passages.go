@@ -54,8 +54,11 @@ func (t *Tables) ListPassages() []container.Passage {
 }
 
 // setDecodeTime applies a tfdt box. After a restart of the timestamps, all tracks continue where the longest has ended.
-func (b *trackBuilder) setDecodeTime(ticks int64) {
+func (b *trackBuilder) setDecodeTime(id fragmentID, ticks int64) {
 	timescale := b.getTimescale()
+	if b.checkDecodeTime(id, timescale.ConvertToDuration(ticks-b.decodeTime)+b.restartDelay) {
+		return
+	}
 	isRestart := func() bool {
 		return timescale.ConvertToDuration(b.decodeTime-b.lastDuration-ticks)-b.restartDelay > maxFragmentOverlap
 	}

@@ -101,10 +101,11 @@ func (b *trackBuilder) addFragmentSamples(fragment box, fragmentOffset, dataEnd 
 	if header.getWord(0)&hasBaseOffset != 0 {
 		b.tables.separateLaterFile()
 	}
+	id := fragmentID{offset: fragmentOffset, trackID: header.getWord(1)}
 	if decodeTime := fragment.findBox("tfdt"); decodeTime.getVersion() == 1 {
-		b.setDecodeTime(decodeTime.getDoubleWord(1))
+		b.setDecodeTime(id, decodeTime.getDoubleWord(1))
 	} else if decodeTime != nil {
-		b.setDecodeTime(decodeTime.getWord(1))
+		b.setDecodeTime(id, decodeTime.getWord(1))
 	}
 	dataEnd = base
 	for runBox := range fragment.listChildren("trun") {
