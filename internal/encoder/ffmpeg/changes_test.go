@@ -67,6 +67,16 @@ func TestAudioFollowsAChangeOfTheSampleRate(t *testing.T) {
 	}
 }
 
+// The gap multiplies the timestamp by about 48000/44100.
+func TestGapInMPEGAudioIsNoChangeOfTheSampleRate(t *testing.T) {
+	t.Parallel()
+	const options = `-vn -c:a mp2 -af aresample=44100,aselect=not(between(t\,8.2\,9))`
+	title := probeTitle(t, recordingPart{0, 12, options}.generateSource(t, "mkv"))
+	samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))
+	require.Less(t, slices.Max(samples[outputSamplesPerSecond*4/10:outputSamplesPerSecond*9/10]), float32(0.01))
+	require.Greater(t, slices.Max(samples[outputSamplesPerSecond*11/10:][:1000]), float32(0.2))
+}
+
 // ffmpeg 7 outputs a grey frame of an unknown type in place of a missing reference.
 func TestSeekInMPEG4StartsAtAKeyframe(t *testing.T) {
 	t.Parallel()

@@ -84,7 +84,8 @@ func TestFinalEmptyEditHidesTheRest(t *testing.T) {
 	}
 	data := signal{extension: "mp4"}.generateSource(t)
 	title := probeTitle(t, rewriteTrack(t, data, 0, endWithEmptyEdit))
-	require.Equal(t, listNumbers(0, 25*shownSeconds), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
+	numbers := decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))
+	require.Equal(t, listNumbers(0, 25*shownSeconds), slices.Compact(numbers))
 	samples := decodeSamples(t, probeTitle(t, rewriteTrack(t, data, 1, endWithEmptyEdit)).encodeTrack(t, firstAudioTrack, 1))
 	require.NoError(t, sweepExpectation{silence: interval{shownSeconds, signalSeconds}}.checkSamples(samples))
 }

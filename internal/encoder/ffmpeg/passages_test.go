@@ -37,6 +37,12 @@ func (s joinedSource) generateSource(t *testing.T) []byte {
 
 func skipFLVHeader(data []byte) []byte { return data[13:] }
 
+func skipMatroskaHeader(data []byte) []byte {
+	clusterID := []byte("\x1F\x43\xB6\x75")
+	_, rest, _ := bytes.Cut(data, clusterID)
+	return slices.Concat(clusterID, rest)
+}
+
 func skipMovie(data []byte) []byte { return data[bytes.Index(data, []byte("moof"))-4:] }
 
 func TestJoinedRecordingsPlayInOrder(t *testing.T) {
@@ -55,12 +61,14 @@ func TestJoinedRecordingsPlayInOrder(t *testing.T) {
 		"fragments after a reconnect": {
 			"mp4", mainOptions + "-bf 0" + fragmentOptions + "+default_base_moof+skip_trailer", "", skipMovie,
 		},
-		"Matroska":                  {extension: "mkv", firstOptions: mainOptions, secondOptions: "-c:a flac"},
-		"live WebM":                 {extension: "webm", firstOptions: webmOptions + "-live 1"},
-		"MPEG-TS with other PIDs":   {extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions + continued},
-		"MPEG-TS with other codecs": {extension: "ts", firstOptions: "-q:v 2", secondOptions: h264Options + "-c:a ac3" + continued},
-		"M2TS with other codecs":    {extension: "m2ts", firstOptions: h264Options + "-c:a ac3", secondOptions: hevcOptions},
-		"large MPEG-TS":             {extension: "ts", firstOptions: mainOptions + "-muxrate 50M", secondOptions: nextPIDOptions},
+		"Matroska":                   {extension: "mkv", firstOptions: mainOptions, secondOptions: "-c:a flac"},
+		"live WebM":                  {extension: "webm", firstOptions: webmOptions + "-live 1"},
+		"WebM after a reconnect":     {"webm", webmOptions + "-live 1", "", skipMatroskaHeader},
+		"Matroska after a reconnect": {"mkv", h264Options + "-c:a mp2 -live 1", "", skipMatroskaHeader},
+		"MPEG-TS with other PIDs":    {extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions + continued},
+		"MPEG-TS with other codecs":  {extension: "ts", firstOptions: "-q:v 2", secondOptions: h264Options + "-c:a ac3" + continued},
+		"M2TS with other codecs":     {extension: "m2ts", firstOptions: h264Options + "-c:a ac3", secondOptions: hevcOptions},
+		"large MPEG-TS":              {extension: "ts", firstOptions: mainOptions + "-muxrate 50M", secondOptions: nextPIDOptions},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

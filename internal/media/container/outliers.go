@@ -10,8 +10,10 @@ const (
 	MaxTimestampStep = time.Second
 	// outlierWindow is the number of packets on each side of a packet that show where it belongs. It exceeds any reordering.
 	outlierWindow = 4 * MaxReorderDistance
+	// maxConstantInterval is the longest frame of a constant rate. Slides can be evenly spaced by chance.
+	maxConstantInterval = 100 * time.Millisecond
 	// minFinalExcess is the distance beyond all other timestamps from which one of the last packets can be an outlier.
-	minFinalExcess = 10 * time.Second
+	minFinalExcess = 30 * time.Second
 )
 
 // OutlierRepair passes on the samples of one track, in decoding order. It gives a sample whose
@@ -83,7 +85,7 @@ func (r *OutlierRepair) classifyFirst(isAtEnd bool) (isOutlier, isKnown bool) {
 	case len(later) >= outlierWindow:
 		return len(r.recent) == 0 || hasLater(slices.Max(r.recent)), true
 	case isAtEnd && len(later) > 0 && !hasLater(ticks-r.Timescale.ConvertToTicks(minFinalExcess)):
-		// A frame after a final pause is stored before a few others too, but leaves no hole among them.
+		// A frame after a final pause is stored before a few others too, but leaves no hole in a constant rate.
 		_, isOnlyHole := r.findMissingTime()
 		return isOnlyHole || len(later) > 2*MaxReorderDistance, true
 	default:
@@ -91,7 +93,8 @@ func (r *OutlierRepair) classifyFirst(isAtEnd bool) (isOutlier, isKnown bool) {
 	}
 }
 
-// findMissingTime returns the time of the first pending sample: the middle of the longest interval between its neighbours.
+// findMissingTime returns the time of the first pending sample: the middle of the nearest long interval between its neighbours.
+// isOnlyHole means that they have a constant rate, over a whole window, from which one frame is missing.
 func (r *OutlierRepair) findMissingTime() (ticks int64, isOnlyHole bool) {
 	times := slices.Clone(r.recent)
 	for _, sample := range r.pending[1:] {
@@ -106,22 +109,19 @@ func (r *OutlierRepair) findMissingTime() (ticks int64, isOnlyHole bool) {
 		return times[0], false
 	}
 	usual := slices.Sorted(slices.Values(intervals))[(len(intervals)-1)/2]
-	rank, holeCount := min(len(r.recent), len(times)-1), 0
+	rank := min(len(r.recent), len(times)-1)
 	if ticks = times[rank] - usual; rank > 0 {
 		ticks = (times[rank-1] + times[rank]) / 2
 	}
 	// Reordering leaves further holes at both ends of times, which are further from rank.
 	distance := len(times)
 	for index := max(rank-MaxReorderDistance-1, 0); index < min(rank+MaxReorderDistance, len(intervals)); index++ {
-		if 2*intervals[index] < 3*usual {
-			continue
-		}
-		if holeCount++; 2*intervals[index] > 5*usual {
-			holeCount++ // A pause.
-		}
-		if current := max(index+1-rank, rank-index-1); current < distance {
+		if current := max(index+1-rank, rank-index-1); 2*intervals[index] >= 3*usual && current < distance {
 			ticks, distance = (times[index]+times[index+1])/2, current
 		}
 	}
-	return ticks, holeCount == 1
+	isNear := func(interval, expected int64) bool { return 8*max(interval-expected, expected-interval) <= usual }
+	irregular := slices.DeleteFunc(intervals, func(interval int64) bool { return isNear(interval, usual) })
+	return ticks, len(times) > outlierWindow && usual <= r.Timescale.ConvertToTicks(maxConstantInterval) &&
+		len(irregular) == 1 && isNear(irregular[0], 2*usual) && distance < len(times)
 }

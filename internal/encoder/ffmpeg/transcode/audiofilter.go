@@ -117,13 +117,14 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 
 // buildRateChangeFilter corrects the first MPEG audio frame after a change of the sample rate. ffmpeg 5.1 labels
 // it with the old rate, but counts its timestamp at the new one. ld(0) is the end of the frame before it.
+// ld(1) marks a corrected frame. The next one is never corrected, since a second jump is a real gap.
 func buildRateChangeFilter() string {
 	var matches []string
 	for _, rate := range []int{8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000} {
-		matches = append(matches, fmt.Sprintf("lt(abs(PTS*SR/%d-ld(0)),NB_SAMPLES*4)", rate))
+		matches = append(matches, fmt.Sprintf("lt(abs(PTS*SR/%d-ld(0)),NB_SAMPLES*2)", rate))
 	}
-	return fmt.Sprintf("asetpts='st(0,if(N*gt(abs(PTS-ld(0)),NB_SAMPLES*8)*(%s),ld(0),PTS)+NB_SAMPLES)-NB_SAMPLES'",
-		strings.Join(matches, "+"))
+	return fmt.Sprintf("asetpts='st(1,not(ld(1))*N*gt(abs(PTS-ld(0)),NB_SAMPLES*8)*(%s));"+
+		"st(0,if(ld(1),ld(0),PTS)+NB_SAMPLES)-NB_SAMPLES'", strings.Join(matches, "+"))
 }
 
 // buildResamplingFilter fills gaps with silence and converts exactly the samples of the span to the output format.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
@@ -19,16 +21,68 @@ func isEBMLHeader(data []byte) bool {
 	return bytes.HasPrefix(data, ebmlSignature) && (bytes.Contains(data, []byte("matroska")) || bytes.Contains(data, []byte("webm")))
 }
 
-// FindPassages returns the files that were joined in the source, or nil. It reads nothing if the segment ends with the source.
+// FindPassages returns the recordings that were joined in the source, or nil. It reads nothing if the segment ends with the source.
 func (m *Metadata) FindPassages(reader *container.Reader) ([]container.Passage, error) {
-	start := m.segmentEnd
-	if m.segmentEnd > reader.Size() {
-		// A live recording does not state its size.
-		if mayRestart, err := m.mayRestart(reader); !mayRestart || err != nil {
-			return nil, err
-		}
-		start = m.firstCluster
+	if m.segmentEnd <= reader.Size() {
+		return findLaterFiles(reader, m.segmentEnd)
 	}
+	// A live recording does not state its size.
+	if mayRestart, err := m.mayRestart(reader); !mayRestart || err != nil {
+		return nil, err
+	}
+	if passages, err := findLaterFiles(reader, m.firstCluster); passages != nil || err != nil {
+		return passages, err
+	}
+	return m.findRestarts(reader)
+}
+
+// findRestarts splits a segment at each keyframe of its first track that, like its successor, precedes the blocks before it.
+func (m *Metadata) findRestarts(reader *container.Reader) ([]container.Passage, error) {
+	entries, step := m.listStreamEntries(), int64(container.MaxTimestampStep/m.getTickDuration())
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	var recent, restarts []container.Sample
+	ownNumber := entries[0].getInteger(idTrackNumber)
+	err := scanBlocks(reader, m.firstCluster, func(trackNumber int64, sample container.Sample) bool {
+		if trackNumber != ownNumber {
+			return true
+		}
+		if last := len(recent) - 1; last == 2*container.MaxReorderDistance {
+			first, limit := recent[last], max(recent[last].PTS, sample.PTS)+step
+			isEarly := func(other container.Sample) bool { return other.PTS <= limit }
+			if first.IsKeyframe && !slices.ContainsFunc(recent[:last], isEarly) {
+				restarts = append(restarts, container.Sample{Offset: recent[last-1].Offset, PTS: limit})
+			}
+			recent = recent[1:]
+		}
+		recent = append(recent, sample)
+		return true
+	})
+	var offsets []int64
+	for _, restart := range restarts {
+		cluster := container.Sample{Offset: restart.Offset, PTS: math.MaxInt64}
+		for err == nil && cluster.PTS > restart.PTS && cluster.Offset < reader.Size() {
+			cluster, err = findLaterCluster(reader, cluster.Offset+1)
+		}
+		offsets = append(offsets, cluster.Offset)
+	}
+	if err != nil {
+		return nil, err
+	}
+	passages := container.SplitAt(offsets, reader.Size())
+	for index := 1; index < len(passages); index++ {
+		passages[index] = append(container.Passage{{End: m.firstCluster}}, passages[index]...)
+	}
+	return passages, nil
+}
+
+func (m *Metadata) getTickDuration() time.Duration {
+	return max(time.Duration(cmp.Or(m.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale)), 1)
+}
+
+// findLaterFiles splits the source at each EBML header from start on.
+func findLaterFiles(reader *container.Reader, start int64) ([]container.Passage, error) {
 	var offsets []int64
 	for start < reader.Size() {
 		offset, err := reader.FindSignature(start, reader.Size(), ebmlSignature, ebmlHeaderBytes, isEBMLHeader)
@@ -54,8 +108,7 @@ func (m *Metadata) mayRestart(reader *container.Reader) (bool, error) {
 	if reader.Size() <= container.MaxScannedBytes {
 		return true, nil
 	}
-	tick := time.Duration(cmp.Or(m.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale))
-	latest := int64(0)
+	tick, latest := m.getTickDuration(), int64(0)
 	for index := range int64(container.SampleCount) {
 		cluster, err := findLaterCluster(reader, reader.Size()*(2*index+1)/(2*container.SampleCount))
 		if err != nil || cluster.Offset < reader.Size() && time.Duration(latest-cluster.PTS)*tick > media.MaxInterleaveError {

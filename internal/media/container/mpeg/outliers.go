@@ -14,6 +14,8 @@ const (
 	maxNeighbourTicks = ticksPerSecond
 	// neighbourCount headers on each side of a header confirm it without a further read.
 	neighbourCount = 4
+	// The decode times of reordered video reach the presentation time of a frame within maxDelayedFrameCount frames.
+	maxDelayedFrameCount = container.MaxReorderDistance * 3 / 2
 	// maxContextBytes is how far on each side of a header its neighbours are searched.
 	maxContextBytes = 4 << 20
 )
@@ -159,9 +161,8 @@ func (c headerContext) classifyHeader(h header) (isOutlier, isKnown bool) {
 		// The first and the last header of video are jumps, which ScanLayout removes.
 		isEdge := !hasBothSides && !h.isVideo() && c.isComplete
 		return isEdge && c.isIsolated && isDense(slices.Concat(c.earlier, c.later)), hasBothSides
-	case len(c.later) > container.MaxReorderDistance:
-		// The decode times of reordered video reach the presentation time of a frame within that many frames.
-		following := c.later[:container.MaxReorderDistance+1]
+	case len(c.later) >= maxDelayedFrameCount:
+		following := c.later[:maxDelayedFrameCount]
 		return isDense(append([]header{h}, following...)) &&
 			measureDistance(h, following[len(following)-1]) < delay-maxNeighbourTicks, true
 	default:
