@@ -21,7 +21,7 @@ func isEBMLHeader(data []byte) bool {
 	return bytes.HasPrefix(data, ebmlSignature) && (bytes.Contains(data, []byte("matroska")) || bytes.Contains(data, []byte("webm")))
 }
 
-// FindPassages returns the recordings that were joined in the source, or nil. It reads nothing if the segment ends with the source.
+// FindPassages returns the recordings that were joined in the source, or nil. It reads nothing of an ordinary file.
 func (m *Metadata) FindPassages(reader *container.Reader) ([]container.Passage, error) {
 	if m.segmentEnd <= reader.Size() {
 		return findLaterFiles(reader, m.segmentEnd)
