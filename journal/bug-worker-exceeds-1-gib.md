@@ -15,3 +15,5 @@ changes.
 
 **Test.** `TestEncodesFitIntoTheMemoryLimit`. In the runs, the worker read its limit from mock cgroup files, so no kernel limit
 was enforced.
+
+In another run, each ffmpeg had a real `RLIMIT_DATA` of 60 to 214 MiB. Nine claims failed as the worker's error, and all segments were right afterwards.
