@@ -170,3 +170,18 @@ func SetEnds(streams []*Stream, ends map[int]time.Duration) bool {
 	}
 	return true
 }
+
+// maxAudioOverhang is the longest audio after the last video frame that is not played.
+const maxAudioOverhang = 500 * time.Millisecond
+
+// FindEnd returns the timestamp at which the title ends.
+func (d *Description) FindEnd() time.Duration {
+	streams := d.ListMediaStreams()
+	end := streams[0].End
+	for _, stream := range streams {
+		if stream.End > end+maxAudioOverhang {
+			end = stream.End
+		}
+	}
+	return end
+}

@@ -11,11 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	maxTitleDuration = 7 * 24 * time.Hour
-	// maxAudioOverhang is the longest audio after the last video frame that is not played.
-	maxAudioOverhang = 500 * time.Millisecond
-)
+const maxTitleDuration = 7 * 24 * time.Hour
 
 // listMediaTracks returns the video tracks and the audio tracks.
 func listMediaTracks(description *media.Description, usesBFrames bool) (tracks []segment.TrackInfo, err error) {
@@ -55,14 +51,7 @@ func findDefaultAudio(tracks [][]*media.Audio) int {
 
 // computeDuration returns the media time of a title, such that the last segment of each track has a frame.
 func computeDuration(description *media.Description, tracks []segment.TrackInfo) (time.Duration, error) {
-	streams := description.ListMediaStreams()
-	end := streams[0].End
-	for _, stream := range streams {
-		if stream.End > end+maxAudioOverhang {
-			end = stream.End
-		}
-	}
-	duration := end - description.Origin
+	duration := description.FindEnd() - description.Origin
 	if duration < 0 || duration > maxTitleDuration {
 		return 0, problem.Errorf(problem.UnsupportedMedia, "the source lasts %s, expected 0s to %s", duration, maxTitleDuration)
 	}

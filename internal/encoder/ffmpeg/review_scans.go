@@ -29,6 +29,9 @@ func (r *review) compareScans(context.Context) error {
 	}
 }
 
+// seekableCodecs had right seeks, although their streams are marked: ZMBV repeats its palette, and G.726 has an exact byte rate.
+var seekableCodecs = []string{"zmbv", "adpcm_g726"}
+
 // compareStreamBounds finds streams of which the stored probe has played other times than the source presents.
 func (r *review) compareStreamBounds(context.Context) error {
 	storedStreams := r.stored.data.Description.ListMediaStreams()
@@ -37,7 +40,7 @@ func (r *review) compareStreamBounds(context.Context) error {
 		switch stored := storedStreams[offset]; {
 		case stream.IsCut && !stored.IsCut:
 			return newDefect("packets of stream %d that its edit list hides were played", stream.Index)
-		case stream.HasUnreliableSeeks && !stored.HasUnreliableSeeks:
+		case stream.HasUnreliableSeeks && !stored.HasUnreliableSeeks && !slices.Contains(seekableCodecs, stream.Codec):
 			return newDefect("seeks in stream %d landed at other times, or lost the palette", stream.Index)
 		case r.current.data.Description.Format == media.FormatMP4 && min(stream.End, titleEnd) > stored.End+maxDurationChange:
 			return newDefect("stream %d was cut off at timestamp %s", stream.Index, stored.End)

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media"
@@ -81,5 +82,28 @@ func TestReviewFindsWrongStreamBounds(t *testing.T) {
 		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
 		require.ErrorIs(t, err, segment.ErrSuperseded)
 		require.ErrorContains(t, err, cause)
+	}
+}
+
+func TestReviewKeepsTitlesThatResembleWrongOnes(t *testing.T) {
+	t.Parallel()
+	edited := signal{extension: "mp4"}.generateSource(t)
+	for ordinal, end := range []float64{4, 4.3} {
+		edited = rewriteTrack(t, edited, ordinal, hideSeconds(interval{end, signalSeconds}))
+	}
+	for name, data := range map[string][]byte{
+		"longer audio edit": edited,
+		"ZMBV":              generateFile(t, "avi", "-f lavfi -i testsrc2=s=64x48:d=4 -pix_fmt pal8 -c:v zmbv"),
+		"G.726":             generateFile(t, "wav", "-f lavfi -i sine=d=4:r=8000 -c:a g726"),
+	} {
+		title := probeTitle(t, data)
+		title.Manifest.RevisionLag = segment.ProbeRevision - firstRepairingRevision
+		title.editTitleData(t, func(data *titleData) {
+			for _, stream := range data.Description.ListMediaStreams() {
+				stream.IsCut, stream.HasUnreliableSeeks = false, false
+			}
+		})
+		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		assert.NoError(t, err, name)
 	}
 }

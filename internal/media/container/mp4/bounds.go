@@ -120,12 +120,8 @@ func (b *trackBuilder) countPresentableTicks() (ticks int64) {
 
 // markCutStreams sets media.Stream.IsCut of the streams in index. ffmpeg applies the edit lists of the others.
 func (t *Tables) markCutStreams(description *media.Description, index Index) {
-	streams := description.ListMediaStreams()
-	titleEnd := streams[0].End
-	for _, stream := range streams {
-		titleEnd = max(titleEnd, stream.End)
-	}
-	for _, stream := range streams {
+	titleEnd := description.FindEnd()
+	for _, stream := range description.ListMediaStreams() {
 		if track, isIndexed := index[stream.Index]; isIndexed {
 			start := track.Timescale.ConvertToDuration(track.PageStarts[0] + track.Shift)
 			end := track.Timescale.ConvertToDuration(t.builders[stream.ID].lastPTS + track.Shift)
