@@ -42,6 +42,8 @@ type Description struct {
 	DeclaredDuration time.Duration `json:"-"`
 	// ProgramStreamIDs lists the streams of the played program, if a transport stream has others.
 	ProgramStreamIDs []int64 `json:",omitempty"`
+	// ProgramCount is the number of programs that the association table of a transport stream lists.
+	ProgramCount int `json:"-"`
 	// Video is nil for an audio-only source.
 	Video     *Video
 	Audio     []*Audio

@@ -20,6 +20,9 @@ var resizableCodecs = []string{
 	"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "vc1", "dvvideo", "vp8", "vp9", "av1", "h263", "flv1", "mjpeg",
 }
 
+// colorDescribingCodecs can state colours in the bitstream. Other decoders repeat the container's, or have a constant label.
+var colorDescribingCodecs = []string{"h264", "hevc", "mpeg2video", "mpeg4", "vc1", "vp9", "av1", "prores"}
+
 // Video describes a video stream.
 type Video struct {
 	Stream
@@ -110,6 +113,9 @@ func (v *Video) ComputeAspectRatio() float64 {
 // CanChangeSize reports whether the codec allows frames of another size or aspect ratio than the first.
 func (v *Video) CanChangeSize() bool { return slices.Contains(resizableCodecs, v.Codec) }
 
+// HasFrameColors reports whether the colour properties of a decoded frame take precedence over those of the stream.
+func (v *Video) HasFrameColors() bool { return slices.Contains(colorDescribingCodecs, v.Codec) }
+
 // AdoptFormat describes the video by a frame that is larger than its first ones.
 func (v *Video) AdoptFormat(frame FrameFormat) {
 	if v.FollowsAspectChanges {
@@ -121,7 +127,7 @@ func (v *Video) AdoptFormat(frame FrameFormat) {
 	for name, frameName := range map[*string]string{
 		&v.ColorSpace: frame.ColorSpace, &v.ColorPrimaries: frame.ColorPrimaries, &v.ColorTransfer: frame.ColorTransfer,
 	} {
-		if frameName != "unknown" {
+		if frameName != "unknown" && (*name == "" || v.HasFrameColors()) {
 			*name = frameName
 		}
 	}

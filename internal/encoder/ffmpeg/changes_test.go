@@ -161,6 +161,14 @@ func TestReplacementHasTheColorsOfTheOriginal(t *testing.T) {
 	requireOrangeFrames(t, slices.Concat(segments...), 350, 0.299, 0.114)
 }
 
+// The decoder of VP8 labels every frame BT.601.
+func TestVP8TakesItsColorsFromTheContainer(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateColorPart(t, "webm", "BT.709", 5, "-c:v libvpx -b:v 1M"))
+	requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
+	require.NoError(t, title.reviewProbeOfRevision2(t))
+}
+
 func generateTaggedProRes(t *testing.T) []byte {
 	return generateColorPart(t, "mov", "BT.709", 5, "-c:v prores_ks -movflags write_colr "+
 		"-bsf:v prores_metadata=colorspace=unknown:color_primaries=unknown:color_trc=unknown")

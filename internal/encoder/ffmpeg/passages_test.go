@@ -113,6 +113,20 @@ func TestPassageBetweenTwoSamplesNeedsAFullProbe(t *testing.T) {
 	require.Equal(t, listNumbers(150, 200), title.decodeSegment(t, 3))
 }
 
+func TestMapOfAnotherProgramStartsNoPassage(t *testing.T) {
+	t.Parallel()
+	const packetBytes, secondMapPID, hiddenBytes = 188, "\x50\x01", 1 << 20
+	const options = "-map 0 -map 1 -map 0 -map 1 -q:v 2 -program st=0:st=1 -program st=2:st=3 -muxrate 8M"
+	data := recordingPart{0, 4, options}.generateSource(t, "ts")
+	for packet := range slices.Chunk(data[:hiddenBytes/packetBytes*packetBytes], packetBytes) {
+		if string(packet[1:3]) == secondMapPID {
+			copy(packet[1:], "\x1F\xFF") // A null packet.
+		}
+	}
+	title := probeTitle(t, data)
+	require.Equal(t, listNumbers(0, 100), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)))
+}
+
 func TestUnplayablePassageIsNamed(t *testing.T) {
 	t.Parallel()
 	recording := recordingPart{0, 2, mainOptions}.generateSource(t, "mkv")

@@ -39,7 +39,7 @@ func (p *titleProbe) findPassages(ctx context.Context) (passages []container.Pas
 	case description.Format == media.FormatFLV:
 		passages, err = joined.FindFLVPassages(reader)
 	case description.Format == media.FormatMPEGTS:
-		passages, programs, err = mpeg.FindPassages(content, description.ListMediaStreams()[0].ID, p.readsEveryPacket)
+		passages, programs, err = mpeg.FindPassages(content, description, p.readsEveryPacket)
 		if p.readsEveryPacket || content.Size() <= container.MaxScannedBytes {
 			programs = nil
 		}

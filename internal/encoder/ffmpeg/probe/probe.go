@@ -64,6 +64,7 @@ func describeHead(
 ) (*media.Description, error) {
 	description := &media.Description{
 		Start: time.Duration(head.Format.StartTime), DeclaredDuration: time.Duration(head.Format.Duration),
+		ProgramCount: len(head.Programs),
 	}
 	description.Format, _, _ = strings.Cut(head.Format.Name, ",")
 	for index := range head.Streams {

@@ -103,6 +103,9 @@ func (m *formatMonitor) checkFrames(endFrame int64) error {
 
 // InferFrameConversion is InferConversion for one decoded frame of video.
 func InferFrameConversion(video *media.Video, frame media.FrameFormat) ColorConversion {
+	if !video.HasFrameColors() {
+		return InferConversion(video)
+	}
 	selectName := func(frameName, streamName string) string {
 		if !slices.Contains([]string{"unknown", "reserved", "gbr"}, frameName) {
 			return frameName

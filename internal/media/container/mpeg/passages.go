@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -138,20 +139,23 @@ type passageSearch struct {
 	offsets  []int64
 }
 
-// FindPassages splits a transport stream wherever the program that has the stream with streamID moves a stream to another
+// FindPassages splits a transport stream wherever the program that description plays moves a stream to another
 // PID or codec. It returns no passages for a regular source, but always their programs, unless the source has no map.
 // It samples a source over container.MaxScannedBytes unless readsAll is set: see WatchProgram.
-func FindPassages(source *io.SectionReader, streamID int64, readsAll bool) ([]container.Passage, []Program, error) {
-	s := &passageSearch{source: source}
-	head, err := s.readMaps(0, scanBytes)
+func FindPassages(
+	source *io.SectionReader, description *media.Description, readsAll bool,
+) ([]container.Passage, []Program, error) {
+	s, streamID := &passageSearch{source: source}, description.ListMediaStreams()[0].ID
+	head, err := s.readFirstMaps()
 	first := slices.IndexFunc(head, func(current programMap) bool {
 		return slices.ContainsFunc(current.Streams, func(stream uint32) bool { return int64(uint16(stream)) == streamID })
 	})
-	if first < 0 {
+	if first < 0 || err != nil {
 		return nil, nil, err
 	}
 	program := head[first].Program
-	if !slices.ContainsFunc(head, func(other programMap) bool { return other.Number != program.Number }) {
+	isOtherProgram := func(other programMap) bool { return other.Number != program.Number }
+	if description.ProgramCount <= 1 && !slices.ContainsFunc(head, isOtherProgram) {
 		program.Number = 0
 	}
 	if s.programs = []Program{program}; readsAll || source.Size() <= container.MaxScannedBytes {
@@ -165,6 +169,18 @@ func FindPassages(source *io.SectionReader, streamID int64, readsAll bool) ([]co
 func (s *passageSearch) readMaps(start, end int64) ([]programMap, error) {
 	data, err := readRange(s.source, start, end+maxMapSpanBytes)
 	return slices.DeleteFunc(listMaps(data, start), func(current programMap) bool { return current.offset >= end }), err
+}
+
+// readFirstMaps returns so many maps that those of every program are among them. A recording of one program can keep the others.
+func (s *passageSearch) readFirstMaps() (programMaps []programMap, _ error) {
+	const minMapCount = 6
+	for start := int64(0); start < min(s.source.Size(), maxInterleaveBytes) && len(programMaps) < minMapCount; start += scanBytes {
+		more, err := s.readMaps(start, start+scanBytes)
+		if programMaps = append(programMaps, more...); err != nil {
+			return nil, err
+		}
+	}
+	return programMaps, nil
 }
 
 func (s *passageSearch) isReplacement(current programMap) bool {
