@@ -15,3 +15,8 @@ it then stores a missing manifest again, or supersedes the version.
 **Cost.** After any restart of a store node or loss of a connection, a worker reads the manifests in use again. Not measured.
 
 **Test.** `TestRestoreNeverMixesTwoProbes`, `TestWatcherReportsARestoreButNotARestart`.
+
+**Follow-up.** A publish that waited through a restore stored its manifest again, so URLs of a generation that the restore had undone answered 200
+(`TestRunningGatewayServesARestoredStore` failed in 2 of 12 runs on a loaded machine). A publish that still runs in a new epoch is now cancelled and
+checked again, and only a publish stores the first source record of a version without a manifest. That adds one commit to the first probe of a
+plain file. `TestPublishThatWaitsThroughARestoreAddsNothing` shows it.

@@ -2,6 +2,7 @@ package provenance
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -27,7 +28,7 @@ func (g *Guard) TrackFile(title segment.TitleRef, file source.File) *File {
 	if !isStamped {
 		return &File{File: file}
 	}
-	g.startCheck(title, stamped, true)
+	g.startCheck(title, stamped, roleEncoder)
 	return &File{
 		File: file, guard: g, title: title, stamped: stamped, hasher: blockHasher{readAt: file.ReadAt, fileBytes: file.Size()},
 	}
@@ -90,7 +91,7 @@ func (f *File) GetPartProvenance(ctx context.Context) ([]byte, error) {
 	if f.stamped == nil {
 		return nil, nil
 	}
-	if err := waitForCheck(ctx, f.title, f.guard.startCheck(f.title, f.stamped, true)); err != nil {
+	if err := f.waitForAcceptance(ctx); err != nil {
 		return nil, err
 	}
 	return f.hasher.encodeHashed(), f.stamped.CheckStamp(ctx)
@@ -116,7 +117,7 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 		return nil
 	}
 	// After a restore during the publish, this stores the copy's record again.
-	if err := waitForCheck(ctx, f.title, f.guard.startCheck(f.title, f.stamped, true)); err != nil {
+	if err := f.waitForAcceptance(ctx); err != nil {
 		return err
 	}
 	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.
@@ -130,4 +131,13 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 		return err
 	}
 	return f.guard.rejectCopy(ctx, f.title, current.GetStamp())
+}
+
+// waitForAcceptance repeats a check that it has shared with a caller of another role.
+func (f *File) waitForAcceptance(ctx context.Context) error {
+	for {
+		if err := waitForCheck(ctx, f.title, f.guard.startCheck(f.title, f.stamped, rolePublisher)); !errors.Is(err, errNotProbed) {
+			return err
+		}
+	}
 }

@@ -79,6 +79,20 @@ type copyKey struct {
 	epoch uint64
 }
 
+// checkRole is the reason for a check.
+type checkRole int
+
+const (
+	roleReader checkRole = iota
+	// roleEncoder has started a task, whose version a restore can have undone.
+	roleEncoder
+	// rolePublisher may store the first record of a version that has no manifest.
+	rolePublisher
+)
+
+// errNotProbed means that a check has stored no record, because that would bring back a version that a restore has undone.
+var errNotProbed = errors.New("the version has no manifest")
+
 // Guard checks source files against title versions. It is safe for concurrent use.
 type Guard struct {
 	config      Config
@@ -104,7 +118,10 @@ func (g *Guard) CheckTitle(ctx context.Context, title segment.TitleRef) error {
 	if file == nil {
 		return err
 	}
-	return waitForCheck(ctx, title, g.startCheck(title, file, false))
+	if err := waitForCheck(ctx, title, g.startCheck(title, file, roleReader)); !errors.Is(err, errNotProbed) {
+		return err
+	}
+	return nil
 }
 
 // SupersedeVersion makes gateways move on to the next generation of title. It returns
@@ -142,7 +159,7 @@ func waitForCheck(ctx context.Context, title segment.TitleRef, results <-chan si
 
 // startCheck returns nil if file is already accepted. A check outlives the task
 // that started it, because a long comparison would otherwise never end.
-func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, isPublisher bool) <-chan singleflight.Result {
+func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, role checkRole) <-chan singleflight.Result {
 	key := copyKey{title.TitleVersion, file.GetStamp(), g.config.Store.GetEpoch()}
 	if _, isAccepted := g.accepted.GetIfPresent(key); isAccepted {
 		return nil
@@ -150,7 +167,7 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, isPu
 	return g.checks.DoChan(fmt.Sprint(key), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 		defer cancel()
-		isMatch, err := g.checkCopy(ctx, title, file, isPublisher)
+		isMatch, err := g.checkCopy(ctx, title, file, role)
 		if err != nil {
 			return nil, err
 		} else if !isMatch {
@@ -162,7 +179,7 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, isPu
 }
 
 func (g *Guard) checkCopy(
-	ctx context.Context, title segment.TitleRef, file source.StampedFile, isPublisher bool,
+	ctx context.Context, title segment.TitleRef, file source.StampedFile, role checkRole,
 ) (isMatch bool, err error) {
 	own := copyRecord{Format: recordFormat, Stamp: file.GetStamp(), HostName: g.hostName, RecordedAt: time.Now()}
 	if own.SampleDigest, err = hashSamples(ctx, file); err != nil {
@@ -170,10 +187,11 @@ func (g *Guard) checkCopy(
 	}
 	firstKey := title.Key(segment.TrackSourceCopies, 0)
 	first, err := g.readRecord(ctx, firstKey)
-	if errors.Is(err, model.ErrNotFound) && !isPublisher {
-		// A record would bring back a version that a restore has undone.
+	if errors.Is(err, model.ErrNotFound) && role != rolePublisher {
 		if _, err := g.config.Store.Get(ctx, title.Key(segment.TrackManifest, 0)); errors.Is(err, model.ErrNotFound) {
-			return true, nil
+			return false, errNotProbed
+		} else if err != nil {
+			return false, err
 		}
 	}
 	if errors.Is(err, model.ErrNotFound) {
@@ -188,7 +206,7 @@ func (g *Guard) checkCopy(
 	if own.Stamp == first.Stamp || isOlderCopy && g.config.TrustsOlderCopies {
 		return true, nil
 	}
-	if isPublisher && (own.HostName != first.HostName || own.Stamp.Inode != first.Stamp.Inode) {
+	if role != roleReader && (own.HostName != first.HostName || own.Stamp.Inode != first.Stamp.Inode) {
 		return true, g.recordSeveralCopies(ctx, title, own) // Each publish then compares.
 	}
 	ownKey := title.Key(segment.TrackSourceCopies, 1+uint32(xxhash.Sum64(formatStamp(own.Stamp))%recordIndexCount))

@@ -205,8 +205,11 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 		})
 	default:
 		return e.config.Encoder.Encode(ctx, job, func(index uint32, data []byte) error {
+			if err := e.checkUsedProbe(ctx, task); err != nil {
+				return err
+			}
 			packed, err := e.packPart(ctx, job, task.file, data)
-			if err = cmp.Or(err, e.checkUsedProbe(ctx, task)); err == nil {
+			if err == nil {
 				task.OnEncoded(index, packed)
 			}
 			return err
@@ -260,13 +263,16 @@ func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key,
 	if task.Tier != demand.Must && !task.IsDue {
 		content.IsDeferrable, content.Slack = task.Tier == demand.Background, task.Slack
 	}
-	if content.Provenance, err = task.file.PreparePublish(ctx); err != nil {
+	err = e.runWhileProbeIsStored(ctx, task, func(ctx context.Context) (err error) {
+		if content.Provenance, err = task.file.PreparePublish(ctx); err != nil {
+			return err
+		} else if _, isWinner, err = e.config.Store.PublishContent(ctx, key, content); err != nil {
+			return fmt.Errorf("publish %s: %w", key, err)
+		}
+		return nil
+	})
+	if err != nil {
 		return false, err
-	} else if err := e.checkUsedProbe(ctx, task); err != nil {
-		return false, err
-	}
-	if _, isWinner, err = e.config.Store.PublishContent(ctx, key, content); err != nil {
-		return false, fmt.Errorf("publish %s: %w", key, err)
 	}
 	return isWinner, cmp.Or(task.file.ConfirmPublish(ctx, content.Provenance), e.confirmUsedProbe(ctx, task))
 }

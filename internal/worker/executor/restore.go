@@ -12,7 +12,12 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
 )
+
+// epochPollInterval is longer than a usual publish, and shorter than a restart of the store.
+const epochPollInterval = 200 * time.Millisecond
 
 var errProbeReplaced = problem.Errorf(problem.Busy, "the title was probed again after a restore of the store")
 
@@ -56,6 +61,34 @@ func (e *Executor) checkUsedProbe(ctx context.Context, task Task) error {
 	}
 	task.usedProbe.Store(stored)
 	return nil
+}
+
+// runWhileProbeIsStored calls publish after checkUsedProbe. If it still runs in a new epoch, it is cancelled and
+// starts again, because its retries would otherwise add to a version that a restore has undone.
+func (e *Executor) runWhileProbeIsStored(ctx context.Context, task Task, publish func(context.Context) error) error {
+	if task.usedProbe.Load() == nil {
+		return publish(ctx)
+	}
+	for {
+		err := e.checkUsedProbe(ctx, task)
+		if errors.Is(err, storeclient.ErrUnavailable) && ctx.Err() == nil {
+			continue
+		} else if err != nil {
+			return err
+		}
+		attempt, cancel := context.WithCancel(ctx)
+		go func(epoch uint64) {
+			defer cancel()
+			for wait.Sleep(attempt, epochPollInterval) == nil && e.config.Store.GetEpoch() == epoch {
+				continue
+			}
+		}(task.usedProbe.Load().epoch)
+		err = publish(attempt)
+		isInterrupted := err != nil && attempt.Err() != nil && ctx.Err() == nil
+		if cancel(); !isInterrupted {
+			return err
+		}
+	}
 }
 
 // confirmUsedProbe follows a publish, whose retries can have reached a restored store. It stores

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,6 +37,9 @@ func (s *restorableStore) PublishContent(
 ) (model.Entry, bool, error) {
 	if key.Track == segment.Track720p && s.beforeSegment != nil {
 		s.beforeSegment()
+	}
+	if err := ctx.Err(); err != nil {
+		return model.Entry{}, false, err
 	}
 	return s.slowPageStore.PublishContent(ctx, key, content)
 }
@@ -135,4 +140,18 @@ func TestRestoreNeverMixesTwoProbes(t *testing.T) {
 			require.Equal(t, testCase.expectedCode == problem.VersionGone, store.getText(t, segment.TrackSuperseded) != "")
 		})
 	}
+}
+
+func TestPublishThatWaitsThroughARestoreAddsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newRestorableStore()
+		executeTask := store.newWorker(t, pageEncoder{page: "old"})
+		require.NoError(t, executeTask(segment.TrackManifest))
+		store.beforeSegment = func() {
+			store.restoreEmptyBackup()
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, problem.Busy, problem.GetCode(executeTask(segment.Track720p)))
+		require.Empty(t, store.getText(t, segment.Track720p)+store.getText(t, segment.TrackManifest))
+	})
 }
