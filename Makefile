@@ -37,14 +37,15 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 # gotestsum ends with every skipped or failed test and its cause.
 test: $(HLS_MODULE) $(GOTESTSUM) encoder
-	scripts/install-programs.sh xz unshare ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus
+	scripts/install-programs.sh xz unshare ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
 	$(GOTESTSUM) --format-hide-empty-pkg -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
 	$(GOTESTSUM) --format testname -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
 
 lint: $(GOLANGCI_LINT) $(NODE_MODULES) encoder
-	scripts/install-programs.sh shellcheck
+	scripts/install-programs.sh shellcheck ruff
 	$(GOLANGCI_LINT) run ./...
 	npm --prefix web run lint
+	ruff check --no-cache e2e/knownbugs
 	shellcheck .ci/run $(shell git ls-files '*.sh')
 
 dist: $(HLS_MODULE)

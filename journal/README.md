@@ -2,6 +2,9 @@
 
 One file for each key decision, with the options tried, their figures and the wrong guesses. [docs/](../docs) has the current figures.
 
+Each `bug-NAME.md` records one bug or suspicion: who found it, its cause, the fix or the failed attempts, its cost and its test.
+The testers are models. The [README](../README.md#known-issues) lists the open bugs.
+
 | File | Decision |
 |---|---|
 | [access](access.md) | Tokens and mutual TLS |

@@ -10,7 +10,9 @@ for program in "$@"; do
   command -v "$program" >/dev/null && continue
   case $program in
     weed) conda_packages+=(seaweedfs) ;;
-    prometheus) conda_packages+=(prometheus) ;;
+    prometheus | ruff) conda_packages+=("$program") ;;
+    ip) apt_packages+=(iproute2) ;;
+    nft) apt_packages+=(nftables) ;;
     unshare) apt_packages+=(util-linux) ;;
     libav) pkg-config --exists libavfilter x264 2>/dev/null || apt_packages+=(pkg-config libavfilter-dev libx264-dev) ;;
     gcc) apt_packages+=(gcc libc6-dev) ;;

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/knownbug"
+)
+
+const knownBugTimeout = 7 * time.Minute
+
+// TestKnownBugs runs the script of each open bug. Those in knownbugs/timing show their bug only at times.
+func TestKnownBugs(t *testing.T) {
+	t.Parallel()
+	readme, err := os.ReadFile("../README.md")
+	require.NoError(t, err)
+	for pattern, endTest := range map[string]func(knownbug.Test, error){
+		"knownbugs/*.py":        knownbug.Expect,
+		"knownbugs/timing/*.py": knownbug.Report,
+	} {
+		scripts, err := filepath.Glob(pattern)
+		require.NoError(t, err)
+		for _, script := range scripts {
+			name := strings.TrimSuffix(filepath.Base(script), ".py")
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				require.True(t, strings.Contains(string(readme), "`"+name+"`"), "README.md must list %s as a known issue", name)
+				endTest(t, runBugScript(t, script))
+			})
+		}
+	}
+}
+
+// runBugScript returns the symptom that script reports with exit status 1, or nil after exit status 0.
+// The script has its own network and process namespaces, so that no firewall rule, mount or process outlives it.
+func runBugScript(t *testing.T, script string) (symptom error) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("the scripts of known bugs need root, for namespaces and firewall rules")
+	}
+	requirePrograms(t, "unshare", "ip", "python3")
+	ctx, cancel := context.WithTimeout(t.Context(), knownBugTimeout)
+	defer cancel()
+	supportDirectory, err := filepath.Abs("knownbugs/support")
+	require.NoError(t, err)
+	command := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--mount-proc", "--kill-child",
+		"sh", "-c", `ip link set lo up || exit 2; python3 -B "$0"; exit $?`, script)
+	command.Env = append(os.Environ(),
+		"PYTHONPATH="+supportDirectory, "PLAYHEAD_BIN="+filepath.Dir(playheadPath), "TMPDIR="+t.TempDir())
+	outputBytes, err := command.CombinedOutput()
+	if err == nil {
+		return nil
+	}
+	// Python and unshare also exit with 1 after an error of their own.
+	output := strings.TrimSpace(string(outputBytes))
+	lastLine := output[strings.LastIndexByte(output, '\n')+1:]
+	isBug := command.ProcessState.ExitCode() == 1 && strings.HasPrefix(lastLine, "BUG")
+	require.True(t, isBug, "the set-up of %s failed: %v\n%s", script, err, output)
+	return errors.New(lastLine)
+}
