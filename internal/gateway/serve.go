@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/coalesce"
+	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -35,6 +37,11 @@ func serveUntilDrained(ctx context.Context, handler http.Handler, listener net.L
 		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout,
 		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		BaseContext: func(net.Listener) context.Context { return requestContext },
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				sendbudget.LimitUnsentBytes(connection.(syscall.Conn))
+			}
+		},
 	}
 	defer server.Close()
 	listener = coalesce.WrapListener(server, listener)
