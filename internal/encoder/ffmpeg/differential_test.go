@@ -192,7 +192,8 @@ func TestRandomAccessToEditedVideoMatchesSequentialDecode(t *testing.T) {
 			source := signal{extension: drawElement(random, "mp4", "mov"), options: fmt.Sprint(
 				codec.options, " ", drawElement(random, codec.variants...), " -g ", 3+random.IntN(80), aacOptions)}
 			// The audio starts over 5 s before the edited video, or with it, so that media time 0 stays where it is.
-			hidden := drawElement(random, interval{0.2 * float64(1+random.IntN(28)), signalSeconds}, interval{0, 5.2})
+			hidden := drawElement(random, interval{0.2 * float64(1+random.IntN(28)), signalSeconds},
+				interval{0, 5.2 + 0.2*float64(random.IntN(5))})
 			t.Logf("%s without %v: %s", source.extension, hidden, source.options)
 			data := rewriteTrack(t, source.generateSource(t), 0, hideSeconds(hidden))
 			title, shown := probeTitle(t, data), decodeFrameNumbers(t, data)

@@ -51,7 +51,7 @@ func (s signal) generateSource(t testing.TB) []byte {
 // decodeFrameNumbers returns the number in each frame of a video track. Bars in the lower half add higher bits.
 func decodeFrameNumbers(t *testing.T, track []byte) (numbers []int) {
 	pixels := runFFmpeg(t, nil,
-		"-xerror -i %s -vf scale=%d:2:flags=area,format=gray,setpts=N/TB -fps_mode passthrough -f rawvideo -",
+		"-xerror -analyzeduration 10M -i %s -vf scale=%d:2:flags=area,format=gray,setpts=N/TB -fps_mode passthrough -f rawvideo -",
 		writeTemporaryFile(t, "track", track), barCount)
 	for frame := range slices.Chunk(pixels, 2*barCount) {
 		number := 0
