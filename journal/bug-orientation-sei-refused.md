@@ -13,6 +13,6 @@ orientation.
 
 NUT alone failed as the format of the pipe: MPEG-TS packets can lack a PTS, and ffmpeg alters timestamps by the DTS that it guesses for Matroska.
 
-**Cost.** Without playhead-encoder, such a job starts three processes. Not measured. A change of the orientation within a title is not followed.
+**Cost.** Without playhead-encoder, such a job starts three processes. Not measured.
 
 **Tests.** TestOrientationMessageIsApplied (five containers, with and without playhead-encoder), TestReviewFindsIgnoredFormats.

@@ -35,8 +35,9 @@ type Video struct {
 	PixelAspectRatio float64
 	// FollowsAspectChanges means that each decoded frame states its own ratio, which the container does not override.
 	FollowsAspectChanges bool `json:",omitempty"`
-	// The displayed picture is the stored one transposed, then flipped, as these fields say.
-	IsTransposed, IsFlippedHorizontally, IsFlippedVertically bool
+	// Orientation is that of the first frame.
+	Orientation
+	OrientationSource OrientationSource `json:",omitempty"`
 	// MayBeInterlaced means that some frames can carry the interlaced flag.
 	MayBeInterlaced bool
 	// FieldOrder is "tff" or "bff" if the container marks the video as interlaced, but the frames do not.

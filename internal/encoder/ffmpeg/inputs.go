@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -108,7 +109,7 @@ func (r *titleReader) addDecoderOptions(in input.Input, timeRange media.TimeRang
 	}
 	var options []string
 	video := r.data.Description.Video
-	if video.HasUnorderedTimestamps {
+	if in.PacketFormat = container.InferPacketFormat(r.data.Description); video.HasUnorderedTimestamps {
 		options = append(options, "-fflags", "+nofillin") // An inferred DTS would be wrong.
 	} else if r.freezesAspectRatio && r.data.Description.IsMPEG() && in.Command.Source != nil && isBroadcastCodec(video.Codec) {
 		// Stream analysis gets no decoder, so it finds no aspect ratio. Strict decoding replaces the reorder depth.
@@ -183,8 +184,19 @@ func (r *titleReader) buildVideoInput(
 	if omitsHEVCPictures {
 		isDisposable = container.NewHEVCDisposalCheck(configuration)
 	}
-	in := input.NewExcerptInput(excerpt, reader, timeRange, isDisposable)
+	format := container.InferPacketFormat(r.data.Description)
+	in := input.NewExcerptInput(excerpt, reader, timeRange, func(payload []byte) bool {
+		return isDisposable(payload) && !format.HasOrientationMessage(payload)
+	})
 	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
+	if video.FollowsOrientationMessages() {
+		in.HasFedOrientation = new(atomic.Bool)
+		excerpt.VisitPacket = func(payload []byte) {
+			if format.HasOrientationMessage(payload) {
+				in.HasFedOrientation.Store(true)
+			}
+		}
+	}
 	return in
 }
 

@@ -59,6 +59,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkOutliers,
 		(*review).checkReorderedPauses,
 		(*review).checkPictureFormats,
+		(*review).checkOrientationChanges,
 		(*review).checkMPEG4Seeks,
 		(*review).checkSampleRates,
 	},

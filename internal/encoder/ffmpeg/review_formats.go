@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
@@ -66,8 +67,7 @@ func (r *review) checkPictureFormats(ctx context.Context) error {
 	switch {
 	case current == nil:
 		return nil
-	case current.IsTransposed != stored.IsTransposed || current.IsFlippedHorizontally != stored.IsFlippedHorizontally ||
-		current.IsFlippedVertically != stored.IsFlippedVertically:
+	case current.Orientation != stored.Orientation:
 		return newDefect("the orientation that the frames state was ignored")
 	case transcode.InferConversion(current) != transcode.InferConversion(stored):
 		return newDefect("the colours of the first frames were converted wrongly")
@@ -87,6 +87,59 @@ func (r *review) checkPictureFormats(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// checkOrientationChanges finds frames that state another orientation than the first.
+func (r *review) checkOrientationChanges(ctx context.Context) (err error) {
+	description := r.current.data.Description
+	video := description.Video
+	// The jobs of the stored probe failed at a message in H.264 in an MPEG stream.
+	if video == nil || !video.FollowsOrientationMessages() || video.Codec == "h264" && description.IsMPEG() {
+		return nil
+	}
+	var tracker *container.OrientationTracker
+	if times := video.ListSampleTimes(formatSampleCount); r.current.data.getIndex().HasStream(video.Index) {
+		tracker, err = r.trackIndexedOrientation(times)
+	} else {
+		scanner := probe.Scanner{Runner: r.runner, Source: r.current.source, Description: description}
+		tracker, err = scanner.SampleOrientation(ctx, times)
+	}
+	if instant, isFound := tracker.FindDeviation(); isFound {
+		return newDefect("the change of the orientation at timestamp %s was ignored", instant)
+	}
+	return ignoreDamage(err)
+}
+
+// trackIndexedOrientation reads every packet of a small source, and the keyframe before each of times of a large one.
+func (r *review) trackIndexedOrientation(times []time.Duration) (*container.OrientationTracker, error) {
+	video, reader := r.current.data.Description.Video, container.NewReader(r.current.source)
+	format := container.InferPacketFormat(r.current.data.Description)
+	tracker := &container.OrientationTracker{Format: format, Default: video.Orientation}
+	isSmall := reader.Size() <= maxFullReviewBytes
+	if isSmall {
+		times = []time.Duration{video.Start}
+	}
+	for _, start := range times {
+		timeRange := media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: start, End: start}
+		if isSmall {
+			timeRange.End = video.End
+		}
+		excerpt, err := r.current.data.getIndex().FindExcerpt(reader, r.current.loadPage, timeRange)
+		if err != nil {
+			return tracker, err
+		} else if !isSmall {
+			excerpt.Samples = excerpt.Samples[:min(len(excerpt.Samples), 2)]
+			reader.PlanReads(excerpt.Samples...)
+		}
+		for _, sample := range excerpt.Samples {
+			packet, err := excerpt.ReadPayload(reader, sample)
+			if err != nil {
+				return tracker, err
+			}
+			tracker.AddPacket(packet, excerpt.Timescale.ConvertToDuration(sample.PTS), sample.IsKeyframe)
+		}
+	}
+	return tracker, nil
 }
 
 // checkMPEG4Seeks finds titles in which a seek of ffmpeg 7 or later, if this worker has it, started at a predicted frame.

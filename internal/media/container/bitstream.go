@@ -8,7 +8,6 @@ import (
 
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/hevc"
-	"github.com/Eyevinn/mp4ff/sei"
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/h264"
@@ -84,28 +83,13 @@ func FindConstantSPS(configuration []byte, reader *Reader, firstPacketOffset int
 	record, recordErr := avc.DecodeAVCDecConfRec(configuration)
 	prefix, readErr := reader.ReadRange(firstPacketOffset, PacketPrefixBytes)
 	if recordErr != nil || readErr != nil || len(record.SPSnalus) != 1 || MayChangeFormat("h264", configuration, prefix) ||
-		hasOrientationMessage(prefix) {
+		(PacketFormat{"h264", h264.LengthSize}).HasOrientationMessage(prefix) {
 		return nil
 	}
 	if sps, err := avc.ParseSPSNALUnit(record.SPSnalus[0], true); err == nil && sps.VUI != nil {
 		return sps
 	}
 	return nil
-}
-
-// hasOrientationMessage reports whether the H.264 packet that starts with prefix has a display orientation SEI message.
-func hasOrientationMessage(prefix []byte) bool {
-	const orientationType = 47
-	for unit := range h264.ListUnits(prefix, h264.LengthSize) {
-		if avc.GetNaluType(unit[0]) != avc.NALU_SEI {
-			continue
-		}
-		messages, _ := sei.ExtractSEIData(bytes.NewReader(unit[1:])) // A damaged message has no effect.
-		if slices.ContainsFunc(messages, func(message sei.SEIData) bool { return message.Type() == orientationType }) {
-			return true
-		}
-	}
-	return false
 }
 
 // HasNonIDRSlice reports whether an H.264 packet holds a picture that does not reset the decoder.

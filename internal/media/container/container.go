@@ -111,6 +111,8 @@ type Excerpt struct {
 	Decompress func(payload []byte) ([]byte, error)
 	// RepairPacket, if set, returns what is piped instead of each packet, which it may change, or nil to omit it.
 	RepairPacket func(payload []byte) []byte
+	// VisitPacket, if set, gets each packet before it is piped.
+	VisitPacket func(payload []byte)
 	// In the output of Muxer, PTS TickOffset is time 0.
 	Muxer      Muxer
 	TickOffset int64
@@ -148,6 +150,9 @@ func (e *Excerpt) WritePackets(
 			if payload = e.RepairPacket(payload); payload == nil {
 				continue
 			}
+		}
+		if e.VisitPacket != nil {
+			e.VisitPacket(payload)
 		}
 		header := e.Muxer.BuildSampleHeader(index, int64(len(framing)+len(payload)))
 		buffer = append(append(append(buffer, header...), framing...), payload...)

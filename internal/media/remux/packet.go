@@ -7,6 +7,8 @@ import (
 
 	"github.com/Eyevinn/mp4ff/avc"
 
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/h264"
 )
 
@@ -56,7 +58,22 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 	if len(pictures) == 0 || !pictures[0].isIDR {
 		return nil, newRefusal("the keyframe at %s is not an IDR frame", convertFromVideoTicks(packets[0].PTS))
 	}
-	return pictures, nil
+	return pictures, checkOrientation(source.Description, pictures)
+}
+
+// checkOrientation fails if a picture states another orientation than the init segment. Players ignore its message.
+func checkOrientation(description *media.Description, pictures []picture) error {
+	if !description.Video.FollowsOrientationMessages() {
+		return nil
+	}
+	tracker := container.OrientationTracker{Format: container.InferPacketFormat(description), Default: description.Video.Orientation}
+	for _, current := range pictures {
+		tracker.AddPacket(current.data, convertFromVideoTicks(current.ticks), current.isIDR)
+	}
+	if instant, isFound := tracker.FindDeviation(); isFound {
+		return newRefusal("the orientation changes at %s", instant)
+	}
+	return nil
 }
 
 // removePadding returns packet itself, unless it has long runs of zeros, or zeros outside its NAL units, which browsers reject.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -33,6 +34,10 @@ type Input struct {
 	HasConstantFormat bool
 	// MayLosePackets means that decoding errors are concealed, as by a broadcast receiver.
 	MayLosePackets bool
+	// PacketFormat is set for video.
+	PacketFormat container.PacketFormat
+	// HasFedOrientation, if not nil, becomes true before Command.Feed writes a packet with a display orientation message.
+	HasFedOrientation *atomic.Bool
 }
 
 // BuildProbeCommand returns a command with which ffprobe reads the packets of the input up to its timestamp end.

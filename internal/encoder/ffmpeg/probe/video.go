@@ -2,8 +2,6 @@ package probe
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -61,26 +59,6 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	}
 	describeOrientation(report, video)
 	return video
-}
-
-// describeOrientation applies the display matrix of the container or, without one, the orientation message of the first frame.
-func describeOrientation(report *streamReport, video *media.Video) {
-	matrices := report.SideData
-	if len(report.frames) > 0 && (video.Codec == "h264" || video.Codec == "hevc") {
-		matrices = slices.Concat(report.frames[0].SideData, matrices)
-	}
-	for _, sideData := range matrices {
-		// The matrix displays the stored point (x, y) at (a*x + c*y, b*x + d*y).
-		var a, b, c, d, unused float64
-		_, err := fmt.Sscan(strings.ReplaceAll(sideData.DisplayMatrix, ":", ""), &unused, &a, &b, &unused, &unused, &c, &d)
-		if err != nil {
-			continue
-		}
-		if video.IsTransposed = math.Abs(b) > math.Abs(a); video.IsTransposed {
-			a, d = c, b
-		}
-		video.IsFlippedHorizontally, video.IsFlippedVertically = a < 0, d < 0
-	}
 }
 
 // firstFields maps ffprobe's field orders to the field that is displayed first.

@@ -23,6 +23,9 @@ func ListFrameLogArguments() []string {
 	return []string{"-v", "repeat+level+info", "-hide_banner", "-nostats"}
 }
 
+// TaggedShowinfo is a showinfo filter whose lines reach Command.VisitLogLine after this name.
+const TaggedShowinfo = "showinfo@tagged"
+
 // infoPrefix matches the start of a line below the level of warnings.
 var infoPrefix = regexp.MustCompile(`^(\[[^]]* @ \w+\] )*\[info\] `)
 
@@ -90,6 +93,8 @@ func (l *logReader) skipInfo(line string) bool {
 	l.isLineOpen = !strings.HasSuffix(line, "\n")
 	if strings.HasPrefix(prefix, "[Parsed_showinfo") && l.visitLine != nil {
 		l.visitLine(strings.TrimSpace(line[len(prefix):]))
+	} else if strings.HasPrefix(prefix, "["+TaggedShowinfo) && l.visitLine != nil {
+		l.visitLine(TaggedShowinfo + " " + strings.TrimSpace(line[len(prefix):]))
 	}
 	return l.isInInfo
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -63,7 +64,7 @@ func (m *damageMonitor) visitLine(line string) {
 	defer m.mutex.Unlock()
 	// The message of another thread can land within a line of reportFilter.
 	if position := strings.Index(line, resident.CorruptFrameMessage); position > 0 &&
-		(strings.HasPrefix(line, "n:") || strings.HasPrefix(line, "color_range:")) {
+		(strings.HasPrefix(line, "n:") || strings.HasPrefix(line, "color_range:") || strings.HasPrefix(line, process.TaggedShowinfo)) {
 		line = line[position:]
 	}
 	switch {

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -17,8 +17,13 @@ import (
 	"github.com/dimora/playhead/internal/media"
 )
 
-// reportFilter logs the format of each frame, without its side data.
-const reportFilter = "sidedata=mode=delete,showinfo=checksum=0"
+const (
+	// reportFilter logs the format of each frame, without its side data.
+	reportFilter = "sidedata=mode=delete,showinfo=checksum=0"
+	// matrixReportFilter logs a line with matrixMessage for a frame that has a display matrix.
+	matrixReportFilter = "sidedata=mode=delete:type=SEI_UNREGISTERED," + process.TaggedShowinfo + "=checksum=0"
+	matrixMessage      = "displaymatrix: "
+)
 
 // The lines of reportFilter: two for each frame, and one for each configuration of the filter graph.
 var (
@@ -28,19 +33,12 @@ var (
 
 const graphLinePrefix = "config in time_base"
 
-// errGraphRestarted means that ffmpeg has rebuilt the filter graph, which counts frames, for another display matrix.
-var errGraphRestarted = fmt.Errorf("%w: the frames change their display matrix", ErrWrongFrames)
-
-// orientationRemovers holds, by codec, the bitstream filter that removes display orientation SEI messages.
-var orientationRemovers = map[string]string{
-	"h264": "h264_metadata=display_orientation=remove", "hevc": "filter_units=remove_types=39",
-}
-
 // frameFormat holds the properties of source frames that one filter graph cannot follow.
 type frameFormat struct {
 	conversion ColorConversion
 	// pixelAspectRatio is 0 if the filters take it from each frame.
 	pixelAspectRatio float64
+	orientation      media.Orientation
 }
 
 // formatChangeError means that the output frames from frameNumber on need the filters for format.
@@ -59,6 +57,8 @@ type formatMonitor struct {
 	format frameFormat
 	// firstFrame is the output frame with timestamp 0.
 	firstFrame int64
+	// hasOrientation is nil if the job already follows orientation messages, or ignores them. Otherwise a message sets it.
+	hasOrientation *atomic.Bool
 
 	mutex sync.Mutex
 	// frameNumber, width and height belong to the frame whose colours the next line states.
@@ -73,6 +73,8 @@ func (m *formatMonitor) visitLine(line string) {
 	defer m.mutex.Unlock()
 	if strings.HasPrefix(line, graphLinePrefix) {
 		m.graphCount++
+	} else if m.hasOrientation != nil && strings.Contains(line, matrixMessage) {
+		m.hasOrientation.Store(true)
 	} else if match := frameLine.FindStringSubmatch(line); match != nil {
 		timestamp, _ := strconv.ParseInt(match[1], 10, 64)
 		m.frameNumber = m.firstFrame + timestamp
@@ -93,12 +95,16 @@ func (m *formatMonitor) visitLine(line string) {
 func (m *formatMonitor) checkFrames(endFrame int64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.graphCount > 1 {
+	switch {
+	case m.graphCount > 1:
 		return errGraphRestarted
-	} else if m.change != nil && m.change.frameNumber < endFrame {
+	case m.hasOrientation != nil && m.hasOrientation.Load():
+		return errOrientationMessage
+	case m.change != nil && m.change.frameNumber < endFrame:
 		return m.change
+	default:
+		return nil
 	}
-	return nil
 }
 
 // InferFrameConversion is InferConversion for one decoded frame of video.
@@ -148,26 +154,4 @@ func (j *Job) followAspectRatio(ctx context.Context, video *media.Video, in inpu
 		}
 	}
 	return nil
-}
-
-// removeOrientation returns the input command for the packets of in without their display orientation
-// messages. A second process copies them, because ffmpeg 5.1 and 6 have no bitstream filters for inputs.
-func (j *Job) removeOrientation(ctx context.Context, video *media.Video, in input.Input) process.Command {
-	// The pipe has neither negative nor wrapping timestamps.
-	offset := 10*time.Hour - (j.Origin - in.TimestampOffset + computeSamplingTime(video, j.findNextFrame())).Truncate(time.Second)
-	filters, format := orientationRemovers[video.Codec], "nut"
-	if in.Command.Feed != nil {
-		filters += ",setts=pts=PTS:dts=STARTPTS-600/TB+N" // ffmpeg would alter each PTS that is below its guess of the DTS.
-	} else if in.MayLosePackets {
-		format = media.FormatMPEGTS // A packet can lack timestamps.
-	}
-	command := in.Command
-	command.Suspension, command.Priority = j.Suspension, j.computePriority()
-	command.Arguments = slices.Concat([]string{"-copyts"}, command.Arguments, []string{
-		"-c", "copy", "-bsf:v", filters, "-output_ts_offset", fmt.Sprint(offset.Seconds()), "-max_delay", "0", "-f", format, "pipe:1",
-	})
-	return process.Command{
-		Arguments: []string{"-itsoffset", fmt.Sprint(-offset.Seconds()), "-strict", "1", "-f", format, "-i", "pipe:0"},
-		Feed:      j.pipeOutput(ctx, command),
-	}
 }

@@ -38,9 +38,9 @@ func scaleDimension(length, scale float64) int {
 }
 
 // fitPicture returns the largest size within that of track that has about the aspect ratio of the displayed picture.
-func fitPicture(video *media.Video, track *segment.TrackInfo) (width, height int) {
+func fitPicture(video *media.Video, isTransposed bool, track *segment.TrackInfo) (width, height int) {
 	ratio := video.ComputeAspectRatio()
-	if video.IsTransposed {
+	if isTransposed {
 		ratio = 1 / ratio
 	}
 	switch change := ratio * float64(track.Height) / float64(track.Width); {

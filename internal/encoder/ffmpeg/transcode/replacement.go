@@ -3,6 +3,7 @@ package transcode
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
@@ -25,12 +26,12 @@ func EncodeReplacement(ctx context.Context, job *Job, video media.Video, paramet
 	return EncodeVideo(ctx, job, &video)
 }
 
-// buildReplacementFilter gives frames that need conversion the size and the colours that the init segment states.
-func buildReplacementFilter(video *media.Video, conversion ColorConversion) string {
+// buildReplacementFilter gives frames the size, the colours and the orientation that the init segment states.
+func buildReplacementFilter(video *media.Video, format frameFormat) string {
 	filter, colorRange := fmt.Sprintf("scale=%d:%d", video.Width, video.Height), "tv"
-	if stated := InferConversion(video); conversion != stated {
+	if stated := InferConversion(video); format.conversion != stated {
 		filter = fmt.Sprintf("%s,%s:in_color_matrix=bt709:out_color_matrix=%s",
-			buildScaleFilter(video, conversion, video.Width, video.Height, false), filter, stated.matrix)
+			buildScaleFilter(video, format.conversion, video.Width, video.Height, false), filter, stated.matrix)
 	}
 	if video.IsFullRange {
 		colorRange = "pc"
@@ -41,8 +42,18 @@ func buildReplacementFilter(video *media.Video, conversion ColorConversion) stri
 		}
 		return name
 	}
-	return fmt.Sprintf("%s:out_range=%s,setsar=r=%f:max=65535,format=yuv420p,"+
+	correction := format.orientation.Append(video.Invert())
+	filters := append([]string{filter + ":out_range=" + colorRange}, listOrientationFilters(correction)...)
+	if correction.IsTransposed {
+		shrinkage := min(video.ComputeAspectRatio(), 1/video.ComputeAspectRatio())
+		width, height := scaleDimension(float64(video.Width), shrinkage*shrinkage), video.Height
+		if video.ComputeAspectRatio() < 1 {
+			width, height = video.Width, scaleDimension(float64(video.Height), shrinkage*shrinkage)
+		}
+		filters = append(filters, fmt.Sprintf("scale=%d:%d,pad=%d:%d:-1:-1", width, height, video.Width, video.Height))
+	}
+	return fmt.Sprintf("%s,setsar=r=%f:max=65535,format=yuv420p,"+
 		"setparams=field_mode=prog:range=%s:colorspace=%s:color_primaries=%s:color_trc=%s",
-		filter, colorRange, video.PixelAspectRatio,
+		strings.Join(filters, ","), video.PixelAspectRatio,
 		colorRange, video.GetSDRMatrix(), selectName(video.ColorPrimaries), selectName(video.ColorTransfer))
 }

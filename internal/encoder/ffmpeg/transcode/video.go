@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
@@ -29,7 +30,8 @@ func EncodeVideo(ctx context.Context, job *Job, video *media.Video) error {
 func EncodeVideoUntil(ctx context.Context, job *Job, video *media.Video, endFrame int64) error {
 	job.isEncoderBound = job.checkEncoderBound(video)
 	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
-	run := &videoRun{Job: job, video: video, format: frameFormat{conversion: InferConversion(video)}}
+	run := &videoRun{Job: job, video: video, format: frameFormat{conversion: InferConversion(video), orientation: video.Orientation}}
+	run.followsOrientation = video.OrientationSource == media.OrientationFromMessage
 	for limit, retriedFrame := endFrame, int64(-1); ; {
 		if err := job.emitEmptyParts(); err != nil || job.Segments.IsEmpty() || job.findNextFrame() >= endFrame {
 			return err
@@ -56,8 +58,8 @@ type videoRun struct {
 	*Job
 	video  *media.Video
 	format frameFormat
-	// removesOrientation selects Job.removeOrientation.
-	removesOrientation bool
+	// followsOrientation selects Job.followOrientation, and removesOrientation selects Job.removeOrientation.
+	followsOrientation, removesOrientation bool
 }
 
 // encodeUntil encodes the rest of the job or, if that exceeds endFrame, of its next segment or part up to endFrame.
@@ -84,12 +86,16 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 	firstFrame, endFrame := r.computeJobFrames()
 	timeRange := r.buildVideoTimeRange(r.video, firstFrame, endFrame)
 	attempt := func(in input.Input) error {
-		err := r.encodeInput(ctx, in)
-		if errors.Is(err, errGraphRestarted) && !r.removesOrientation && orientationRemovers[r.video.Codec] != "" {
-			r.removesOrientation = true
-			return r.encodeInput(ctx, in)
+		for {
+			switch err := r.encodeInput(ctx, in); {
+			case errors.Is(err, errGraphRestarted) && !r.removesOrientation && orientationRemovers[r.video.Codec] != "":
+				r.followsOrientation, r.removesOrientation = r.video.FollowsOrientationMessages(), true
+			case errors.Is(err, errOrientationMessage) && !r.followsOrientation:
+				r.followsOrientation = true
+			default:
+				return err
+			}
 		}
-		return err
 	}
 	err := r.TryInputs(ctx, timeRange, attempt)
 	if errors.Is(err, ErrForeignHeaders) && !r.hasInBandHeaders {
@@ -104,13 +110,21 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 // encodeInput encodes the frames that the job still has. An earlier attempt can have emitted segments.
 func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
 	if in.HasConstantFormat {
-		r.format = frameFormat{conversion: InferConversion(r.video)}
+		r.format.conversion, r.format.pixelAspectRatio = InferConversion(r.video), 0
 	} else if err := r.followAspectRatio(ctx, r.video, in, &r.format); err != nil {
 		return err
+	}
+	if r.followsOrientation {
+		if err := r.followOrientation(ctx, r.video, in, &r.format); err != nil {
+			return err
+		}
 	}
 	firstFrame, _ := r.computeJobFrames()
 	damage := newDamageMonitor(in, r.video.End-r.Origin)
 	formats := &formatMonitor{video: r.video, format: r.format, firstFrame: firstFrame}
+	if r.video.FollowsOrientationMessages() && !r.followsOrientation {
+		formats.hasOrientation = cmp.Or(in.HasFedOrientation, new(atomic.Bool))
+	}
 	command := in.Command
 	if in.Command.VisitLogLine = damage.visitLine; r.removesOrientation {
 		command = r.removeOrientation(ctx, r.video, in)
@@ -133,13 +147,18 @@ func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
 func (r *videoRun) buildVideoCommand(command process.Command, in input.Input) process.Command {
 	firstFrame, endFrame := r.computeJobFrames()
 	video, track := r.video, *r.getTrackInfo()
+	isTransposed := r.format.orientation.IsTransposed
 	hasBFrames := fmp4.HasEditList(track.InitSegment)
 	var padFilter string
-	if width, height := fitPicture(video, &track); r.PadsPicture && (width != track.Width || height != track.Height) {
+	mayNeedPadding := r.PadsPicture || isTransposed != video.IsTransposed && !track.Track.IsCopied()
+	if width, height := fitPicture(video, isTransposed, &track); mayNeedPadding && (width != track.Width || height != track.Height) {
 		padFilter, track.Width, track.Height = fmt.Sprintf(",pad=%d:%d:-1:-1", track.Width, track.Height), width, height
 	}
 	buildFilter := func(reportsFormat bool) string {
 		filter := buildTimingFilter(video, in, r.Origin, firstFrame, endFrame)
+		if reportsFormat && video.FollowsOrientationMessages() && in.HasFedOrientation == nil {
+			filter = matrixReportFilter + "," + filter // The timing filter drops the keyframe before the job.
+		}
 		if reportsFormat {
 			filter += "," + reportFilter
 		}
@@ -155,7 +174,7 @@ func (r *videoRun) buildVideoCommand(command process.Command, in input.Input) pr
 	command = r.buildEncodeCommand(command, buildFilter(true), settings)
 	command.Arguments = append(process.ListFrameLogArguments(), command.Arguments...)
 	source, output := resize.Size{Width: video.Width, Height: video.Height}, resize.Size{Width: track.Width, Height: track.Height}
-	if !r.PrefersQuality && needsOnlyResizing(video, r.format.conversion) && !video.IsTransposed && padFilter == "" &&
+	if !r.PrefersQuality && needsOnlyResizing(video, r.format.conversion) && !isTransposed && padFilter == "" &&
 		source != output && resize.IsSupported(source, output) {
 		track.Width, track.Height, settings.OutputSize = source.Width, source.Height, &output
 	}

@@ -121,21 +121,13 @@ func buildPictureFilter(video *media.Video, in input.Input, format frameFormat, 
 		filters = append(filters, fmt.Sprintf("setsar=r=%f:max=65535", format.pixelAspectRatio))
 	}
 	if filters = append(filters, listGeometryFilters(video, in)...); track.Track.IsCopied() {
-		return strings.Join(append(filters, buildReplacementFilter(video, format.conversion)), ",")
+		return strings.Join(append(filters, buildReplacementFilter(video, format)), ",")
 	}
 	width, height := track.Width, track.Height
-	if video.IsTransposed {
+	if format.orientation.IsTransposed {
 		width, height = height, width
 	}
 	filters = append(filters, buildScaleFilter(video, format.conversion, width, height, hasZscale))
-	if video.IsTransposed {
-		filters = append(filters, "transpose=cclock_flip")
-	}
-	if video.IsFlippedHorizontally {
-		filters = append(filters, "hflip")
-	}
-	if video.IsFlippedVertically {
-		filters = append(filters, "vflip")
-	}
+	filters = append(filters, listOrientationFilters(format.orientation)...)
 	return strings.Join(append(filters, outputFormatFilter), ",")
 }
