@@ -57,16 +57,9 @@ func (c *connectivity) monitorCluster(ctx context.Context, isReachable func() bo
 	}
 }
 
-// isStoreReachable is false if the gateway reaches only a minority without a leader, which would not learn of a purge.
 func isStoreReachable(ctx context.Context, store httpapi.Store) bool {
 	storeStatus, _ := store.GetStatus(ctx)
-	reachableCount := 0
-	for _, member := range storeStatus.Members {
-		if member.State != storeclient.StateUnreachable && member.State != storeclient.StateLost {
-			reachableCount++
-		}
-	}
-	return storeStatus.IsWritable || 2*reachableCount > len(storeStatus.Members)
+	return storeclient.HasMajorityContact(storeStatus)
 }
 
 // schedulerStates is the part of schedulerclient.Router that newReachabilityCheck uses.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,4 +91,29 @@ func TestWatchHoldsFiftyThousandSubscriptions(t *testing.T) {
 	}
 	published := c.publishTitle("49999", 1)
 	require.Equal(t, published[0], c.receiveEvent(events, model.EventReady).Entry)
+}
+
+func TestNewWatcherTakesNoSnapshotFromANodeThatMissedARetirement(t *testing.T) {
+	c := startCluster(t, 3)
+	links := c.controlPeerLinks()
+	c.publishTitle("a", 1)
+	nodes := c.listLeaderFirst()
+	majority, lagging := nodes[:2], nodes[2]
+	links.cutLinks(lagging, majority...)
+	for _, n := range majority {
+		links.cutLinks(n, lagging)
+	}
+	c.waitForState(lagging, storeclient.StateRecovering)
+	c.retireTitle("a")
+	for _, n := range majority {
+		n.port.isSilent.Store(true)
+	}
+	c.client = c.newClient(nil)
+	watcher, events := c.startWatcher()
+	watcher.Subscribe(newTitle("a").TitleVersion)
+	require.Never(t, func() bool { return len(events) > 0 }, 2*time.Second, pollInterval)
+	for _, n := range majority {
+		n.port.isSilent.Store(false)
+	}
+	require.Equal(t, model.EventRetired, c.receiveEvent(events, model.EventSnapshot, model.EventRetired).Kind)
 }

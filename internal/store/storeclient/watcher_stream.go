@@ -85,13 +85,20 @@ func (w *Watcher) followNode(ctx context.Context, member transport.Member) error
 		if err != nil {
 			return err
 		}
-		group.Go(func() error { return w.sendRequests(ctx, stream) })
+		var reportedIndex atomic.Uint64
+		group.Go(func() error {
+			if err := w.waitUntilCaughtUp(ctx, member, &reportedIndex); err != nil {
+				return err
+			}
+			return w.sendRequests(ctx, stream)
+		})
 		for {
 			idleCheckCount.Store(0)
 			response, err := stream.Recv()
 			if err != nil {
 				return err
 			}
+			reportedIndex.Store(response.Position.GetAppliedIndex())
 			// Time spent in onEvent is not silence of the node.
 			idleCheckCount.Store(math.MinInt32)
 			if err := w.deliverResponse(response); err != nil {
@@ -100,6 +107,39 @@ func (w *Watcher) followNode(ctx context.Context, member transport.Member) error
 		}
 	})
 	return group.Wait()
+}
+
+// HasMajorityContact is false if status shows only a minority without a leader, which would not learn of a purge.
+func HasMajorityContact(status Status) bool {
+	reachableCount := 0
+	for _, member := range status.Members {
+		if member.State != StateUnreachable && member.State != StateLost {
+			reachableCount++
+		}
+	}
+	return status.IsWritable || 2*reachableCount > len(status.Members)
+}
+
+// waitUntilCaughtUp returns once member, whose stream has reported reportedIndex, is known to have applied what
+// the store had committed at the call. Snapshots of any other node could include a title that was purged long ago.
+func (w *Watcher) waitUntilCaughtUp(ctx context.Context, member transport.Member, reportedIndex *atomic.Uint64) error {
+	if err := retryWithBackoff(ctx, func() bool {
+		status, _ := w.client.GetStatus(ctx) // It fails only if ctx is done.
+		return HasMajorityContact(status)
+	}); err != nil {
+		return err
+	}
+	requiredIndex := w.findHighestAppliedIndex()
+	return wait.NewBackoff(time.Millisecond, failoverDelay).Retry(ctx, func() bool {
+		return max(reportedIndex.Load(), member.GetState().GetAppliedIndex()) >= requiredIndex
+	})
+}
+
+func (w *Watcher) findHighestAppliedIndex() (highestIndex uint64) {
+	for _, member := range w.client.pool.GetMembers() {
+		highestIndex = max(highestIndex, member.GetReachableState().GetAppliedIndex())
+	}
+	return highestIndex
 }
 
 func (w *Watcher) sendRequests(ctx context.Context, stream storepb.StoreService_WatchClient) error {
@@ -134,8 +174,6 @@ func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idle
 			return fmt.Errorf("applied index is %d, and another node was at %d %v ago",
 				appliedIndex, *highestIndex, lagCheckCount*lagCheckInterval)
 		}
-		for _, other := range w.client.pool.GetMembers() {
-			*highestIndex = max(*highestIndex, other.GetReachableState().GetAppliedIndex())
-		}
+		*highestIndex = max(*highestIndex, w.findHighestAppliedIndex())
 	}
 }
