@@ -216,8 +216,11 @@ func TestNoRequestMakesNginxMarkAGatewayAsFailed(t *testing.T) {
 	runProgram(t, playheadPath, "keygen", "--kind", "token", tokenKeys)
 	cluster := startCluster(t, "--encoder=fake", "--token-keys", tokenKeys, "--gateways=2")
 	proxy := startNginx(t, cluster.Gateways)
-	for _, path := range []string{"/1.m3u8", "/v1/sessions/s/demand", "/v1/titles/a/1/360p/0.m4s", "/v1//titles/a/1/360p/0.m4s"} {
-		for _, query := range []string{"", "?q=" + strings.Repeat("\xff", 8000)} {
+	for _, path := range []string{
+		"/1.m3u8", "/v1/sessions/s/demand", "/v1/titles/a/1/360p/0.m4s", "/v1//titles/a/1/360p/0.m4s", "/v1",
+		"/v1//" + strings.Repeat("\xff", 1000), "/v1//" + strings.Repeat("\xff", 8000), "/v1/../" + strings.Repeat(`"`, 8000) + ".m3u8",
+	} {
+		for _, query := range []string{"", "?q=" + strings.Repeat("\xff", max(8000-len(path), 0))} {
 			for _, bodyBytes := range []int{0, 1, 64 << 10, 1 << 20} {
 				connection, err := net.Dial("tcp", strings.TrimPrefix(proxy.baseURL, "http://"))
 				require.NoError(t, err)

@@ -10,4 +10,8 @@
   header or body with the health subrequest, and waits 91 s after a refusal. The gateway ends an authorization after 8 s. `backup` servers
   were rejected, because nginx does not support them with `hash`.
 - **Cost:** up to 28 KiB more for each request in progress in nginx; not measured.
-- **Test:** `TestNoRequestMakesNginxMarkAGatewayAsFailed` in e2e, and `TestAuthorizationOfAStockPlayerEndsBeforeTheTimeoutOfAProxy`.
+- **Second find,** by an independent tester (a model) of this fix: `/v1//` and 8,000 bytes that need escaping still gave 502. `http.ServeMux`
+  escapes the path of its redirect twice, so `Location` had 40 KB. The gateway now answers 414 instead of redirecting a path over 1 KiB.
+  Also, the 8 s and 90 s of a request began only after up to 2 s of waits for the source and the store, which could exceed nginx's
+  timeouts. They now count from its arrival.
+- **Test:** `TestWaitForTheSourceCountsTowardTheRequestTimeout`, `TestNoRequestMakesNginxMarkAGatewayAsFailed` in e2e, and `TestAuthorizationOfAStockPlayerEndsBeforeTheTimeoutOfAProxy`.

@@ -50,9 +50,10 @@ type call struct {
 	cluster context.Context
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	// timer ends ctx after timeout, or after viewer.RequestTimeout if that is longer.
-	timer   *time.Timer
-	timeout time.Duration
+	// timer ends ctx at timeout after startedAt, or at viewer.RequestTimeout if that is longer. A proxy relies on that.
+	startedAt time.Time
+	timer     *time.Timer
+	timeout   time.Duration
 	// heldAt is zero unless the request has waited for a segment to become ready.
 	heldAt time.Time
 	// releaseDemand ends the demand of a held request.

@@ -15,13 +15,12 @@ import (
 
 var errRequestTimeout = errors.New("the request could not be served")
 
-// getContext starts the request timeout on first use: a cached segment needs no timer.
+// getContext starts the timer of the request timeout on first use: a cached segment needs none.
 func (c *call) getContext() context.Context {
 	if c.ctx == nil {
 		ctx, cancel := context.WithCancelCause(storeview.WithFlow(c.request.Context(), c.selectFlow()))
-		startedAt := time.Now()
-		c.timer = time.AfterFunc(max(c.timeout, viewer.RequestTimeout), func() {
-			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(startedAt).Round(time.Second)))
+		c.timer = time.AfterFunc(max(c.timeout, viewer.RequestTimeout)-time.Since(c.startedAt), func() {
+			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(c.startedAt).Round(time.Second)))
 		})
 		stopWatching := context.AfterFunc(c.cluster, func() { cancel(ErrIsolated) })
 		c.ctx, c.cancel = ctx, func(cause error) {
@@ -54,7 +53,7 @@ func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer
 		// A proxy takes a slow authorization for a failure of the gateway.
 		if timeout := v.GetRequestTimeout(); timeout > max(c.timeout, viewer.RequestTimeout) && !c.isAuthorization() {
 			if c.timeout = timeout; c.timer != nil {
-				c.timer.Reset(timeout)
+				c.timer.Reset(timeout - time.Since(c.startedAt))
 			}
 		}
 	})

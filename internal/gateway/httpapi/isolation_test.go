@@ -37,7 +37,7 @@ func TestEveryRetryableErrorOfAnIsolatedGatewayNamesTheIsolation(t *testing.T) {
 	}, func(config *Config) {
 		cluster, isolateGateway := context.WithCancelCause(context.Background())
 		isolateGateway(ErrIsolated)
-		config.Catalog, config.GetClusterContext = hungCatalog{}, func() context.Context { return cluster }
+		config.Catalog, config.GetClusterContext = hungCatalog{config.Catalog}, func() context.Context { return cluster }
 	})
 }
 
@@ -54,6 +54,18 @@ func TestListThatTimesOutIsBusy(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.requireProblem(h.sendGet("/v1/titles"), 503, "busy")
 	}, func(config *Config) { config.Catalog = hungCatalog{} })
+}
+
+func TestWaitForTheSourceCountsTowardTheRequestTimeout(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishSegment(0)
+		require.Equal(h, 200, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
+		h.catalog.setHung(true)
+		time.Sleep(time.Minute)
+		startedAt := time.Now()
+		h.requireProblem(h.sendGet(formatTrackURL(film, "1.m4s")), 503, "busy")
+		require.Equal(h, viewer.RequestTimeout, time.Since(startedAt))
+	})
 }
 
 func TestAuthorizationOfAStockPlayerEndsBeforeTheTimeoutOfAProxy(t *testing.T) {

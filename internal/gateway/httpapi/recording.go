@@ -35,11 +35,11 @@ func (r *responseRecorder) Unwrap() http.ResponseWriter { return r.ResponseWrite
 
 // serveRecorded answers a request with the output or the error of handle, and counts and logs the response.
 func (s *server) serveRecorded(writer http.ResponseWriter, request *http.Request, handle func(*call) error) {
-	c := &call{request: request, query: parseQuery(request.URL.RawQuery), cluster: s.GetClusterContext()}
+	c := &call{request: request, query: parseQuery(request.URL.RawQuery), cluster: s.GetClusterContext(), startedAt: time.Now()}
 	c.recorder.ResponseWriter, c.writer = writer, &c.recorder
 	var err error
 	if s.AccessLog != nil {
-		defer func(startedAt time.Time) { s.logAccess(c, time.Since(startedAt), err) }(time.Now())
+		defer func() { s.logAccess(c, time.Since(c.startedAt), err) }()
 	}
 	if err = handle(c); err != nil {
 		err = c.findCause(err)
