@@ -13,6 +13,8 @@ const (
 	TrackDeletions Track = 0x012
 	// TrackReplacements gains an object whenever the source changes to another version, and whenever it changes back.
 	TrackReplacements Track = 0x013
+	// TrackSidecarRevisions gains an object, which is the new sidecar revision, whenever the version's sidecars change.
+	TrackSidecarRevisions Track = 0x014
 )
 
 // ErrSuperseded means that new segments would not match the stored ones of a version.

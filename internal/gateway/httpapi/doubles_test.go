@@ -24,6 +24,9 @@ type fakeStore struct {
 	subscribed   map[segment.TitleVersion]bool
 	onEvent      func(model.Event)
 	backpressure demand.Backpressure
+	// listingDelay is the duration of ListEntries.
+	listingDelay time.Duration
+	listingCount int
 }
 
 func (s *fakeStore) publishObject(key segment.Key, data []byte, isSealed bool) {
@@ -39,8 +42,10 @@ func (s *fakeStore) PublishContent(_ context.Context, key segment.Key, content s
 }
 
 func (s *fakeStore) ListEntries(_ context.Context, titleID string) (entries []model.Entry, err error) {
+	time.Sleep(s.listingDelay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.listingCount++
 	for key := range s.objects {
 		if key.Title.TitleHash == segment.HashTitle(titleID) && !s.retired[key.Title] {
 			entries = append(entries, model.Entry{Key: key})

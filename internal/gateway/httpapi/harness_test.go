@@ -85,13 +85,13 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 	h.Config = Config{
 		GatewayName: "gateway-0", Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Catalog: h.catalog, View: view,
-		Titles:   titles.NewResolver(titles.Config{Catalog: h.catalog, Profile: profile, View: view, Store: h.store}),
 		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, SendBudget: sendbudget.New(1 << 30),
 		GetClusterContext: context.Background, Monitor: &health.Monitor{}, Forecast: &health.DiskForecast{}, Workers: &h.workers,
 	}
 	for _, option := range options {
 		option(&h.Config)
 	}
+	h.Titles = titles.NewResolver(titles.Config{Catalog: h.Catalog, Profile: profile, View: view, Store: h.store})
 	RegisterRoutes(h.mux, h.Config)
 	var group sync.WaitGroup
 	group.Go(func() { view.Run(t.Context()) })

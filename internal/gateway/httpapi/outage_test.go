@@ -1,6 +1,9 @@
 package httpapi
 
 import (
+	"context"
+	"fmt"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,14 +12,26 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // restartGateway returns a gateway that knows only the store and the source of h.
-func (h *harness) restartGateway() *harness {
+func (h *harness) restartGateway(options ...func(*Config)) *harness {
 	synctest.Wait()
-	restarted := newHarness(h.TB)
-	restarted.store.objects, restarted.catalog.revisions = h.store.objects, h.catalog.revisions
+	restarted := newHarness(h.TB, options...)
+	restarted.store.objects, restarted.catalog.revisions = maps.Clone(h.store.objects), h.catalog.revisions
 	return restarted
+}
+
+// startSourceOutage gives h what other has stored, and hangs the source for longer than h trusts its last answer.
+func (h *harness) startSourceOutage(other *harness) {
+	synctest.Wait()
+	for key, object := range maps.Clone(other.store.objects) {
+		h.store.publishObject(key, object.Data, object.IsSealed)
+	}
+	h.catalog.setHung(true)
+	time.Sleep(time.Minute)
+	h.Cleanup(func() { time.Sleep(10 * time.Second) }) // The calls of the hung source time out.
 }
 
 // playRevision changes the source of film, and has a gateway that has never seen the title start it.
@@ -62,5 +77,129 @@ func TestGatewayThatStartsInASourceOutageRefusesEveryVersionOfADeletedTitle(t *t
 		require.Equal(h, 200, h.sendGet(filmURL).Code)
 		require.Equal(h, 200, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
 		time.Sleep(10 * time.Second) // The calls of the hung source time out.
+	})
+}
+
+func TestRunningGatewayFollowsAReplacementThatAnotherSawBeforeASourceOutage(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h = h.playRevision("second")
+		for _, revision := range []string{"third", "second"} {
+			h.startSourceOutage(h.playRevision(revision))
+			expected := segment.NewTitleRef(filmID, revision, profile, 0).Version.String()
+			require.Equal(h, expected, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version, revision)
+		}
+	})
+}
+
+func TestRunningGatewayFollowsAReturnThatAnotherSawBeforeASourceOutage(t *testing.T) {
+	for _, revision := range []string{film.Revision, "second"} {
+		runTest(t, func(h *harness) {
+			h.publishSegment(0)
+			h.catalog.setRevision(filmName, "")
+			h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+			h.startSourceOutage(h.playRevision(revision))
+			require.Equal(h, 200, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
+			expected := segment.NewTitleRef(filmID, revision, profile, 0).Version.String()
+			require.Equal(h, expected, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+
+			h = h.restartGateway()
+			h.startSourceOutage(h)
+			require.Equal(h, 200, h.sendGet(filmURL).Code, "the outdated status was recorded")
+		})
+	}
+}
+
+func TestSecondDeletionIsRecordedByAGatewayThatMissedTheReturn(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.catalog.setRevision(filmName, "")
+		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+		h.startSourceOutage(h.playRevision("second"))
+		h.catalog.setHung(false)
+		h.catalog.setRevision(filmName, "")
+		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+		for _, gateway := range []*harness{h.restartGateway(), h} {
+			gateway.startSourceOutage(h)
+			gateway.requireProblem(gateway.sendGet(filmURL), 404, "title_not_found")
+		}
+	})
+}
+
+func TestSlowAuditDoesNotRecordADeletionThatHasEnded(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.store.listingDelay = 3 * time.Second
+		h.catalog.setRevision(filmName, "")
+		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+		h.catalog.setRevision(filmName, film.Revision)
+		time.Sleep(10 * time.Second)
+		h = h.restartGateway()
+		h.startSourceOutage(h)
+		require.Equal(h, 200, h.sendGet(filmURL).Code)
+	})
+}
+
+func TestUnknownTitlesNeitherQueueAuditsNorDisplaceThatOfADeletion(t *testing.T) {
+	runTest(t, func(h *harness) {
+		require.Equal(h, 200, h.sendGet(filmURL).Code)
+		h.catalog.setRevision(filmName, "")
+		time.Sleep(time.Minute)
+		h.store.listingDelay = 100 * time.Millisecond
+		for number := range 1000 {
+			require.Equal(h, 404, h.sendGet(fmt.Sprint("/v1/titles/unknown-", number)).Code)
+		}
+		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+		time.Sleep(time.Minute)
+		require.LessOrEqual(h, h.store.listingCount, 101)
+		h = h.restartGateway()
+		h.startSourceOutage(h)
+		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+	})
+}
+
+// sidecarsName is the key of film's sidecar revision in fakeCatalog.revisions.
+const sidecarsName = "sidecars"
+
+// sidecarCatalog adds sidecars to a fakeCatalog.
+type sidecarCatalog struct{ *fakeCatalog }
+
+func enableSidecars(config *Config) { config.Catalog = sidecarCatalog{config.Catalog.(*fakeCatalog)} }
+
+func (sidecarCatalog) IsEncrypted(context.Context, string) (bool, error) { return false, nil }
+
+func (sidecarCatalog) OpenStamped(context.Context, string, string) (source.StampedFile, error) {
+	return nil, nil //nolint:nilnil // The interface defines this result.
+}
+
+func (c sidecarCatalog) GetSidecarRevision(ctx context.Context, _ string) (string, error) {
+	revision, _ := c.GetRevision(ctx, sidecarsName)
+	return revision, ctx.Err()
+}
+
+func TestSourceOutageKeepsTheSubtitlesThatAnyGatewaySawLast(t *testing.T) {
+	runTest(t, func(h *harness) {
+		versions := map[string]segment.TitleRef{"": segment.NewTitleRef(filmID, "second", profile, 0)}
+		h = h.playRevision("second")
+		for _, revision := range []string{"added", "changed"} {
+			time.Sleep(time.Second)
+			manifest := *filmManifest
+			versions[revision] = versions[""].DeriveSubtitleVersion(revision, profile)
+			manifest.Origin = segment.Origin{Revision: versions[revision].Revision, SidecarRevision: revision, ProbedAt: time.Now()}
+			h.publishManifest(versions[revision], &manifest, false)
+		}
+		requireSubtitles := func(gateway *harness, revision string) {
+			tracks := decodeResponse[client.Title](h, gateway.sendGet(filmURL)).SubtitleTracks
+			require.Contains(h, tracks[0].SegmentURLTemplate, versions[revision].Version.String(), "sidecar revision %q", revision)
+		}
+		h = h.restartGateway(enableSidecars)
+		h.catalog.setRevision(sidecarsName, "added")
+		requireSubtitles(h, "added")
+		for _, revision := range []string{"", "changed", "added", ""} {
+			observer := h.restartGateway(enableSidecars)
+			observer.catalog.setRevision(sidecarsName, revision)
+			requireSubtitles(observer, revision)
+			for _, gateway := range []*harness{observer.restartGateway(enableSidecars), h} {
+				gateway.startSourceOutage(observer)
+				requireSubtitles(gateway, revision)
+			}
+		}
 	})
 }

@@ -3,7 +3,7 @@ package titles
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"fmt"
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
@@ -21,73 +21,107 @@ const (
 	recordTimeout  = time.Second
 	// auditTimeout bounds the update of the markers of all versions of a title.
 	auditTimeout = 10 * time.Second
-	// maxMarkerUpdates bounds the listings that requests for unknown titles can cause at once.
+	// maxMarkerUpdates bounds the concurrent listings.
 	maxMarkerUpdates = 8
+	// A client can name any number of missing titles. These limit their audits per second, unless the gateway saw the deletion.
+	missingTitleAuditRate, missingTitleAuditBurst = 20, 100
 )
 
-// startAudit brings what the store says about title id up to date with status, which follows previous, in
-// the background. It returns status for the next call. The next refresh of the status repeats a failed audit.
-func (r *Resolver) startAudit(id string, previous, status sourceStatus) sourceStatus {
-	if status.isRecorded = previous.isRecorded; status.isRecorded == nil || status.title != previous.title {
-		status.isRecorded = new(atomic.Bool)
+// startAudit brings what the store says about title id up to date with status, the latest, in
+// the background. The next refresh of the status repeats an audit that failed or was skipped.
+func (r *Resolver) startAudit(id string, status sourceStatus) {
+	if r.describer != nil || status.isUnrecorded == nil {
+		return
 	}
-	if r.describer == nil {
-		r.audits.DoChan(id+" "+status.title.Revision, func() (any, error) {
-			return nil, r.auditTitle(id, status, previous.hasTitle() && status.title != previous.title)
-		})
+	if !status.hasTitle() {
+		if !status.wasPresent && !r.missingTitleAudits.Allow() {
+			return
+		}
+		status.isUnrecorded.Store(true) // Another gateway may have seen the title since the last audit.
 	}
-	return status
+	r.audits.DoChan(id, func() (any, error) {
+		ctx, cancel := context.WithTimeout(r.lifetime, auditTimeout)
+		defer cancel()
+		for {
+			// The audits of one title are sequential, so that an earlier status cannot undo the markers of a later one.
+			audited := r.statuses.getLatest(id)
+			if audited.err != nil || audited.value.isUnrecorded == nil {
+				return nil, audited.err
+			}
+			if err := r.auditTitle(ctx, id, audited); r.statuses.getLatest(id).value.isUnrecorded == audited.value.isUnrecorded {
+				return nil, err
+			}
+		}
+	})
 }
 
 // auditTitle lists the title's versions only if the source may have changed, because that is too costly for every play.
-func (r *Resolver) auditTitle(id string, status sourceStatus, hasChanged bool) error {
-	ctx, cancel := context.WithTimeout(r.lifetime, auditTimeout)
-	defer cancel()
-	if !status.hasTitle() {
-		return r.updateMarkers(ctx, id, nil, status.isRecorded)
+func (r *Resolver) auditTitle(ctx context.Context, id string, status *observation[sourceStatus]) error {
+	if !status.value.hasTitle() {
+		return r.updateMarkers(ctx, id, nil, status)
 	}
-	current, err := r.skipEndedGenerations(ctx, status.title)
+	current, err := r.skipEndedGenerations(ctx, status.value.title)
 	if err != nil {
 		return err
 	}
 	title := r.config.View.AcquireTitle(id, current.TitleVersion)
 	defer title.Release()
 	isProbed := title.IsReady(segment.TrackManifest, 0)
-	isMarked := countMarkers(title, segment.TrackDeletions)%2 == 1 || countMarkers(title, segment.TrackReplacements)%2 == 1
-	if isMarked {
-		status.isRecorded.Store(false)
-	}
-	if hasChanged || isMarked || !isProbed {
-		err = r.updateMarkers(ctx, id, &current.TitleVersion, status.isRecorded)
-	}
 	if isProbed {
-		err = errors.Join(err, r.guard.CheckTitle(r.lifetime, current))
+		r.audits.DoChan(id+" "+current.Revision, func() (any, error) { return nil, r.guard.CheckTitle(r.lifetime, current) })
 	}
-	return err
+	if !isProbed || isMarked(title, segment.TrackDeletions) || isMarked(title, segment.TrackReplacements) {
+		status.value.isUnrecorded.Store(true)
+	}
+	return r.updateMarkers(ctx, id, &current.TitleVersion, status)
 }
 
 // updateMarkers marks every probed version of title id but current as replaced or, if current is nil, all as deleted.
-func (r *Resolver) updateMarkers(ctx context.Context, id string, current *segment.TitleVersion, isRecorded *atomic.Bool) error {
-	if isRecorded.Load() {
+func (r *Resolver) updateMarkers(
+	ctx context.Context, id string, current *segment.TitleVersion, status *observation[sourceStatus],
+) error {
+	isUnrecorded := status.value.isUnrecorded
+	if !isUnrecorded.Load() {
 		return nil
 	}
 	if err := r.markerUpdates.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer r.markerUpdates.Release(1)
 	entries, err := r.config.Store.ListEntries(ctx, id)
-	counts := countEntries(entries)
-	for first := range counts {
-		if version := first.Title; first.Track == segment.TrackManifest {
-			deletions, replacements := version.Key(segment.TrackDeletions, 0), version.Key(segment.TrackReplacements, 0)
-			err = errors.Join(err, r.setMarker(ctx, deletions, counts[deletions], current == nil))
-			if current != nil {
-				err = errors.Join(err, r.setMarker(ctx, replacements, counts[replacements], version != *current))
-			}
+	r.markerUpdates.Release(1)
+	if err != nil {
+		return err
+	}
+	markers := listMissingMarkers(countEntries(entries), current)
+	if len(markers) > 0 {
+		if status = r.statuses.confirmValue(ctx, id, status); status.err != nil || status.value.isUnrecorded != isUnrecorded {
+			return status.err
 		}
 	}
-	isRecorded.Store(err == nil)
+	for _, key := range markers {
+		err = errors.Join(err, r.addMarker(ctx, key))
+	}
+	isUnrecorded.Store(err != nil)
 	return err
+}
+
+// listMissingMarkers returns the keys that updateMarkers must add to a title with counts, the result of countEntries.
+// Replacements come first: a version that is no longer marked as deleted must not pass for the current one meanwhile.
+func listMissingMarkers(counts map[segment.Key]uint32, current *segment.TitleVersion) []segment.Key {
+	var replacements, deletions []segment.Key
+	for first := range counts {
+		if first.Track != segment.TrackManifest {
+			continue
+		}
+		version := first.Title
+		if count := counts[version.Key(segment.TrackReplacements, 0)]; current != nil && (count%2 == 1) != (version != *current) {
+			replacements = append(replacements, version.Key(segment.TrackReplacements, count))
+		}
+		if count := counts[version.Key(segment.TrackDeletions, 0)]; (count%2 == 1) != (current == nil) {
+			deletions = append(deletions, version.Key(segment.TrackDeletions, count))
+		}
+	}
+	return append(replacements, deletions...)
 }
 
 // countEntries returns the number of entries in each track, by the key of its index 0.
@@ -105,20 +139,35 @@ func (r *Resolver) recordDeletion(id string, version segment.TitleVersion) {
 	defer cancel()
 	title := r.config.View.AcquireTitle(id, version)
 	defer title.Release()
-	if title.WaitUntilSynchronized(ctx) == nil && title.IsReady(segment.TrackManifest, 0) {
-		// The next call retries.
-		_ = r.setMarker(ctx, version.Key(segment.TrackDeletions, 0), countMarkers(title, segment.TrackDeletions), true)
+	if title.WaitUntilSynchronized(ctx) != nil || !title.IsReady(segment.TrackManifest, 0) {
+		return
+	}
+	if count := countMarkers(title, segment.TrackDeletions); count%2 == 0 {
+		_ = r.addMarker(ctx, version.Key(segment.TrackDeletions, count)) // The next call retries.
 	}
 }
 
-// setMarker adds a marker to the track of first, which has count, unless that already says isSet.
-func (r *Resolver) setMarker(ctx context.Context, first segment.Key, count uint32, isSet bool) error {
-	if (count%2 == 1) == isSet || count >= maxMarkerCount {
-		return nil
+func (r *Resolver) addMarker(ctx context.Context, key segment.Key) error {
+	if key.Index >= maxMarkerCount {
+		return fmt.Errorf("marker %s exceeds the limit of %d", key, maxMarkerCount)
 	}
 	content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339)}
-	_, _, err := r.config.Store.PublishContent(ctx, first.Title.Key(first.Track, count), content)
+	_, _, err := r.config.Store.PublishContent(ctx, key, content)
 	return err
+}
+
+// readMarker reports whether a version of title id is marked in track.
+func (r *Resolver) readMarker(ctx context.Context, id string, version segment.TitleVersion, track segment.Track) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	title := r.config.View.AcquireTitle(id, version)
+	defer title.Release()
+	err := title.WaitUntilSynchronized(ctx)
+	return isMarked(title, track), err
+}
+
+func isMarked(title *storeview.Title, track segment.Track) bool {
+	return countMarkers(title, track)%2 == 1
 }
 
 func countMarkers(title *storeview.Title, track segment.Track) uint32 {

@@ -21,6 +21,8 @@ const (
 	maxPolledBytes, entryOverheadBytes, idCopyCount = 64 << 20, 512, 3
 	// maxSourceCalls bounds the threads that a hung file system can block. The Go runtime aborts at 10,000.
 	maxSourceCalls = 512
+	// maxEvidenceAge is the age up to which an observation can replace what another gateway has recorded.
+	maxEvidenceAge = time.Second
 )
 
 var errSourceTimeout = problem.Errorf(problem.Busy, "the source did not answer in time")
@@ -28,10 +30,14 @@ var errSourceTimeout = problem.Errorf(problem.Busy, "the source did not answer i
 // poller caches what the source says about each title, and keeps it while the source is unreachable.
 type poller[Value any] struct {
 	// load returns the value that follows previous, which is zero at first.
-	load     func(ctx context.Context, id string, previous Value) (Value, error)
-	states   *otter.Cache[string, *pollState[Value]]
-	calls    *semaphore.Weighted
-	lifetime context.Context
+	load func(ctx context.Context, id string, previous Value) (Value, error)
+	// onLoad, if set, is called once a loaded value is the latest. It must not block.
+	onLoad func(id string, value Value)
+	// loadCount includes the loads that wait for calls.
+	loadCount atomic.Int64
+	states    *otter.Cache[string, *pollState[Value]]
+	calls     *semaphore.Weighted
+	lifetime  context.Context
 }
 
 // observation is the result of one call of the source.
@@ -85,11 +91,12 @@ func (p *poller[Value]) updateLatest(id string, update func(*observation[Value])
 }
 
 // reloadValue shares one call of the source among concurrent requests. It waits
-// until ctx is done, or until that call has lasted timeout.
+// until ctx is done, or until that call has lasted timeout. With timeout 0 it queues no call behind others.
 func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time.Duration) *observation[Value] {
 	state := p.getState(id)
 	state.mutex.Lock()
-	if state.loaded == nil {
+	if state.loaded == nil && (timeout > 0 || p.loadCount.Load() < maxSourceCalls) {
+		p.loadCount.Add(1)
 		state.loaded, state.startedAt = make(chan struct{}), time.Now()
 		go p.runLoad(strings.Clone(id), state)
 	}
@@ -104,10 +111,19 @@ func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time
 	return &observation[Value]{value: state.latest.Load().value, err: errSourceTimeout}
 }
 
+// confirmValue returns observed if it is recent enough to be recorded in the store, and otherwise asks the source again.
+func (p *poller[Value]) confirmValue(ctx context.Context, id string, observed *observation[Value]) *observation[Value] {
+	if time.Since(observed.observedAt) <= maxEvidenceAge {
+		return observed
+	}
+	return p.reloadValue(ctx, id, sourceTimeout)
+}
+
 // runLoad ends after sourceTimeout, even though a call into a hung file system does not.
 func (p *poller[Value]) runLoad(id string, state *pollState[Value]) {
 	ctx, cancel := context.WithTimeout(p.lifetime, sourceTimeout)
 	defer cancel()
+	defer p.loadCount.Add(-1)
 	results := make(chan observation[Value], 1)
 	if p.calls.Acquire(ctx, 1) == nil {
 		go func() {
@@ -128,6 +144,9 @@ func (p *poller[Value]) runLoad(id string, state *pollState[Value]) {
 		result.value = state.latest.Load().value
 	}
 	state.latest.Store(&result)
+	if result.err == nil && p.onLoad != nil {
+		p.onLoad(id, result.value)
+	}
 	close(state.loaded)
 	state.loaded = nil
 }

@@ -29,11 +29,27 @@ type sourceStatus struct {
 	notFoundErr                    error
 	isEncrypted, isEncryptionKnown bool
 	chunks                         endChunks
-	// isRecorded is shared by consecutive equal statuses. It is set once the markers of all stored versions agree with them.
-	isRecorded *atomic.Bool
+	// isUnrecorded is shared by consecutive equal statuses. While it is set, the markers may be older than the status.
+	isUnrecorded *atomic.Bool
+	// wasPresent means that this gateway saw the title before it was missing.
+	wasPresent bool
 }
 
 func (s sourceStatus) hasTitle() bool { return s.title.ID != "" }
+
+func (s sourceStatus) isNewerThanMarkers() bool {
+	return s.isUnrecorded != nil && s.isUnrecorded.Load()
+}
+
+// inheritMarkerState returns s as the successor of previous.
+func (s sourceStatus) inheritMarkerState(previous sourceStatus) sourceStatus {
+	s.wasPresent = previous.hasTitle() || previous.wasPresent && previous.isNewerThanMarkers()
+	if s.isUnrecorded = previous.isUnrecorded; s.isUnrecorded == nil || s.title != previous.title {
+		s.isUnrecorded = new(atomic.Bool)
+		s.isUnrecorded.Store(!s.hasTitle() || s.title != previous.title && (previous.hasTitle() || previous.notFoundErr != nil))
+	}
+	return s
+}
 
 // RequirePresence fails with problem.TitleNotFound if title id, whose version is about to
 // be served, has been deleted from the source. It waits at most sourceWaitTimeout for the source.
@@ -42,17 +58,13 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 		return nil
 	}
 	status := r.lookUpStatus(ctx, id)
-	if status.value.notFoundErr != nil {
+	if status.err == nil && status.value.notFoundErr != nil {
 		r.recordDeletion(id, version)
-		return status.value.notFoundErr
-	} else if status.err == nil {
-		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	title := r.config.View.AcquireTitle(id, version)
-	defer title.Release()
-	if err := title.WaitUntilSynchronized(ctx); err != nil || countMarkers(title, segment.TrackDeletions)%2 == 0 {
+	if status.err == nil || status.value.isNewerThanMarkers() {
+		return status.value.notFoundErr
+	}
+	if isDeleted, err := r.readMarker(ctx, id, version, segment.TrackDeletions); err != nil || !isDeleted {
 		return err
 	}
 	return problem.Errorf(problem.TitleNotFound, "title %q was deleted from the source", id)
@@ -112,7 +124,7 @@ func (r *Resolver) loadStatus(ctx context.Context, id string, previous sourceSta
 	}
 	revision, err := r.config.Catalog.GetRevision(ctx, name)
 	if problem.GetCode(err) == problem.TitleNotFound {
-		return r.startAudit(id, previous, sourceStatus{notFoundErr: err}), nil
+		return sourceStatus{notFoundErr: err}.inheritMarkerState(previous), nil
 	} else if err != nil {
 		return sourceStatus{}, err
 	}
@@ -125,9 +137,9 @@ func (r *Resolver) loadStatus(ctx context.Context, id string, previous sourceSta
 	}
 	status.chunks, err = r.checkEndChunks(ctx, status.title, previous.chunks)
 	if problem.GetCode(err) == problem.TitleNotFound {
-		return r.startAudit(id, previous, sourceStatus{notFoundErr: err, chunks: status.chunks}), nil
+		return sourceStatus{notFoundErr: err, chunks: status.chunks}.inheritMarkerState(previous), nil
 	} else if err != nil {
 		return status, err
 	}
-	return r.startAudit(id, previous, status), nil
+	return status.inheritMarkerState(previous), nil
 }

@@ -15,9 +15,24 @@ type storedVersion struct {
 	isReplaced bool
 }
 
-// restoreStatus takes the last known version of title id, and its sidecars, from the
-// store. The version has no revision if its manifest has no origin.
-func (r *Resolver) restoreStatus(ctx context.Context, id string) (restored sourceStatus) {
+// needsStoredStatus reports whether the source has not answered, and other gateways may have seen more than status holds.
+func (r *Resolver) needsStoredStatus(ctx context.Context, status *observation[sourceStatus]) bool {
+	if status.err == nil || status.value.isNewerThanMarkers() {
+		return false
+	} else if !status.value.hasTitle() {
+		return true
+	}
+	title, err := r.skipEndedGenerations(ctx, status.value.title)
+	if err != nil {
+		return false // The caller fails in the same way.
+	}
+	isReplaced, _ := r.readMarker(ctx, title.ID, title.TitleVersion, segment.TrackReplacements)
+	return isReplaced
+}
+
+// restoreStatus replaces outdated, the status of title id, with the version that any gateway saw last. That has
+// no revision if its manifest has no origin. The result is zero if the store names no version.
+func (r *Resolver) restoreStatus(ctx context.Context, id string, outdated sourceStatus) (restored sourceStatus) {
 	versions := r.listStoredVersions(ctx, id)
 	index := slices.IndexFunc(versions, func(version storedVersion) bool {
 		_, isSubtitleVersion := version.title.GetSidecarRevision()
@@ -28,14 +43,20 @@ func (r *Resolver) restoreStatus(ctx context.Context, id string) (restored sourc
 	if index < 0 || versions[index].origin.ProbedAt.IsZero() && slices.ContainsFunc(versions[index+1:], isCandidate) {
 		return restored
 	}
+	current := versions[index].title
+	lastProbed := versions[slices.IndexFunc(versions, func(version storedVersion) bool {
+		return version.title == current ||
+			version.title.Revision == current.DeriveSubtitleVersion(version.origin.SidecarRevision, r.config.Profile).Revision
+	})]
 	r.sidecars.updateLatest(id, func(sidecars *observation[sidecarStatus]) {
-		if origin := versions[0].origin; !sidecars.value.isKnown && versions[index].title.Revision != "" {
-			sidecars.value = sidecarStatus{revision: origin.SidecarRevision, isKnown: true}
+		if current.Revision != "" && !isSidecarListingFresh(sidecars) && !sidecars.value.isNewerThanRecords() {
+			sidecars.value = sidecarStatus{revision: lastProbed.origin.SidecarRevision, isKnown: true}
 		}
 	})
 	r.statuses.updateLatest(id, func(status *observation[sourceStatus]) {
-		if !status.value.hasTitle() && status.value.notFoundErr == nil {
-			status.value.title = versions[index].title
+		if status.value.title == outdated.title && status.value.isUnrecorded == outdated.isUnrecorded {
+			// The store cannot attest that a title is no longer encrypted.
+			status.value = sourceStatus{title: current, isEncrypted: outdated.isEncrypted}
 		}
 		restored = status.value
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -18,6 +19,14 @@ const sidecarLifetime = 5 * time.Second
 type sidecarStatus struct {
 	revision string
 	isKnown  bool
+	// isRecorded is shared by consecutive equal listings. It is set once the store has agreed with them.
+	isRecorded *atomic.Bool
+}
+
+func (s sidecarStatus) isNewerThanRecords() bool { return s.isRecorded != nil && !s.isRecorded.Load() }
+
+func isSidecarListingFresh(sidecars *observation[sidecarStatus]) bool {
+	return sidecars.err == nil && time.Since(sidecars.observedAt) < sidecarLifetime
 }
 
 // RefreshSidecars starts to list the sidecars of title id, unless that was done within
@@ -45,7 +54,7 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 	if !r.sidecars.getLatest(title.ID).value.isKnown {
 		r.RefreshSidecars(ctx, title.ID)()
 	}
-	sidecars := r.sidecars.getLatest(title.ID).value
+	sidecars := r.findLatestSidecars(ctx, title, manifest)
 	restoredRevision, _, hasArchived := strings.Cut(sidecars.revision, source.ArchivedSidecarsSeparator)
 	if !sidecars.isKnown || restoredRevision == manifest.sidecarRevision {
 		return title, nil
@@ -101,11 +110,14 @@ func (m Manifest) ReplaceSubtitles(version segment.TitleRef, replacement Manifes
 	return m
 }
 
-func (r *Resolver) loadSidecars(ctx context.Context, id string, _ sidecarStatus) (sidecarStatus, error) {
+func (r *Resolver) loadSidecars(ctx context.Context, id string, previous sidecarStatus) (sidecarStatus, error) {
 	name, err := decodeTitleID(id)
 	if err != nil {
 		return sidecarStatus{}, err
 	}
 	revision, err := r.inspector.GetSidecarRevision(ctx, name)
-	return sidecarStatus{revision: revision, isKnown: true}, err
+	if previous.isRecorded != nil && previous.revision == revision {
+		return previous, err
+	}
+	return sidecarStatus{revision: revision, isKnown: true, isRecorded: new(atomic.Bool)}, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
@@ -56,18 +57,22 @@ type Resolver struct {
 	manifests *otter.Cache[manifestKey, Manifest]
 	reviews   *otter.Cache[segment.TitleVersion, reviewAttempt]
 
-	guard         *provenance.Guard
-	audits        singleflight.Group
-	markerUpdates *semaphore.Weighted
-	lifetime      context.Context
-	endLifetime   context.CancelFunc
+	guard              *provenance.Guard
+	audits             singleflight.Group
+	markerUpdates      *semaphore.Weighted
+	missingTitleAudits *rate.Limiter
+	lifetime           context.Context
+	endLifetime        context.CancelFunc
 }
 
 // NewResolver returns a resolver. The caller must Close it.
 func NewResolver(config Config) *Resolver {
 	r := &Resolver{
 		config: config, reviews: newReviewCache(), markerUpdates: semaphore.NewWeighted(maxMarkerUpdates),
-		guard: provenance.NewGuard(provenance.Config{Catalog: config.Catalog, Store: config.Store, Profile: config.Profile}),
+		missingTitleAudits: rate.NewLimiter(missingTitleAuditRate, missingTitleAuditBurst),
+		guard: provenance.NewGuard(provenance.Config{
+			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile,
+		}),
 		manifests: otter.Must(&otter.Options[manifestKey, Manifest]{
 			MaximumWeight: manifestCacheBytes,
 			Weigher:       func(_ manifestKey, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
@@ -77,6 +82,7 @@ func NewResolver(config Config) *Resolver {
 	r.inspector, _ = config.Catalog.(source.Inspector)
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	r.statuses, r.sidecars = newPoller(r.lifetime, r.loadStatus), newPoller(r.lifetime, r.loadSidecars)
+	r.statuses.onLoad = r.startAudit
 	return r
 }
 
@@ -177,10 +183,11 @@ func (r *Resolver) decodeManifest(
 
 func (r *Resolver) resolveStatus(ctx context.Context, id string, status *observation[sourceStatus]) (segment.TitleRef, error) {
 	known := status.value
-	if !known.hasTitle() && known.notFoundErr == nil {
-		if known = r.restoreStatus(ctx, id); !known.hasTitle() {
-			status = r.statuses.reloadValue(ctx, id, sourceTimeout)
-			known = status.value
+	if r.needsStoredStatus(ctx, status) {
+		if known = r.restoreStatus(ctx, id, known); !known.hasTitle() {
+			if status = r.statuses.reloadValue(ctx, id, sourceTimeout); status.err == nil {
+				known = status.value
+			}
 		}
 	}
 	if !known.hasTitle() {
