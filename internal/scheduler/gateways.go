@@ -19,6 +19,8 @@ import (
 const (
 	// gatewayTimeout is the silence after which a gateway's demand is withdrawn.
 	gatewayTimeout = 3 * time.Second
+	// failoverTicks is just under the silence after which a gateway moves its demand to other schedulers.
+	failoverTicks = int(500 * time.Millisecond / claim.TickInterval)
 	// demandsPerUpdate keeps a large batch from delaying workers' requests.
 	demandsPerUpdate = 128
 )
@@ -139,7 +141,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 	state := &schedulerpb.SchedulerState{
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: backpressure.RetryAfter.Microseconds(),
 		WaitingTitlesStart: backpressure.WaitingTitles.Start, WaitingTitlesLength: backpressure.WaitingTitles.Length,
-		SlotCount: uint32(s.dispatcher.CountSlots()), EchoedUptimeUs: receiver.uptimeMicroseconds,
+		SlotCount: uint32(s.dispatcher.CountReachedSlots()), EchoedUptimeUs: receiver.uptimeMicroseconds,
 		IsSaturated:           s.dispatcher.IsSaturated(),
 		FittingRenditionCount: uint32(backpressure.FittingRenditionCount), Balance: s.dispatcher.BuildBalance().Encode(),
 	}
@@ -179,6 +181,8 @@ func (s *server) closeSilentGatewaysLocked() {
 	for _, checked := range s.gateways {
 		if checked.silentTicks++; checked.silentTicks > int(gatewayTimeout/claim.TickInterval) {
 			checked.outbox.Close(fmt.Errorf("gateway %s sent no heartbeat for %s", checked.name, gatewayTimeout))
+		} else if checked.silentTicks == failoverTicks {
+			s.dispatcher.MarkGatewaySilent(checked.id)
 		}
 	}
 }

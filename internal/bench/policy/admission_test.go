@@ -178,11 +178,8 @@ func TestNewcomersWaitForASlowStore(t *testing.T) {
 func TestNobodyWaitsAmongWarmViewersThroughAStormAndFailovers(t *testing.T) {
 	t.Parallel()
 	config, _ := buildCheckedConfig(t, 50, 2, "kill-scheduler:0.5:50s:10s", "kill-gateway:0.5:70s:1s")
+	forbidWaiting(t, &config)
 	var err error
-	config.NewPolicy, err = Config{Name: Deadline, SchedulerCount: 2, OnCharged: func(slots float64, waitingCount int64) {
-		assert.Zero(t, waitingCount, "%.1f slots are charged", slots)
-	}}.GetConstructor()
-	require.NoError(t, err)
 	generated := workload.Config{Name: "archive", Duration: 90 * time.Second, Seed: 1}
 	generated.ViewerCount, err = workload.FindViewerCount(generated, config.Cluster, 0.89)
 	require.NoError(t, err)
@@ -203,4 +200,45 @@ func TestSeeksStayFastWhenOnlyPrerollExceedsTheCapacity(t *testing.T) {
 	result := simulate(t, config)
 	require.Less(t, result.AdmittedSeekWait.P99, 3.0)
 	require.Less(t, result.RebufferRatio, 0.01)
+}
+
+// forbidWaiting fails the test if any session waits for admission in the simulation of config.
+func forbidWaiting(t *testing.T, config *simulator.Config) {
+	var err error
+	config.NewPolicy, err = Config{Name: Deadline, SchedulerCount: 2, OnCharged: func(slots float64, waitingCount int64) {
+		assert.Zero(t, waitingCount, "%.1f slots are charged", slots)
+	}}.GetConstructor()
+	require.NoError(t, err)
+}
+
+func TestNobodyWaitsBelowCapacityOnASmallClusterWithPreroll(t *testing.T) {
+	for workerCount, viewerCount := range map[int]int{2: 3, 3: 5, 4: 6, 6: 10, 8: 14} {
+		config, _ := buildCheckedConfig(t, workerCount, 2)
+		forbidWaiting(t, &config)
+		config.Cluster.Encoder.FakeGOPs = []time.Duration{4 * time.Second}
+		var lines []trace.Line
+		for index := range viewerCount {
+			lines = append(lines, createSession(index, 20*float64(index), 20*float64(viewerCount+1), index, 0)...)
+		}
+		config.Trace = buildTrace(t, lines)
+		require.Less(t, simulate(t, config).MustWait.Max, 5.0, "%d workers", workerCount)
+	}
+}
+
+func TestViewersWhoVanishKeepNobodyWaiting(t *testing.T) {
+	for watchSeconds, arrivalRate := range map[float64]float64{0.5: 5.6, 2.2: 4.2, 6.5: 2.8} {
+		config, _ := buildCheckedConfig(t, 4, 2)
+		forbidWaiting(t, &config)
+		config.Cluster.Encoder.FakeCost = 200 * time.Millisecond
+		var lines []trace.Line
+		for index := range int(60 * arrivalRate) {
+			startSeconds := float64(index) / arrivalRate
+			lines = append(lines, createSession(index, startSeconds, startSeconds+watchSeconds, index, 0)...)
+			lines[len(lines)-1].End = trace.EndVanish
+		}
+		config.Trace = buildTrace(t, lines)
+		result := simulate(t, config)
+		require.InDelta(t, 0.85, result.PeakLoad, 0.05)
+		requireNoneLate(t, result)
+	}
 }

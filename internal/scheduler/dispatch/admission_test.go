@@ -225,3 +225,52 @@ func TestProbesThatWaitForTheSourceKeepNoSessionWaiting(t *testing.T) {
 	h.stateSession(1000, "viewer", 0, demand.Newcomer)
 	require.Equal(t, admitted, h.sessionStates[1000])
 }
+
+// startTimedSession returns a scheduler without overload, whose only session is charged half a slot.
+func startTimedSession(t *testing.T) *schedulerHarness {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.runWithSlots(time.Second, 4)
+	h.stateSession(1, "film", 0, demand.Playing)
+	for _, granted := range h.requestClaims(1000) {
+		h.completeClaim(granted, time.Second)
+	}
+	h.stateSession(1, "film", 0, demand.Playing)
+	h.requireCharged(t, true)
+	return h
+}
+
+func (h *schedulerHarness) requireCharged(t *testing.T, isCharged bool) {
+	t.Helper()
+	require.Equal(t, isCharged, h.GetSums().Charged[ledger.Workers] > 0.1, "sums are %+v", h.GetSums())
+}
+
+func TestASessionIsChargedUntilItMissesAStatement(t *testing.T) {
+	h := startTimedSession(t)
+	h.runWithSlots(3900*time.Millisecond, 4)
+	h.requireCharged(t, true)
+	h.runWithSlots(2100*time.Millisecond, 4)
+	h.requireCharged(t, false)
+	h.stateSession(1, "film", 3, demand.Playing)
+	h.runWithSlots(8*time.Second, 4)
+	h.requireCharged(t, true) // Its statements are 6 s apart.
+	h.stateSession(1, "film", 100, demand.Playing)
+	h.runWithSlots(time.Minute, 4)
+	h.requireCharged(t, true) // It is stalled.
+}
+
+func TestTheSessionsOfALostGatewayStayChargedOnlyUnderOverload(t *testing.T) {
+	for name, loseGateway := range map[string]func(*schedulerHarness){
+		"silent":  func(h *schedulerHarness) { h.MarkGatewaySilent(gatewayID) },
+		"removed": func(h *schedulerHarness) { h.RemoveGateway(h.now, gatewayID) },
+	} {
+		for isOverloaded, start := range map[bool]func(*testing.T) *schedulerHarness{false: startTimedSession, true: fillScheduler} {
+			t.Run(fmt.Sprint(name, " ", isOverloaded), func(t *testing.T) {
+				h := start(t)
+				loseGateway(h)
+				h.requireCharged(t, isOverloaded)
+				h.stateSession(1, "film", 0, demand.Playing)
+				h.requireCharged(t, true)
+			})
+		}
+	}
+}

@@ -106,7 +106,7 @@ func (t *sessionTable) estimateAddedLoad(queued *cursor) ledger.Load {
 			start = max(start, window.End)
 		}
 	}
-	if start == 0 || !member.title.isSchedulable() || member.session.isBulk() {
+	if start == 0 || member.isSilent || !member.title.isSchedulable() || member.session.isBulk() {
 		return ledger.Load{}
 	}
 	if own := member.session.frontiers[demanded.getKindIndex()]; own.isJustAfter(demanded, start) {

@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/ledger"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -59,7 +60,9 @@ type environment struct {
 	storeOverloadedUntil time.Duration
 	// slotCount is the number of slots that took claims at the last tick.
 	slotCount int
-	// mustSlotCount is the number of those slots whose work cannot be preempted, and probeCount that of the scheduler's probes.
+	// reachedSlotCount also counts the slots of responsive workers that took none.
+	reachedSlotCount int
+	// mustSlotCount is the number of slots whose work cannot be preempted, and probeCount that of the scheduler's probes.
 	mustSlotCount, probeCount int
 	// remuxSlots is the part of slotCount that remuxes use.
 	remuxSlots        float64
@@ -81,6 +84,8 @@ type Dispatcher struct {
 	queue    *workQueue
 
 	viewers map[GatewayID]map[demand.ID]*viewer
+	// silenceChecks holds the viewers by the time from which they can be silent.
+	silenceChecks timeheap.Heap[*viewer]
 	// storeRate has no sample while the store knows no limit.
 	storeRate average.Moving
 	// hasCalibratedCharges means that every session has been charged since the first video encode was timed.
@@ -143,6 +148,7 @@ func (d *Dispatcher) removeDemand(now time.Duration, gateway GatewayID, id deman
 	d.now = now
 	if current := d.viewers[gateway][id]; current != nil {
 		delete(d.viewers[gateway], id)
+		current.silenceNode.Remove()
 		current.isHandedOver = reason != withdrawn
 		d.detachViewer(current)
 		d.sessions.leaveSession(current, reason == gatewayLost)
@@ -217,6 +223,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.planner.updateWaitTarget(d.queue.measureSlack())
 	d.queue.accrueBackgroundBudgets()
 	d.sessions.expireSessions()
+	d.detectSilentViewers()
 	d.calibrateCharges()
 	d.ledger.Tick(ledger.Conditions{
 		Capacity:      ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
@@ -252,6 +259,9 @@ func (d *Dispatcher) Flush(now time.Duration) {
 
 // CountSlots returns the number of slots on responsive workers, as of the last tick.
 func (d *Dispatcher) CountSlots() int { return d.slotCount }
+
+// CountReachedSlots is CountSlots with those that take no claims, which is equal on all schedulers unless a link is lost.
+func (d *Dispatcher) CountReachedSlots() int { return d.reachedSlotCount }
 
 // IsWaitingForStore reports whether a responsive worker offers no slots because its publishes queue for an overloaded store.
 func (d *Dispatcher) IsWaitingForStore() bool {

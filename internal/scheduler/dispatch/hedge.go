@@ -22,7 +22,7 @@ const (
 func (t *leaseTable) checkWorkers() {
 	var silentWorkers []*worker
 	var overdueLeases []*lease
-	t.slotCount, t.mustSlotCount, t.probeCount, t.remuxSlots = 0, 0, 0, 0
+	t.slotCount, t.reachedSlotCount, t.mustSlotCount, t.probeCount, t.remuxSlots = 0, 0, 0, 0, 0
 	for _, node := range t.pool.targets {
 		checked := node.Value
 		if checked.silentTicks++; checked.isSilent() {
@@ -30,6 +30,7 @@ func (t *leaseTable) checkWorkers() {
 			continue
 		}
 		t.slotCount += len(checked.slots)
+		t.reachedSlotCount += checked.SlotCount
 		t.mustSlotCount += checked.slots.CountUnpreemptible()
 		t.remuxSlots += checked.remuxShare * float64(len(checked.slots))
 		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {

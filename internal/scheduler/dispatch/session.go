@@ -136,12 +136,13 @@ func (t *sessionTable) ensureSession(stated demand.Demand) *session {
 	return found
 }
 
-// leaveSession keeps an unused session's state for retentionTime. After the loss of its gateway, it also keeps its charge.
+// leaveSession keeps an unused session's state for retentionTime. After the loss of its gateway under
+// overload, it also keeps its charge: see MarkGatewaySilent.
 func (t *sessionTable) leaveSession(removed *viewer, isGatewayLost bool) {
 	left := removed.session
 	left.viewers = slices.DeleteFunc(left.viewers, func(member *viewer) bool { return member == removed })
 	t.updateRequesters(left)
-	if left.hasLostGateway = isGatewayLost; !isGatewayLost || left.isWaiting() {
+	if left.hasLostGateway = isGatewayLost; !isGatewayLost || left.isWaiting() || !t.ledger.IsOverloaded() {
 		t.updateCharge(left)
 	}
 	if len(left.viewers) == 0 && left.id != 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -48,10 +49,18 @@ type viewer struct {
 	hasStarted bool
 	// firstClaimKey is the queue key of the claim for the segment at the playhead, made at firstClaimAt.
 	firstClaimAt, firstClaimKey time.Duration
+
+	// longestStatementGap is the longest playback time between two statements.
+	longestStatementGap time.Duration
+	// isSilent means that the demand is not charged. silenceNode is in Dispatcher.silenceChecks.
+	isSilent    bool
+	silenceNode timeheap.Node[*viewer]
 }
 
 func newViewer(gateway GatewayID) *viewer {
-	return &viewer{gateway: gateway, statedAt: minTime, startedAt: minTime, firstClaimAt: minTime}
+	created := &viewer{gateway: gateway, statedAt: minTime, startedAt: minTime, firstClaimAt: minTime}
+	created.silenceNode.Value = created
+	return created
 }
 
 // findTier returns the most urgent tier whose window holds index, or demand.TierCount.
@@ -119,6 +128,10 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 	isContinued := current.isContinuedBy(stated, statedAt)
 	current.hasStarted = current.hasStarted && isContinued
 	current.isAdvancing = isContinued && stated.Rate > 0 && stated.Position > current.Position
+	if current.isAdvancing {
+		current.longestStatementGap = max(current.longestStatementGap, current.computePlayTime(stated.Position-current.Position))
+	}
+	d.scheduleSilenceCheck(current)
 	current.Demand, current.statedAt, current.playsAt = stated, statedAt, statedAt
 	current.startedAt = max(current.startedAt, statedAt-stated.SinceSeek)
 	if stated.Rate > 0 || current.title == nil {

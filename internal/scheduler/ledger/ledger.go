@@ -147,6 +147,9 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 		}
 		possible = offered.Add(Load{Workers: maxError})
 	}
+	if l.isPromised(sums) {
+		maxError, possible = 0, offered
+	}
 	// The must work of the last loadPeriod omits the sessions that have waited.
 	if l.cooldownTicks > 0 {
 		return l.isWithinCapacity(possible.Add(Load{Workers: (1 - targetUtilization) * l.capacity[Workers]}))
@@ -155,12 +158,28 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 		return true
 	}
 	firstWindows := sums.Waiting.Scale((demand.MustHorizon + segment.Duration).Seconds())
-	backlog := l.totals.MustWork.subtract(l.drainedWork).Add(firstWindows)
 	mustLoad := l.history.computeRates(l.totals, loadPeriod).MustWork.Add(firstWindows.Scale(1 / loadPeriod.Seconds()))
 	return l.isWithinCapacity(Load{Store: offered[Store]}) &&
 		offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
-		backlog.isWithin(l.capacity.Scale((demand.MustDeadline - l.conditions.SegmentCost/2).Seconds())) &&
-		mustLoad.isWithin(l.capacity.Scale(promisedLoad))
+		l.isBacklogInTime(firstWindows) && mustLoad.isWithin(l.capacity.Scale(promisedLoad))
+}
+
+// isPromised reports whether P4 covers the load of sums. An allowance for errors would make it an overload on a small cluster.
+func (l *Ledger) isPromised(sums Sums) bool {
+	offered := sums.Charged.Add(sums.Waiting)
+	if l.IsOverloaded() {
+		if l.isAnySchedulerLagging() {
+			return false
+		}
+		offered = offered.Add(sums.Reserved)
+	}
+	return offered.isWithin(l.capacity.Scale(promisedLoad)) && l.isBacklogInTime(Load{})
+}
+
+// isBacklogInTime reports whether the recent must work and addedWork are no burst overload.
+func (l *Ledger) isBacklogInTime(addedWork Load) bool {
+	backlog := l.totals.MustWork.subtract(l.drainedWork).Add(addedWork)
+	return backlog.isWithin(l.capacity.Scale((demand.MustDeadline - l.conditions.SegmentCost/2).Seconds()))
 }
 
 func (l *Ledger) estimateError() (slots float64) {

@@ -50,12 +50,13 @@ func (r *Router) GetStatus(ctx context.Context) (client.Status, error) {
 		group.Go(func() {
 			part := &parts[offset]
 			errs[offset] = scheduler.inspect(ctx, schedulerpb.InspectionServiceClient.GetStatus, segment.Key{}, part)
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
 			if errs[offset] != nil {
-				r.mutex.Lock()
-				defer r.mutex.Unlock()
 				part.Status.Nodes = []client.Node{{Name: cmp.Or(scheduler.name, scheduler.address), Role: "scheduler", Detail: "unreachable"}}
 			}
-			part.Status.Nodes[0].Address = scheduler.address
+			own := &part.Status.Nodes[0]
+			own.Address, own.Detail = scheduler.address, cmp.Or(own.Detail, scheduler.reachFault)
 		})
 	}
 	group.Wait()

@@ -93,9 +93,11 @@ func startRouter(t *testing.T, schedulers ...*scriptedScheduler) *schedulerclien
 
 func TestDemandLeavesAnImpairedSchedulerWithItsAgeAndReturns(t *testing.T) {
 	for name, impairedState := range map[string]*schedulerpb.SchedulerState{
-		"silent":      nil,
-		"refusing":    {Name: "a", SlotCount: 10, IsRefusing: true},
-		"few workers": {Name: "a", SlotCount: 4},
+		"silent":              nil,
+		"refusing":            {Name: "a", SlotCount: 10, IsRefusing: true},
+		"few workers":         {Name: "a", SlotCount: 4},
+		"half of the workers": {Name: "a", SlotCount: 5},
+		"all workers but one": {Name: "a", SlotCount: 9},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +72,9 @@ type scheduler struct {
 	roundTrip, minRoundTrip time.Duration
 	isSaturated             bool
 	congestedAt             time.Time
+	// reachFault is set while the scheduler reaches too few slots. It last reached enough at fullReachAt.
+	reachFault  string
+	fullReachAt time.Time
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
@@ -259,11 +261,8 @@ func (s *scheduler) applyState(state *schedulerpb.SchedulerState) {
 		s.roundTrip = time.Since(s.router.createdAt) - schedulerpb.DecodeDuration(echoed)
 		s.minRoundTrip = min(cmp.Or(s.minRoundTrip, s.roundTrip), s.roundTrip)
 	}
-	// A partition that leaves a scheduler only a few workers must not confine its titles to them.
-	hasFewSlots := slices.ContainsFunc(s.router.schedulers, func(other *scheduler) bool {
-		return other.availability == accepting && other.slotCount > 2*s.slotCount
-	})
-	if state.GetIsRefusing() || hasFewSlots {
+	s.compareSlotCountsLocked()
+	if state.GetIsRefusing() || s.reachFault != "" {
 		s.router.setAvailabilityLocked(s, refusing)
 	} else {
 		s.router.setAvailabilityLocked(s, accepting)
