@@ -132,6 +132,10 @@ paths:
           description: The initialization segment, or the segment at INDEX of the media playlist.
           schema: {type: string, pattern: '^(init\.mp4|[0-9]+\.(m4s|vtt))$'}
         - $ref: "#/components/parameters/session"
+        - name: player
+          in: query
+          description: Marks the session as one that has fetched a playlist. Playlists add it to a session ID that the client chose.
+          schema: {type: string}
         - name: CMCD
           in: query
           description: Common Media Client Data (CTA-5004). The CMCD headers are read too.

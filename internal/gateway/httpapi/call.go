@@ -96,6 +96,7 @@ func (c *call) selectSession(name string) error {
 			"session ID %.40q has more than %d bytes or a control character", name, maxSessionNameBytes)
 	}
 	c.session.Scope, c.session.Name = c.grant.TitleID, name
+	c.session.IsPlayer = c.query.Has(playerParameter)
 	return nil
 }
 

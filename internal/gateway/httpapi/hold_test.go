@@ -107,3 +107,14 @@ func TestOnlyAReadySegmentStartsPlaybackBehindAProxy(t *testing.T) {
 		}
 	})
 }
+
+func TestAStockPlayerWithItsOwnSessionIDIsRecognizedByAGatewayWithoutItsSession(t *testing.T) {
+	runTest(t, func(h *harness) {
+		for _, url := range []string{filmURL + "/playlist.m3u8?session=s", formatTrackURL(film, "playlist.m3u8?session=s")} {
+			query := regexp.MustCompile(`\?session=[^"\s]+`).FindString(h.sendGet(url).Body.String())
+			time.Sleep(time.Minute)
+			require.Zero(h, h.Sessions.CountSessions())
+			require.Equal(h, 90*time.Second, h.measureTimeToRefusal(formatTrackURL(film, "7.m4s"+query)))
+		}
+	})
+}

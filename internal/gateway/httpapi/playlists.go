@@ -16,6 +16,10 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// playerParameter marks the URLs in a playlist whose session has no sessions.MintedPrefix.
+// A player fetches a playlist once, and may then pause or move to another gateway.
+const playerParameter = "player"
+
 func (s *server) getMultivariantPlaylist(c *call) error {
 	heights, err := parseHeights(c.query)
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), sessions.MintedPrefix+rand.Text()))); err != nil {
@@ -93,6 +97,9 @@ func (s *server) formatChildQuery(c *call) string {
 	}
 	if text := c.query.Get("token"); text != "" && s.authenticator.canPassOn(text) {
 		query.Set("token", text)
+	}
+	if c.session.Name != "" && !strings.HasPrefix(c.session.Name, sessions.MintedPrefix) {
+		return "?" + query.Encode() + "&" + playerParameter + "=1"
 	}
 	return strings.TrimSuffix("?"+query.Encode(), "?")
 }

@@ -25,6 +25,8 @@ type ID struct {
 	Name  string
 	// Client is demand.Session.Client. It does not distinguish sessions, because a viewer's address can change.
 	Client uint64
+	// IsPlayer means that the request's URL is from a playlist. It does not distinguish sessions either.
+	IsPlayer bool
 }
 
 // ComputeHash returns demand.Session.ID. It is equal on all gateways, so a session keeps its admission when it moves.
@@ -45,6 +47,7 @@ type Group struct {
 	sessionlessHolds map[sessionlessKey]*sessionlessHold
 	// retentions holds the references to sessionlessHolds that outlive their requests.
 	retentions []retention
+	paused     pausedSessions
 }
 
 type session struct {
@@ -53,6 +56,8 @@ type session struct {
 	usedAt time.Duration
 	// grant is set by Table.StartSession.
 	grant *startGrant
+	// isResuming means that the session has returned from Group.paused, and gets its first grant without capacity.
+	isResuming bool
 }
 
 // NewGroup returns an empty group whose viewers send their demand to sink.
@@ -78,18 +83,21 @@ func (g *Group) getSession(now time.Duration, id ID) *session {
 		// The name is usually a substring of a request's URL, which must not be retained.
 		current = &session{id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}}
 		current.Viewer = viewer.New(g.sink, g.allocateDemandIDs(), id.ComputeHash(), id.Client)
-		if strings.HasPrefix(id.Name, MintedPrefix) {
-			current.ObservePlaylist()
+		if current.isResuming = g.paused.removeRecord(id.ComputeHash()); current.isResuming {
+			current.RestorePlayback()
 		}
 		g.sessionsByID[current.id], g.sessions = current, append(g.sessions, current)
 	}
-	current.usedAt = now
+	if current.usedAt = now; id.IsPlayer || strings.HasPrefix(id.Name, MintedPrefix) {
+		current.ObservePlaylist()
+	}
 	return current
 }
 
 // UpdateSessions updates all demand and removes idle sessions. The owner calls it every viewer.UpdateInterval.
 func (g *Group) UpdateSessions(now time.Duration) (playingCount int) {
 	g.expireRetentions(now)
+	g.paused.expireRecords(now)
 	g.sessions = slices.DeleteFunc(g.sessions, func(current *session) bool {
 		if current.IsPlaying(now) {
 			playingCount++
@@ -116,6 +124,10 @@ func (g *Group) evictSessions(now time.Duration, maxCount int) {
 func (g *Group) endUnlessHolding(now time.Duration, ended *session) bool {
 	if ended.HasHeldRequests() {
 		return false
+	}
+	// A released grant means that the session was deleted or suspended.
+	if ended.HasPlayed() && (ended.grant == nil || ended.grant.isValid()) {
+		g.paused.addRecord(ended.id.ComputeHash())
 	}
 	ended.WithdrawDemand(now)
 	delete(g.sessionsByID, ended.id)

@@ -3,12 +3,14 @@ package sessions
 import (
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/ramp"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -46,4 +48,44 @@ func TestNewcomersLeaveConnectionsForPlayingSessions(t *testing.T) {
 		_, err := table.HoldRequest(ID{Name: testCase.name}, title, title.Key(segment.Track360p, 0), 0)
 		require.Equal(t, testCase.expected, err, testCase.name)
 	}
+}
+
+func TestAPausedPlayerResumesAsOneThatHasPlayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(demandSet{})
+		advanceTime := func(duration time.Duration) {
+			for range duration / time.Minute {
+				time.Sleep(time.Minute)
+				for index := range uint64(stripeCount) {
+					table.useGroup(index, func(now time.Duration, g *Group) { g.UpdateSessions(now) })
+				}
+			}
+		}
+		for _, name := range []string{"paused", "expired", "ended", "newcomer"} {
+			table.StartSession(ID{Name: name})
+			table.UseViewer(ID{Name: name}, func(_ time.Duration, v *viewer.Viewer) {
+				if v.ObservePlaylist(); name != "newcomer" {
+					v.ObserveDelivery(segment.Key{Track: segment.Track360p})
+				}
+			})
+		}
+		table.EndSession(ID{Name: "ended"})
+		hasPlayed := func(name string) (hasPlayed bool) {
+			table.UseViewer(ID{Name: name}, func(_ time.Duration, v *viewer.Viewer) { hasPlayed = v.HasPlayed() })
+			return hasPlayed
+		}
+		advanceTime(time.Hour)
+		require.Zero(t, table.CountSessions())
+		for number := range ramp.MinSessionCount {
+			table.StartSession(ID{Name: strconv.Itoa(number)})
+		}
+		table.starts.credit = 0
+		for name, expected := range map[string]bool{"paused": true, "ended": false, "newcomer": false} {
+			require.Equal(t, expected, hasPlayed(name), name)
+			_, isStarted := table.StartSession(ID{Name: name})
+			require.Equal(t, expected, isStarted, "%s on a saturated gateway", name)
+		}
+		advanceTime(time.Hour + time.Minute)
+		require.False(t, hasPlayed("expired"))
+	})
 }

@@ -103,11 +103,22 @@ func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostp
 	} else if canPostpone && l.pacingTime > 0 && now > l.lastRetryAt {
 		return nil, 0
 	}
+	return l.addGrantLocked(nameHash), 0
+}
+
+// restoreGrant returns a grant whatever the capacity.
+func (l *startLimiter) restoreGrant(nameHash uint64) *startGrant {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.addGrantLocked(nameHash)
+}
+
+func (l *startLimiter) addGrantLocked(nameHash uint64) *startGrant {
 	grant := &startGrant{limiter: l, nameHash: nameHash}
 	l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
 	l.grantCounts[nameHash]++
 	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = 0
-	return grant, 0
+	return grant
 }
 
 func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (retryDelay time.Duration) {
@@ -176,6 +187,9 @@ func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
 	for pacedTime := time.Duration(0); ; pacedTime += ramp.UpdateInterval {
 		t.useGroup(nameHash, func(now time.Duration, g *Group) {
 			current := g.findSession(id)
+			if current != nil && current.isResuming {
+				current.grant, current.isResuming = t.starts.restoreGrant(nameHash), false
+			}
 			if isStarted = current != nil && current.grant.isValid(); isStarted {
 				return
 			}
@@ -229,6 +243,7 @@ func (t *Table) EstimateWaitingCount() int64 {
 // EndSession withdraws the demand of session id, and frees its share of the gateway.
 func (t *Table) EndSession(id ID) {
 	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) {
+		g.paused.removeRecord(id.ComputeHash())
 		if current := g.findSession(id); current != nil {
 			current.WithdrawDemand(now)
 			current.grant.release()

@@ -73,8 +73,12 @@ func (p *playhead) moveTo(now time.Duration, title segment.TitleVersion, positio
 		cost = min(scaleDuration(seekCost, max(rate/2, 1)), maxSeekCostRate*interval)
 		p.seekAt = now
 	default:
+		playTime := scaleDuration((position - p.position).Abs(), 1/max(p.rate, 1))
+		if p.bucketLevel > bucketCapacity {
+			playTime = max(playTime-(now-p.updatedAt), 0) // Playback in real time must not prolong the throttling.
+		}
 		// Playback took place while the bucket leaked, so it is charged before the leak is applied.
-		p.bucketLevel += scaleDuration((position - p.position).Abs(), 1/max(p.rate, 1))
+		p.bucketLevel += playTime
 	}
 	p.bucketLevel = min(p.getBucketLevel(now)+cost, bucketCapacity+seekCost)
 	p.title, p.position, p.rate, p.updatedAt = title, position, rate, now

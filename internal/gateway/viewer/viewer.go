@@ -120,6 +120,9 @@ func (v *Viewer) ObserveDelivery(key segment.Key) {
 	}
 }
 
+// RestorePlayback records that the session had played before this Viewer was created.
+func (v *Viewer) RestorePlayback() { v.advanceStage(demand.Playing) }
+
 // HasPlayed reports whether the session is a player that has received video from this gateway.
 func (v *Viewer) HasPlayed() bool { return v.session.Stage == demand.Playing }
 

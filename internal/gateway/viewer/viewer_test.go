@@ -272,3 +272,22 @@ func TestRequestsForManyOpeningsGetFarDeadlines(t *testing.T) {
 		require.LessOrEqual(t, len(f.demands), maxExtraMustCount)
 	}
 }
+
+func TestThrottlingEndsWithin3SecondsOfPlayback(t *testing.T) {
+	for _, rate := range []float64{0, 0.5, 1, 2, MaxRate} {
+		for _, interval := range []time.Duration{100 * time.Millisecond, time.Second, 2 * time.Second} {
+			f, seekPosition := newFixture(), time.Duration(0)
+			for range 60 {
+				f.advanceTime(250 * time.Millisecond)
+				seekPosition += time.Minute
+				f.stateDemand(seekPosition, rate)
+			}
+			require.Len(t, f.listIndexes(demand.Soon), 1)
+			for elapsed := interval; elapsed < 12*time.Second; elapsed += interval {
+				f.advanceTime(interval)
+				f.stateDemand(seekPosition+scaleDuration(elapsed, rate), rate)
+				require.True(t, elapsed < 3*time.Second || len(f.listIndexes(demand.Soon)) > 1, "after %s at rate %g", elapsed, rate)
+			}
+		}
+	}
+}
