@@ -91,6 +91,18 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+// TestTimingPromisesHoldUnderFaults is not parallel, so that only its own runs share the cores.
+func TestTimingPromisesHoldUnderFaults(t *testing.T) {
+	for scenario, promise := range map[string]string{"partial-faults": checker.Deadline, "scheduler-failover": checker.Resumption} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			result := runChaos(t, "--seed 12 --workers 3 --scenario "+scenario)
+			require.Empty(t, result.ListViolatedPromises(false))
+			require.Positive(t, result.Verdicts[promise].CheckedCount)
+		})
+	}
+}
+
 func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	t.Parallel()
 	const noFaultsArguments = "--scenario no-faults --seed 3 --duration 5s"

@@ -3,6 +3,7 @@ package chaos
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -62,6 +63,9 @@ var faultKinds = map[string]faultKind{
 	"full-disk":           {inject: fillDisks, role: launcher.RoleStore},
 	"slow-disk":           {inject: slowDisks, role: launcher.RoleStore},
 	"stalled-disk":        {inject: stallDisks, role: launcher.RoleStore},
+	"stalled-reads":       {inject: stallReads, role: launcher.RoleStore, isScripted: true},
+	"cut-link-to-leader":  {inject: cutLinkToLeader, role: launcher.RoleStore, isScripted: true},
+	"new-address":         {inject: replaceAtNewAddress, isScripted: true, isDestructive: true, endsProcess: true},
 	"growth":              withOperator(addAllSpares),
 	"add":                 withOperator(addSomeSpares),
 	"interrupted-growth":  withOperator(interruptGrowth),
@@ -221,6 +225,31 @@ func dropOutgoingPackets(i *injection) error {
 func dropIncomingPackets(i *injection) error {
 	rule := virtualnet.Rule{Sources: i.listPeerHosts(), Destinations: listHosts(i.targets), LossRatio: 1}
 	return i.holdFault(i.network.AddRules(rule))
+}
+
+// cutLinkToLeader drops the connections that the targets open to the leader. Those that the leader opens keep working.
+func cutLinkToLeader(i *injection) error {
+	leader := i.listNodes(launcher.RoleStore)[i.findLeaderOrdinal(i.ctx)]
+	i.peerNames = []string{leader.Name}
+	return i.holdFault(i.network.AddRules(virtualnet.Rule{
+		Sources: listHosts(i.targets), Destinations: []*virtualnet.Host{leader.host}, DestinationPort: servicePort, LossRatio: 1,
+	}))
+}
+
+// replaceAtNewAddress restarts the targets with empty disks on replacementPort. The flags of other nodes stay.
+func replaceAtNewAddress(i *injection) error {
+	stopNodes(i.targets, syscall.SIGKILL)
+	for _, target := range i.targets {
+		address := fmt.Sprint(target.host.Address, ":", replacementPort)
+		target.Argv[slices.Index(target.Argv, target.Address)], target.Address = address, address
+	}
+	i.updatePeers(i.targets)
+	return cmp.Or(replaceDisks(i.targets, nil), forEachNode(i.targets, (*node).start))
+}
+
+func stallReads(i *injection) error {
+	i.changeDisks(func(disk *faultfs.Disk) { disk.SetReadsStalled(true) })
+	return i.holdFault(func() { i.changeDisks(func(disk *faultfs.Disk) { disk.SetReadsStalled(false) }) })
 }
 
 func (i *injection) changeDisks(change func(*faultfs.Disk)) {

@@ -23,6 +23,7 @@ import (
 
 const (
 	servicePort, metricsPort = 7000, 7001
+	replacementPort          = 7002
 	pollInterval             = 20 * time.Millisecond
 	// drainTimeout is twice the documented time for a node to exit after SIGTERM.
 	drainTimeout = 10 * time.Second

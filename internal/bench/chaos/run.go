@@ -38,6 +38,8 @@ type run struct {
 	prober   *prober
 	// hasDamage is set from a fault that destroys data until its repair is complete.
 	hasDamage bool
+	// overlapsRepair is set during a round that began with hasDamage.
+	overlapsRepair bool
 	// titles is nil with the fake encoder, and backup until the operator has made one.
 	titles *calibration.Catalog
 	backup *backup
@@ -160,8 +162,9 @@ func (r *run) runRound(ctx context.Context, current round) error {
 	if err := r.requireRecovery(ctx, needsRepair); err != nil {
 		return err
 	}
-	r.hasDamage = r.hasDamage && !needsRepair || isDestructive
-	outageRoles := current.listOutageRoles(r.spareTolerance)
+	r.overlapsRepair = r.hasDamage && !needsRepair
+	r.hasDamage = r.overlapsRepair || isDestructive
+	outageRoles := current.listOutageRoles(r.config, r.spareTolerance)
 	_ = wait.Sleep(ctx, current.delay)
 	start, leaderOrdinal := time.Now(), 0
 	if current.isLeaderRelative {
@@ -203,7 +206,7 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 		Interval: history.NewIntervalSince(injection.start),
 		Fault: &history.Fault{
 			Kind: planned.kind, Role: planned.role, Nodes: listNames(injection.targets), Peers: injection.peerNames,
-			NeedsOperator: faultKinds[planned.kind].needsOperator,
+			NeedsOperator: faultKinds[planned.kind].needsOperator, OverlapsRepair: r.overlapsRepair && planned.role == launcher.RoleStore,
 		},
 	})
 	if injection.isOutage {

@@ -15,7 +15,9 @@ import (
 const (
 	// faultDuration outlasts the deadline of P4, so a cluster cannot pass by waiting for the node.
 	faultDuration = 4 * time.Second
-	roundDelay    = 1500 * time.Millisecond
+	// partialFaultDuration outlasts the 8 s for which a gateway holds a request.
+	partialFaultDuration = 10 * time.Second
+	roundDelay           = 1500 * time.Millisecond
 )
 
 // scenario is a kind of run. Config.applyDefaults replaces a zero duration, cost or count.
@@ -64,6 +66,7 @@ var scenarios = map[string]scenario{
 	"stall-minority": {
 		planRounds: planStoreStalls, duration: 40 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
+	"partial-faults":     {planRounds: planPartialFaults, storeCount: 3, waitsForRepair: true},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
 	"purge":              {planRounds: planPurge, duration: 10 * time.Second},
 	"growth":             {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
@@ -102,7 +105,7 @@ func planRandomFaults(config Config, random *rand.Rand) []round {
 // planMinorityFaults has no outage, so P4 applies to every wait.
 func planMinorityFaults(config Config, random *rand.Rand) []round {
 	isOutage := func(planned round) bool {
-		return len(planned.listOutageRoles(config.countTolerated(launcher.RoleStore))) > 0
+		return len(planned.listOutageRoles(config, config.countTolerated(launcher.RoleStore))) > 0
 	}
 	return slices.DeleteFunc(planRandomFaults(config, random), isOutage)
 }
@@ -145,6 +148,22 @@ func planStoreStalls(config Config, _ *rand.Rand) (rounds []round) {
 			ordinals := listOrdinals(firstOrdinal, config.countTolerated(launcher.RoleStore))
 			rounds = append(rounds, newRound(kind, launcher.RoleStore, faultDuration, ordinals...))
 		}
+	}
+	return rounds
+}
+
+// planPartialFaults applies faults under which a follower still answers heartbeats, for longer than a gateway holds a request.
+// Then it replaces a node at a new address, which the others must still know after their restarts and the loss of one.
+func planPartialFaults(Config, *rand.Rand) (rounds []round) {
+	for _, kind := range []string{"cut-link-to-leader", "stalled-disk", "full-disk", "stalled-reads"} {
+		rounds = append(rounds, newRound(kind, launcher.RoleStore, partialFaultDuration, 1))
+	}
+	for _, planned := range []fault{
+		{kind: "new-address", ordinals: []int{2}}, {kind: "restart", ordinals: []int{0}}, {kind: "restart", ordinals: []int{1}},
+		{kind: "kill", ordinals: []int{0}, duration: partialFaultDuration},
+	} {
+		planned.role = launcher.RoleStore
+		rounds = append(rounds, round{delay: roundDelay, faults: []fault{planned}})
 	}
 	return rounds
 }

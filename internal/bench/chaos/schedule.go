@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/launcher"
 )
 
@@ -36,9 +37,11 @@ type round struct {
 	isOptional bool
 }
 
-// listOutageRoles returns the roles of which the round disables more nodes than P4 tolerates: storeTolerance, or else one.
-func (r round) listOutageRoles(storeTolerance int) []string {
-	nodeCounts := map[string]int{launcher.RoleStore: 1 - storeTolerance}
+// listOutageRoles returns the roles of which the round disables more nodes than P4 tolerates: more than storeTolerance,
+// so many workers that the load passes checker.PromisedLoad, or else more than one.
+func (r round) listOutageRoles(config Config, storeTolerance int) []string {
+	spareWorkerCount := int(float64(config.WorkerCount-1) * max(1-config.Load/checker.PromisedLoad, 0))
+	nodeCounts := map[string]int{launcher.RoleStore: 1 - storeTolerance, launcher.RoleWorker: -spareWorkerCount}
 	for _, planned := range r.faults {
 		if planned.kind != "clock-jump" {
 			nodeCounts[planned.role] += len(planned.ordinals)

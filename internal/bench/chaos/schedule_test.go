@@ -82,3 +82,11 @@ func TestOperatorIgnoresStartAdviceThatNamesARunningNode(t *testing.T) {
 	require.Empty(t, c.listNodesToStart("waiting for store nodes [2 5]; start them, with an empty data directory"))
 	require.Empty(t, c.listNodesToStart("writable"))
 }
+
+func TestLossOfWorkersIsAnOutageOnlyAboveThePromisedLoad(t *testing.T) {
+	for lostCount, expected := range map[int][]string{2: {}, 5: {}, 6: {launcher.RoleWorker}} {
+		// At 50% load on 10 workers, 6 have 83% and 5 have 100%.
+		planned := newRound("kill", launcher.RoleWorker, 0, listOrdinals(0, lostCount)...)
+		require.Equal(t, expected, planned.listOutageRoles(Config{WorkerCount: 11, Load: 0.5}, 1), "%d workers lost", lostCount)
+	}
+}

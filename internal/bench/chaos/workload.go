@@ -77,6 +77,9 @@ func (r *run) replayTrace(ctx context.Context, replayed *trace.Trace, playsOrigi
 	measured.Cluster = r.config.describeRemainingWorkers()
 	result := report.Build(replayed, measured)
 	result.Load, result.PeakLoad = result.Load+probeLoad, result.PeakLoad+probeLoad
+	for index := range result.Intervals {
+		result.Intervals[index].Load += probeLoad
+	}
 	r.history.WriteLoad(result)
 	return nil
 }

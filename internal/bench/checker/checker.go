@@ -28,11 +28,13 @@ const (
 	Retirement = "purge"
 	// Resources means that memory, goroutines and descriptors do not grow.
 	Resources = "resources"
+	// Coverage means that an audit has fetched every ready segment. Without that, the history does not show P1.
+	Coverage = "audit"
 )
 
 // Promises lists every promise, in the order of a report.
 var Promises = []string{
-	Durability, Integrity, SingleVersion, Deadline, Shedding, Resumption, Recovery, DeadEnd, Retirement, Resources,
+	Durability, Integrity, SingleVersion, Deadline, Shedding, Resumption, Recovery, DeadEnd, Retirement, Resources, Coverage,
 }
 
 // OriginalsCounter is the key of Result.Counters for the responses that held a segment of an original.
@@ -78,6 +80,10 @@ type checker struct {
 	withdrawals       history.Withdrawals
 	outages           []*history.Event
 	samples           []*history.Event
+	overloads         []history.Interval
+	hasAudit          bool
+	// encodeEnds holds the time of each response that had waited for an encode.
+	encodeEnds []float64
 	// longWaits holds the end of each wait that is longer than the deadline of P4.
 	longWaits map[waitID]float64
 }
@@ -102,6 +108,8 @@ func Check(source history.Source) (*Result, error) {
 		}
 	}
 	slices.SortFunc(c.Faults, func(left, right FaultEffect) int { return cmp.Compare(left.Start, right.Start) })
+	slices.Sort(c.encodeEnds)
+	c.overloads = c.findOverloads()
 	if err := source(c.checkEvent); err != nil {
 		return nil, err
 	}
@@ -118,6 +126,10 @@ func Check(source history.Source) (*Result, error) {
 	}
 	if c.ReadyCount == 0 && len(c.ListViolatedPromises(true)) == 0 {
 		return nil, errors.New("the history reports no segment ready, so it proves nothing")
+	}
+	if c.Verdicts[Coverage].CheckedCount = c.ReadyCount; !c.hasAudit || c.AuditedCount < c.ReadyCount {
+		c.addViolation(Coverage, c.start, "a complete audit is missing: %d of %d ready segments were audited",
+			c.AuditedCount, c.ReadyCount)
 	}
 	return &c.Result, nil
 }
@@ -136,11 +148,11 @@ func (c *checker) collectFacts(event *history.Event) {
 	case event.Sample != nil:
 		c.samples = append(c.samples, event)
 	case event.Load != nil:
-		c.scoreStart = event.Start
-		// Each subset of a replay reports its own share of the load.
-		c.MeanLoad += event.Load.MeanLoad
-		c.PeakLoad += event.Load.PeakLoad
-		c.StalledViewerCount += event.Load.StalledViewerCount
+		c.addLoad(event)
+	case event.Audit != nil:
+		c.hasAudit = true
+	case event.Fetch != nil && event.Fetch.WasCold:
+		c.encodeEnds = append(c.encodeEnds, event.End)
 	}
 }
 

@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,7 +74,56 @@ func requireVerdict(t *testing.T, promise string, events ...history.Event) {
 	if promise != "" {
 		expected = []string{promise}
 	}
-	require.Equal(t, expected, result.ListViolatedPromises(false))
+	// These histories have no audit, which TestHistoryNeedsACompleteAudit covers.
+	require.Equal(t, append(expected, checker.Coverage), result.ListViolatedPromises(false))
+}
+
+func TestHistoryNeedsACompleteAudit(t *testing.T) {
+	ready, summary := newFetch(1, 2, 7, history.Fetch{Digest: "a"}), history.Event{Audit: &history.Audit{}}
+	audited := newFetch(3, 4, 7, history.Fetch{Client: history.ClientAudit, Digest: "a"})
+	for index, events := range [][]history.Event{{ready, audited, summary}, {ready}, {ready, summary}, {ready, audited}} {
+		result, err := checkEvents(events)
+		require.NoError(t, err)
+		require.Equal(t, index == 0, len(result.ListViolatedPromises(true)) == 0, "history %d", index)
+	}
+}
+
+func TestReadySegmentMayFailOnlyInAnOutageOrOnAFaultyGateway(t *testing.T) {
+	busy := newFetch(20, 28, 2, history.Fetch{Request: history.Request{Code: "busy", Status: 503, HasRetryAfter: true}})
+	requireVerdict(t, "P1", busy)
+	requireVerdict(t, "P1", newFetch(20, 40, 2, history.Fetch{Request: history.Request{Code: history.CodeTimeout}}))
+	requireVerdict(t, "", newFetch(20, 21, 2, history.Fetch{Request: history.Request{Code: history.CodeCanceled}}))
+	for _, role := range []string{"store", "scheduler", "worker"} {
+		requireVerdict(t, "P1", busy, newFault(15, 30, role))
+	}
+	requireVerdict(t, "P1", busy, newOutage(15, 30, "worker"))
+	requireVerdict(t, "", busy, newFault(15, 30, "gateway"))
+	requireVerdict(t, "", busy, newOutage(15, 30, "store"))
+	duringRepair := newFault(15, 30, "store")
+	duringRepair.Fault.OverlapsRepair = true
+	requireVerdict(t, "", busy, duringRepair)
+}
+
+// newOverload returns a load of 0.5 until 200 s, except from 50 to 80 s.
+func newOverload(peakLoad float64) history.Event {
+	steps := slices.Insert(slices.Repeat([]float64{0.5}, 34), 10, slices.Repeat([]float64{peakLoad}, 6)...)
+	return history.Event{Load: &history.Load{PeakLoad: peakLoad, Steps: steps}}
+}
+
+func TestOverloadExcusesOnlyItsOwnWaits(t *testing.T) {
+	requireVerdict(t, "P4", newOverload(0.95), newWait(40, 44))
+	requireVerdict(t, "", newOverload(0.95), newWait(60, 75))
+	requireVerdict(t, "P4", newOverload(0.95), newWait(90, 94))
+	// A load of 2 for 30 s leaves a backlog.
+	requireVerdict(t, "", newOverload(2), newWait(120, 124))
+	requireVerdict(t, "P4", newOverload(2), newWait(180, 184))
+}
+
+func TestSchedulingMustResumeUnderOverload(t *testing.T) {
+	encoded := history.Fetch{Digest: "a", WasCold: true}
+	crash := []history.Event{newOverload(2), newWait(55, 80), newFault(56, 58, "scheduler"), newOutage(56, 58, "scheduler")}
+	requireVerdict(t, "", append(crash, newFetch(60, 67, 50, encoded))...)
+	requireVerdict(t, "P6", append(crash, newFetch(50, 55, 50, encoded), newFetch(60, 69, 51, encoded))...)
 }
 
 func TestDurability(t *testing.T) {

@@ -73,12 +73,27 @@ func (c *checker) checkDurability(event *history.Event) {
 	isPropagated := (state.readyGateway.Value() == fetch.Gateway || state.readyAt < event.Start-propagationSeconds) &&
 		!c.hasRecentFault(event)
 	switch {
-	case isAudit && fetch.Digest == "":
+	case fetch.Digest == "" && (isAudit || !c.isFailureExcused(event)):
 		c.addViolation(Durability, event.End, "%s was ready at %.3f s and is unreadable: %s",
 			fetch.Segment, state.readyAt-c.start, fetch.Error)
 	case fetch.WasCold && (isAudit || isPropagated):
 		c.addViolation(Durability, event.End, "%s was ready at %.3f s and was encoded again", fetch.Segment, state.readyAt-c.start)
 	}
+}
+
+// isFailureExcused reports whether a fetch of a ready segment was allowed to fail. A fault of a minority of the
+// store nodes is no excuse. A worker's is one only for an original, which may be stored as a digest.
+func (c *checker) isFailureExcused(event *history.Event) bool {
+	fetch := event.Fetch
+	isCause := func(effect *FaultEffect) bool {
+		return effect.Role == launcher.RoleGateway || effect.OverlapsRepair ||
+			effect.Role != launcher.RoleStore && fetch.Track == segment.TrackOriginal.String()
+	}
+	isStoreOutage := func(outage *history.Event) bool { return outage.Outage.Role == launcher.RoleStore }
+	recent := history.Interval{Start: event.Start - propagationSeconds, End: event.End}
+	return fetch.Code == history.CodeCanceled || fetch.Code == history.CodeWrongBytes ||
+		c.withdrawals.WasPurged(fetch.Stream, event.End) || slices.ContainsFunc(c.listFaults(recent), isCause) ||
+		slices.ContainsFunc(c.listRecentOutages(event.Interval), isStoreOutage)
 }
 
 // hasRecentFault reports whether a fault can explain a refusal or a missed ready event.

@@ -10,12 +10,8 @@ import (
 	"github.com/dimora/playhead/internal/launcher"
 )
 
-const (
-	// promisedLoad is the load up to which P4 applies.
-	promisedLoad = 0.9
-	// resumptionSeconds is the limit of P6. It also applies after the outage of any other role.
-	resumptionSeconds = 10
-)
+// resumptionSeconds is the limit of P6. It also applies after the outage of any other role.
+const resumptionSeconds = 10
 
 // FaultEffect is what clients saw while one fault was in force.
 type FaultEffect struct {
@@ -66,10 +62,10 @@ func (c *checker) measureWait(event *history.Event) {
 	}
 	// The other clients prefetch, or stay on a gateway that is down.
 	hasDeadline := fetch.Client == history.ClientViewer || fetch.Client == history.ClientPausedClaim
-	if !hasDeadline || c.PeakLoad > promisedLoad || fetch.FirstStart < c.scoreStart {
+	if !hasDeadline || fetch.FirstStart < c.scoreStart {
 		return
 	}
-	if fetch.Code == "" {
+	if fetch.Code == "" && !c.isOverloaded(wait) {
 		if len(c.listRecentOutages(wait)) == 0 {
 			c.Verdicts[Deadline].CheckedCount++
 		}
@@ -86,6 +82,10 @@ func (c *checker) measureWait(event *history.Event) {
 // checkLongWait tests a wait of over 3 s. Only an outage excuses it, and only until resumptionSeconds after its end.
 func (c *checker) checkLongWait(id waitID, end float64) {
 	wait := history.Interval{Start: id.start, End: end}
+	if c.isOverloaded(wait) {
+		c.checkProgress(wait)
+		return
+	}
 	promise, deadline := Deadline, wait.Start+demand.MustDeadline.Seconds()
 	for _, outage := range c.listRecentOutages(wait) {
 		deadline = max(deadline, outage.End+resumptionSeconds)

@@ -172,6 +172,9 @@ type Load struct {
 	MeanLoad           float64 `json:"load"`
 	PeakLoad           float64 `json:"peak_load"`
 	StalledViewerCount int     `json:"stalled_viewer_count"`
+	// Steps holds the load of each report.IntervalLength from StepsStart on.
+	Steps      []float64 `json:"steps,omitempty"`
+	StepsStart float64   `json:"steps_start_s,omitempty"`
 }
 
 // Audit summarizes the fetches of an audit.
@@ -190,6 +193,8 @@ type Fault struct {
 	Peers []string `json:"peers,omitempty"`
 	// NeedsOperator is set if the fault is an operator's action, or ends only through one.
 	NeedsOperator bool `json:"operator,omitempty"`
+	// OverlapsRepair is set if damaged store nodes, which count among the f, may not have been repaired yet.
+	OverlapsRepair bool `json:"overlaps_repair,omitempty"`
 }
 
 // Outage means that faults affected every node of a role, or a majority of the store nodes.

@@ -20,8 +20,8 @@ type Writer struct {
 	// OnEvent, if set, receives each event that is written, and must not block.
 	OnEvent func(*Event)
 
-	file       *os.File
-	scoreStart time.Time
+	file                    *os.File
+	replayStart, scoreStart time.Time
 
 	mutex  sync.Mutex
 	buffer *bufio.Writer
@@ -53,7 +53,7 @@ func (w *Writer) WriteEvent(event Event) {
 
 // ObserveReplay makes the replay of config record its requests. P4 does not apply during its first unscoredTime.
 func (w *Writer) ObserveReplay(config *load.Config, unscoredTime time.Duration) {
-	config.OnStart = func(start time.Time) { w.scoreStart = start.Add(unscoredTime) }
+	config.OnStart = func(start time.Time) { w.replayStart, w.scoreStart = start, start.Add(unscoredTime) }
 	config.Observer = func(exchange load.Exchange) {
 		if exchange.Method != http.MethodDelete {
 			w.WriteEvent(convertExchange(exchange))
@@ -92,6 +92,10 @@ func (w *Writer) WriteLoad(result *report.Report) {
 	summary := &Load{StalledViewerCount: result.StalledViewerCount}
 	if result.Work != nil {
 		summary.MeanLoad, summary.PeakLoad = result.Load, result.PeakLoad
+		summary.StepsStart = NewIntervalSince(w.replayStart).Start
+		for _, interval := range result.Intervals {
+			summary.Steps = append(summary.Steps, interval.Load)
+		}
 	}
 	w.WriteEvent(Event{Interval: NewIntervalSince(w.scoreStart), Load: summary})
 }

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	peakInterval = 30 * time.Second
+	// PeakInterval is the time over which the peak load is averaged.
+	PeakInterval = 30 * time.Second
 	// workResolution is the time resolution of loads.
 	workResolution = 20 * time.Millisecond
 )
@@ -60,9 +61,9 @@ func (w *MustWork) ComputeMeanLoad() float64 {
 
 // ComputePeakLoad returns the highest load of any 30 s of the scored period, or the mean if that period is shorter.
 func (w *MustWork) ComputePeakLoad() (peak float64) {
-	lastStart := max(w.trace.Duration-peakInterval, w.trace.ScoreStart())
+	lastStart := max(w.trace.Duration-PeakInterval, w.trace.ScoreStart())
 	for start := w.trace.ScoreStart(); start <= lastStart; start += workResolution {
-		peak = max(peak, w.ComputeLoad(start, start+peakInterval))
+		peak = max(peak, w.ComputeLoad(start, start+PeakInterval))
 	}
 	return peak
 }

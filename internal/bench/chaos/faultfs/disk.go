@@ -28,9 +28,10 @@ const (
 
 // Disk is the storage of one node. Its faults are safe for concurrent use with file operations.
 type Disk struct {
-	syncDelay      atomic.Int64
-	syncGeneration atomic.Int64
-	isFull         atomic.Bool
+	syncDelay       atomic.Int64
+	syncGeneration  atomic.Int64
+	isFull          atomic.Bool
+	areReadsStalled atomic.Bool
 
 	// mutex guards root and every inode below it.
 	mutex sync.Mutex
@@ -65,6 +66,9 @@ func (d *Disk) Mount(path string) error {
 
 // SetSyncDelay sets the duration of each sync, including those in progress.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay)) }
+
+// SetReadsStalled selects whether reads wait, including those in progress.
+func (d *Disk) SetReadsStalled(areStalled bool) { d.areReadsStalled.Store(areStalled) }
 
 // AbortSyncs fails the syncs in progress, without making anything durable. A killed process cannot exit until they end.
 func (d *Disk) AbortSyncs() { d.syncGeneration.Add(1) }

@@ -140,6 +140,9 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 }
 
 func (n *node) Read(_ context.Context, _ fs.FileHandle, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	for n.disk.areReadsStalled.Load() {
+		time.Sleep(minSyncTime)
+	}
 	defer n.lockDisk()()
 	return fuse.ReadResultData(n.inode.read(buffer, offset)), fs.OK
 }

@@ -5,6 +5,7 @@ package virtualnet
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -23,7 +24,8 @@ const (
 	// maxPacketBytes is large so that routing takes little CPU time.
 	maxPacketBytes    = 60000
 	destinationOffset = 16
-	ipHeaderBytes     = 20
+	// portOffset is that of the destination port of TCP, after an IP header without options.
+	portOffset = 22
 )
 
 // Network is a /24 of hosts. It lasts until the process exits, and is safe for concurrent use.
@@ -47,7 +49,9 @@ type Host struct {
 // Rule drops LossRatio of the packets from any of Sources to any of Destinations.
 type Rule struct {
 	Sources, Destinations []*Host
-	LossRatio             float64
+	// DestinationPort, unless it is 0, restricts the rule to the connections that Sources open to that TCP port.
+	DestinationPort uint16
+	LossRatio       float64
 }
 
 // New returns a network of one host. It fails unless the process is in a new
@@ -129,22 +133,24 @@ func (n *Network) routePackets(source *Host) {
 		if err != nil {
 			return
 		}
-		if isIPv4 := count >= ipHeaderBytes && packet[0]>>4 == 4; !isIPv4 {
+		if isIPv4 := count >= portOffset+2 && packet[0]>>4 == 4; !isIPv4 {
 			continue
 		}
-		if destination := n.findDestination(source, netip.AddrFrom4([4]byte(packet[destinationOffset:]))); destination != nil {
+		address, port := netip.AddrFrom4([4]byte(packet[destinationOffset:])), binary.BigEndian.Uint16(packet[portOffset:])
+		if destination := n.findDestination(source, address, port); destination != nil {
 			_, _ = destination.device.Write(packet[:count])
 		}
 	}
 }
 
 // findDestination returns nil for a packet that is dropped.
-func (n *Network) findDestination(source *Host, address netip.Addr) *Host {
+func (n *Network) findDestination(source *Host, address netip.Addr, port uint16) *Host {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	destination := n.hosts[address]
 	for rule := range n.rules {
-		if slices.Contains(rule.Sources, source) && slices.Contains(rule.Destinations, destination) && rand.Float64() < rule.LossRatio {
+		if slices.Contains(rule.Sources, source) && slices.Contains(rule.Destinations, destination) &&
+			cmp.Or(rule.DestinationPort, port) == port && rand.Float64() < rule.LossRatio {
 			return nil
 		}
 	}
