@@ -187,3 +187,17 @@ func (d *Description) FindEnd() time.Duration {
 	}
 	return end
 }
+
+// ListLateStreamArguments returns the options with which the analysis of ffmpeg reaches the first packet of each stream
+// in an FLV file, whose header lists none. A muxer can store sparse video minutes after the audio of the same time.
+func (d *Description) ListLateStreamArguments(streams ...*Stream) []string {
+	const analysisBytes = 4 << 20
+	if d.Format != FormatFLV {
+		return nil
+	}
+	var offset int64
+	for _, stream := range streams {
+		offset = max(offset, stream.StartOffset)
+	}
+	return []string{"-analyzeduration", "100G", "-probesize", fmt.Sprint(offset + analysisBytes)}
+}

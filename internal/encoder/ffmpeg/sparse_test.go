@@ -130,7 +130,15 @@ func TestSparseVideoPlaysAsASequentialDecode(t *testing.T) {
 		},
 		"TS delayed reordered slides": {extension: "ts", options: x264Options + " -rc-lookahead 3 -c:a aac", frameInterval: 20},
 		"FLV slides":                  {extension: "flv", options: x264Options + " -bf 0 -g 5 -c:a aac", frameInterval: 5},
-		"NUT slides":                  {extension: "nut", options: x264Options + " -g 5 -c:a aac", frameInterval: 5},
+		"FLV delayed slides":          {extension: "flv", options: x264Options + " -c:a aac", frameInterval: 5},
+		"FLV video after the audio": {
+			extension: "flv", options: "-q:v 3 -ar 22050", frameInterval: 5, secondOptions: "-q:v 3 -vf reverse,reverse -fps_mode vfr",
+		},
+		"FLV audio after the video": {
+			extension: "flv", options: "-q:v 3 -ar 22050 -c:a pcm_s16le",
+			secondOptions: "-c:v copy -c:a pcm_s16le -af areverse,areverse,asetpts=N/SR/TB",
+		},
+		"NUT slides": {extension: "nut", options: x264Options + " -g 5 -c:a aac", frameInterval: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

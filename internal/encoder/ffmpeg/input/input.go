@@ -115,6 +115,7 @@ func ListSeekingInputs(
 		arguments := slices.Concat(
 			flags, []string{"-f", description.Format, "-probesize", fmt.Sprint(analysisBytes)},
 			[]string{"-analyzeduration", fmt.Sprint(analysisDuration.Microseconds())},
+			description.ListLateStreamArguments(timeRange.Stream),
 			seekArguments, sourceproxy.ListInputArguments(), []string{"-map", "0:" + description.FormatSelector(timeRange.Stream)})
 		return Input{
 			Command:         process.Command{Source: source, Arguments: arguments},

@@ -94,7 +94,6 @@ func (s Scanner) SampleOrientation(ctx context.Context, positions []time.Duratio
 	if s.Description.IsMPEG() {
 		packetCount = mpegScanPacketCount
 	}
-	command := newCommand(s.Source,
-		"-read_intervals", formatPositions(positions, packetCount), "-select_streams", s.Description.FormatSelector(&video.Stream))
+	command := s.newStreamCommand(&video.Stream, "-read_intervals", formatPositions(positions, packetCount))
 	return TrackOrientation(ctx, s.Runner, command, video, container.InferPacketFormat(s.Description))
 }

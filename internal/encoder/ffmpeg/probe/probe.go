@@ -92,25 +92,32 @@ func describeHead(
 		case len(stream.packets) == 0:
 		case stream.Type == "video":
 			description.Video = describeVideo(&stream, description.Format, description.DeclaredDuration)
+			setStartOffset(description, &description.Video.Stream)
 			if err := (Scanner{runner, source, description}).examineBitstream(ctx, &stream); err != nil {
 				return nil, err
 			}
 		case len(stream.frames) > 0:
-			description.Audio = append(description.Audio, describeAudio(&stream))
+			audio := describeAudio(&stream)
+			setStartOffset(description, &audio.Stream)
+			description.Audio = append(description.Audio, audio)
 		}
 	}
 	if len(description.ListMediaStreams()) == 0 {
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
 	for _, stream := range description.ListMediaStreams() {
-		if description.Start = min(description.Start, stream.Start.Round(time.Microsecond)); description.Format == media.FormatFLV {
-			stream.StartOffset = stream.FirstPacketOffset
-		}
+		description.Start = min(description.Start, stream.Start.Round(time.Microsecond))
 	}
 	assignChannels(description)
 	description.Warnings = listIgnoredStreams(description)
 	description.SetOrigin()
 	return description, Scanner{runner, source, description}.markUnreliableSeeks(ctx)
+}
+
+func setStartOffset(description *media.Description, stream *media.Stream) {
+	if description.Format == media.FormatFLV {
+		stream.StartOffset = stream.FirstPacketOffset
+	}
 }
 
 // needsMorePackets reports whether the first packets of the source hold too few of stream.

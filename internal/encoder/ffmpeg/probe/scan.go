@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,8 +73,12 @@ func (s Scanner) scanVideo(ctx context.Context, visit func(scanRecord), argument
 }
 
 func (s Scanner) scanStream(ctx context.Context, stream *media.Stream, visit func(scanRecord), arguments ...string) error {
-	command := newCommand(s.Source, append(arguments, "-select_streams", s.Description.FormatSelector(stream))...)
-	return scanRecords(ctx, s.Runner, command, visit)
+	return scanRecords(ctx, s.Runner, s.newStreamCommand(stream, arguments...), visit)
+}
+
+func (s Scanner) newStreamCommand(stream *media.Stream, arguments ...string) process.Command {
+	return newCommand(s.Source, slices.Concat(arguments, s.Description.ListLateStreamArguments(s.Description.ListMediaStreams()...),
+		[]string{"-select_streams", s.Description.FormatSelector(stream)})...)
 }
 
 // scanRecords calls visit for each packet or frame that a command of ffprobe reports.

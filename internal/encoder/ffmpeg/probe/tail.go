@@ -36,7 +36,7 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 		}
 	}
 	for attempt, interval := range append(intervals, "%") {
-		ends, err := scanEnds(ctx, runner, source, description.Video, interval)
+		ends, err := scanEnds(ctx, runner, source, description, interval)
 		if err != nil && !hasSeekFailed(err) {
 			return err
 		}
@@ -65,11 +65,11 @@ func hasSeekFailed(err error) bool {
 }
 
 func scanEnds(
-	ctx context.Context, runner *process.Runner, source *io.SectionReader, video *media.Video, interval string,
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, description *media.Description, interval string,
 ) (map[int]time.Duration, error) {
-	command := newCommand(source,
-		"-of", "csv=p=0", "-read_intervals", interval, "-show_entries", "packet=stream_index,pts_time,dts_time,duration_time")
-	ends := map[int]time.Duration{}
+	command := newCommand(source, append(description.ListLateStreamArguments(description.ListMediaStreams()...),
+		"-of", "csv=p=0", "-read_intervals", interval, "-show_entries", "packet=stream_index,pts_time,dts_time,duration_time")...)
+	ends, video := map[int]time.Duration{}, description.Video
 	return ends, runner.Run(ctx, command, func(output io.Reader) error {
 		lines := bufio.NewScanner(output)
 		for lines.Scan() {
