@@ -16,6 +16,6 @@ The first filter read the neighbours of every header that was alone in a 32 kB r
 headers.
 
 **Cost.** MPEG reads are copied and scanned once more. Not measured. If the first keyframe of an MPEG stream loses its timestamp, the title starts up
-to a few frames later. A wrong timestamp of the very last frame of an MP4, Matroska or FLV file cannot be told from a pause.
+to a few frames later. For the very last frame, see bug-last-timestamp-wrong.md.
 
 **Tests.** TestTimestampOutlierCostsAtMostOnePacket (29 inputs), TestReviewFindsTimestampOutliers.

@@ -72,6 +72,29 @@ func setTagTime(kind byte, share float64, highByte byte) func(*testing.T, []byte
 	}
 }
 
+// delayLastTag adds 70 minutes to the timestamp of the last frame of an FLV file that has kind.
+func delayLastTag(kind byte) func(*testing.T, []byte) []byte {
+	return func(_ *testing.T, data []byte) []byte {
+		var last []byte
+		for tag := data[13:]; len(tag) > 0; tag = tag[15+binary.BigEndian.Uint32(tag)&0xFFFFFF:] {
+			if tag[0] == kind && tag[12] == 1 {
+				last = tag
+			}
+		}
+		last[4] ^= 0x40
+		return data
+	}
+}
+
+// delayLastSample adds 87 minutes to the last entry of the ctts box, which must have one sample.
+func delayLastSample(t *testing.T, data []byte) []byte {
+	table := data[bytes.LastIndex(data, []byte("ctts"))+8:]
+	entry := table[8*binary.BigEndian.Uint32(table)-4:]
+	require.EqualValues(t, 1, binary.BigEndian.Uint32(entry))
+	entry[4] ^= 4
+	return data
+}
+
 // shiftBlock adds shift to the first block of a track from milliseconds on, in a cluster that starts at time 0.
 func shiftBlock(trackNumber byte, milliseconds, shift int16) func(*testing.T, []byte) []byte {
 	return func(t *testing.T, data []byte) []byte {
@@ -133,6 +156,12 @@ var outlierSources = map[string]outlierSource{
 	"FLV first audio":          {"flv", mainOptions, setTagTime(8, 0, 0x40)},
 	"MP4 late fragment":        {"mp4", mainOptions + "-bf 0" + fragmentOptions + "+delay_moov", shiftDecodeTime(6, 9000*12800)},
 	"MP4 early fragment":       {"mp4", mainOptions + "-bf 0" + fragmentOptions + "+delay_moov", shiftDecodeTime(10, -5*12800)},
+	"FLV last video":           {"flv", mainOptions + "-bf 0", delayLastTag(9)},
+	"FLV last audio":           {"flv", mainOptions, delayLastTag(8)},
+	"MP4 last frame":           {"mp4", mainOptions + "-bf 1 -use_editlist 0", delayLastSample},
+	"Matroska last frame":      {"mkv", oneClusterOptions + " -bf 0", shiftBlock(1, 11960, 16384)},
+	"Matroska last P-frame":    {"mkv", oneClusterOptions, shiftBlock(1, 11960, 16384)},
+	"Matroska last B-frame":    {"mkv", oneClusterOptions, shiftBlock(1, 11920, 4096)},
 	"FLV audio":                {"flv", mainOptions, setTagTime(8, 0.5, 0)},
 }
 
@@ -160,6 +189,19 @@ func TestTimestampOutlierCostsAtMostOnePacket(t *testing.T) {
 				assert.InDelta(t, 2*index+1, measureToneTime(samples), 0.3, "tone of segment %d", index)
 			}
 		})
+	}
+}
+
+func TestLastFrameAfterAPauseIsNoOutlier(t *testing.T) {
+	t.Parallel()
+	const filter = `-vf select=lt(n\,100)+eq(n\,299) -fps_mode vfr -an `
+	for _, source := range []signal{
+		{extension: "mkv", options: "-bf 0"}, {extension: "mkv", options: "-output_ts_offset 100"}, {extension: "flv"},
+		{extension: "mp4", options: "-use_editlist 0"}, {extension: "mp4"},
+	} {
+		title := probeTitle(t, recordingPart{0, 12, h264Options + filter + source.options}.generateSource(t, source.extension))
+		require.InDelta(t, 12, title.Manifest.Duration.Seconds(), 0.15, source)
+		require.Equal(t, []int{99}, slices.Compact(title.decodeSegment(t, 3)), source)
 	}
 }
 

@@ -22,6 +22,8 @@ type OutlierRepair struct {
 	Timescale Timescale
 	// Visit gets each sample, and reports whether more are needed.
 	Visit func(Sample) bool
+	// DeclaredEnd is the tick at which the header of the file ends the track, or 0.
+	DeclaredEnd int64
 	// RepairCount counts the changed samples.
 	RepairCount int
 
@@ -47,7 +49,7 @@ func (r *OutlierRepair) releaseSamples(isAtEnd bool) (needsMore bool) {
 		}
 		sample := r.pending[0]
 		if isOutlier {
-			sample.PTS, _ = r.findMissingTime()
+			sample.PTS, _ = r.findMissingTime(isAtEnd && r.exceedsDeclaredEnd())
 			r.RepairCount++
 		}
 		if r.recent = append(r.recent[max(len(r.recent)-outlierWindow, 0):], sample.PTS); !r.Visit(sample) {
@@ -84,18 +86,32 @@ func (r *OutlierRepair) classifyFirst(isAtEnd bool) (isOutlier, isKnown bool) {
 		return false, true
 	case len(later) >= outlierWindow:
 		return len(r.recent) == 0 || hasLater(slices.Max(r.recent)), true
+	case isAtEnd && r.exceedsDeclaredEnd():
+		return true, true
 	case isAtEnd && len(later) > 0 && !hasLater(ticks-r.Timescale.ConvertToTicks(minFinalExcess)):
 		// A frame after a final pause is stored before a few others too, but leaves no hole in a constant rate.
-		_, isOnlyHole := r.findMissingTime()
+		_, isOnlyHole := r.findMissingTime(false)
 		return isOnlyHole || len(later) > 2*MaxReorderDistance, true
 	default:
 		return false, false
 	}
 }
 
+// exceedsDeclaredEnd reports whether only the first pending sample lies beyond DeclaredEnd, in a track without recent pauses.
+func (r *OutlierRepair) exceedsDeclaredEnd() bool {
+	limit := r.DeclaredEnd + r.Timescale.ConvertToTicks(MaxTimestampStep)
+	if r.DeclaredEnd <= 0 || len(r.recent) < 2 || r.pending[0].PTS <= limit {
+		return false
+	}
+	first, last := slices.Min(r.recent), slices.Max(r.recent)
+	return last <= limit && last-first <= int64(len(r.recent))*r.Timescale.ConvertToTicks(maxConstantInterval) &&
+		!slices.ContainsFunc(r.pending[1:], func(sample Sample) bool { return sample.PTS > limit })
+}
+
 // findMissingTime returns the time of the first pending sample: the middle of the nearest long interval between its neighbours.
 // isOnlyHole means that they have a constant rate, over a whole window, from which one frame is missing.
-func (r *OutlierRepair) findMissingTime() (ticks int64, isOnlyHole bool) {
+// If mayBeLast and no interval is long, the sample follows all of them.
+func (r *OutlierRepair) findMissingTime(mayBeLast bool) (ticks int64, isOnlyHole bool) {
 	times := slices.Clone(r.recent)
 	for _, sample := range r.pending[1:] {
 		times = append(times, sample.PTS)
@@ -119,6 +135,9 @@ func (r *OutlierRepair) findMissingTime() (ticks int64, isOnlyHole bool) {
 		if current := max(index+1-rank, rank-index-1); 2*intervals[index] >= 3*usual && current < distance {
 			ticks, distance = (times[index]+times[index+1])/2, current
 		}
+	}
+	if mayBeLast && distance == len(times) {
+		ticks = times[len(times)-1] + usual
 	}
 	isNear := func(interval, expected int64) bool { return 8*max(interval-expected, expected-interval) <= usual }
 	irregular := slices.DeleteFunc(intervals, func(interval int64) bool { return isNear(interval, usual) })

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/dimora/playhead/internal/media/container"
@@ -28,6 +29,8 @@ type flvTag struct {
 	milliseconds int64
 	// format holds the codec and, for Sorenson H.263, the picture size. configuration is set for a sequence header.
 	format, configuration []byte
+	// declaredMilliseconds is the duration that a script tag states.
+	declaredMilliseconds int64
 }
 
 // flvSplitter assigns the tags of a file to passages.
@@ -40,6 +43,8 @@ type flvSplitter struct {
 	// previous holds the latest frame of each kind in the current passage. It is empty if the next frame starts a passage.
 	previous  map[byte]flvTag
 	hasRepair bool
+	// declaredEnd is the timestamp at which the metadata ends the current file, or 0.
+	declaredEnd int64
 }
 
 // FindFLVPassages splits a file wherever its timestamps restart or its codec configuration changes, which a seek would miss.
@@ -53,7 +58,7 @@ func FindFLVPassages(reader *container.Reader) ([]container.Passage, error) {
 	s := &flvSplitter{reader: reader}
 	for offset := int64(0); offset < reader.Size(); {
 		s.header = source.Range{Start: offset, End: offset + flvHeaderBytes}
-		s.configurations, s.previous = map[byte]flvTag{}, map[byte]flvTag{}
+		s.configurations, s.previous, s.declaredEnd = map[byte]flvTag{}, map[byte]flvTag{}, 0
 		if offset, err = s.addTags(s.header.End); err != nil {
 			return nil, err
 		}
@@ -79,6 +84,7 @@ func (s *flvSplitter) addTags(offset int64) (int64, error) {
 		if err != nil || tag.kind == 0 {
 			return offset, err
 		}
+		s.declaredEnd = max(s.declaredEnd, tag.declaredMilliseconds)
 		if offset = tag.End; tag.configuration != nil {
 			if known, isKnown := s.configurations[tag.kind]; isKnown && !bytes.Equal(known.configuration, tag.configuration) {
 				clear(s.previous)
@@ -99,7 +105,8 @@ func (s *flvSplitter) addFrame(tag flvTag) error {
 		if err != nil {
 			return err
 		}
-		if step := next.milliseconds - previous.milliseconds; next.kind != 0 && step >= 0 && step <= maxJitterMilliseconds {
+		if step := next.milliseconds - previous.milliseconds; next.kind != 0 && step >= 0 && step <= maxJitterMilliseconds ||
+			next.kind == 0 && s.exceedsDeclaredEnd(tag) {
 			s.replaceTimestamp(tag, previous)
 			return nil
 		} else if distance < 0 {
@@ -121,6 +128,13 @@ func (s *flvSplitter) addFrame(tag flvTag) error {
 	s.extendPassage(tag.End)
 	s.previous[tag.kind] = tag
 	return nil
+}
+
+// exceedsDeclaredEnd reports whether tag lies beyond the declared end, which the frames before it confirm.
+func (s *flvSplitter) exceedsDeclaredEnd(tag flvTag) bool {
+	distance := max(s.previous[audioTag].milliseconds, s.previous[videoTag].milliseconds) - s.declaredEnd
+	return s.declaredEnd > 0 && max(distance, -distance) <= maxJitterMilliseconds &&
+		tag.milliseconds > s.declaredEnd+maxJitterMilliseconds
 }
 
 func (s *flvSplitter) startPassage(first flvTag) {
@@ -181,10 +195,15 @@ func readTag(reader *container.Reader, offset int64) (tag flvTag, _ error) {
 	return tag, nil
 }
 
-// parseBody sets format for a frame, and configuration for a sequence header.
+// parseBody sets format for a frame, configuration for a sequence header, and declaredMilliseconds for metadata.
 func (t *flvTag) parseBody(body []byte) {
 	const aacCodec, sorensonCodec, avcCodec, hevcCodec, extendedFlag, commandFrame, sorensonHeaderBytes = 10, 2, 7, 12, 0x80, 5, 10
-	if len(body) < 2 || t.kind == scriptTag {
+	if t.kind == scriptTag {
+		if _, number, _ := bytes.Cut(body, []byte("\x00\x08duration\x00")); len(number) >= 8 {
+			t.declaredMilliseconds = int64(1000 * math.Float64frombits(binary.BigEndian.Uint64(number)))
+		}
+		return
+	} else if len(body) < 2 {
 		return
 	}
 	codec, packetType, hasPacketType := body[0]>>4, body[1], body[0]>>4 == aacCodec

@@ -39,6 +39,10 @@ func BuildIndex(
 		Timescale: container.Timescale(time.Second) / container.Timescale(scale), FirstCluster: file.firstCluster,
 		Tracks: map[int]Track{},
 	}
+	// Some muxers count the duration from the first timestamp.
+	if ticks := file.getDeclaredTicks(); ticks >= 1 && ticks < math.MaxInt64/2 {
+		index.DeclaredEnd = int64(ticks) + index.Timescale.ConvertToTicks(max(description.Start, 0))
+	}
 	entries := file.listStreamEntries()
 	streams := append(description.ListMediaStreams(), description.Subtitles...)
 	for _, stream := range streams {
@@ -78,6 +82,15 @@ func BuildIndex(
 		return nil, err
 	}
 	return index, nil
+}
+
+// getDeclaredTicks returns the Duration element, or 0.
+func (m *Metadata) getDeclaredTicks() float64 {
+	info := m.elements[idInfo]
+	if len(info.findChild(idDuration)) == 4 {
+		return float64(math.Float32frombits(uint32(info.getInteger(idDuration))))
+	}
+	return math.Float64frombits(uint64(info.getInteger(idDuration)))
 }
 
 // listStreamEntries returns the TrackEntry of each of ffmpeg's streams.
@@ -244,7 +257,7 @@ func (i *Index) scanLastBlocks(
 					lastSamples[trackNumber] = sample
 				}
 				return true
-			}}
+			}, DeclaredEnd: i.DeclaredEnd}
 		}
 		return repairs[trackNumber].AddSample(sample)
 	})

@@ -16,6 +16,8 @@ import (
 type Index struct {
 	Timescale    container.Timescale
 	FirstCluster int64
+	// DeclaredEnd is container.OutlierRepair.DeclaredEnd.
+	DeclaredEnd int64 `json:",omitempty"`
 	// CuePage holds the times and cluster offsets of keyframes. It is nil if the file has no cues.
 	CuePage *uint32
 	// HasVFWPresentationTimes means that ffmpeg would take the video's timestamps for decode times.

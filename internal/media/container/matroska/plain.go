@@ -3,7 +3,6 @@ package matroska
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -60,11 +59,7 @@ func (m *Metadata) DescribePlainFile(reader *container.Reader) *media.PlainFile 
 		cmp.Or(info.getInteger(idTimestampScale), defaultTimestampScale) != defaultTimestampScale {
 		return nil
 	}
-	milliseconds := math.Float64frombits(uint64(info.getInteger(idDuration)))
-	if len(info.findChild(idDuration)) == 4 {
-		milliseconds = float64(math.Float32frombits(uint32(info.getInteger(idDuration))))
-	}
-	file := &media.PlainFile{Format: media.FormatMatroska, Duration: time.Duration(milliseconds*1000) * time.Microsecond}
+	file := &media.PlainFile{Format: media.FormatMatroska, Duration: time.Duration(m.getDeclaredTicks()*1000) * time.Microsecond}
 	for _, entry := range entries {
 		if len(entry.removeChildren(idContentEncodings, idTrackTimestampScale, idBlockAdditionMapping)) != len(entry) {
 			return nil
@@ -73,7 +68,7 @@ func (m *Metadata) DescribePlainFile(reader *container.Reader) *media.PlainFile 
 	}
 	// The first packets last up to 2 s, and can exceed the mean bit rate.
 	const plannedMilliseconds = 3000
-	plannedBytes := float64(m.fileSize) * plannedMilliseconds / max(milliseconds, plannedMilliseconds)
+	plannedBytes := float64(m.fileSize) * plannedMilliseconds / max(m.getDeclaredTicks(), plannedMilliseconds)
 	reader.PlanReads(container.Sample{Offset: m.firstCluster, Size: int64(plannedBytes)})
 	video := &file.Tracks[0]
 	if !m.addFirstPackets(reader, entries, file.Tracks) || len(video.Packets) == 0 {

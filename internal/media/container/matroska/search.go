@@ -76,7 +76,7 @@ func (s *trackSearch) scanTrack(offset int64, visit func(isOwn bool, sample cont
 func (s *trackSearch) selectSamples(offset int64) ([]container.Sample, error) {
 	selection := container.Selection{Start: s.getStart(), End: s.index.Timescale.ConvertToTicks(s.timeRange.End)}
 	gap := audioGap{search: s, ownOffset: offset}
-	repair := container.OutlierRepair{Timescale: s.index.Timescale, Visit: selection.AddSample}
+	repair := container.OutlierRepair{Timescale: s.index.Timescale, Visit: selection.AddSample, DeclaredEnd: s.index.DeclaredEnd}
 	var gapErr error
 	err := s.scanTrack(offset, func(isOwn bool, sample container.Sample) bool {
 		if isOwn {

@@ -16,6 +16,10 @@ func (b *trackBuilder) repairOutliers() {
 		repaired.encodeSample(sample)
 		return true
 	}}
+	// An edit list hides what follows its end. The duration in the mdhd box can be that of the decode or the presentation times.
+	if !b.tables.isFragmented && b.edits.end == 0 {
+		repair.DeclaredEnd = max(b.pageStarts[0], 0) + max(b.decodeTime, b.getDeclaredTicks())
+	}
 	for _, encoder := range b.encoders {
 		for sample := range container.DecodeSamples(encoder.Page) {
 			repair.AddSample(sample)
@@ -24,6 +28,14 @@ func (b *trackBuilder) repairOutliers() {
 	if repair.Flush(); repair.RepairCount > 0 {
 		b.pageBuilder, b.hasOutlier = repaired, true
 	}
+}
+
+func (b *trackBuilder) getDeclaredTicks() int64 {
+	header := b.media.findBox("mdhd")
+	if header.getVersion() == 1 {
+		return header.getDoubleWord(6)
+	}
+	return header.getWord(4)
 }
 
 // fragmentID identifies a traf box by its moof box and its track.
